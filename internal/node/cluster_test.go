@@ -19,6 +19,7 @@ import (
 	"example.com/freezeframe/internal/desk"
 	"example.com/freezeframe/internal/node"
 	"example.com/freezeframe/internal/serve/ingest"
+	"example.com/freezeframe/internal/serve/ingest/ingesttest"
 	"example.com/freezeframe/internal/sim/mix"
 	"example.com/freezeframe/report"
 )
@@ -172,7 +173,7 @@ func (c *cluster) post(addresses []command.Address, batches []batch) {
 	group.SetLimit(32)
 	for _, b := range batches {
 		group.Go(func() error {
-			_, _, err := batcher.Save(c.ctx, addresses[b.session], slices.Clone(b.reports), nil)
+			_, _, err := ingesttest.Save(c.ctx, batcher, addresses[b.session], b.reports)
 			return err
 		})
 	}

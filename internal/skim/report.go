@@ -30,28 +30,30 @@ var (
 // Line reads a report's line of a recording, without validating the report. It declines a session's line.
 func Line(text []byte, e *Envelope, r *report.Report) (ok bool) {
 	*e = Envelope{}
-	return scan(text, func(s *scanner) { s.report(e, r) })
+	return scan(text, func(s *scanner) {
+		s.report(e, r)
+		r.Clock, r.Sent, r.Received = slices.Clone(r.Clock), slices.Clone(r.Sent), slices.Clone(r.Received)
+	})
 }
 
-// Reports reads the body {"reports": [...]} if it has up to limit reports and all are valid. It declines one that drops any.
-func Reports(text []byte, limit int) (reports []report.Report, ok bool) {
+// Reports reads the body {"reports": [...]}, and declines one that is empty or drops any. It gives
+// each report, not validated, to take, which must not keep it and may decline the body.
+func Reports(text []byte, take func(*report.Report) bool) (ok bool) {
+	some := false
 	ok = scan(text, func(s *scanner) {
 		for m := object(bodyKeys); m.next(s); {
 			for first := true; s.more(first, '[', ']'); first = false {
-				if m.key != 0 {
+				if s.report(new(Envelope), &s.current); m.key != 0 || s.declined || !take(&s.current) {
 					s.decline()
 				}
-				var r report.Report
-				if s.report(new(Envelope), &r); len(reports) == limit || r.Validate() != nil {
-					s.decline()
-				}
-				reports = append(reports, r)
+				some = true
 			}
 		}
 	})
-	return reports, ok && len(reports) > 0
+	return ok && some
 }
 
+// report leaves the report's lists in the scanner's memory.
 func (s *scanner) report(e *Envelope, r *report.Report) {
 	*r = report.Blank()
 	for m := object(lineKeys); m.next(s); {
@@ -93,7 +95,6 @@ func (s *scanner) report(e *Envelope, r *report.Report) {
 	}
 }
 
-// list reads into scratch first, so that the result is one allocation of the right size.
 func list[T any](s *scanner, scratch *[]T, read func(*scanner, *T)) []T {
 	items := (*scratch)[:0]
 	for s.more(len(items) == 0, '[', ']') {
@@ -106,7 +107,7 @@ func list[T any](s *scanner, scratch *[]T, read func(*scanner, *T)) []T {
 	if *scratch = items; len(items) == 0 {
 		return []T{}
 	}
-	return slices.Clone(items)
+	return items
 }
 
 func (s *scanner) exchange(e *report.Exchange) {

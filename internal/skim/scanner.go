@@ -25,6 +25,7 @@ type scanner struct {
 	// recent holds strings by their hash. A room's reports repeat a few ids, which then need no allocation.
 	recent [1024]string
 
+	current  report.Report
 	clock    []report.Exchange
 	sent     []report.Sent
 	received []report.Received

@@ -2,6 +2,7 @@ package skim
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,12 +63,22 @@ func TestEveryFieldIsRead(t *testing.T) {
 	}
 }
 
-func TestReportsKeepsToItsLimit(t *testing.T) {
+func readReports(text []byte, limit int) (reports []report.Report, ok bool) {
+	ok = Reports(text, func(r *report.Report) bool {
+		kept := *r
+		kept.Clock, kept.Sent, kept.Received = slices.Clone(r.Clock), slices.Clone(r.Sent), slices.Clone(r.Received)
+		reports = append(reports, kept)
+		return len(reports) <= limit && r.Validate() == nil
+	})
+	return reports, ok
+}
+
+func TestTheCallerMayDeclineABody(t *testing.T) {
 	body := []byte(`{"reports": [` + usual + `, ` + usual + `]}`)
-	if reports, ok := Reports(body, 2); !ok || len(reports) != 2 {
+	if reports, ok := readReports(body, 2); !ok || len(reports) != 2 {
 		t.Errorf("got %d reports, taken: %v", len(reports), ok)
 	}
-	if _, ok := Reports(body, 1); ok {
+	if _, ok := readReports(body, 1); ok {
 		t.Error("took two reports with a limit of one")
 	}
 }
@@ -92,7 +103,7 @@ func FuzzAgainstTheLibrary(f *testing.F) {
 				t.Fatalf("%v\n%s", err, diff)
 			}
 		}
-		if got, ok := Reports(text, 10); ok {
+		if got, ok := readReports(text, 10); ok {
 			var want struct {
 				Reports []report.Report `json:"reports"`
 			}

@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/report"
+	"example.com/freezeframe/internal/serve/ingest"
 )
 
 type nowhere struct{ Reports }
 
-func (nowhere) Save(_ context.Context, _ command.Address, reports []report.Report, _ []report.SeqRange) (int, int, error) {
-	return len(reports), 0, nil
+func (nowhere) Save(_ context.Context, _ command.Address, post *ingest.Post) (int, int, error) {
+	return post.Len(), 0, nil
 }
 
 func reportBody(tracks int) []byte {

@@ -12,6 +12,8 @@ import (
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/desk"
 	"example.com/freezeframe/internal/offline"
+	"example.com/freezeframe/internal/serve/ingest"
+	"example.com/freezeframe/internal/serve/ingest/ingesttest"
 	"example.com/freezeframe/report"
 )
 
@@ -25,6 +27,7 @@ type fake struct {
 	mu       sync.Mutex
 	sessions [][2]string // room and session, by slot
 	saved    int
+	patient  []bool // of each post
 	notes    map[question][]byte
 	changes  []string
 }
@@ -56,9 +59,17 @@ func (f *fake) Register(_ context.Context, room string, sessions []report.Sessio
 	return addresses, nil
 }
 
-func (f *fake) Save(_ context.Context, at command.Address, reports []report.Report, _ []report.SeqRange) (saved, duplicate int, err error) {
+func (f *fake) Save(ctx context.Context, at command.Address, post *ingest.Post) (saved, duplicate int, err error) {
+	var shards ingesttest.Shards
+	batcher := ingest.New(&shards, ingest.Options{})
+	defer batcher.Close()
+	if _, _, err := batcher.Save(ctx, at, post); err != nil {
+		return 0, 0, err
+	}
+	reports, _ := shards.Saved(at)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.patient = append(f.patient, post.Patient)
 	for i := range reports {
 		if err := f.AddReport(f.sessions[at.Slot][0], f.sessions[at.Slot][1], &reports[i]); err != nil {
 			return 0, 0, err

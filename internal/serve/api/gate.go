@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/freezeframe/internal/refusal"
 )
 
@@ -15,6 +17,7 @@ import (
 type gate struct {
 	work  string // plural, for refusals and metrics
 	limit admission
+	gauge prometheus.Gauge
 	turns chan struct{}
 
 	mu      sync.Mutex
@@ -37,7 +40,7 @@ type admission struct {
 const queuesInAll = 4
 
 func newGate(work string, limit admission) *gate {
-	return &gate{work: work, limit: limit, turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}}
+	return &gate{work: work, limit: limit, gauge: admitted.WithLabelValues(work), turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}}
 }
 
 // pass runs work when its turn comes, or refuses with the reason.
@@ -61,13 +64,12 @@ func (g *gate) enter(ctx context.Context, room string) (leave func(), err error)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.limit.wait)
-	defer cancel()
-	if !take(ctx, q.turns) {
+	until := time.Now().Add(g.limit.wait)
+	if !take(ctx, q.turns, until) {
 		g.quit(room, q)
 		return nil, g.roomBusy()
 	}
-	if !take(ctx, g.turns) {
+	if !take(ctx, g.turns, until) {
 		<-q.turns
 		g.quit(room, q)
 		return nil, g.nodeBusy()
@@ -79,7 +81,14 @@ func (g *gate) enter(ctx context.Context, room string) (leave func(), err error)
 	}, nil
 }
 
-func take(ctx context.Context, turns chan<- struct{}) bool {
+func take(ctx context.Context, turns chan<- struct{}, until time.Time) bool {
+	select {
+	case turns <- struct{}{}:
+		return true
+	default:
+	}
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
 	select {
 	case turns <- struct{}{}:
 		return true
@@ -104,7 +113,7 @@ func (g *gate) join(room string) (*roomQueue, error) {
 	}
 	q.present++
 	g.present++
-	admitted.WithLabelValues(g.work).Inc()
+	g.gauge.Inc()
 	return q, nil
 }
 
@@ -112,7 +121,7 @@ func (g *gate) quit(room string, q *roomQueue) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.present--
-	admitted.WithLabelValues(g.work).Dec()
+	g.gauge.Dec()
 	if q.present--; q.present == 0 {
 		delete(g.rooms, room)
 	}

@@ -2,15 +2,17 @@ package api
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
+	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/serve/access"
 )
 
@@ -127,6 +129,22 @@ func TestADoubtedClockIsNeverGivenOut(t *testing.T) {
 	}
 }
 
+func TestOnlyAConnectionThatPausesAfterItsAckIsPatient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t)
+		token, connection := b.register("7731", "u-1", "Anna"), ConnContext(t.Context())
+		for _, pause := range []time.Duration{time.Second, time.Second, time.Millisecond, time.Second} {
+			time.Sleep(pause)
+			r := httptest.NewRequestWithContext(connection, http.MethodPost, "/v1/reports", strings.NewReader(`{"reports": [{"seq": 0, "t": 1}]}`))
+			r.Header.Set("Authorization", "Bearer "+token)
+			b.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		if want := []bool{false, true, false, true}; !slices.Equal(b.cluster.patient, want) || b.gates.posts.present != 0 {
+			t.Errorf("patient: %v, want %v; %d turns are still taken", b.cluster.patient, want, b.gates.posts.present)
+		}
+	})
+}
+
 func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newRig(t)
@@ -137,7 +155,7 @@ func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {
 		}
 		fill := func(lane uint64) (leaves []func()) {
 			for range cap(b.gates.posts.turns) / 2 {
-				leave, err := b.gates.posts.enter(t.Context(), fmt.Sprint(at.Shard, lane))
+				leave, err := b.gates.posts.enter(t.Context(), laneKey(command.Address{Shard: at.Shard, Lane: lane}))
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -18,6 +18,7 @@ import (
 	"example.com/freezeframe/internal/desk"
 	"example.com/freezeframe/internal/serve/access"
 	"example.com/freezeframe/internal/serve/audit"
+	"example.com/freezeframe/internal/serve/ingest"
 	"example.com/freezeframe/report"
 )
 
@@ -36,7 +37,7 @@ type Rooms interface {
 
 // Reports saves sessions' reports.
 type Reports interface {
-	Save(ctx context.Context, at command.Address, reports []report.Report, dropped []report.SeqRange) (saved, duplicate int, err error)
+	Save(ctx context.Context, at command.Address, post *ingest.Post) (saved, duplicate int, err error)
 	// NoteOverload keeps a refusal here from being held against the shard's silent sessions.
 	NoteOverload(shard uint32)
 }

@@ -92,7 +92,10 @@ func (s *socket) Close() error {
 
 type socketKey struct{}
 
-func withSocket(ctx context.Context, conn net.Conn) context.Context {
+func (s *Server) connContext(ctx context.Context, conn net.Conn) context.Context {
+	if s.config.ConnContext != nil {
+		ctx = s.config.ConnContext(ctx)
+	}
 	return context.WithValue(ctx, socketKey{}, socketUnder(conn))
 }
 

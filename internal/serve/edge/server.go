@@ -32,6 +32,8 @@ type Config struct {
 	Batcher *ingest.Batcher
 	// Handler serves all but the report stream.
 	Handler http.Handler
+	// ConnContext, if set, adds to the context that Handler gets for all requests of a connection.
+	ConnContext func(context.Context) context.Context
 	// Session checks a token. Its error is shown to the client.
 	Session func(token string) (at command.Address, expires time.Time, err error)
 	// Now is the time to give to clients, in Unix ms. None is given unless it is trusted.
@@ -86,7 +88,7 @@ func New(config Config) *Server {
 	s.carrier = config.carrier(s)
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
-		ConnContext:       withSocket,
+		ConnContext:       s.connContext,
 		ReadHeaderTimeout: config.timeouts.hello,
 		IdleTimeout:       config.timeouts.idle,
 		MaxHeaderBytes:    maxHeaderBytes,

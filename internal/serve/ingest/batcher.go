@@ -68,13 +68,14 @@ type Options struct {
 
 // Batcher is one process's way into the shards.
 type Batcher struct {
-	proposer Proposer
-	options  Options
-	started  time.Time
-	held     atomic.Int64 // bytes in all queues
-	hurried  *rate.Limiter
-	awaited  *rate.Limiter
-	sessions sessions
+	proposer  Proposer
+	options   Options
+	started   time.Time
+	held      atomic.Int64 // bytes in all queues
+	hurried   *rate.Limiter
+	awaited   *rate.Limiter
+	sessions  sessions
+	gathering gathering
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -97,7 +98,7 @@ func New(p Proposer, opt Options) *Batcher {
 		queues: map[uint32]*queue{},
 	}
 	b.ctx, b.stop = context.WithCancel(context.Background())
-	b.running.Go(func() { b.sessions.sweep(b.ctx) })
+	b.running.Go(func() { b.sessions.sweep(b.ctx, b.started) })
 	return b
 }
 

@@ -20,7 +20,7 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A shard keeps one layout a session, and the session's other connection may have replaced it.
+	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
 	var again []int
 	resent := command.NewReports(nil)
 	for i, p := range e.parts {

@@ -41,7 +41,7 @@ func run(t *testing.T, opt ingest.Options, test func(r rig)) {
 }
 
 func (r rig) save(at command.Address, list []report.Report) error {
-	_, _, err := r.Save(r.Context(), at, list, nil)
+	_, _, err := ingesttest.Save(r.Context(), r.Batcher, at, list)
 	return err
 }
 
@@ -92,7 +92,7 @@ func TestSavePutsARequestInOneEntryWithoutLingering(t *testing.T) {
 		want := slices.Concat(reports("a", 0, 2), reports("b", 2, 2), reports("a", 4, 1))
 		sent := slices.Concat(want[3:], want[:3], reports("changed", 1, 1))
 		start := time.Now()
-		saved, duplicate, err := r.Save(r.Context(), anna, sent, []report.SeqRange{{5, 9}})
+		saved, duplicate, err := ingesttest.Save(r.Context(), r.Batcher, anna, sent, report.SeqRange{5, 9})
 		entries, _ := r.shards.Counts()
 		if saved != 5 || duplicate != 1 || err != nil || entries != 1 || time.Since(start) != 0 {
 			r.Fatalf("%d saved, %d duplicate, %d entries, after %v: %v", saved, duplicate, entries, time.Since(start), err)
@@ -101,7 +101,7 @@ func TestSavePutsARequestInOneEntryWithoutLingering(t *testing.T) {
 		if _, dropped := r.shards.Saved(anna); !slices.Equal(dropped, []report.SeqRange{{5, 9}}) {
 			r.Errorf("dropped %v", dropped)
 		}
-		if saved, duplicate, _ = r.Save(r.Context(), anna, sent, nil); saved != 0 || duplicate != 6 {
+		if saved, duplicate, _ = ingesttest.Save(r.Context(), r.Batcher, anna, sent); saved != 0 || duplicate != 6 {
 			r.Errorf("again: %d saved, %d duplicate", saved, duplicate)
 		}
 	})
@@ -109,9 +109,9 @@ func TestSavePutsARequestInOneEntryWithoutLingering(t *testing.T) {
 
 func TestSaveRefuses(t *testing.T) {
 	run(t, ingest.Options{ShardBytes: 4096}, func(r rig) {
-		r.want(r.save(anna, append(reports("a", 0, 2), report.Report{Seq: -1})), refusal.Invalid)
-		_, _, err := r.Save(r.Context(), anna, reports("a", 0, 1), []report.SeqRange{{9, 5}})
-		r.want(err, refusal.Invalid)
+		if post := ingest.NewPost(); post.Add(&report.Report{Seq: -1}) == nil || post.Drop(report.SeqRange{9, 5}) == nil || post.Len() != 0 {
+			r.Error("a post took an invalid item")
+		}
 		r.want(r.save(anna, reports("a", 0, 1000)), refusal.TooLarge)
 		r.want(r.save(command.Address{Lane: ingesttest.ErasedLane}, reports("a", 0, 1)), refusal.UnknownRoom)
 		r.Close()
@@ -137,6 +137,40 @@ func TestStreamsShareEntriesAndSendALayoutOnce(t *testing.T) {
 			r.Errorf("%d entries, %d layouts, progress %+v", entries, layouts, streams[99].Progress())
 		}
 	})
+}
+
+func TestPatientPostsShareEntriesOnlyUnderLoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap, longestWait time.Duration
+		mostEntries      int
+	}{
+		"quiet": {gap: 5 * time.Millisecond, longestWait: 0, mostEntries: 3000},
+		"busy":  {gap: time.Millisecond, longestWait: 100 * time.Millisecond, mostEntries: 150},
+	} {
+		run(t, ingest.Options{Linger: time.Hour}, func(r rig) {
+			var posts sync.WaitGroup
+			for i := range 3000 {
+				posts.Go(func() {
+					post, start := ingest.NewPost(), time.Now()
+					post.Patient = true
+					err := post.Add(&reports("a", i/1000, 1)[0])
+					saved, _, saveErr := r.Save(r.Context(), command.Address{Shard: uint32(i % 4), Slot: uint32(i % 1000)}, post)
+					if err = errors.Join(err, saveErr); err != nil || saved != 1 || time.Since(start) > c.longestWait {
+						r.Errorf("%s: %d saved after %v: %v", name, saved, time.Since(start), err)
+					}
+				})
+				time.Sleep(c.gap)
+			}
+			start := time.Now()
+			if r.want(r.save(anna, reports("a", 0, 1)), ""); time.Since(start) != 0 {
+				r.Errorf("%s: a post that is not patient waited for %v", name, time.Since(start))
+			}
+			posts.Wait()
+			if entries, layouts := r.shards.Counts(); entries-1 > c.mostEntries || layouts != 1001 {
+				r.Errorf("%s: %d entries and %d layouts", name, entries, layouts)
+			}
+		})
+	}
 }
 
 func TestManyStreamsThatAwaitAcksShareTheNextRound(t *testing.T) {
@@ -172,11 +206,14 @@ func TestManyStreamsThatAwaitAcksShareTheNextRound(t *testing.T) {
 	})
 }
 
-func TestALayoutThatAnotherConnectionReplacedIsSentAgain(t *testing.T) {
+func TestALayoutThatAnotherFrontReplacedIsSentAgain(t *testing.T) {
 	run(t, ingest.Options{}, func(r rig) {
 		s := r.open(anna)
 		s.Add(time.Now(), toRun(reports("a", 0, 1)))
-		r.want(r.save(anna, reports("b", 1, 1)), "")
+		other := rig{r.T, ingest.New(r.shards, ingest.Options{}), r.shards}
+		defer other.Close()
+		time.Sleep(time.Second)
+		r.want(other.save(anna, reports("b", 1, 1)), "")
 		s.Add(time.Now(), toRun(reports("a", 2, 1)))
 		s.Add(time.Now(), toRun(reports("a", 3, 1)))
 		time.Sleep(time.Second)

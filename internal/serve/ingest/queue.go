@@ -130,9 +130,9 @@ func (q *queue) append(s *Stream, runs []Run, size int) {
 		run := &runs[i]
 		p := command.Part{Address: s.at, Rows: run.Rows, Dropped: run.Dropped}
 		if run.Layout != nil {
-			// The entry before is settled first, and a failure ends the stream, so once is enough.
-			if p.LayoutHash = run.Layout.hash; p.LayoutHash != s.layout {
-				p.Layout, s.layout = run.Layout.encoded, p.LayoutHash
+			// Once is enough for a session. If the shard lacks the layout after all, deliver sends it.
+			if p.LayoutHash = run.Layout.hash; p.LayoutHash != s.allowance.layout {
+				p.Layout, s.allowance.layout = run.Layout.encoded, p.LayoutHash
 			}
 		}
 		e.parts = append(e.parts, part{stream: s, layout: run.Layout, start: int32(len(e.command)), items: int32(run.Items())})

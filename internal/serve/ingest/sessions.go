@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/refusal"
 )
@@ -41,18 +39,24 @@ var (
 
 // allowance is what a session may still send. It outlives streams, so that reconnecting does not refill it.
 type allowance struct {
-	held    int // under the lock of its queue
-	bytes   rate.Limiter
+	// fullAt is when the burst will be whole again, as a time.Duration since the Batcher's start.
+	fullAt  atomic.Int64
 	streams atomic.Int32 // changed under the lock of sessions
+
+	// The lock of its queue guards the rest.
+	held   int
+	layout uint64 // the hash of the last layout sent
 }
 
-func (a *allowance) take(now time.Time, size, surcharge int) error {
+func (a *allowance) take(now time.Duration, size, surcharge int) error {
+	fullAt := max(time.Duration(a.fullAt.Load()), now) + time.Duration(size+surcharge)*time.Second/sessionPerSecond
 	switch {
 	case a.held+size > sessionHeld:
 		return errHeld
-	case !a.bytes.AllowN(now, size+surcharge):
+	case fullAt-now > sessionBurst/sessionPerSecond*time.Second:
 		return errRate
 	}
+	a.fullAt.Store(int64(fullAt))
 	return nil
 }
 
@@ -69,7 +73,7 @@ func (s *sessions) enter(at command.Address) (*allowance, error) {
 		if s.all == nil {
 			s.all = map[command.Address]*allowance{}
 		}
-		a = &allowance{bytes: *rate.NewLimiter(sessionPerSecond, sessionBurst)}
+		a = new(allowance)
 		s.all[at] = a
 	}
 	if a.streams.Load() == maxStreams {
@@ -85,8 +89,8 @@ func (s *sessions) leave(at command.Address) {
 	s.all[at].streams.Add(-1)
 }
 
-// sweep forgets the allowances that are as good as new.
-func (s *sessions) sweep(ctx context.Context) {
+// sweep forgets the allowances that are as good as new, and not in use by a client that posts now and then.
+func (s *sessions) sweep(ctx context.Context, started time.Time) {
 	for tick := time.Tick(sweepEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -94,7 +98,7 @@ func (s *sessions) sweep(ctx context.Context) {
 		case now := <-tick:
 			s.mu.Lock()
 			maps.DeleteFunc(s.all, func(_ command.Address, a *allowance) bool {
-				return a.streams.Load() == 0 && a.bytes.TokensAt(now) >= sessionBurst
+				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(a.fullAt.Load()) > sweepEvery
 			})
 			s.mu.Unlock()
 		}

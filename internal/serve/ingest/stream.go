@@ -43,12 +43,11 @@ type Stream struct {
 	wake      func()
 
 	// The queue's lock guards the rest.
-	added, settled   int    // items taken, and those whose fate is known
-	accepted         int    // the unbroken run of saved items
-	awaited          int    // wake as each of the first so many settles
-	saved, duplicate int    // reports
-	layout           uint64 // the hash of the last layout sent
-	broken           bool   // an item failed, so later ones do not extend accepted
+	added, settled   int  // items taken, and those whose fate is known
+	accepted         int  // the unbroken run of saved items
+	awaited          int  // wake as each of the first so many settles
+	saved, duplicate int  // reports
+	broken           bool // an item failed, so later ones do not extend accepted
 	err              error
 }
 
@@ -88,7 +87,7 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 	if s.err != nil {
 		return false
 	}
-	latest := s.layout
+	latest := s.allowance.layout
 	for i := range runs {
 		if l := runs[i].Layout; l != nil && l.hash != latest {
 			size, latest = size+len(l.encoded), l.hash
@@ -97,7 +96,7 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 	// The rate limit comes first, so that a runaway's excess never counts as the service's overload.
 	err := q.checkSize(size)
 	if err == nil {
-		err = s.allowance.take(now, size, surcharge)
+		err = s.allowance.take(now.Sub(q.batcher.started), size, surcharge)
 	}
 	if err == nil {
 		err = q.admit(now, s.at.Lane, size)
@@ -111,14 +110,27 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 }
 
 // Await asks for a wake as the items so far settle. Unless many streams do so, the items go without lingering.
-func (s *Stream) Await() { s.await(false) }
+func (s *Stream) Await() { s.await(ifFew) }
 
-func (s *Stream) await(urgent bool) {
+// haste is when awaited items go, if that is before the next round.
+type haste int
+
+const (
+	ifFew      haste = iota // at once if few streams ask
+	withOthers              // with the next gathering
+	atOnce
+)
+
+func (s *Stream) await(how haste) {
 	q := s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s.awaited = s.added
-	if pending := s.added - s.settled; pending > 0 && (urgent || pending >= backlogItems || q.batcher.awaited.Allow()) {
+	switch pending := s.added - s.settled; {
+	case pending == 0:
+	case how == withOthers:
+		q.batcher.gathering.join(q)
+	case how == atOnce, pending >= backlogItems, q.batcher.awaited.Allow():
 		signal(q.hurry)
 	}
 }
