@@ -30,11 +30,7 @@ func tick(ctx context.Context, host *replica.Host, serving func(shard uint32) bo
 		case <-ctx.Done():
 			return
 		}
-		// The clock is read before it is judged, so that a jump in between cannot get into the log.
-		now := config.Now().UnixMilli()
-		if !host.ClockTrusted() {
-			now = 0
-		}
+		now := host.Route().TrustedNow()
 		for _, shard := range host.Leading() {
 			if _, busy := inFlight.LoadOrStore(shard, true); busy {
 				continue

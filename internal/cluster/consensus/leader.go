@@ -17,12 +17,16 @@ type leading struct {
 	start     uint64
 	followers map[placement.ReplicaID]*follower
 	deaf      bool
+	// floor covers what earlier terms, and machines that have been replaced since, can have shown.
+	floor uint64
+	// told is the highest commit index that any follower has been sent.
+	told uint64
 	// wanted is the commit index that followers may be waiting to hear of, for a read.
 	wanted uint64
 	// deputy is the most that any live follower has applied, or 0.
 	deputy uint64
-	// acking is set while an ack is being handled.
-	acking bool
+	// quiet is set while appends with no entries are of no use, unless they bring news that is wanted.
+	quiet bool
 	// Nothing that may take a while is tried again before these ticks.
 	changeAt, handoverAt int
 }
@@ -38,7 +42,8 @@ const (
 )
 
 type follower struct {
-	heardAt int
+	// heardAt is the tick of its last answer, and ackedAt that of the last in which it took entries.
+	heardAt, ackedAt int
 	// unfitAt is the last tick at which it was not fit to lead.
 	unfitAt  int
 	standing standing
@@ -64,7 +69,7 @@ func (g *Group) changeRole(leads bool) {
 			g.lead.start = p.Match + 1
 		}
 	})
-	g.lead.wanted = g.lead.start
+	g.lead.wanted, g.lead.floor = g.lead.start, g.lead.start
 	g.askReadAgain()
 	elections.Inc()
 	g.logger.Debug("leading", "term", g.raft.BasicStatus().GetTerm())
@@ -94,13 +99,16 @@ func (g *Group) dispatch(m *message) bool {
 	l, f := g.lead, g.follower(m.to)
 	// Raft announces each commit in a message of its own, which is also acked: half of all packets.
 	// Unless a read waits for the news, it can ride on the next append or heartbeat.
-	if l.deaf || l.acking && m.kind == pb.MsgApp && len(m.entries) == 0 && f.told >= min(l.wanted, m.commit) {
+	if l.deaf || l.quiet && m.kind == pb.MsgApp && len(m.entries) == 0 && f.told >= min(l.wanted, m.commit) {
 		return false
 	}
-	f.told = max(f.told, m.commit)
 	if m.kind == pb.MsgHeartbeat {
 		m.index, m.hint = g.follow.commit, g.follow.keep
+		if len(m.context) > 0 { // or the round that confirms a Glance would make it wait
+			m.commit = min(m.commit, max(g.apply.index, l.wanted))
+		}
 	}
+	f.told, l.told = max(f.told, m.commit), max(l.told, m.commit)
 	return true
 }
 
@@ -111,8 +119,11 @@ func (g *Group) toLeader(m *message) {
 		if g.state.Commit < l.start && len(g.members.voters) == 1 {
 			return
 		}
-		l.wanted = max(l.wanted, g.state.Commit)
+		if m.from != 0 {
+			l.wanted = max(l.wanted, g.state.Commit)
+		}
 	}
+	quiet := false
 	if m.term == g.state.Term && m.from != g.id && (m.kind == pb.MsgHeartbeatResp || m.kind == pb.MsgAppResp) {
 		f := g.follower(m.from)
 		f.heardAt = g.ticks
@@ -122,16 +133,20 @@ func (g *Group) toLeader(m *message) {
 			if m.hint != 0 {
 				g.raft.ReportUnreachable(uint64(m.from)) // makes Raft probe its log
 			}
+			// Raft follows this with an empty append, in case entries were lost. They are not, while acks keep coming.
+			quiet = g.ticks-f.ackedAt < retryTicks && g.progress(m.from).State == tracker.StateReplicate
 		case m.reject && m.index <= g.progress(m.from).Match:
 			g.renewTerm(m.from)
 			return
+		case !m.reject:
+			f.ackedAt = g.ticks
 		}
 	}
 	g.step(m.raft())
-	if m.kind == pb.MsgAppResp && !m.reject {
-		l.acking = true
+	if quiet || m.kind == pb.MsgAppResp && !m.reject {
+		l.quiet = true
 		g.pump()
-		l.acking = false
+		l.quiet = false
 	}
 }
 

@@ -2,13 +2,8 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/refusal"
@@ -20,18 +15,6 @@ type proposal struct {
 	done   chan struct{}
 	result []byte
 	err    error
-}
-
-// reads lets all the reads that arrive during one round of heartbeats share the next.
-type reads struct {
-	asked, next *read
-	askedAt     int
-}
-
-type read struct {
-	id    uint64
-	done  chan struct{}
-	index uint64
 }
 
 func (g *Group) unavailable(why string) error {
@@ -117,90 +100,6 @@ func (g *Group) admit(bytes int) error {
 		return refusal.New(refusal.Overloaded, "%s is taking in more than it can save", placement.GroupName(g.number))
 	}
 	return nil
-}
-
-// Barrier returns the machine once it has applied all that was committed before the call, and that index.
-// The leader proves with a round of heartbeats that it still leads, so no clock is trusted.
-func (g *Group) Barrier(ctx context.Context) (Machine, uint64, error) {
-	var r *read
-	err := g.request(func() error {
-		if g.raft == nil {
-			return g.unavailable(g.recovery.waiting)
-		}
-		if g.reads.next == nil {
-			g.reads.next = &read{id: rand.Uint64(), done: make(chan struct{})}
-		}
-		r = g.reads.next
-		g.askRead()
-		return nil
-	})
-	if err == nil {
-		err = g.wait(ctx, r.done, "cannot reach a leader with a majority")
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	machine, err := g.Reach(ctx, r.index)
-	return machine, r.index, err
-}
-
-// askRead starts the next round, or repeats one that may have been lost.
-func (g *Group) askRead() {
-	r := &g.reads
-	if r.asked != nil && g.ticks-r.askedAt < heartbeatTicks {
-		return
-	}
-	if r.asked == nil {
-		r.asked, r.next = r.next, nil
-	}
-	if r.asked != nil {
-		r.askedAt = g.ticks
-		g.receive(&message{kind: pb.MsgReadIndex, entries: []*pb.Entry{{Data: binary.LittleEndian.AppendUint64(nil, r.asked.id)}}})
-	}
-}
-
-// askReadAgain does not wait for an answer from a leader that has been replaced.
-func (g *Group) askReadAgain() {
-	g.reads.askedAt = g.ticks - heartbeatTicks
-	g.askRead()
-}
-
-func (g *Group) answerRead(state raft.ReadState) {
-	if r := g.reads.asked; r != nil && len(state.RequestCtx) == 8 && binary.LittleEndian.Uint64(state.RequestCtx) == r.id {
-		r.index, g.reads.asked = state.Index, nil
-		close(r.done)
-		g.askRead()
-	}
-}
-
-// Reach returns the machine once it has applied index, which must be committed.
-func (g *Group) Reach(ctx context.Context, index uint64) (Machine, error) {
-	for {
-		var machine Machine
-		var reached <-chan struct{}
-		err := g.request(func() error {
-			switch a := &g.apply; {
-			case a.machine != nil && a.index >= index:
-				machine = a.machine
-			case a.machine == nil && a.tried:
-				return g.unavailable("is being rebuilt")
-			default:
-				reached = a.notifyAt(index)
-				if index > g.state.Commit && g.reads.asked == nil && g.raft != nil {
-					// The leader is in no hurry to announce commits, unless a read asks.
-					g.reads.next = &read{id: rand.Uint64(), done: make(chan struct{})}
-					g.askRead()
-				}
-			}
-			return nil
-		})
-		if machine != nil || err != nil {
-			return machine, err
-		}
-		if err := g.wait(ctx, reached, "is behind"); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // State is a replica's account of itself.

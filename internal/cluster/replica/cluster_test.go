@@ -55,6 +55,7 @@ type cluster struct {
 
 	mu     sync.Mutex
 	acked  map[uint32][]string
+	shown  map[uint32]int // the most items that a read has given
 	serial int
 }
 
@@ -82,7 +83,7 @@ func must[T any](value T, err error) T {
 
 // newCluster starts the founders, and waits until they are ready.
 func newCluster(t testing.TB, founders, shards int, tune func(*node, *replica.Config)) *cluster {
-	c := &cluster{t: t, shards: shards, tune: tune, acked: map[uint32][]string{}}
+	c := &cluster{t: t, shards: shards, tune: tune, acked: map[uint32][]string{}, shown: map[uint32]int{}}
 	c.net = &network{listening: map[string]string{}, cut: map[[2]string]bool{}}
 	for range founders {
 		c.seeds = append(c.seeds, c.newNode().name)
@@ -276,26 +277,6 @@ func (c *cluster) load() (stop func()) {
 	}
 	c.t.Cleanup(stop)
 	return stop
-}
-
-// read returns a replica's items behind a barrier, and fails the test if they lack one that was acknowledged before.
-func (c *cluster) read(ctx context.Context, host *replica.Host, shard uint32) ([]string, error) {
-	c.mu.Lock()
-	acked := slices.Clone(c.acked[shard])
-	c.mu.Unlock()
-	machine, _, err := host.Barrier(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
-	items := machine.(*list).items()
-	sorted := slices.Sorted(slices.Values(items))
-	for _, item := range acked {
-		if _, ok := slices.BinarySearch(sorted, item); !ok {
-			c.t.Errorf("shard %d lacks %s, which was acknowledged", shard, item)
-			break
-		}
-	}
-	return items, nil
 }
 
 // verify checks that every running copy holds all that was acknowledged, in the same order.

@@ -166,6 +166,15 @@ func (c *Client) Nodes() []Node {
 // ClockTrusted reports whether this process's wall clock agrees with most nodes' and has not just jumped.
 func (c *Client) ClockTrusted() bool { return c.clock.Trusted() }
 
+// TrustedNow returns the time in Unix ms, or 0 if the clock is not trusted.
+func (c *Client) TrustedNow() int64 {
+	// The clock is read before it is judged, so that a jump in between is noticed.
+	if now := c.config.Now().UnixMilli(); c.ClockTrusted() {
+		return now
+	}
+	return 0
+}
+
 // ClockSteadyFor returns for how long this process's wall clock has not jumped.
 func (c *Client) ClockSteadyFor() time.Duration { return c.clock.SteadyFor() }
 
