@@ -34,7 +34,7 @@ func (a *Answer) census(q *Question, lane Lane) error {
 		return err
 	}
 	a.Census = timeline.NewCensus(grid)
-	window.CountSteps(sets, grid.From, grid.Step, a.Census.Reports)
+	window.CountSteps(window.CountsOf(sets), grid.From, grid.Step, a.Census.Reports)
 	r, now := lane.Roster(), lane.Now()
 	for slot := range uint32(r.Len()) {
 		s, l, stay := r.Session(slot), lane.Ledger(slot), stayAt(lane, slot)

@@ -1,12 +1,9 @@
 package window
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"maps"
-	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
 )
@@ -25,99 +22,39 @@ var (
 
 // sections are the parts of a decoded set that most questions do not need.
 type sections struct {
-	arrivals, watched, trouble []byte
-	size                       int
+	arrivals []byte
+	size     int
 }
 
 // AppendBinary appends the set in the format of docs/formats/windows.md.
 func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
+	dst = s.appendCounts(dst)
 	start := len(dst)
-	dst = appendSpan(appendSpan(append(dst, formatVersion), s.ends), s.told)
-	dst = binary.AppendUvarint(dst, uint64(len(s.streams)))
-	for _, stream := range s.streams {
-		dst = append(appendBytes(appendBytes(dst, stream.From), stream.Track), byte(stream.Kind))
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(s.relays)))
-	for _, relay := range s.relays {
-		dst = appendBytes(dst, relay)
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(s.shapes)))
-	for i := range s.shapes {
-		dst = s.shapes[i].append(dst)
-	}
-	parts := s.sealed
-	if parts == nil {
-		parts = s.seal()
-	}
-	dst = s.hurts.append(s.marks.append(s.watching.append(dst)))
-	for _, part := range parts.list() {
-		dst = appendBytes(dst, *part)
+	dst = s.hurts.append(s.marks.append(s.watching.append(appendSpan(dst, s.told))))
+	if s.sealed != nil {
+		dst = appendBytes(dst, s.sealed.arrivals)
+	} else {
+		dst = appendBytes(dst, s.open.arrivals.append(nil))
 	}
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli)), nil
 }
 
-func (p *sections) list() []*[]byte {
-	return []*[]byte{&p.arrivals, &p.watched, &p.trouble}
-}
-
-func (s *Set) seal() *sections {
-	p := s.open.tallies((*tally).append)
-	p.arrivals = s.open.arrivals.append(nil)
-	return p
-}
-
-// tallies writes the sections that hold each shape's time watched and each line's trouble.
-func (b *builder) tallies(write func(t *tally, column []byte) []byte) *sections {
-	p := new(sections)
-	var column []byte
-	for _, t := range b.watched {
-		column = write(t, column[:0])
-		p.watched = appendBytes(p.watched, column)
-	}
-	lines := slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
-		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
-	})
-	for _, l := range lines {
-		column = write(b.lines[l], column[:0])
-		p.trouble = appendBytes(binary.AppendUvarint(binary.AppendUvarint(p.trouble, uint64(l.stream)), uint64(l.relay)), column)
-	}
-	return p
-}
-
 // Decode reads a set's names, and leaves the rest until a question needs it. It keeps b.
 func Decode(b []byte) (*Set, error) {
-	if len(b) > 0 && b[0] != formatVersion {
-		return nil, ErrVersion
+	counts, err := DecodeCounts(b)
+	if err != nil {
+		return nil, err
 	}
-	end := len(b) - crc32.Size
-	if end < 1 || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
+	start, end := CountsSize(b), len(b)-crc32.Size
+	if end < start || crc32.Checksum(b[start:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return nil, ErrDamaged
 	}
-	r := reader{data: b[1:end]}
-	s := &Set{ends: r.span(), told: r.span(), sealed: &sections{size: len(b)}}
-	s.streams = make([]Stream, r.count())
-	for i := range s.streams {
-		s.streams[i] = r.stream()
-	}
-	s.relays = make([]string, r.count())
-	for i := range s.relays {
-		s.relays[i] = string(r.bytes())
-	}
-	s.shapes = make([]shape, r.count())
-	for i := range s.shapes {
-		head := r.below(2 * len(s.relays))
-		sh := shape{relay: head >> 1, sends: head&1 != 0, streams: make([]uint32, r.count())}
-		for j := range sh.streams {
-			sh.streams[j] = r.below(len(s.streams))
-		}
-		s.shapes[i] = sh
-	}
+	r := reader{data: b[start:end]}
+	s := &Set{Counts: *counts, told: r.span(), sealed: &sections{size: len(b)}}
 	s.watching.read(&r, len(s.shapes))
 	s.marks.read(&r, len(s.streams))
 	s.hurts.read(&r, len(s.streams))
-	for _, part := range s.sealed.list() {
-		*part = r.bytes()
-	}
+	s.sealed.arrivals = r.bytes()
 	if r.failed || r.more() {
 		return nil, ErrDamaged
 	}

@@ -21,25 +21,6 @@ func Count(sets []*Set, span clock.Span) int {
 	return n
 }
 
-// CountSteps adds to each count the sets' reports that end in its step. From and step are whole seconds, in ms.
-func CountSteps(sets []*Set, from, step int64, counts []int) {
-	span := clock.Span{From: from, To: from + step*int64(len(counts))}
-	add := func(second int64, reports int) {
-		if span.Contains(second * 1000) {
-			counts[(second*1000-from)/step] += reports
-		}
-	}
-	for _, s := range within(sets, span) {
-		if s.sealed != nil {
-			eachSecond(s.sealed.arrivals, func(second int64, reports int, _ []byte) { add(second, reports) })
-			continue
-		}
-		for second, ends := range s.open.arrivals.seconds {
-			add(second, len(*ends))
-		}
-	}
-}
-
 // secondOf rounds down, also before 1970, where a wild clock can place a report.
 func secondOf(ms int64) int64 {
 	if ms < 0 {

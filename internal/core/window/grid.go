@@ -45,7 +45,8 @@ func (g *Grid) Origin() int64 { return secondOf(g.Span.From) * 1000 }
 
 func (g *Grid) seconds() (first, end int64) { return secondOf(g.Span.From), secondOf(g.Span.To + 999) }
 
-func (g *Grid) reads() clock.Span {
+// Reads returns the span of report ends that the answer depends on.
+func (g *Grid) Reads() clock.Span {
 	first, end := g.seconds()
 	return clock.Span{From: first * 1000, To: end*1000 + Reach}
 }

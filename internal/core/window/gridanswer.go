@@ -22,7 +22,7 @@ type label string
 func labelOf(relay string, streams ...Stream) label {
 	b := appendBytes(make([]byte, 0, 128), relay)
 	for _, s := range streams {
-		b = append(appendBytes(appendBytes(b, s.From), s.Track), byte(s.Kind))
+		b = s.append(b)
 	}
 	return label(b)
 }
@@ -32,6 +32,10 @@ func (l label) each(visit func(relay string, s Stream)) {
 	for relay := string(r.bytes()); r.more(); {
 		visit(relay, r.stream())
 	}
+}
+
+func (s Stream) append(dst []byte) []byte {
+	return append(appendBytes(appendBytes(dst, s.From), s.Track), byte(s.Kind))
 }
 
 func (r *reader) stream() Stream {
@@ -47,13 +51,12 @@ func (a *GridAnswer) add(l label, columns ...[]byte) {
 
 // NewGridAnswer returns the answer that has these series.
 func NewGridAnswer(series []Series) (a GridAnswer) {
+	var w sparseWriter
 	for _, s := range series {
-		var column []byte
-		var previous int64
 		for _, c := range s.Cells {
-			column, previous = appendEntry(column, c.Step-previous, &amounts{c.WatchedMs, c.HitMs, c.QuietMs, c.LostMs}), c.Step
+			w.put(c.Step, &amounts{c.WatchedMs, c.HitMs, c.QuietMs, c.LostMs})
 		}
-		a.add(labelOf(s.Relay, s.Stream), column)
+		a.add(labelOf(s.Relay, s.Stream), slices.Clone(w.finish()))
 	}
 	return a
 }
@@ -64,32 +67,33 @@ func (a *GridAnswer) merge(b *GridAnswer) {
 	}
 }
 
-func (a *GridAnswer) addUp(visit func(label, *total)) {
-	sum := spareTotals.Get().(*total)
-	for _, l := range slices.Sorted(maps.Keys(a.columns)) {
-		for _, column := range a.columns[l] {
-			sum.add(column, bySteps)
-		}
-		visit(l, sum)
-	}
-	spareTotals.Put(sum)
-}
-
 // spread returns the same answer with one stream in each label.
 func (a *GridAnswer) spread() (lines GridAnswer) {
-	a.addUp(func(l label, sum *total) {
-		column := sum.appendColumn(nil)
-		l.each(func(relay string, s Stream) { lines.add(labelOf(relay, s), column) })
-	})
+	sum := spareTotals.Get().(*total)
+	for l, columns := range a.columns {
+		var spread []label
+		l.each(func(relay string, s Stream) { spread = append(spread, labelOf(relay, s)) })
+		if len(spread) > 1 && len(columns) > 1 {
+			sum.addAll(columns)
+			columns = [][]byte{sum.appendColumn(nil)}
+		}
+		for _, line := range spread {
+			lines.add(line, columns...)
+		}
+	}
+	spareTotals.Put(sum)
 	return lines
 }
 
 // Series works out the series, by stream and then relay.
 func (a *GridAnswer) Series() (series []Series) {
-	lines := a.spread()
-	lines.addUp(func(l label, sum *total) {
-		l.each(func(relay string, s Stream) { series = append(series, Series{s, relay, sum.cells()}) })
-	})
+	lines, sum := a.spread(), spareTotals.Get().(*total)
+	for l, columns := range lines.columns {
+		sum.addAll(columns)
+		cells := sum.cells()
+		l.each(func(relay string, s Stream) { series = append(series, Series{s, relay, cells}) })
+	}
+	spareTotals.Put(sum)
 	sortBy(series, func(a, b *Series) int { return cmp.Or(a.Compare(b.Stream), cmp.Compare(a.Relay, b.Relay)) })
 	return series
 }
@@ -107,10 +111,18 @@ func (a GridAnswer) MarshalBinary() (out []byte, _ error) {
 		a = a.spread()
 	}
 	var column []byte
-	a.addUp(func(l label, sum *total) {
-		column = sum.appendColumn(column[:0])
-		out = appendBytes(appendBytes(out, string(l)), column)
-	})
+	sum := spareTotals.Get().(*total)
+	for _, l := range slices.Sorted(maps.Keys(a.columns)) {
+		out = appendBytes(out, string(l))
+		if columns := a.columns[l]; len(columns) == 1 {
+			out = appendBytes(out, columns[0])
+		} else {
+			sum.addAll(columns)
+			column = sum.appendColumn(column[:0])
+			out = appendBytes(out, column)
+		}
+	}
+	spareTotals.Put(sum)
 	return out, nil
 }
 

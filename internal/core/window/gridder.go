@@ -41,7 +41,8 @@ var spareHeaps = sync.Pool{New: func() any { return new(heap) }}
 // unwanted stands for a stream that the grid leaves out.
 const unwanted = ^uint32(0)
 
-func (g *Grid) ask(sets []*Set) GridAnswer {
+// Ask answers from the counts of one lane, which must hold every report that ends in g.Reads().
+func (g *Grid) Ask(sets []*Counts) GridAnswer {
 	if len(sets) == 0 {
 		return GridAnswer{}
 	}
@@ -54,12 +55,14 @@ func (g *Grid) ask(sets []*Set) GridAnswer {
 	b.step, b.tallies = max(1, g.StepSeconds), b.tallies[:0]
 	b.end = min(b.end, b.first+maxSteps*b.step)
 	for _, s := range sets {
-		b.addSet(s)
+		if s.ends.Overlaps(g.Reads()) {
+			b.addSet(s)
+		}
 	}
 	return b.answer()
 }
 
-func (b *gridder) addSet(s *Set) {
+func (b *gridder) addSet(s *Counts) {
 	streams, relays := make([]uint32, len(s.streams)), make([]uint32, len(s.relays))
 	for i, stream := range s.streams {
 		if streams[i] = unwanted; len(b.From) == 0 || slices.Contains(b.From, stream.From) {
@@ -69,11 +72,7 @@ func (b *gridder) addSet(s *Set) {
 	for i, relay := range s.relays {
 		relays[i] = intern(b.relayID, &b.relays, relay)
 	}
-	parts := s.sealed
-	if parts == nil {
-		first, last := max(b.first, secondOf(s.ends.From-Reach)), min(b.end-1, secondOf(s.ends.To))
-		parts = s.open.tallies(func(t *tally, column []byte) []byte { return t.appendPart(column, first, last) })
-	}
+	parts := s.tallies(b.first, b.end)
 
 	var own shape
 	var key []byte

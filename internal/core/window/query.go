@@ -39,7 +39,7 @@ type Answer struct {
 func (q *Query) Reads() clock.Span {
 	var ends clock.Span
 	for i := range q.Grids {
-		ends = ends.Cover(q.Grids[i].reads())
+		ends = ends.Cover(q.Grids[i].Reads())
 	}
 	for i := range q.Probes {
 		ends = ends.Cover(q.Probes[i].reads())
@@ -54,7 +54,7 @@ func (q *Query) Reads() clock.Span {
 func Ask(q *Query, r *roster.Roster, sets []*Set) *Answer {
 	a := &Answer{}
 	for i := range q.Grids {
-		a.Grids = append(a.Grids, q.Grids[i].ask(within(sets, q.Grids[i].reads())))
+		a.Grids = append(a.Grids, q.Grids[i].Ask(CountsOf(sets)))
 	}
 	for i := range q.Probes {
 		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets))

@@ -34,19 +34,16 @@ const (
 
 // Set is the windows of some of a lane's reports. Reads may run together, but not with Add.
 type Set struct {
-	// ends covers the reports' ends, and told covers all the time that they tell of.
-	ends, told clock.Span
-	streams    []Stream
-	relays     []string
-	shapes     []shape
+	Counts
+	// told covers all the time that the reports tell of.
+	told clock.Span
 
 	// watching says when each session reported, and in which shape; marks, when a stream of its had a sign.
 	// Under heavy loss a stream is Hurt and Lossy by turns. Probes do not care which, so marks has both as
 	// Lossy, which joins them into one stretch, and hurts has the Hurt ones again.
 	watching, marks, hurts stretches
 
-	// A set is either being built, or was decoded and reads its sections when they are needed.
-	open   *builder
+	// sealed is set if the set was decoded. It reads its sections when they are needed.
 	sealed *sections
 }
 
@@ -96,10 +93,10 @@ type reading struct {
 
 // NewSet returns an empty set.
 func NewSet() *Set {
-	return &Set{open: &builder{
+	return &Set{Counts: Counts{open: &builder{
 		plans: map[*report.Layout]*plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
 		shapeID: map[string]uint32{}, lines: map[line]*tally{},
-	}}
+	}}}
 }
 
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
@@ -270,9 +267,11 @@ func (sh *shape) append(dst []byte) []byte {
 	return dst
 }
 
+// These are about what a name and a page of a tally take in memory.
+const nameBytes, pageBytes = 96, 320
+
 // Bytes estimates the set's memory, with every section decoded.
 func (s *Set) Bytes() int {
-	const nameBytes, pageBytes = 96, 320
 	n := nameBytes*(len(s.streams)+len(s.relays)+len(s.shapes)) + s.watching.bytes() + s.marks.bytes() + s.hurts.bytes()
 	if s.sealed != nil {
 		return n + s.sealed.size

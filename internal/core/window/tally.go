@@ -1,7 +1,6 @@
 package window
 
 import (
-	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
@@ -78,38 +77,20 @@ func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, 
 	b.spread(t.trouble, interval, rates)
 }
 
-// each visits the seconds that have amounts, in order.
-func (t *tally) each(visit func(second int64, a *amounts)) {
-	for _, page := range slices.Sorted(maps.Keys(t.pages)) {
-		for i := range t.pages[page] {
-			if a := &t.pages[page][i]; *a != (amounts{}) {
-				visit(page<<pageShift+int64(i), a)
-			}
+// column writes the tally by second. It may leave out the seconds before first and from end on.
+func (t *tally) column(w *sparseWriter, first, end int64) []byte {
+	numbers := make([]int64, 0, 32)
+	for number := range t.pages {
+		if first>>pageShift <= number && number <= end>>pageShift {
+			numbers = append(numbers, number)
 		}
 	}
-}
-
-// append writes the tally as a column by second.
-func (t *tally) append(column []byte) []byte {
-	var previous int64
-	t.each(func(second int64, a *amounts) { column, previous = appendEntry(column, second-previous, a), second })
-	return column
-}
-
-// appendPart is append for a question, which may leave out the seconds before first and after last.
-func (t *tally) appendPart(column []byte, first, last int64) []byte {
-	if (last-first)>>pageShift > int64(len(t.pages)) {
-		// A wild timestamp makes a set's span far wider than its pages.
-		return t.append(column)
-	}
-	var previous int64
-	for at := first >> pageShift; at <= last>>pageShift; at++ {
-		page := t.pages[at]
-		for i := 0; page != nil && i < pageSeconds; i++ {
-			if second := at<<pageShift + int64(i); page[i] != (amounts{}) {
-				column, previous = appendEntry(column, second-previous, &page[i]), second
-			}
+	slices.Sort(numbers)
+	for _, number := range numbers {
+		page := t.pages[number]
+		for i := range page {
+			w.put(number<<pageShift+int64(i), &page[i])
 		}
 	}
-	return column
+	return w.finish()
 }

@@ -7,25 +7,6 @@ import (
 	"sync"
 )
 
-// A column is amounts by second or by step, in order, as bytes. Each entry is its distance from the
-// one before with a bit for each amount that is not zero, and then those amounts. Tallies are
-// stored so and grids travel so, as a keynote's grid has millions of cells and most are mostly zero.
-func appendEntry(column []byte, distance int64, a *amounts) []byte {
-	head := distance << len(a)
-	for i, v := range a {
-		if v != 0 {
-			head |= 1 << i
-		}
-	}
-	column = binary.AppendVarint(column, head)
-	for _, v := range a {
-		if v != 0 {
-			column = binary.AppendUvarint(column, uint64(v))
-		}
-	}
-	return column
-}
-
 // maxSteps bounds a total's memory. The desk's longest grid has a seventieth of it.
 const maxSteps = 1 << 20
 
@@ -34,65 +15,112 @@ type scale struct{ first, end, step int64 }
 
 var bySteps = scale{0, maxSteps, 1}
 
-// total adds columns up, step by step. Only the steps from low up to high can be other than zero.
+// quotients[d][n] is n/d, which spares a division for each value.
+var quotients = func() (table [leafSize + 1][2 * leafSize]uint8) {
+	for d := 1; d < len(table); d++ {
+		for n := range table[d] {
+			table[d][n] = uint8(n / d)
+		}
+	}
+	return table
+}()
+
+// total adds columns up, step by step. Only the steps from low up to high, of the amounts that are used, can be other than zero.
 type total struct {
-	steps     []amounts
+	steps     [len(amounts{})][]int64
 	low, high int
+	used      uint8
+	// These are scratch.
+	in  packed
+	out leaf
 }
 
 var spareTotals = sync.Pool{New: func() any { return &total{low: maxSteps} }}
 
-// add is most of a timeline's CPU, so it keeps its place in the column in a register.
 func (t *total) add(column []byte, s scale) {
-	var outside amounts
-	steps, low, high := t.steps, t.low, t.high
-	position, length := -s.first, uint64(max(0, s.end-s.first))
-	for at := 0; at < len(column); {
-		var code uint64
-		code, at = uvarintAt(column, at)
-		head := unzigzag(code)
-		sum := &outside
-		if position += head >> len(outside); uint64(position) < length {
-			step := int(position)
-			if s.step > 1 {
-				step = int(position / s.step)
-			}
-			if step >= len(steps) {
-				steps = append(steps, make([]amounts, step+1-len(steps))...)
-				t.steps = steps
-			}
-			sum, low, high = &steps[step], min(low, step), max(high, step+1)
-		}
-		for present := uint8(head) & (1<<len(outside) - 1); present != 0; present &= present - 1 {
-			code, at = uvarintAt(column, at)
-			sum[bits.TrailingZeros8(present)%len(sum)] += int64(code)
+	for r := (columnReader{reader: reader{data: column}}); r.next(); {
+		if r.first < s.end && r.first > s.first-leafSize {
+			t.addStrip(&r.strip, s)
 		}
 	}
-	t.low, t.high = low, high
 }
 
-// drain visits the steps that have amounts, in order, and leaves the total empty.
-func (t *total) drain(visit func(step int64, a *amounts)) {
-	for step := t.low; step < t.high; step++ {
-		if a := &t.steps[step]; a[0]|a[1]|a[2]|a[3] != 0 {
-			visit(int64(step), a)
-			*a = amounts{}
+// addAll adds columns that are by step.
+func (t *total) addAll(columns [][]byte) {
+	for _, column := range columns {
+		t.add(column, bySteps)
+	}
+}
+
+// addStrip is most of a timeline's CPU.
+func (t *total) addStrip(p *strip, s scale) {
+	skipped, kept := uint(max(0, s.first-p.first)), uint(min(leafSize, s.end-p.first))
+	bit := uint(bits.OnesCount32(p.bitmap&(1<<skipped-1))) * p.width
+	bitmap := uint32(uint64(p.bitmap)&(1<<kept-1)) >> skipped
+	if bitmap == 0 {
+		return
+	}
+	step, into := p.first+int64(skipped)-s.first, int64(0)
+	if s.step > 1 {
+		// A step that is longer than a leaf ends within it once at most, as would one of a leaf's length.
+		step, into = step/s.step, max(0, step%s.step-max(0, s.step-leafSize))
+	}
+	ahead := (*[leafSize]uint8)(quotients[min(s.step, leafSize)][into:])
+	t.reach(int(step), int(step)+int(ahead[bits.Len32(bitmap)-1])+1)
+	t.used |= 1 << p.amount
+	copy(t.in[:], p.bits)
+	sums, least, width, mask := (*[leafSize]int64)(t.steps[p.amount][step:]), p.least, p.width, uint64(1)<<p.width-1
+	for ; bitmap != 0; bitmap &= bitmap - 1 {
+		value := binary.LittleEndian.Uint64(t.in[uint8(bit>>3):]) >> (bit & 7) & mask
+		sums[ahead[bits.TrailingZeros32(bitmap)%leafSize]%leafSize] += least + int64(value)
+		bit += width
+	}
+}
+
+// reach makes room for some steps, and for a leaf after them.
+func (t *total) reach(low, high int) {
+	t.low, t.high = min(t.low, low), max(t.high, high)
+	if lacking := high + leafSize - len(t.steps[0]); lacking > 0 {
+		for i := range t.steps {
+			t.steps[i] = append(t.steps[i], make([]int64, lacking)...)
 		}
 	}
-	t.low, t.high = maxSteps, 0
 }
 
+func (t *total) empty() {
+	for i, steps := range t.steps {
+		if t.used>>i&1 != 0 {
+			clear(steps[t.low:t.high])
+		}
+	}
+	t.low, t.high, t.used = maxSteps, 0, 0
+}
+
+// appendColumn writes the total, and leaves it empty.
 func (t *total) appendColumn(column []byte) []byte {
-	var previous int64
-	t.drain(func(step int64, a *amounts) { column, previous = appendEntry(column, step-previous, a), step })
-	return column
+	w := columnWriter{column: column}
+	for number := t.low >> leafShift; number<<leafShift < t.high; number++ {
+		for i, steps := range t.steps {
+			if t.used>>i&1 != 0 {
+				t.out[i] = [leafSize]int64(steps[number<<leafShift:])
+			}
+		}
+		w.write(int64(number), &t.out, t.used)
+	}
+	t.empty()
+	return w.column
 }
 
+// cells returns the steps that have amounts, and leaves the total empty.
 func (t *total) cells() []Cell {
 	cells := slices.Grow([]Cell(nil), max(0, min(t.high-t.low, usualSteps)))
-	t.drain(func(step int64, a *amounts) {
-		cells = append(cells, Cell{step, a[watchedMs], a[hitMs], a[quietMs], a[lostMs]})
-	})
+	watched, hit, quiet, lost := t.steps[watchedMs], t.steps[hitMs], t.steps[quietMs], t.steps[lostMs]
+	for step := t.low; step < t.high; step++ {
+		if watched[step]|hit[step]|quiet[step]|lost[step] != 0 {
+			cells = append(cells, Cell{int64(step), watched[step], hit[step], quiet[step], lost[step]})
+		}
+	}
+	t.empty()
 	return cells
 }
 

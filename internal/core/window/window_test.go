@@ -203,7 +203,7 @@ func TestCountStepsAgreesWithCount(t *testing.T) {
 	sets := []*Set{open, sealed(t, open)}
 	const from, step = epoch + 12_000, 3000
 	counts := make([]int, 15)
-	CountSteps(sets, from, step, counts)
+	CountSteps(CountsOf(sets), from, step, counts)
 	for i, got := range counts {
 		if want := Count(sets, clock.Span{From: from + int64(i)*step, To: from + int64(i+1)*step}); got != want {
 			t.Errorf("step %d has %d reports, want %d", i, got, want)
@@ -301,7 +301,7 @@ func TestHostileReportsCostNoMoreThanTheirSize(t *testing.T) {
 		t.Errorf("%d bytes of reports take %d in memory and %d stored", input, memory, len(stored))
 	}
 	everything := Grid{Span: clock.Span{From: -1e14, To: 1e14}, StepSeconds: 1e9}
-	answer := everything.ask(lane.sets)
+	answer := everything.Ask(CountsOf(lane.sets))
 	if got := len(overTheWire(t, &answer).Series()); got != 200*report.MaxTracks {
 		t.Errorf("the grid has %d series", got)
 	}
@@ -346,11 +346,14 @@ func FuzzDecode(f *testing.F) {
 	lane, q := laneOf(f, randomEntries(dice)), randomQuery(dice)
 	for _, set := range []*Set{NewSet(), lane.sets[0], laneOf(f, viewer("v", "#-?#")).sets[0]} {
 		b, _ := set.AppendBinary(nil)
-		f.Add(b[:len(b)-crc32.Size])
+		f.Add(b[countsHeadBytes:CountsSize(b)-crc32.Size], b[CountsSize(b):len(b)-crc32.Size])
 	}
-	f.Fuzz(func(t *testing.T, b []byte) {
-		b = binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
-		set, err := Decode(b)
+	checked := func(b []byte) []byte {
+		return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
+	}
+	f.Fuzz(func(t *testing.T, counts, rest []byte) {
+		head := binary.LittleEndian.AppendUint32([]byte{formatVersion}, uint32(countsHeadBytes+len(counts)+crc32.Size))
+		set, err := Decode(append(checked(append(head, counts...)), checked(rest)...))
 		if err != nil {
 			return
 		}
