@@ -59,21 +59,6 @@ func (s *Store) Blocks(lane uint64, ends clock.Span) ([]Block, error) {
 	return blocks, nil
 }
 
-// Summary returns the summary that was stored with the block, and nil if it was empty.
-func (s *Store) Summary(b Block) (summary []byte, err error) {
-	err = s.withBlock(b, func(r *blockReader) error {
-		content, err := r.Slice(r.rowBytes, r.contentBytes())
-		if err != nil {
-			return err
-		}
-		if summary, err = parseSummary(content); err != nil {
-			return r.damaged(err)
-		}
-		return nil
-	})
-	return summary, err
-}
-
 // Read visits the block's reports of the given slots, or of all if slots is nil:
 // by slot, and each session's in the order in which they were added.
 func (s *Store) Read(b Block, slots []uint32, visit func(*Entry) error) error {

@@ -48,6 +48,8 @@ type (
 	Series = column.Series
 	// Entry is one report that was read.
 	Entry = column.Entry
+	// Source gives parts of a summary.
+	Source = column.Source
 )
 
 // Options are the settings of a store. The zero value is right for a node.

@@ -74,6 +74,30 @@ func TestSummariesOfEverySizeComeBack(t *testing.T) {
 	expect(t, s, want)
 }
 
+func TestPartsOfASummaryComeBack(t *testing.T) {
+	s, random := open(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+	summaries := []string{"", strings.Repeat("abc", 5000), noise(random, 200_000)}
+	c := begin(s, empty())
+	for lane, summary := range summaries {
+		c.add(t, uint64(lane), stretch(1), summary)
+	}
+	c.finish(t)
+	for lane, want := range summaries {
+		blocks, err := s.Blocks(uint64(lane), clock.Always)
+		must(t, err)
+		must(t, s.ReadSummary(blocks[0], func(parts history.Source) error {
+			for range 50 {
+				to := random.IntN(len(want) + 1)
+				from := random.IntN(to + 1)
+				if got, err := parts.Slice(from, to); err != nil || string(got) != want[from:to] || parts.Size() != len(want) {
+					t.Errorf("bytes %d to %d of %d differ: %v", from, to, len(want), err)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
 func TestMisuseIsRefused(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	want := fill(t, s, empty(), 2)

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"example.com/freezeframe/internal/storage/column"
 )
 
 // maxPackedSummary is the size above which a summary is stored as it is. Only the
@@ -43,14 +45,50 @@ func appendSummary(dst, summary []byte) []byte {
 	return append(append(dst, summaryPlain), summary...)
 }
 
-func parseSummary(b []byte) ([]byte, error) {
-	switch {
-	case len(b) == 0:
-		return nil, nil
-	case b[0] == summaryPlain:
-		return b[1:], nil
-	case b[0] == summaryPacked:
-		return unpacker().DecodeAll(b[1:], nil)
-	}
-	return nil, errors.New("the summary has an unknown coding")
+// Summary returns the summary that was stored with the block, and nil if it was empty.
+func (s *Store) Summary(b Block) (summary []byte, err error) {
+	err = s.ReadSummary(b, func(parts Source) error {
+		summary, err = parts.Slice(0, parts.Size())
+		return err
+	})
+	return summary, err
+}
+
+// ReadSummary lets read take parts of the block's summary, which is empty if it has none. Of a
+// large one, only the pages of those parts are read. The parts may be kept, but the Source may not.
+func (s *Store) ReadSummary(b Block, read func(Source) error) error {
+	return s.withBlock(b, func(r *blockReader) error {
+		if r.summaryBytes == 0 {
+			return read(column.Bytes(nil))
+		}
+		coding, err := r.Slice(r.rowBytes, r.rowBytes+1)
+		if err != nil {
+			return err
+		}
+		stored := summaryParts{r}
+		if coding[0] == summaryPlain {
+			return read(stored)
+		} else if coding[0] != summaryPacked {
+			return r.damaged(errors.New("the summary has an unknown coding"))
+		}
+		packed, err := stored.Slice(0, stored.Size())
+		if err != nil {
+			return err
+		}
+		plain, err := unpacker().DecodeAll(packed, nil)
+		if err != nil {
+			return r.damaged(err)
+		}
+		return read(column.Bytes(plain))
+	})
+}
+
+// summaryParts is what follows a summary's first byte.
+type summaryParts struct{ block *blockReader }
+
+func (p summaryParts) Size() int { return p.block.summaryBytes - 1 }
+
+func (p summaryParts) Slice(from, to int) ([]byte, error) {
+	start := p.block.rowBytes + 1
+	return p.block.Slice(start+from, start+to)
 }
