@@ -1,9 +1,9 @@
 // Package column codes the reports of one lane and stretch of time as a block,
 // without loss. docs/formats/history.md describes the bytes.
 //
-// Each session's reports are coded apart, column by column, so that one session
-// can be read without the rest. A block holds no code tables, because most
-// rooms are too small to pay for them: a column names one of a fixed family.
+// Each value is predicted, and what the prediction misses is range-coded with odds that
+// are learnt on the way. Learning starts afresh on each page of a few dozen sessions, so
+// that one session can be read without the rest of the block.
 // A block holds no checksum either. That is left to whoever stores it.
 package column
 
@@ -17,10 +17,11 @@ import (
 const (
 	version = 1
 
-	// pieceRows bounds the memory that decoding needs. A longer series is cut into pieces.
-	pieceRows = 256
-	// piecesPerPage and layoutsPerPage bound what is read beside the session that was asked for.
-	piecesPerPage  = 64
+	// pieceRows lets one word hold a bit for each row. A longer series is cut into pieces.
+	pieceRows = 64
+	// A page is closed once it has pageCells values, about 32 sessions of six tracks for 30 s. With
+	// layoutsPerPage, it bounds what is read beside the session that was asked for.
+	pageCells      = 46_000
 	layoutsPerPage = 64
 )
 
@@ -61,5 +62,3 @@ func sized[T any](s []T, n int) []T {
 	}
 	return s[:n]
 }
-
-func pages(items, perPage int) int { return (items + perPage - 1) / perPage }

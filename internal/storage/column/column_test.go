@@ -110,7 +110,7 @@ func TestOneSessionNeedsLittleOfALargeBlock(t *testing.T) {
 	}
 }
 
-// The stored block pins the format: the tables, the plans and the order of columns.
+// The stored block pins the format: the priors, the predictions and the order of columns.
 func TestVersion1StaysReadable(t *testing.T) {
 	const path = "testdata/version1.block"
 	var series []column.Series

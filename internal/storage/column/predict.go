@@ -1,33 +1,62 @@
 package column
 
-// mode is how a column's values are predicted. What the prediction misses is the residual.
-type mode uint8
+import "math/bits"
 
-const (
-	modeConstant mode = iota // every value is the centre, and no residuals are stored
-	modeLevel                // the centre
-	// modeCarry is the centre, less what earlier values ran over it: a packet
-	// that is counted a moment early is missing from the next interval.
-	modeCarry
-	modeStep    // the value before; at first the centre
-	modeSibling // the column before, as frames_received is for frames_decoded
-	modePeer    // what the guide saw of the same track at about the same time
-	modeTwin    // modeSibling with no residuals
-	modes
-)
-
-// plan says how one column is coded. It is stored as its difference from a like column's.
-type plan struct {
-	mode         mode
-	level, width uint8 // which table
-	centre       int64
+// prediction is what a column's values are told apart from.
+type prediction struct {
+	way    way
+	centre int64
+	// from is the prediction itself, for the ways that take it from other columns.
+	from []int64
 }
 
-// hints are the other columns that may predict one. Each is nil or of the same length.
-type hints struct{ sibling, peer []int64 }
+func (p *prediction) subtract(residuals, values []int64) {
+	residuals = residuals[:len(values)]
+	before := p.centre
+	switch p.way {
+	case byNothing:
+		for i, v := range values {
+			residuals[i] = v - before
+		}
+	case byStep:
+		for i, v := range values {
+			residuals[i], before = v-before, v
+		}
+	case byTimer:
+		for i, v := range values {
+			residuals[i] = v - before
+			before = p.centre - max(v-before, 0)
+		}
+	default:
+		for i, from := range p.from[:len(values)] {
+			residuals[i] = values[i] - from
+		}
+	}
+}
 
-func (m mode) hasCentre() bool    { return m <= modeStep }
-func (m mode) hasResiduals() bool { return m != modeConstant && m != modeTwin }
+// restore turns residuals into values, in place.
+func (p *prediction) restore(values []int64) {
+	before := p.centre
+	switch p.way {
+	case byNothing:
+		for i := range values {
+			values[i] += before
+		}
+	case byStep:
+		for i, r := range values {
+			before += r
+			values[i] = before
+		}
+	case byTimer:
+		for i, r := range values {
+			values[i], before = before+r, p.centre-max(r, 0)
+		}
+	default:
+		for i, from := range p.from[:len(values)] {
+			values[i] += from
+		}
+	}
+}
 
 func median(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
 
@@ -38,232 +67,101 @@ func middle(v []int64) int64 {
 	return median(median(at(0), at(3), at(6)), median(at(1), at(4), at(7)), median(at(2), at(5), at(8)))
 }
 
-func constant(values []int64) bool {
-	for _, v := range values {
-		if v != values[0] {
-			return false
-		}
-	}
-	return true
-}
-
-func distance(values, from []int64) (cost int) {
-	from = from[:len(values)]
-	for i, v := range values {
-		cost += magnitude(v - from[i])
-	}
-	return cost
-}
-
-// modeChangeBits is about what it costs to depart from a like column's mode.
-const modeChangeBits = 2
-
-// choose picks the mode whose residuals have the fewest bits in all.
-func choose(values []int64, like plan, h hints) (mode, int64) {
-	if constant(values) {
-		return modeConstant, values[0]
-	}
-	var cost [modes]int
-	if h.sibling != nil {
-		if cost[modeSibling] = distance(values, h.sibling); cost[modeSibling] == 0 {
-			return modeTwin, 0
-		}
-	}
-	centre := middle(values)
-	var level, carry, step int
-	carried, before := int64(0), values[0]
-	for _, v := range values {
-		carried += v - centre
-		level += magnitude(v - centre)
-		carry += magnitude(carried)
-		step += magnitude(v - before)
-		before = v
-	}
-	cost[modeLevel], cost[modeCarry], cost[modeStep] = level, carry, step
-	if h.peer != nil {
-		cost[modePeer] = distance(values, h.peer)
-	}
-	cost[like.mode] -= modeChangeBits
-	best := modeLevel
-	for m := modeCarry; m <= modePeer; m++ {
-		if cost[m] < cost[best] && h.allow(m) {
-			best = m
-		}
-	}
-	if best == modeStep {
-		centre = values[0]
-	}
-	return best, centre
-}
-
-func (h hints) allow(m mode) bool {
-	switch m {
-	case modeSibling, modeTwin:
-		return h.sibling != nil
-	case modePeer:
-		return h.peer != nil
-	}
-	return m < modes
-}
-
-func (h hints) of(m mode) []int64 {
-	if m == modePeer {
-		return h.peer
-	}
-	return h.sibling
-}
-
-// subtract fills residuals with what the plan's prediction misses.
-func (p plan) subtract(residuals, values []int64, h hints) {
-	residuals = residuals[:len(values)]
-	switch p.mode {
-	case modeLevel:
-		for i, v := range values {
-			residuals[i] = v - p.centre
-		}
-	case modeCarry:
-		var carried int64
-		for i, v := range values {
-			carried += v - p.centre
-			residuals[i] = carried
-		}
-	case modeStep:
-		before := p.centre
-		for i, v := range values {
-			residuals[i], before = v-before, v
-		}
-	default:
-		for i, from := range h.of(p.mode) {
-			residuals[i] = values[i] - from
-		}
-	}
-}
-
-// restore turns residuals into values, in place.
-func (p plan) restore(values []int64, h hints) {
-	switch p.mode {
-	case modeConstant:
-		for i := range values {
-			values[i] = p.centre
-		}
-	case modeTwin:
-		copy(values, h.sibling)
-	case modeLevel:
-		for i := range values {
-			values[i] += p.centre
-		}
-	case modeCarry:
-		var carried int64
-		for i, r := range values {
-			values[i], carried = p.centre+r-carried, r
-		}
-	case modeStep:
-		before := p.centre
-		for i, r := range values {
-			before += r
-			values[i] = before
-		}
-	default:
-		for i, from := range h.of(p.mode) {
-			values[i] += from
-		}
-	}
-}
-
-// fit picks the table from the share of zeros and the mean bit length of the rest.
-func (f *family) fit(residuals []int64) (level, width uint8) {
-	var others, length int
-	for _, r := range residuals {
-		m := magnitude(r)
-		length += m
-		others += min(m, 1)
-	}
-	if others == 0 {
-		return 0, 0
-	}
-	halfBits := (4*(length-others) + others) / (2 * others)
-	return f.levelOf[100*(len(residuals)-others)/len(residuals)], uint8(min(halfBits, spreads-1))
-}
-
-// columnWriter codes whole columns.
-type columnWriter struct {
-	writer
-	*family
+// trial is a prediction, and how it does on a column.
+type trial struct {
+	prediction
+	misses
 	residuals []int64
 }
 
-// column codes values, which are not empty, and returns the plan for a like column to start from.
-func (w *columnWriter) column(values []int64, like plan, h hints) plan {
-	p := like
-	m, centre := choose(values, like, h)
-	p.mode = m
-	w.put(w.forMode(like), int64(m)-int64(like.mode))
-	if m.hasCentre() {
-		p.centre = centre
-		w.put(w.forCentre(like, m), centre-like.centre)
-	}
-	if m.hasResiduals() {
-		w.residuals = sized(w.residuals, len(values))
-		p.subtract(w.residuals, values, h)
-		p.level, p.width = w.fit(w.residuals)
-		// A near fit loses less than saying that it differs costs.
-		if len(values) <= 2*usualRows && near(p.level, like.level) && near(p.width, like.width) {
-			p.level, p.width = like.level, like.width
+func (t *trial) run(values []int64) {
+	t.subtract(t.residuals, values)
+	t.misses = survey(t.residuals)
+}
+
+func (t *trial) bits() int { return t.cost(t.residuals) }
+
+// choose finds a good prediction. Most columns do well on the expected centre, and nothing else is tried for them.
+func (p *pageCoder) choose(m meaning, values []int64, expected int64) *trial {
+	best, next := &p.trials[0], &p.trials[1]
+	best.prediction, best.residuals, next.residuals = prediction{centre: expected}, p.scratch[0][:len(values)], p.scratch[1][:len(values)]
+	best.run(values)
+	try := func(way prediction) {
+		next.prediction = way
+		if next.run(values); next.bits() < best.bits() {
+			best, next = next, best
 		}
-		w.put(w.seldom, int64(p.level)-int64(like.level))
-		w.put(w.seldom, int64(p.width)-int64(like.width))
-		w.putAll(&w.tables[p.level][p.width], w.residuals)
 	}
-	return p
+	missed := bits.OnesCount64(best.rows)
+	if 2*missed > len(values) {
+		if centre := middle(values); centre != expected {
+			try(prediction{centre: centre})
+			missed = bits.OnesCount64(best.rows)
+		}
+	}
+	// Where a value stays on for as many rows as it starts in, a step has no fewer misses.
+	lasting := missed > 2*bits.OnesCount64(best.rows&^(best.rows<<1))
+	switch way := habits[m.class].way; {
+	case missed == 0:
+	case way == byStep && (lasting || best.level > levelFew), way == byTimer:
+		try(prediction{way: way, centre: best.centre})
+	case way >= byPeers && (4*missed > len(values) || best.level > levelFew):
+		if from := p.foresee(m, best.centre, len(values)); from != nil {
+			try(prediction{way: way, centre: best.centre, from: from})
+		}
+	}
+	return best
 }
 
-func near(a, b uint8) bool { return max(a, b)-min(a, b) <= 1 }
-
-func (f *family) forMode(like plan) *table {
-	if like.mode == modeConstant {
-		return f.rare
+// column codes values, which are not empty, and returns their centre.
+func (p *pageCoder) column(m meaning, values []int64, expected int64) int64 {
+	habit, o := &habits[m.class], &p.model.Columns[m.class]
+	kin, troubled := &p.latest[habit.kin], one(p.trouble != 0)
+	t := &p.trials[0]
+	if p.decoding {
+		clear(values)
+		*t = trial{residuals: values}
+	} else {
+		t = p.choose(m, values, expected)
 	}
-	return f.seldom
+	if p.flag(&o.Plain[kin.level][troubled], t.way == byNothing && t.centre == expected && t.level == levelNone) {
+		t.prediction, t.misses = prediction{centre: expected}, misses{}
+	} else {
+		p.plan(m, t, expected, kin)
+	}
+	if p.latest[m.class] = t.misses; habit.troubled {
+		p.trouble |= t.large
+	}
+	if p.decoding {
+		t.restore(values)
+	}
+	if habit.way == byPeers {
+		p.offer(m, values, t)
+	}
+	return t.centre
 }
 
-func (f *family) forCentre(like plan, m mode) *table {
-	if like.mode == modeConstant && m == modeConstant && like.centre == 0 {
-		return &f.tables[0][5]
+func (p *pageCoder) plan(m meaning, t *trial, expected int64, kin *misses) {
+	way, o, troubled := habits[m.class].way, &p.model.Columns[m.class], one(p.trouble != 0)
+	var other uint64
+	if way != byNothing && p.flag(&o.Other[kin.level][troubled], t.way == way) {
+		t.way, other = way, 1
 	}
-	return f.centre
-}
-
-// columnReader undoes columnWriter. Once failed, it gives arbitrary values.
-type columnReader struct {
-	reader
-	*family
-	failed bool
-}
-
-// below reads a number that must be from 0 up to but not including limit.
-func (r *columnReader) below(t *table, base, limit int) int {
-	v := int64(base) + r.get(t)
-	if v < 0 || v >= int64(limit) {
-		r.failed = true
-		return 0
+	if t.way == byPeers {
+		t.centre = expected
+	} else {
+		t.centre = p.number(&o.Centre[one(p.known[m.class])], t.centre, expected)
 	}
-	return int(v)
-}
-
-func (r *columnReader) column(values []int64, like plan, h hints) plan {
-	p := like
-	p.mode = mode(r.below(r.forMode(like), int(like.mode), int(modes)))
-	if !h.allow(p.mode) {
-		r.failed, p.mode = true, modeConstant
+	t.level = p.choice(o.Level[other][kin.level][troubled][:], t.level)
+	if t.way >= byPeers && p.decoding {
+		if t.from = p.foresee(m, t.centre, len(t.residuals)); t.from == nil {
+			t.way, p.failed = byNothing, true
+		}
 	}
-	if p.mode.hasCentre() {
-		p.centre += r.get(r.forCentre(like, p.mode))
+	if t.way == byPeers {
+		kin = &p.doubts
 	}
-	if p.mode.hasResiduals() {
-		p.level = uint8(r.below(r.seldom, int(like.level), zeroLevels))
-		p.width = uint8(r.below(r.seldom, int(like.width), spreads))
-		r.getAll(&r.tables[p.level][p.width], values)
+	if t.level != levelNone {
+		p.residuals(o, other, t.residuals, &t.misses, kin, p.trouble)
 	}
-	p.restore(values, h)
-	return p
 }

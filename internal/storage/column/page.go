@@ -1,0 +1,229 @@
+package column
+
+// pageCoder codes the pieces of a page in turn, either way. Each is predicted from those before it.
+type pageCoder struct {
+	coder
+	model model
+	// shapeOf finds a layout in decoding. It gives nil if it cannot.
+	shapeOf func(id int64) *shape
+	// failed says that a decoded value was out of range. What follows it is arbitrary.
+	failed bool
+
+	pageState
+	runState
+	channels []channel
+	used     []int32 // the channels that are not empty
+	// arena holds the values of the page's runs, which later ones look back at.
+	arena []int64
+
+	trials  [2]trial
+	scratch [5][pieceRows]int64
+	times   [pieceRows]int64 // of the piece's rows
+	doubts  misses
+}
+
+// pageState is what a piece expects from those before it.
+type pageState struct {
+	slot          uint32
+	rows          int
+	seq, end      int64
+	highestLayout int64
+	// cells counts the values coded, which is how long it takes to reach the next piece.
+	cells int
+	// centres holds the last centre of each class of count that belongs to a track.
+	centres [classes]int64
+	gaps    gaps
+}
+
+// runState is what a column expects from those before it in its run.
+type runState struct {
+	start   peer
+	latest  [classes]misses
+	known   [classes]bool // whether a column's expected centre comes from a like one
+	trouble uint64        // a bit for each row
+	packets struct {
+		values []int64
+		centre int64
+	}
+}
+
+const usualRows = 30
+
+func (p *pageCoder) startPage(from *model, slot uint32, end int64) {
+	p.model, p.failed, p.arena = *from, false, p.arena[:0]
+	p.pageState = pageState{slot: slot - 1, rows: usualRows, end: end, highestLayout: -1}
+	for class := range p.centres {
+		p.centres[class] = habits[class].usual
+	}
+	for _, i := range p.used {
+		p.channels[i] = channel{peers: p.channels[i].peers[:0]}
+	}
+	p.used = p.used[:0]
+}
+
+// allot returns room for a run's values, which stays as it is until the next page.
+func (p *pageCoder) allot(n int) []int64 {
+	if cap(p.arena)-len(p.arena) < n {
+		p.arena = make([]int64, 0, max(2*cap(p.arena), n))
+	}
+	p.arena = p.arena[:len(p.arena)+n]
+	return p.arena[len(p.arena)-n:]
+}
+
+// within codes a number from 1 to limit.
+func (p *pageCoder) within(o *numberOdds, v, expected, limit int) int {
+	got := p.number(o, int64(v), int64(expected))
+	if got < 1 || got > int64(limit) {
+		p.failed = true
+		return 1
+	}
+	return int(got)
+}
+
+// next codes whether the page has another piece, and its slot.
+func (p *pageCoder) next(more bool, slot uint32) bool {
+	if !p.flag(&p.model.More, more) {
+		return false
+	}
+	p.slot += uint32(p.number(&p.model.Slot, int64(slot-p.slot), 1))
+	return true
+}
+
+// piece codes all of a piece but its slot. In decoding it fills it in.
+func (p *pageCoder) piece(pc *piece) {
+	m := &p.model
+	pc.rows = p.within(&m.Rows, pc.rows, p.rows, pieceRows)
+	pc.seq = p.number(&m.Seq, pc.seq, p.seq)
+	pc.end = p.number(&m.End, pc.end, p.end)
+	pc.offset = p.number(&m.Offset, pc.offset, 0)
+	// One that joined, left or lagged says little of the next.
+	if pc.rows == p.rows || pc.rows == usualRows || p.cells == 0 {
+		p.seq, p.end = pc.seq, pc.end
+	}
+	p.cells += pc.rows * int(headColumns)
+	p.runState = runState{}
+	p.heads(pc)
+	trip := p.clock(pc)
+	late := p.latest[headDur]
+	if p.decoding {
+		pc.runs = pc.runs[:0]
+	}
+	for i, row := 0, 0; row < pc.rows && !p.failed; i++ {
+		if p.decoding {
+			pc.addRun()
+		}
+		r := &pc.runs[i]
+		if p.openRun(r, pc.rows-row); p.failed {
+			return
+		}
+		p.runState = runState{start: peerAt(p.times[row]+pc.offset, nil)}
+		// A longer interval has more packets.
+		p.latest[audioPackets] = misses{rows: late.large >> row, low: late.low >> row}
+		p.values(r, trip)
+		row += r.rows
+	}
+}
+
+func (p *pageCoder) openRun(r *run, left int) {
+	m := &p.model
+	if p.flag(&m.LastRun, r.rows == left) {
+		r.rows = left
+	} else {
+		r.rows = p.within(&m.Run, r.rows, 0, left)
+	}
+	var id int64
+	if !p.decoding {
+		id = int64(r.shape.id)
+	}
+	if p.flag(&m.NewLayout, id == p.highestLayout+1) {
+		id = p.highestLayout + 1
+	} else {
+		id = p.number(&m.Layout, id, 0)
+	}
+	p.highestLayout = max(p.highestLayout, id)
+	if p.decoding {
+		if r.shape = p.shapeOf(id); r.shape == nil {
+			p.failed = true
+			return
+		}
+		r.values = p.allot(r.rows * len(r.shape.columns))
+	}
+	p.cells += len(r.values)
+	if p.flag(&m.Fractions, len(r.units) > 0) {
+		r.units = sized(r.units, len(r.shape.columns))
+		for c, unit := range r.units {
+			r.units[c] = uint8(p.choice(m.Unit[:], int(unit)))
+		}
+	}
+}
+
+// values codes a run's columns. trip is the round trip to the time server, if that is known.
+func (p *pageCoder) values(r *run, trip int64) {
+	var centres [classes]int64
+	centres[rtt], p.known[rtt] = trip, trip != 0
+	var shown []int64
+	sent := p.scratch[3][:r.rows]
+	clear(sent)
+	for _, m := range r.shape.columns {
+		values, habit := r.column(int(m.column)), &habits[m.class]
+		ch := p.channel(m.channel)
+		switch {
+		case habit.shared || habit.way == byPackets:
+			expected := p.centres[m.class]
+			if p.known[m.class] = ch.known; ch.known {
+				expected = ch.centre
+			}
+			centre := p.column(m, values, expected)
+			if p.centres[m.class] = centre; !ch.known || p.trouble == 0 {
+				ch.centre, ch.known = centre, true
+			}
+			if m.class == frames {
+				shown = values
+			} else if habit.shared {
+				shown, p.packets.values, p.packets.centre = nil, values, centre
+			} else {
+				for i, v := range values {
+					sent[i] += v
+				}
+			}
+		case m.class == decoded && shown != nil:
+			p.beyond(m, values, shown)
+		case m.class == uplink:
+			// Headers and feedback add about a twentieth to the media.
+			for i, v := range sent {
+				sent[i] = v + v/20
+			}
+			p.beyond(m, values, sent)
+		case habit.way == byStep:
+			centres[m.class] = p.column(m, values, centres[m.class])
+			p.known[m.class] = true
+		default:
+			p.column(m, values, 0)
+		}
+	}
+}
+
+// beyond codes by how much the values exceed a base.
+func (p *pageCoder) beyond(m meaning, values, base []int64) {
+	excess := p.scratch[4][:len(values)]
+	base = base[:len(values)]
+	for i, v := range values {
+		excess[i] = v - base[i]
+	}
+	if p.column(m, excess, 0); p.decoding {
+		for i := range values {
+			values[i] = excess[i] + base[i]
+		}
+	}
+}
+
+func (p *pageCoder) channel(i int32) *channel {
+	if missing := int(i) + 1 - len(p.channels); missing > 0 {
+		p.channels = append(p.channels, make([]channel, missing)...)
+	}
+	ch := &p.channels[i]
+	if !ch.used {
+		ch.used, p.used = true, append(p.used, i)
+	}
+	return ch
+}

@@ -1,0 +1,46 @@
+package column_test
+
+import (
+	"flag"
+	"os"
+	"testing"
+
+	"example.com/freezeframe/internal/storage/column"
+	"example.com/freezeframe/internal/storage/column/columntest"
+)
+
+var relearn = flag.Bool("relearn", false, "learn priors.bin from the captures, which changes the format")
+
+func learn(t *testing.T, blocks []*columntest.Block) []byte {
+	var all [][]column.Series
+	for _, b := range blocks {
+		all = append(all, b.Series)
+	}
+	priors, err := column.Learn(all)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return priors
+}
+
+func TestPriorsHelpOnRoomsThatTheyHaveNotSeen(t *testing.T) {
+	blocks := columntest.Captures(t, captures)
+	if *relearn {
+		if err := os.WriteFile("priors.bin", learn(t, blocks), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	size := func(taught, coded []*columntest.Block) (size int) {
+		defer column.UsePriors(learn(t, taught))()
+		for _, b := range coded {
+			size += len(encode(t, b.Series))
+		}
+		return size
+	}
+	first, second := blocks[:len(blocks)/2], blocks[len(blocks)/2:]
+	unseen, seen, untaught := size(first, second)+size(second, first), size(blocks, blocks), size(nil, blocks)
+	t.Logf("bytes with priors from the other half: %d, from all: %d, with none: %d", unseen, seen, untaught)
+	if unseen*100 > untaught*95 || unseen*100 > seen*110 {
+		t.Error("the priors hardly help, or fit only the rooms that they come from")
+	}
+}
