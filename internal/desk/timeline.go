@@ -213,6 +213,6 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		}
 		p.Stays = append(p.Stays, stay)
 	}
-	p.SetReports(answer.Accounts, losses)
+	p.SetReports(answer.Accounts.Unpack(), losses)
 	return p, nil
 }

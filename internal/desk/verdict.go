@@ -114,7 +114,7 @@ func (ask rounds) Accounts(participants []string, ends clock.Span) ([]account.Ac
 	if err != nil {
 		return nil, err
 	}
-	return answer.Accounts, nil
+	return answer.Accounts.Unpack(), nil
 }
 
 func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {

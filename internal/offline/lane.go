@@ -127,16 +127,14 @@ func (l *lane) Now() int64                        { return l.rooms.End().UnixMil
 
 func (l *lane) Windows(clock.Span) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
 
-func (l *lane) Reports(slot uint32, ends clock.Span) (placed []account.Placed, _ error) {
-	var row report.Row
-	reports := l.sessions[slot].reports
+func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {
+	reports, store := l.sessions[slot].reports, &l.rooms.rows
 	for i := range reports {
 		if e := &reports[i]; ends.Contains(e.end) {
-			layout := l.rooms.rows.decode(e, &row)
-			placed = append(placed, account.Placed{Report: layout.Report(&row), At: clock.Placement{End: e.end, Err: e.err}})
+			rows = append(rows, account.Row{Layout: store.layouts[e.layout], Bytes: store.bytes(e), At: clock.Placement{End: e.end, Err: e.err}})
 		}
 	}
-	return placed, nil
+	return rows, nil
 }
 
 func (l *lane) Late(ends clock.Span) (int, error) {

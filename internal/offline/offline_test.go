@@ -185,7 +185,7 @@ type wholeRoom struct{ lanes lanes }
 
 func (r wholeRoom) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
 	a, err := r.lanes.Ask(context.Background(), &survey.Question{Accounts: &survey.AccountsQuestion{Participants: participants, Ends: ends}})
-	return a.Accounts, err
+	return a.Accounts.Unpack(), err
 }
 
 func (r wholeRoom) Ask(q *window.Query) (*window.Answer, error) {

@@ -56,6 +56,8 @@ type Shard struct {
 	tide  atomic.Pointer[watermark.Tide]
 	begun atomic.Uint64
 
+	series *seriesCache
+
 	mu    sync.Mutex // guards lanes, ids and table; never taken under a lane's lock
 	lanes map[uint64]*held
 	ids   map[command.LaneName]uint64 // of lanes in memory, to spare the table
@@ -81,7 +83,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 		return nil, err
 	}
 	s := &Shard{
-		id: id, opt: opt, log: slog.With("shard", id), store: store,
+		id: id, opt: opt, log: slog.With("shard", id), store: store, series: newSeriesCache(),
 		lanes: map[uint64]*held{}, ids: map[command.LaneName]uint64{}, table: table{store: store}, counters: counters{Version: stateVersion},
 	}
 	if _, err = s.table.get(countersKey, &s.counters); err == nil && s.counters.Version != stateVersion {

@@ -177,7 +177,7 @@ func TestAFloodOfLargeReportsIsNotReadWhole(t *testing.T) {
 	if _, err := ask(50_000); !refusal.Is(err, refusal.TooLarge) {
 		t.Errorf("reading it all gave %v", err)
 	}
-	if got := len(must(ask(100)).Accounts[0].Reports); got != 100 {
+	if got := len(must(ask(100)).Accounts[0].Rows); got != 100 {
 		t.Errorf("a short span has %d reports", got)
 	}
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/contain"
 	"example.com/freezeframe/internal/core/account"
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/lane"
@@ -16,7 +19,6 @@ import (
 	"example.com/freezeframe/internal/core/window"
 	"example.com/freezeframe/internal/refusal"
 	"example.com/freezeframe/internal/storage/history"
-	"example.com/freezeframe/report"
 )
 
 var (
@@ -39,20 +41,33 @@ func (s *Shard) Ask(name command.LaneName, q *survey.Question) (answer *survey.A
 		if h == nil {
 			return cmp.Or(err, ErrNoLane)
 		}
-		v := &view{shard: s, held: h, windows: map[uint64]*window.Set{}, series: map[seriesKey][]lane.Saved{}}
+		v := &view{shard: s, held: h, windows: map[uint64]**window.Set{}, series: map[seriesKey]*account.Rows{}}
 		for {
 			if answer, err = v.ask(q); len(v.wanted) == 0 {
 				return err
 			}
-			for _, load := range v.wanted {
-				if err := load(); err != nil {
-					return err
-				}
+			if err := v.load(); err != nil {
+				return err
 			}
-			v.wanted = nil
 		}
 	})
 	return answer, err
+}
+
+// loaders is how many blocks one question reads at once.
+const loaders = 4
+
+func (v *view) load() error {
+	var group errgroup.Group
+	group.SetLimit(loaders)
+	for _, load := range v.wanted {
+		group.Go(func() (err error) {
+			defer contain.Panic("reading a block", &err)
+			return load()
+		})
+	}
+	v.wanted = nil
+	return group.Wait()
 }
 
 // view is a lane as survey sees it: history, the stretch on its way there, the open stretch, and the waiting reports.
@@ -63,14 +78,10 @@ type view struct {
 
 	listed   []history.Block // those that overlap listedAt
 	listedAt clock.Span
-	windows  map[uint64]*window.Set // by the block's index
-	series   map[seriesKey][]lane.Saved
-	wanted   []func() error
-}
-
-type seriesKey struct {
-	index uint64
-	slot  uint32
+	// What has been read for this question. Loads run together, so each fills a place of its own.
+	windows map[uint64]**window.Set // by the block's index
+	series  map[seriesKey]*account.Rows
+	wanted  []func() error
 }
 
 func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
@@ -124,22 +135,19 @@ func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) (err error)
 
 func (v *view) Windows(ends clock.Span) (sets []*window.Set, err error) {
 	err = v.eachBlock(ends, func(b history.Block) {
-		key, cache := blockKey{v.shard.store, b.Lane, b.Index}, v.shard.opt.Windows
-		set, noted := v.windows[b.Index]
-		if !noted {
-			set = cache.get(key)
-			v.windows[b.Index] = set
+		if v.windows[b.Index] == nil {
+			key, cache := blockKey{v.shard.store, b.Lane, b.Index}, v.shard.opt.Windows
+			set := cache.get(key)
+			if v.windows[b.Index] = &set; set == nil {
+				v.wanted = append(v.wanted, func() (err error) {
+					if set, err = v.shard.loadWindows(b); err == nil {
+						cache.put(key, set)
+					}
+					return err
+				})
+			}
 		}
-		if set != nil {
-			sets = append(sets, set)
-		} else if !noted {
-			v.wanted = append(v.wanted, func() (err error) {
-				if v.windows[b.Index], err = v.shard.loadWindows(b); err == nil {
-					cache.put(key, v.windows[b.Index])
-				}
-				return err
-			})
-		}
+		sets = append(sets, *v.windows[b.Index])
 	})
 	if len(v.wanted) > 0 {
 		return nil, err
@@ -151,69 +159,4 @@ func (v *view) Windows(ends clock.Span) (sets []*window.Set, err error) {
 		sets = append(sets, waiting)
 	}
 	return sets, err
-}
-
-// maxAccountTracks bounds the tracks, over all its reports, that a question reads of one session. It is
-// an hour of the largest reports. A track takes over 100 bytes to read, and a client can send it in far less than one.
-const maxAccountTracks = 2 << 20
-
-// reportTracks is what a report takes beside its tracks, in tracks.
-const reportTracks = 4
-
-func (v *view) Reports(slot uint32, ends clock.Span) (reports []account.Placed, err error) {
-	if ends = ends.Intersect(v.Ledger(slot).Extent()); ends.Empty() {
-		return nil, nil
-	}
-	var stored [][]lane.Saved
-	err = v.eachBlock(ends, func(b history.Block) {
-		key := seriesKey{b.Index, slot}
-		series, noted := v.series[key]
-		if stored = append(stored, series); !noted {
-			v.series[key] = nil
-			v.wanted = append(v.wanted, func() (err error) {
-				v.series[key], err = v.shard.loadSeries(b, slot)
-				return err
-			})
-		}
-	})
-	if len(v.wanted) > 0 || err != nil {
-		return nil, err
-	}
-	var row report.Row
-	tracks := 0
-	add := func(saved *lane.Saved) {
-		if !ends.Contains(saved.At.End) {
-			return
-		}
-		shape := &saved.Layout.Shape
-		if tracks += reportTracks + len(shape.Sent) + len(shape.Received); tracks <= maxAccountTracks {
-			reports = append(reports, account.Placed{Report: saved.Layout.Report(saved.Decode(&row)), At: saved.At})
-		}
-	}
-	for _, series := range stored {
-		for i := range series {
-			add(&series[i])
-		}
-	}
-	for _, stretch := range v.held.stretches(ends) {
-		stretch.Each(slot, add)
-	}
-	if v.held.lane.Waiting(slot, add); tracks > maxAccountTracks {
-		return nil, refusal.New(refusal.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording",
-			v.Roster().Session(slot).ID)
-	}
-	slices.SortFunc(reports, func(a, b account.Placed) int { return cmp.Compare(a.Seq, b.Seq) })
-	return reports, nil
-}
-
-// loadSeries returns one session's reports in a block. They stay rows, which take a tenth of the memory.
-func (s *Shard) loadSeries(b history.Block, slot uint32) (reports []lane.Saved, err error) {
-	var rows []byte
-	err = s.store.Read(b, []uint32{slot}, func(e *history.Entry) error {
-		start := len(rows)
-		rows = e.Row.Append(rows)
-		reports = append(reports, lane.Saved{Layout: e.Layout, Row: rows[start:], At: e.At})
-		return nil
-	})
-	return reports, err
 }

@@ -30,40 +30,48 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 		session := *lane.Roster().Session(slot)
 		session.LeftAt = 0 // it can change after a verdict is final, so the rules must not see it
 		if len(reports) > 0 || session.JoinedAt < q.Accounts.Ends.To {
-			a.Accounts = append(a.Accounts, account.Account{Session: session, Reports: reports})
+			a.Accounts = append(a.Accounts, Packed{Session: session, Rows: reports})
 		}
 	}
 	return nil
 }
 
-func byAccount(a, b account.Account) int { return byID(&a.Session, &b.Session) }
+// Packed is an account as lanes hold it. Only the desk unpacks it.
+type Packed struct {
+	Session report.Session
+	Rows    account.Rows
+}
+
+func byAccount(a, b Packed) int { return byID(&a.Session, &b.Session) }
 
 // Accounts travel as layouts and rows. They are the bulk of a ticket's bytes, and CBOR would spell out each field of each report.
-type Accounts []account.Account
+type Accounts []Packed
+
+// Unpack returns the accounts as the rules read them.
+func (as Accounts) Unpack() (accounts []account.Account) {
+	for i := range as {
+		accounts = append(accounts, account.Account{Session: as[i].Session, Reports: as[i].Rows.Unpack()})
+	}
+	return accounts
+}
 
 var errAccounts = errors.New("the accounts are malformed")
 
 // MarshalBinary writes each session and its reports. A layout is written only when it changes.
-func (as Accounts) MarshalBinary() ([]byte, error) {
-	var out, layout, previous, bytes []byte
-	var row report.Row
+func (as Accounts) MarshalBinary() (out []byte, _ error) {
+	previous := ""
 	for i := range as {
 		s := &as[i].Session
 		for _, text := range [...]string{s.ID, s.Participant, s.Name, string(s.Role)} {
 			out = pack.AppendText(out, text)
 		}
-		out = pack.AppendNumbers(out, s.JoinedAt, int64(len(as[i].Reports)))
-		for j := range as[i].Reports {
-			r := &as[i].Reports[j]
-			if layout = report.AppendLayout(layout[:0], &r.Report); slices.Equal(layout, previous) {
-				out = pack.AppendText(out, "")
-			} else {
-				out = pack.AppendText(out, layout)
-				layout, previous = previous, layout
+		out = pack.AppendNumbers(out, s.JoinedAt, int64(len(as[i].Rows)))
+		for _, r := range as[i].Rows {
+			changed := ""
+			if r.Layout.Encoded != previous {
+				changed, previous = r.Layout.Encoded, r.Layout.Encoded
 			}
-			row.Set(&r.Report)
-			bytes = row.Append(bytes[:0])
-			out = pack.AppendNumbers(pack.AppendText(out, bytes), r.At.End-r.T, int64(r.At.Err))
+			out = pack.AppendNumbers(pack.AppendText(pack.AppendText(out, changed), r.Bytes), r.At.End, int64(r.At.Err))
 		}
 	}
 	return out, nil
@@ -72,23 +80,24 @@ func (as Accounts) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 	*as = nil
-	in := pack.NewFields(b)
+	in := pack.NewFields(slices.Clone(b))
 	var layout *report.Layout
 	var row report.Row
 	for in.More() {
-		a := account.Account{Session: report.Session{
+		a := Packed{Session: report.Session{
 			ID: string(in.Bytes()), Participant: string(in.Bytes()), Name: string(in.Bytes()), Role: report.Role(in.Bytes()), JoinedAt: in.Int(),
 		}}
 		count := in.Count()
-		a.Reports = slices.Grow(a.Reports, count)
+		a.Rows = slices.Grow(a.Rows, count)
 		for range count {
 			if changed := in.Bytes(); len(changed) > 0 {
 				layout, err = report.ParseLayout(changed)
 			}
-			if err != nil || layout == nil || row.Decode(in.Bytes(), layout.Columns) != nil {
+			bytes := in.Bytes()
+			if err != nil || layout == nil || row.Decode(bytes, layout.Columns) != nil {
 				return errAccounts
 			}
-			a.Reports = append(a.Reports, account.Placed{Report: layout.Report(&row), At: clock.Placement{End: row.T + in.Int(), Err: int32(in.Int())}})
+			a.Rows = append(a.Rows, account.Row{Layout: layout, Bytes: bytes, At: clock.Placement{End: in.Int(), Err: int32(in.Int())}})
 		}
 		*as = append(*as, a)
 	}

@@ -58,7 +58,7 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 			return err
 		}
 		if len(reports) > 0 {
-			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, lane.Roster().Session(slot), reports))
+			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, lane.Roster().Session(slot), reports.Unpack()))
 		}
 	}
 	return nil

@@ -21,8 +21,8 @@ import (
 // Lane is one lane's saved state. It must not change during an Ask.
 type Lane interface {
 	Roster() *roster.Roster
-	// Reports returns a session's reports that end in the span, by seq. The caller keeps them.
-	Reports(slot uint32, ends clock.Span) ([]account.Placed, error)
+	// Reports returns a session's reports that end in the span. The caller keeps them.
+	Reports(slot uint32, ends clock.Span) (account.Rows, error)
 	// Windows returns the sets that hold the reports that end in the span. They may hold others too.
 	Windows(ends clock.Span) ([]*window.Set, error)
 	Ledger(slot uint32) *ledger.Ledger
