@@ -24,7 +24,7 @@ type applying struct {
 	// sending counts the snapshots being sent, and pinnedUntil is a tick some time after the last.
 	sending, pinnedUntil int
 
-	proposals map[uint64]*proposal
+	proposals map[uint64]proposal
 	ledAt     int
 	// reached is closed when index gets to reachAt, or the machine changes.
 	reached chan struct{}
@@ -39,18 +39,16 @@ type applying struct {
 
 func (a *applying) restart() { a.goal, a.current, a.caughtUp = 0, false, false }
 
-func (a *applying) expect(index uint64, p *proposal, lost func() error) {
-	if overwritten := a.proposals[index]; overwritten != nil {
-		overwritten.err = lost()
-		close(overwritten.done)
+func (a *applying) expect(index uint64, p proposal, lost func() error) {
+	if overwritten, ok := a.proposals[index]; ok {
+		overwritten.answer(nil, lost())
 	}
 	a.proposals[index] = p
 }
 
 func (a *applying) abandon(why func() error) {
 	for index, p := range a.proposals {
-		p.err = why()
-		close(p.done)
+		p.answer(nil, why())
 		delete(a.proposals, index)
 	}
 }
@@ -168,17 +166,24 @@ func (g *Group) applyOne(machine Machine, e *pb.Entry) (err error) {
 			return err
 		}
 	}
+	switch p, awaited := g.applied(e.GetIndex()); {
+	case !awaited:
+	case p.term == e.GetTerm():
+		p.answer(result, nil)
+	default:
+		p.answer(nil, g.notLeader())
+	}
+	return nil
+}
+
+// applied notes the machine's progress, and returns the proposal that was made at that index.
+func (g *Group) applied(index uint64) (p proposal, awaited bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := &g.apply
-	a.index = e.GetIndex()
-	if p := a.proposals[a.index]; p != nil {
-		if p.result = result; p.term != e.GetTerm() {
-			p.result, p.err = nil, g.notLeader()
-		}
-		close(p.done)
-		delete(a.proposals, a.index)
-	}
+	a.index = index
+	p, awaited = a.proposals[index]
+	delete(a.proposals, index)
 	if a.index >= a.reachAt {
 		a.notify()
 	}
@@ -188,7 +193,7 @@ func (g *Group) applyOne(machine Machine, e *pb.Entry) (err error) {
 	} else {
 		g.log.Release(a.index)
 	}
-	return nil
+	return p, awaited
 }
 
 // cut drops the entries that the machine has on disk, except a bounded amount that a follower still lacks.

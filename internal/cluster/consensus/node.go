@@ -56,7 +56,7 @@ type Node struct {
 	fit, stopping atomic.Bool
 	// stuck means that the log cannot be written. Nothing more is taken for it, so that its queue stays bounded.
 	stuck atomic.Bool
-	// syncing means that an fsync has been under way for much of the last tick.
+	// syncing means that a change has waited for its fsync for all of the last tick.
 	syncing atomic.Bool
 
 	born     time.Time
@@ -188,7 +188,7 @@ func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Gro
 		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
 		logger: slog.With("node", n.config.Server.Addr(), "group", placement.GroupName(number)),
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),
-		state: state, members: decodeMembers([]byte(state.Members)), apply: applying{proposals: map[uint64]*proposal{}},
+		state: state, members: decodeMembers([]byte(state.Members)), apply: applying{proposals: map[uint64]proposal{}},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.quarantine()
@@ -209,7 +209,7 @@ func (n *Node) Run(clockTrusted func() bool) {
 		defer ticker.Stop()
 		for ctx.Err() == nil {
 			stall, err := n.wal.Stall()
-			n.syncing.Store(stall > tick/2)
+			n.syncing.Store(stall > tick)
 			n.stuck.Store(err != nil || stall > stuckLimit)
 			n.fit.Store(err == nil && stall < stallLimit && !n.stopping.Load() && clockTrusted())
 			paused := n.paused()

@@ -12,9 +12,7 @@ import (
 // proposal is a command in the log whose proposer waits.
 type proposal struct {
 	term   uint64
-	done   chan struct{}
-	result []byte
-	err    error
+	answer func(result []byte, err error)
 }
 
 func (g *Group) unavailable(why string) error {
@@ -47,15 +45,10 @@ func (g *Group) wait(ctx context.Context, done <-chan struct{}, why string) erro
 	}
 }
 
-// Propose returns the command's result once a majority has it on disk and this replica has applied it.
-// It does not keep command. After refusal.Unavailable, the command may or may not be applied.
-func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
-	if len(command) == 0 {
-		return nil, refusal.New(refusal.Invalid, "an empty command")
-	} else if len(command) > MaxCommandBytes {
-		return nil, refusal.New(refusal.TooLarge, "a command of %d bytes is over the limit of %d", len(command), MaxCommandBytes)
-	}
-	p := &proposal{done: make(chan struct{})}
+// Submit calls answer with the command's result, once a majority has it on disk and this replica has applied it.
+// It does not wait, and does not keep command. answer must not block, nor call the group.
+// After refusal.Unavailable, the command may or may not be applied.
+func (g *Group) Submit(command []byte, answer func(result []byte, err error)) {
 	err := g.request(func() error {
 		if err := g.admit(len(command)); err != nil {
 			return err
@@ -67,17 +60,27 @@ func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
 		g.pump()
 		g.haste = prompt
 		last := g.last()
-		p.term = last.term
-		g.apply.expect(last.index, p, g.notLeader)
+		g.apply.expect(last.index, proposal{last.term, answer}, g.notLeader)
 		return nil
 	})
-	if err == nil {
-		err = g.wait(ctx, p.done, "did not commit a command in time")
-	}
 	if err != nil {
+		answer(nil, err)
+	}
+}
+
+// Propose waits for Submit's answer.
+func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
+	var result []byte
+	var failed error
+	done := make(chan struct{})
+	g.Submit(command, func(r []byte, err error) {
+		result, failed = r, err
+		close(done)
+	})
+	if err := g.wait(ctx, done, "did not commit a command in time"); err != nil {
 		return nil, err
 	}
-	return p.result, p.err
+	return result, failed
 }
 
 func (g *Group) admit(bytes int) error {
@@ -86,6 +89,10 @@ func (g *Group) admit(bytes int) error {
 		limit *= 2
 	}
 	switch {
+	case bytes == 0:
+		return refusal.New(refusal.Invalid, "an empty command")
+	case bytes > MaxCommandBytes:
+		return refusal.New(refusal.TooLarge, "a command of %d bytes is over the limit of %d", bytes, MaxCommandBytes)
 	case g.lead == nil:
 		return g.notLeader()
 	case g.lead.deaf:

@@ -17,6 +17,8 @@ import (
 const (
 	// smallBytes is the largest request that Call sends as Small.
 	smallBytes = 32 << 10
+	// callPatience is how long a Patient call waits for others.
+	callPatience = time.Millisecond
 	// redialAfter is how long calls to an address fail at once after its connection has failed.
 	redialAfter = 50 * time.Millisecond
 	// silentSeconds without a byte in answer end a connection. After a
@@ -33,6 +35,8 @@ type Class uint8
 const (
 	Small Class = iota
 	Bulk
+	// Patient is Bulk for a call that is in no hurry. Those made together share a packet, and so do their answers.
+	Patient
 )
 
 // ClientConfig says how a Client connects.
@@ -100,7 +104,10 @@ func (c *Client) CallAs(ctx context.Context, class Class, addr, method string, b
 	if local := c.config.Local; local != nil && local.addr == addr {
 		return local.call(ctx, method, bytes.Clone(body))
 	}
-	return c.link(addr, class).call(ctx, method, body)
+	if class == Patient {
+		return c.link(addr, Bulk).call(ctx, kindPatient, method, body)
+	}
+	return c.link(addr, class).call(ctx, kindCall, method, body)
 }
 
 // Send queues a one-way message, whose body is what fill appends to its
@@ -250,7 +257,11 @@ func (l *link) send(k kind, id uint32, method string, fill func([]byte) []byte) 
 			default:
 			}
 		}
-		err = l.out.add(k, id, method, fill)
+		var patience time.Duration
+		if k == kindPatient {
+			patience = callPatience
+		}
+		err = l.out.add(patience, k, id, method, fill)
 	}
 	if err != nil {
 		return unreachable(l.addr, err)
@@ -258,14 +269,14 @@ func (l *link) send(k kind, id uint32, method string, fill func([]byte) []byte) 
 	return nil
 }
 
-func (l *link) call(ctx context.Context, method string, body []byte) ([]byte, error) {
+func (l *link) call(ctx context.Context, k kind, method string, body []byte) ([]byte, error) {
 	answer := make(chan frame, 1)
 	l.mu.Lock()
 	l.lastID++
 	id := l.lastID
 	l.calls[id] = answer
 	l.mu.Unlock()
-	if err := l.send(kindCall, id, method, bytesOf(body)); err != nil {
+	if err := l.send(k, id, method, bytesOf(body)); err != nil {
 		l.forget(id)
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/internal/refusal"
@@ -21,6 +22,7 @@ const (
 	kindStream                  // a request that takes over the connection
 	kindChunk                   // some bytes of a stream
 	kindAlive                   // asks for, or gives, a sign of life
+	kindPatient                 // a call whose answer may wait for those of others
 )
 
 const headerBytes = 4 + 4 + 1 + 1
@@ -49,7 +51,10 @@ func bytesOf(body []byte) func([]byte) []byte {
 }
 
 // readFrame gives each body memory of its own, so that handlers may keep it.
-func readFrame(r io.Reader) (frame, error) {
+func readFrame(r io.Reader) (frame, error) { return readFrameInto(r, new([]byte)) }
+
+// readFrameInto puts the body of a patient call in scratch. Those are most of the bytes that a leader receives.
+func readFrameInto(r io.Reader, scratch *[]byte) (frame, error) {
 	var header [headerBytes]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return frame{}, err
@@ -58,7 +63,13 @@ func readFrame(r io.Reader) (frame, error) {
 	if size > MaxBodyBytes {
 		return frame{}, fmt.Errorf("a frame of %d bytes is over the limit", size)
 	}
-	rest := make([]byte, methodBytes+int(size))
+	var rest []byte
+	if n := methodBytes + int(size); kind(header[8]) == kindPatient && n <= keepBytes {
+		*scratch = slices.Grow((*scratch)[:0], n)
+		rest = (*scratch)[:n]
+	} else {
+		rest = make([]byte, n)
+	}
 	if _, err := io.ReadFull(r, rest); err != nil {
 		return frame{}, err
 	}

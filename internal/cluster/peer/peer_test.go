@@ -246,3 +246,51 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+// Patient calls are read into one buffer, and answered out of order and long after.
+func TestInlineAndPatientCalls(t *testing.T) {
+	bothWays(t, func(t *testing.T, s *Server, c *Client) {
+		never := make(chan struct{})
+		s.HandleInline("later", func(body []byte, answer func([]byte, error)) {
+			if len(body) == 0 {
+				close(never)
+				return
+			}
+			kept := bytes.Clone(body)
+			time.AfterFunc(time.Duration(body[0]%7)*time.Millisecond, func() { answer(kept, nil) })
+		})
+		// One that is never answered must not hold back the others' answers.
+		go func() { _, _ = c.CallAs(t.Context(), Patient, s.Addr(), "later", nil) }()
+		<-never
+		var calls sync.WaitGroup
+		for i := range 120 {
+			calls.Go(func() {
+				body, method := bytes.Repeat([]byte{byte(i)}, 1+i*i*200), []string{"later", "echo"}[i%2]
+				if reply, err := c.CallAs(t.Context(), Class(i%3), s.Addr(), method, body); err != nil || !bytes.Equal(reply, body) {
+					t.Errorf("call %d gave %d bytes and %v", i, len(reply), err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+// A sender's own write is cut short when the socket fills, and the rest must still arrive first.
+func TestMessagesKeepTheirOrderThroughAFullSocket(t *testing.T) {
+	const count = 300
+	s, c := listen(t, oldSecret), client(t, ClientConfig{})
+	message := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 100_000+i) }
+	got := make(chan []byte)
+	s.HandleMessage("keep", func(body []byte) { got <- body })
+	must(c.CallAs(t.Context(), Bulk, s.Addr(), "echo", nil))
+	for i := range count {
+		if err := c.Send(Bulk, s.Addr(), "keep", bytesOf(message(i))); err != nil {
+			t.Error(err)
+		}
+	}
+	for i := range count {
+		if !bytes.Equal(<-got, message(i)) {
+			t.Errorf("message %d differs", i)
+		}
+	}
+}

@@ -23,9 +23,6 @@ import (
 const (
 	// MaxBodyBytes is the most that a request, a reply or a message may hold.
 	MaxBodyBytes = 64 << 20
-	// maxCalls and maxCallBytes bound the unanswered calls of one connection.
-	maxCalls     = 8192
-	maxCallBytes = 256 << 20
 	// maxSpare goroutines wait for calls.
 	maxSpare = 64
 	// maxHandshakes bounds the connections that have not yet proved the secret.
@@ -38,6 +35,10 @@ const (
 
 // Handler answers a call. It may keep body, and ctx ends when the caller stops waiting.
 type Handler = func(ctx context.Context, body []byte) ([]byte, error)
+
+// InlineHandler starts a call on the connection's reader, so it must not block, and must not keep body.
+// It calls answer once, from any goroutine and perhaps much later. It is not told if the caller stops waiting.
+type InlineHandler = func(body []byte, answer func([]byte, error))
 
 // StreamHandler answers with any number of bytes. Writes block while the caller is not reading.
 type StreamHandler = func(ctx context.Context, body []byte, w io.Writer) error
@@ -53,7 +54,7 @@ type Server struct {
 	handOver chan func() // to a spare goroutine
 	spare    atomic.Int32
 
-	calls, messages, streams sync.Map // by method
+	calls, inline, messages, streams sync.Map // by method
 }
 
 // ServerConfig says where a Server listens and whom it trusts.
@@ -92,6 +93,22 @@ func (s *Server) Addr() string { return s.addr }
 
 // Handle sets the handler of a method. Each call runs on its own goroutine.
 func (s *Server) Handle(method string, h Handler) { s.calls.Store(method, h) }
+
+// HandleInline is Handle for a method that needs no goroutine to wait on.
+func (s *Server) HandleInline(method string, h InlineHandler) {
+	s.inline.Store(method, h)
+	s.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) { // for callers in this process
+		var reply []byte
+		done := make(chan error, 1)
+		h(body, func(result []byte, err error) { reply = result; done <- err })
+		select {
+		case err := <-done:
+			return reply, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+}
 
 // HandleStream sets the handler of a method for Client.Stream.
 func (s *Server) HandleStream(method string, h StreamHandler) { s.streams.Store(method, h) }
@@ -153,9 +170,9 @@ func (s *Server) serve(c *conn) {
 			in.out.signal(kindAlive, 0)
 		}
 	}
-	for ; err == nil; f, err = readFrame(c.tls) {
+	for scratch := new([]byte); err == nil; f, err = readFrameInto(c.tls, scratch) {
 		switch f.kind {
-		case kindCall:
+		case kindCall, kindPatient:
 			in.start(f)
 		case kindCancel:
 			in.cancel(f.id)
@@ -204,57 +221,4 @@ func (s *Server) work(call func()) {
 		}
 		s.spare.Add(-1)
 	})
-}
-
-// inbound is the calls in progress on one connection.
-type inbound struct {
-	server *Server
-	ctx    context.Context
-	hangUp context.CancelFunc
-	out    *queue
-
-	mu      sync.Mutex
-	cancels map[uint32]context.CancelFunc
-	bytes   int
-}
-
-func (in *inbound) start(f frame) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if len(in.cancels) >= maxCalls || in.bytes > maxCallBytes {
-		in.answer(f.id, nil, refusal.New(refusal.Overloaded, "node %s has too many calls in progress", in.server.addr))
-		return
-	}
-	ctx, cancel := context.WithCancel(in.ctx)
-	in.cancels[f.id] = cancel
-	in.bytes += len(f.body)
-	in.server.work(func() {
-		defer cancel()
-		reply, err := in.server.call(ctx, f.method, f.body)
-		if ctx.Err() == nil {
-			in.answer(f.id, reply, err)
-		}
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		delete(in.cancels, f.id)
-		in.bytes -= len(f.body)
-	})
-}
-
-func (in *inbound) cancel(id uint32) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if cancel := in.cancels[id]; cancel != nil {
-		cancel()
-	}
-}
-
-func (in *inbound) answer(id uint32, reply []byte, err error) {
-	k := kindReply
-	if err != nil {
-		k, reply = kindFailure, encodeFailure(err)
-	}
-	if in.out.add(k, id, "", bytesOf(reply)) != nil {
-		in.hangUp() // or the caller would wait for ever
-	}
 }

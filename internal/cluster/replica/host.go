@@ -69,13 +69,7 @@ func Start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.Server.Handle(route.MethodPoll, peer.Answer(h.health))
 	config.Server.Handle(route.MethodChange, peer.Answer(h.change))
 	config.Server.Handle(route.MethodVouch, peer.Answer(h.vouch))
-	config.Server.Handle(route.MethodPropose, func(ctx context.Context, body []byte) ([]byte, error) {
-		shard, command, err := route.SplitProposal(body)
-		if err != nil {
-			return nil, err
-		}
-		return h.Propose(ctx, shard, command)
-	})
+	config.Server.HandleInline(route.MethodPropose, h.submit)
 	ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.running.Go(func() { h.followMap(ctx) })
 	h.running.Go(func() { h.direct(ctx) })
@@ -190,6 +184,19 @@ func (h *Host) Propose(ctx context.Context, shard uint32, command []byte) ([]byt
 		return nil, err
 	}
 	return g.Propose(ctx, command)
+}
+
+func (h *Host) submit(body []byte, answer func([]byte, error)) {
+	shard, command, err := route.SplitProposal(body)
+	var g *consensus.Group
+	if err == nil {
+		g, err = h.group(shard)
+	}
+	if err != nil {
+		answer(nil, err)
+		return
+	}
+	g.Submit(command, answer)
 }
 
 // Leading returns the shards that this node leads, in order.

@@ -29,6 +29,9 @@ const (
 // before an election can end. While calls succeed there is nothing to learn, and polls would outnumber an edge's entries.
 const slowCall = 150 * time.Millisecond
 
+// patientBytes tells an edge's round of reports, which goes to all shards at once, from a command that one caller waits for.
+const patientBytes = 2 << 10
+
 // Node is a member of the cluster.
 type Node = placement.Node
 
@@ -241,9 +244,13 @@ func (c *Client) Propose(ctx context.Context, shard uint32, command []byte) ([]b
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	*body = append(binary.LittleEndian.AppendUint32((*body)[:0], shard), command...)
+	class := peer.Bulk
+	if len(command) >= patientBytes {
+		class = peer.Patient
+	}
 	var result []byte
 	err := c.atLeader(ctx, shard, func(ctx context.Context, addr string) (err error) {
-		result, err = c.config.Peers.CallAs(ctx, peer.Bulk, addr, MethodPropose, *body)
+		result, err = c.config.Peers.CallAs(ctx, class, addr, MethodPropose, *body)
 		return err
 	})
 	return result, err

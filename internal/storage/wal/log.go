@@ -80,10 +80,14 @@ func (l *Log) State() State {
 func (l *Log) Last() (index, term uint64) {
 	l.wal.mu.Lock()
 	defer l.wal.mu.Unlock()
+	return l.last(), l.lastTerm()
+}
+
+func (l *Log) lastTerm() uint64 {
 	if s := l.at(l.last()); s != nil {
-		return s.index, s.term
+		return s.term
 	}
-	return l.state.Base, l.state.BaseTerm
+	return l.state.BaseTerm
 }
 
 // Term returns the term of an entry or of the base, or Raft's error for an index outside the log.
@@ -121,9 +125,15 @@ func (l *Log) Save(state State, entries []*pb.Entry) {
 		l.forget(l.slots[:n])
 		l.slots = l.slots[n:]
 	}
+	// An election takes four fsyncs in a row, and reads wait for it.
+	electing := state.Term != l.state.Term || state.Vote != l.state.Vote
 	l.state = state
 	if len(entries) > 0 {
 		l.truncate(entries[0].GetIndex())
+		electing = electing || entries[len(entries)-1].GetTerm() != l.lastTerm()
+	}
+	if electing {
+		signal(l.wal.rush)
 	}
 	for _, e := range entries {
 		s := &slot{index: e.GetIndex(), term: e.GetTerm(), kind: e.GetType(), size: len(e.GetData()), cached: e}

@@ -11,7 +11,7 @@ func TestOnlyABusyLogSpacesItsSyncs(t *testing.T) {
 	for _, c := range []struct {
 		perSecond   int
 		least, most time.Duration
-	}{{1 << 20, 4, 4}, {5 << 20, 9, 11}, {100 << 20, 16, 16}, {0, 4, 4}} {
+	}{{1 << 20, 4, 4}, {5 << 20, 9, 11}, {100 << 20, 32, 32}, {0, 4, 4}} {
 		var gap time.Duration
 		for range 500 {
 			now = now.Add(10 * time.Millisecond)

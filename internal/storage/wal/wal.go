@@ -32,7 +32,7 @@ const (
 	// A busy log waits longer: syncEveryPerMiB for each MiB that it writes a second, up to busyFactor times the least.
 	// Each fsync also brings a round of messages. Only a stream of reports is that busy, and it is in no hurry.
 	syncEveryPerMiB = 2 * time.Millisecond
-	busyFactor      = 4
+	busyFactor      = 8
 	// retryEvery is the pause after a failed write.
 	retryEvery = 250 * time.Millisecond
 	// keepFrameBytes is the largest frame buffer that is kept for reuse.
@@ -77,6 +77,7 @@ type WAL struct {
 	dir     string
 	options Options
 	wake    chan struct{}
+	rush    chan struct{} // cuts short the pause between fsyncs
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	backlog atomic.Int64
@@ -109,7 +110,7 @@ func Open(fs vfs.FS, dir string, options Options) (*WAL, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.SyncEvery = cmp.Or(options.SyncEvery, defaultSyncEvery)
 	options.tidyEvery = cmp.Or(options.tidyEvery, defaultTidyEvery)
-	w := &WAL{fs: fs, dir: dir, options: options, wake: make(chan struct{}, 1), logs: map[uint32]*Log{}, rotate: true}
+	w := &WAL{fs: fs, dir: dir, options: options, wake: make(chan struct{}, 1), rush: make(chan struct{}, 1), logs: map[uint32]*Log{}, rotate: true}
 	if err := w.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", dir, err), w.closeFiles())
 	}
@@ -199,12 +200,16 @@ func (w *WAL) closeFiles() (err error) {
 func (w *WAL) hurry() uint64 {
 	if w.waitingSince.IsZero() {
 		w.waitingSince = time.Now()
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		signal(w.wake)
 	}
 	return w.started + 1
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 func (w *WAL) path(number uint64) string { return w.fs.PathJoin(w.dir, segmentName(number)) }

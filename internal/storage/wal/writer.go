@@ -27,6 +27,7 @@ func (p *pacer) gap(least time.Duration, now time.Time, written int) time.Durati
 
 func (w *WAL) writeLoop(ctx context.Context) {
 	var pace pacer
+	pause := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -48,7 +49,11 @@ func (w *WAL) writeLoop(ctx context.Context) {
 		if w.options.Synced != nil {
 			w.options.Synced()
 		}
-		time.Sleep(pace.gap(w.options.SyncEvery, start, len(w.frame)) - time.Since(start))
+		pause.Reset(pace.gap(w.options.SyncEvery, start, len(w.frame)) - time.Since(start))
+		select {
+		case <-pause.C:
+		case <-w.rush:
+		}
 	}
 }
 
