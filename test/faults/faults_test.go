@@ -13,14 +13,14 @@ import (
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about 80 s")
+		t.Skip("takes about 100 s")
 	}
 	dir, err := os.MkdirTemp("", "freezeframe-faults-")
 	if err != nil {
 		t.Fatal(err)
 	}
 	result, err := run{dir: dir, seed: 1, progress: t.Output(), schedule: []string{
-		rig.Calm, "isolate", "clock", "power-all", "corrupt-log", "stale-majority", "corrupt-history", "fsync-fails-all", "wipe", "outage-paused",
+		rig.Calm, "isolate", "clock", "power-all", "corrupt-log", "stale-majority", "corrupt-history", "fsync-fails-all", "wipe", "outage-paused", "overlap", "backup",
 	}}.execute(context.Background())
 	if err != nil {
 		t.Fatalf("%v; the evidence is in %s", err, dir)
@@ -28,7 +28,10 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if result.Print(t.Output()); len(result.Broken) > 0 {
 		t.Fatalf("a promise was broken; the evidence is in %s", dir)
 	}
-	for _, p := range []check.Promise{check.Durable, check.Once, check.Whole, check.FinalStands, check.SameAsOffline, check.Monotonic, check.NotEarly, check.RightTime} {
+	for _, p := range []check.Promise{
+		check.Durable, check.Once, check.Whole, check.FinalStands, check.SameAsOffline, check.Monotonic, check.NotEarly, check.RightTime,
+		check.UpToDate, check.Timelines, check.Understood, check.Erased, check.Expires, check.Restores,
+	} {
 		if result.Checked[p] == 0 {
 			t.Errorf("the run never put %s to the test", p)
 		}

@@ -51,7 +51,7 @@ func newRunCommand() *cobra.Command {
 	}
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
-	cmd.Flags().IntVar(&count, "faults", 46, "how many faults to inflict")
+	cmd.Flags().IntVar(&count, "faults", 55, "how many faults to inflict")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
 	cmd.Flags().BoolVar(&r.timed, "timed", true, timedUsage)
 	return cmd
@@ -72,10 +72,11 @@ func newDriveCommand() *cobra.Command {
 			if config.TLS, err = apiclient.Trust(caFile); err != nil {
 				return err
 			}
-			config.URLs, config.BackendKey, config.AgentKey = func() []string { return urls }, keys["backend"], keys["agent"]
+			config.URLs = func() []string { return urls }
+			config.BackendKey, config.AgentKey, config.OperatorKey = keys["backend"], keys["agent"], keys["operator"]
 			return inDir(cmd, func(dir string) error {
 				path := filepath.Join(dir, recordName)
-				if config.Record, err = record.Create(path, config.Seed, config.Lateness); err != nil {
+				if config.Record, err = record.Create(path, config.Seed, config.Lateness, config.Retention); err != nil {
 					return err
 				}
 				load := workload.Start(cmd.Context(), config)
@@ -97,6 +98,8 @@ func newDriveCommand() *cobra.Command {
 	f.StringVar(&caFile, "ca", "", "a PEM `file` with a private certificate to trust")
 	f.StringVar(&binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose")
 	f.DurationVar(&config.Lateness, "lateness", 0, "the cluster's allowance, best about 8s")
+	f.DurationVar(&config.Retention, "retention", 0, "the cluster's retention, best under 20h; with it, some rooms expire")
+	f.StringVar(&config.WideURL, "wide-url", "", fmt.Sprintf("the `URL`, among the others, of a process with --lane-size %d; with it, there are keynotes", workload.WideLane))
 	f.DurationVar(&length, "for", 2*time.Minute, "how long to keep up the load; all faults must end within 2 minutes after it")
 	f.Uint64Var(&config.Seed, "seed", 1, "fixes the clients' habits")
 	for _, name := range []string{"url", "keys", "binary", "lateness"} {

@@ -27,6 +27,19 @@ func patch(file, old, replacement string) rig.Patch {
 	return rig.Patch{File: "internal/" + file, Old: old, New: replacement}
 }
 
+// withCache gives a patch the function kept, which returns the value that came with the same key the time before.
+func withCache(p rig.Patch) rig.Patch {
+	p.Appendix = `
+		var keeping, keptValues = make(chan bool, 1), map[string]any{}
+		func kept[T any](key string, value T) T {
+			keeping <- true
+			defer func() { keptValues[key] = value; <-keeping }()
+			if old, found := keptValues[key]; found { return old.(T) }
+			return value
+		}`
+	return p
+}
+
 var mutants = map[string]mutant{
 	"ack-before-fsync": {
 		patch("storage/wal/log.go", "if l.needs <= l.wal.finished {", "if true {"),
@@ -71,6 +84,36 @@ var mutants = map[string]mutant{
 	"any-clock-trusted": {
 		patch("cluster/route/client.go", "func (c *Client) ClockTrusted() bool {", "func (c *Client) ClockTrusted() bool { return true }\nfunc (c *Client) _() bool {"),
 		[]string{"clock"}, check.RightTime,
+	},
+	// Its coverage is fresh, and it spares finals, so only the replay can tell.
+	"keynote-verdict-kept": {
+		withCache(patch("desk/status.go", "func (h *hearing) setStatus(v *verdict.Verdict) {", `func (h *hearing) setStatus(v *verdict.Verdict) {
+			if !h.closed() && v.Compared > 500 { v.Digest = kept(fmt.Sprint(h.id, h.participant, h.span), v.Digest) }`)),
+		[]string{rig.Calm}, check.UpToDate,
+	},
+	"timeline-kept": {
+		withCache(patch("serve/api/views.go", "return writeJSON(w, view)", "return writeJSON(w, kept(c.URL.String(), view))")),
+		[]string{rig.Calm}, check.Timelines,
+	},
+	"free-text-misread": {
+		patch("desk/ask.go", "span: span, zone:", "span: span.Widen(0, 60_000), zone:"),
+		[]string{"kill"}, check.Understood,
+	},
+	"name-erased-in-one-lane": {
+		patch("cluster/router/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && home.Participant == "";`),
+		[]string{rig.Calm}, check.Erased,
+	},
+	"expired-span-answered": {
+		patch("desk/desk.go", "if answer.Expired > max(reads.From, 0) {", "if answer.Expired > reads.To {"),
+		[]string{rig.Calm}, check.Expires,
+	},
+	"early-expiry": {
+		patch("core/watermark/tide.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
+		[]string{rig.Calm}, check.Expires,
+	},
+	"backup-of-last-seal": {
+		patch("cluster/router/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
+		[]string{"backup"}, check.Restores,
 	},
 }
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/test/faults/check"
@@ -17,6 +20,8 @@ import (
 const (
 	// lateness is short, so that outages and sleeping clients outlast it within seconds.
 	lateness = 8 * time.Second
+	// retention outlasts any run, so only the rooms that are made to expire do.
+	retention = 12 * time.Hour
 	// warmUp lets the rooms fill and the first history be sealed.
 	warmUp     = 4 * time.Second
 	recordName = "record.jsonl"
@@ -38,7 +43,7 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 		return nil, err
 	}
 	path := filepath.Join(r.dir, recordName)
-	events, err := record.Create(path, r.seed, lateness)
+	events, err := record.Create(path, r.seed, lateness, retention)
 	if err != nil {
 		return nil, err
 	}
@@ -49,20 +54,22 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 }
 
 func (r run) suffer(ctx context.Context, binary string, events *record.Writer) error {
-	cluster, err := rig.Start(ctx, rig.Config{
+	config := rig.Config{
 		Binary: binary, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
 		// Rooms of a few people then have several lanes, and reports pass from the log into history all the time.
-		Flags:     []string{"--lane-size=4"},
-		NodeFlags: []string{"--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String()},
+		NodeFlags: []string{"--lane-size=4", "--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
+		EdgeFlags: []string{fmt.Sprint("--lane-size=", workload.WideLane)},
 		OnCrash: func(p *rig.Process, why string) {
 			events.Add(&record.Event{Kind: record.Crash, End: record.Now(), Node: p.URL, Error: why})
 		},
-	})
+	}
+	cluster, err := rig.Start(ctx, config)
 	if err != nil {
 		return err
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], Seed: r.seed, Lateness: lateness, Record: events,
+		URLs: cluster.URLs, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events,
+		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
 	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff}
@@ -75,5 +82,23 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		}
 	}
 	load.Finish(ctx)
+	err = cluster.Stop()
+	for _, backup := range nemesis.Backups {
+		err = errors.Join(err, restore(ctx, config, backup, load))
+	}
+	return err
+}
+
+// restore founds a new cluster from a backup, and has the workload look at all that it holds.
+func restore(ctx context.Context, config rig.Config, backup *record.Event, load *workload.Workload) error {
+	config.Dir, config.NodeFlags = strings.TrimSuffix(backup.Text, ".zip"), append(slices.Clone(config.NodeFlags), "--restore="+backup.Text)
+	if err := os.Mkdir(config.Dir, 0o700); err != nil {
+		return err
+	}
+	cluster, err := rig.Start(ctx, config)
+	if err != nil {
+		return fmt.Errorf("restore %s: %w", backup.Text, err)
+	}
+	load.AuditRestored(ctx, backup, cluster.URLs, cluster.Keys["agent"])
 	return cluster.Stop()
 }

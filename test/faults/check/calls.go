@@ -11,7 +11,8 @@ import (
 	"example.com/freezeframe/test/faults/record"
 )
 
-// calls checks each event by itself. The workload makes only valid requests, about rooms whose registration was acknowledged.
+// calls checks each event by itself. The workload makes only valid requests, about rooms whose registration was acknowledged,
+// though some have been erased or have expired since.
 func (c *checker) calls() {
 	drained := false
 	for _, e := range c.events {
@@ -27,6 +28,9 @@ func (c *checker) calls() {
 		case e.OK():
 			c.Counts["calls answered"]++
 			c.hold(ClearRefusal, e.Error == "", e, "the answer cannot be read: %s", e.Error)
+			c.stillThere(e)
+		case c.isGone(e):
+			c.Counts["calls on what was erased or had expired"]++
 		case e.Status != 0:
 			c.Counts["calls refused"]++
 			c.refusal(e)
@@ -42,13 +46,24 @@ func (c *checker) calls() {
 }
 
 func (c *checker) refusal(e *record.Event) {
+	code := refusalCode(e)
+	if code == expiredCode {
+		c.hold(Expires, false, e, "%+v is refused too soon: %s", e.Question, e.Error)
+	}
+	_, err := strconv.Atoi(e.RetryAfter)
+	temporary := e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
+	c.hold(ClearRefusal, code != "" && temporary && err == nil, e, "status %d, Retry-After %q: %s", e.Status, e.RetryAfter, e.Error)
+}
+
+// refusalCode is empty unless the body is an error with a code and a message.
+func refusalCode(e *record.Event) string {
 	var body struct {
 		Error struct{ Code, Message string }
 	}
-	shaped := json.Unmarshal([]byte(e.Error), &body) == nil && body.Error.Code != "" && body.Error.Message != ""
-	_, err := strconv.Atoi(e.RetryAfter)
-	temporary := e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
-	c.hold(ClearRefusal, shaped && temporary && err == nil, e, "status %d, Retry-After %q: %s", e.Status, e.RetryAfter, e.Error)
+	if json.Unmarshal([]byte(e.Error), &body) != nil || body.Error.Message == "" {
+		return ""
+	}
+	return body.Error.Code
 }
 
 // Latencies are the times that some tickets took, in ms.
@@ -74,21 +89,22 @@ func (c *checker) availability() {
 		}
 		tickets := c.Away[f.Fault.Name]
 		for _, e := range c.events {
-			if e.Node == "" || e.Start < f.Start || e.Start >= f.Fault.Until || slices.ContainsFunc(c.absences, func(away *record.Event) bool {
+			if e.Node == "" || e.Restored || e.Start < f.Start || e.Start >= f.Fault.Until || slices.ContainsFunc(c.absences, func(away *record.Event) bool {
 				return e.Node == away.Fault.Alone && cmp.Or(e.Unread, e.Start) <= away.Fault.Until && e.End >= away.Start
 			}) || c.brokenEarlier(e) {
 				continue
 			}
-			if e.Kind == record.Ticket && e.OK() {
+			answered := e.OK() || c.isGone(e)
+			if e.Kind == record.Ticket && answered {
 				tickets.Answered = append(tickets.Answered, e.End-e.Start)
 			} else if e.Kind == record.Ticket {
 				tickets.Failed++
 			}
 			if c.Timed && e.Kind == record.Ticket {
-				c.hold(Prompt, e.OK() && e.End-e.Start <= ticketLimit, e, "status %d after %d ms %s", e.Status, e.End-e.Start, e.Error)
+				c.hold(Prompt, answered && e.End-e.Start <= ticketLimit, e, "status %d after %d ms %s", e.Status, e.End-e.Start, e.Error)
 			}
 			if c.Timed && f.Fault.Graceful {
-				c.hold(Seamless, e.OK(), e, "status %d: %s", e.Status, e.Error)
+				c.hold(Seamless, answered, e, "status %d: %s", e.Status, e.Error)
 			}
 		}
 	}

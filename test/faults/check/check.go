@@ -1,10 +1,11 @@
 // Package check holds the record of a fault run against the service's promises.
 //
-// It knows the public API and nothing of the cluster's code. No check but those
-// of Options.Timed depends on how fast the cluster or the recorder was.
+// It knows the public API and what diagnose is made of, and nothing of the cluster's code.
+// No check but those of Options.Timed depends on how fast the cluster or the recorder was.
 package check
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,6 +25,12 @@ const (
 	Whole         Promise = "whole"           // an answer reads all that was acknowledged, and says what is owed
 	FinalStands   Promise = "final-stands"    // finals agree, and no verdict's status goes back
 	SameAsOffline Promise = "same-as-offline" // a digest is the one that diagnose gives
+	UpToDate      Promise = "up-to-date"      // a verdict is the one on just what had been acknowledged
+	Timelines     Promise = "timelines"       // so are a timeline and a moment, and their counts are whole
+	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names
+	Erased        Promise = "erased"          // an erased room or name is never served again
+	Expires       Promise = "expires"         // a span is refused once it has expired, and no sooner
+	Restores      Promise = "restores"        // a cluster restored from a backup keeps all these promises, as of the backup
 	Monotonic     Promise = "monotonic"       // no watermark goes back
 	NotEarly      Promise = "not-early"       // no window closes within the allowance
 	RightTime     Promise = "right-time"      // a time that the service gives is right
@@ -33,12 +40,15 @@ const (
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
 )
 
-var promises = []Promise{Durable, Once, Whole, FinalStands, SameAsOffline, Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless}
+var promises = []Promise{
+	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, Understood, Erased, Expires, Restores,
+	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless,
+}
 
 // All in ms.
 const (
-	// A verdict reads the reports that end up to readsAfter after its span.
-	readsAfter = 30_000
+	// A verdict reads the reports that end within these margins of its span.
+	readsBefore, readsAfter = 120_000, 30_000
 	// placeSlack covers the error of a report's corrected time, and clockSlack that of a clock which is in step.
 	placeSlack = 250
 	clockSlack = 1000
@@ -94,15 +104,19 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.acks(r)
 		c.exports(r)
 		c.coverage(r)
+		c.census(r)
 		c.order(r)
 		c.watermarks(r)
 		c.lateReports(r)
 	}
-	return c.Result, c.digests()
+	return c.Result, errors.Join(c.digests(), c.replays())
 }
 
 // hold notes one test of a promise, at the call e.
 func (c *checker) hold(p Promise, kept bool, e *record.Event, format string, args ...any) {
+	if e.Restored {
+		p = Restores
+	}
 	if c.Checked[p]++; !kept {
 		where := fmt.Sprintf("%s %s %s at %s, %d..%d", stamp(e.End), e.Kind, e.Room, e.Node, e.Start, e.End)
 		c.Broken[p] = append(c.Broken[p], fmt.Sprintf("%s, after %s: %s", where, c.faultBefore(e.End), fmt.Sprintf(format, args...)))

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 
@@ -32,6 +33,7 @@ type made struct {
 	text     json.RawMessage
 	hash     uint32
 	late     bool // by the closing export
+	unowed   bool
 }
 
 type session struct {
@@ -41,14 +43,20 @@ type session struct {
 	founder bool
 	left    delivery
 	leftAt  int64
-	reports []*made // by seq
+	// nameErasure is that of its participant's name.
+	nameErasure delivery
+	reports     []*made // by seq
 	// late and joined are by the closing export.
 	late   bool
 	joined int64
 }
 
+func (s *session) find(seq int64) (int, bool) {
+	return slices.BinarySearchFunc(s.reports, seq, func(m *made, seq int64) int { return int(m.seq - seq) })
+}
+
 func (s *session) report(seq int64) *made {
-	if i, ok := slices.BinarySearchFunc(s.reports, seq, func(m *made, seq int64) int { return int(m.seq - seq) }); ok {
+	if i, ok := s.find(seq); ok {
 		return s.reports[i]
 	}
 	return nil
@@ -58,27 +66,31 @@ type room struct {
 	id       string
 	sessions map[string]*session
 	// The calls that succeeded, in the order in which they were recorded.
-	posts, tickets, exports []*record.Event
+	posts, tickets, views, exports []*record.Event
+	erasure                        delivery
 	// audited says that the room was exported after all was delivered.
 	audited bool
 }
 
 // history is a record, sorted by what it is about.
 type history struct {
-	events   []*record.Event
-	lateness int64
-	rooms    map[string]*room
-	faults   []*record.Event
+	events              []*record.Event
+	lateness, retention int64
+	// rooms has one for each life of an id.
+	rooms  map[string]*room
+	faults []*record.Event
 	// absences are the faults and steps in which one process alone was away.
 	absences []*record.Event
 	outages  []span
 }
 
+func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
+
 func index(events []*record.Event) (*history, error) {
-	h := &history{events: events, lateness: events[0].Run.Lateness, rooms: map[string]*room{}, outages: findOutages(events)}
+	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events)}
 	drained := false
 	for _, e := range events {
-		r := h.rooms[e.Room]
+		r := h.rooms[roomKey(e)]
 		if e.Fault.Alone != "" {
 			h.absences = append(h.absences, e)
 		}
@@ -90,7 +102,7 @@ func index(events []*record.Event) (*history, error) {
 		case record.Register:
 			h.register(e)
 		case record.Made:
-			m := &made{delivery: undelivered(), end: e.End, text: e.Report}
+			m := &made{delivery: undelivered(), end: e.End, text: e.Report, unowed: e.Unowed}
 			parsed, err := report.ParseJSON(e.Report)
 			if err != nil {
 				return nil, err
@@ -99,7 +111,9 @@ func index(events []*record.Event) (*history, error) {
 				return nil, err
 			}
 			m.seq = parsed.Seq
-			r.sessions[e.Session].reports = append(r.sessions[e.Session].reports, m)
+			s := r.sessions[e.Session]
+			at, _ := s.find(m.seq)
+			s.reports = slices.Insert(s.reports, at, m)
 		case record.Post, record.Stream:
 			for _, seq := range e.Seqs {
 				r.sessions[e.Session].report(seq).note(e)
@@ -111,11 +125,17 @@ func index(events []*record.Event) (*history, error) {
 			if e.OK() {
 				r.tickets = append(r.tickets, e)
 			}
+		case record.Timeline, record.Moment:
+			if e.OK() {
+				r.views = append(r.views, e)
+			}
+		case record.Erase:
+			r.noteErasure(e)
 		case record.Export:
 			if e.OK() {
 				r.exports = append(r.exports, e)
 			}
-			if e.OK() && drained && !r.audited {
+			if e.OK() && drained && !r.audited && !e.Restored {
 				r.audit(e)
 			}
 		}
@@ -124,15 +144,15 @@ func index(events []*record.Event) (*history, error) {
 }
 
 func (h *history) register(e *record.Event) {
-	r, first := h.rooms[e.Room], false
+	r, first := h.rooms[roomKey(e)], false
 	if r == nil {
-		r, first = &room{id: e.Room, sessions: map[string]*session{}}, true
-		h.rooms[e.Room] = r
+		r, first = &room{id: e.Room, sessions: map[string]*session{}, erasure: undelivered()}, true
+		h.rooms[roomKey(e)] = r
 	}
 	for _, given := range e.Sessions {
 		s := r.sessions[given.ID]
 		if s == nil {
-			s = &session{delivery: undelivered(), left: undelivered(), Session: given, founder: first, joined: given.JoinedAt}
+			s = &session{delivery: undelivered(), left: undelivered(), nameErasure: undelivered(), Session: given, founder: first, joined: given.JoinedAt}
 			r.sessions[given.ID] = s
 		}
 		if s.note(e); given.LeftAt != 0 {

@@ -28,8 +28,8 @@ func (c *checker) digests() error {
 	for _, r := range c.rooms {
 		for _, e := range r.tickets {
 			q, v := e.Question, e.Verdict
-			if !r.audited {
-				break
+			if !r.audited || e.Restored {
+				continue
 			}
 			if v.Status == "final" {
 				c.hold(SameAsOffline, v.Digest == onTime[q], e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime[q])

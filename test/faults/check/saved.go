@@ -44,7 +44,7 @@ func (c *checker) exports(r *room) {
 				c.hold(Durable, seen[identity{s.ID, record.NoSeq}], e, "session %s, acknowledged at %d, is missing", s.ID, s.acked)
 			}
 			for _, m := range s.reports {
-				if m.mustShow(e) {
+				if m.mustShow(e) && !c.mayHaveExpired(m.end, e) {
 					c.hold(Durable, seen[identity{s.ID, m.seq}], e, "%s seq %d, acknowledged at %d, is missing", s.ID, m.seq, m.acked)
 				}
 			}
@@ -61,6 +61,12 @@ func (c *checker) sessions(r *room, e *record.Event) {
 		want := s.Session
 		if s.left.mustShow(e) || s.left.mayShow(e) && got.LeftAt != 0 {
 			want.LeftAt = s.leftAt
+		}
+		if s.nameErasure.mustShow(e) {
+			c.hold(Erased, got.Name == "", e, "%s still has its name", s.ID)
+		}
+		if s.nameErasure.mustShow(e) || s.nameErasure.mayShow(e) && got.Name == "" {
+			want.Name = ""
 		}
 		if want.JoinedAt == 0 {
 			c.hold(RightTime, got.JoinedAt >= s.sent-clockSlack && got.JoinedAt-clockSlack <= s.acked, e,

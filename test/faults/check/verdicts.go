@@ -25,7 +25,7 @@ func (c *checker) coverage(r *room) {
 				case m.mayShow(e):
 					most++
 				default:
-					owes = owes || s.mustShow(e) && m.end < e.Start-owedAfter && m.end >= e.Question.From+1000
+					owes = owes || !m.unowed && s.mustShow(e) && m.end < e.Start-owedAfter && m.end >= e.Question.From+1000
 				}
 			}
 			if owes {
@@ -36,9 +36,40 @@ func (c *checker) coverage(r *room) {
 		c.hold(Whole, got.Reports >= least, e, "%+v counts %d reports, and %d were acknowledged before it", e.Question, got.Reports, least)
 		c.hold(Once, got.Reports <= most, e, "%+v counts %d reports, and only %d had been sent", e.Question, got.Reports, most)
 		c.hold(Whole, got.MissingSessions >= owing && got.Expected >= got.Reports+owing, e, "%+v has coverage %+v, and %d sessions owe reports", e.Question, got, owing)
+		if e.Text != "" {
+			c.hold(Understood, e.Verdict.Reading == e.Question, e, "%q was read as %+v, not %+v", e.Text, e.Verdict.Reading, e.Question)
+		}
 		c.Counts["verdicts "+e.Verdict.Status]++
 		c.Counts["verdicts with side "+e.Verdict.Side]++
 	}
+}
+
+// census checks that each step of a timeline counts all that was acknowledged before it, and nothing twice.
+func (c *checker) census(r *room) {
+	for _, e := range r.views {
+		q, got := e.Question, e.View.Reports
+		least, most := make([]int, (q.To-q.From)/e.Step), make([]int, (q.To-q.From)/e.Step)
+		for _, s := range r.sessions {
+			for _, m := range s.reports {
+				if m.end >= q.From && m.end < q.To && m.mayShow(e) {
+					step := (m.end - q.From) / e.Step
+					if most[step]++; m.mustShow(e) {
+						least[step]++
+					}
+				}
+			}
+		}
+		within := len(got) == len(least)
+		for step := 0; within && step < len(got); step++ {
+			within = least[step] <= got[step] && got[step] <= most[step]
+		}
+		c.hold(Timelines, within, e, "%+v counts %v reports, and must count from %v to %v", q, got, least, most)
+	}
+}
+
+// answers returns the calls that gave the room's watermark. A restored cluster has a watermark of its own.
+func (r *room) answers() []*record.Event {
+	return slices.DeleteFunc(slices.Concat(r.tickets, r.views), func(e *record.Event) bool { return e.Restored })
 }
 
 // stages are the statuses in the order that a question goes through them.
@@ -46,8 +77,8 @@ var stages = []string{"provisional", "final", "revised"}
 
 // order holds each answer against those that were given before it was asked.
 func (c *checker) order(r *room) {
-	asked := slices.SortedFunc(slices.Values(r.tickets), func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
-	answered := slices.SortedFunc(slices.Values(r.tickets), func(a, b *record.Event) int { return cmp.Compare(a.End, b.End) })
+	asked := slices.SortedFunc(slices.Values(r.answers()), func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
+	answered := slices.SortedFunc(slices.Values(asked), func(a, b *record.Event) int { return cmp.Compare(a.End, b.End) })
 	stage, final := map[record.Question]int{}, map[record.Question]string{}
 	var watermark int64
 	for _, e := range asked {
@@ -58,6 +89,9 @@ func (c *checker) order(r *room) {
 		}
 		q, v := e.Question, e.Verdict
 		c.hold(Monotonic, v.Watermark >= watermark, e, "the watermark is %d, and had been %d", v.Watermark, watermark)
+		if e.Kind != record.Ticket {
+			continue
+		}
 		c.hold(FinalStands, slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
 		if v.Status == "final" {
 			final[q] = cmp.Or(final[q], v.Digest)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 
 	"example.com/freezeframe/test/faults/record"
@@ -23,7 +24,7 @@ func findOutages(events []*record.Event) (outages []span) {
 	var failures []span
 	acks := []int64{never}
 	for _, e := range events {
-		if e.Kind != record.Post && e.Kind != record.Stream {
+		if e.Kind != record.Post && e.Kind != record.Stream || e.Status == http.StatusNotFound {
 			continue
 		} else if e.OK() {
 			acks = append(acks, e.End)
@@ -62,19 +63,23 @@ func (h *history) served(from, to int64) int64 {
 // waited returns for how long the service had waited for a report at a moment, and false if the report never held the watermark.
 func (h *history) waited(s *session, m *made, at int64) (int64, bool) {
 	// The watermark may have passed a joiner's first reports before the cluster heard of it.
-	return h.served(max(m.end, s.sent), at), s.founder || m.end > s.acked
+	return h.served(max(m.end, s.sent), at), !m.unowed && (s.founder || m.end > s.acked)
 }
 
 // watermarks checks that each verdict's status follows from its watermark, and that this has passed no unsent report too soon.
 func (c *checker) watermarks(r *room) {
-	for _, e := range r.tickets {
+	for _, e := range r.answers() {
 		v := e.Verdict
-		passed := v.Watermark >= e.Question.To+readsAfter
-		c.hold(NotEarly, passed == (v.Status != "provisional"), e, "%+v is %s at the watermark %d", e.Question, v.Status, v.Watermark)
+		if passed := v.Watermark >= e.Question.To+readsAfter; e.Kind == record.Ticket {
+			c.hold(NotEarly, passed == (v.Status != "provisional"), e, "%+v is %s at the watermark %d", e.Question, v.Status, v.Watermark)
+		}
 		c.hold(NotEarly, v.Watermark <= e.End+clockSlack, e, "the watermark %d is in the future", v.Watermark)
 		for _, s := range r.sessions {
 			for _, m := range s.reports {
-				if waited, holds := c.waited(s, m, e.End); holds && !m.mayShow(e) {
+				if m.mayShow(e) {
+					continue
+				}
+				if waited, holds := c.waited(s, m, e.End); holds {
 					c.hold(NotEarly, v.Watermark <= m.end+placeSlack || waited >= c.lateness-clockSlack, e,
 						"the watermark %d has passed %s seq %d, which ends at %d and was waited for only %d ms", v.Watermark, s.ID, m.seq, m.end, waited)
 					break

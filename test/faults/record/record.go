@@ -27,7 +27,11 @@ const (
 	Register Kind = "register" // Sessions
 	Post     Kind = "post"     // Session, Seqs, Ack
 	Stream   Kind = "stream"   // the same over a WebSocket, whose Ack has no counts
-	Ticket   Kind = "ticket"   // Question, Verdict
+	Ticket   Kind = "ticket"   // Question, Verdict. With Text, that was asked, and Question is what it means
+	Timeline Kind = "timeline" // Question, Step, View, Verdict.Watermark
+	Moment   Kind = "moment"   // the same for the one second of Question
+	Erase    Kind = "erase"    // the name of Question.Participant, or else the room
+	Backup   Kind = "backup"   // Text is the path of its file
 	Export   Kind = "export"   // Sessions, Lines
 	Time     Kind = "time"     // Ack.Server
 )
@@ -52,6 +56,10 @@ type Event struct {
 	Unread int64  `json:"unread,omitzero"`
 	Node   string `json:"node,omitzero"`
 	Room   string `json:"room,omitzero"`
+	// Life counts the rooms that had this id before, and were erased.
+	Life int `json:"life,omitzero"`
+	// Restored says that the call went to a cluster founded from a backup. Start and End are then the backup's.
+	Restored bool `json:"restored,omitzero"`
 
 	// Status is 0 if no whole answer came, and Error then says why. Otherwise Error is the body of a refusal.
 	Status     int    `json:"status,omitzero"`
@@ -68,6 +76,11 @@ type Event struct {
 	Lines    []Line           `json:"lines,omitzero"`
 	Fault    Trouble          `json:"fault,omitzero"`
 	Run      Run              `json:"run,omitzero"`
+	Text     string           `json:"text,omitzero"`
+	Step     int64            `json:"step,omitzero"`
+	View     View             `json:"view,omitzero"`
+	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.
+	Unowed bool `json:"unowed,omitzero"`
 }
 
 // OK reports whether a call succeeded.
@@ -78,6 +91,8 @@ type Run struct {
 	Version  int    `json:"version"`
 	Seed     uint64 `json:"seed"`
 	Lateness int64  `json:"lateness"`
+	// Retention is 0 if nothing in the run is old enough to expire.
+	Retention int64 `json:"retention,omitzero"`
 }
 
 // Trouble is a fault that the harness caused.
@@ -119,6 +134,7 @@ type Verdict struct {
 		Expected        int `json:"expected"`
 		MissingSessions int `json:"missing_sessions"`
 	} `json:"coverage"`
+	Reading Question `json:"reading,omitzero"`
 }
 
 // Line stands for a line of an export. A session's has the Seq NoSeq.
@@ -141,8 +157,12 @@ func Hash(text []byte) (uint32, error) {
 	for _, added := range []string{"type", "room", "session", "late"} {
 		delete(fields, added)
 	}
+	return hashOf(fields)
+}
+
+func hashOf(value any) (uint32, error) {
 	sum := fnv.New32a()
-	err := json.NewEncoder(sum).Encode(fields)
+	err := json.NewEncoder(sum).Encode(value)
 	return sum.Sum32(), err
 }
 
@@ -158,13 +178,13 @@ type Writer struct {
 }
 
 // Create starts a record.
-func Create(path string, seed uint64, lateness time.Duration) (*Writer, error) {
+func Create(path string, seed uint64, lateness, retention time.Duration) (*Writer, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	w := &Writer{file: file, buffer: bufio.NewWriter(file)}
-	w.Add(&Event{Kind: Begin, Start: Now(), Run: Run{Version, seed, lateness.Milliseconds()}})
+	w.Add(&Event{Kind: Begin, Start: Now(), Run: Run{Version, seed, lateness.Milliseconds(), retention.Milliseconds()}})
 	return w, nil
 }
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 )
 
-// Patch replaces some text in a source file, for one build only.
-type Patch struct{ File, Old, New string }
+// Patch replaces some text in a source file, for one build only. It adds Appendix at the file's end.
+type Patch struct{ File, Old, New, Appendix string }
 
 // Build makes dir/freezeframe with the fault hooks and the patches, and returns its path. It must run inside the module.
 func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
@@ -29,7 +29,7 @@ func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
 		if n := strings.Count(string(text), p.Old); n != 1 {
 			return "", fmt.Errorf("%s holds %q %d times, not once: the patch is out of date", p.File, p.Old, n)
 		}
-		if err := os.WriteFile(patched, []byte(strings.Replace(string(text), p.Old, p.New, 1)), 0o600); err != nil {
+		if err := os.WriteFile(patched, []byte(strings.Replace(string(text), p.Old, p.New, 1)+p.Appendix), 0o600); err != nil {
 			return "", err
 		}
 		replaced[source] = patched

@@ -20,7 +20,9 @@ const slowSync = 150 * time.Millisecond
 func (n *Nemesis) cutPower(nodes ...*Process) {
 	kill(nodes...)
 	for _, p := range nodes {
-		n.must(lossy.Forget(p.dir, n.conditionsPath(p)+hook.JournalSuffix, n.rng))
+		if _, err := os.Stat(p.dir); err == nil { // or it was wiped, and has not started since
+			n.must(lossy.Forget(p.dir, n.conditionsPath(p)+hook.JournalSuffix, n.rng))
+		}
 	}
 }
 

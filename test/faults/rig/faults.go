@@ -76,10 +76,7 @@ func (n *Nemesis) bridge() error {
 // shiftClock sets one clock minutes off, under a running process or before it starts.
 func (n *Nemesis) shiftClock() error {
 	n.victim = n.all()[n.rng.IntN(len(n.all()))]
-	seconds := 60 + n.rng.Int64N(540)
-	if n.coin() {
-		seconds = -seconds
-	}
+	seconds := n.clockError()
 	if n.rng.IntN(3) == 0 {
 		kill(n.victim)
 	}
@@ -87,6 +84,14 @@ func (n *Nemesis) shiftClock() error {
 	n.start(n.victim)
 	n.hold(3*time.Second, 6*time.Second)
 	return nil
+}
+
+func (n *Nemesis) clockError() int64 {
+	seconds := 60 + n.rng.Int64N(540)
+	if n.coin() {
+		return -seconds
+	}
+	return seconds
 }
 
 func (n *Nemesis) outageDown() error {

@@ -48,6 +48,10 @@ var faults = map[string]fault{
 	"drain":           {1, (*Nemesis).drain},
 	"replace":         {1, (*Nemesis).replace},
 	"stay-dead":       {1, (*Nemesis).stayDead},
+	"overlap":         {4, (*Nemesis).overlap},
+	"relapse":         {2, (*Nemesis).relapse},
+	"troubled-drain":  {1, (*Nemesis).troubledDrain},
+	"backup":          {2, (*Nemesis).backUp},
 }
 
 // Calm stands in a schedule for a time without faults. Most faults pause the
@@ -88,6 +92,8 @@ type Nemesis struct {
 	Record   *record.Writer
 	// CutOffClients parts all clients from the cluster while it is set.
 	CutOffClients *atomic.Bool
+	// Backups are those that faults have taken.
+	Backups []*record.Event
 
 	count uint64
 	// rotten is the node whose history may hold damage that nothing has read yet. Damage to a second would break the terms.

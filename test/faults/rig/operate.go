@@ -13,10 +13,11 @@ import (
 
 const (
 	// patience only keeps a cluster that never recovers from hanging the run.
-	patience   = 2 * time.Minute
-	askWithin  = 5 * time.Second
-	askEvery   = 100 * time.Millisecond
-	copiesEach = 3
+	patience     = 2 * time.Minute
+	askWithin    = 5 * time.Second
+	backupWithin = time.Minute
+	askEvery     = 100 * time.Millisecond
+	copiesEach   = 3
 )
 
 // status is the part of GET /v1/status that says whether the cluster is whole.
@@ -36,7 +37,11 @@ type status struct {
 
 // Call makes a request with the operator's key, and returns the body of a success.
 func (r *Rig) Call(ctx context.Context, method string, p *Process, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	return r.call(ctx, askWithin, method, p, path)
+}
+
+func (r *Rig) call(ctx context.Context, within time.Duration, method string, p *Process, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, p.URL+path, nil)
 	if err != nil {

@@ -44,7 +44,9 @@ func (r *Rig) set(change func(*hook.Conditions), processes ...*Process) {
 	time.Sleep(2 * hook.PollEvery)
 }
 
-func healthy(c *hook.Conditions) { *c = hook.Conditions{Disk: lossy.Condition{SyncTakes: syncTakes}} }
+var healthyDisk = lossy.Condition{SyncTakes: syncTakes}
+
+func healthy(c *hook.Conditions) { *c = hook.Conditions{Disk: healthyDisk} }
 
 func (r *Rig) arguments(p *Process) []string {
 	// Founders all have the same list. Once the members have changed, each names the others, as a joiner does.
@@ -58,9 +60,9 @@ func (r *Rig) arguments(p *Process) []string {
 		"--keys", r.keysPath(), "--listen", strings.TrimPrefix(p.URL, "http://"), "--peers", strings.Join(peers, ","), "--audit-log", filepath.Join(r.Dir, p.Name+".audit"),
 	}
 	if p.dir == "" {
-		return slices.Concat([]string{"edge"}, shared, r.Flags)
+		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
 	}
-	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.Flags, r.NodeFlags)
+	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.NodeFlags)
 }
 
 // start starts those of the processes that are not running.
@@ -74,6 +76,8 @@ func (r *Rig) start(processes ...*Process) {
 		r.must(err)
 		cmd, gone := exec.Command(r.Binary, r.arguments(p)...), make(chan struct{})
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, slices.Concat(os.Environ(), r.Env, []string{hook.Env + "=" + r.conditionsPath(p)})
+		// If the power goes before it has begun its own journal, the last one's inodes may be other files by now.
+		r.must(os.WriteFile(r.conditionsPath(p)+hook.JournalSuffix, nil, 0o600))
 		p.doomed.Store(false)
 		if err := cmd.Start(); err != nil {
 			r.must(err)

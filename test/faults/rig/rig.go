@@ -26,8 +26,8 @@ const (
 type Config struct {
 	Binary, Dir string
 	Edges       int
-	// Flags go to every process, NodeFlags to the nodes, and Env into every environment.
-	Flags, NodeFlags, Env []string
+	// Env goes into every process's environment.
+	EdgeFlags, NodeFlags, Env []string
 	// OnCrash hears of a process that ended without being told to.
 	OnCrash func(p *Process, why string)
 }
@@ -122,6 +122,9 @@ func (r *Rig) publish() {
 
 // URLs returns where clients may connect, whether or not a process is up there.
 func (r *Rig) URLs() []string { return *r.urls.Load() }
+
+// EdgeURL returns where the first edge is.
+func (r *Rig) EdgeURL() string { return r.edges[0].URL }
 
 func (r *Rig) must(err error) { r.err = errors.Join(r.err, err) }
 

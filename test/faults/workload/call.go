@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"time"
 
 	"example.com/freezeframe/report"
@@ -27,7 +26,9 @@ func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Dura
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	method, payload := http.MethodGet, []byte(nil)
-	if body != nil {
+	if e.Kind == record.Erase {
+		method = http.MethodDelete
+	} else if body != nil {
 		method, payload = http.MethodPost, must(json.Marshal(body))
 	}
 	request := must(http.NewRequestWithContext(ctx, method, e.Node+path, bytes.NewReader(payload)))
@@ -43,7 +44,9 @@ func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Dura
 		e.Error = err.Error()
 		return
 	}
-	if e.Status = response.StatusCode; !e.OK() {
+	if e.Status = response.StatusCode; e.Status == http.StatusNoContent {
+		e.Status = http.StatusOK
+	} else if !e.OK() {
 		e.Error, e.RetryAfter = string(answer), response.Header.Get("Retry-After")
 	} else if err := read(answer); err != nil {
 		e.Error = fmt.Sprintf("%v in %.200q", err, answer)
@@ -88,11 +91,19 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 // register returns the sessions' tokens, or nil if ctx ends first.
-func (w *Workload) register(ctx context.Context, turn int, room string, sessions ...report.Session) (tokens []string) {
+func (w *Workload) register(ctx context.Context, turn int, r *room, sessions ...report.Session) (tokens []string) {
 	w.insist(ctx, &turn, func(node string) bool {
-		e := &record.Event{Kind: record.Register, Node: node, Room: room, Sessions: sessions}
+		// The process that takes a room's first registration chooses the size of its lanes.
+		if first := r.registered == 0; first && r.wide {
+			node = w.WideURL
+		} else if first && node == w.WideURL {
+			turn++
+			node = w.node(turn)
+		}
+		e := r.event(record.Register, node)
+		e.Sessions = sessions
 		defer w.Record.Add(e)
-		w.call(ctx, e, reportPatience, w.BackendKey, "/v1/rooms/"+room+"/sessions", map[string]any{"sessions": sessions}, func(text []byte) error {
+		w.call(ctx, e, reportPatience, w.BackendKey, "/v1/rooms/"+r.id+"/sessions", map[string]any{"sessions": sessions}, func(text []byte) error {
 			var answer struct{ Sessions []struct{ Token string } }
 			if err := json.Unmarshal(text, &answer); err != nil || len(answer.Sessions) != len(sessions) {
 				return fmt.Errorf("no token for each session (%w)", err)
@@ -102,17 +113,12 @@ func (w *Workload) register(ctx context.Context, turn int, room string, sessions
 			}
 			return nil
 		})
+		if tokens == nil {
+			r.inDoubt.Store(true)
+		}
 		return tokens != nil
 	})
 	return tokens
-}
-
-func (w *Workload) ticket(ctx context.Context, node string, q record.Question) *record.Event {
-	e := &record.Event{Kind: record.Ticket, Node: node, Room: q.Room, Question: q}
-	query := url.Values{"participant": {q.Participant}, "from": {fmt.Sprint(q.From)}, "to": {fmt.Sprint(q.To)}}
-	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+q.Room+"/verdict?"+query.Encode(), nil, into(&e.Verdict))
-	w.Record.Add(e)
-	return e
 }
 
 func (w *Workload) time(ctx context.Context, node string) {
@@ -121,9 +127,9 @@ func (w *Workload) time(ctx context.Context, node string) {
 	w.Record.Add(e)
 }
 
-func (w *Workload) export(ctx context.Context, node, room string) bool {
-	e := &record.Event{Kind: record.Export, Node: node, Room: room}
-	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+room+"/recording", nil, func(body []byte) error {
+func (w *Workload) export(ctx context.Context, node string, r *room) *record.Event {
+	e := r.event(record.Export, node)
+	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+r.id+"/recording", nil, func(body []byte) error {
 		for text := range bytes.Lines(body) {
 			var line struct {
 				report.Session
@@ -143,6 +149,17 @@ func (w *Workload) export(ctx context.Context, node, room string) bool {
 		}
 		return nil
 	})
-	w.Record.Add(e)
-	return e.OK()
+	return w.note(e)
 }
+
+// note records a call.
+func (w *Workload) note(e *record.Event) *record.Event {
+	if w.backup != nil {
+		e.Restored, e.Start, e.End = true, w.backup.Start, w.backup.End
+	}
+	w.Record.Add(e)
+	return e
+}
+
+// settled reports whether a call got an answer that trying again would not change.
+func settled(e *record.Event) bool { return e.OK() || e.Status == http.StatusNotFound }

@@ -47,6 +47,12 @@ type client struct {
 	lag    int64
 	stream *stream // nil if it posts JSON
 	turn   int
+
+	// firstEnd is the true end of seq 0.
+	firstEnd int64
+	// recent is its last acknowledged batch, and unsent the seqs that it dropped or did not live to send.
+	recent []report.Report
+	unsent []int64
 }
 
 func (w *Workload) newClient(r *room, seat int, s report.Session) *client {
@@ -74,33 +80,33 @@ func (c *client) join(ctx context.Context) {
 	if c.seat%2 == 0 { // the others leave the time to the server
 		c.session.JoinedAt = record.Now()
 	}
-	if tokens := c.register(ctx, c.turn, c.room.id, c.session); tokens != nil {
+	if tokens := c.register(ctx, c.turn, c.room, c.session); tokens != nil {
 		c.token = tokens[0]
+		c.agents.Go(func() { c.freeText(ctx, c.node(c.seat), c.room, c.seat, record.Now()) })
 		c.run(ctx, (record.Now()/1000+1)*1000)
 	}
 }
 
 func (c *client) run(ctx context.Context, from int64) {
-	if c.stream != nil {
-		defer c.stream.close()
-	}
-	phase := 300 + c.rng.Int64N(400)
+	defer c.depart()
+	c.begin(from)
 	var held batch
 	for seq := int64(0); ctx.Err() == nil; seq++ {
-		end := from + seq*1000 + phase
+		end := c.firstEnd + seq*1000
 		sleep(ctx, time.Until(time.UnixMilli(end+c.lag)))
 		last := end >= c.room.end || c.live.Err() != nil && end+c.lag+1000 > record.Now()
 		if c.habit == crasher && end > c.eventAt {
 			c.deliver(ctx, held)
 			if c.session.LeftAt = end - 1000; c.room.seed%2 == 0 {
-				c.register(ctx, c.turn, c.room.id, c.session)
+				c.register(ctx, c.turn, c.room, c.session)
 			}
+			c.unsent = append(c.unsent, seq)
 			return
 		}
 		if c.habit == dropper && seq%17 == 9 && !last {
-			held.Dropped = append(held.Dropped, report.SeqRange{seq, seq})
+			held.Dropped, c.unsent = append(held.Dropped, report.SeqRange{seq, seq}), append(c.unsent, seq)
 		} else {
-			held.Reports = append(held.Reports, c.make(seq, end, last))
+			held.Reports = append(held.Reports, c.make(seq, last))
 		}
 		if last || !c.holds(end, len(held.Reports)) {
 			c.deliver(ctx, held)
@@ -109,6 +115,14 @@ func (c *client) run(ctx context.Context, from int64) {
 		if last {
 			return
 		}
+	}
+}
+
+func (c *client) begin(from int64) { c.firstEnd = from + 300 + c.rng.Int64N(400) }
+
+func (c *client) hangUp() {
+	if c.stream != nil {
+		c.stream.close()
 	}
 }
 
@@ -123,13 +137,16 @@ func (c *client) holds(end int64, reports int) bool {
 	return c.habit == sleeper && end > c.eventAt && end < c.eventAt+c.Lateness.Milliseconds()*int64(2+c.seat%2)
 }
 
-func (c *client) make(seq, end int64, last bool) report.Report {
+func (c *client) make(seq int64, last bool) report.Report {
+	end := c.firstEnd + seq*1000
 	r := c.room.measure(c.seat, end/1000, c.rng)
 	r.Seq, r.T, r.Dur, r.Last = seq, end+c.skew, report.N(1000), report.FlagIf(last)
 	if c.habit != sparse || seq%5 == 2 {
 		r.Clock = []report.Exchange{{Sent: r.T - 110, Server: end - 100, Received: r.T - 90}}
 	}
-	c.Record.Add(&record.Event{Kind: record.Made, End: end, Room: c.room.id, Session: c.session.ID, Report: must(json.Marshal(r))})
+	e := c.room.event(record.Made, "")
+	e.End, e.Session, e.Report, e.Unowed = end, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq)
+	c.Record.Add(e)
 	return r
 }
 
@@ -139,11 +156,16 @@ func (c *client) deliver(ctx context.Context, b batch) {
 		b.Reports = b.Reports[:half]
 	}
 	if c.send(ctx, b) && c.habit == repeater && c.rng.IntN(3) == 0 {
-		changed := slices.Clone(b.Reports)
-		changed[0].RTT = report.N(9999)
-		c.turn++
-		c.send(ctx, batch{Reports: changed})
+		c.repeat(ctx)
 	}
+}
+
+// repeat sends the last batch again, changed, to another process.
+func (c *client) repeat(ctx context.Context) {
+	changed := slices.Clone(c.recent)
+	changed[0].RTT = report.N(9999)
+	c.turn++
+	c.send(ctx, batch{Reports: changed})
 }
 
 func (c *client) send(ctx context.Context, b batch) bool {
@@ -154,18 +176,23 @@ func (c *client) send(ctx context.Context, b batch) bool {
 	if c.rng.IntN(15) == 0 {
 		c.turn++
 	}
-	return c.insist(ctx, &c.turn, func(node string) bool {
-		e := &record.Event{Kind: record.Post, Node: node, Room: c.room.id, Session: c.session.ID}
-		for _, r := range b.Reports {
-			e.Seqs = append(e.Seqs, r.Seq)
-		}
-		if c.stream != nil {
-			e.Kind = record.Stream
-			c.stream.send(ctx, c.Workload, e, c.token, b)
-		} else {
-			c.call(ctx, e, reportPatience, c.token, "/v1/reports", b, into(&e.Ack))
-		}
-		c.Record.Add(e)
-		return e.OK()
-	})
+	return c.insist(ctx, &c.turn, func(node string) bool { return c.attempt(ctx, node, b).OK() })
+}
+
+func (c *client) attempt(ctx context.Context, node string, b batch) *record.Event {
+	e := c.room.event(record.Post, node)
+	e.Session = c.session.ID
+	for _, r := range b.Reports {
+		e.Seqs = append(e.Seqs, r.Seq)
+	}
+	if c.stream != nil {
+		e.Kind = record.Stream
+		c.stream.send(ctx, c.Workload, e, c.token, b)
+	} else {
+		c.call(ctx, e, reportPatience, c.token, "/v1/reports", b, into(&e.Ack))
+	}
+	if e.OK() {
+		c.recent = b.Reports
+	}
+	return c.note(e)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
@@ -12,11 +13,12 @@ import (
 // All in ms. A room is shorter than the 120 s that a verdict reads before its span, so every verdict reads it from its start.
 const (
 	// backfill is how long before its registration a room began, so that it has final verdicts within seconds.
-	backfill       = 35_000
-	minLive        = 30_000
-	maxLive        = 60_000
-	spanLength     = 10_000
-	readsAfterSpan = 30_000
+	backfill        = 35_000
+	minLive         = 30_000
+	maxLive         = 60_000
+	spanLength      = 10_000
+	readsBeforeSpan = 120_000
+	readsAfterSpan  = 30_000
 )
 
 // room is one room's script. Spans start on whole seconds, and reports end well away from them.
@@ -27,23 +29,43 @@ type room struct {
 	// rough rooms also have clients that are late, crash, drop reports or join midway.
 	rough bool
 	size  int
+	// wide rooms have large lanes, and viewers with trouble of their own.
+	wide bool
+	// life counts the erased rooms that had this id.
+	life int
+	// registered is when its first registration was acknowledged.
+	registered int64
+	// inDoubt says that a registration or an erasure failed, and so may yet take effect at any time.
+	inDoubt atomic.Bool
 }
 
-func (w *Workload) play(ctx context.Context, r *room, rng *rand.Rand) {
+func (r *room) event(kind record.Kind, node string) *record.Event {
+	return &record.Event{Kind: kind, Node: node, Room: r.id, Life: r.life}
+}
+
+// open registers a room's founders, and returns their clients, or nil if ctx ends first.
+func (w *Workload) open(ctx context.Context, r *room, rng *rand.Rand) (clients []*client) {
 	var founders []report.Session
 	for seat := range r.size {
 		founders = append(founders, r.session(seat, r.start))
 	}
-	tokens := w.register(ctx, rng.IntN(1000), r.id, founders...)
-	if tokens == nil {
+	tokens := w.register(ctx, rng.IntN(1000), r, founders...)
+	r.registered = record.Now()
+	for seat, token := range tokens {
+		clients = append(clients, w.newClient(r, seat, founders[seat]))
+		clients[seat].token = token
+	}
+	return clients
+}
+
+// play runs a live room.
+func (w *Workload) play(ctx context.Context, r *room, rng *rand.Rand) {
+	clients := w.open(ctx, r, rng)
+	if clients == nil {
 		return
 	}
-	w.mu.Lock()
-	w.rooms = append(w.rooms, r)
-	w.mu.Unlock()
-	for seat, s := range founders {
-		c := w.newClient(r, seat, s)
-		c.token = tokens[seat]
+	w.rooms.add(r)
+	for _, c := range clients {
 		w.clients.Go(func() { c.run(ctx, r.start) })
 	}
 	if r.rough {
@@ -55,8 +77,14 @@ func (w *Workload) play(ctx context.Context, r *room, rng *rand.Rand) {
 
 func participant(seat int) string { return fmt.Sprint("u-", seat) }
 
+// name is different for each of 4,096 seats, and has nothing that a ticket could take for a room or a time.
+func name(seat int) string {
+	letter := func(shift int) byte { return "bdfgklmnprstvzch"[seat>>shift&15] }
+	return fmt.Sprintf("Anna Ko%ca%ci%cska", letter(8), letter(4), letter(0))
+}
+
 func (r *room) session(seat int, joined int64) report.Session {
-	s := report.Session{ID: fmt.Sprint("s-", seat), Participant: participant(seat), Name: fmt.Sprint("Person ", seat), Role: report.Viewer, JoinedAt: joined}
+	s := report.Session{ID: fmt.Sprint("s-", seat), Participant: participant(seat), Name: name(seat), Role: report.Viewer, JoinedAt: joined}
 	if seat == 0 {
 		s.Role = report.Host
 	}
@@ -73,9 +101,15 @@ func (r *room) question(seat int, span int64) record.Question {
 	return record.Question{Room: r.id, Participant: participant(seat), From: from, To: from + spanLength}
 }
 
+// One in troubledEvery of a wide room's viewers also freezes at times of their own.
+const troubledEvery = 37
+
 // frozen reports whether a seat's picture stood still in a second. Each span has one fault: the host's, a relay's, a viewer's, or none.
 func (r *room) frozen(seat int, second int64) (frozen, hostAtFault bool) {
 	since := second - r.start/1000
+	if r.wide && seat%troubledEvery == troubledEvery-1 && (since+int64(seat))%13 < 2 {
+		return true, false
+	}
 	if since%10 < 3 || since%10 > 5 {
 		return false, false
 	}

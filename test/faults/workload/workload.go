@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/freezeframe/test/faults/link"
 	"example.com/freezeframe/test/faults/record"
 )
@@ -23,8 +21,8 @@ const (
 	ticketEvery = 40 * time.Millisecond
 	timeEvery   = 50 * time.Millisecond
 	exportEvery = time.Second
-	// drainPatience only keeps a cluster that never recovers from hanging the run.
-	drainPatience = 3 * time.Minute
+	// otherEvery paces timelines, moments and tickets in free text.
+	otherEvery = 120 * time.Millisecond
 )
 
 // roomSizes are the rooms that are open at any time. Every other one is rough.
@@ -33,13 +31,15 @@ var roomSizes = []int{22, 14, 9, 7, 3}
 // Config describes a workload.
 type Config struct {
 	// URLs returns the processes that clients know of at the moment.
-	URLs                 func() []string
-	BackendKey, AgentKey string
-	TLS                  *tls.Config
-	Seed                 uint64
-	// Lateness is the cluster's allowance.
-	Lateness time.Duration
-	Record   *record.Writer
+	URLs func() []string
+	// WideURL is the one of them whose lanes hold WideLane sessions. Without it there are no keynotes.
+	WideURL                           string
+	BackendKey, AgentKey, OperatorKey string
+	TLS                               *tls.Config
+	Seed                              uint64
+	// Lateness and Retention are the cluster's. Without Retention, no room is old enough to expire.
+	Lateness, Retention time.Duration
+	Record              *record.Writer
 }
 
 // Workload is the running clients.
@@ -54,8 +54,38 @@ type Workload struct {
 	finish, abort   context.CancelFunc
 	clients, agents sync.WaitGroup
 
+	// rooms are those that were played live, replayed those that were delivered afterwards and still exist, and erased those that are gone for good.
+	rooms, replayed, erased list[*room]
+	// departed are the clients that have delivered all.
+	departed list[*client]
+	// backup is set in a workload that looks at a cluster restored from it.
+	backup *record.Event
+}
+
+// list is a slice that only grows, and is safe for concurrent use.
+type list[T any] struct {
 	mu    sync.Mutex
-	rooms []*room // the registered ones
+	items []T
+}
+
+func (l *list[T]) add(item T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.items = append(l.items, item)
+}
+
+func (l *list[T]) all() []T {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.items
+}
+
+// any returns one of the items, or the zero value if there is none.
+func (l *list[T]) any(rng *rand.Rand) (item T) {
+	if items := l.all(); len(items) > 0 {
+		item = items[rng.IntN(len(items))]
+	}
+	return item
 }
 
 // Start starts the load. The caller must call Finish.
@@ -73,7 +103,25 @@ func Start(ctx context.Context, config Config) *Workload {
 		w.clients.Go(func() { w.openRooms(ctx, slot) })
 	}
 	w.agents.Go(func() { w.askAround(ctx) })
+	w.agents.Go(func() { w.askOtherwise(ctx) })
+	w.keepPlaying(ctx, 1, w.revisit)
+	w.keepPlaying(ctx, 2, w.doomedRoom)
+	if w.WideURL != "" {
+		w.keepPlaying(ctx, 3, w.keynote)
+	}
+	if w.Retention > 0 {
+		w.keepPlaying(ctx, 4, w.agingRoom)
+	}
 	return w
+}
+
+// keepPlaying runs a script again and again, with a stream of random numbers of its own.
+func (w *Workload) keepPlaying(ctx context.Context, stream uint64, script func(context.Context, *rand.Rand)) {
+	w.clients.Go(func() {
+		for rng := rand.New(rand.NewPCG(w.Seed, 1<<33+stream)); w.live.Err() == nil; {
+			script(ctx, rng)
+		}
+	})
 }
 
 func (w *Workload) openRooms(ctx context.Context, slot int) {
@@ -103,27 +151,37 @@ func (w *Workload) askAround(ctx context.Context) {
 			w.agents.Go(func() { w.time(ctx, node) })
 		case <-exports:
 			if r := w.pickRoom(rng); r != nil {
-				w.agents.Go(func() { w.export(ctx, node, r.id) })
+				w.agents.Go(func() { w.export(ctx, node, r) })
 			}
 		case <-tickets:
 			if r := w.pickRoom(rng); r != nil {
 				q := w.pickQuestion(r, rng)
-				w.agents.Go(func() { w.ticket(ctx, node, q) })
+				w.agents.Go(func() { w.ticket(ctx, node, r, q) })
 			}
 		}
 	}
 }
 
+// askOtherwise asks about the same rooms and spans as askAround, by the other routes.
+func (w *Workload) askOtherwise(ctx context.Context) {
+	for rng := rand.New(rand.NewPCG(w.Seed, 1<<33)); sleep(w.live, otherEvery); {
+		if r := w.pickRoom(rng); r != nil {
+			ask := w.otherRoute(ctx, r, w.pickQuestion(r, rng), rng)
+			node := w.node(rng.IntN(1000))
+			w.agents.Go(func() { ask(node) })
+		}
+	}
+}
+
 func (w *Workload) pickRoom(rng *rand.Rand) *room {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	among := len(w.rooms)
+	rooms := w.rooms.all()
+	among := len(rooms)
 	if among == 0 {
 		return nil
 	} else if rng.IntN(5) > 0 {
 		among = min(among, len(roomSizes)+2)
 	}
-	return w.rooms[len(w.rooms)-1-rng.IntN(among)]
+	return rooms[len(rooms)-1-rng.IntN(among)]
 }
 
 // pickQuestion favours the span that is being reported, and those that are turning final.
@@ -136,48 +194,4 @@ func (w *Workload) pickQuestion(r *room, rng *rand.Rand) record.Question {
 		age -= readsAfterSpan + spanLength + rng.Int64N(w.Lateness.Milliseconds())
 	}
 	return r.question(rng.IntN(askedSeats), age/spanLength)
-}
-
-// Finish has every client deliver all that it holds. It then exports every room from every process, and asks every question once more.
-func (w *Workload) Finish(ctx context.Context) {
-	defer w.http.CloseIdleConnections()
-	defer w.abort()
-	ctx, cancel := context.WithTimeout(ctx, drainPatience)
-	defer cancel()
-	context.AfterFunc(ctx, w.abort)
-	w.finish()
-	ended := record.Now()
-	w.clients.Wait()
-	w.agents.Wait()
-	if ctx.Err() != nil {
-		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "clients could not deliver all their reports"})
-		return
-	}
-	w.Record.Add(&record.Event{Kind: record.Drained, Start: record.Now()})
-	var audits errgroup.Group
-	audits.SetLimit(4)
-	for i, r := range w.rooms {
-		audits.Go(func() error { return w.audit(ctx, r, i, ended) })
-	}
-	if err := audits.Wait(); err != nil {
-		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: err.Error()})
-	}
-}
-
-func (w *Workload) audit(ctx context.Context, r *room, turn int, ended int64) error {
-	if !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, r.question(0, 0)).Verdict.Watermark >= ended }) {
-		return fmt.Errorf("the watermark of %s did not reach the end of the run", r.id)
-	}
-	for range w.URLs() {
-		if turn++; !w.insist(ctx, &turn, func(node string) bool { return w.export(ctx, node, r.id) }) {
-			return fmt.Errorf("%s could not be exported", r.id)
-		}
-	}
-	for i := range r.spans() * askedSeats {
-		q := r.question(int(i%askedSeats), i/askedSeats)
-		if turn++; q.From < ended && !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, q).OK() }) {
-			return fmt.Errorf("%+v was not answered", q)
-		}
-	}
-	return nil
 }

@@ -1,0 +1,82 @@
+package check
+
+import (
+	"net/http"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+const expiredCode = "expired"
+
+func (r *room) noteErasure(e *record.Event) {
+	if e.Question.Participant == "" {
+		// A repeat finds no room if the attempt before it went through.
+		if r.erasure.note(e); e.Status == http.StatusNotFound {
+			r.erasure.acked = min(r.erasure.acked, e.End)
+		}
+	}
+	for _, s := range r.sessions {
+		if s.Participant == e.Question.Participant {
+			s.nameErasure.note(e)
+		}
+	}
+}
+
+// nameErasure returns the erasure of the name in a free-text ticket.
+func (r *room) nameErasure(e *record.Event) delivery {
+	if e.Text != "" {
+		for _, s := range r.sessions {
+			if s.Participant == e.Question.Participant {
+				return s.nameErasure
+			}
+		}
+	}
+	return undelivered()
+}
+
+// mayHaveExpired reports whether a time can have been past retention during a call.
+func (h *history) mayHaveExpired(at int64, e *record.Event) bool {
+	return h.retention > 0 && at < e.End-h.retention+clockSlack
+}
+
+// readsFrom returns the earliest time that a call needs, and false if it needs no span.
+func readsFrom(e *record.Event) (int64, bool) {
+	if e.Kind == record.Ticket {
+		return e.Question.From - readsBefore, true
+	}
+	return e.Question.From, e.Kind == record.Timeline || e.Kind == record.Moment
+}
+
+// isGone reports whether a call got 404, with the right code, for something that can have been erased or have expired.
+func (h *history) isGone(e *record.Event) bool {
+	r := h.rooms[roomKey(e)]
+	if e.Status != http.StatusNotFound || r == nil {
+		return false
+	}
+	switch from, needsSpan := readsFrom(e); refusalCode(e) {
+	case "unknown_room":
+		return r.erasure.mayShow(e)
+	case "unknown_participant":
+		return r.nameErasure(e).mayShow(e)
+	case expiredCode:
+		// A read that an erasure overtakes cannot tell it from an expiry.
+		return needsSpan && h.mayHaveExpired(from, e) || r.erasure.mayShow(e) && !r.erasure.mustShow(e)
+	}
+	return false
+}
+
+// stillThere checks that a call that succeeded was not about something that had been erased or had expired.
+func (c *checker) stillThere(e *record.Event) {
+	r := c.rooms[roomKey(e)]
+	if r == nil || e.Kind == record.Erase {
+		return
+	}
+	if r.erasure.sent != never || r.nameErasure(e).sent != never {
+		c.hold(Erased, !r.erasure.mustShow(e), e, "the room is served, and was erased at %d", r.erasure.acked)
+		c.hold(Erased, !r.nameErasure(e).mustShow(e), e, "%q finds a name that was erased at %d", e.Text, r.nameErasure(e).acked)
+	}
+	// The answer's own watermark shows how late the cluster knew it to be, however slow it was.
+	if from, needsSpan := readsFrom(e); needsSpan && c.mayHaveExpired(from-readsBefore, e) {
+		c.hold(Expires, e.Verdict.Watermark-c.retention <= from+clockSlack, e, "%+v is answered at the watermark %d, and has expired", e.Question, e.Verdict.Watermark)
+	}
+}

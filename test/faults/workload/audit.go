@@ -1,0 +1,84 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+// drainPatience only keeps a cluster that never recovers from hanging the run.
+const drainPatience = 3 * time.Minute
+
+// Finish has every client deliver all that it holds. It then exports every room from every process, and asks every question once more.
+func (w *Workload) Finish(ctx context.Context) {
+	defer w.http.CloseIdleConnections()
+	defer w.abort()
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	context.AfterFunc(ctx, w.abort)
+	w.finish()
+	ended := record.Now()
+	w.clients.Wait()
+	w.agents.Wait()
+	if ctx.Err() != nil {
+		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "clients could not deliver all their reports"})
+		return
+	}
+	w.Record.Add(&record.Event{Kind: record.Drained, Start: record.Now()})
+	w.eachRoom(func(r *room, turn int) error {
+		if slices.Contains(w.erased.all(), r) {
+			return w.audit(ctx, r, turn, len(w.URLs()), ended)
+		}
+		if !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, r, r.question(0, 0)).Verdict.Watermark >= ended }) {
+			return fmt.Errorf("the watermark of %s did not reach the end of the run", r.id)
+		}
+		return w.audit(ctx, r, turn, len(w.URLs()), ended)
+	})
+}
+
+// AuditRestored exports and asks about every room that was registered before a backup, at a cluster restored from it. It follows Finish.
+func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls func() []string, agentKey string) {
+	defer w.http.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http, backup: backup}
+	w.eachRoom(func(r *room, turn int) error {
+		if r.registered >= backup.Start {
+			return nil
+		}
+		return restored.audit(ctx, r, turn, 1, backup.Start)
+	})
+}
+
+func (w *Workload) eachRoom(audit func(r *room, turn int) error) {
+	var audits errgroup.Group
+	audits.SetLimit(4)
+	for i, r := range slices.Concat(w.rooms.all(), w.replayed.all(), w.erased.all()) {
+		audits.Go(func() error { return audit(r, i) })
+	}
+	if err := audits.Wait(); err != nil {
+		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: err.Error()})
+	}
+}
+
+// audit exports a room from some processes, and asks each of its questions that begins before a time.
+func (w *Workload) audit(ctx context.Context, r *room, turn, exports int, before int64) error {
+	calls := slices.Repeat([]asking{func(node string) *record.Event { return w.export(ctx, node, r) }}, exports)
+	for i := range r.spans() * askedSeats {
+		if q := r.question(int(i%askedSeats), i/askedSeats); q.From < before {
+			calls = append(calls, w.bothRoutes(ctx, r, q)...)
+		}
+	}
+	for _, ask := range calls {
+		var last *record.Event
+		if turn++; !w.insist(ctx, &turn, func(node string) bool { last = ask(node); return settled(last) }) {
+			return fmt.Errorf("%s %s %+v was not answered", last.Kind, r.id, last.Question)
+		}
+	}
+	return nil
+}

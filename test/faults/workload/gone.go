@@ -1,0 +1,108 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+const (
+	// A doomed or aging room has three lanes.
+	shortLivedSize = 10
+	// doomedFor lets a room be sealed before some erasures, and not before others.
+	doomedFor  = 4 * time.Second
+	agingFor   = 20 * time.Second
+	agingEvery = 150 * time.Millisecond
+)
+
+// doomedRoom erases a name and then the room, while agents ask. Its id may then be used again, for other reports on the same time.
+func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand) {
+	r := w.pastRoom("doomed", shortLivedSize, keynoteAge, rng)
+	var earlier *client
+	for {
+		clients := w.open(ctx, r, rng)
+		if clients == nil {
+			return
+		}
+		if earlier != nil {
+			earlier.knock(ctx)
+		}
+		deliverAll(ctx, backlogs(clients))
+		seat := 1 + rng.IntN(r.size-1)
+		calls := append(w.bothRoutes(ctx, r, r.question(1, 0)),
+			func(node string) *record.Event { return w.freeText(ctx, node, r, seat, r.start) },
+			func(node string) *record.Event { return w.export(ctx, node, r) })
+		w.eraseAmid(ctx, r, participant(seat), calls, rng)
+		// A registration in doubt could bring the room back, and would be within its rights.
+		if r.life == 2 || r.inDoubt.Load() {
+			w.replayed.add(r)
+			return
+		}
+		w.eraseAmid(ctx, r, "", calls, rng)
+		earlier = clients[seat]
+		if earlier.knock(ctx); r.inDoubt.Load() || rng.IntN(3) == 0 {
+			w.erased.add(r)
+			break
+		}
+		r = &room{id: r.id, life: r.life + 1, seed: r.seed + 1, size: r.size - 1, start: r.start, end: r.end}
+	}
+	old := w.erased.any(rng)
+	w.askEverywhere(w.bothRoutes(ctx, old, old.question(1, 0))...)
+}
+
+// eraseAmid makes the calls before, during and after an erasure of a participant's name, or else of the room.
+func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, calls []asking, rng *rand.Rand) {
+	w.askEverywhere(calls...)
+	sleep(w.live, time.Duration(rng.Int64N(int64(doomedFor))))
+	path, turn := "/v1/rooms/"+r.id, rng.IntN(1000)
+	if participant != "" {
+		path += "/participants/" + participant + "/name"
+	}
+	var racing sync.WaitGroup
+	for range 3 {
+		delay := time.Duration(rng.Int64N(int64(20 * time.Millisecond)))
+		racing.Go(func() {
+			time.Sleep(delay)
+			w.askEverywhere(calls...)
+		})
+	}
+	w.insist(ctx, &turn, func(node string) bool {
+		e := r.event(record.Erase, node)
+		e.Question.Participant = participant
+		if w.call(ctx, e, ticketPatience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
+			r.inDoubt.Store(true)
+		}
+		return settled(w.note(e))
+	})
+	w.askEverywhere(calls...)
+	racing.Wait()
+}
+
+// knock sends the last batch again, with the token of a room that has been erased.
+func (c *client) knock(ctx context.Context) {
+	c.stream = nil
+	c.attempt(ctx, c.node(c.turn), batch{Reports: c.recent})
+}
+
+// agingRoom is so old that its verdicts, or else its timelines, expire while agents ask.
+func (w *Workload) agingRoom(ctx context.Context, rng *rand.Rand) {
+	left := 5000 + rng.Int64N(2)*readsBeforeSpan
+	r := w.pastRoom("aging", shortLivedSize, w.Retention.Milliseconds()-left, rng)
+	clients := w.open(ctx, r, rng)
+	if clients == nil {
+		return
+	}
+	deliverAll(ctx, backlogs(clients))
+	var asked sync.WaitGroup
+	for began := time.Now(); time.Since(began) < agingFor && sleep(w.live, agingEvery); {
+		ask, node := w.bothRoutes(ctx, r, r.question(1, rng.Int64N(2)))[rng.IntN(2)], w.node(rng.IntN(1000))
+		if rng.IntN(10) == 0 {
+			ask = func(node string) *record.Event { return w.export(ctx, node, r) }
+		}
+		asked.Go(func() { ask(node) })
+	}
+	asked.Wait()
+}

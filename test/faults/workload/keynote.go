@@ -1,0 +1,140 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/report"
+	"example.com/freezeframe/test/faults/record"
+)
+
+const (
+	// WideLane is over the 1,024 sessions from which a lane keeps its windows as reports arrive.
+	WideLane = 1100
+	// keynoteSize leaves a second lane of a middle size, which stores its windows only when it is sealed.
+	keynoteSize = WideLane + 150
+	// replayLength is the ms of reports in a replayed room, and keynoteAge makes all that its verdicts read lie in the past.
+	replayLength = 2 * spanLength
+	keynoteAge   = 70_000
+
+	// One in stragglerEvery of a keynote's clients delivers in a later wave. Half of the waves come after the allowance.
+	stragglerEvery = 8
+	waves          = 10
+	waveEvery      = time.Second
+	stormEvery     = 30 * time.Millisecond
+	keynoteRest    = 10 * time.Second
+	// keynoteRevenants of its clients are heard of again.
+	keynoteRevenants = 30
+	// senders is how many clients of a replayed room deliver at a time.
+	senders = 24
+)
+
+// pastRoom returns a room that is over, so that its script says when each report is delivered.
+func (w *Workload) pastRoom(kind string, size int, age int64, rng *rand.Rand) *room {
+	now := record.Now()
+	start := (now - age) / 1000 * 1000
+	// The seed makes the first span's fault the host's, and the second's a relay's.
+	return &room{id: fmt.Sprintf("faults-%d-%s-%d", w.Seed, kind, now), seed: rng.Uint64() &^ 3, size: size, start: start, end: start + replayLength}
+}
+
+// parcel is some reports of a client in a past room.
+type parcel struct {
+	*client
+	reports []report.Report
+}
+
+// backlogs makes all the reports of a past room's clients.
+func backlogs(clients []*client) (all []parcel) {
+	for _, c := range clients {
+		p := parcel{client: c}
+		c.begin(c.room.start)
+		for seq := range int64(replayLength / 1000) {
+			p.reports = append(p.reports, c.make(seq, seq == replayLength/1000-1))
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+// deliverAll delivers parcels of different clients. Each of a few senders stays with a process that works.
+func deliverAll(ctx context.Context, parcels []parcel) {
+	var sending sync.WaitGroup
+	for sender := range min(senders, len(parcels)) {
+		sending.Go(func() {
+			for i, turn := sender, parcels[sender].turn; i < len(parcels); i += senders {
+				p := parcels[i]
+				p.turn = turn
+				p.deliver(ctx, batch{Reports: p.reports})
+				p.hangUp()
+				turn = p.turn
+			}
+		})
+	}
+	sending.Wait()
+}
+
+// keynote has a storm of tickets race with waves of stragglers, in a room with faults that hit everyone.
+// Between two waves no report is in flight, so the checker knows exactly what each answer there must be.
+func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
+	r := w.pastRoom("keynote", keynoteSize, keynoteAge, rng)
+	r.wide = true
+	clients := w.open(ctx, r, rng)
+	if clients == nil {
+		return
+	}
+	w.replayed.add(r)
+	var bulk, stragglers []parcel
+	for _, p := range backlogs(clients) {
+		if p.seat%16 != 1 { // a stream's ack waits for its batch, which would make the bulk late
+			p.stream = nil
+		}
+		kept := len(p.reports)
+		if rng.IntN(stragglerEvery) == 0 {
+			kept = rng.IntN(kept)
+			stragglers = append(stragglers, parcel{p.client, p.reports[kept:]})
+		}
+		bulk = append(bulk, parcel{p.client, p.reports[:kept]})
+	}
+	rng.Shuffle(len(stragglers), func(i, j int) { stragglers[i], stragglers[j] = stragglers[j], stragglers[i] })
+
+	storming, stop := context.WithCancel(w.live)
+	defer stop()
+	stormRng := rand.New(rand.NewPCG(r.seed, 0))
+	w.agents.Go(func() { w.storm(ctx, storming, r, stormRng) })
+	deliverAll(ctx, bulk)
+	for i, wave := range slices.Collect(slices.Chunk(stragglers, len(stragglers)/waves+1)) {
+		if i == waves/2 {
+			sleep(w.live, w.Lateness)
+		}
+		sleep(w.live, waveEvery)
+		// A straggler is the one who complains.
+		calls := slices.Concat(w.bothRoutes(ctx, r, r.question(1, rng.Int64N(2))), w.bothRoutes(ctx, r, r.question(wave[0].seat, 0))[:1])
+		w.askEverywhere(calls...)
+		deliverAll(ctx, wave)
+		w.askEverywhere(calls...)
+	}
+	stop()
+	w.export(ctx, w.node(rng.IntN(1000)), r)
+	for _, seat := range rng.Perm(len(clients))[:keynoteRevenants] {
+		clients[seat].depart()
+	}
+	sleep(w.live, keynoteRest)
+}
+
+// storm asks nearly the same thing again and again: a few people, and spans a second or two apart.
+func (w *Workload) storm(ctx, until context.Context, r *room, rng *rand.Rand) {
+	seats := []int{0, 1, 2, troubledEvery - 1, WideLane - 1, WideLane, keynoteSize - 1, rng.IntN(keynoteSize)}
+	for sleep(until, stormEvery) {
+		q, node := r.question(seats[rng.IntN(len(seats))], rng.Int64N(2)), w.node(rng.IntN(1000))
+		q.From, q.To = q.From+1000*rng.Int64N(3), q.To+1000*rng.Int64N(2)
+		ask := w.bothRoutes(ctx, r, q)[0]
+		if rng.IntN(5) == 0 {
+			ask = w.otherRoute(ctx, r, q, rng)
+		}
+		w.agents.Go(func() { ask(node) })
+	}
+}
