@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 )
 
@@ -69,11 +70,11 @@ func (r *Row) Set(from *Report) {
 // Append appends the row's binary form. It does not hold its own length.
 func (r *Row) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Seq)), uint64(r.T))
-	bits := byte(r.Hidden) | byte(r.Last)<<2 | r.clockCode<<4
+	flags := byte(r.Hidden) | byte(r.Last)<<2 | r.clockCode<<4
 	if r.Dur.Known() {
-		dst = appendNum(append(dst, bits|1<<7), r.Dur)
+		dst = appendNum(append(dst, flags|1<<7), r.Dur)
 	} else {
-		dst = append(dst, bits)
+		dst = append(dst, flags)
 	}
 	for _, e := range r.Clock() {
 		dst = binary.AppendVarint(dst, r.T-e.Sent)
@@ -101,23 +102,44 @@ func uvarintAt(b []byte, at int) (v uint64, next int) {
 
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
+// digits joins the low seven bits of each byte of a word.
+func digits(word uint64) uint64 {
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+}
+
+// sizeTo is the number of bytes up to the first one whose high bit is set in ends.
+func sizeTo(ends uint64) uint { return uint(bits.TrailingZeros64(ends)+1) / 8 }
+
 // Decode reads and validates a row's head, and returns the bytes of its values.
+//
+// The sizes of its varints are random, so a branch for each byte would often be mispredicted.
+// Neighbours that fit one word, as nearly all do, are taken from it together.
 func (h *Head) Decode(b []byte) (values []byte, err error) {
+	var t uint64
 	seq, at := uvarintAt(b, 0)
-	t, at := uvarintAt(b, at)
+	if word := peek(b, at); ^word&highBits != 0 {
+		size := sizeTo(^word & highBits)
+		t, at = digits(word)&(1<<(7*size&63)-1), at+int(size)
+	} else {
+		t, at = uvarintAt(b, at)
+	}
 	if at >= len(b) {
 		return nil, errRow
 	}
-	bits := b[at]
+	flags := b[at]
 	at++
-	h.Seq, h.T, h.Dur, h.Hidden, h.Last, h.clockCode = int64(seq), int64(t), 0, Flag(bits&3), Flag(bits>>2&3), bits>>4&7
+	h.Seq, h.T, h.Dur, h.Hidden, h.Last, h.clockCode = int64(seq), int64(t), 0, Flag(flags&3), Flag(flags>>2&3), flags>>4&7
 	if h.Hidden > True || h.Last > True || h.clockCode > MaxExchanges+1 {
 		h.clockCode = 0
 		return nil, errRow
 	}
-	if bits>>7 != 0 {
-		var size int
-		if h.Dur, size = readNum(b[at:]); size == 0 {
+	if flags>>7 != 0 {
+		size := 2
+		if at+1 < len(b) && b[at] >= 0x80 && b[at+1]-1 < 0x7f {
+			h.Dur = twoByteNum(b[at], b[at+1])
+		} else if h.Dur, size = readNum(b[at:]); size == 0 {
 			return nil, errNum
 		}
 		at += size
@@ -125,18 +147,39 @@ func (h *Head) Decode(b []byte) (values []byte, err error) {
 	clock := h.Clock()
 	for i := range clock {
 		var age, trip, ahead uint64
-		age, at = uvarintAt(b, at)
-		trip, at = uvarintAt(b, at)
-		ahead, at = uvarintAt(b, at)
+		word := peek(b, at)
+		first := ^word & highBits
+		second := first & (first - 1)
+		if third := second & (second - 1); third != 0 {
+			one, two, three, all := 7*sizeTo(first)&63, 7*sizeTo(second)&63, sizeTo(third), digits(word)
+			age, trip, ahead, at = all&(1<<one-1), all&(1<<two-1)>>one, all&(1<<(7*three&63)-1)>>two, at+int(three)
+		} else {
+			age, at = uvarintAt(b, at)
+			trip, at = uvarintAt(b, at)
+			ahead, at = uvarintAt(b, at)
+		}
 		e := &clock[i]
 		e.Sent = h.T - unzigzag(age)
 		e.Received, e.Server = e.Sent+unzigzag(trip), e.Sent+unzigzag(ahead)
 	}
-	if clear(h.exchanges[len(clock):]); at > len(b) {
+	if len(clock) < MaxExchanges {
+		clear(h.exchanges[len(clock):])
+	}
+	if at > len(b) {
 		return nil, errRow
 	}
 	return b[at:], checkHead(h.Seq, h.T, h.Dur, clock)
 }
+
+// peek returns the word at an index. Where b has none, it returns one in which no varint ends.
+func peek(b []byte, at int) uint64 {
+	if at+wordBytes > len(b) {
+		return highBits
+	}
+	return binary.LittleEndian.Uint64(b[at:])
+}
+
+func twoByteNum(low, high byte) Num { return N(int64(low&0x7f) + int64(high)<<7 - codeZero) }
 
 // Decode reads and validates a whole row that has the given number of values.
 func (r *Row) Decode(b []byte, columns int) error {
@@ -160,7 +203,7 @@ func (r *Row) DecodeValues(b []byte, columns int) error {
 				values[i], at = N(int64(low-codeZero)), at+1
 				continue
 			} else if high := b[at+1]; low >= 0x80 && high-1 < 0x7f {
-				values[i], at = N(int64(low&0x7f)+int64(high)<<7-codeZero), at+2
+				values[i], at = twoByteNum(low, high), at+2
 				continue
 			}
 		}
