@@ -126,7 +126,7 @@ func (e *engine) save(records []byte) error {
 			}
 		}
 		for _, r := range group {
-			if current := r.lane.Layout(r.slot); current == nil || current.Hash != e.hashes[r.layout] {
+			if !r.lane.Hear(r.slot, e.hashes[r.layout]) {
 				if err := r.lane.SetLayout(r.slot, e.layouts[r.layout]); err != nil {
 					return err
 				}

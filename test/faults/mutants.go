@@ -74,7 +74,7 @@ var mutants = map[string]mutant{
 		[]string{"outage-paused"}, check.NotEarly,
 	},
 	"watermark-goes-back": {
-		patch("core/lane/lane.go", "return max(l.watermark, watermark.Least(l.holds, tide))", "return watermark.Least(l.holds, tide) - tide.Now%3*1000"),
+		patch("core/lane/lane.go", "return max(l.watermark, l.limit(tide))", "return l.limit(tide) - tide.Now%3*1000"),
 		[]string{"kill"}, check.Monotonic,
 	},
 	"late-not-revised": {

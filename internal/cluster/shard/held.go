@@ -91,13 +91,14 @@ func (s *Shard) load(id uint64) (*held, error) {
 	}
 	var m members
 	var state lane.State
+	departed, departedErr := s.getPages(departedPrefix, id)
 	foundMembers, membersErr := s.table.get(laneKey(rosterPrefix, id), &m)
 	foundState, stateErr := s.table.get(laneKey(statePrefix, id), &state)
-	err := errors.Join(membersErr, stateErr)
+	err := errors.Join(departedErr, membersErr, stateErr)
 	if err != nil || !foundMembers || !foundState {
 		return nil, err // the sweep has just removed it
 	}
-	if h.lane, err = lane.Restore(m.Sessions, &state); err != nil {
+	if h.lane, err = lane.Restore(m.Sessions, &state, departed); err != nil {
 		return nil, fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, id, err)
 	}
 	h.laneSize, h.overflow = m.LaneSize, m.Overflow

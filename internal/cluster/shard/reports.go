@@ -72,7 +72,7 @@ func (v *saver) save(l *lane.Lane, part *command.Part) (outcome command.Outcome)
 	if scattered && (len(part.Dropped) > 0 || !fillHoles(l, slot, part.Rows)) {
 		return command.Outcome{Status: command.Scattered}
 	}
-	if current := l.Layout(slot); len(part.Rows) > 0 && (current == nil || current.Hash != part.LayoutHash) {
+	if len(part.Rows) > 0 && !l.Hear(slot, part.LayoutHash) {
 		if len(part.Layout) == 0 {
 			return command.Outcome{Status: command.NeedLayout}
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
 	"example.com/freezeframe/internal/core/lane"
@@ -23,7 +24,9 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		return err
 	}
 	for _, id := range c.erased {
-		commit.DropLane(id)
+		if err := s.dropLane(commit, id); err != nil {
+			return err
+		}
 	}
 	for key, value := range c.edits {
 		if value == nil {
@@ -39,6 +42,8 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		id := l.held.id
 		put(laneKey(headPrefix, id), &l.head)
 		put(laneKey(statePrefix, id), l.state.State())
+		departed, kept := l.state.Departed()
+		putPages(commit, departedPrefix, id, departed, kept)
 		if l.members != nil {
 			put(laneKey(rosterPrefix, id), l.members)
 		}
@@ -60,7 +65,7 @@ func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {
 	}
 	lanes, keys, err := s.sweep(c.counters.Gauge.Tide, rewritten)
 	for _, id := range lanes {
-		commit.DropLane(id)
+		err = errors.Join(err, s.dropLane(commit, id))
 	}
 	for _, key := range keys {
 		commit.Delete([]byte(key))

@@ -1,16 +1,25 @@
 package lane
 
 import (
+	"encoding/binary"
+
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/ledger"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/report"
 )
 
-// sessionStates are written at every seal, and read by the first ticket on an old room, so they are coded by hand.
-type sessionStates []sessionState
+// record is a session as it is stored. Records are written at every seal, and read by the first
+// ticket on an old room, so they are coded by hand.
+type record struct {
+	session
+	frontier int64
+	// layout, like that of a waitingState, is one more than an index in State.Layouts, or 0.
+	layout  int64
+	waiting []waitingState
+}
 
-// disorder is the part of a session's state that few sessions have.
+// disorder is the part of a record that few sessions have.
 type disorder struct {
 	_       struct{} `cbor:",toarray"`
 	Earlier []ledger.Run
@@ -19,71 +28,123 @@ type disorder struct {
 	Waiting []waitingState
 }
 
-// numbers visits each of a session's numbers in stored order, with one that is near it and was visited before.
-func (s *sessionState) numbers(previous *sessionState, visit func(number *int64, near int64)) {
-	l, run, tip := &s.Ledger, &s.Ledger.Tip, &s.Tip
-	visit(&s.Hold.Registered, previous.Hold.Registered)
-	visit(&run.First, 0)
-	visit(&run.Next, 0)
-	visit(&run.Start, previous.Ledger.Tip.Start)
-	visit(&run.End, run.Start+run.Next*report.DefaultDur)
-	visit(&run.Reach, run.End)
-	visit(&l.Total, 0)
-	visit(&l.Dur, report.DefaultDur)
-	visit(&l.Ends.From, run.Start+report.DefaultDur)
-	visit(&l.Ends.To, run.End)
-	visit(&s.Hold.Frontier, run.Reach)
-	visit(&s.Hold.LeftAt, 0)
-	visit(&tip.Seq, run.Next)
-	visit(&tip.Dur, l.Dur)
-	visit(&tip.Own.End, run.End)
-	visit(&tip.T, tip.Own.End)
+// coder reads or writes records, so that their fields are listed once.
+type coder struct {
+	reading, failed bool
+	data            []byte
+	at              int // while reading
+}
+
+// number codes a number as its distance from one that is near it, and that was coded before.
+func (c *coder) number(n *int64, near int64) {
+	if !c.reading {
+		c.data = binary.AppendVarint(c.data, *n-near)
+		return
+	}
+	var zigzag uint64
+	for shift := 0; ; shift += 7 {
+		if c.at >= len(c.data) || shift > 63 {
+			c.failed = true
+			break
+		}
+		next := c.data[c.at]
+		c.at++
+		if zigzag |= uint64(next&0x7f) << shift; next < 0x80 {
+			break
+		}
+	}
+	*n = near + (int64(zigzag>>1) ^ -int64(zigzag&1))
+}
+
+// bytes codes bytes after their length. It aliases what it reads.
+func (c *coder) bytes(b *[]byte) {
+	size := int64(len(*b))
+	switch c.number(&size, 0); {
+	case !c.reading:
+		c.data = append(c.data, *b...)
+	case uint64(size) > uint64(len(c.data)-c.at):
+		c.failed = true
+	default:
+		*b, c.at = c.data[c.at:c.at+int(size)], c.at+int(size)
+	}
 }
 
 const (
-	tipAnchored = 1 << iota
-	tipLast
+	flagTipLast = 1 << iota
+	flagSettled
+	flagDisorder
+	flagBits = iota
 )
 
-func (states sessionStates) MarshalBinary() ([]byte, error) {
-	const usualBytes = 32
-	out := pack.AppendNumbers(make([]byte, 0, usualBytes*len(states)), int64(len(states)))
-	previous := new(sessionState)
-	for i := range states {
-		s := &states[i]
-		s.numbers(previous, func(number *int64, near int64) { out = pack.AppendNumbers(out, *number-near) })
-		var flags int64
-		if s.Tip.Anchored {
-			flags |= tipAnchored
-		}
-		if s.Tip.Last {
-			flags |= tipLast
-		}
-		var rest []byte
-		if s.Ledger.Gaps()+len(s.Stamps)+len(s.Waiting) > 0 {
-			rest = pack.Marshal(&disorder{Earlier: s.Ledger.Earlier, Dropped: s.Ledger.Dropped, Stamps: s.Stamps, Waiting: s.Waiting})
-		}
-		out, previous = pack.AppendText(pack.AppendNumbers(out, int64(s.Tip.Own.Err), flags, int64(s.Layout)), rest), s
+// record codes a record. Its slot and times are near those of the one before.
+func (c *coder) record(r *record, slotBefore uint32, heardBefore int64) {
+	l, run := &r.ledger, &r.ledger.Tip
+	slot, tipErr := int64(r.slot), int64(r.tipErr)
+	flags := r.layout<<flagBits | int64(flagIf(r.tipLast, flagTipLast)|flagIf(r.frontier == ledger.Settled, flagSettled)|
+		flagIf(l.Gaps() > 0 || r.loose != nil, flagDisorder))
+	c.number(&slot, int64(slotBefore))
+	c.number(&flags, 0)
+	c.number(&r.heard, heardBefore)
+	c.number(&run.First, 0)
+	c.number(&run.Next, 0)
+	c.number(&run.End, r.heard)
+	c.number(&run.Start, run.End-run.Next*report.DefaultDur)
+	c.number(&r.registered, run.Start)
+	c.number(&tipErr, 0)
+	c.number(&run.Reach, run.End-tipErr)
+	c.number(&r.tipT, run.End)
+	c.number(&l.Dur, report.DefaultDur)
+	c.number(&l.Total, int64(flagIf(flags&flagTipLast != 0, uint64(run.Next))))
+	c.number(&l.Ends.From, run.Start+report.DefaultDur)
+	c.number(&l.Ends.To, run.End)
+	c.number(&r.leftAt, 0)
+	if flags&flagSettled != 0 {
+		r.frontier = ledger.Settled
+	} else {
+		c.number(&r.frontier, run.Reach)
 	}
-	return out, nil
+	if flags&flagDisorder != 0 {
+		c.disorder(r)
+	}
+	r.slot, r.tipErr, r.tipLast, r.layout = uint32(slot), int32(tipErr), flags&flagTipLast != 0, flags>>flagBits
+	r.steady = r.isSteady()
 }
 
-func (states *sessionStates) UnmarshalBinary(b []byte) error {
-	in, previous := pack.NewFields(b), new(sessionState)
-	*states = make(sessionStates, in.Count())
-	for i := range *states {
-		s := &(*states)[i]
-		s.numbers(previous, func(number *int64, near int64) { *number = near + in.Int() })
-		s.Tip.Own.Err = int32(in.Int())
-		flags := in.Int()
-		s.Tip.Anchored, s.Tip.Last, s.Layout, previous = flags&tipAnchored != 0, flags&tipLast != 0, int(in.Int()), s
-		if rest := in.Bytes(); len(rest) > 0 {
-			var d disorder
-			if err := pack.Unmarshal(rest, &d); err != nil {
-				return err
-			}
-			s.Ledger.Earlier, s.Ledger.Dropped, s.Stamps, s.Waiting = d.Earlier, d.Dropped, d.Stamps, d.Waiting
+func (c *coder) disorder(r *record) {
+	var packed []byte
+	d := disorder{Earlier: r.ledger.Earlier, Dropped: r.ledger.Dropped, Waiting: r.waiting}
+	if !c.reading {
+		if r.loose != nil {
+			d.Stamps = r.loose.Stamps
 		}
+		packed = pack.Marshal(&d)
 	}
-	return in.Err()
+	if c.bytes(&packed); !c.reading {
+		return
+	}
+	c.failed = c.failed || pack.Unmarshal(packed, &d) != nil
+	if r.ledger.Earlier, r.ledger.Dropped, r.waiting = d.Earlier, d.Dropped, d.Waiting; len(d.Stamps)+len(d.Waiting) > 0 {
+		r.loose = &loose{Stamps: d.Stamps}
+	}
+}
+
+// framed codes a record that stands alone, after its length.
+func (c *coder) framed(r *record) {
+	inner := coder{reading: c.reading}
+	if !c.reading {
+		inner.record(r, 0, 0)
+	}
+	if c.bytes(&inner.data); c.reading {
+		inner.record(r, 0, 0)
+		c.failed = c.failed || inner.failed
+	}
+}
+
+// skipFramed passes over what framed wrote, and returns the slot.
+func (c *coder) skipFramed() (slot int64) {
+	inner := coder{reading: true}
+	c.bytes(&inner.data)
+	inner.number(&slot, 0)
+	c.failed = c.failed || inner.failed
+	return slot
 }

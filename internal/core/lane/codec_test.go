@@ -4,21 +4,27 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/report"
 )
 
-// scramble gives every field a value, so that one that is added to a session's state but not to its codec fails the test.
+// scramble gives every field a value, so that one that is added to a session but not to its codec fails the test.
 func scramble(v reflect.Value, dice *rand.Rand) {
+	v = reflect.NewAt(v.Type(), unsafe.Pointer(v.UnsafeAddr())).Elem() // unexported fields too
 	switch {
-	case !v.CanSet():
 	case v.CanInt():
 		v.SetInt(int64(dice.Uint64()) >> dice.IntN(64))
 	case v.CanUint():
 		v.SetUint(dice.Uint64())
 	case v.Kind() == reflect.Bool:
 		v.SetBool(dice.IntN(2) == 0)
+	case v.Kind() == reflect.Pointer:
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			scramble(v.Field(i), dice)
@@ -33,38 +39,42 @@ func scramble(v reflect.Value, dice *rand.Rand) {
 	}
 }
 
-func scrambled(seed uint64) (states sessionStates) {
-	scramble(reflect.ValueOf(&states).Elem(), rand.New(rand.NewPCG(seed, 0)))
-	return states
-}
-
-func checkRoundTrip(t *testing.T, want sessionStates) {
-	t.Helper()
-	var got sessionStates
-	b, _ := want.MarshalBinary()
-	if err := got.UnmarshalBinary(b); err != nil {
-		t.Fatal(err)
-	}
-	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" {
-		t.Fatal(diff)
-	}
-}
-
-func TestSessionStatesKeepEveryField(t *testing.T) {
+func TestRecordsKeepEveryField(t *testing.T) {
 	for seed := range uint64(200) {
-		checkRoundTrip(t, scrambled(seed))
+		var want, got record
+		dice := rand.New(rand.NewPCG(seed, 0))
+		if scramble(reflect.ValueOf(&want).Elem(), dice); len(want.waiting) > 0 {
+			want.loose = &loose{Stamps: make([]clock.Stamp, 1)}
+			scramble(reflect.ValueOf(&want.loose.Stamps[0]).Elem(), dice)
+		}
+		want.layout, want.check, want.steady = int64(uint16(want.layout)), 0, want.isSteady()
+		written := want
+		var out coder
+		out.framed(&written)
+		in := coder{reading: true, data: out.data}
+		in.framed(&got)
+		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(record{}, session{})); in.failed || diff != "" {
+			t.Fatalf("seed %d: %s", seed, diff)
+		}
 	}
 }
 
-func FuzzSessionStates(f *testing.F) {
-	for seed := range uint64(4) {
-		b, _ := scrambled(seed).MarshalBinary()
-		f.Add(b)
+func FuzzRestore(f *testing.F) {
+	l := New(0, 0)
+	for _, id := range []string{"a", "b", "c"} {
+		l.Register(report.Session{ID: id, Participant: id, JoinedAt: 1}, int64(id[0]))
 	}
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var states sessionStates
-		if states.UnmarshalBinary(b) == nil {
-			checkRoundTrip(t, states)
+	l.Drop(1, report.SeqRange{3, 4})
+	l.Advance(watermark.Tide{Now: 1000, Overdue: 'b'})
+	l.Seal()
+	state := l.Snapshot().State()
+	f.Add(state.Seated, state.Sessions, l.departed.records)
+	f.Fuzz(func(t *testing.T, seated int, sessions, departed []byte) {
+		restored, err := Restore(l.Sessions(), &State{Seated: seated, Sessions: sessions, DepartedBytes: len(departed)}, departed)
+		for slot := uint32(0); err == nil && slot < 3; slot++ {
+			if restored.Ledger(slot) == nil {
+				t.Fatalf("slot %d has no ledger", slot)
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@
 //     the open Stretch, or in a Stretch that Seal has handed over.
 //   - A report enters a Stretch only when no other can change its placement.
 //   - The watermark never falls. Whatever changes the past behind it is counted as late.
+//   - A session is either seated or departed. Which, depends on when the lane was sealed, and changes no outcome.
 //
 // Reads may run together, but not with a change.
 package lane
@@ -20,12 +21,13 @@ import (
 
 // Lane is the sessions of one lane and their recent reports.
 type Lane struct {
-	roster   *roster.Roster
-	sessions []session
-	// holds is apart from sessions so that each tick scans little memory.
-	holds   []watermark.Hold
-	layouts map[string]*report.Layout
+	seats    seating
+	sessions []session // by seat
+	// frontiers is apart from sessions so that each tick scans little memory.
+	frontiers []int64
+	open      *Stretch
 
+	overdue   int64 // Tide.Overdue, as of the latest Advance
 	watermark int64
 	tide      int64 // Tide.Now when the watermark last advanced
 	// opening is when the lane was made, until its first report; then 0. Meanwhile the
@@ -35,8 +37,10 @@ type Lane struct {
 	lateReports  lateReports
 	lateSessions []lateSession
 
-	open    *Stretch
-	waiting int // reports, over all sessions
+	roster   *roster.Roster
+	departed *departed
+	forms    forms
+	waiting  int // reports, over all sessions
 }
 
 type lateSession struct {
@@ -44,27 +48,22 @@ type lateSession struct {
 	Missed clock.Span // from joining to the watermark at registration
 }
 
-type session struct {
-	ledger ledger.Ledger
-	// tip is the highest report's stamp. It is all that placing needs while loose is nil.
-	tip    clock.Stamp
-	loose  *loose
-	layout *report.Layout
-	check  uint32
-	// sealedBytes is how much the session put in the last stretch, and so will put in the next.
-	sealedBytes int32
-}
-
 // New returns an empty lane, made at now, whose watermark starts at floor.
 func New(floor, now int64) *Lane {
-	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{}}
+	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{}, departed: &departed{}}
 }
 
 // Roster returns the lane's sessions.
 func (l *Lane) Roster() *roster.Roster { return l.roster }
 
 // Ledger returns what a session has delivered.
-func (l *Lane) Ledger(slot uint32) *ledger.Ledger { return &l.sessions[slot].ledger }
+func (l *Lane) Ledger(slot uint32) *ledger.Ledger {
+	seat, seated := l.seats.of(slot)
+	if !seated {
+		return l.departed.ledger(seat)
+	}
+	return &l.sessions[seat].ledger
+}
 
 // Open returns the reports saved since the last Seal, but for those that Waiting gives.
 func (l *Lane) Open() *Stretch { return l.open }
@@ -79,23 +78,34 @@ func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 		stands.LeftAt = max(stands.LeftAt, stands.JoinedAt)
 	}
 	if added {
-		l.sessions = append(l.sessions, session{check: l.checkOf(slot)})
-		l.holds = append(l.holds, watermark.Hold{Registered: now})
+		l.seats = append(l.seats, 0)
+		l.seat(&session{slot: slot, registered: now})
 		if s.JoinedAt < l.watermark {
 			l.lateSessions = append(l.lateSessions, lateSession{slot, clock.Span{From: s.JoinedAt, To: l.watermark}})
 		}
 	}
-	l.hold(slot)
-	return slot, l.sessions[slot].check
+	l.hold(l.recall(slot))
+	return slot, l.checkOf(slot)
 }
 
 func (l *Lane) checkOf(slot uint32) uint32 {
 	return uint32(l.roster.Hash(slot)[0]) ^ uint32(l.roster.Session(slot).JoinedAt)
 }
 
-// Admits reports whether a slot and check are those of a registered session.
+// Admits reports whether a slot and check are those of a registered session. Only whoever changes the lane may call it.
 func (l *Lane) Admits(slot, check uint32) bool {
-	return int(slot) < len(l.sessions) && l.sessions[slot].check == check
+	if int(slot) >= len(l.seats) {
+		return false
+	}
+	seat, seated := l.seats.of(slot)
+	if !seated {
+		return check == l.checkOf(slot)
+	}
+	s := &l.sessions[seat]
+	if s.check == 0 {
+		s.check = l.checkOf(slot)
+	}
+	return check == s.check
 }
 
 // EraseName blanks a participant's name, and reports whether they have a session here.
@@ -123,22 +133,25 @@ func (l *Lane) Sessions() []report.Session {
 	return sessions
 }
 
-func (l *Lane) hold(slot uint32) {
-	s := l.roster.Session(slot)
-	l.holds[slot].Frontier, l.holds[slot].LeftAt = l.sessions[slot].ledger.Frontier(s), s.LeftAt
+// hold works out a seated session's claim on the watermark.
+func (l *Lane) hold(seat uint32) {
+	s := &l.sessions[seat]
+	registered := l.roster.Session(s.slot)
+	l.frontiers[seat], s.leftAt = s.ledger.Frontier(registered), registered.LeftAt
+	s.steady = s.isSteady()
 }
 
 // Advance brings the watermark up to the tide. It must be called before any
 // change to the lane, and at the first tick after one. Other ticks can be
 // skipped, so an idle lane costs nothing.
 func (l *Lane) Advance(tide watermark.Tide) {
-	if tide.Now == l.tide {
+	if l.overdue = tide.Overdue; tide.Now == l.tide {
 		return
 	}
-	for i := range l.holds {
+	for seat, frontier := range l.frontiers {
 		// No report accounts for time after it was saved, whatever its timestamp says.
-		if h := &l.holds[i]; h.Frontier > tide.Now && h.Frontier != ledger.Settled && l.sessions[i].ledger.Next() > 0 {
-			h.Frontier = tide.Now
+		if frontier > tide.Now && frontier != ledger.Settled && l.sessions[seat].ledger.Next() > 0 {
+			l.frontiers[seat] = tide.Now
 		}
 	}
 	l.watermark, l.tide = l.Watermark(tide), tide.Now
@@ -149,7 +162,22 @@ func (l *Lane) Watermark(tide watermark.Tide) int64 {
 	if tide.Now <= l.tide || l.opening > tide.Overdue {
 		return l.watermark
 	}
-	return max(l.watermark, watermark.Least(l.holds, tide))
+	return max(l.watermark, l.limit(tide))
+}
+
+// limit is how far the sessions' holds let the watermark go.
+func (l *Lane) limit(tide watermark.Tide) int64 {
+	least := tide.Horizon()
+	if l.departed.silent > 0 {
+		least = min(least, tide.Overdue)
+	}
+	for seat, frontier := range l.frontiers {
+		if frontier < least {
+			s := &l.sessions[seat]
+			least = min(least, watermark.Hold{Frontier: frontier, Registered: s.registered, LeftAt: s.leftAt}.Limit(tide))
+		}
+	}
+	return least
 }
 
 // Late counts the reports that end in the span, and the sessions present in it, that were saved behind the watermark.

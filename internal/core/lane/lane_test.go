@@ -99,7 +99,8 @@ func restarted(t *testing.T, l *lane.Lane) *lane.Lane {
 	if err := pack.Unmarshal(pack.Marshal(l.Snapshot().State()), &state); err != nil {
 		t.Fatal(err)
 	}
-	l, err := lane.Restore(l.Sessions(), &state)
+	departed, _ := l.Snapshot().Departed()
+	l, err := lane.Restore(l.Sessions(), &state, departed)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,20 +33,32 @@ type waiting struct {
 
 // Waiting visits the session's reports that are not yet in a stretch, at their present placement.
 func (l *Lane) Waiting(slot uint32, visit func(*Saved)) {
-	if loose := l.sessions[slot].loose; loose != nil {
-		for i := range loose.Waiting {
-			visit(&loose.Waiting[i].Saved)
-		}
+	if seat, seated := l.seats.of(slot); seated {
+		l.sessions[seat].loose.each(visit)
 	}
 }
 
+func (o *loose) each(visit func(*Saved)) {
+	for i := range o.waiting() {
+		visit(&o.Waiting[i].Saved)
+	}
+}
+
+// waiting counts the waiting reports of a session, which may have no loose.
+func (o *loose) waiting() int {
+	if o == nil {
+		return 0
+	}
+	return len(o.Waiting)
+}
+
 // saveAmongNeighbours gives the same placements, one report at a time, as clock.Place does on the whole session.
-func (l *Lane) saveAmongNeighbours(slot uint32, stamp clock.Stamp, saved *Saved) {
-	s := &l.sessions[slot]
+func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved) {
+	s := &l.sessions[seat]
 	if s.loose == nil {
 		s.loose = &loose{}
 		if s.ledger.Next() > 0 {
-			s.loose.Stamps = append(s.loose.Stamps, s.tip)
+			s.loose.Stamps = append(s.loose.Stamps, s.tip())
 		}
 	}
 	o := s.loose
@@ -54,10 +66,11 @@ func (l *Lane) saveAmongNeighbours(slot uint32, stamp clock.Stamp, saved *Saved)
 	o.Stamps = slices.Insert(o.Stamps, at, stamp)
 	var settled bool
 	saved.At, settled = clock.Place(o.Stamps, at)
-	l.admit(s, stamp, saved)
-	l.placeAgain(slot, stamp.Seq)
+	s.ledger.Add(stamp, saved.At)
+	l.admit(saved)
+	l.placeAgain(seat, stamp.Seq)
 	if settled {
-		l.settle(slot, saved)
+		l.open.add(seat, saved)
 	} else {
 		saved.Row = bytes.Clone(saved.Row)
 		l.waiting++
@@ -65,13 +78,14 @@ func (l *Lane) saveAmongNeighbours(slot uint32, stamp clock.Stamp, saved *Saved)
 	}
 	o.prune(at, &s.ledger)
 	if len(o.Waiting) == 0 && len(o.Stamps) == 1 && o.Stamps[0].Anchored && s.ledger.Unbroken() {
-		s.tip, s.loose = o.Stamps[0], nil
+		s.setTip(&o.Stamps[0])
+		s.loose = nil
 	}
 }
 
 // placeAgain places the waiting reports near a new one, and settles those that can no longer move.
-func (l *Lane) placeAgain(slot uint32, near int64) {
-	s := &l.sessions[slot]
+func (l *Lane) placeAgain(seat uint32, near int64) {
+	s := &l.sessions[seat]
 	o := s.loose
 	from, to := o.waitingIndex(near-clock.MaxNeighbours), o.waitingIndex(near+clock.MaxNeighbours+1)
 	kept := from
@@ -83,7 +97,7 @@ func (l *Lane) placeAgain(slot uint32, near int64) {
 			w.At = at
 		}
 		if settled {
-			l.settle(slot, &w.Saved)
+			l.open.add(seat, &w.Saved)
 			l.waiting--
 			continue
 		}

@@ -5,62 +5,56 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/ledger"
 	"example.com/freezeframe/internal/core/roster"
-	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/report"
 )
 
-// State is a lane, but for its roster and its stretches, as plain values to store.
+// State is a lane, but for its roster, its stretches and the records of the departed, as plain values to store.
 type State struct {
 	_                        struct{} `cbor:",toarray"`
 	Watermark, Tide, Opening int64
 	LateReports              []int64
 	LateSeconds              []lateSecond
 	LateSessions             []lateSession
-	Layouts                  []rawString
-	Sessions                 sessionStates
-}
-
-// rawString is a layout's bytes, which are not UTF-8.
-type rawString string
-
-func (s rawString) MarshalBinary() ([]byte, error) { return []byte(s), nil }
-
-func (s *rawString) UnmarshalBinary(b []byte) error {
-	*s = rawString(b)
-	return nil
-}
-
-// sessionState and waitingState name a layout by one more than its index in State.Layouts.
-type sessionState struct {
-	Ledger  ledger.Ledger
-	Hold    watermark.Hold
-	Layout  int
-	Tip     clock.Stamp
-	Stamps  []clock.Stamp
-	Waiting []waitingState
+	Layouts                  [][]byte
+	// Sessions has the records of the Seated.
+	Seated   int
+	Sessions []byte
+	// DepartedBytes is the length of the other records, and Silent how many of those hold the watermark.
+	DepartedBytes, Silent int
 }
 
 type waitingState struct {
 	_      struct{} `cbor:",toarray"`
 	Seq    int64
-	Layout int
+	Layout int64
 	Row    []byte
 	At     clock.Placement
 	Late   bool
 }
 
 // Snapshot is a lane at one moment. It stays as it is when the lane changes.
-type Snapshot struct{ lane Lane }
+type Snapshot struct {
+	state     State
+	sessions  []session
+	frontiers []int64
+	departed  []byte
+	kept      int
+}
 
 // Snapshot does little but copy memory, as the whole shard waits for it.
 func (l *Lane) Snapshot() *Snapshot {
-	c := &Snapshot{*l}
-	c.lane.roster, c.lane.layouts, c.lane.open = nil, nil, nil
-	c.lane.sessions, c.lane.holds = slices.Clone(l.sessions), slices.Clone(l.holds)
-	for slot := range c.lane.sessions {
-		s := &c.lane.sessions[slot]
+	d := l.departed
+	c := &Snapshot{
+		state: State{
+			Watermark: l.watermark, Tide: l.tide, Opening: l.opening,
+			LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
+			Seated: len(l.sessions), DepartedBytes: len(d.records), Silent: d.silent,
+		},
+		sessions: slices.Clone(l.sessions), frontiers: slices.Clone(l.frontiers), departed: slices.Clip(d.records), kept: d.kept,
+	}
+	for seat := range c.sessions {
+		s := &c.sessions[seat]
 		if s.ledger.Gaps() > 0 {
 			s.ledger = s.ledger.Clone()
 		}
@@ -71,67 +65,100 @@ func (l *Lane) Snapshot() *Snapshot {
 	return c
 }
 
+// Departed returns the records of the departed, and how many of their bytes the lane's last Seal left as they were.
+func (c *Snapshot) Departed() (records []byte, kept int) { return c.departed, c.kept }
+
 // State returns the snapshot as values to store.
 func (c *Snapshot) State() *State {
-	l := &c.lane
-	state := &State{
-		Watermark: l.watermark, Tide: l.tide, Opening: l.opening,
-		LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
-		Sessions: make([]sessionState, len(l.sessions)),
-	}
-	numbers := map[*report.Layout]int{nil: 0}
-	number := func(layout *report.Layout) int {
+	const usualBytes = 28
+	state, numbers := c.state, map[*report.Layout]int64{}
+	number := func(layout *report.Layout) int64 {
 		n, known := numbers[layout]
 		if !known {
-			state.Layouts = append(state.Layouts, rawString(layout.Encoded))
-			n = len(state.Layouts)
+			state.Layouts = append(state.Layouts, []byte(layout.Encoded))
+			n = int64(len(state.Layouts))
 			numbers[layout] = n
 		}
 		return n
 	}
-	for slot := range l.sessions {
-		s, to := &l.sessions[slot], &state.Sessions[slot]
-		*to = sessionState{Ledger: s.ledger, Hold: l.holds[slot], Layout: number(s.layout), Tip: s.tip}
-		if s.loose == nil {
-			continue
+	out, before := coder{data: make([]byte, 0, usualBytes*len(c.sessions))}, new(session)
+	for seat := range c.sessions {
+		r := record{session: c.sessions[seat], frontier: c.frontiers[seat]}
+		if r.form != nil {
+			r.layout = number(r.form.layout)
 		}
-		to.Stamps = s.loose.Stamps
-		for _, w := range s.loose.Waiting {
-			to.Waiting = append(to.Waiting, waitingState{Seq: w.Seq, Layout: number(w.Layout), Row: w.Row, At: w.At, Late: w.Late})
+		for i := range r.loose.waiting() {
+			w := &r.loose.Waiting[i]
+			r.waiting = append(r.waiting, waitingState{Seq: w.Seq, Layout: number(w.Layout), Row: w.Row, At: w.At, Late: w.Late})
 		}
+		out.record(&r, before.slot, before.heard)
+		before = &c.sessions[seat]
 	}
-	return state
+	state.Sessions = out.data
+	return &state
 }
 
-// Restore returns the lane that had this roster and state, with nothing in its open stretch. It keeps sessions.
-func Restore(sessions []report.Session, state *State) (*Lane, error) {
-	if len(sessions) != len(state.Sessions) {
-		return nil, errors.New("a lane's roster and state disagree")
-	}
+var errState = errors.New("a lane's state is malformed, or does not fit its roster")
+
+// Restore returns the lane that had this roster, state and records, with nothing in its open stretch.
+// It keeps them, and ignores what follows the records.
+func Restore(sessions []report.Session, state *State, departed []byte) (*Lane, error) {
 	l := New(state.Watermark, state.Opening)
 	l.tide, l.lateReports, l.lateSessions = state.Tide, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
-	l.roster, l.sessions, l.holds = roster.From(sessions), make([]session, 0, len(sessions)), make([]watermark.Hold, 0, len(sessions))
-	layouts := []*report.Layout{nil}
-	for _, encoded := range state.Layouts {
-		layout, err := report.ParseLayout([]byte(encoded))
-		if err != nil {
-			return nil, err
-		}
-		layouts = append(layouts, layout)
-		l.intern(layout)
+	l.roster = roster.From(sessions)
+	if uint(state.Seated) > uint(l.roster.Len()) || uint(state.DepartedBytes) > uint(len(departed)) {
+		return nil, errState
 	}
-	for slot := range uint32(len(sessions)) {
-		from := &state.Sessions[slot]
-		s := session{ledger: from.Ledger, tip: from.Tip, layout: layouts[from.Layout], check: l.checkOf(slot)}
-		if len(from.Stamps) > 0 {
-			s.loose = &loose{Stamps: from.Stamps}
-		}
-		for _, w := range from.Waiting {
-			saved := Saved{Layout: layouts[w.Layout], Row: w.Row, At: w.At, Late: w.Late, Loose: true}
-			s.loose.Waiting = append(s.loose.Waiting, waiting{w.Seq, saved})
-		}
-		l.waiting += len(from.Waiting)
-		l.sessions, l.holds = append(l.sessions, s), append(l.holds, from.Hold)
+	const nowhere = 1<<32 - 1
+	l.seats = slices.Repeat(seating{nowhere}, l.roster.Len())
+	if !l.restoreDeparted(departed[:state.DepartedBytes], state.Silent) || !l.restoreSeated(state) || slices.Contains(l.seats, nowhere) {
+		return nil, errState
 	}
+	l.open.seats, l.departed.void = l.seats, len(l.departed.offsets)+len(l.sessions)-len(l.seats)
 	return l, nil
+}
+
+func (l *Lane) restoreDeparted(records []byte, silent int) (ok bool) {
+	d := l.departed
+	d.records, d.silent, d.kept, d.sealed = slices.Clip(records), silent, len(records), len(records)
+	for in := (coder{reading: true, data: records}); in.at < len(records); {
+		d.offsets = append(d.offsets, uint32(in.at))
+		slot := in.skipFramed()
+		if in.failed || uint64(slot) >= uint64(len(l.seats)) {
+			return false
+		}
+		l.seats[slot] = unseated + uint32(len(d.offsets)-1)
+	}
+	return true
+}
+
+func (l *Lane) restoreSeated(state *State) (ok bool) {
+	named := []*form{nil}
+	for _, encoded := range state.Layouts {
+		known, err := l.forms.intern(encoded)
+		if err != nil {
+			return false
+		}
+		named = append(named, known)
+	}
+	l.sessions, l.frontiers, l.open.series = make([]session, state.Seated), make([]int64, state.Seated), make([]series, state.Seated)
+	in, before := coder{reading: true, data: state.Sessions}, new(session)
+	for seat := range l.sessions {
+		var r record
+		in.record(&r, before.slot, before.heard)
+		if in.failed || int(r.slot) >= len(l.seats) || uint64(r.layout) >= uint64(len(named)) {
+			return false
+		}
+		for _, w := range r.waiting {
+			if uint64(w.Layout-1) >= uint64(len(state.Layouts)) {
+				return false
+			}
+			saved := Saved{Layout: named[w.Layout].layout, Row: w.Row, At: w.At, Late: w.Late, Loose: true}
+			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, saved})
+		}
+		r.form, before = named[r.layout], &l.sessions[seat]
+		l.sessions[seat], l.frontiers[seat], l.open.series[seat].slot, l.seats[r.slot] = r.session, r.frontier, r.slot, uint32(seat)
+		l.waiting += len(r.waiting)
+	}
+	return true
 }

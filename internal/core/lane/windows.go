@@ -24,18 +24,18 @@ type windows struct {
 	// so the first does it all before the set is read, and the others find nothing to do.
 	catchingUp sync.Mutex
 	set        *window.Set
-	read       []cursor // by slot
-	behind     []uint64 // a bit for each slot that has more
+	read       []cursor // by seat
+	behind     []uint64 // a bit for each seat that has more
 }
 
-func (w *windows) fellBehind(slot uint32) {
+func (w *windows) fellBehind(seat uint32) {
 	if w.set == nil {
 		return
 	}
-	for int(slot/64) >= len(w.behind) {
+	for int(seat/64) >= len(w.behind) {
 		w.behind = append(w.behind, 0)
 	}
-	w.behind[slot/64] |= 1 << (slot % 64)
+	w.behind[seat/64] |= 1 << (seat % 64)
 }
 
 // Windows returns the windows of the stretch's reports. It counts as a read.
@@ -45,8 +45,8 @@ func (s *Stretch) Windows() *window.Set {
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
 		w.set = window.NewSet()
-		for slot := range s.Slots() {
-			w.fellBehind(slot)
+		for seat := range uint32(len(s.series)) {
+			w.fellBehind(seat)
 		}
 	}
 	w.read = append(w.read, make([]cursor, len(s.series)-len(w.read))...)
@@ -54,17 +54,26 @@ func (s *Stretch) Windows() *window.Set {
 	var row report.Row
 	for i, word := range w.behind {
 		for w.behind[i] = 0; word != 0; word &= word - 1 {
-			slot := uint32(i*64 + bits.TrailingZeros64(word))
-			w.read[slot] = s.series[slot].each(w.read[slot], &saved, func(saved *Saved) {
-				w.set.Add(slot, saved.At, saved.Layout, saved.Decode(&row))
-			})
+			seat := i*64 + bits.TrailingZeros64(word)
+			from, read := &s.series[seat], &w.read[seat]
+			for s.next(from, read, &saved) {
+				saved.addTo(w.set, from.slot, &row)
+			}
 		}
 	}
 	return w.set
 }
 
+func (s *Saved) addTo(set *window.Set, slot uint32, scratch *report.Row) {
+	if s.plain {
+		set.AddPlain(slot, s.At, s.Layout, int64(s.dur), s.hidden)
+	} else {
+		set.Add(slot, s.At, s.Layout, s.Decode(scratch))
+	}
+}
+
 // WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
-func (s *Stretch) WorthStoring() bool { return s.Slots() >= storedFrom }
+func (s *Stretch) WorthStoring() bool { return len(s.series) >= storedFrom }
 
 // KeepUp brings a large lane's windows up to date. It counts as a read.
 func (l *Lane) KeepUp() {
@@ -79,15 +88,16 @@ func (l *Lane) WaitingWindows(ends clock.Span) (set *window.Set) {
 		return nil
 	}
 	var row report.Row
-	for slot := range uint32(len(l.sessions)) {
-		l.Waiting(slot, func(saved *Saved) {
+	for seat := range l.sessions {
+		s := &l.sessions[seat]
+		s.loose.each(func(saved *Saved) {
 			if !ends.Contains(saved.At.End) {
 				return
 			}
 			if set == nil {
 				set = window.NewSet()
 			}
-			set.Add(slot, saved.At, saved.Layout, saved.Decode(&row))
+			saved.addTo(set, s.slot, &row)
 		})
 	}
 	return set

@@ -26,11 +26,11 @@ type Run struct {
 type Ledger struct {
 	_       struct{} `cbor:",toarray"`
 	Tip     Run      // the highest run, which nearly every report extends
+	Total   int64    // how many reports the session has in all, once its last is saved
+	Dur     int64    // of the highest report
+	Ends    clock.Span
 	Earlier []Run
 	Dropped []report.SeqRange // sorted and disjoint
-	Total   int64             // how many reports the session has in all, once its last is saved
-	Dur     int64             // of the highest report
-	Ends    clock.Span
 }
 
 // Clone returns a copy that shares nothing.
@@ -68,6 +68,10 @@ func (l *Ledger) after(seq int64) int {
 
 // Add records a report that the ledger does not have.
 func (l *Ledger) Add(s clock.Stamp, at clock.Placement) {
+	if s.Seq == l.Tip.Next && s.Seq > 0 && !s.Last {
+		l.Extend(s.Dur, at)
+		return
+	}
 	l.Ends = l.Ends.Cover(clock.Instant(at.End))
 	if s.Last && (l.Total == 0 || s.Seq < l.Total) {
 		l.Total = s.Seq + 1
@@ -85,6 +89,17 @@ func (l *Ledger) Add(s clock.Stamp, at clock.Placement) {
 	}
 }
 
+// Extend is Add for the report after the highest saved one, if it is not the session's last.
+func (l *Ledger) Extend(dur int64, at clock.Placement) {
+	tip := &l.Tip
+	tip.Reach = reachAfter(tip.End, dur, at.End-int64(at.Err))
+	tip.Next, tip.End, l.Dur = tip.Next+1, at.End, dur
+	l.Ends.From, l.Ends.To = min(l.Ends.From, at.End), max(l.Ends.To, at.End+1)
+}
+
+// reachAfter bounds the reach of a report by the end of the one before.
+func reachAfter(end, dur, reach int64) int64 { return min(reach, end+dur+maxLeap) }
+
 func (l *Ledger) fill(run Run) {
 	i := l.after(run.First)
 	runs := slices.Insert(append(l.Earlier, l.Tip), i, run)
@@ -98,7 +113,7 @@ func (l *Ledger) fill(run Run) {
 
 func join(low, high Run) Run {
 	if high.Next-high.First == 1 {
-		high.Reach = min(high.Reach, low.End+high.End-high.Start+maxLeap)
+		high.Reach = reachAfter(low.End, high.End-high.Start, high.Reach)
 	}
 	high.First, high.Start = low.First, low.Start
 	return high
@@ -140,7 +155,7 @@ func (l *Ledger) Frontier(s *report.Session) int64 {
 		run = l.run(i)
 		next, reach, end = max(next, run.Next), run.Reach, run.End
 		if run.Next == 1 {
-			reach = min(reach, s.JoinedAt+run.End-run.Start+maxLeap)
+			reach = reachAfter(s.JoinedAt, run.End-run.Start, reach)
 		}
 	}
 	if run != nil && next > run.Next {

@@ -2,7 +2,6 @@ package watermark
 
 // Hold is one session's claim on its lane's watermark.
 type Hold struct {
-	_ struct{} `cbor:",toarray"`
 	// Frontier is the time up to which the session has delivered.
 	Frontier int64
 	// Registered starts the allowance of a session that joined in the past.
@@ -11,17 +10,14 @@ type Hold struct {
 	LeftAt int64
 }
 
-// Least returns how far the holds let a watermark go. For the same holds, it never falls as the tide rises.
-func Least(holds []Hold, tide Tide) int64 {
-	least := tide.Horizon()
-	for i := range holds {
-		switch h := &holds[i]; {
-		case h.Frontier >= least:
-		case h.Registered > tide.Overdue:
-			least = h.Frontier
-		case h.LeftAt == 0 || h.LeftAt > tide.Overdue:
-			least = min(least, max(h.Frontier, tide.Overdue))
-		}
+// Limit returns how far the hold lets a watermark go. It is never below the frontier
+// or the horizon, whichever is less, and it never falls as the tide rises.
+func (h Hold) Limit(tide Tide) int64 {
+	switch {
+	case h.Registered > tide.Overdue:
+		return min(tide.Horizon(), h.Frontier)
+	case h.LeftAt == 0 || h.LeftAt > tide.Overdue:
+		return min(tide.Horizon(), max(h.Frontier, tide.Overdue))
 	}
-	return least
+	return tide.Horizon()
 }

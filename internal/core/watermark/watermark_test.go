@@ -26,7 +26,7 @@ func (s *shard) run(seconds int64, serving bool) {
 }
 
 func TestASilentSessionHoldsForTheAllowanceInServingTime(t *testing.T) {
-	silent := []watermark.Hold{{Frontier: start + 10_000, Registered: start}}
+	silent := watermark.Hold{Frontier: start + 10_000, Registered: start}
 	for _, c := range []struct {
 		name string
 		run  func(*shard)
@@ -40,7 +40,7 @@ func TestASilentSessionHoldsForTheAllowanceInServingTime(t *testing.T) {
 	} {
 		var s shard
 		c.run(&s)
-		if held := watermark.Least(silent, s.Tide) == silent[0].Frontier; held != c.held {
+		if held := silent.Limit(s.Tide) == silent.Frontier; held != c.held {
 			t.Errorf("%s: held is %v", c.name, held)
 		}
 	}
@@ -59,7 +59,7 @@ func TestHolds(t *testing.T) {
 		{"one just registered for the past", watermark.Hold{Frontier: start, Registered: start + 290_000}, start},
 		{"one that joins later", watermark.Hold{Frontier: start + 900_000, Registered: start}, tide.Horizon()},
 	} {
-		if got := watermark.Least([]watermark.Hold{c.hold}, tide); got != c.want {
+		if got := c.hold.Limit(tide); got != c.want {
 			t.Errorf("%s: %+d, want %+d", c.name, got-start, c.want-start)
 		}
 	}

@@ -66,6 +66,9 @@ type builder struct {
 	pages    int
 	planned  int
 	readings []reading
+	// planOf is the plan of layout, which is the latest report's and most often the next one's.
+	layout *report.Layout
+	planOf *plan
 }
 
 // plan is how to read the rows of one layout.
@@ -101,24 +104,32 @@ func NewSet() *Set {
 
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
 func (s *Set) Add(slot uint32, at clock.Placement, layout *report.Layout, row *report.Row) {
+	dur, hidden := row.Duration(), row.Hidden.On()
+	s.AddPlain(slot, at, layout, dur, hidden)
+	if p := s.open.planOf; s.open.read(p, row, dur, hidden) {
+		s.mark(slot, p, intervalOf(at, dur), at)
+	}
+}
+
+func intervalOf(at clock.Placement, dur int64) clock.Span {
+	return clock.Span{From: at.End - min(dur, longestMs), To: at.End}
+}
+
+// AddPlain is Add for a report in which no track has a sign. See PlainSieve.
+func (s *Set) AddPlain(slot uint32, at clock.Placement, layout *report.Layout, dur int64, hidden bool) {
 	b := s.open
-	p := b.plans[layout]
-	if p == nil {
-		p = s.plan(layout)
+	if b.layout != layout {
+		if b.layout, b.planOf = layout, b.plans[layout]; b.planOf == nil {
+			b.planOf = s.plan(layout)
+		}
 	}
 	s.ends = s.ends.Cover(clock.Instant(at.End))
 	b.arrivals.add(at.End)
 
-	dur, hidden := row.Duration(), row.Hidden.On()
-	interval := clock.Span{From: at.End - min(dur, longestMs), To: at.End}
-	shape := s.shapeOf(p, layout, hidden)
+	interval, shape := intervalOf(at, dur), s.shapeOf(b.planOf, layout, hidden)
 	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
 	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
 	b.spread(b.watched[shape], interval, amounts{watchedMs: 1000})
-
-	if b.read(p, row, dur, hidden) {
-		s.mark(slot, p, interval, at)
-	}
 }
 
 // read fills b.readings, and reports whether any track has a sign.

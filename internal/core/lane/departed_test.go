@@ -1,0 +1,127 @@
+package lane_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/core/ledger"
+	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/report"
+)
+
+// twin is one of two lanes that are told the same.
+type twin struct {
+	*lane.Lane
+	sealed []*lane.Stretch
+}
+
+// sight is all that a twin shows.
+type sight struct {
+	Watermark int64
+	Late      int
+	Ledgers   []ledger.Ledger
+	Reports   [][]clock.Placement
+}
+
+func (w *twin) sight(tide watermark.Tide) sight {
+	s := sight{Watermark: w.Watermark(tide), Late: w.Late(clock.Always), Reports: make([][]clock.Placement, w.Roster().Len())}
+	for slot := range uint32(w.Roster().Len()) {
+		s.Ledgers = append(s.Ledgers, *w.Ledger(slot))
+		collect := func(saved *lane.Saved) { s.Reports[slot] = append(s.Reports[slot], saved.At) }
+		for _, stretch := range w.sealed {
+			stretch.Each(slot, collect)
+		}
+		w.Open().Each(slot, collect)
+		w.Waiting(slot, collect)
+	}
+	return s
+}
+
+func numbered(n int, joined int64) report.Session {
+	return report.Session{ID: strconv.Itoa(n), Participant: "u", JoinedAt: joined}
+}
+
+// event draws something that a backend or a client does, mostly about the newest sessions, and gives its outcome on a lane.
+func event(t *testing.T, rng *rand.Rand, known *lane.Lane, now int64) func(*lane.Lane) any {
+	count := known.Roster().Len()
+	slot := uint32(max(0, count-1-rng.IntN(1+rng.IntN(2)*rng.IntN(1+count))))
+	kind, back := rng.IntN(20), rng.Int64N(3)*rng.Int64N(2)
+	switch {
+	case kind == 0 || count == 0:
+		return func(l *lane.Lane) any { _, check := l.Register(numbered(count, now-back*4000), now); return check }
+	case kind == 1:
+		again := numbered(int(slot), 0)
+		again.LeftAt = rng.Int64N(2) * (now + rng.Int64N(20_000) - 10_000)
+		return func(l *lane.Lane) any { _, check := l.Register(again, now); return l.Admits(slot, check) }
+	case kind == 2:
+		seq := known.Ledger(slot).Next() + back
+		return func(l *lane.Lane) any { l.Drop(slot, report.SeqRange{seq, seq + 1}); return nil }
+	}
+	r := anchored(max(0, known.Ledger(slot).Next()-back+int64(rng.IntN(15)/14)), now-back*3000+int64(rng.IntN(40)/39)*9000)
+	if r.Last = report.FlagIf(rng.IntN(12) == 0); rng.IntN(15) == 0 {
+		r.Clock = nil
+	}
+	layout, _ := report.ParseLayout(report.AppendLayout(nil, r))
+	return func(l *lane.Lane) any { return [2]any{l.Hear(slot, layout.Hash), save(t, l, slot, r)} }
+}
+
+// One twin is never sealed, so nobody departs from it. The other is sealed and restarted at random.
+func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
+	departures := 0
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		steady, shaky := &twin{Lane: lane.New(0, start)}, &twin{Lane: lane.New(0, start)}
+		for now := int64(start); now < start+100_000; now += 1000 {
+			tide := watermark.Tide{Now: now, Overdue: now - 4000}
+			steady.Advance(tide)
+			if shaky.Advance(tide); rng.IntN(3) == 0 {
+				if shaky.sealed = append(shaky.sealed, shaky.Seal()); rng.IntN(4) == 0 {
+					shaky.Lane = restarted(t, shaky.Lane)
+					shaky.Advance(tide)
+				}
+				departures += shaky.Roster().Len() - shaky.Snapshot().State().Seated
+			}
+			for range rng.IntN(8) {
+				if do := event(t, rng, steady.Lane, now); do(steady.Lane) != do(shaky.Lane) {
+					t.Fatalf("seed %d, second %d: the outcomes differ", seed, (now-start)/1000)
+				}
+			}
+			if rng.IntN(10) > 0 {
+				continue
+			}
+			later := watermark.Tide{Now: now + 5000, Overdue: now + 1000}
+			if diff := cmp.Diff(steady.sight(later), shaky.sight(later), cmpopts.EquateEmpty()); diff != "" {
+				t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
+			}
+		}
+	}
+	if departures == 0 {
+		t.Error("nobody departed")
+	}
+}
+
+func TestACheckpointHoldsOnlyThosePresent(t *testing.T) {
+	l := lane.New(0, start)
+	for n := range 3000 {
+		now := start + int64(n)*1000
+		l.Advance(watermark.Tide{Now: now, Overdue: now - 10_000})
+		slot, _ := l.Register(numbered(n, now), now)
+		r := anchored(0, now+1000)
+		r.Last, r.Relay = report.FlagIf(n%2 == 0), strconv.Itoa(n)
+		l.Hear(slot, 0)
+		save(t, l, slot, r)
+		l.Register(numbered(0, 0), now) // one that keeps coming back
+		l.Seal()
+	}
+	snapshot := l.Snapshot()
+	records, kept := snapshot.Departed()
+	if state := snapshot.State(); state.Seated > 12 || len(state.Layouts) > 12 || len(records) > 2*40*3000 || len(records)-kept > 2*40 {
+		t.Errorf("%d sessions and %d layouts are stored, and %d of the %d bytes of the departed", state.Seated, len(state.Layouts), len(records)-kept, len(records))
+	}
+}
