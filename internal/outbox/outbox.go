@@ -20,8 +20,8 @@ const (
 	silenceMillis = 10_000
 	// itemBytes is the memory of an item, without its row and layout.
 	itemBytes = 64
-	// idleBytes is the most buffer that an empty outbox keeps.
-	idleBytes = 2048
+	// idleBytes is the most buffer that an empty outbox keeps. It fits the reports between two acks of a crowded server.
+	idleBytes = 6 << 10
 )
 
 // item is a report, or with no layout a range of seqs that were given up on.

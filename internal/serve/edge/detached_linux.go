@@ -45,11 +45,9 @@ func (s *socket) detach() error {
 
 func detachedOf(c *conn) *detached { return c.socket.Conn.(*detached) }
 
-func (d *detached) receive(b []byte) (int, error) { return d.call(unix.SYS_RECVFROM, b, 0) }
-
 // call skips the scheduler's hand-over, which a call that cannot block does not need.
-func (d *detached) call(trap uintptr, b []byte, flags uintptr) (int, error) {
-	n, _, errno := unix.RawSyscall6(trap, uintptr(d.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags|unix.MSG_DONTWAIT, 0, 0) //nolint:gosec // the buffer of a system call
+func call(trap uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags|unix.MSG_DONTWAIT, 0, 0) //nolint:gosec // the buffer of a system call
 	if errno != 0 {
 		return 0, errno
 	}
@@ -66,7 +64,7 @@ func (d *detached) Read(b []byte) (int, error) {
 }
 
 func (d *detached) Write(b []byte) (int, error) {
-	n, err := d.call(unix.SYS_SENDTO, b, unix.MSG_NOSIGNAL)
+	n, err := call(unix.SYS_SENDTO, d.fd, b, unix.MSG_NOSIGNAL)
 	if err == nil && n < len(b) {
 		err = io.ErrShortWrite
 	}

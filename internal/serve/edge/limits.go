@@ -6,24 +6,26 @@ import (
 )
 
 type timeouts struct {
-	hello time.Duration // for a handshake, a request's header, and a connection with no open channel
-	idle  time.Duration
-	ack   time.Duration // the longest that an ack is put off
-	close time.Duration // for the client to read a refusal, which closing first could lose to a reset
+	hello      time.Duration // for a handshake, a request's header, and a connection with no open channel
+	idle       time.Duration
+	ack        time.Duration // the longest that an ack is put off
+	crowdedAck time.Duration // the same for a connection that joins a crowd
+	close      time.Duration // for the client to read a refusal, which closing first could lose to a reset
 }
 
-func defaultTimeouts(pace int) timeouts {
-	return timeouts{
-		hello: 10 * time.Second,
-		idle:  150 * time.Second, // a background tab reports once a minute, and may miss once
-		// A write costs as much as two or three reads, and no person waits for it, so an ack covers four messages
-		// or more. The price is that a client takes this much longer to notice a server that hangs.
-		ack:   time.Duration(min(max(4*pace, 10), 30)) * time.Second,
-		close: 2 * time.Second,
-	}
+var defaultTimeouts = timeouts{
+	hello: 10 * time.Second,
+	idle:  150 * time.Second, // a background tab reports once a minute, and may miss once
+	ack:   10 * time.Second,
+	// A write costs as much as five reads, and no person waits for it. This outlasts the 30 s between a client's time
+	// exchanges, so acks ride on those. The price is that a client takes this much longer to notice a server that hangs.
+	crowdedAck: 35 * time.Second,
+	close:      2 * time.Second,
 }
 
 const (
+	// crowd is the number of streams from which their cost is more than an idle process has anyway.
+	crowd = 1000
 	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.
 	ackItems = 64
 	// retryAfter is the least wait after a refusal for overload or rate.

@@ -18,10 +18,11 @@ type link struct {
 
 	due      time.Time
 	heard    time.Time
-	helloBy  time.Time // while no channel is open
-	credit   int       // bytes that the client may still send
-	greeted  bool      // a valid token has been shown
-	finished bool      // the last answer is given: the carrier should close
+	ackDelay time.Duration // the longest that an ack is put off
+	helloBy  time.Time     // while no channel is open
+	credit   int           // bytes that the client may still send
+	greeted  bool          // a valid token has been shown
+	finished bool          // the last answer is given: the carrier should close
 	// ending is why all channels are being closed.
 	ending error
 
@@ -57,7 +58,10 @@ func (w *workspace) takeReply() []byte {
 
 func (l *link) start(s *Server, now time.Time) {
 	helloBy := now.Add(s.config.timeouts.hello)
-	*l = link{server: s, due: helloBy, heard: now, helloBy: helloBy, credit: linkBurst}
+	*l = link{server: s, due: helloBy, heard: now, helloBy: helloBy, credit: linkBurst, ackDelay: s.config.timeouts.ack}
+	if s.streams.Load() > crowd {
+		l.ackDelay = s.config.timeouts.crowdedAck
+	}
 }
 
 func (l *link) channel(number uint64) *channel {
@@ -187,7 +191,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 	}
 	c := &channel{link: l, number: number, stream: stream, expires: expires, pace: l.server.pace()}
 	l.add(c)
-	w.say(number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(config.timeouts.ack.Milliseconds())})
+	w.say(number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(l.ackDelay.Milliseconds())})
 	if next := l.nextAck(w.now); next.Before(l.due) {
 		l.due = next
 	}
@@ -219,7 +223,7 @@ func (l *link) remove(c *channel) {
 
 // nextAck leaves a tenth of the time for the carrier to notice.
 func (l *link) nextAck(now time.Time) time.Time {
-	return now.Add(l.server.config.timeouts.ack / 10 * 9)
+	return now.Add(l.ackDelay / 10 * 9)
 }
 
 // tend gives the acks and refusals that are owed, and sets when it is next due.

@@ -2,11 +2,9 @@ package edge
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -20,19 +18,19 @@ const (
 	pollEvery = 25 * time.Millisecond
 	// readBytes is the most that one connection gets in a round.
 	readBytes = 64 << 10
-	// warmAhead connections fit in the cache together, with what the kernel touches for them.
-	warmAhead = 32
+	// movedBytes in one read may have made TLS take a larger buffer.
+	movedBytes = 1 << 10
 )
 
 // loop is the carrier on Linux: one goroutine and one epoll set for all connections.
 type loop struct {
 	server      *Server
 	epoll, bell int
-	conns       []*conn // by descriptor
+	conns       []*conn     // by descriptor
+	footprints  []footprint // likewise
 	work        workspace
 	raw, plain  [readBytes]byte
 	done        chan struct{}
-	warmth      int // keeps the compiler from dropping the reads of warm
 
 	mu      sync.Mutex
 	mail    mail
@@ -86,24 +84,6 @@ func (l *loop) wait(events []unix.EpollEvent, limit time.Duration) []unix.EpollE
 	return events[:max(n, 0)]
 }
 
-// warm brings the state of some connections into the cache. After a second's silence none of it
-// is there, and this way the misses overlap, where handling each message would wait for them in turn.
-func (l *loop) warm(events []unix.EpollEvent) {
-	for _, event := range events {
-		if int(event.Fd) == l.bell || l.conns[event.Fd] == nil {
-			continue
-		}
-		c := l.conns[event.Fd]
-		l.warmth += detachedOf(c).fd + c.buffered
-		if secure, ok := c.stream.(*tls.Conn); ok && secure.NetConn() != nil {
-			l.warmth++
-		}
-		if first := c.first; first != nil && first.layout != nil {
-			l.warmth += first.layout.Columns + first.stream.Warm()
-		}
-	}
-}
-
 // post reports whether the loop will read the mail.
 func (l *loop) post(write func(*mail)) bool {
 	l.mu.Lock()
@@ -137,20 +117,20 @@ func (l *loop) close() {
 
 func (l *loop) run() {
 	defer close(l.done)
-	sweepEvery := l.server.config.timeouts.ack / 20
+	sweepEvery := l.server.config.timeouts.ack / 12
 	events := make([]unix.EpollEvent, 1024)
 	for swept, stopped := time.Now(), false; !stopped; {
 		ready := l.wait(events, sweepEvery)
 		l.work.now = time.Now()
 		behind := len(ready) == len(events)
-		for some := range slices.Chunk(ready, warmAhead) {
-			l.warm(some)
-			for _, event := range some {
-				if int(event.Fd) == l.bell {
-					stopped = l.readMail()
-				} else if c := l.conns[event.Fd]; c != nil {
-					behind = l.read(c, event.Events != unix.EPOLLIN) || behind
-				}
+		for i, event := range ready {
+			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
+				spanOf(&l.footprints[ready[i+1].Fd]).fetch()
+			}
+			if int(event.Fd) == l.bell {
+				stopped = l.readMail()
+			} else if c := l.conns[event.Fd]; c != nil {
+				behind = l.read(c, int(event.Fd), event.Events != unix.EPOLLIN) || behind
 			}
 		}
 		if l.work.now.Sub(swept) >= sweepEvery {
@@ -180,11 +160,13 @@ func (l *loop) readMail() (stopped bool) {
 		c, fd := a.conn, detachedOf(a.conn).fd
 		if fd >= len(l.conns) {
 			l.conns = append(l.conns, make([]*conn, fd+1-len(l.conns))...)
+			l.footprints = append(l.footprints, make([]footprint, fd+1-len(l.footprints))...)
 		}
 		l.conns[fd] = c
 		c.gone = l.watch(unix.EPOLL_CTL_ADD, fd) != nil
 		c.feed(&l.work, a.early)
 		l.decrypt(c) // TLS may hold a record that it read with the request
+		l.footprints[fd].traceTLS(c)
 		if l.server.draining.Err() != nil {
 			c.attend(&l.work)
 		}
@@ -212,19 +194,23 @@ func (l *loop) sweep(all bool) {
 }
 
 // read makes one system call, and reports whether more may be waiting.
-func (l *loop) read(c *conn, hungUp bool) (more bool) {
-	d := detachedOf(c)
-	n, err := d.receive(l.raw[:])
+func (l *loop) read(c *conn, fd int, hungUp bool) (more bool) {
+	l.footprints[fd].fetch()
+	n, err := call(unix.SYS_RECVFROM, fd, l.raw[:], 0)
 	if err == nil && n > 0 {
+		d := detachedOf(c)
 		d.unread = l.raw[:n]
 		l.decrypt(c)
 		d.unread = nil
+		if l.footprints[fd].traceOwn(c); n > movedBytes {
+			l.footprints[fd].traceTLS(c)
+		}
 	} else if !errors.Is(err, unix.EAGAIN) { // a call that does not wait is never interrupted
 		c.gone = true
 	}
 	// What is left unread, be it only the end of the stream, brings no event by itself.
 	if !c.gone && (hungUp || n == readBytes) {
-		c.gone = l.watch(unix.EPOLL_CTL_MOD, d.fd) != nil
+		c.gone = l.watch(unix.EPOLL_CTL_MOD, fd) != nil
 	}
 	l.reap(c)
 	return n == readBytes

@@ -79,7 +79,7 @@ type Server struct {
 func New(config Config) *Server {
 	config.Pace = max(config.Pace, 1)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections())
-	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts(config.Pace))
+	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
 	s := &Server{config: config}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	if config.carrier == nil {

@@ -39,7 +39,7 @@ func (r *Run) Items() int { return r.Count + len(r.Dropped) }
 type Stream struct {
 	queue     *queue
 	at        command.Address
-	allowance *allowance
+	allowance *Allowance
 	wake      func()
 
 	// The queue's lock guards the rest.
@@ -68,8 +68,8 @@ func (b *Batcher) Open(at command.Address, wake func()) (*Stream, error) {
 // Close must be called once. Items that were added still go to the shard.
 func (s *Stream) Close() { s.queue.batcher.sessions.leave(s.at) }
 
-// Warm reads what Add will. See the edge's loop for why.
-func (s *Stream) Warm() int { return int(s.at.Slot) + int(s.allowance.streams.Load()) }
+// Allowance is the other memory that Add reads, for a caller that fetches it ahead.
+func (s *Stream) Allowance() *Allowance { return s.allowance }
 
 // Add copies the runs into one entry, or takes none, and then Progress tells why.
 // It does not wait, and seldom allocates.

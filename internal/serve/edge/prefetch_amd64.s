@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func prefetch(from, to uintptr)
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ to+8(FP), BX
+	ANDQ $-64, AX
+line:
+	CMPQ AX, BX
+	JAE  done
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+	JMP  line
+done:
+	RET

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package edge
+
+func prefetch(_, _ uintptr) {}
