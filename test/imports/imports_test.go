@@ -18,7 +18,7 @@ const module = "example.com/freezeframe/"
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
-	{"report", "wire", "internal/refusal", "internal/contain", "internal/varint", "internal/pack", "internal/skim", "internal/tuning"},
+	{"report", "wire", "internal/refusal", "internal/contain", "internal/varint", "internal/pack", "internal/prefetch", "internal/skim", "internal/tuning"},
 	{"internal/core"},
 	{"internal/storage", "internal/recording", "internal/desk", "internal/offline"},
 	{"internal/cluster"},

@@ -10,12 +10,16 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/freezeframe/internal/prefetch"
 )
 
 const (
 	// pollEvery is the loop's rest after a round of work. Most of a message's cost would be waking
 	// a thread for it, and this shares one wake among all that come meanwhile. It can add as much to a time exchange.
 	pollEvery = 25 * time.Millisecond
+	// With a crowd the loop rests for crowdedRest times the pace, up to longestRest. A round costs as much as 30 messages.
+	crowdedRest, longestRest = 50 * time.Millisecond, 100 * time.Millisecond
 	// readBytes is the most that one connection gets in a round.
 	readBytes = 64 << 10
 	// movedBytes in one read may have made TLS take a larger buffer.
@@ -118,14 +122,14 @@ func (l *loop) close() {
 func (l *loop) run() {
 	defer close(l.done)
 	sweepEvery := l.server.config.timeouts.ack / 12
-	events := make([]unix.EpollEvent, 1024)
+	events := make([]unix.EpollEvent, 2048)
 	for swept, stopped := time.Now(), false; !stopped; {
 		ready := l.wait(events, sweepEvery)
 		l.work.now = time.Now()
 		behind := len(ready) == len(events)
 		for i, event := range ready {
 			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
-				spanOf(&l.footprints[ready[i+1].Fd]).fetch()
+				prefetch.Of(&l.footprints[ready[i+1].Fd]).Fetch()
 			}
 			if int(event.Fd) == l.bell {
 				stopped = l.readMail()
@@ -138,7 +142,7 @@ func (l *loop) run() {
 			l.sweep(false)
 		}
 		if len(ready) > 0 && !behind {
-			time.Sleep(pollEvery)
+			time.Sleep(l.rest())
 		}
 	}
 	for _, c := range l.conns {
@@ -147,6 +151,13 @@ func (l *loop) run() {
 		}
 	}
 	_, _ = unix.Close(l.epoll), unix.Close(l.bell)
+}
+
+func (l *loop) rest() time.Duration {
+	if l.server.streams.Load() <= crowd {
+		return pollEvery
+	}
+	return min(crowdedRest*time.Duration(l.server.config.Pace), longestRest)
 }
 
 func (l *loop) readMail() (stopped bool) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/prefetch"
 	"example.com/freezeframe/internal/refusal"
 )
 
@@ -142,6 +143,9 @@ func (q *queue) append(s *Stream, runs []Run, size int) {
 	e.parts[len(e.parts)-1].held = int32(size)
 	q.hold(s, size)
 	q.batcher.held.Add(int64(size))
+	// The entry was last used a round ago. The next part is likely to be as large as this one.
+	prefetch.After(e.command, uintptr(min(size, 1<<10))).Fetch()
+	prefetch.After(e.parts, partBytes).Fetch()
 	if e.held += size; e.held >= entryBytes {
 		signal(q.hurry)
 	}

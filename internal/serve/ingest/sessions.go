@@ -37,8 +37,8 @@ var (
 	errStreams = refusal.New(refusal.RateLimited, "this session has %d connections and requests open, which is the limit", maxStreams)
 )
 
-// Allowance is what a session may still send. It outlives streams, so that reconnecting does not refill it.
-type Allowance struct {
+// allowance is what a session may still send. It outlives streams, so that reconnecting does not refill it.
+type allowance struct {
 	// fullAt is when the burst will be whole again, as a time.Duration since the Batcher's start.
 	fullAt  atomic.Int64
 	streams atomic.Int32 // changed under the lock of sessions
@@ -48,7 +48,7 @@ type Allowance struct {
 	layout uint64 // the hash of the last layout sent
 }
 
-func (a *Allowance) take(now time.Duration, size, surcharge int) error {
+func (a *allowance) take(now time.Duration, size, surcharge int) error {
 	fullAt := max(time.Duration(a.fullAt.Load()), now) + time.Duration(size+surcharge)*time.Second/sessionPerSecond
 	switch {
 	case a.held+size > sessionHeld:
@@ -62,18 +62,18 @@ func (a *Allowance) take(now time.Duration, size, surcharge int) error {
 
 type sessions struct {
 	mu  sync.Mutex
-	all map[command.Address]*Allowance
+	all map[command.Address]*allowance
 }
 
-func (s *sessions) enter(at command.Address) (*Allowance, error) {
+func (s *sessions) enter(at command.Address) (*allowance, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := s.all[at]
 	if a == nil {
 		if s.all == nil {
-			s.all = map[command.Address]*Allowance{}
+			s.all = map[command.Address]*allowance{}
 		}
-		a = new(Allowance)
+		a = new(allowance)
 		s.all[at] = a
 	}
 	if a.streams.Load() == maxStreams {
@@ -97,7 +97,7 @@ func (s *sessions) sweep(ctx context.Context, started time.Time) {
 			return
 		case now := <-tick:
 			s.mu.Lock()
-			maps.DeleteFunc(s.all, func(_ command.Address, a *Allowance) bool {
+			maps.DeleteFunc(s.all, func(_ command.Address, a *allowance) bool {
 				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(a.fullAt.Load()) > sweepEvery
 			})
 			s.mu.Unlock()

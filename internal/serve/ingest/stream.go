@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -39,7 +40,7 @@ func (r *Run) Items() int { return r.Count + len(r.Dropped) }
 type Stream struct {
 	queue     *queue
 	at        command.Address
-	allowance *Allowance
+	allowance *allowance
 	wake      func()
 
 	// The queue's lock guards the rest.
@@ -68,8 +69,10 @@ func (b *Batcher) Open(at command.Address, wake func()) (*Stream, error) {
 // Close must be called once. Items that were added still go to the shard.
 func (s *Stream) Close() { s.queue.batcher.sessions.leave(s.at) }
 
-// Allowance is the other memory that Add reads, for a caller that fetches it ahead.
-func (s *Stream) Allowance() *Allowance { return s.allowance }
+// Footprint is the session's memory that Add reads, for a caller that fetches it ahead.
+func (s *Stream) Footprint() (stream, allowance prefetch.Span) {
+	return prefetch.Of(s), prefetch.Of(s.allowance)
+}
 
 // Add copies the runs into one entry, or takes none, and then Progress tells why.
 // It does not wait, and seldom allocates.

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(from, to uintptr)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func fetch(from, to uintptr)
+TEXT ·fetch(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ to+8(FP), BX
 	ANDQ $-64, AX

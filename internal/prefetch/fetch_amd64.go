@@ -1,0 +1,3 @@
+package prefetch
+
+func fetch(from, to uintptr)

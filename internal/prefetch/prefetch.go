@@ -1,0 +1,26 @@
+// Package prefetch asks the processor for memory that will be needed soon. It is only a hint:
+// nothing is read, so any address is safe, and a stale one costs only time. It does nothing but on amd64.
+package prefetch
+
+import "unsafe"
+
+// Span is a range of addresses. It keeps nothing alive.
+type Span struct{ From, To uintptr }
+
+// Of returns the span of what p points to, which is empty for nil.
+func Of[T any](p *T) Span {
+	if p == nil {
+		return Span{}
+	}
+	at := uintptr(unsafe.Pointer(p)) //nolint:gosec // only the address is used
+	return Span{at, at + unsafe.Sizeof(*p)}
+}
+
+// After returns the span that appending so many bytes to a slice would write.
+func After[T any](s []T, bytes uintptr) Span {
+	end := uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(len(s))*unsafe.Sizeof(*new(T)) //nolint:gosec // only the address is used
+	return Span{end, end + bytes}
+}
+
+// Fetch starts to bring the span into the cache, and does not wait for it.
+func (s Span) Fetch() { fetch(s.From, s.To) }
