@@ -21,6 +21,8 @@ import (
 // The terms of the promise.
 const (
 	overloadBy = 3
+	// headroom keeps a flood at overloadBy times what is accepted, though its pace follows that with a lag.
+	headroom = 1.2
 	// nearCapacity is the share of its capacity that an overloaded cluster must still accept.
 	nearCapacity = 0.7
 	// maxOtherFailures is the share of requests that may get something other than success or 429.
@@ -60,7 +62,7 @@ type load struct {
 }
 
 // Scenarios lists what Run can do.
-var Scenarios = []string{"liar", "tickets", "exports", "runaway", "reports", "both"}
+var Scenarios = []string{"liar", "tickets", "exports", "runaway", "reports", "both", "streams"}
 
 // Run starts three nodes of one core each, and returns the ways in which they fall short in the scenarios.
 func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Writer) (err error) {
@@ -94,6 +96,8 @@ func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Wri
 			t.flood(ctx, load{name: "exports", do: t.keynote.export, clients: 48})
 		case "runaway":
 			err = t.runaway(ctx)
+		case "streams":
+			err = t.streams(ctx)
 		}
 		if err != nil {
 			return err
@@ -139,12 +143,12 @@ func (t *trial) offer(ctx context.Context, multiple float64, length time.Duratio
 			if l.capacity == 0 {
 				got[i] = flatOut(ctx, l.clients, length, l.do)
 			} else {
-				got[i] = steady(ctx, multiple*l.capacity/float64(len(loads)), length, l.do)
+				got[i] = steady(ctx, multiple*l.capacity/float64(len(loads)), multiple*headroom, length, l.do)
 			}
 		})
 	}
 	for i, do := range []request{t.small.ticket, t.small.post(1)} {
-		running.Go(func() { bystanders[i] = steady(ctx, bystanderRate, length, do) })
+		running.Go(func() { bystanders[i] = steady(ctx, bystanderRate, 0, length, do) })
 	}
 	running.Wait()
 	return got, bystanders
@@ -159,6 +163,9 @@ func (t *trial) flood(ctx context.Context, loads ...load) {
 		fmt.Fprintf(t.out, "  %s: %v\n", l.name, got[i])
 		if l.capacity > 0 {
 			used += got[i].rate() / l.capacity
+			offered := float64(got[i].total()) / float64(max(1, got[i].accepted))
+			fmt.Fprintf(t.out, "  offered: %.1f times what was accepted\n", offered)
+			t.require(offered >= overloadBy, "the flood of %s was only %.1f times what was accepted", l.name, offered)
 			t.require(float64(got[i].failures()) <= maxOtherFailures*float64(got[i].total()), "%d of %d %s got neither success nor 429", got[i].failures(), got[i].total(), l.name)
 		}
 	}

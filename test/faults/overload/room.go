@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/report"
+	"example.com/freezeframe/test/faults/stream"
 )
 
 // room is a room in the past, whose clients can therefore report as fast as they like.
@@ -26,6 +27,9 @@ type client struct {
 	token string
 	seat  int
 	next  int64
+	// sent is past the last seq that it has streamed, acknowledged or not.
+	sent   int64
+	stream stream.Stream
 }
 
 func (t *trial) open(ctx context.Context, id string, size int, start time.Time) (*room, error) {

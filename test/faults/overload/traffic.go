@@ -128,12 +128,17 @@ func (t *tally) String() string {
 	return text
 }
 
-// steady makes requests at a rate, whether or not they are answered.
-func steady(ctx context.Context, perSecond float64, length time.Duration, do request) *tally {
+// steady makes requests at a rate, whether or not they are answered. It goes faster if that is less than a multiple of what is accepted.
+func steady(ctx context.Context, perSecond, multiple float64, length time.Duration, do request) *tally {
 	t, start := &tally{length: length, failed: map[int]int{}}, time.Now()
 	var calls sync.WaitGroup
 	var inFlight atomic.Int64
-	for due := start; due.Sub(start) < length && ctx.Err() == nil; due = due.Add(time.Duration(float64(time.Second) / perSecond)) {
+	gap := func() time.Duration {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return time.Duration(float64(time.Second) / max(perSecond, multiple*float64(t.accepted)/max(1, time.Since(start).Seconds())))
+	}
+	for due := start; due.Sub(start) < length && ctx.Err() == nil; due = due.Add(gap()) {
 		if time.Sleep(time.Until(due)); inFlight.Load() >= maxInFlight {
 			t.unsent++
 			continue

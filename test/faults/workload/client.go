@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
+	"example.com/freezeframe/test/faults/stream"
 )
 
 // habit is how a client delivers. Only rough rooms have those from sleeper on.
@@ -25,10 +26,7 @@ const (
 	habits
 )
 
-type batch struct {
-	Reports []report.Report   `json:"reports"`
-	Dropped []report.SeqRange `json:"dropped,omitzero"`
-}
+type batch = stream.Batch
 
 // client is one session. It keeps every report until it is acknowledged.
 type client struct {
@@ -45,7 +43,7 @@ type client struct {
 	skew    int64
 	// lag spreads deliveries over the whole second, so that no fault falls in a quiet moment.
 	lag    int64
-	stream *stream // nil if it posts JSON
+	stream *stream.Stream // nil if it posts JSON
 	turn   int
 
 	// firstEnd is the true end of seq 0.
@@ -68,7 +66,7 @@ func (w *Workload) newClient(r *room, seat int, s report.Session) *client {
 		c.skew /= 30 // so that a report lies in the same second whether or not its neighbours have arrived
 	}
 	if rng.IntN(2) == 0 {
-		c.stream = &stream{}
+		c.stream = &stream.Stream{}
 	}
 	return c
 }
@@ -122,7 +120,7 @@ func (c *client) begin(from int64) { c.firstEnd = from + 300 + c.rng.Int64N(400)
 
 func (c *client) hangUp() {
 	if c.stream != nil {
-		c.stream.close()
+		c.stream.Close()
 	}
 }
 
@@ -187,7 +185,9 @@ func (c *client) attempt(ctx context.Context, node string, b batch) *record.Even
 	}
 	if c.stream != nil {
 		e.Kind = record.Stream
-		c.stream.send(ctx, c.Workload, e, c.token, b)
+		ctx, cancel := context.WithTimeout(ctx, reportPatience)
+		defer cancel()
+		c.stream.Send(ctx, c.http, e, c.token, b)
 	} else {
 		c.call(ctx, e, reportPatience, c.token, "/v1/reports", b, into(&e.Ack))
 	}

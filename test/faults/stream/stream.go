@@ -1,51 +1,65 @@
-package workload
+// Package stream is a bare client of the report stream, which shares no code with the client library.
+package stream
 
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"github.com/coder/websocket"
 
+	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 	"example.com/freezeframe/wire"
 )
 
-// stream is one session's WebSocket. It has one batch in flight, so that each ack is recorded when it comes.
-type stream struct {
+// Batch is what a client sends at once. As JSON it is the body of a post.
+type Batch struct {
+	Reports []report.Report   `json:"reports"`
+	Dropped []report.SeqRange `json:"dropped,omitzero"`
+}
+
+// Stream is one session's WebSocket. It has one batch in flight, so that each ack is recorded when it comes.
+type Stream struct {
 	conn    *websocket.Conn
 	node    string
 	used    int64
 	encoder wire.Encoder
 	items   uint64
+	// greeted is false while the channel needs a Hello, and refused says that the last refusal left the connection open.
+	greeted, refused bool
 }
 
-func (s *stream) close() {
+// Close hangs up. The next Send connects again.
+func (s *Stream) Close() {
 	if s.conn != nil {
 		_ = s.conn.CloseNow()
 	}
-	*s = stream{}
+	*s = Stream{}
 }
 
-// send delivers a batch, and notes in e when and how it went.
-func (s *stream) send(ctx context.Context, w *Workload, e *record.Event, token string, b batch) {
-	ctx, cancel := context.WithTimeout(ctx, reportPatience)
-	defer cancel()
-	e.Start = record.Now()
-	err := s.exchange(ctx, w, e, token, b)
+// Send delivers a batch to e.Node, and notes in e when and how it went.
+func (s *Stream) Send(ctx context.Context, client *http.Client, e *record.Event, token string, b Batch) {
+	e.Start, s.refused = record.Now(), false
+	err := s.exchange(ctx, client, e, token, b)
 	if e.End = record.Now(); err != nil {
-		e.Error = err.Error()
-		s.close()
+		if e.Error = err.Error(); !s.refused {
+			s.Close()
+		}
 	}
 }
 
-func (s *stream) exchange(ctx context.Context, w *Workload, e *record.Event, token string, b batch) (err error) {
+func (s *Stream) exchange(ctx context.Context, client *http.Client, e *record.Event, token string, b Batch) (err error) {
 	if s.node != e.Node {
-		s.close()
-		s.conn, _, err = websocket.Dial(ctx, e.Node+wire.Path, &websocket.DialOptions{HTTPClient: w.http}) //nolint:bodyclose // Dial closes it
+		s.Close()
+		s.conn, _, err = websocket.Dial(ctx, e.Node+wire.Path, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it
 		if err != nil {
 			return err
 		}
 		s.node = e.Node
+	}
+	if !s.greeted {
+		s.greeted, s.encoder, s.items = true, wire.Encoder{}, 0
 		hello := wire.Frame{Kind: wire.Hello, Number: wire.Version, Bytes: []byte(token)}
 		if err := s.conn.Write(ctx, websocket.MessageBinary, hello.Append(nil)); err != nil {
 			return err
@@ -71,7 +85,7 @@ func (s *stream) exchange(ctx context.Context, w *Workload, e *record.Event, tok
 	return err
 }
 
-func (s *stream) hear(message []byte, e *record.Event) (err error) {
+func (s *Stream) hear(message []byte, e *record.Event) (err error) {
 	for len(message) > 0 {
 		var f wire.Frame
 		if message, err = f.Decode(message); err != nil {
@@ -83,12 +97,16 @@ func (s *stream) hear(message []byte, e *record.Event) (err error) {
 		case f.Kind == wire.Ack && f.Number >= s.items:
 			e.Status = 200
 		case f.Kind == wire.Refusal && e.OK():
-			s.close()
+			s.Close()
 		case f.Kind == wire.Refusal:
 			// It is recorded as the HTTP refusal that means the same.
-			if e.Status, e.RetryAfter = 503, fmt.Sprint(f.Millis/1000); f.Action == wire.Stop {
+			switch e.Status, e.RetryAfter = 503, fmt.Sprint(f.Millis/1000); {
+			case f.Action == wire.Stop:
 				e.Status = 400
+			case f.Code == "overloaded" || f.Code == "rate_limited":
+				e.Status = 429
 			}
+			s.greeted, s.refused = false, f.Action == wire.Retry
 			return fmt.Errorf(`{"error":{"code":%q,"message":%q}}`, f.Code, f.Bytes)
 		}
 	}
