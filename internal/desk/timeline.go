@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,7 +12,6 @@ import (
 	"example.com/freezeframe/internal/core/rules"
 	"example.com/freezeframe/internal/core/survey"
 	"example.com/freezeframe/internal/core/timeline"
-	"example.com/freezeframe/internal/core/verdict"
 )
 
 // View is the part of a room to show step by step.
@@ -22,6 +22,8 @@ type View struct {
 	Step int64
 	// Participant is the person to show. A timeline needs none.
 	Participant string
+	// ByRelay adds each track's audience on each relay.
+	ByRelay bool
 }
 
 // visit is an opened room and a grid on it.
@@ -29,8 +31,6 @@ type visit struct {
 	id   string
 	grid timeline.Grid
 	ask  rounds
-	// overview is the room's extent and watermark before any other round.
-	overview *survey.Answer
 }
 
 func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error) {
@@ -38,16 +38,17 @@ func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error
 	if err != nil {
 		return nil, err
 	}
-	v := &visit{id: room}
-	if v.overview, err = opened.Ask(ctx, &survey.Question{Extent: true}); err != nil {
-		return nil, err
-	}
-	span := view.Span
-	switch extent := v.overview.Extent; {
+	v, span := &visit{id: room}, view.Span
+	switch {
 	case span.From == 0 && span.To == 0:
+		overview, err := opened.Ask(ctx, &survey.Question{Extent: true})
+		if err != nil {
+			return nil, err
+		}
 		// One wild timestamp must not move the view away from the room.
+		extent := overview.Extent
 		span.To = max(extent.From+1, min(extent.To, d.now().UnixMilli()+1))
-		span.From = max(extent.From, span.To-timeline.DefaultLength, min(v.overview.Expired+timeline.DefaultLength, span.To-1))
+		span.From = max(extent.From, span.To-timeline.DefaultLength, min(overview.Expired+timeline.DefaultLength, span.To-1))
 	case span.From == 0:
 		span.From = max(0, span.To-timeline.DefaultLength)
 	case span.To == 0:
@@ -59,12 +60,12 @@ func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error
 	if v.grid, err = timeline.NewGrid(span, view.Step); err != nil {
 		return nil, err
 	}
-	v.overview.Watermark = d.shownWatermark(v.overview.Watermark, v.grid.To)
 	v.ask = func(q *survey.Question) (*survey.Answer, error) {
 		answer, err := opened.Ask(ctx, q)
 		if err != nil {
 			return nil, err
 		}
+		answer.Watermark = d.shownWatermark(answer.Watermark, v.grid.To)
 		return answer, checkKept(answer, v.grid.Span)
 	}
 	return v, nil
@@ -76,22 +77,23 @@ func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline.Timeline{Room: room, Grid: v.grid, Extent: v.overview.Extent, Watermark: v.overview.Watermark}
+	t := &timeline.Timeline{Room: room, Grid: v.grid}
 	var parts errgroup.Group
 	parts.Go(func() (err error) {
 		defer contain.Panic("the timeline", &err)
-		crowd, senders, err := v.crowd(&t.Census)
+		s, err := v.look(withCensus | withSearch)
 		if err != nil {
 			return err
 		}
+		t.Census, t.Extent, t.Watermark = s.census, s.extent, s.watermark
 		parts.Go(func() (err error) {
 			defer contain.Panic("the timeline", &err)
-			t.Media = crowd.Media(senders)
+			t.Media = s.Media(s.senders, view.ByRelay)
 			return nil
 		})
-		stretches := crowd.Stretches(senders)
-		if t.EpisodesOmitted = !crowd.Affords(stretches); !t.EpisodesOmitted {
-			t.Episodes, err = v.episodes(stretches)
+		stretches := s.Stretches(s.senders)
+		if t.EpisodesOmitted = !s.Affords(stretches); !t.EpisodesOmitted {
+			t.Episodes, err = s.episodes(stretches)
 		}
 		return err
 	})
@@ -108,38 +110,52 @@ func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.
 	return t, nil
 }
 
-// crowd takes two rounds, as only the viewers' reports say who the senders are. It fills in the census, if there is one.
-func (v *visit) crowd(census *timeline.Census) (*timeline.Crowd, []timeline.Uplink, error) {
-	q := &survey.Question{Windows: v.grid.Query()}
-	if census != nil {
-		q.Census = &v.grid
-	}
-	answer, err := v.ask(q)
-	if err != nil {
-		return nil, nil, err
-	}
-	if answer.Census != nil {
-		*census = *answer.Census
-	}
-	crowd := timeline.NewCrowd(v.grid, answer.Windows)
-	if answer, err = v.ask(&survey.Question{Uplink: &survey.UplinkQuestion{Participants: crowd.Senders(), Grid: v.grid}}); err != nil {
-		return nil, nil, err
-	}
-	return crowd, answer.Uplinks, nil
+// sight is what the lanes say of a visit's grid.
+type sight struct {
+	*timeline.Crowd
+	senders   []timeline.Uplink
+	census    timeline.Census
+	extent    clock.Span
+	watermark int64
+	// room is for a search for shared episodes.
+	room foreseen
 }
 
-func (v *visit) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
-	found := make([][]verdict.Shared, len(stretches))
-	var searches errgroup.Group
-	for i, stretch := range stretches {
-		searches.Go(func() (err error) {
-			defer contain.Panic("the search for episodes", &err)
-			found[i], err = rules.SharedEpisodes(v.ask, stretch)
-			return err
-		})
+// needs is what a sight must serve besides its crowd.
+type needs uint8
+
+const (
+	withCensus needs = 1 << iota
+	withSearch
+)
+
+// look takes one round. It takes a second if the lanes do not all watch the same few senders.
+func (v *visit) look(need needs) (*sight, error) {
+	q := &survey.CrowdQuestion{Grid: v.grid, Cells: v.grid.Cells(need&withSearch != 0), Census: need&withCensus != 0}
+	if q.Cells.Span != v.grid.Span {
+		q.Accounts = rules.Reads(v.grid.Span)
 	}
-	err := searches.Wait()
-	return slices.Concat(found...), err
+	answer, err := v.ask(&survey.Question{Crowd: q})
+	if err != nil {
+		return nil, err
+	}
+	crowd := cmp.Or(answer.Crowd, &survey.Crowd{Vacant: true})
+	series := crowd.Cells.Series()
+	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask}}
+	if answer.Census != nil {
+		s.census = *answer.Census
+	}
+	if !q.Accounts.Empty() {
+		s.room = foreseen{v.ask, crowd.Stage, q.Accounts, answer.Accounts, timeline.NewSeconds(&q.Cells, series)}
+	}
+	shown := s.Senders()
+	if !crowd.Has(shown) {
+		if answer, err = v.ask(&survey.Question{Uplink: &survey.UplinkQuestion{Participants: shown, Grid: v.grid}}); err != nil {
+			return nil, err
+		}
+	}
+	s.senders = slices.DeleteFunc(answer.Uplinks, func(u timeline.Uplink) bool { return !slices.Contains(shown, u.Participant) })
+	return s, nil
 }
 
 // Moment shows a room in the second that holds a time.
@@ -148,13 +164,12 @@ func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Mom
 	if err != nil {
 		return nil, err
 	}
-	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: v.overview.Watermark}
-	crowd, senders, err := v.crowd(&m.Census)
+	s, err := v.look(withCensus)
 	if err != nil {
 		return nil, err
 	}
-	m.Media = crowd.Media(senders)
-	answer, err := v.ask.Ask(crowd.MomentQuery(senders))
+	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: s.watermark, Census: s.census, Media: s.Media(s.senders, true)}
+	answer, err := v.ask.Ask(s.MomentQuery(s.senders))
 	if err != nil {
 		return nil, err
 	}
@@ -168,15 +183,15 @@ func (d *Desk) Episodes(ctx context.Context, room string, span clock.Span) (*tim
 	if err != nil {
 		return nil, err
 	}
-	crowd, senders, err := v.crowd(nil)
+	s, err := v.look(withSearch)
 	if err != nil {
 		return nil, err
 	}
-	episodes, err := v.episodes(crowd.Stretches(senders))
+	episodes, err := s.episodes(s.Stretches(s.senders))
 	if err != nil {
 		return nil, err
 	}
-	return &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: v.overview.Watermark, Episodes: episodes}, nil
+	return &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes}, nil
 }
 
 // Person shows one participant step by step.
@@ -192,15 +207,21 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 	if err := checkID("participant", participant); err != nil {
 		return nil, err
 	}
-	who := []string{participant}
-	answer, err := v.ask(&survey.Question{People: who, Accounts: &survey.AccountsQuestion{Participants: who, Ends: v.grid.Widen(0, timeline.Context)}})
+	// The rules read more than the grid shows, and the same round serves both.
+	room := foreseen{rounds: v.ask, people: []string{participant}, ends: rules.Reads(v.grid.Span)}
+	answer, err := v.ask(&survey.Question{People: room.people, Accounts: &survey.AccountsQuestion{Participants: room.people, Ends: room.ends}})
 	if err != nil {
 		return nil, err
 	}
 	if len(answer.People) == 0 {
 		return nil, unknownParticipant(v.id, participant)
 	}
-	episodes, losses, err := rules.Episodes(v.ask, participant, v.grid.Span)
+	room.accounts = answer.Accounts
+	shown, err := room.Accounts(room.people, v.grid.Widen(0, timeline.Context))
+	if err != nil {
+		return nil, err
+	}
+	episodes, losses, err := rules.Episodes(room, participant, v.grid.Span)
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +234,6 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		}
 		p.Stays = append(p.Stays, stay)
 	}
-	p.SetReports(answer.Accounts.Unpack(), losses)
+	p.SetReports(shown, losses)
 	return p, nil
 }

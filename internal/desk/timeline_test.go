@@ -1,11 +1,16 @@
 package desk_test
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/survey"
+	"example.com/freezeframe/internal/core/timeline"
 	"example.com/freezeframe/internal/desk"
+	"example.com/freezeframe/internal/offline"
 	"example.com/freezeframe/internal/recording"
 	"example.com/freezeframe/internal/refusal"
 	"example.com/freezeframe/report"
@@ -34,7 +39,7 @@ func eventful(who string, second int64, line *recording.Line) bool {
 
 func TestTimelineTellsHitFromMissingAndFromSwitchedOff(t *testing.T) {
 	agent := talk{eventful}.rooms(t).Desk()
-	got, err := agent.Timeline(t.Context(), "1", desk.View{Span: clock.Span{From: at(23), To: at(30)}, Participant: "u-Bob"})
+	got, err := agent.Timeline(t.Context(), "1", desk.View{Span: clock.Span{From: at(23), To: at(30)}, Participant: "u-Bob", ByRelay: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,4 +106,60 @@ func TestNamesHasEachParticipantOnceUnderTheirLatestName(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantColumn(t, "people", got.People, "[{u-Anna Anna} {u-Bob Robert} {u-Cleo Cleo} {u-Hal Hal}]")
+}
+
+// hostOutage is the loss of the host's uplink from 40 s to 48 s.
+func hostOutage(who string, second int64, line *recording.Line) bool {
+	zero := report.N(0)
+	switch r := &line.Report; {
+	case second >= 40 && second < 48 && who == "Hal":
+		r.Sent[0].Lost = r.Sent[0].Packets
+	case second >= 40 && second < 48:
+		r.Received[0].Packets, r.Received[0].FramesReceived, r.Received[0].FramesDecoded = zero, zero, zero
+	}
+	return true
+}
+
+// countedTimeline returns the timeline of the talk, and how many rounds it took.
+func countedTimeline(t *testing.T, rooms *offline.Rooms, step int64) (*timeline.Timeline, int32) {
+	t.Helper()
+	var rounds atomic.Int32
+	counted := tampered{rooms, func(*survey.Question, *survey.Answer) error { rounds.Add(1); return nil }}
+	got, err := desk.New(counted, rooms.End).Timeline(t.Context(), "1", desk.View{Span: clock.Span{From: start, To: at(100)}, Step: step})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return got, rounds.Load()
+}
+
+func TestATimelineTakesOneRoundAndAnotherForItsProbes(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		talk     talk
+		step     int64
+		episodes int
+		rounds   int32
+	}{
+		{"calm", talk{}, 1000, 0, 1},
+		{"with a shared episode", talk{hostOutage}, 1000, 1, 2},
+		{"in long steps, which lack the episode's seconds", talk{hostOutage}, 10_000, 1, 3},
+	} {
+		got, rounds := countedTimeline(t, c.talk.rooms(t), c.step)
+		if len(got.Episodes) != c.episodes || len(got.Senders) != 1 || rounds != c.rounds {
+			t.Errorf("%s: %d episodes and %d senders in %d rounds", c.name, len(got.Episodes), len(got.Senders), rounds)
+		}
+	}
+}
+
+func TestASenderIsFoundInALaneWhereNobodyWatchesThem(t *testing.T) {
+	rooms := talk{hostOutage}.rooms(t)
+	// It sorts last, and so has a lane of its own.
+	phone := report.Session{ID: "z-phone", Participant: "u-Hal", Name: "Hal", Role: report.Host, JoinedAt: start}
+	first := healthy(report.Host, 0)
+	if err := errors.Join(rooms.AddSession("1", &phone), rooms.AddReport("1", phone.ID, &first)); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := countedTimeline(t, rooms, 0); len(got.Senders) != 2 || len(got.Episodes) != 1 {
+		t.Errorf("%d sessions of the host, and %d episodes; want 2 and 1", len(got.Senders), len(got.Episodes))
+	}
 }

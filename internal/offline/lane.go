@@ -125,6 +125,10 @@ func (l *lane) Watermark() int64                  { return clock.Always.To }
 func (l *lane) Expired() int64                    { return clock.Always.From }
 func (l *lane) Now() int64                        { return l.rooms.End().UnixMilli() }
 
+func (l *lane) Counts(clock.Span, window.Detail) ([]*window.Counts, error) {
+	return []*window.Counts{&l.windows.Counts}, nil
+}
+
 func (l *lane) Windows(clock.Span) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
 
 func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {

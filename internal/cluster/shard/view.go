@@ -41,7 +41,7 @@ func (s *Shard) Ask(name command.LaneName, q *survey.Question) (answer *survey.A
 		if h == nil {
 			return cmp.Or(err, ErrNoLane)
 		}
-		v := &view{shard: s, held: h, windows: map[uint64]**window.Set{}, series: map[seriesKey]*account.Rows{}}
+		v := &view{shard: s, held: h, windows: map[uint64]**window.Set{}, counts: map[countsKey]**window.Counts{}, series: map[seriesKey]*account.Rows{}}
 		for {
 			if answer, err = v.ask(q); len(v.wanted) == 0 {
 				return err
@@ -80,6 +80,7 @@ type view struct {
 	listedAt clock.Span
 	// What has been read for this question. Loads run together, so each fills a place of its own.
 	windows map[uint64]**window.Set // by the block's index
+	counts  map[countsKey]**window.Counts
 	series  map[seriesKey]*account.Rows
 	wanted  []func() error
 }
@@ -152,11 +153,15 @@ func (v *view) Windows(ends clock.Span) (sets []*window.Set, err error) {
 	if len(v.wanted) > 0 {
 		return nil, err
 	}
+	return append(sets, v.unsealedWindows(ends)...), err
+}
+
+func (v *view) unsealedWindows(ends clock.Span) (sets []*window.Set) {
 	for _, stretch := range v.held.stretches(ends) {
 		sets = append(sets, stretch.Windows())
 	}
 	if waiting := v.held.lane.WaitingWindows(ends); waiting != nil {
 		sets = append(sets, waiting)
 	}
-	return sets, err
+	return sets
 }

@@ -14,7 +14,7 @@ import (
 // WindowCache holds the windows of sealed blocks, which never change, for all the replicas of a node.
 type WindowCache struct {
 	mu           sync.Mutex
-	sets         *simplelru.LRU[blockKey, cachedSet]
+	sets         *simplelru.LRU[cacheKey, cachedSet]
 	bytes, limit int
 }
 
@@ -24,27 +24,55 @@ type blockKey struct {
 	lane, index uint64
 }
 
+// cacheKey names a block's whole set, or only its counts.
+type cacheKey struct {
+	countsKey
+	whole bool
+}
+
+func wholeKey(key blockKey) cacheKey { return cacheKey{countsKey{blockKey: key}, true} }
+
 type cachedSet struct {
-	set   *window.Set
-	bytes int
+	set    *window.Set // nil if there are only counts
+	counts *window.Counts
+	bytes  int
 }
 
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
 	c := &WindowCache{limit: limit}
-	c.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, gone cachedSet) { c.bytes -= gone.bytes })
+	c.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ cacheKey, gone cachedSet) { c.bytes -= gone.bytes })
 	return c
 }
 
 func (c *WindowCache) get(key blockKey) *window.Set {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cached, _ := c.sets.Get(key)
+	cached, _ := c.sets.Get(wholeKey(key))
 	return cached.set
 }
 
+// getCounts also finds counts with more detail, and those of a whole set.
+func (c *WindowCache) getCounts(key countsKey) *window.Counts {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range [...]cacheKey{{key, false}, {countsKey{key.blockKey, window.Seconds}, false}, wholeKey(key.blockKey)} {
+		if cached, found := c.sets.Get(key); found {
+			return cached.counts
+		}
+	}
+	return nil
+}
+
 func (c *WindowCache) put(key blockKey, set *window.Set) {
-	cached := cachedSet{set, set.Bytes()}
+	c.add(wholeKey(key), cachedSet{set, &set.Counts, set.Bytes()})
+}
+
+func (c *WindowCache) putCounts(key countsKey, counts *window.Counts) {
+	c.add(cacheKey{key, false}, cachedSet{nil, counts, counts.Bytes()})
+}
+
+func (c *WindowCache) add(key cacheKey, cached cachedSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sets.Remove(key)

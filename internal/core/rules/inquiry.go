@@ -101,10 +101,15 @@ func (q *inquiry) gatherViewing() (err error) {
 	return nil
 }
 
+// AudienceGrid is the grid that a search of the span for shared episodes asks for.
+// An episode that began before the span should be dated right, and the grid must not read past Reads(span).
+func AudienceGrid(span clock.Span) window.Grid {
+	return window.Grid{Span: span.Widen(readBeforeMs/2, readAfterMs-window.Reach-1000)}
+}
+
 // gatherAudience finds what the audience lost of the person, or of every sender.
 func (q *inquiry) gatherAudience() error {
-	// An episode that began before the span should be dated right, and the grid must not read past q.reads.
-	grid := window.Grid{Span: q.span.Widen(readBeforeMs/2, readAfterMs-window.Reach-1000)}
+	grid := AudienceGrid(q.span)
 	if q.person != "" {
 		grid.From = []string{q.person}
 	}

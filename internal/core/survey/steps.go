@@ -24,28 +24,20 @@ func (a *Answer) extent(q *Question, lane Lane) error {
 	return nil
 }
 
-func (a *Answer) census(q *Question, lane Lane) error {
-	if q.Census == nil {
-		return nil
-	}
-	grid := *q.Census
-	sets, err := lane.Windows(grid.Span)
-	if err != nil {
-		return err
-	}
+// takeCensus sets the Census and the Extent.
+func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*window.Counts) {
 	a.Census = timeline.NewCensus(grid)
-	window.CountSteps(window.CountsOf(sets), grid.From, grid.Step, a.Census.Reports)
+	window.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
 	r, now := lane.Roster(), lane.Now()
 	for slot := range uint32(r.Len()) {
 		s, l, stay := r.Session(slot), lane.Ledger(slot), stayAt(lane, slot)
-		if stay.Open {
+		if a.Extent = a.Extent.Cover(stay.Span); stay.Open {
 			stay.To = clock.Always.To
 		}
 		a.Census.AddStay(grid, stay.Span)
 		a.Census.AddOwed(grid, func(ends clock.Span) int { return l.Owed(s, ends, now) })
 	}
 	a.Census.Finish()
-	return nil
 }
 
 func (a *Answer) uplinks(q *Question, lane Lane) error {

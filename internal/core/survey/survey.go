@@ -25,6 +25,8 @@ type Lane interface {
 	Reports(slot uint32, ends clock.Span) (account.Rows, error)
 	// Windows returns the sets that hold the reports that end in the span. They may hold others too.
 	Windows(ends clock.Span) ([]*window.Set, error)
+	// Counts returns the counts of the same sets, with that detail at least.
+	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
 	Ledger(slot uint32) *ledger.Ledger
 	Watermark() int64
 	// Late counts the reports and sessions for that time that were saved behind the watermark.
@@ -48,9 +50,8 @@ type Question struct {
 	// Late asks how much of this time's data was saved behind the watermark.
 	Late *clock.Span `cbor:"7,keyasint,omitempty"`
 	// Extent asks when the room was in use.
-	Extent bool `cbor:"8,keyasint,omitempty"`
-	// Census asks who was in the room, and who reported, in each step.
-	Census *timeline.Grid  `cbor:"9,keyasint,omitempty"`
+	Extent bool            `cbor:"8,keyasint,omitempty"`
+	Crowd  *CrowdQuestion  `cbor:"9,keyasint,omitempty"`
 	Uplink *UplinkQuestion `cbor:"10,keyasint,omitempty"`
 	// Everyone asks for all sessions, in place of those of People.
 	Everyone bool `cbor:"11,keyasint,omitempty"`
@@ -77,13 +78,14 @@ type Answer struct {
 	Extent   clock.Span        `cbor:"12,keyasint,omitzero"`
 	Census   *timeline.Census  `cbor:"13,keyasint,omitempty"`
 	Uplinks  []timeline.Uplink `cbor:"14,keyasint,omitempty"`
+	Crowd    *Crowd            `cbor:"20,keyasint,omitempty"`
 }
 
 // Ask puts a question to a lane.
 func Ask(q *Question, lane Lane) (*Answer, error) {
 	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
 	for _, part := range [...]func(*Question, Lane) error{
-		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.census, a.uplinks,
+		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.crowd, a.uplinks,
 	} {
 		if err := part(q, lane); err != nil {
 			return nil, err
@@ -133,6 +135,11 @@ func (a *Answer) Merge(b *Answer) {
 		a.Windows = b.Windows
 	} else if b.Windows != nil {
 		a.Windows.Merge(b.Windows)
+	}
+	if a.Crowd == nil {
+		a.Crowd = b.Crowd
+	} else if b.Crowd != nil {
+		a.Crowd.merge(b.Crowd)
 	}
 	if a.Census == nil {
 		a.Census = b.Census

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/core/rules"
 	"example.com/freezeframe/internal/core/window"
 )
 
@@ -14,37 +15,46 @@ const maxTracks = 48
 // maxRelays bounds the relays that are listed one by one. Clients name them, and each takes columns in every track.
 const maxRelays = 256
 
-// Query returns the question whose answer NewCrowd takes.
-func (g Grid) Query() *window.Query {
-	return &window.Query{Grids: []window.Grid{{Span: g.Span, StepSeconds: g.Step / second}}}
+// Cells returns the question whose answer NewCrowd takes. One of seconds is wide enough for a search for shared episodes.
+func (g Grid) Cells(search bool) window.Grid {
+	if search && g.Step == second {
+		return rules.AudienceGrid(g.Span)
+	}
+	return window.Grid{Span: g.Span, StepSeconds: g.Step / second}
 }
 
 // Crowd is what viewers said of each track. Its senders have yet to say when they were sending.
 type Crowd struct {
 	grid    Grid
+	first   int64             // the cells' step at which the grid begins
 	streams [][]window.Series // each stream's, by relay
 	more    [][]window.Series // those that are not shown
 }
 
 // NewCrowd picks the tracks to show: the most watched.
-func NewCrowd(g Grid, answer *window.Answer) *Crowd {
-	c, watched := &Crowd{grid: g}, map[window.Stream]int64{}
-	if answer == nil || len(answer.Grids) == 0 {
-		return c
-	}
-	for _, s := range answer.Grids[0].Series() {
+func NewCrowd(g Grid, asked *window.Grid, series []window.Series) *Crowd {
+	c, watched := &Crowd{grid: g, first: (g.From - asked.Origin()) / g.Step}, map[window.Stream]int64{}
+	for _, s := range series {
+		if s.Cells = between(s.Cells, c.first, c.first+int64(g.Steps())); len(s.Cells) == 0 {
+			continue
+		}
 		if n := len(c.streams); n == 0 || c.streams[n-1][0].Stream != s.Stream {
 			c.streams = append(c.streams, nil)
 		}
 		c.streams[len(c.streams)-1] = append(c.streams[len(c.streams)-1], s)
-		for _, cell := range s.Cells {
-			watched[s.Stream] += cell.WatchedMs
-		}
+		watched[s.Stream] += watchedMs(s.Cells)
 	}
 	slices.SortStableFunc(c.streams, func(a, b []window.Series) int { return cmp.Compare(watched[b[0].Stream], watched[a[0].Stream]) })
 	shown := min(len(c.streams), maxTracks)
 	c.streams, c.more = c.streams[:shown], c.streams[shown:]
 	return c
+}
+
+func watchedMs(cells []window.Cell) (ms int64) {
+	for i := range cells {
+		ms += cells[i].WatchedMs
+	}
+	return ms
 }
 
 // Senders returns the participants whose uplinks Media needs.
@@ -93,84 +103,50 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) []sending {
 }
 
 // Media joins the viewers' counts with the senders' accounts, which tell an outage from a track that was switched off.
-func (c *Crowd) Media(senders []Uplink) Media {
+// With byRelay, each track has its audience on each relay too, which is most of a keynote's answer.
+func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
 	relays, moreRelays := c.listedRelays()
-	m := Media{MoreTracks: len(c.more), MoreRelays: moreRelays, Senders: senders}
+	m, here := Media{MoreTracks: len(c.more), MoreRelays: moreRelays, Senders: senders}, newAudience(c.grid)
 	for _, stream := range c.streams {
-		track := Track{Track: stream[0].Track, From: stream[0].From, Kind: stream[0].Kind}
+		track := Track{Track: stream[0].Track, From: stream[0].From, Kind: stream[0].Kind, Audience: newAudience(c.grid)}
 		if i := slices.IndexFunc(senders, func(u Uplink) bool { return u.Participant == track.From }); i >= 0 {
 			track.Name = senders[i].Name
 		}
-		sending, all := c.sending(stream[0].Stream, senders), newAudienceMs(c.grid)
+		sending := c.sending(stream[0].Stream, senders)
 		for _, series := range stream {
-			if all.add(series.Cells, sending); relays[series.Relay] == nil {
+			track.addMs(series.Cells, c.first, sending)
+			relay, listed := relays[series.Relay]
+			if !listed {
 				continue
 			}
-			here := newAudienceMs(c.grid)
-			for _, sum := range [...]*audienceMs{here, relays[series.Relay]} {
-				sum.add(series.Cells, sending)
+			here.clear()
+			here.addMs(series.Cells, c.first, sending)
+			here.toViewers(c.grid)
+			if relay.keepWorse(here); byRelay {
+				track.Relays, here = append(track.Relays, Relay{Relay: series.Relay, Audience: here}), newAudience(c.grid)
 			}
-			track.Relays = append(track.Relays, Relay{Relay: series.Relay, Audience: here.viewers(c.grid)})
 		}
-		track.Audience = all.viewers(c.grid)
+		track.toViewers(c.grid)
 		m.Tracks = append(m.Tracks, track)
 	}
 	for _, relay := range slices.Sorted(maps.Keys(relays)) {
-		m.Relays = append(m.Relays, Relay{Relay: relay, Audience: relays[relay].viewers(c.grid)})
+		m.Relays = append(m.Relays, Relay{Relay: relay, Audience: relays[relay]})
 	}
 	return m
 }
 
 // listedRelays returns an empty audience for each of the most watched relays, and counts the rest.
-func (c *Crowd) listedRelays() (listed map[string]*audienceMs, more int) {
+func (c *Crowd) listedRelays() (listed map[string]Audience, more int) {
 	watched := map[string]int64{}
 	for _, series := range slices.Concat(c.streams...) {
-		for _, cell := range series.Cells {
-			watched[series.Relay] += cell.WatchedMs
-		}
+		watched[series.Relay] += watchedMs(series.Cells)
 	}
 	names := slices.SortedFunc(maps.Keys(watched), func(a, b string) int { return cmp.Or(cmp.Compare(watched[b], watched[a]), cmp.Compare(a, b)) })
-	listed = map[string]*audienceMs{}
+	listed = map[string]Audience{}
 	for _, name := range names[:min(len(names), maxRelays)] {
-		listed[name] = newAudienceMs(c.grid)
+		listed[name] = newAudience(c.grid)
 	}
 	return listed, len(names) - len(listed)
-}
-
-// audienceMs is an Audience in ms summed over viewers.
-type audienceMs Audience
-
-func newAudienceMs(g Grid) *audienceMs {
-	a := new(audienceMs)
-	columns(g, &a.Watching, &a.Hit, &a.Quiet)
-	return a
-}
-
-func (a *audienceMs) add(cells []window.Cell, sending []sending) {
-	for _, cell := range cells {
-		a.Watching[cell.Step] += int(cell.WatchedMs)
-		switch sending[cell.Step] {
-		case on:
-			a.Hit[cell.Step] += int(cell.HitMs + cell.QuietMs)
-		case off:
-			a.Quiet[cell.Step] += int(cell.HitMs + cell.QuietMs)
-		case unheard:
-			a.Hit[cell.Step] += int(cell.HitMs)
-			a.Quiet[cell.Step] += int(cell.QuietMs)
-		}
-	}
-}
-
-// viewers turns the sums into counts, in place. Any trouble counts as one viewer, so that a long step does not hide it.
-func (a *audienceMs) viewers(g Grid) Audience {
-	for _, column := range [...][]int{a.Watching, a.Hit, a.Quiet} {
-		for step, ms := range column {
-			if ms > 0 {
-				column[step] = max(1, (ms+int(g.Step)/2)/int(g.Step))
-			}
-		}
-	}
-	return Audience(*a)
 }
 
 // maxSufferers bounds the sessions that a Moment lists.

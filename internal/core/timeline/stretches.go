@@ -13,15 +13,18 @@ const maxStretches = 8
 // Stretches returns, in order, the only parts of the grid in which a shared episode can lie.
 // Searching an hour second by second costs many times more than the rest of its timeline.
 func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
-	troubled := make([]bool, c.grid.Steps())
+	troubled, seconds := make([]bool, c.grid.Steps()), c.grid.Step/second
 	for _, stream := range slices.Concat(c.streams, c.more) {
 		sending := c.sending(stream[0].Stream, senders)
 		for _, series := range stream {
 			for _, cell := range series.Cells {
-				step := int(cell.Step)
+				if !rules.MayHoldSurge(cell, seconds) {
+					continue
+				}
+				step := int(cell.Step - c.first)
 				// A step at the edge of a pause is off only in part.
 				paused := sending[max(step-1, 0)] == off && sending[step] == off && sending[min(step+1, len(sending)-1)] == off
-				troubled[step] = troubled[step] || !paused && rules.MayHoldSurge(cell, c.grid.Step/second)
+				troubled[step] = troubled[step] || !paused
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func hourOf(t *testing.T, relays int, hit func(step int64) bool) *Crowd {
 		}
 		series = append(series, s)
 	}
-	return NewCrowd(grid, &window.Answer{Grids: []window.GridAnswer{window.NewGridAnswer(series)}})
+	return NewCrowd(grid, &window.Grid{Span: grid.Span}, series)
 }
 
 func TestStretchesSkipBackgroundTroubleAndJoinNeighbours(t *testing.T) {

@@ -33,7 +33,7 @@ type Media struct {
 	MoreTracks int     `json:"more_tracks,omitzero"`
 	// MoreRelays counts those that are not listed. Their viewers are in the tracks' own columns.
 	MoreRelays int `json:"more_relays,omitzero"`
-	// Relays sums over all tracks, so a viewer counts once for each track.
+	// Relays has, in each step, the audience of the track that fared worst on that relay.
 	Relays []Relay `json:"relays"`
 	// Senders has each session of the people whose tracks are listed.
 	Senders []Uplink `json:"senders"`
@@ -47,14 +47,14 @@ type Audience struct {
 	Quiet []int `json:"quiet"`
 }
 
-// Track is one stream and its audience, in all and on each relay.
+// Track is one stream and its audience, in all and, if that was asked for, on each relay.
 type Track struct {
 	Track string      `json:"track"`
 	From  string      `json:"from"`
 	Name  string      `json:"name,omitzero"` // the sender's
 	Kind  report.Kind `json:"kind"`
 	Audience
-	Relays []Relay `json:"relays"`
+	Relays []Relay `json:"relays,omitzero"`
 }
 
 // Relay is the audience that is attached to one relay.

@@ -35,7 +35,7 @@ func TestRelaysThatAreNotListedStillCount(t *testing.T) {
 	for i := range maxRelays + 10 {
 		series = append(series, window.Series{Stream: window.Stream{Kind: report.Audio}, Relay: strconv.Itoa(i), Cells: []window.Cell{{WatchedMs: 1000}}})
 	}
-	m := NewCrowd(grid, &window.Answer{Grids: []window.GridAnswer{window.NewGridAnswer(series)}}).Media(nil)
+	m := NewCrowd(grid, &window.Grid{Span: grid.Span}, series).Media(nil, true)
 	if track := m.Tracks[0]; len(m.Relays) != maxRelays || len(track.Relays) != maxRelays || m.MoreRelays != 10 || track.Watching[0] != len(series) {
 		t.Errorf("%d relays and %d more, and %d watching", len(m.Relays), m.MoreRelays, track.Watching[0])
 	}

@@ -41,11 +41,11 @@ func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 
 // Decode reads a set's names, and leaves the rest until a question needs it. It keeps b.
 func Decode(b []byte) (*Set, error) {
-	counts, err := DecodeCounts(b)
+	counts, err := DecodeCounts(b, Seconds)
 	if err != nil {
 		return nil, err
 	}
-	start, end := CountsSize(b), len(b)-crc32.Size
+	start, end := CountsSize(b, Seconds), len(b)-crc32.Size
 	if end < start || crc32.Checksum(b[start:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return nil, ErrDamaged
 	}

@@ -3,9 +3,7 @@ package window
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"maps"
-	"math"
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
@@ -21,17 +19,37 @@ type Counts struct {
 	shapes  []shape
 
 	// They are either being built, or were decoded and are read when they are needed.
-	open    *builder
-	columns columns
+	open *builder
+	// byDetail has the tallies by second and, if those are large, by ten seconds. DecodeCounts may have read only the latter.
+	byDetail [Tens + 1]columns
 }
 
-// columns are a set's tallies, by second.
+// Detail is how much of a stored set a grid needs.
+type Detail uint8
+
+const (
+	// Seconds serves any grid.
+	Seconds Detail = iota
+	// Tens serves a grid whose steps all begin and end on multiples of ten seconds, as an hour's timeline's do.
+	Tens
+)
+
+// seconds is the length of a position in a column.
+func (d Detail) seconds() int64 { return [...]int64{Seconds: 1, Tens: 10}[d] }
+
+// tensFrom is the size of the tallies by second, in bytes, from which sums by ten seconds are stored too.
+// They add a fifth. Below it, reading a block costs more than adding up what it holds.
+const tensFrom = 8 << 10
+
+// columns are a set's tallies in one detail.
 type columns struct {
 	// reports is one column, watched has one for each shape, and trouble one for each line that has any.
 	reports, watched, trouble []byte
 }
 
 func (c *columns) list() []*[]byte { return []*[]byte{&c.reports, &c.watched, &c.trouble} }
+
+func (c *columns) size() int { return len(c.reports) + len(c.watched) + len(c.trouble) }
 
 // CountsOf returns the sets' counts.
 func CountsOf(sets []*Set) []*Counts {
@@ -42,43 +60,73 @@ func CountsOf(sets []*Set) []*Counts {
 	return counts
 }
 
-// tallies returns the watched and trouble columns, which may leave out the seconds before first and from end on.
-func (c *Counts) tallies(first, end int64) columns {
-	if c.open == nil {
-		return c.columns
+// Senders returns the senders of the counts' streams in order, or none if they are more than most.
+func Senders(all []*Counts, most int) (senders []string) {
+	for _, c := range all {
+		for _, stream := range c.streams {
+			if slices.Contains(senders, stream.From) {
+				continue
+			}
+			if senders = append(senders, stream.From); len(senders) > most {
+				return nil
+			}
+		}
 	}
-	var all columns
+	slices.Sort(senders)
+	return senders
+}
+
+// stored returns the decoded columns that serve a scale of seconds at the least cost, and the same scale for them.
+func (c *Counts) stored(s scale) (columns, scale) {
+	if n := Tens.seconds(); s.detail() == Tens && c.byDetail[Tens].size() > 0 {
+		return c.byDetail[Tens], scale{s.first / n, s.end / n, s.step / n}
+	}
+	return c.byDetail[Seconds], s
+}
+
+// tallies writes the watched and trouble columns. It may leave out the seconds before first and from end on.
+func (b *builder) tallies(d Detail, first, end int64) (all columns) {
 	var w sparseWriter
-	for _, t := range c.open.watched {
-		all.watched = appendBytes(all.watched, t.column(&w, first, end))
+	for _, t := range b.watched {
+		all.watched = appendBytes(all.watched, t.column(&w, d, first, end))
 	}
-	lines := slices.SortedFunc(maps.Keys(c.open.lines), func(a, b line) int {
+	lines := slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
 		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
 	})
 	for _, l := range lines {
 		all.trouble = binary.AppendUvarint(binary.AppendUvarint(all.trouble, uint64(l.stream)), uint64(l.relay))
-		all.trouble = appendBytes(all.trouble, c.open.lines[l].column(&w, first, end))
+		all.trouble = appendBytes(all.trouble, b.lines[l].column(&w, d, first, end))
 	}
 	return all
 }
 
-// reports returns a column whose first amount is the reports that end in each second.
-func (c *Counts) reports() []byte {
-	if c.open == nil {
-		return c.columns.reports
-	}
+// reports writes a column whose first amount is the reports that end in each position.
+func (b *builder) reports(d Detail) []byte {
 	var w sparseWriter
-	for _, second := range slices.Sorted(maps.Keys(c.open.arrivals.seconds)) {
-		w.put(second, &amounts{int64(len(*c.open.arrivals.seconds[second]))})
+	for _, second := range slices.Sorted(maps.Keys(b.arrivals.seconds)) {
+		w.put(d.position(second), &amounts{int64(len(*b.arrivals.seconds[second]))})
 	}
 	return w.finish()
+}
+
+func (d Detail) position(second int64) int64 {
+	if d == Seconds {
+		return second
+	}
+	return secondOf(second * 1000 / Tens.seconds())
 }
 
 // CountSteps adds to each count the reports that end in its step. From and step are whole seconds, in ms.
 func CountSteps(all []*Counts, from, step int64, counts []int) {
 	sum, first := spareTotals.Get().(*total), secondOf(from)
+	steps := scale{first, first + step/1000*int64(len(counts)), step / 1000}
 	for _, c := range all {
-		sum.add(c.reports(), scale{first, first + step/1000*int64(len(counts)), step / 1000})
+		if c.open != nil {
+			sum.add(c.open.reports(Seconds), steps)
+			continue
+		}
+		stored, steps := c.stored(steps)
+		sum.add(stored.reports, steps)
 	}
 	for _, cell := range sum.cells() {
 		counts[cell.Step] += int(cell.WatchedMs)
@@ -86,82 +134,7 @@ func CountSteps(all []*Counts, from, step int64, counts []int) {
 	spareTotals.Put(sum)
 }
 
-// A stored set begins with its version, and the size of all that DecodeCounts needs.
-const countsHeadBytes = 1 + 4
-
-// CountsSize returns how many of a stored set's first bytes DecodeCounts needs, given at least five of them.
-func CountsSize(first []byte) int {
-	if len(first) < countsHeadBytes || first[0] != formatVersion {
-		return len(first)
-	}
-	return int(binary.LittleEndian.Uint32(first[1:]))
-}
-
-func (c *Counts) appendCounts(dst []byte) []byte {
-	start := len(dst)
-	dst = appendSpan(append(dst, formatVersion, 0, 0, 0, 0), c.ends)
-	dst = binary.AppendUvarint(dst, uint64(len(c.streams)))
-	for _, stream := range c.streams {
-		dst = stream.append(dst)
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(c.relays)))
-	for _, relay := range c.relays {
-		dst = appendBytes(dst, relay)
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(c.shapes)))
-	for i := range c.shapes {
-		dst = c.shapes[i].append(dst)
-	}
-	all := c.tallies(math.MinInt64, math.MaxInt64)
-	all.reports = c.reports()
-	for _, part := range all.list() {
-		dst = appendBytes(dst, *part)
-	}
-	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start+crc32.Size))
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
-}
-
-// DecodeCounts reads the counts from the front of a stored set. It keeps b.
-func DecodeCounts(b []byte) (*Counts, error) {
-	if len(b) > 0 && b[0] != formatVersion {
-		return nil, ErrVersion
-	}
-	end := CountsSize(b) - crc32.Size
-	if end < countsHeadBytes || end > len(b)-crc32.Size || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil, ErrDamaged
-	}
-	c, r := new(Counts), reader{data: b[countsHeadBytes:end]}
-	if c.read(&r); r.failed || r.more() {
-		return nil, ErrDamaged
-	}
-	return c, nil
-}
-
-func (c *Counts) read(r *reader) {
-	c.ends = r.span()
-	c.streams = make([]Stream, r.count())
-	for i := range c.streams {
-		c.streams[i] = r.stream()
-	}
-	c.relays = make([]string, r.count())
-	for i := range c.relays {
-		c.relays[i] = string(r.bytes())
-	}
-	c.shapes = make([]shape, r.count())
-	for i := range c.shapes {
-		head := r.below(2 * len(c.relays))
-		sh := shape{relay: head >> 1, sends: head&1 != 0, streams: make([]uint32, r.count())}
-		for j := range sh.streams {
-			sh.streams[j] = r.below(len(c.streams))
-		}
-		c.shapes[i] = sh
-	}
-	for _, part := range c.columns.list() {
-		*part = r.bytes()
-	}
-}
-
 // Bytes estimates the memory of decoded counts.
 func (c *Counts) Bytes() int {
-	return nameBytes*(len(c.streams)+len(c.relays)+len(c.shapes)) + len(c.columns.reports) + len(c.columns.watched) + len(c.columns.trouble)
+	return nameBytes*(len(c.streams)+len(c.relays)+len(c.shapes)) + c.byDetail[Seconds].size() + c.byDetail[Tens].size()
 }

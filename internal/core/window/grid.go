@@ -31,7 +31,7 @@ type Cell struct {
 	HitMs int64
 	// QuietMs is the part in which nothing arrived, which is a loss only if the sender was sending.
 	QuietMs int64
-	// LostMs is the picture or speech lost in both.
+	// LostMs is the picture or speech lost in both. Only steps of one second have it.
 	LostMs int64
 }
 
@@ -44,6 +44,16 @@ func (c Cell) Plus(o Cell) Cell {
 func (g *Grid) Origin() int64 { return secondOf(g.Span.From) * 1000 }
 
 func (g *Grid) seconds() (first, end int64) { return secondOf(g.Span.From), secondOf(g.Span.To + 999) }
+
+func (g *Grid) scale() (s scale) {
+	s.first, s.end = g.seconds()
+	s.step = max(1, g.StepSeconds)
+	s.end = min(s.end, s.first+maxSteps*s.step)
+	return s
+}
+
+// Detail returns how much of each stored set the answer needs.
+func (g *Grid) Detail() Detail { return g.scale().detail() }
 
 // Reads returns the span of report ends that the answer depends on.
 func (g *Grid) Reads() clock.Span {

@@ -61,7 +61,8 @@ func NewGridAnswer(series []Series) (a GridAnswer) {
 	return a
 }
 
-func (a *GridAnswer) merge(b *GridAnswer) {
+// Merge adds the answer of other lanes.
+func (a *GridAnswer) Merge(b *GridAnswer) {
 	for l, columns := range b.columns {
 		a.add(l, columns...)
 	}

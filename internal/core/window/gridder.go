@@ -21,8 +21,13 @@ type gridder struct {
 
 	piles []pile
 	// sources are the bytes that hold the tallies.
-	sources [][]byte
+	sources []source
 	*heap
+}
+
+type source struct {
+	data []byte
+	scale
 }
 
 // pile is the tallies that count for some streams on a relay.
@@ -51,9 +56,7 @@ func (g *Grid) Ask(sets []*Counts) GridAnswer {
 		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, pileOf: map[line]uint32{},
 	}
 	defer spareHeaps.Put(b.heap)
-	b.first, b.end = g.seconds()
-	b.step, b.tallies = max(1, g.StepSeconds), b.tallies[:0]
-	b.end = min(b.end, b.first+maxSteps*b.step)
+	b.scale, b.tallies = g.scale(), b.tallies[:0]
 	for _, s := range sets {
 		if s.ends.Overlaps(g.Reads()) {
 			b.addSet(s)
@@ -72,11 +75,14 @@ func (b *gridder) addSet(s *Counts) {
 	for i, relay := range s.relays {
 		relays[i] = intern(b.relayID, &b.relays, relay)
 	}
-	parts := s.tallies(b.first, b.end)
+	parts, steps := s.stored(b.scale)
+	if s.open != nil {
+		parts = s.open.tallies(Seconds, b.first, b.end)
+	}
 
 	var own shape
 	var key []byte
-	r := b.read(parts.watched)
+	r := b.read(parts.watched, steps)
 	for i := range s.shapes {
 		own = shape{relay: relays[s.shapes[i].relay], streams: own.streams[:0]}
 		for _, stream := range s.shapes[i].streams {
@@ -93,7 +99,7 @@ func (b *gridder) addSet(s *Counts) {
 		}
 		b.put(at, &r)
 	}
-	for r = b.read(parts.trouble); r.more(); {
+	for r = b.read(parts.trouble, steps); r.more(); {
 		stream, relay := r.below(len(streams)), r.below(len(relays))
 		if r.failed || streams[stream] == unwanted {
 			r.bytes()
@@ -109,9 +115,9 @@ func (b *gridder) addSet(s *Counts) {
 	}
 }
 
-func (b *gridder) read(source []byte) reader {
-	b.sources = append(b.sources, source)
-	return reader{data: source}
+func (b *gridder) read(data []byte, s scale) reader {
+	b.sources = append(b.sources, source{data, s})
+	return reader{data: data}
 }
 
 func (b *gridder) newPile(relay uint32, streams ...uint32) uint32 {
@@ -129,12 +135,15 @@ func (b *gridder) put(at uint32, r *reader) {
 
 func (b *gridder) answer() GridAnswer {
 	a, sum := GridAnswer{make(map[label][][]byte, len(b.piles))}, spareTotals.Get().(*total)
+	if b.step > 1 {
+		sum.ignored = 1 << lostMs
+	}
 	var column []byte
 	var streams []Stream
 	for _, p := range b.piles {
 		for at := p.newest; at != 0 && len(p.streams) > 0; at = b.tallies[at-1].previous {
 			t := &b.tallies[at-1]
-			sum.add(b.sources[t.source][t.from:t.to], b.scale)
+			sum.add(b.sources[t.source].data[t.from:t.to], b.sources[t.source].scale)
 		}
 		if column = sum.appendColumn(column[:0]); len(column) == 0 {
 			continue
@@ -146,6 +155,7 @@ func (b *gridder) answer() GridAnswer {
 		slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
 		a.add(labelOf(b.relays[p.relay], streams...), slices.Clone(column))
 	}
+	sum.ignored = 0
 	spareTotals.Put(sum)
 	return a
 }

@@ -77,7 +77,7 @@ func within(sets []*Set, ends clock.Span) []*Set {
 
 // Merge adds another lane's answer to the same query. It neither changes b nor keeps a part of it that it will change.
 func (a *Answer) Merge(b *Answer) {
-	a.Grids = mergeEach(a.Grids, b.Grids, (*GridAnswer).merge)
+	a.Grids = mergeEach(a.Grids, b.Grids, (*GridAnswer).Merge)
 	a.Probes = mergeEach(a.Probes, b.Probes, (*ProbeAnswer).merge)
 	a.Moments = mergeEach(a.Moments, b.Moments, (*MomentAnswer).merge)
 }

@@ -77,8 +77,8 @@ func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, 
 	b.spread(t.trouble, interval, rates)
 }
 
-// column writes the tally by second. It may leave out the seconds before first and from end on.
-func (t *tally) column(w *sparseWriter, first, end int64) []byte {
+// column writes the tally. It may leave out the seconds before first and from end on.
+func (t *tally) column(w *sparseWriter, d Detail, first, end int64) []byte {
 	numbers := make([]int64, 0, 32)
 	for number := range t.pages {
 		if first>>pageShift <= number && number <= end>>pageShift {
@@ -89,7 +89,11 @@ func (t *tally) column(w *sparseWriter, first, end int64) []byte {
 	for _, number := range numbers {
 		page := t.pages[number]
 		for i := range page {
-			w.put(number<<pageShift+int64(i), &page[i])
+			a := page[i]
+			if d != Seconds {
+				a[lostMs] = 0
+			}
+			w.put(d.position(number<<pageShift+int64(i)), &a)
 		}
 	}
 	return w.finish()

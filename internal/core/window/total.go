@@ -13,6 +13,14 @@ const maxSteps = 1 << 20
 // scale says which positions of a column count, and how many of them make a step.
 type scale struct{ first, end, step int64 }
 
+// detail returns the least that serves a scale of seconds.
+func (s scale) detail() Detail {
+	if n := Tens.seconds(); s.first%n == 0 && s.end%n == 0 && s.step%n == 0 {
+		return Tens
+	}
+	return Seconds
+}
+
 var bySteps = scale{0, maxSteps, 1}
 
 // quotients[d][n] is n/d, which spares a division for each value.
@@ -30,6 +38,8 @@ type total struct {
 	steps     [len(amounts{})][]int64
 	low, high int
 	used      uint8
+	// ignored has a bit for each amount that add leaves out.
+	ignored uint8
 	// These are scratch.
 	in  packed
 	out leaf
@@ -39,7 +49,7 @@ var spareTotals = sync.Pool{New: func() any { return &total{low: maxSteps} }}
 
 func (t *total) add(column []byte, s scale) {
 	for r := (columnReader{reader: reader{data: column}}); r.next(); {
-		if r.first < s.end && r.first > s.first-leafSize {
+		if r.first < s.end && r.first > s.first-leafSize && t.ignored>>r.amount&1 == 0 {
 			t.addStrip(&r.strip, s)
 		}
 	}

@@ -346,13 +346,14 @@ func FuzzDecode(f *testing.F) {
 	lane, q := laneOf(f, randomEntries(dice)), randomQuery(dice)
 	for _, set := range []*Set{NewSet(), lane.sets[0], laneOf(f, viewer("v", "#-?#")).sets[0]} {
 		b, _ := set.AppendBinary(nil)
-		f.Add(b[countsHeadBytes:CountsSize(b)-crc32.Size], b[CountsSize(b):len(b)-crc32.Size])
+		f.Add(b[HeadBytes:CountsSize(b, Seconds)-crc32.Size], b[CountsSize(b, Seconds):len(b)-crc32.Size])
 	}
 	checked := func(b []byte) []byte {
 		return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
 	}
 	f.Fuzz(func(t *testing.T, counts, rest []byte) {
-		head := binary.LittleEndian.AppendUint32([]byte{formatVersion}, uint32(countsHeadBytes+len(counts)+crc32.Size))
+		size := binary.LittleEndian.AppendUint32(nil, uint32(HeadBytes+len(counts)+crc32.Size))
+		head := slices.Concat([]byte{formatVersion}, size, size)
 		set, err := Decode(append(checked(append(head, counts...)), checked(rest)...))
 		if err != nil {
 			return

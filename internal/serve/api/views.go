@@ -33,6 +33,7 @@ func (c *call) view() (v desk.View, err error) {
 		v.Span, badSpan = c.span()
 	}
 	v.Step, badStep = c.millis("step", new(int64))
+	v.ByRelay = c.param("by") == "relay"
 	if c.param("participant") != "" {
 		v.Participant, badParticipant = c.participant()
 	}

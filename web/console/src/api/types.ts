@@ -130,7 +130,8 @@ export interface Track extends Audience {
   from: string;
   name?: string;
   kind: Kind;
-  relays: Relay[];
+  /** Only with by=relay. */
+  relays?: Relay[];
 }
 
 export interface Uplink extends Someone {

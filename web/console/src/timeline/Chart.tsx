@@ -26,13 +26,14 @@ interface Props {
   clock: Clock;
   opened: Someone | undefined;
   onClose: () => void;
+  onByRelay: () => void;
 }
 
-export function Chart({ verdict, room, episodes, view, steer, clock, opened, onClose }: Props) {
+export function Chart({ verdict, room, episodes, view, steer, clock, opened, onClose, onByRelay }: Props) {
   const [width, setWidth] = useState(0);
   const [mostSenders, setMostSenders] = useState(sendersAtFirst);
   const [mostRelays, setMostRelays] = useState(relaysAtFirst);
-  const stage: Stage = { grid: room, view, width, palette: usePalette() };
+  const stage: Stage = { grid: room, view, width, palette: usePalette(), onByRelay };
   const first = verdict.picture?.sender.participant;
   const blamed = verdict.side === "relay" ? verdict.culprit : undefined;
   const groups = useMemo(

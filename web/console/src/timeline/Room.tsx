@@ -33,8 +33,9 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
   const { room, participant } = verdict.reading;
   const judged = judgedSpan(verdict);
   const [view, steer] = useState(() => (judged ? focusOn(judged) : ticketView(verdict)));
+  const [by, setBy] = useState<"relay">();
   const revision = gist(verdict);
-  const timeline = useLoad<Timeline>(roomURL(room, "timeline", { ...gridFor(view), participant }), {
+  const timeline = useLoad<Timeline>(roomURL(room, "timeline", { ...gridFor(view), participant, by }), {
     keep: true,
     settleMs,
     revision,
@@ -84,6 +85,7 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
                 clock={clock}
                 opened={opened}
                 onClose={() => onOpen()}
+                onByRelay={() => setBy("relay")}
               />
               <Legend />
             </div>

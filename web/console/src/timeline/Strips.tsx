@@ -11,6 +11,8 @@ export interface Stage {
   view: View;
   width: number;
   palette: Palette;
+  /** Asks for the tracks' audiences on each relay. */
+  onByRelay: () => void;
 }
 
 export function usePalette(): Palette {
@@ -41,7 +43,7 @@ export function Strips({ group, stage, children }: { group: Group; stage: Stage;
 function Strip({ row, stage }: { row: Row; stage: Stage }) {
   const { grid, view, width, palette } = stage;
   const { from, to, cursor } = view;
-  const { cells, label, parts = [] } = row;
+  const { cells, label, parts = [], byRelay } = row;
   const [open, setOpen] = useState(false);
   const canvas = useRef<HTMLCanvasElement>(null);
   // The cursor is not painted, so scrubbing repaints nothing.
@@ -50,13 +52,17 @@ function Strip({ row, stage }: { row: Row; stage: Stage }) {
     if (pen) paint(pen, palette, grid, { from, to }, cells);
   }, [palette, grid, from, to, cells, width]);
 
+  const toggle = () => {
+    if (byRelay) stage.onByRelay();
+    setOpen(!open);
+  };
   const cell =
     grid.from <= cursor && cursor < grid.to ? cells(Math.floor((cursor - grid.from) / grid.step)) : undefined;
   return (
     <>
       <div class="strip">
-        {parts.length > 0 ? (
-          <button class="label" aria-expanded={open} title={label} onClick={() => setOpen(!open)}>
+        {parts.length > 0 || byRelay ? (
+          <button class="label" aria-expanded={open} title={label} onClick={toggle}>
             <bdi>{label}</bdi>
           </button>
         ) : (

@@ -10,6 +10,8 @@ export interface Row {
   cells: Cells;
   /** Rows that break this one down, shown on request. */
   parts?: Row[];
+  /** Its parts are relays, which are loaded only once such a row is opened. */
+  byRelay?: boolean;
 }
 
 export interface Group {
@@ -78,7 +80,8 @@ function trackRow(room: Timeline, track: Track): Row {
     id: id(track.from, track.track, track.kind),
     label: `${kinds[track.kind]} at viewers`,
     cells: audienceCells(room, [track]),
-    parts: track.relays.map((relay) => ({
+    byRelay: true,
+    parts: (track.relays ?? []).map((relay) => ({
       id: relay.relay,
       label: relayName(relay.relay),
       cells: audienceCells(room, [relay]),
@@ -90,15 +93,12 @@ function trackRow(room: Timeline, track: Track): Row {
 export function relays(room: Timeline, blamed: string | undefined, most: number): Group {
   const named = new Set([blamed, ...(room.person?.sessions.flatMap((session) => session.relays) ?? [])]);
   const sum = (column: number[]) => column.reduce((a, b) => a + b, 0);
-  const ranked = room.relays.map(({ relay, hit, watching }) => ({
-    relay,
-    weight: named.has(relay) ? Infinity : sum(hit) / (1 + sum(watching)),
+  const ranked = room.relays.map((on) => ({
+    on,
+    weight: named.has(on.relay) ? Infinity : sum(on.hit) / (1 + sum(on.watching)),
   }));
   const shown = ranked.sort((a, b) => b.weight - a.weight).slice(0, most);
-  const rows = shown.map(({ relay }) => {
-    const tracks = room.tracks.flatMap((track) => track.relays.filter((on) => on.relay === relay));
-    return { id: relay, label: relayName(relay), cells: audienceCells(room, tracks) };
-  });
+  const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: audienceCells(room, [on]) }));
   return {
     id: "relays",
     title: "Viewers by relay",

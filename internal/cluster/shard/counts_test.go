@@ -1,0 +1,74 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
+
+	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/survey"
+	"example.com/freezeframe/internal/core/timeline"
+	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/report"
+)
+
+// fillCrowd has a lane whose counts are large enough to be stored by ten seconds too. It returns the last log index.
+func fillCrowd(s *shard.Shard) uint64 {
+	const viewers, relays, seconds = 1200, 150, 20
+	assign := command.Assign{Room: lane.Room, Now: start, LaneSize: viewers}
+	for i := range viewers {
+		assign.Sessions = append(assign.Sessions, report.Session{ID: fmt.Sprint(i), Participant: fmt.Sprint("u-", i), JoinedAt: start})
+	}
+	var result command.Result
+	if err := pack.Unmarshal(must(s.Apply(1, command.Encode(command.KindAssign, &assign))), &result); err != nil {
+		panic(err)
+	}
+	index, dice := uint64(1), rand.New(rand.NewPCG(1, 0))
+	for seq := range int64(seconds) {
+		for i, place := range result.Places {
+			end := start + seq*1000 + 1000 + int64(i)
+			r := report.Report{Seq: seq, T: end, Relay: fmt.Sprint(i % relays), Clock: []report.Exchange{{Sent: end - 40, Server: end - 20, Received: end}}}
+			r.Received = []report.Received{{
+				From: "u-0", Track: "mic", Kind: report.Audio, Packets: report.N(30), Lost: report.N(20), ConcealedMs: report.N(dice.IntN(900)),
+			}}
+			index++
+			must(s.Apply(index, reports(place.Address, &r)))
+		}
+	}
+	return index
+}
+
+// Each question leaves in the cache what it read, which may be too little for the next.
+func TestCountsFromHistoryAreRightWhateverWasAskedBefore(t *testing.T) {
+	steady, disk := open(vfs.NewMem(), time.Hour), vfs.NewMem()
+	defer steady.Close()
+	fillCrowd(steady)
+	sealer := open(disk, time.Microsecond)
+	last := fillCrowd(sealer)
+	for index := last + 1; sealer.Durable() < last; index++ {
+		must(sealer.Apply(index, tick(start+22_000)))
+		time.Sleep(time.Millisecond)
+	}
+	_ = sealer.Close()
+
+	ask := func(s *shard.Shard, step int64) []any {
+		grid := must(timeline.NewGrid(clock.Span{From: start, To: start + 30_000}, step))
+		answer := must(s.Ask(lane, &survey.Question{Crowd: &survey.CrowdQuestion{Grid: grid, Cells: grid.Cells(false), Census: true}}))
+		return []any{answer.Crowd.Cells.Series(), answer.Census.Reports}
+	}
+	for _, steps := range [][]int64{{10_000, 1000, 30_000}, {1000, 10_000}, {5000, 10_000, 10_000}} {
+		cold := open(disk, time.Hour)
+		for _, step := range steps {
+			if diff := cmp.Diff(ask(steady, step), ask(cold, step)); diff != "" {
+				t.Errorf("steps of %d ms, among %v (-in memory +from history):\n%s", step, steps, diff)
+			}
+		}
+		_ = cold.Close()
+	}
+}
