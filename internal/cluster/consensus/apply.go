@@ -113,7 +113,7 @@ func (g *Group) runMachine() {
 // applyCommitted applies some entries, or waits for some. An error means that the machine needs repair.
 func (g *Group) applyCommitted(cut <-chan time.Time) error {
 	g.mu.Lock()
-	a, commit := g.apply, g.state.Commit
+	a, commit := g.apply, g.knowledge.shared
 	behind := a.index < g.state.Base || a.durable < a.needs
 	g.mu.Unlock()
 	switch {

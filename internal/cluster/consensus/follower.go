@@ -19,6 +19,8 @@ type following struct {
 	elections int
 	// commit is the leader's commit index, and keep the index that all its followers have.
 	commit, keep uint64
+	// announced is the last commit index in a heartbeat, with its term. It may have overtaken the entries.
+	announced position
 	// acked is the most that this process has acknowledged, in the term of that ack.
 	acked position
 	// recheck asks the leader to compare logs.
@@ -101,6 +103,7 @@ func (g *Group) fromLeader(m *message) {
 	changed := f.leader != m.from
 	f.leader, f.heardAt, f.elections = m.from, g.ticks, 0
 	f.campaignAt = g.ticks + g.patience()
+	theirs := m.commit
 	switch m.kind {
 	case pb.MsgSnap:
 		g.fromSnapshot(m)
@@ -113,9 +116,20 @@ func (g *Group) fromLeader(m *message) {
 			sure = max(sure, f.acked.index)
 		}
 		f.recheck, m.commit = m.commit > sure, min(m.commit, sure)
+		// A log that ends in the leader's term is a start of the leader's, acknowledged or not.
+		f.announced, theirs = position{m.term, m.logTerm}, m.logTerm
+		if last := g.last(); last.term == m.term {
+			m.commit = max(m.commit, min(theirs, last.index))
+		}
 	default:
+		if f.announced.term == m.term {
+			theirs = max(theirs, f.announced.index)
+			m.commit = theirs
+		}
 	}
 	g.step(m.raft())
+	g.pump()
+	g.share(m.from, theirs)
 	if changed {
 		g.askReadAgain()
 	}
@@ -141,7 +155,7 @@ func (g *Group) fromSnapshot(m *message) {
 	}
 }
 
-// describeSelf adds to a heartbeat's response what the leader needs to know of a successor.
+// describeSelf adds to a heartbeat's response what the leader needs to know of a successor, and the commit index.
 func (g *Group) describeSelf(m *message) {
 	switch {
 	case g.node.stopping.Load() || g.node.stuck.Load():
@@ -153,6 +167,7 @@ func (g *Group) describeSelf(m *message) {
 	default:
 		m.index = uint64(fit)
 	}
+	m.logTerm = g.raft.BasicStatus().GetCommit()
 	if g.apply.caughtUp {
 		m.commit = g.apply.index
 	}

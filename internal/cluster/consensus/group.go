@@ -46,11 +46,12 @@ type Group struct {
 	pumping bool
 	haste   haste // of the messages that Raft is giving out
 
-	recovery *recovery // nil once the log is known to hold all that this replica ever promised
-	follow   following
-	lead     *leading // nil unless it leads
-	reads    reads
-	apply    applying
+	recovery  *recovery // nil once the log is known to hold all that this replica ever promised
+	follow    following
+	lead      *leading // nil unless it leads
+	reads     reads
+	knowledge knowledge
+	apply     applying
 }
 
 // do runs one event.
@@ -84,8 +85,8 @@ func (g *Group) setMembers(m members) {
 func (g *Group) startRaft() {
 	// Raft is told that all that is committed has been applied, which must be true of the changes of members.
 	for _, index := range g.log.Changes() {
-		if index > g.state.Commit {
-			break
+		if g.knowledge.changeAt = index; index > g.state.Commit {
+			continue
 		}
 		entries, err := g.log.Entries(index, index+1, 0)
 		if err != nil {
@@ -96,6 +97,7 @@ func (g *Group) startRaft() {
 		}
 	}
 	g.save()
+	g.knowledge.refresher = g.reads.join()    // the commit index is not synced
 	g.raft, _ = raft.NewRawNode(&raft.Config{ // it panics rather than fail
 		ID:                        uint64(g.id),
 		Storage:                   storage{g},
@@ -190,6 +192,10 @@ func (g *Group) pump() {
 			g.answerRead(read)
 		}
 	}
+	if g.raft != nil {
+		g.share(g.id, g.state.Commit) // enough for a lone voter
+		g.announce()
+	}
 }
 
 func (g *Group) emit(m message) {
@@ -208,6 +214,12 @@ func (g *Group) store(m *pb.Message) {
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		g.state.Base, g.state.BaseTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 		g.setMembers(decodeMembers(snapshot.GetData()))
+		g.knowledge.refresher = g.reads.join() // those members may be ahead of the log
+	}
+	for _, e := range m.GetEntries() {
+		if e.GetType() == pb.EntryConfChange {
+			g.knowledge.changeAt = max(g.knowledge.changeAt, e.GetIndex())
+		}
 	}
 	if m.Term != nil {
 		if m.GetTerm() != g.state.Term || m.GetVote() != g.state.Vote {
@@ -217,7 +229,7 @@ func (g *Group) store(m *pb.Message) {
 	}
 	g.log.Save(g.state, m.GetEntries())
 	g.checkRecovered()
-	if g.state.Commit > g.apply.index {
+	if g.state.Base > g.apply.index {
 		g.wakeMachine()
 	}
 	promises := m.GetResponses()

@@ -17,15 +17,11 @@ type leading struct {
 	start     uint64
 	followers map[placement.ReplicaID]*follower
 	deaf      bool
-	// floor covers what earlier terms, and machines that have been replaced since, can have shown.
-	floor uint64
-	// told is the highest commit index that any follower has been sent.
-	told uint64
-	// wanted is the commit index that followers may be waiting to hear of, for a read.
-	wanted uint64
+	// announced is the last commit index that was sent at once.
+	announced uint64
 	// deputy is the most that any live follower has applied, or 0.
 	deputy uint64
-	// quiet is set while appends with no entries are of no use, unless they bring news that is wanted.
+	// quiet is set while appends with no entries are of no use.
 	quiet bool
 	// Nothing that may take a while is tried again before these ticks.
 	changeAt, handoverAt int
@@ -49,8 +45,6 @@ type follower struct {
 	standing standing
 	// applied is 0 until it has caught up.
 	applied uint64
-	// told is the highest commit index that it has been sent.
-	told uint64
 }
 
 func (g *Group) changeRole(leads bool) {
@@ -69,7 +63,6 @@ func (g *Group) changeRole(leads bool) {
 			g.lead.start = p.Match + 1
 		}
 	})
-	g.lead.wanted, g.lead.floor = g.lead.start, g.lead.start
 	g.askReadAgain()
 	elections.Inc()
 	g.logger.Debug("leading", "term", g.raft.BasicStatus().GetTerm())
@@ -96,32 +89,21 @@ func (g *Group) dispatch(m *message) bool {
 	if m.kind != pb.MsgApp && m.kind != pb.MsgHeartbeat {
 		return true
 	}
-	l, f := g.lead, g.follower(m.to)
-	// Raft announces each commit in a message of its own, which is also acked: half of all packets.
-	// Unless a read waits for the news, it can ride on the next append or heartbeat.
-	if l.deaf || l.quiet && m.kind == pb.MsgApp && len(m.entries) == 0 && f.told >= min(l.wanted, m.commit) {
+	// Raft announces each commit in an empty append, which would queue behind entries and be acked only after an fsync.
+	if l := g.lead; l.deaf || l.quiet && m.kind == pb.MsgApp && len(m.entries) == 0 {
 		return false
 	}
 	if m.kind == pb.MsgHeartbeat {
-		m.index, m.hint = g.follow.commit, g.follow.keep
-		if len(m.context) > 0 { // or the round that confirms a Glance would make it wait
-			m.commit = min(m.commit, max(g.apply.index, l.wanted))
-		}
+		m.index, m.hint, m.logTerm = g.follow.commit, g.follow.keep, g.state.Commit
 	}
-	f.told, l.told = max(f.told, m.commit), max(l.told, m.commit)
 	return true
 }
 
 func (g *Group) toLeader(m *message) {
 	l := g.lead
-	if m.kind == pb.MsgReadIndex {
-		// Raft lets a lone voter answer before it has committed in its term, when its commit index may be stale.
-		if g.state.Commit < l.start && len(g.members.voters) == 1 {
-			return
-		}
-		if m.from != 0 {
-			l.wanted = max(l.wanted, g.state.Commit)
-		}
+	// Raft lets a lone voter answer before it has committed in its term, when its commit index may be stale.
+	if m.kind == pb.MsgReadIndex && g.state.Commit < l.start && len(g.members.voters) == 1 {
+		return
 	}
 	quiet := false
 	if m.term == g.state.Term && m.from != g.id && (m.kind == pb.MsgHeartbeatResp || m.kind == pb.MsgAppResp) {
@@ -130,6 +112,7 @@ func (g *Group) toLeader(m *message) {
 		switch {
 		case m.kind == pb.MsgHeartbeatResp:
 			f.standing, f.applied = standing(m.index), m.commit
+			g.share(m.from, m.logTerm)
 			if m.hint != 0 {
 				g.raft.ReportUnreachable(uint64(m.from)) // makes Raft probe its log
 			}

@@ -38,6 +38,7 @@ func (g *Group) quarantine() {
 	g.haste = prompt
 	g.raft, g.follow = nil, following{heardAt: g.ticks - leaderlessTicks}
 	g.apply.restart()
+	g.knowledge = knowledge{}
 	g.recovery = &recovery{nonce: rand.Uint64(), testimony: map[placement.ReplicaID]testimony{}, waiting: "is starting"}
 }
 

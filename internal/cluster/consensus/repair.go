@@ -79,9 +79,6 @@ func (g *Group) closeMachine() {
 	g.mu.Lock()
 	machine := g.apply.machine
 	g.apply.machine = nil
-	if g.lead != nil {
-		g.lead.floor = max(g.lead.floor, g.state.Commit)
-	}
 	g.apply.restart()
 	g.apply.abandon(func() error { return g.unavailable("is being rebuilt") })
 	g.apply.notify()

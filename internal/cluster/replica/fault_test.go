@@ -275,7 +275,7 @@ func TestRandomFaults(t *testing.T) {
 				if copies[n] == nil || random.IntN(2) == 0 {
 					copies[n] = n.copyOfDisk()
 				}
-				stopReading := c.readFromAll()
+				stopReading, stopPolling := c.readFromAll(), c.pollAll()
 				time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 				if random.IntN(2) == 0 {
 					losses[random.IntN(len(losses))].lose(c, c.nodes[random.IntN(len(c.nodes))])
@@ -296,6 +296,7 @@ func TestRandomFaults(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
 				c.mend()
 				stopReading()
+				stopPolling()
 			}
 			stop()
 			c.verify()

@@ -141,31 +141,12 @@ func (h *Host) Barrier(ctx context.Context, shard uint32) (Machine, uint64, erro
 	return g.Barrier(ctx)
 }
 
-// Glance is a Barrier that a leader passes at once. Unless the term is 0, it holds only if Confirm gives that term too.
-func (h *Host) Glance(ctx context.Context, shard uint32) (_ Machine, term uint64, _ error) {
-	g, err := h.group(shard)
-	if err != nil {
-		return nil, 0, err
+// Known says at once how far the local copy of a shard is committed, if that may count toward consensus.ReadIndex.
+func (h *Host) Known(shard uint32) (consensus.Known, bool) {
+	if g := h.node.Groups()[shard]; g != nil {
+		return g.Known()
 	}
-	return g.Glance(ctx)
-}
-
-// Confirm returns the term of a leader that still led the shard after the call. Any replica may be asked.
-func (h *Host) Confirm(ctx context.Context, shard uint32) (term uint64, _ error) {
-	g, err := h.group(shard)
-	if err != nil {
-		return 0, err
-	}
-	return g.Confirm(ctx)
-}
-
-// Revisit is Reach for a reader who saw index begun in term. The leader of that term does not make it wait, and returns the term. Others return 0.
-func (h *Host) Revisit(ctx context.Context, shard uint32, term, index uint64) (_ Machine, same uint64, _ error) {
-	g, err := h.group(shard)
-	if err != nil {
-		return nil, 0, err
-	}
-	return g.Revisit(ctx, term, index)
+	return consensus.Known{}, false
 }
 
 // Reach returns the local machine once it has applied index.

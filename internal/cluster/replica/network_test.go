@@ -15,6 +15,7 @@ type network struct {
 	listening map[string]string // name to real address
 	cut       map[[2]string]bool
 	writes    atomic.Int64
+	lag       atomic.Int64 // of each write by the side that dialled, in ns
 }
 
 func (n *network) listen(name string) (net.Listener, error) {
@@ -88,6 +89,7 @@ func (w *wire) hold(from, to string) {
 
 func (w *wire) Write(p []byte) (int, error) {
 	w.hold(w.from, w.to)
+	time.Sleep(time.Duration(w.network.lag.Load()))
 	w.network.writes.Add(1)
 	return w.Conn.Write(p)
 }

@@ -2,54 +2,77 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/freezeframe/internal/cluster/consensus"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/replica"
-	"example.com/freezeframe/internal/refusal"
 )
 
-func behindBarrier(ctx context.Context, host *replica.Host, shard uint32) ([]string, error) {
+// A way of reading returns a copy's machine.
+type way func(context.Context, *replica.Host, uint32) (replica.Machine, error)
+
+func behindBarrier(ctx context.Context, host *replica.Host, shard uint32) (replica.Machine, error) {
 	machine, _, err := host.Barrier(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
-	return machine.(*list).items(), nil
+	return machine, err
 }
 
-// atAGlance reads first and has the term confirmed afterwards, as a ticket does.
-func atAGlance(ctx context.Context, host *replica.Host, shard uint32) ([]string, error) {
-	machine, term, err := host.Glance(ctx, shard)
+// byPoll takes the least index that any majority of the hosts allows, which is the hardest case.
+func byPoll(hosts ...*replica.Host) way {
+	return func(ctx context.Context, host *replica.Host, shard uint32) (replica.Machine, error) {
+		var answers []consensus.Known
+		for _, h := range hosts {
+			if known, ok := h.Known(shard); ok {
+				answers = append(answers, known)
+			}
+		}
+		index, ok := consensus.ReadIndex(answers)
+		if !ok {
+			return nil, errNoMajority
+		}
+		return host.Reach(ctx, shard, index)
+	}
+}
+
+var errNoMajority = errors.New("no majority of the copies counts in a poll")
+
+func hostsOf(nodes ...*node) (hosts []*replica.Host) {
+	for _, n := range nodes {
+		if n.started == nil {
+			continue
+		}
+		select {
+		case <-n.started:
+			if n.host != nil {
+				hosts = append(hosts, n.host)
+			}
+		default:
+		}
+	}
+	return hosts
+}
+
+// read returns a replica's items behind a barrier.
+func (c *cluster) read(ctx context.Context, host *replica.Host, shard uint32) ([]string, error) {
+	return c.readBy(ctx, behindBarrier, host, shard)
+}
+
+// readBy fails the test if the items lack one that was acknowledged or read before.
+func (c *cluster) readBy(ctx context.Context, look way, host *replica.Host, shard uint32) ([]string, error) {
+	c.mu.Lock()
+	acked, shown := slices.Clone(c.acked[shard]), c.shown[shard]
+	c.mu.Unlock()
+	machine, err := look(ctx, host, shard)
 	if err != nil {
 		return nil, err
 	}
 	items := machine.(*list).items()
-	if confirmed, err := host.Confirm(ctx, shard); err != nil || term == 0 || confirmed == term {
-		return items, err
-	}
-	return behindBarrier(ctx, host, shard)
-}
-
-// read returns a replica's items, read in both ways, and fails the test if they lack one that was acknowledged or read before.
-func (c *cluster) read(ctx context.Context, host *replica.Host, shard uint32) ([]string, error) {
-	_, glanced := c.readBy(ctx, atAGlance, host, shard)
-	items, err := c.readBy(ctx, behindBarrier, host, shard)
-	if glanced == nil && err != nil {
-		return nil, fmt.Errorf("only a glance got through: %v", err) //nolint:errorlint // it must not pass for a refusal
-	}
-	return items, err
-}
-
-func (c *cluster) readBy(ctx context.Context, look func(context.Context, *replica.Host, uint32) ([]string, error), host *replica.Host, shard uint32) ([]string, error) {
-	c.mu.Lock()
-	acked, shown := slices.Clone(c.acked[shard]), c.shown[shard]
-	c.mu.Unlock()
-	items, err := look(ctx, host, shard)
-	if err != nil {
-		return nil, err
-	}
 	c.mu.Lock()
 	c.shown[shard] = max(c.shown[shard], len(items))
 	c.mu.Unlock()
@@ -66,49 +89,109 @@ func (c *cluster) readBy(ctx context.Context, look func(context.Context, *replic
 	return items, nil
 }
 
-// A follower may apply an entry before its leader does. Once it has shown it, the leader must not show less.
-func TestGlanceAtALeaderThatIsBehind(t *testing.T) {
-	t.Parallel()
-	var hold sync.RWMutex
-	c := newCluster(t, 3, 1, func(n *node, config *replica.Config) {
-		config.Machines = lists{config.FS, func() error {
-			if n.name == "n000" {
-				hold.RLock()
-				defer hold.RUnlock()
+// polls waits until the nodes make a majority in a poll, and reads from each.
+func (c *cluster) polls(nodes ...*node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.eventually(func() error {
+			_, err := c.readBy(c.ctx(aWhile), byPoll(hostsOf(nodes...)...), n.host, 0)
+			return err
+		})
+	}
+}
+
+// pollAll keeps reading from each running node by a poll of them all, beside writes.
+func (c *cluster) pollAll() (stop func() (reads int64)) {
+	var done atomic.Bool
+	var reads atomic.Int64
+	var readers sync.WaitGroup
+	hosts := hostsOf(c.nodes...)
+	for _, host := range hosts {
+		readers.Go(func() {
+			for shard := uint32(0); !done.Load(); shard = (shard + 1) % uint32(c.shards) {
+				ctx, cancel := context.WithTimeout(context.Background(), aWhile/10)
+				if _, err := c.readBy(ctx, byPoll(hosts...), host, shard); err == nil {
+					reads.Add(1)
+				}
+				cancel()
+				time.Sleep(time.Millisecond)
 			}
-			return nil
-		}}
-	})
+		})
+	}
+	stop = func() int64 {
+		done.Store(true)
+		readers.Wait()
+		return reads.Load()
+	}
+	c.t.Cleanup(func() { stop() })
+	return stop
+}
+
+func TestAPollNeedsNoLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
 	roles := c.roles()
-	leader := roles[0].host
-	c.write(1)
-	_, term, err := leader.Glance(c.ctx(patience), 0)
-	if err != nil {
-		t.Fatal(err)
+	c.polls(roles...)
+	c.write(5)
+	c.polls(roles...)
+	for _, n := range roles {
+		c.net.isolate(n.name)
 	}
-	hold.Lock()
-	release := sync.OnceFunc(hold.Unlock)
-	defer release()
-	var writing sync.WaitGroup
-	writing.Go(func() { _ = c.try(c.ctx(patience), 0) })
-	c.eventually(func() error {
-		if items, err := c.read(c.ctx(patience), roles[1].host, 0); len(items) < 2 {
-			return fmt.Errorf("the follower has %v: %w", items, err)
+	c.polls(roles[1:]...)
+	c.polls(roles[:2]...)
+	if _, err := byPoll(roles[0].host, roles[0].host)(t.Context(), roles[0].host, 0); !errors.Is(err, errNoMajority) {
+		t.Errorf("one copy, counted twice, gave %v", err)
+	}
+}
+
+// Each ack is followed at once by a poll that leaves the leader out.
+func TestFollowersKnowOfEveryAck(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	roles := c.roles()
+	c.polls(roles...)
+	c.net.lag.Store(int64(5 * time.Millisecond))
+	for i := range 30 {
+		item := fmt.Sprint("local-", i)
+		if _, err := roles[0].host.Propose(c.ctx(patience), 0, []byte(item)); err != nil {
+			continue // it has been deposed
 		}
-		return nil
-	})
-	if _, err := c.readBy(c.ctx(aWhile/4), atAGlance, leader, 0); !refusal.Is(err, refusal.Unavailable) {
-		t.Errorf("the leader gave %v, want unavailable", err)
+		c.acked[0] = append(c.acked[0], item)
+		c.polls(roles[1:]...)
 	}
-	// Whoever has read from this leader already need not wait, unless it has been deposed since.
-	_, index, _ := roles[1].host.Barrier(c.ctx(patience), 0)
-	if _, _, err := leader.Revisit(c.ctx(aWhile), 0, term, index); err != nil && must(leader.Confirm(c.ctx(patience), 0)) == term {
-		t.Errorf("a second look waited for the entry under way: %v", err)
+}
+
+func TestARestartedCopyDoesNotCountUntilItHasAsked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	roles := c.roles()
+	old := roles[1].copyOfDisk()
+	c.net.isolate(roles[2].name)
+	c.write(5)
+	c.kill(roles[1])
+	c.net.isolate(roles[0].name)
+	roles[1].disk = old
+	c.start(roles[1])
+	<-roles[1].started
+	if known, ok := roles[1].host.Known(0); ok {
+		t.Errorf("a copy that has forgotten five writes counts, with %+v", known)
 	}
-	if _, _, err := leader.Revisit(c.ctx(aWhile/4), 0, term-1, index); err == nil {
-		t.Error("a reader of another term was given a machine that is behind")
+	c.mend()
+	c.polls(roles[1:]...)
+}
+
+func TestPollsWhileMembersChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 4, nil)
+	stopWriting, stopPolling := c.load(), c.pollAll()
+	for _, n := range c.nodes[:2] {
+		for _, action := range []placement.Action{placement.Drain, placement.Resume} {
+			c.eventually(func() error { return c.route.Change(c.ctx(patience), placement.Change{Action: action, Addr: n.name}) })
+			c.even(slices.DeleteFunc(slices.Clone(c.nodes), func(o *node) bool { return o == n && action == placement.Drain })...)
+		}
 	}
-	release()
-	writing.Wait()
-	c.verify()
+	stopWriting()
+	if stopPolling() == 0 {
+		t.Error("no poll had a majority")
+	}
 }
