@@ -64,7 +64,6 @@ type engine struct {
 	hashes  []uint64
 	windows [][]*window.Set // by lane
 	saved   int64
-	touched int64
 }
 
 const groupSize = 32
@@ -122,7 +121,7 @@ func (e *engine) save(records []byte) error {
 		}
 		for depth := range lane.TouchDepth {
 			for i := range group {
-				e.touched += group[i].lane.Touch(depth, group[i].slot)
+				group[i].lane.Touch(depth, group[i].slot)
 			}
 		}
 		for _, r := range group {

@@ -11,11 +11,10 @@ const groupSize = 32
 
 // saver is the scratch space of saveReports.
 type saver struct {
-	parts   [groupSize]command.Part
-	lanes   [groupSize]*held
-	row     report.Row
-	touched int64
-	late    int
+	parts [groupSize]command.Part
+	lanes [groupSize]*held
+	row   report.Row
+	late  int
 }
 
 func (s *Shard) saveReports(body []byte) (result []byte, err error) {
@@ -59,7 +58,7 @@ func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
 	for depth := 0; depth < lane.TouchDepth && err == nil; depth++ {
 		for i, h := range lanes {
 			if h != nil {
-				s.saver.touched += h.head.Active + h.lane.Touch(depth, parts[i].Address.Slot)
+				h.lane.Touch(depth, parts[i].Address.Slot)
 			}
 		}
 	}

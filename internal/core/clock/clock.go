@@ -39,9 +39,15 @@ type Stamp struct {
 }
 
 // StampOf reads a report's head.
-func StampOf(h *report.Head) Stamp {
+func StampOf(h *report.Head) (s Stamp) {
+	s.Set(h)
+	return s
+}
+
+// Set is StampOf in place.
+func (s *Stamp) Set(h *report.Head) {
 	own, anchored := anchor(h.T, h.Clock())
-	return Stamp{Seq: h.Seq, T: h.T, Dur: h.Duration(), Anchored: anchored, Own: own, Last: h.Last.On()}
+	s.Seq, s.T, s.Dur, s.Anchored, s.Own.End, s.Own.Err, s.Last = h.Seq, h.T, h.Duration(), anchored, own.End, own.Err, h.Last.On()
 }
 
 // anchor intersects the bounds that each exchange puts on the clock's offset.

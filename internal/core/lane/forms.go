@@ -10,9 +10,14 @@ type form struct {
 	layout *report.Layout
 	hash   uint64
 	sieve  report.Sieve
-	used   bool // while forms are pruned
-	space  [151]byte
+	// number is the layout's index in the stretch with this serial.
+	stretch, number uint32
+	used            bool // while forms are pruned
+	space           [143]byte
 }
+
+// usualFormBytes is as much of a form as a layout of ten tracks fills.
+const usualFormBytes = 128
 
 // forms is the layouts that a lane's sessions use, by their bytes.
 type forms map[string]*form

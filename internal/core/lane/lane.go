@@ -50,7 +50,7 @@ type lateSession struct {
 
 // New returns an empty lane, made at now, whose watermark starts at floor.
 func New(floor, now int64) *Lane {
-	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{}, departed: &departed{}}
+	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{serial: 1}, departed: &departed{}}
 }
 
 // Roster returns the lane's sessions.

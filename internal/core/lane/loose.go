@@ -27,7 +27,8 @@ type loose struct {
 }
 
 type waiting struct {
-	Seq int64
+	Seq  int64
+	form *form
 	Saved
 }
 
@@ -70,11 +71,11 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 	l.admit(saved)
 	l.placeAgain(seat, stamp.Seq)
 	if settled {
-		l.open.add(seat, saved)
+		l.open.add(s.slot, seat, s.form, saved)
 	} else {
 		saved.Row = bytes.Clone(saved.Row)
 		l.waiting++
-		o.Waiting = slices.Insert(o.Waiting, o.waitingIndex(stamp.Seq), waiting{stamp.Seq, *saved})
+		o.Waiting = slices.Insert(o.Waiting, o.waitingIndex(stamp.Seq), waiting{stamp.Seq, s.form, *saved})
 	}
 	o.prune(at, &s.ledger)
 	if len(o.Waiting) == 0 && len(o.Stamps) == 1 && o.Stamps[0].Anchored && s.ledger.Unbroken() {
@@ -97,7 +98,7 @@ func (l *Lane) placeAgain(seat uint32, near int64) {
 			w.At = at
 		}
 		if settled {
-			l.open.add(seat, &w.Saved)
+			l.open.add(s.slot, seat, w.form, &w.Saved)
 			l.waiting--
 			continue
 		}

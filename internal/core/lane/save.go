@@ -55,8 +55,10 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 	if s.ledger.Has(row.Seq) {
 		return Duplicate, nil
 	}
-	stamp := clock.StampOf(&row.Head)
-	saved := Saved{Layout: s.form.layout, Row: encoded, At: stamp.Own, Loose: !stamp.Anchored}
+	var stamp clock.Stamp
+	stamp.Set(&row.Head)
+	var saved Saved // filled in place, as a copy would wait for the narrow stores
+	saved.Layout, saved.Row, saved.At.End, saved.At.Err, saved.Loose = s.form.layout, encoded, stamp.Own.End, stamp.Own.Err, !stamp.Anchored
 	if plain && stamp.Dur <= window.PlainDur {
 		saved.plain, saved.hidden, saved.dur = true, row.Hidden.On(), uint16(stamp.Dur)
 	}
@@ -81,9 +83,10 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 
 // follow takes the session's next report, which its own exchanges place.
 func (l *Lane) follow(seat uint32, stamp *clock.Stamp, saved *Saved) {
-	l.sessions[seat].setTip(stamp)
+	s := &l.sessions[seat]
+	s.setTip(stamp)
 	l.admit(saved)
-	l.open.add(seat, saved)
+	l.open.add(s.slot, seat, s.form, saved)
 }
 
 // admit books a new report that has been placed, for good or for now.
@@ -101,10 +104,6 @@ func (l *Lane) Seal() *Stretch {
 	l.seats = slices.Clone(l.seats)
 	l.unseatDeparted()
 	l.forms.prune(l.sessions)
-	l.open = &Stretch{seats: l.seats, series: make([]series, len(l.sessions), cap(l.sessions))}
-	for seat := range l.sessions {
-		was, _ := sealed.seats.of(l.sessions[seat].slot)
-		l.open.series[seat] = sealed.series[was].successor()
-	}
+	l.open = &Stretch{serial: sealed.serial + 1, seats: l.seats, newest: make([]position, len(l.sessions), cap(l.sessions))}
 	return sealed
 }

@@ -109,9 +109,9 @@ func Restore(sessions []report.Session, state *State, departed []byte) (*Lane, e
 	if uint(state.Seated) > uint(l.roster.Len()) || uint(state.DepartedBytes) > uint(len(departed)) {
 		return nil, errState
 	}
-	const nowhere = 1<<32 - 1
-	l.seats = slices.Repeat(seating{nowhere}, l.roster.Len())
-	if !l.restoreDeparted(departed[:state.DepartedBytes], state.Silent) || !l.restoreSeated(state) || slices.Contains(l.seats, nowhere) {
+	const unfilled = 1<<32 - 1
+	l.seats = slices.Repeat(seating{unfilled}, l.roster.Len())
+	if !l.restoreDeparted(departed[:state.DepartedBytes], state.Silent) || !l.restoreSeated(state) || slices.Contains(l.seats, unfilled) {
 		return nil, errState
 	}
 	l.open.seats, l.departed.void = l.seats, len(l.departed.offsets)+len(l.sessions)-len(l.seats)
@@ -141,7 +141,7 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 		}
 		named = append(named, known)
 	}
-	l.sessions, l.frontiers, l.open.series = make([]session, state.Seated), make([]int64, state.Seated), make([]series, state.Seated)
+	l.sessions, l.frontiers, l.open.newest = make([]session, state.Seated), make([]int64, state.Seated), make([]position, state.Seated)
 	in, before := coder{reading: true, data: state.Sessions}, new(session)
 	for seat := range l.sessions {
 		var r record
@@ -154,10 +154,10 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 				return false
 			}
 			saved := Saved{Layout: named[w.Layout].layout, Row: w.Row, At: w.At, Late: w.Late, Loose: true}
-			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, saved})
+			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, named[w.Layout], saved})
 		}
 		r.form, before = named[r.layout], &l.sessions[seat]
-		l.sessions[seat], l.frontiers[seat], l.open.series[seat].slot, l.seats[r.slot] = r.session, r.frontier, r.slot, uint32(seat)
+		l.sessions[seat], l.frontiers[seat], l.seats[r.slot] = r.session, r.frontier, uint32(seat)
 		l.waiting += len(r.waiting)
 	}
 	return true

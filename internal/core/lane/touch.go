@@ -1,36 +1,47 @@
 package lane
 
+import (
+	"unsafe"
+
+	"example.com/freezeframe/internal/prefetch"
+)
+
 // TouchDepth is how many pointers Save follows, one after the other, from a lane.
 const TouchDepth = 4
 
-const cacheLine = 64
-
-// Touch reads the memory that Save will need for a session, at one depth, and returns a sum to keep the reads alive.
+// Touch asks for the memory that Save will need for a session, at one depth.
 //
 // A node holds far more sessions than its caches, so Save would wait for memory a dozen
 // times in a row. Touching many sessions, a depth at a time, lets the processor wait for them together.
-func (l *Lane) Touch(depth int, slot uint32) (sum int64) {
+func (l *Lane) Touch(depth int, slot uint32) {
 	switch {
 	case depth == 0:
-		return int64(len(l.seats)) + l.opening
+		front(l, unsafe.Offsetof(l.lateReports)).Fetch()
+		return
 	case int(slot) >= len(l.seats):
-		return 0
+		return
 	case depth == 1:
-		return int64(l.seats[slot]) + int64(l.open.reports)
+		prefetch.Of(&l.seats[slot]).Fetch()
+		front(l.open, unsafe.Offsetof(l.open.seats)).Fetch()
+		return
 	}
 	seat, seated := l.seats.of(slot)
 	if !seated {
-		return 0
+		return
 	}
-	s, to := &l.sessions[seat], &l.open.series[seat]
+	s := &l.sessions[seat]
 	if depth == 2 {
-		return s.heard + s.ledger.Tip.End + s.ledger.Ends.To + l.frontiers[seat] + int64(len(to.packed)) + int64(to.slot)
+		front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Earlier)).Fetch()
+		prefetch.Of(&l.frontiers[seat]).Fetch()
+		prefetch.Of(&l.open.newest[seat]).Fetch()
+	} else if s.form != nil {
+		front(s.form, usualFormBytes).Fetch()
+		prefetch.After(l.open.arena.tail, usualEntryBytes).Fetch()
 	}
-	if free := to.packed[len(to.packed):cap(to.packed)]; len(free) > 2*cacheLine {
-		sum = int64(free[0] + free[cacheLine] + free[2*cacheLine])
-	}
-	if s.form != nil {
-		sum += int64(s.form.hash) + int64(s.form.space[cacheLine])
-	}
-	return sum
+}
+
+// front is the first bytes of what p points to.
+func front[T any](p *T, bytes uintptr) prefetch.Span {
+	span := prefetch.Of(p)
+	return prefetch.Span{From: span.From, To: span.From + bytes}
 }

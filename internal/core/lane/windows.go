@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"math/bits"
 	"sync"
 
 	"example.com/freezeframe/internal/core/clock"
@@ -9,7 +8,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// Windows are made from a stretch's reports, a session at a time, which is several
+// Windows are made from many of a stretch's reports at once, which is several
 // times cheaper than making them as each report arrives. How soon depends on the lane's size.
 const (
 	// From currentFrom sessions, they are brought up to date at each tick, so that no ticket waits for them.
@@ -24,18 +23,8 @@ type windows struct {
 	// so the first does it all before the set is read, and the others find nothing to do.
 	catchingUp sync.Mutex
 	set        *window.Set
-	read       []cursor // by seat
-	behind     []uint64 // a bit for each seat that has more
-}
-
-func (w *windows) fellBehind(seat uint32) {
-	if w.set == nil {
-		return
-	}
-	for int(seat/64) >= len(w.behind) {
-		w.behind = append(w.behind, 0)
-	}
-	w.behind[seat/64] |= 1 << (seat % 64)
+	read       cursor
+	plans      []*window.Plan // by layout
 }
 
 // Windows returns the windows of the stretch's reports. It counts as a read.
@@ -45,35 +34,27 @@ func (s *Stretch) Windows() *window.Set {
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
 		w.set = window.NewSet()
-		for seat := range uint32(len(s.series)) {
-			w.fellBehind(seat)
-		}
 	}
-	w.read = append(w.read, make([]cursor, len(s.series)-len(w.read))...)
+	for _, layout := range s.layouts[len(w.plans):] {
+		w.plans = append(w.plans, w.set.Plan(layout))
+	}
 	var saved Saved
 	var row report.Row
-	for i, word := range w.behind {
-		for w.behind[i] = 0; word != 0; word &= word - 1 {
-			seat := i*64 + bits.TrailingZeros64(word)
-			from, read := &s.series[seat], &w.read[seat]
-			for s.next(from, read, &saved) {
-				saved.addTo(w.set, from.slot, &row)
+	for rest := s.arena.unread(&w.read); len(rest) > 0; rest = s.arena.unread(&w.read) {
+		for len(rest) > 0 {
+			slot, plan := rest.slot(), w.plans[rest.layout()]
+			if rest = rest.read(&saved, s.layouts); saved.plain {
+				w.set.AddPlain(slot, saved.At, plan, int64(saved.dur), saved.hidden)
+			} else {
+				w.set.Add(slot, saved.At, saved.Layout, saved.Decode(&row))
 			}
 		}
 	}
 	return w.set
 }
 
-func (s *Saved) addTo(set *window.Set, slot uint32, scratch *report.Row) {
-	if s.plain {
-		set.AddPlain(slot, s.At, s.Layout, int64(s.dur), s.hidden)
-	} else {
-		set.Add(slot, s.At, s.Layout, s.Decode(scratch))
-	}
-}
-
 // WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
-func (s *Stretch) WorthStoring() bool { return len(s.series) >= storedFrom }
+func (s *Stretch) WorthStoring() bool { return len(s.newest) >= storedFrom }
 
 // KeepUp brings a large lane's windows up to date. It counts as a read.
 func (l *Lane) KeepUp() {
@@ -97,7 +78,7 @@ func (l *Lane) WaitingWindows(ends clock.Span) (set *window.Set) {
 			if set == nil {
 				set = window.NewSet()
 			}
-			saved.addTo(set, s.slot, &row)
+			set.Add(s.slot, saved.At, saved.Layout, saved.Decode(&row))
 		})
 	}
 	return set

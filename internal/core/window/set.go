@@ -56,7 +56,7 @@ type shape struct {
 
 // builder is what only a set that still takes reports needs.
 type builder struct {
-	plans    map[*report.Layout]*plan
+	plans    map[*report.Layout]*Plan
 	streamID map[Stream]uint32
 	relayID  map[string]uint32
 	shapeID  map[string]uint32
@@ -66,13 +66,11 @@ type builder struct {
 	pages    int
 	planned  int
 	readings []reading
-	// planOf is the plan of layout, which is the latest report's and most often the next one's.
-	layout *report.Layout
-	planOf *plan
 }
 
-// plan is how to read the rows of one layout.
-type plan struct {
+// Plan is how to read the rows of one layout.
+type Plan struct {
+	sends  bool
 	relay  uint32
 	tracks []plannedTrack
 	// shape is indexed by hidden, and holds the shape's index plus one once it has been needed.
@@ -82,7 +80,7 @@ type plan struct {
 type plannedTrack struct {
 	columns *report.Received
 	stream  uint32
-	// voice is the index in plan.tracks of the same sender's audio, or -1.
+	// voice is the index in Plan.tracks of the same sender's audio, or -1.
 	voice   int
 	trouble *tally
 }
@@ -97,7 +95,7 @@ type reading struct {
 // NewSet returns an empty set.
 func NewSet() *Set {
 	return &Set{Counts: Counts{open: &builder{
-		plans: map[*report.Layout]*plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
+		plans: map[*report.Layout]*Plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
 		shapeID: map[string]uint32{}, lines: map[line]*tally{},
 	}}}
 }
@@ -105,8 +103,8 @@ func NewSet() *Set {
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
 func (s *Set) Add(slot uint32, at clock.Placement, layout *report.Layout, row *report.Row) {
 	dur, hidden := row.Duration(), row.Hidden.On()
-	s.AddPlain(slot, at, layout, dur, hidden)
-	if p := s.open.planOf; s.open.read(p, row, dur, hidden) {
+	p := s.Plan(layout)
+	if s.AddPlain(slot, at, p, dur, hidden); s.open.read(p, row, dur, hidden) {
 		s.mark(slot, p, intervalOf(at, dur), at)
 	}
 }
@@ -116,24 +114,19 @@ func intervalOf(at clock.Placement, dur int64) clock.Span {
 }
 
 // AddPlain is Add for a report in which no track has a sign. See PlainSieve.
-func (s *Set) AddPlain(slot uint32, at clock.Placement, layout *report.Layout, dur int64, hidden bool) {
+func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidden bool) {
 	b := s.open
-	if b.layout != layout {
-		if b.layout, b.planOf = layout, b.plans[layout]; b.planOf == nil {
-			b.planOf = s.plan(layout)
-		}
-	}
 	s.ends = s.ends.Cover(clock.Instant(at.End))
 	b.arrivals.add(at.End)
 
-	interval, shape := intervalOf(at, dur), s.shapeOf(b.planOf, layout, hidden)
+	interval, shape := intervalOf(at, dur), s.shapeOf(p, hidden)
 	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
 	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
 	b.spread(b.watched[shape], interval, amounts{watchedMs: 1000})
 }
 
 // read fills b.readings, and reports whether any track has a sign.
-func (b *builder) read(p *plan, row *report.Row, dur int64, hidden bool) (troubled bool) {
+func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubled bool) {
 	b.readings = slices.Grow(b.readings[:0], len(p.tracks))[:len(p.tracks)]
 	for i := range p.tracks {
 		c, r := p.tracks[i].columns, &b.readings[i]
@@ -162,7 +155,7 @@ func (b *builder) read(p *plan, row *report.Row, dur int64, hidden bool) (troubl
 	return troubled
 }
 
-func (s *Set) mark(slot uint32, p *plan, interval clock.Span, at clock.Placement) {
+func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement) {
 	b, dur := s.open, interval.Length()
 	var flags traits
 	var blur int64
@@ -197,9 +190,13 @@ func (s *Set) mark(slot uint32, p *plan, interval clock.Span, at clock.Placement
 	}
 }
 
-func (s *Set) plan(layout *report.Layout) *plan {
+// Plan returns the set's plan for a layout.
+func (s *Set) Plan(layout *report.Layout) *Plan {
 	b := s.open
-	p := &plan{relay: intern(b.relayID, &s.relays, layout.Shape.Relay)}
+	if p := b.plans[layout]; p != nil {
+		return p
+	}
+	p := &Plan{sends: len(layout.Shape.Sent) > 0, relay: intern(b.relayID, &s.relays, layout.Shape.Relay)}
 	voices := map[string]int{}
 	seen := map[uint32]bool{}
 	for i := range layout.Shape.Received {
@@ -235,20 +232,20 @@ func intern[T comparable](ids map[T]uint32, list *[]T, value T) uint32 {
 	return id
 }
 
-func (s *Set) shapeOf(p *plan, layout *report.Layout, hidden bool) uint32 {
+func (s *Set) shapeOf(p *Plan, hidden bool) uint32 {
 	known := &p.shape[0]
 	if hidden {
 		known = &p.shape[1]
 	}
 	if *known == 0 {
-		*known = s.internShape(p, len(layout.Shape.Sent) > 0, hidden) + 1
+		*known = s.internShape(p, hidden) + 1
 	}
 	return *known - 1
 }
 
 // internShape gives one shape to all layouts that differ only in what does not matter here.
-func (s *Set) internShape(p *plan, sends, hidden bool) uint32 {
-	sh := shape{relay: p.relay, sends: sends}
+func (s *Set) internShape(p *Plan, hidden bool) uint32 {
+	sh := shape{relay: p.relay, sends: p.sends}
 	for _, t := range p.tracks {
 		if symptom.Watched(t.columns, hidden) {
 			sh.streams = append(sh.streams, t.stream)
