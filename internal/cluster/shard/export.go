@@ -66,40 +66,68 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 		return err
 	}
 
-	var found []exported
-	add := func(slot uint32, saved *lane.Saved) {
-		if ends.Contains(saved.At.End) {
-			found = append(found, exported{c.sessions[slot].ID, *saved})
+	batch := exportBatch{w: w, room: name.Room, sessions: c.sessions, ends: ends}
+	for _, block := range c.blocks {
+		if err := s.exportBlock(ctx, block, &batch); err != nil {
+			return err
 		}
 	}
-	// A block is copied out before any of it is sent, so that a slow reader does not keep the store from closing.
+	for _, stretch := range c.stretches {
+		for slot, series := range stretch.Sessions() {
+			if err := batch.addSeries(slot, series); err != nil {
+				return err
+			}
+		}
+	}
+	for slot, waiting := range c.waiting {
+		if err := batch.addSeries(uint32(slot), waiting); err != nil {
+			return err
+		}
+	}
+	return batch.write()
+}
+
+// An export holds about this much at a time, so that its memory does not grow with the lane.
+const (
+	batchSessions = 64
+	batchReports  = 2048
+)
+
+// exportBlock copies reports out before it sends any, so that a slow reader does not keep the store from closing.
+func (s *Shard) exportBlock(ctx context.Context, block history.Block, batch *exportBatch) error {
+	slots := make([]uint32, len(batch.sessions))
+	for slot := range slots {
+		slots[slot] = uint32(slot)
+	}
 	var rows []byte
-	for _, block := range c.blocks {
+	for some := range slices.Chunk(slots, batchSessions) {
+		rows = rows[:0]
 		err := s.read(func() error {
-			return s.store.Read(block, nil, func(e *history.Entry) error {
+			return s.store.Read(block, some, func(e *history.Entry) error {
 				start := len(rows)
 				rows = e.Row.Append(rows)
-				add(e.Slot, &lane.Saved{Layout: e.Layout, Row: rows[start:], At: e.At, Late: e.Late})
+				batch.add(e.Slot, &lane.Saved{Layout: e.Layout, Row: rows[start:], At: e.At, Late: e.Late})
 				return nil
 			})
 		})
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := writeReports(w, name.Room, found); err != nil {
+		if err := batch.write(); err != nil {
 			return err
 		}
-		found, rows = found[:0], rows[:0]
 	}
-	for slot, waiting := range c.waiting {
-		for _, stretch := range c.stretches {
-			stretch.Each(uint32(slot), func(saved *lane.Saved) { add(uint32(slot), saved) })
-		}
-		for i := range waiting {
-			add(uint32(slot), &waiting[i])
-		}
-	}
-	return writeReports(w, name.Room, found)
+	return nil
+}
+
+// exportBatch is the reports that are about to be written.
+type exportBatch struct {
+	w        io.Writer
+	room     string
+	sessions []report.Session
+	ends     clock.Span
+	reports  []exported
+	writers  []*lineWriter
 }
 
 type exported struct {
@@ -107,33 +135,62 @@ type exported struct {
 	saved   lane.Saved
 }
 
-// writeReports makes the JSON, which is nearly all of an export's work, on up to half the cores.
-func writeReports(w io.Writer, room string, reports []exported) error {
+func (b *exportBatch) add(slot uint32, saved *lane.Saved) {
+	if b.ends.Contains(saved.At.End) {
+		b.reports = append(b.reports, exported{b.sessions[slot].ID, *saved})
+	}
+}
+
+func (b *exportBatch) addSeries(slot uint32, series []lane.Saved) error {
+	for i := range series {
+		b.add(slot, &series[i])
+	}
+	if len(b.reports) < batchReports {
+		return nil
+	}
+	return b.write()
+}
+
+// write makes the JSON, which is nearly all of an export's work, on up to half the cores.
+func (b *exportBatch) write() error {
 	const linesEach, mostCores = 256, 4
-	texts := make([]bytes.Buffer, min(max(1, runtime.GOMAXPROCS(0)/2), mostCores))
-	for round := range slices.Chunk(reports, linesEach*len(texts)) {
+	for round := range slices.Chunk(b.reports, linesEach*min(max(1, runtime.GOMAXPROCS(0)/2), mostCores)) {
 		var group errgroup.Group
 		for i, share := range slices.Collect(slices.Chunk(round, linesEach)) {
-			group.Go(func() error {
-				lines := recording.NewWriter(&texts[i])
-				var row report.Row
-				for _, e := range share {
-					r := e.saved.Layout.Report(e.saved.Decode(&row))
-					if err := lines.Report(room, e.session, &r, e.saved.Late); err != nil {
-						return err
-					}
-				}
-				return lines.Flush()
-			})
+			if i == len(b.writers) {
+				fresh := new(lineWriter)
+				fresh.lines, b.writers = recording.NewWriter(&fresh.text), append(b.writers, fresh)
+			}
+			writer := b.writers[i]
+			group.Go(func() error { return writer.write(b.room, share) })
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		for i := range texts {
-			if _, err := texts[i].WriteTo(w); err != nil {
+		for _, writer := range b.writers {
+			if _, err := writer.text.WriteTo(b.w); err != nil {
 				return err
 			}
 		}
 	}
+	b.reports = b.reports[:0]
 	return nil
+}
+
+// lineWriter is one core's share of an export.
+type lineWriter struct {
+	text  bytes.Buffer
+	lines *recording.Writer
+	row   report.Row
+}
+
+func (w *lineWriter) write(room string, reports []exported) error {
+	for i := range reports {
+		e := &reports[i]
+		r := e.saved.Layout.Report(e.saved.Decode(&w.row))
+		if err := w.lines.Report(room, e.session, &r, e.saved.Late); err != nil {
+			return err
+		}
+	}
+	return w.lines.Flush()
 }
