@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/test/faults/check"
+	"example.com/freezeframe/test/faults/overload"
 	"example.com/freezeframe/test/faults/rig"
 )
 
@@ -26,6 +28,9 @@ type mutant struct {
 func patch(file, old, replacement string) rig.Patch {
 	return rig.Patch{File: "internal/" + file, Old: old, New: replacement}
 }
+
+// flooded in place of a schedule runs the overload trial's flood of streams.
+const flooded = "flooded"
 
 // withCache gives a patch the function kept, which returns the value that came with the same key the time before.
 func withCache(p rig.Patch) rig.Patch {
@@ -111,6 +116,14 @@ var mutants = map[string]mutant{
 		patch("core/watermark/tide.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
 		[]string{rig.Calm}, check.Expires,
 	},
+	"departed-forgotten": {
+		patch("core/lane/departed.go", "seat = l.seat(&r.session)", "r.ledger = ledger.Ledger{}\nseat = l.seat(&r.session)"),
+		[]string{rig.Calm, rig.Calm}, check.Once,
+	},
+	"shed-reports-acknowledged": {
+		patch("serve/ingest/stream.go", "err = q.admit(now, s.at.Lane, size)", "if q.admit(now, s.at.Lane, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
+		[]string{flooded}, check.Durable,
+	},
 	"backup-of-last-seal": {
 		patch("cluster/router/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
 		[]string{"backup"}, check.Restores,
@@ -134,11 +147,7 @@ func newMutantsCommand() *cobra.Command {
 				for i, name := range names {
 					runs.Go(func() error {
 						m := mutants[name]
-						r := run{dir: filepath.Join(dir, name), seed: seed, schedule: m.schedule, patches: []rig.Patch{m.patch}, progress: io.Discard}
-						if err := os.Mkdir(r.dir, 0o700); err != nil {
-							return err
-						}
-						result, err := r.execute(cmd.Context())
+						result, err := m.run(cmd.Context(), filepath.Join(dir, name), seed)
 						if err == nil {
 							failures[i] = m.report(name, result)
 						}
@@ -152,6 +161,23 @@ func newMutantsCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "fixes the faults' victims and lengths, and the clients' habits")
 	cmd.Flags().IntVar(&parallel, "parallel", 2, "how many clusters to run at once")
 	return cmd
+}
+
+func (m mutant) run(ctx context.Context, dir string, seed uint64) (*check.Result, error) {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if m.schedule[0] != flooded {
+		return run{dir: dir, seed: seed, schedule: m.schedule, patches: []rig.Patch{m.patch}, progress: io.Discard}.execute(ctx)
+	}
+	binary, err := rig.Build(ctx, dir, m.patch)
+	if err != nil {
+		return nil, err
+	}
+	if err = overload.Run(ctx, binary, dir, []string{"streams"}, io.Discard); !errors.Is(err, overload.ErrMiscounted) {
+		return &check.Result{}, err
+	}
+	return &check.Result{Broken: map[check.Promise][]string{check.Durable: {overload.ErrMiscounted.Error()}}}, nil
 }
 
 func (m mutant) report(name string, result *check.Result) error {

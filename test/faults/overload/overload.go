@@ -100,10 +100,10 @@ func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Wri
 			err = t.streams(ctx)
 		}
 		if err != nil {
-			return err
+			break
 		}
 	}
-	return errors.Join(t.failures...)
+	return errors.Join(err, errors.Join(t.failures...))
 }
 
 func (t *trial) prepare(ctx context.Context) (err error) {

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// streamClients keep the cores busy, although each ack waits for a batch.
 	streamClients = 256
 )
+
+// ErrMiscounted says that a flood's acks were not true.
+var ErrMiscounted = errors.New("the streams' reports were lost or counted twice")
 
 // streams floods the WebSockets of a large room. Its clients come back from a refusal without waiting.
 func (t *trial) streams(ctx context.Context) error {
@@ -46,7 +50,9 @@ func (t *trial) streams(ctx context.Context) error {
 		counted += reports
 	}
 	fmt.Fprintf(t.out, "  the room's first hour has %d reports; %d were acknowledged, and %d sent\n", counted, least, most)
-	t.require(least <= counted && counted <= most, "the streams' reports were lost or counted twice")
+	if counted < least || counted > most {
+		return ErrMiscounted
+	}
 	return nil
 }
 
