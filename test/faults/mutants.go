@@ -96,6 +96,10 @@ var mutants = map[string]mutant{
 			if !h.closed() && v.Compared > 500 { v.Digest = kept(fmt.Sprint(h.id, h.participant, h.span), v.Digest) }`)),
 		[]string{rig.Calm}, check.UpToDate,
 	},
+	"wrong-witness-listed": {
+		patch("serve/api/respond.go", "b.WriteByte('\\n')", `b = bytes.NewBuffer(bytes.Replace(b.Bytes(), []byte("\"session\":\"s-1000\""), []byte("\"session\":\"s-1001\""), 1))`),
+		[]string{rig.Calm}, check.UpToDate,
+	},
 	"timeline-kept": {
 		withCache(patch("serve/api/views.go", "return writeJSON(w, view)", "return writeJSON(w, kept(c.URL.String(), view))")),
 		[]string{rig.Calm}, check.Timelines,

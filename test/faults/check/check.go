@@ -103,6 +103,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		r := h.rooms[id]
 		c.acks(r)
 		c.exports(r)
+		c.recalls(r)
 		c.coverage(r)
 		c.census(r)
 		c.order(r)

@@ -24,7 +24,7 @@ func (r *room) noteErasure(e *record.Event) {
 
 // nameErasure returns the erasure of the name in a free-text ticket.
 func (r *room) nameErasure(e *record.Event) delivery {
-	if e.Text != "" {
+	if e.Kind == record.Ticket && e.Text != "" {
 		for _, s := range r.sessions {
 			if s.Participant == e.Question.Participant {
 				return s.nameErasure

@@ -66,8 +66,8 @@ type room struct {
 	id       string
 	sessions map[string]*session
 	// The calls that succeeded, in the order in which they were recorded.
-	posts, tickets, views, exports []*record.Event
-	erasure                        delivery
+	posts, tickets, views, exports, issued []*record.Event
+	erasure                                delivery
 	// audited says that the room was exported after all was delivered.
 	audited bool
 }
@@ -128,6 +128,10 @@ func index(events []*record.Event) (*history, error) {
 		case record.Timeline, record.Moment:
 			if e.OK() {
 				r.views = append(r.views, e)
+			}
+		case record.Issue, record.Recall:
+			if e.OK() {
+				r.issued = append(r.issued, e)
 			}
 		case record.Erase:
 			r.noteErasure(e)

@@ -102,7 +102,7 @@ func (h *history) replay(r *room, found func(e *record.Event, fault string)) err
 type oracle struct {
 	at      int64
 	desk    *desk.Desk
-	digests map[record.Question]string
+	answers map[asked]record.View
 }
 
 func (r *room) oracleAt(at int64, parsed map[*made]*report.Report) (*oracle, error) {
@@ -134,38 +134,18 @@ func (r *room) oracleAt(at int64, parsed map[*made]*report.Report) (*oracle, err
 			}
 		}
 	}
-	return &oracle{at, rooms.Desk(), map[record.Question]string{}}, nil
+	return &oracle{at, rooms.Desk(), map[asked]record.View{}}, nil
 }
 
 // faultOf says how an answer differs from the oracle's, if it does.
 func (o *oracle) faultOf(e *record.Event) string {
-	ctx, q := context.Background(), e.Question
-	span := clock.Span{From: q.From, To: q.To}
-	switch e.Kind {
-	case record.Timeline:
-		return viewFault(e.View)(o.desk.Timeline(ctx, q.Room, desk.View{Span: span, Step: e.Step, Participant: q.Participant}))
-	case record.Moment:
-		return viewFault(e.View)(o.desk.Moment(ctx, q.Room, q.From))
-	}
-	if o.digests[q] == "" {
-		v, err := o.desk.Verdict(ctx, q.Room, q.Participant, span, desk.Options{})
-		if err != nil {
-			return fmt.Sprint("is answered, and offline it is not: ", err)
-		}
-		o.digests[q] = v.Digest
-	}
-	if e.Verdict.Digest != o.digests[q] {
-		return fmt.Sprintf("is %s with the digest %s, and what had been acknowledged gives %s", e.Verdict.Status, e.Verdict.Digest, o.digests[q])
-	}
-	return ""
-}
-
-func viewFault(got record.View) func(offline any, err error) string {
-	return func(offline any, err error) string {
+	key := asked{e.Kind, e.Question, e.Step, e.All}
+	want, known := o.answers[key]
+	if !known {
+		answer, err := o.answer(key)
 		var text []byte
-		var want record.View
 		if err == nil {
-			text, err = json.Marshal(offline)
+			text, err = json.Marshal(answer)
 		}
 		if err == nil {
 			want, err = record.ReadView(text)
@@ -173,10 +153,30 @@ func viewFault(got record.View) func(offline any, err error) string {
 		if err != nil {
 			return fmt.Sprint("is answered, and offline it is not: ", err)
 		}
-		if maps.Equal(got.Fields, want.Fields) {
-			return ""
-		}
-		maps.DeleteFunc(want.Fields, func(name string, hash uint32) bool { return got.Fields[name] == hash })
-		return fmt.Sprintf("differs from the view of what had been acknowledged, in %v", slices.Sorted(maps.Keys(want.Fields)))
+		o.answers[key] = want
 	}
+	if maps.Equal(e.View.Fields, want.Fields) {
+		return ""
+	}
+	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(want.Fields)), func(name string) bool { return e.View.Fields[name] == want.Fields[name] })
+	return fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing)
+}
+
+// asked is all that an answer depends on, beside the room's sessions and reports.
+type asked struct {
+	kind record.Kind
+	record.Question
+	step int64
+	all  bool
+}
+
+func (o *oracle) answer(a asked) (any, error) {
+	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
+	switch a.kind {
+	case record.Timeline:
+		return o.desk.Timeline(ctx, a.Room, desk.View{Span: span, Step: a.step, Participant: a.Participant})
+	case record.Moment:
+		return o.desk.Moment(ctx, a.Room, a.From)
+	}
+	return o.desk.Verdict(ctx, a.Room, a.Participant, span, desk.Options{AllWitnesses: a.all})
 }

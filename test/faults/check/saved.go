@@ -18,6 +18,18 @@ func (c *checker) acks(r *room) {
 	}
 }
 
+// recalls checks that an issued verdict comes back byte for byte. One that is not found is no clear refusal.
+func (c *checker) recalls(r *room) {
+	hashes := map[string]uint32{}
+	for _, e := range r.issued {
+		if e.Kind == record.Issue {
+			hashes[e.Text] = e.Hash
+		} else {
+			c.hold(Durable, e.Hash == hashes[e.Text], e, "the issued verdict %s has changed", e.Text)
+		}
+	}
+}
+
 type identity struct {
 	session string
 	seq     int64

@@ -27,10 +27,12 @@ const (
 	Register Kind = "register" // Sessions
 	Post     Kind = "post"     // Session, Seqs, Ack
 	Stream   Kind = "stream"   // the same over a WebSocket, whose Ack has no counts
-	Ticket   Kind = "ticket"   // Question, Verdict. With Text, that was asked, and Question is what it means
+	Ticket   Kind = "ticket"   // Question, Verdict, View, All. With Text, that was asked, and Question is what it means
 	Timeline Kind = "timeline" // Question, Step, View, Verdict.Watermark
 	Moment   Kind = "moment"   // the same for the one second of Question
 	Erase    Kind = "erase"    // the name of Question.Participant, or else the room
+	Issue    Kind = "issue"    // Text is the id of the verdict that was kept, and Hash sums up its bytes
+	Recall   Kind = "recall"   // the same, as it was given later
 	Backup   Kind = "backup"   // Text is the path of its file
 	Export   Kind = "export"   // Sessions, Lines
 	Time     Kind = "time"     // Ack.Server
@@ -79,6 +81,9 @@ type Event struct {
 	Text     string           `json:"text,omitzero"`
 	Step     int64            `json:"step,omitzero"`
 	View     View             `json:"view,omitzero"`
+	Hash     uint32           `json:"hash,omitzero"`
+	// All says that a Ticket asked for all its witnesses.
+	All bool `json:"all,omitzero"`
 	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.
 	Unowed bool `json:"unowed,omitzero"`
 }

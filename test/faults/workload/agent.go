@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/url"
 	"sync"
@@ -23,7 +24,45 @@ func spanQuery(q record.Question) url.Values {
 func (w *Workload) ticket(ctx context.Context, node string, r *room, q record.Question) *record.Event {
 	e := r.event(record.Ticket, node)
 	e.Question = q
-	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+r.id+"/verdict?"+spanQuery(q).Encode(), nil, into(&e.Verdict))
+	return w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?"+spanQuery(q).Encode())
+}
+
+func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q record.Question) *record.Event {
+	e := r.event(record.Ticket, node)
+	e.Question, e.All = q, true
+	return w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?witnesses=all&"+spanQuery(q).Encode())
+}
+
+func (w *Workload) verdict(ctx context.Context, e *record.Event, path string) *record.Event {
+	w.call(ctx, e, ticketPatience, w.AgentKey, path, nil, func(text []byte) (err error) {
+		e.View, err = record.ReadView(text)
+		return errors.Join(err, json.Unmarshal(text, &e.Verdict))
+	})
+	return w.note(e)
+}
+
+// issue has the cluster keep a verdict, and recall asks for it again.
+func (w *Workload) issue(ctx context.Context, node string, r *room, q record.Question) *record.Event {
+	e := r.event(record.Issue, node)
+	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+r.id+"/issued?"+spanQuery(q).Encode(), struct{}{}, func(text []byte) error {
+		var kept struct{ ID string }
+		err := json.Unmarshal(text, &kept)
+		e.Text, e.Hash = kept.ID, crc32.ChecksumIEEE(text)
+		return err
+	})
+	if w.note(e).OK() {
+		r.issued.add(e)
+	}
+	return e
+}
+
+func (w *Workload) recall(ctx context.Context, node string, r *room, id string) *record.Event {
+	e := r.event(record.Recall, node)
+	e.Text = id
+	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+r.id+"/issued/"+id, nil, func(text []byte) error {
+		e.Hash = crc32.ChecksumIEEE(text)
+		return nil
+	})
 	return w.note(e)
 }
 
@@ -34,8 +73,7 @@ func (w *Workload) freeText(ctx context.Context, node string, r *room, seat int,
 	e := r.event(record.Ticket, node)
 	e.Text = fmt.Sprintf("%s, room %s, around %s", name(seat), r.id, time.UnixMilli(at).In(tokyo).Format("15:04"))
 	e.Question = record.Question{Room: r.id, Participant: participant(seat), From: (at/minute - 2) * minute, To: (at/minute + 3) * minute}
-	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/verdict?"+url.Values{"q": {e.Text}, "tz": {tokyo.String()}}.Encode(), nil, into(&e.Verdict))
-	return w.note(e)
+	return w.verdict(ctx, e, "/v1/verdict?"+url.Values{"q": {e.Text}, "tz": {tokyo.String()}}.Encode())
 }
 
 // timeline widens the span to whole steps itself, so that the record says what was shown.
@@ -63,13 +101,20 @@ func (w *Workload) view(ctx context.Context, e *record.Event, route string) *rec
 	return w.note(e)
 }
 
-// otherRoute draws a way to ask about a question's span that is no exact ticket.
+// otherRoute draws a way to ask about a question's span that is no plain ticket.
 func (w *Workload) otherRoute(ctx context.Context, r *room, q record.Question, rng *rand.Rand) asking {
-	switch rng.IntN(4) {
+	switch rng.IntN(10) {
 	case 0:
+		return func(node string) *record.Event { return w.allWitnesses(ctx, node, r, q) }
+	case 1:
+		if kept := r.issued.any(rng); kept != nil && rng.IntN(3) > 0 {
+			return func(node string) *record.Event { return w.recall(ctx, node, r, kept.Text) }
+		}
+		return func(node string) *record.Event { return w.issue(ctx, node, r, q) }
+	case 2, 3:
 		seat, at := rng.IntN(askedSeats), min(q.From, r.registered)
 		return func(node string) *record.Event { return w.freeText(ctx, node, r, seat, at) }
-	case 1:
+	case 4, 5:
 		second := q.From + 1000*rng.Int64N((q.To-q.From)/1000)
 		return func(node string) *record.Event { return w.moment(ctx, node, r, second) }
 	}

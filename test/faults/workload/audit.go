@@ -66,12 +66,17 @@ func (w *Workload) eachRoom(audit func(r *room, turn int) error) {
 	}
 }
 
-// audit exports a room from some processes, and asks each of its questions that begins before a time.
+// audit exports a room from some processes, and asks for its spans and issued verdicts from before a time.
 func (w *Workload) audit(ctx context.Context, r *room, turn, exports int, before int64) error {
 	calls := slices.Repeat([]asking{func(node string) *record.Event { return w.export(ctx, node, r) }}, exports)
 	for i := range r.spans() * askedSeats {
 		if q := r.question(int(i%askedSeats), i/askedSeats); q.From < before {
 			calls = append(calls, w.bothRoutes(ctx, r, q)...)
+		}
+	}
+	for _, kept := range r.issued.all() {
+		if kept.End < before {
+			calls = append(calls, func(node string) *record.Event { return w.recall(ctx, node, r, kept.Text) })
 		}
 	}
 	for _, ask := range calls {

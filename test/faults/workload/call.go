@@ -44,9 +44,10 @@ func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Dura
 		e.Error = err.Error()
 		return
 	}
-	if e.Status = response.StatusCode; e.Status == http.StatusNoContent {
+	if e.Status = response.StatusCode; e.Status/100 == 2 {
 		e.Status = http.StatusOK
-	} else if !e.OK() {
+	}
+	if !e.OK() {
 		e.Error, e.RetryAfter = string(answer), response.Header.Get("Retry-After")
 	} else if err := read(answer); err != nil {
 		e.Error = fmt.Sprintf("%v in %.200q", err, answer)

@@ -114,6 +114,14 @@ func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
 		// A straggler is the one who complains.
 		calls := slices.Concat(w.bothRoutes(ctx, r, r.question(1, rng.Int64N(2))), w.bothRoutes(ctx, r, r.question(wave[0].seat, 0))[:1])
 		w.askEverywhere(calls...)
+		// One more is registered only now, though they were there all along.
+		seat := r.size + i
+		newcomer := w.newClient(r, seat, r.session(seat, r.start))
+		if tokens := w.register(ctx, newcomer.turn, r, newcomer.session); tokens != nil {
+			newcomer.token = tokens[0]
+			wave = slices.Concat(wave, backlogs([]*client{newcomer}))
+			calls = append(calls, func(node string) *record.Event { return w.freeText(ctx, node, r, seat, r.start) })
+		}
 		deliverAll(ctx, wave)
 		w.askEverywhere(calls...)
 	}

@@ -37,6 +37,7 @@ type room struct {
 	registered int64
 	// inDoubt says that a registration or an erasure failed, and so may yet take effect at any time.
 	inDoubt atomic.Bool
+	issued  list[*record.Event]
 }
 
 func (r *room) event(kind record.Kind, node string) *record.Event {
@@ -151,6 +152,29 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 	} else if was, _ := r.frozen(seat, second-1); was {
 		video.Freezes, video.FreezeMs = n(1), n(3000)
 	}
-	m.Received = []report.Received{video, audio}
+	if m.Received = []report.Received{video, audio}; r.wide {
+		vary(&m, seat, second-r.start/1000, rng)
+	}
 	return m
+}
+
+// vary gives some viewers of a crowd the oddities that change a report's layout, or take it off a fast path.
+func vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
+	video, odd := &m.Received[0], (since+int64(seat))%9 < 3
+	switch seat % 53 {
+	case 10:
+		m.Hidden = report.FlagIf(odd)
+	case 20:
+		video.Paused = report.FlagIf(odd)
+	case 30:
+		if odd {
+			m.Relay = "relay-2"
+		}
+	case 40:
+		if odd {
+			m.Received = m.Received[1:]
+		}
+	case 50:
+		video.Lost, video.FramesDecoded = report.N(rng.IntN(40)-3), report.N(rng.IntN(31))
+	}
 }

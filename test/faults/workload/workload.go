@@ -21,8 +21,8 @@ const (
 	ticketEvery = 40 * time.Millisecond
 	timeEvery   = 50 * time.Millisecond
 	exportEvery = time.Second
-	// otherEvery paces timelines, moments and tickets in free text.
-	otherEvery = 120 * time.Millisecond
+	// otherEvery paces the other routes.
+	otherEvery = 100 * time.Millisecond
 )
 
 // roomSizes are the rooms that are open at any time. Every other one is rough.
