@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,9 +62,12 @@ type sealer struct {
 	unpurged atomic.Bool
 }
 
+// ownPhase keeps a shard's three copies from pausing for their checkpoints at the same moment.
+var ownPhase = rand.Uint32()
+
 func (s *sealer) start(shard uint32, durable uint64, every time.Duration) {
 	// The golden ratio spreads any set of shards evenly over the period, and with them the CPU that sealing takes.
-	phase := float64(shard*2654435769) / (1 << 32)
+	phase := float64(shard*2654435769+ownPhase) / (1 << 32)
 	s.due = time.Now().Add(time.Duration((0.25 + phase) * float64(every)))
 	s.durable.Store(durable)
 }

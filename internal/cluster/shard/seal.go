@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"runtime"
 	"time"
 
 	"example.com/freezeframe/internal/core/lane"
@@ -73,31 +74,38 @@ func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {
 	return err
 }
 
+// yieldReports take about a millisecond to code. After so many, whatever waits for a core goes first.
+const yieldReports = 3000
+
 // blockWriter keeps its buffers from one lane to the next.
 type blockWriter struct {
-	series  []history.Series
 	records []history.Record
 	windows []byte
+	coded   int // since it last yielded
 }
 
 func (w *blockWriter) write(commit *history.Commit, id uint64, stretch *lane.Stretch) (err error) {
 	if stretch.Ends().Empty() {
 		return nil
 	}
-	w.series, w.records, w.windows = w.series[:0], w.records[:0], w.windows[:0]
-	for slot := range stretch.Slots() {
-		first := len(w.records)
-		stretch.Each(slot, func(r *lane.Saved) {
-			w.records = append(w.records, history.Record{Layout: r.Layout, Row: r.Row, Late: r.Late, Loose: r.Loose, At: r.At})
-		})
-		if len(w.records) > first {
-			w.series = append(w.series, history.Series{Slot: slot, Records: w.records[first:]})
-		}
-	}
-	if stretch.WorthStoring() {
+	if w.windows = w.windows[:0]; stretch.WorthStoring() {
 		if w.windows, err = stretch.Windows().AppendBinary(w.windows); err != nil {
 			return err
 		}
 	}
-	return commit.AddBlock(id, stretch.Ends(), w.series, w.windows)
+	add := func(r *lane.Saved) {
+		w.records = append(w.records, history.Record{Layout: r.Layout, Row: r.Row, Late: r.Late, Loose: r.Loose, At: r.At})
+	}
+	return commit.AddBlock(id, stretch.Ends(), func(yield func(history.Series) bool) {
+		for slot := range stretch.Slots() {
+			w.records = w.records[:0]
+			if stretch.Each(slot, add); len(w.records) > 0 && !yield(history.Series{Slot: slot, Records: w.records}) {
+				return
+			}
+			if w.coded += len(w.records); w.coded >= yieldReports {
+				w.coded = 0
+				runtime.Gosched()
+			}
+		}
+	}, w.windows)
 }

@@ -1,6 +1,7 @@
 package column_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/storage/column"
@@ -26,11 +27,21 @@ func BenchmarkBlocks(b *testing.B) {
 			var buffer []byte
 			for b.Loop() {
 				for _, block := range load.blocks {
-					buffer, _ = column.Append(buffer[:0], block.Series)
+					buffer, _ = column.Append(buffer[:0], slices.Values(block.Series))
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/reports, "ns/report")
 			b.ReportMetric(size/reports, "bytes/report")
+		})
+		b.Run(load.name+"/one_session", func(b *testing.B) {
+			i := 0
+			for ; b.Loop(); i++ {
+				series := load.blocks[i%len(coded)].Series
+				slot := series[i*7919/len(coded)%len(series)].Slot
+				if err := column.Read(coded[i%len(coded)], []uint32{slot}, func(*column.Entry) error { return nil }); err != nil {
+					b.Fatal(err)
+				}
+			}
 		})
 		b.Run(load.name+"/decode", func(b *testing.B) {
 			for b.Loop() {

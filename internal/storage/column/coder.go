@@ -131,6 +131,20 @@ func (c *coder) raw(v uint64, count int) (got uint64) {
 	return got
 }
 
+// below codes a number under a limit, all being as likely. What it reads may be a little over.
+func (c *coder) below(v, limit uint64) uint64 {
+	rest := max(bits.Len64(limit)-24, 0)
+	limit = (limit-1)>>rest + 1
+	width, part := c.width/limit, v>>rest
+	if c.decoding {
+		part = min(^c.low/width, limit-1)
+	}
+	if c.advance(part*width, width); c.width < minWidth {
+		c.shift()
+	}
+	return part<<rest | c.raw(v, rest)
+}
+
 // choice codes a number from 0 to len(o), by asking of each in turn whether it is more.
 func (c *coder) choice(o []odds, v int) (got int) {
 	for got < len(o) && c.flag(&o[got], v > got) {
@@ -141,30 +155,31 @@ func (c *coder) choice(o []odds, v int) (got int) {
 
 // sizeOdds is for a number from 1 up: its bit length, and then its bits.
 type sizeOdds struct {
-	Short [3]odds
+	Short [4]odds
 	Long  [16]odds // a tree
 	// Second is for the bit after the leading one, by length, and Third for the next in numbers from 4 to 7.
 	Second [7]odds
 	Third  [2]odds
 }
 
-func (c *coder) size(o *sizeOdds, v uint64) uint64 {
+// size codes a number from 1 up. A small bound on its bit length saves a question.
+func (c *coder) size(o *sizeOdds, v uint64, longest int) uint64 {
 	rest := bits.Len64(v) - 1
-	short := c.choice(o.Short[:], rest)
+	short := c.choice(o.Short[:min(longest-1, len(o.Short))], rest)
 	if short == 0 {
 		return 1
 	} else if short < len(o.Short) {
 		rest = short
 	} else {
-		const longest = len(o.Long) - 1
-		long, node := uint64(min(rest-short, longest)), uint64(1)
+		const beyond = len(o.Long) - 1
+		long, node := uint64(min(rest-short, beyond)), uint64(1)
 		for i := 3; i >= 0; i-- {
 			node = node<<1 | c.bit(&o.Long[node], long>>i&1)
 		}
-		if int(node)&longest == longest {
+		if int(node)&beyond == beyond {
 			rest = max(1, int(c.raw(uint64(rest), 6)))
 		} else {
-			rest = short + int(node)&longest
+			rest = short + int(node)&beyond
 		}
 	}
 	got := 2 | c.bit(&o.Second[min(rest, len(o.Second))-1], v>>(rest-1)&1)
@@ -186,7 +201,7 @@ func (c *coder) number(o *numberOdds, v, expected int64) int64 {
 		return expected
 	}
 	sign := -int64(c.bit(&o.Negative, uint64(v)>>63))
-	return expected + (int64(c.size(&o.Size, abs(v))) ^ sign - sign)
+	return expected + (int64(c.size(&o.Size, abs(v), 64)) ^ sign - sign)
 }
 
 func abs(v int64) uint64 { return uint64(v ^ v>>63 - v>>63) }

@@ -2,7 +2,7 @@
 // without loss. docs/formats/history.md describes the bytes.
 //
 // Each value is predicted, and what the prediction misses is range-coded with odds that
-// are learnt on the way. Learning starts afresh on each page of a few dozen sessions, so
+// are learnt on the way. Learning starts afresh on each page of some 16 sessions, so
 // that one session can be read without the rest of the block.
 // A block holds no checksum either. That is left to whoever stores it.
 package column
@@ -19,9 +19,9 @@ const (
 
 	// pieceRows lets one word hold a bit for each row. A longer series is cut into pieces.
 	pieceRows = 64
-	// A page is closed once it has pageCells values, about 32 sessions of six tracks for 30 s. With
+	// A page is closed once it has pageCells values, about 16 sessions of six tracks for 30 s. With
 	// layoutsPerPage, it bounds what is read beside the session that was asked for.
-	pageCells      = 46_000
+	pageCells      = 23_000
 	layoutsPerPage = 64
 )
 

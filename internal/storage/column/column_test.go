@@ -25,7 +25,7 @@ var rewrite = flag.Bool("rewrite", false, "rewrite testdata")
 type failer interface{ Fatalf(string, ...any) }
 
 func encode(t failer, series []column.Series) column.Bytes {
-	block, err := column.Append(nil, series)
+	block, err := column.Append(nil, columntest.BySlot(series))
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -140,7 +140,7 @@ func TestRowThatDoesNotFitIsRefused(t *testing.T) {
 	r := b.Add(t, 0, &report.Report{T: 1, RTT: report.N(3)})
 	good := r.Row
 	r.Row = good[:len(good)-1]
-	if _, err := column.Append(nil, b.Series); err == nil {
+	if _, err := column.Append(nil, slices.Values(b.Series)); err == nil {
 		t.Error("a short row was accepted")
 	}
 	r.Row = good

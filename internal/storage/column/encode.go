@@ -1,9 +1,9 @@
 package column
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -15,9 +15,9 @@ import (
 
 type encoder struct {
 	pageCoder
-	row     report.Row
-	current piece
-	order   []Series
+	head     report.Head
+	rowBytes []byte
+	current  piece
 	// Buffers for the parts of the block.
 	header, body, plain, packed []byte
 
@@ -28,42 +28,44 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return &encoder{byEncoded: map[string]*shape{}, tracks: channels{}} }}
 
-// Append appends the block that holds the series. It fails only if a row does not fit its layout.
-func Append(dst []byte, series []Series) ([]byte, error) {
+// Append appends the block that holds the series, whose slots must not descend. It keeps nothing of
+// one series when it takes the next. Otherwise it fails only if a row does not fit its layout.
+func Append(dst []byte, series iter.Seq[Series]) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	return e.block(dst, series, priors())
 }
 
-func (e *encoder) block(dst []byte, series []Series, from *model) ([]byte, error) {
+func (e *encoder) block(dst []byte, series iter.Seq[Series], from *model) ([]byte, error) {
 	defer e.forget()
-	for _, s := range series {
-		for records := range slices.Chunk(s.Records, pieceRows) {
-			e.order = append(e.order, Series{s.Slot, records})
-		}
-	}
-	slices.SortStableFunc(e.order, func(a, b Series) int { return cmp.Compare(a.Slot, b.Slot) })
-
-	e.header, e.body = e.header[:0], e.body[:0]
 	var end int64
-	if len(e.order) > 0 {
-		end = e.order[0].Records[0].At.End
-	}
-	pages, slot := 0, uint32(0)
-	for left := e.order; len(left) > 0; pages++ {
-		goesOn := pages > 0 && left[0].Slot == e.slot
-		e.header, slot = binary.AppendUvarint(e.header, uint64(left[0].Slot-slot)<<1|one(goesOn)), left[0].Slot
-		e.startWriting()
-		e.startPage(from, slot, end)
-		for ; len(left) > 0 && e.cells < pageCells; left = left[1:] {
-			if err := e.load(left[0]); err != nil {
-				return dst, fmt.Errorf("slot %d: %w", left[0].Slot, err)
+	var pages, firstSlot uint32
+	for s := range series {
+		if pages > 0 && s.Slot < e.slot {
+			return dst, fmt.Errorf("slot %d comes after slot %d", s.Slot, e.slot)
+		}
+		for records := range slices.Chunk(s.Records, pieceRows) {
+			if pages == 0 || e.cells >= pageCells {
+				if pages == 0 {
+					end = records[0].At.End
+				} else {
+					e.closePage()
+				}
+				goesOn := one(pages > 0 && s.Slot == e.slot)
+				e.header = binary.AppendUvarint(e.header, uint64(s.Slot-firstSlot)<<1|goesOn)
+				pages, firstSlot = pages+1, s.Slot
+				e.startWriting()
+				e.startPage(from, s.Slot, end)
 			}
-			e.next(true, left[0].Slot)
+			if err := e.load(Series{s.Slot, records}); err != nil {
+				return dst, fmt.Errorf("slot %d: %w", s.Slot, err)
+			}
+			e.next(true, s.Slot)
 			e.piece(&e.current)
 		}
-		e.next(false, 0)
-		e.addPage(e.finish())
+	}
+	if pages > 0 {
+		e.closePage()
 	}
 	for page := range slices.Chunk(e.shapes, layoutsPerPage) {
 		e.plain = e.plain[:0]
@@ -78,6 +80,11 @@ func (e *encoder) block(dst []byte, series []Series, from *model) ([]byte, error
 	return append(append(append(dst, front...), e.header...), e.body...), nil
 }
 
+func (e *encoder) closePage() {
+	e.next(false, 0)
+	e.addPage(e.finish())
+}
+
 func (e *encoder) addPage(page []byte) {
 	e.header, e.body = binary.AppendUvarint(e.header, uint64(len(page))), append(e.body, page...)
 }
@@ -85,8 +92,7 @@ func (e *encoder) addPage(page []byte) {
 func (e *encoder) forget() {
 	clear(e.byEncoded)
 	clear(e.tracks)
-	clear(e.order)
-	e.order, e.shapes = e.order[:0], e.shapes[:0]
+	e.header, e.body, e.shapes = e.header[:0], e.body[:0], e.shapes[:0]
 }
 
 func (e *encoder) intern(layout *report.Layout) *shape {
@@ -109,15 +115,37 @@ func (e *encoder) load(s Series) error {
 			r.rows++
 		}
 		r.shape, r.values = e.intern(layout), e.allot(r.rows*layout.Columns)
-		for i := range r.rows {
-			record := &s.Records[first+i]
-			if err := e.row.Decode(record.Row, layout.Columns); err != nil {
-				return err
-			}
-			p.setHead(first+i, &at, &e.row.Head, record)
-			r.set(i, e.row.Values)
+		if err := e.loadRun(r, s.Records[first:first+r.rows], first, &at); err != nil {
+			return err
 		}
 		first += r.rows
+	}
+	return nil
+}
+
+func (e *encoder) loadRun(r *run, records []Record, first int, at *cursor) error {
+	columns, allWhole := len(r.shape.columns), true
+	stride := (columns + 7) &^ 7
+	e.rowBytes = sized(e.rowBytes, (pieceRows+1)*stride)
+	for i := range records {
+		values, err := e.head.Decode(records[i].Row)
+		if err != nil {
+			return err
+		}
+		e.current.setHead(first+i, at, &e.head, &records[i])
+		whole, err := report.Narrow(values, columns, e.rowBytes[i*stride:], r.values[min(i, len(r.values)):], r.rows)
+		if err != nil {
+			return err
+		}
+		allWhole = allWhole && whole
+	}
+	r.narrow, r.isNarrow = sized(r.narrow, stride), sized(r.isNarrow, columns)
+	transpose(r.narrow, e.rowBytes, r.rows, stride)
+	for c := range r.isNarrow {
+		r.isNarrow[c] = true
+	}
+	if !allWhole {
+		r.scale()
 	}
 	return nil
 }

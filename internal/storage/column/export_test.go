@@ -1,13 +1,16 @@
 package column
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // A prior counts for as many answers as it takes to see the rarer one once, and for at
 // most priorWeight. So a room that is unlike the captures soon has odds of its own.
 const priorWeight = 16
 
 // Learn returns the priors that the blocks teach.
-func Learn(blocks [][]Series) ([]byte, error) {
+func Learn(blocks []iter.Seq[Series]) ([]byte, error) {
 	all := make([]odds, binary.Size(new(model))/4)
 	for i := range all {
 		all[i] = evenOdds

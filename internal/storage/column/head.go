@@ -104,7 +104,7 @@ func (p *pageCoder) heads(pc *piece) {
 			}
 		}
 		if pc.heads[class] = sized(pc.heads[class], rows); rows > 0 {
-			p.column(meaning{class: class}, pc.heads[class], expected)
+			p.values(meaning{class: class}, pc.heads[class], expected)
 		}
 	}
 	t := pc.end - pc.offset - pc.heads[headDur][0]

@@ -10,6 +10,8 @@ const (
 	levelFew  = 2
 )
 
+var levelBits = [levels]int{0, 1, 2, 4, 64}
+
 // A miss of troubleSize or more is not the noise of counting.
 const troubleSize = 3
 
@@ -19,15 +21,14 @@ type misses struct {
 	level            int
 }
 
-// survey finds the rows and the level.
+// survey finds the rows, the sides and the level.
 func survey(residuals []int64) misses {
-	var rows, sizes uint64
+	var rows, low, sizes uint64
 	for i := len(residuals) - 1; i >= 0; i-- {
-		size := abs(residuals[i])
-		_, missed := bits.Sub64(0, size, 0)
-		rows, sizes = rows<<1|missed, sizes|size
+		r := residuals[i]
+		rows, low, sizes = rows<<1|uint64(r|-r)>>63, low<<1|uint64(r)>>63, sizes|abs(r)
 	}
-	return misses{rows: rows, level: int([...]uint8{0, 1, 2, 3, 3, 4}[min(bits.Len64(sizes), 5)])}
+	return misses{rows: rows, low: low, level: int([...]uint8{0, 1, 2, 3, 3, 4}[min(bits.Len64(sizes), 5)])}
 }
 
 // cost is roughly the bits that the residuals take.
@@ -42,7 +43,7 @@ func (m *misses) cost(residuals []int64) int {
 	return cost
 }
 
-// missedRows codes which of count rows missed. Most of all questions are asked here, so it keeps the range in registers.
+// missedRows codes which of count rows missed. It keeps the range in registers.
 func (c *coder) missedRows(o *[16]odds, rows, kin, trouble uint64, count int) (got uint64) {
 	var before uint64
 	low, width := c.low, c.width
@@ -83,7 +84,7 @@ func (c *coder) residuals(o *columnOdds, other uint64, residuals []int64, m, kin
 			sign, size := -int64(c.bit(side, uint64(r)>>63)), uint64(1)
 			if m.level > levelOne {
 				before := one(abs(last) > 1) + one(abs(last) > 7)
-				size = c.size(&o.Size[m.level-levelFew][before], abs(r))
+				size = c.size(&o.Size[m.level-levelFew][before], abs(r), levelBits[m.level])
 				m.large |= one(size >= troubleSize) << i
 			}
 			r = int64(size) ^ sign - sign

@@ -25,6 +25,7 @@ type columnOdds struct {
 	// The rest are apart for each way to predict.
 	Centre [2]numberOdds
 	Level  [2][levels][2][levels - 1]odds
+	Slips  [2]slipOdds
 	// Miss is by level, by whether the two rows before missed, and by whether this one has trouble or its kin missed.
 	Miss [2][levels - 1][16]odds
 	// Low is by the side on which the row before missed, and that on which its kin did.

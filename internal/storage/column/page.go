@@ -37,12 +37,13 @@ type pageState struct {
 
 // runState is what a column expects from those before it in its run.
 type runState struct {
+	run     *run
 	start   peer
 	latest  [classes]misses
 	known   [classes]bool // whether a column's expected centre comes from a like one
 	trouble uint64        // a bit for each row
 	packets struct {
-		values []int64
+		column int32
 		centre int64
 	}
 }
@@ -116,10 +117,10 @@ func (p *pageCoder) piece(pc *piece) {
 		if p.openRun(r, pc.rows-row); p.failed {
 			return
 		}
-		p.runState = runState{start: peerAt(p.times[row]+pc.offset, nil)}
+		p.runState = runState{run: r, start: peerAt(p.times[row]+pc.offset, nil)}
 		// A longer interval has more packets.
 		p.latest[audioPackets] = misses{rows: late.large >> row, low: late.low >> row}
-		p.values(r, trip)
+		p.columns(r, trip)
 		row += r.rows
 	}
 }
@@ -157,64 +158,56 @@ func (p *pageCoder) openRun(r *run, left int) {
 	}
 }
 
-// values codes a run's columns. trip is the round trip to the time server, if that is known.
-func (p *pageCoder) values(r *run, trip int64) {
-	var centres [classes]int64
-	centres[rtt], p.known[rtt] = trip, trip != 0
-	var shown []int64
-	sent := p.scratch[3][:r.rows]
-	clear(sent)
+// columns codes a run's values. trip is the round trip to the time server, if that is known.
+func (p *pageCoder) columns(r *run, trip int64) {
+	var gauges [classes]int64
+	gauges[rtt], p.known[rtt] = trip, trip != 0
+	shown := int32(noColumn)
+	var sent []int64
 	for _, m := range r.shape.columns {
-		values, habit := r.column(int(m.column)), &habits[m.class]
-		ch := p.channel(m.channel)
-		switch {
-		case habit.shared || habit.way == byPackets:
-			expected := p.centres[m.class]
-			if p.known[m.class] = ch.known; ch.known {
-				expected = ch.centre
-			}
-			centre := p.column(m, values, expected)
-			if p.centres[m.class] = centre; !ch.known || p.trouble == 0 {
-				ch.centre, ch.known = centre, true
-			}
-			if m.class == frames {
-				shown = values
-			} else if habit.shared {
-				shown, p.packets.values, p.packets.centre = nil, values, centre
+		switch habit := &habits[m.class]; {
+		case habit.shared:
+			if centre := p.ofTrack(r, m); m.class == frames {
+				shown = m.column
 			} else {
-				for i, v := range values {
-					sent[i] += v
-				}
+				shown, p.packets.column, p.packets.centre = noColumn, m.column, centre
 			}
-		case m.class == decoded && shown != nil:
-			p.beyond(m, values, shown)
-		case m.class == uplink:
+		case habit.way == byPackets:
+			if p.ofTrack(r, m); sent == nil {
+				sent = p.scratch[3][:r.rows]
+				clear(sent)
+			}
+			for i, v := range r.column(m.column) {
+				sent[i] += v
+			}
+		case m.class == decoded:
+			p.column(r, m, shown, 0)
+		case m.class == uplink && sent != nil:
 			// Headers and feedback add about a twentieth to the media.
 			for i, v := range sent {
 				sent[i] = v + v/20
 			}
-			p.beyond(m, values, sent)
+			p.beyond(m, r.column(m.column), sent)
 		case habit.way == byStep:
-			centres[m.class] = p.column(m, values, centres[m.class])
+			gauges[m.class] = p.column(r, m, noColumn, gauges[m.class])
 			p.known[m.class] = true
 		default:
-			p.column(m, values, 0)
+			p.column(r, m, noColumn, 0)
 		}
 	}
 }
 
-// beyond codes by how much the values exceed a base.
-func (p *pageCoder) beyond(m meaning, values, base []int64) {
-	excess := p.scratch[4][:len(values)]
-	base = base[:len(values)]
-	for i, v := range values {
-		excess[i] = v - base[i]
+// ofTrack codes a column whose centre belongs to its track.
+func (p *pageCoder) ofTrack(r *run, m meaning) (centre int64) {
+	ch, expected := p.channel(m.channel), p.centres[m.class]
+	if p.known[m.class] = ch.known; ch.known {
+		expected = ch.centre
 	}
-	if p.column(m, excess, 0); p.decoding {
-		for i := range values {
-			values[i] = excess[i] + base[i]
-		}
+	centre = p.column(r, m, noColumn, expected)
+	if p.centres[m.class] = centre; !ch.known || p.trouble == 0 {
+		ch.centre, ch.known = centre, true
 	}
+	return centre
 }
 
 func (p *pageCoder) channel(i int32) *channel {

@@ -1,7 +1,7 @@
 package column
 
 import (
-	"math/bits"
+	"math"
 
 	"example.com/freezeframe/report"
 )
@@ -14,6 +14,7 @@ type channel struct {
 	centre int64
 	used   bool
 	known  bool
+	swings bool // the last peer was itself predicted from peers
 	peers  []peer
 }
 
@@ -29,79 +30,79 @@ func peerAt(end int64, values []int64) peer {
 	return peer{(end - phase) / beat, phase, values}
 }
 
-// offer keeps a column for later ones of its channel, if it says more than its centre.
+// offer keeps a column that says more than its centre for later ones of its channel.
 func (p *pageCoder) offer(m meaning, values []int64, t *trial) {
-	ch := &p.channels[m.channel]
-	telling := t.way == byPeers || t.level > levelFew || 4*bits.OnesCount64(t.rows) > len(values)
+	ch := p.channel(m.channel)
 	// Trouble that the peers did not see is the session's own.
-	own := t.level > levelFew && p.trouble != 0 && t.way != byPeers && len(ch.peers) > 1
-	if telling && !own {
-		ch.peers = append(ch.peers, peer{p.start.second, p.start.phase, values})
+	if t.level > levelFew && p.trouble != 0 && t.way != byPeers && len(ch.peers) > 1 {
+		return
 	}
+	ch.peers, ch.swings = append(ch.peers, peer{p.start.second, p.start.phase, values}), t.way == byPeers
 }
 
 // foresee predicts a column from others, or returns nil if there are none to go by.
 func (p *pageCoder) foresee(m meaning, centre int64, rows int) []int64 {
 	from := p.scratch[2][:rows]
 	if habits[m.class].way == byPeers {
-		return p.between(p.channels[m.channel].peers, from)
+		return p.between(p.channel(m.channel).peers, from)
 	}
-	packets, usual := p.packets.values, p.packets.centre
-	if len(packets) != rows || usual <= 0 {
+	usual := p.packets.centre
+	if usual <= 0 {
 		return nil
 	}
-	for i, v := range packets {
+	for i, v := range p.run.column(p.packets.column) {
 		from[i] = centre + (v-usual)*centre/usual
 	}
 	return from
 }
 
-// neighbour is a peer whose row i+shift ends gap ms before or after our row i.
-type neighbour struct {
-	values []int64
-	shift  int
-	gap    int64
+// offsetFrom says that the peer's row i+shift ends gap ms before our row i, which is less than a beat.
+func (at *peer) offsetFrom(other *peer) (gap int64, shift int) {
+	gap = at.phase - other.phase
+	return gap + beat&(gap>>63), int(at.second - other.second + gap>>63)
 }
 
-// between fills from with the line between the two peers whose rows end the nearest before and after ours.
-// It also notes in p.doubts the rows where that lies far from a whole number, and on which side.
-func (p *pageCoder) between(peers []peer, from []int64) []int64 {
-	before, after := neighbour{gap: 2 * beat}, neighbour{gap: 2 * beat}
+// nearest returns the peers whose rows end the soonest before and after ours, of those that cover most of them.
+func (at *peer) nearest(peers []peer, rows int) (before, after *peer) {
+	// A key is a gap and then an index, so that the search has no branch to mispredict.
+	least, most := int64(math.MaxInt64), int64(-1)
 	for i := range peers {
-		other := &peers[i]
-		gap, shift := p.start.phase-other.phase, p.start.second-other.second
-		gap, shift = gap+beat&(gap>>63), shift+gap>>63
-		if overlap := min(int64(len(other.values))-shift, int64(len(from))) - max(-shift, 0); 4*overlap < 3*int64(len(from)) {
-			continue
-		}
-		if gap <= before.gap {
-			before = neighbour{other.values, int(shift), gap}
-		}
-		if beat-gap <= after.gap {
-			after = neighbour{other.values, int(shift) + 1, beat - gap}
+		gap, shift := at.offsetFrom(&peers[i])
+		if overlap := min(len(peers[i].values)-shift, rows) - max(-shift, 0); 4*overlap >= 3*rows {
+			key := gap<<32 | int64(i)
+			least, most = min(least, key), max(most, key)
 		}
 	}
-	if before.values == nil {
+	if most < 0 {
+		return nil, nil
+	}
+	return &peers[uint32(least)], &peers[uint32(most)]
+}
+
+// between fills from with the line between the nearest peers. It notes in p.doubts
+// the rows where the two differ, and whether the line lies below the rounded value.
+func (p *pageCoder) between(peers []peer, from []int64) []int64 {
+	before, after := p.start.nearest(peers, len(from))
+	if before == nil {
 		return nil
 	}
 	const unit = 256
-	weight := before.gap * unit / (before.gap + after.gap)
+	since, a := p.start.offsetFrom(before)
+	rest, b := p.start.offsetFrom(after)
+	weight, xs, ys := since*unit/(since+beat-rest), before.values, after.values
 	var doubt, low uint64
 	for i := len(from) - 1; i >= 0; i-- {
-		a, b := i+before.shift, i+after.shift
-		var x, y int64
-		switch hasA, hasB := uint(a) < uint(len(before.values)), uint(b) < uint(len(after.values)); {
-		case hasA && hasB:
-			x, y = before.values[a], after.values[b]
-		case hasB:
-			x, y = after.values[b], after.values[b]
-		default:
-			x = before.values[min(max(a, 0), len(before.values)-1)]
-			y = x
+		// At the ends, where one of them has no row, the other stands for both.
+		x := xs[min(max(i+a, 0), len(xs)-1)]
+		y := x
+		if j := i + b + 1; uint(j) < uint(len(ys)) {
+			if y = ys[j]; uint(i+a) >= uint(len(xs)) {
+				x = y
+			}
 		}
 		exact := x*unit + (y-x)*weight + unit/2
 		from[i] = exact >> 8
-		doubt, low = doubt<<1|one(x != y), low<<1|one(exact&(unit-1) < unit/2)
+		doubt, low = doubt<<1|uint64((x-y)|(y-x))>>63, low<<1|^uint64(exact)>>7&1
 	}
 	p.doubts = misses{rows: doubt, low: low}
 	return from

@@ -25,62 +25,64 @@ type run struct {
 	values []int64 // column after column
 	// units holds, for each column, the power of ten that its values are divided by. It is empty if all are whole.
 	units []uint8
+	// In encoding, a column that is still narrow has in values only what is wide, as report.Nums.
+	narrow   []narrow
+	isNarrow []bool
 }
 
 // perUnit is how many thousandths each unit is.
 var perUnit = [...]int64{1000, 100, 10, 1}
 
-func (r *run) column(c int) []int64 { return r.values[c*r.rows : (c+1)*r.rows] }
+// column returns a column's values, and widens it if need be.
+func (r *run) column(c int32) []int64 {
+	values := r.values[int(c)*r.rows:][:r.rows]
+	if n := r.bytes(c); n != nil {
+		r.isNarrow[c] = false
+		var word uint64
+		for i, wide := range values {
+			if i%wordRows == 0 {
+				word = n[i/wordRows%len(n)]
+			}
+			if values[i] = int64(word & 0xff); word&report.Wide != 0 {
+				values[i] = report.Num(wide).Int()
+			}
+			word >>= 8
+		}
+	}
+	return values
+}
+
+// bytes returns nil unless the column is narrow.
+func (r *run) bytes(c int32) *narrow {
+	if int(c) < len(r.isNarrow) && r.isNarrow[c] {
+		return &r.narrow[c]
+	}
+	return nil
+}
 
 // addRun reuses the memory of an earlier piece's run.
 func (p *piece) addRun() *run {
 	p.runs = slices.Grow(p.runs, 1)[:len(p.runs)+1]
 	r := &p.runs[len(p.runs)-1]
-	*r = run{units: r.units[:0]}
+	*r = run{units: r.units[:0], narrow: r.narrow, isNarrow: r.isNarrow[:0]}
 	return r
 }
 
-// set stores a row. Until the first fraction it stores whole numbers, and from then on report.Nums.
-func (r *run) set(i int, row []report.Num) {
-	at, values, rows := i, r.values, r.rows
-	if len(r.units) == 0 {
-		for _, n := range row {
-			if !n.Whole() {
-				r.unscale()
-				break
-			}
-			values[at] = n.Int()
-			at += rows
-		}
-	}
-	if len(r.units) > 0 {
-		for c, n := range row {
-			values[c*rows+i] = int64(n)
-		}
-		if i == rows-1 {
-			r.scale()
-		}
-	}
-}
-
-func (r *run) unscale() {
-	r.units = sized(r.units, len(r.shape.columns))
-	for i, v := range r.values {
-		r.values[i] = int64(report.N(v))
-	}
-}
-
-// scale turns the columns from report.Nums into multiples of their unit.
+// scale widens a run that has fractions, to multiples of each column's unit.
 func (r *run) scale() {
+	r.units, r.isNarrow = sized(r.units, len(r.shape.columns)), r.isNarrow[:0]
 	for c := range r.units {
-		values, unit := r.column(c), 0
-		for _, v := range values {
-			for report.Num(v).Thousandths()%perUnit[unit] != 0 {
+		values, unit := r.column(int32(c)), 0
+		for i, wide := range values {
+			if values[i] = 1000 * r.narrow[c].at(i); r.narrow[c].at(i) == report.Wide {
+				values[i] = report.Num(wide).Thousandths()
+			}
+			for values[i]%perUnit[unit] != 0 {
 				unit++
 			}
 		}
-		for i, v := range values {
-			values[i] = report.Num(v).Thousandths() / perUnit[unit]
+		for i := range values {
+			values[i] /= perUnit[unit]
 		}
 		r.units[c] = uint8(unit)
 	}

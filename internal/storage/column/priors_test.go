@@ -2,6 +2,7 @@ package column_test
 
 import (
 	"flag"
+	"iter"
 	"os"
 	"testing"
 
@@ -12,9 +13,9 @@ import (
 var relearn = flag.Bool("relearn", false, "learn priors.bin from the captures, which changes the format")
 
 func learn(t *testing.T, blocks []*columntest.Block) []byte {
-	var all [][]column.Series
+	var all []iter.Seq[column.Series]
 	for _, b := range blocks {
-		all = append(all, b.Series)
+		all = append(all, columntest.BySlot(b.Series))
 	}
 	priors, err := column.Learn(all)
 	if err != nil {

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -28,26 +29,30 @@ func (s *Store) NewCommit(index uint64) *Commit {
 	return &Commit{store: s, index: index, values: edit{}, dropped: map[uint64]bool{}}
 }
 
-// AddBlock codes a lane's reports, whose corrected ends lie in ends. Lanes must
-// ascend. It keeps neither series nor summary.
-func (c *Commit) AddBlock(lane uint64, ends clock.Span, series []Series, summary []byte) (err error) {
+// AddBlock codes a lane's reports, whose corrected ends lie in ends. Lanes and slots
+// must ascend. It keeps neither series nor summary.
+func (c *Commit) AddBlock(lane uint64, ends clock.Span, series iter.Seq[Series], summary []byte) (err error) {
 	if n := len(c.batch.blocks); n > 0 && lane <= c.batch.blocks[n-1].Lane {
 		return fmt.Errorf("lane %d is added after lane %d", lane, c.batch.blocks[n-1].Lane)
 	}
 	if ends.Empty() || ends != ends.Intersect(clock.Always) {
 		return fmt.Errorf("the block of lane %d has the empty or impossible span %v", lane, ends)
 	}
-	if c.content, err = column.Append(c.content[:0], series); err != nil {
+	b := stored{Block: Block{Index: c.index, Lane: lane, Ends: ends}}
+	c.content, err = column.Append(c.content[:0], func(yield func(Series) bool) {
+		series(func(s Series) bool {
+			b.Reports += len(s.Records)
+			return yield(s)
+		})
+	})
+	if err != nil {
 		return fmt.Errorf("lane %d: %w", lane, err)
 	}
-	b := stored{Block: Block{Index: c.index, Lane: lane, Ends: ends}, rowBytes: len(c.content)}
+	b.rowBytes = len(c.content)
 	c.content = appendSummary(c.content, summary)
 	b.summaryBytes = len(c.content) - b.rowBytes
 	if b.contentBytes() > maxPartBytes {
 		return fmt.Errorf("the block of lane %d has %d bytes; the limit is %d", lane, b.contentBytes(), maxPartBytes)
-	}
-	for _, s := range series {
-		b.Reports += len(s.Records)
 	}
 	c.batch.add(b, c.content)
 	return nil

@@ -138,7 +138,7 @@ func (c *change) add(tb testing.TB, lane uint64, ends clock.Span, summary string
 		r := b.Add(tb, 7, &report.Report{Seq: seq, T: int64(c.after.Index) + seq, Relay: "r", RTT: report.N(int64(lane) + seq)})
 		text += r.Layout.Encoded + string(r.Row)
 	}
-	must(tb, c.AddBlock(lane, ends, b.Series, []byte(summary)))
+	must(tb, c.AddBlock(lane, ends, columntest.BySlot(b.Series), []byte(summary)))
 	c.after.Blocks[history.Block{Index: c.after.Index, Lane: lane, Ends: ends, Reports: 3}] = text
 }
 

@@ -2,6 +2,8 @@
 package columntest
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -62,6 +64,24 @@ func (b *Block) Add(tb testing.TB, slot uint32, r *report.Report) *column.Record
 	return &s.Records[len(s.Records)-1]
 }
 
+// BySlot gives the series in the order in which a block takes them.
+func BySlot(series []column.Series) iter.Seq[column.Series] {
+	return slices.Values(slices.SortedStableFunc(slices.Values(series), func(a, b column.Series) int { return cmp.Compare(a.Slot, b.Slot) }))
+}
+
+// pack sorts the series, and puts each one's rows side by side, as a lane has them.
+func (b *Block) pack() {
+	b.Series, b.bySlot = slices.Collect(BySlot(b.Series)), nil
+	for _, s := range b.Series {
+		rows := make([]byte, 0, len(s.Records)*(len(s.Records[0].Row)+8))
+		for i := range s.Records {
+			row := &s.Records[i].Row
+			rows = append(rows, *row...)
+			*row = slices.Clip(rows[len(rows)-len(*row):])
+		}
+	}
+}
+
 type blocks map[int64]*Block
 
 func (all blocks) at(key int64) *Block {
@@ -73,6 +93,7 @@ func (all blocks) at(key int64) *Block {
 
 func (all blocks) sorted() (list []*Block) {
 	for _, key := range slices.Sorted(maps.Keys(all)) {
+		all[key].pack()
 		list = append(list, all[key])
 	}
 	return list
