@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/consensus"
 	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/cluster/replica"
 	"example.com/freezeframe/internal/cluster/route"
@@ -127,7 +128,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
-	router.Serve(server, n.replica)
+	router.Serve(server, n.replica, n.known)
 
 	hosting := replica.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
@@ -167,6 +168,13 @@ func (n *Node) replica(ctx context.Context, id uint32, after uint64) (*shard.Sha
 		return nil, err
 	}
 	return machine.(*shard.Shard), nil
+}
+
+func (n *Node) known(id uint32) (consensus.Known, bool) {
+	if host := n.host.Load(); host != nil {
+		return host.Known(id)
+	}
+	return consensus.Known{}, false
 }
 
 func (n *Node) damaged(id uint32, err error) {

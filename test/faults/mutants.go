@@ -67,7 +67,7 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Whole,
 	},
 	"no-read-barrier": {
-		patch("node/node.go", "machine, _, err = host.Barrier(ctx, id)", "machine, err = host.Reach(ctx, id, 1)"),
+		patch("cluster/consensus/known.go", "len(covered) > highest.Voters/2", "len(covered) > 0"),
 		[]string{"isolate", "isolate"}, check.Whole,
 	},
 	"early-watermark": {

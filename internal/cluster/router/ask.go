@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/core/survey"
 	"example.com/freezeframe/internal/desk"
 	"example.com/freezeframe/internal/refusal"
@@ -25,6 +24,8 @@ type room struct {
 	// seen is, by lane, the log index that earlier rounds have read up to. A later
 	// round may go to another copy, and must not see less than an earlier one promised.
 	seen map[int]uint64
+	// order is, by shard, the copies in the order in which to ask them. The one that answered last comes first.
+	order map[uint32][]string
 }
 
 // Open returns a room, whose every answer includes all that was acknowledged before the call. If it is unknown, Ask says so.
@@ -33,7 +34,7 @@ func (r *Router) Open(_ context.Context, id string) (desk.Room, error) { return 
 func (r *Router) open(id string) *room {
 	guess, _ := r.large.Get(id)
 	guess.Lanes = max(1, guess.Lanes)
-	return &room{router: r, id: id, info: guess, seen: map[int]uint64{}}
+	return &room{router: r, id: id, info: guess, seen: map[int]uint64{}, order: map[uint32][]string{}}
 }
 
 // lanes lists a room's lanes, from one number on.
@@ -55,7 +56,7 @@ func (m *room) known() command.Room {
 // Ask puts a question to every lane, and merges the answers.
 func (m *room) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, error) {
 	asked := m.known()
-	all, err := m.gather(ctx, q, m.lanes(asked, 0), 0)
+	all, err := m.read(ctx, q, m.lanes(asked, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func (m *room) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, err
 		if err != nil {
 			return nil, err
 		}
-		more, err := m.gather(ctx, q, append(rest, created...), 0)
+		more, err := m.read(ctx, q, append(rest, created...))
 		if err != nil {
 			return nil, err
 		}
@@ -111,38 +112,6 @@ func (m *room) erased() error {
 	return refusal.New(refusal.UnknownRoom, "room %q has been erased", m.id)
 }
 
-// gather sends each node one request, for all the lanes that it is asked about.
-func (m *room) gather(ctx context.Context, q *survey.Question, lanes []laneRef, attempt int) (*askResponse, error) {
-	byNode := map[string][]laneRef{}
-	for _, lane := range lanes {
-		addr := m.router.replica(lane.Shard, attempt)
-		byNode[addr] = append(byNode[addr], lane)
-	}
-	var all askResponse
-	var merging sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for addr, lanes := range byNode {
-		group.Go(func() error {
-			got, err := hedge(ctx, &m.router.hedges, attempt, func(ctx context.Context) (*askResponse, error) {
-				return peer.Ask[askResponse](ctx, m.router.peers, addr, askMethod, askRequest{Question: q, Lanes: lanes})
-			}, func(ctx context.Context) (*askResponse, error) {
-				return m.gather(ctx, q, lanes, attempt+1)
-			})
-			if err != nil {
-				if attempt == 0 {
-					err = outOfReach(err, lanes[0].Shard)
-				}
-				return err
-			}
-			merging.Lock()
-			defer merging.Unlock()
-			all.merge(got)
-			return nil
-		})
-	}
-	return &all, group.Wait()
-}
-
 // create makes lanes that the room lists and their shards lack, because a registration
 // is still on its way, or failed, or all that the lane held has expired.
 func (m *room) create(ctx context.Context, info command.Room, absent []int) (lanes []laneRef, err error) {
@@ -150,7 +119,7 @@ func (m *room) create(ctx context.Context, info command.Room, absent []int) (lan
 		return nil, nil
 	}
 	// An erased room's lanes are absent too, and what is left of it must not be judged.
-	home, err := m.gather(ctx, &survey.Question{}, []laneRef{{Shard: m.router.shardOf(m.id, 0), Name: laneName(m.id, info, 0)}}, 0)
+	home, err := m.read(ctx, &survey.Question{}, []laneRef{{Shard: m.router.shardOf(m.id, 0), Name: laneName(m.id, info, 0)}})
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +130,7 @@ func (m *room) create(ctx context.Context, info command.Room, absent []int) (lan
 	for _, number := range absent {
 		lanes = append(lanes, laneRef{Shard: m.router.shardOf(m.id, number), Name: laneName(m.id, info, number)})
 		group.Go(func() error {
-			_, err := m.router.register(ctx, m.id, *home.Room, number, nil, m.router.trustedNow())
+			_, err := m.router.register(ctx, m.id, *home.Room, number, nil, m.router.cluster.TrustedNow())
 			return err
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/refusal"
 )
 
@@ -87,27 +86,15 @@ func hedge[T any](ctx context.Context, early *allowance, attempt int, first, sec
 	}
 }
 
-// replica returns the copy of a shard to try on an attempt.
-func (r *Router) replica(shard uint32, attempt int) string {
-	replicas := r.cluster.Replicas(shard)
-	if len(replicas) == 0 {
+// copyToTry returns the copy of a shard for an attempt: the preferred ones in turn, and then those of the latest map.
+func (r *Router) copyToTry(shard uint32, preferred []string, attempt int) string {
+	if attempt >= len(preferred) {
+		preferred = r.cluster.Replicas(shard)
+	}
+	if len(preferred) == 0 {
 		return ""
 	}
-	return replicas[attempt%len(replicas)]
-}
-
-// anyCopy asks the copies of a shard in turn, until one answers.
-func anyCopy[T any](ctx context.Context, r *Router, shard uint32, method string, request any) (*T, error) {
-	var from func(attempt int) func(context.Context) (*T, error)
-	from = func(attempt int) func(context.Context) (*T, error) {
-		return func(ctx context.Context) (*T, error) {
-			return hedge(ctx, &r.hedges, attempt, func(ctx context.Context) (*T, error) {
-				return peer.Ask[T](ctx, r.peers, r.replica(shard, attempt), method, request)
-			}, from(attempt+1))
-		}
-	}
-	response, err := from(0)(ctx)
-	return response, outOfReach(err, shard)
+	return preferred[attempt%len(preferred)]
 }
 
 // outOfReach words the failure of every copy for the caller.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/cluster/shard"
 )
 
@@ -18,10 +19,23 @@ func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) er
 
 // Notes returns a room's notes whose keys start with prefix, in order of key.
 func (r *Router) Notes(ctx context.Context, room, prefix string) ([]Note, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	home := r.shardOf(room, 0)
-	notes, err := anyCopy[[]Note](ctx, r, home, notesMethod, notesRequest{Shard: home, Room: room, Prefix: prefix})
+	poll := r.poll(ctx, []uint32{home})
+	order := poll.order()[home]
+	var from func(attempt int) func(context.Context) (*[]Note, error)
+	from = func(attempt int) func(context.Context) (*[]Note, error) {
+		return func(ctx context.Context) (*[]Note, error) {
+			return hedge(ctx, &r.hedges, attempt, func(ctx context.Context) (*[]Note, error) {
+				request := notesRequest{Shard: home, After: poll.index(home), Room: room, Prefix: prefix}
+				return peer.Ask[[]Note](ctx, r.peers, r.copyToTry(home, order, attempt), notesMethod, request)
+			}, from(attempt+1))
+		}
+	}
+	notes, err := from(0)(ctx)
 	if err != nil {
-		return nil, err
+		return nil, outOfReach(err, home)
 	}
 	return *notes, nil
 }

@@ -60,7 +60,7 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 func (r *Router) registrationTime(ctx context.Context, sessions []report.Session) (int64, error) {
 	needed := slices.ContainsFunc(sessions, func(s report.Session) bool { return s.JoinedAt == 0 })
 	for waited := time.Duration(0); ; waited += clockCheck {
-		if now := r.trustedNow(); now != 0 || !needed {
+		if now := r.cluster.TrustedNow(); now != 0 || !needed {
 			return now, nil
 		}
 		if waited >= clockWait || !sleep(ctx, clockCheck) {

@@ -53,15 +53,6 @@ func laneName(room string, info command.Room, number int) command.LaneName {
 	return command.LaneName{Room: room, Home: info.Home, Number: number}
 }
 
-// trustedNow is 0 if this process's clock is off, and the shard then uses its own.
-func (r *Router) trustedNow() int64 {
-	// The clock is read before it is judged, so that a jump in between is noticed.
-	if now := r.now().UnixMilli(); r.cluster.ClockTrusted() {
-		return now
-	}
-	return 0
-}
-
 func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
 	encoded, err := r.cluster.Propose(ctx, shard, command.Encode(kind, body))
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/consensus"
 	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/contain"
@@ -23,6 +24,7 @@ import (
 )
 
 const (
+	knownMethod    = "known.v1"
 	askMethod      = "ask.v1"
 	notesMethod    = "notes.v1"
 	exportMethod   = "export.v1"
@@ -34,6 +36,7 @@ const streamStarted = "\n"
 
 type notesRequest struct {
 	Shard        uint32
+	After        uint64 // as in laneRef
 	Room, Prefix string
 }
 
@@ -76,8 +79,22 @@ type exportRequest struct {
 // Replicas gives a node's copy of a shard once it has applied the log up to an index or, with 0, all that is committed.
 type Replicas func(ctx context.Context, shard uint32, after uint64) (*shard.Shard, error)
 
+// Logs says how far a node's copy of a shard is committed, if that copy may count in a poll.
+type Logs func(shard uint32) (consensus.Known, bool)
+
+func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]consensus.Known, error) {
+	known := make(map[uint32]consensus.Known, len(*shards))
+	for _, shard := range *shards {
+		if k, ok := logs(shard); ok {
+			known[shard] = k
+		}
+	}
+	return known, nil
+}
+
 // Serve answers routers from a node's replicas.
-func Serve(on *peer.Server, replicas Replicas) {
+func Serve(on *peer.Server, replicas Replicas, logs Logs) {
+	on.Handle(knownMethod, peer.Answer(logs.known))
 	on.Handle(askMethod, peer.Answer(replicas.ask))
 	on.Handle(notesMethod, peer.Answer(replicas.notes))
 	on.HandleStream(exportMethod, streaming(replicas.export))
@@ -95,7 +112,7 @@ func streaming[Request any](handle func(context.Context, *Request, io.Writer) er
 }
 
 func (replicas Replicas) notes(ctx context.Context, request *notesRequest) ([]Note, error) {
-	replica, err := replicas(ctx, request.Shard, 0)
+	replica, err := replicas(ctx, request.Shard, request.After)
 	if err != nil {
 		return nil, err
 	}

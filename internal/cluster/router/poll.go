@@ -1,0 +1,182 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/consensus"
+	"example.com/freezeframe/internal/cluster/peer"
+)
+
+const (
+	// lagEntries is how far a copy may have applied less than another and still be asked first. It is about 100 ms of a busy log.
+	lagEntries = 12
+	// shardsANode is how many of a room's shards one node is asked about while other nodes are left out.
+	// A round waits for its slowest node, so few are better, for as long as each has a core for every lane.
+	shardsANode = 4
+)
+
+// poll asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
+// that covers all that was acknowledged or read before, so no ticket waits for one node, not even for the leader.
+// The order of the replies also shows which nodes are quick just now.
+type poll struct {
+	router *Router
+
+	mu      sync.Mutex
+	replies map[uint32][]reply // by shard, in order of arrival
+	awaited map[uint32]int
+	changed chan struct{}
+}
+
+type reply struct {
+	addr string
+	consensus.Known
+}
+
+// poll returns once each shard has a majority or cannot get one soon. Later replies come in until ctx ends.
+func (r *Router) poll(ctx context.Context, shards []uint32) *poll {
+	p := &poll{router: r, replies: map[uint32][]reply{}, awaited: map[uint32]int{}, changed: make(chan struct{}, 1)}
+	byNode := map[string][]uint32{}
+	for _, shard := range shards {
+		if _, listed := p.awaited[shard]; listed {
+			continue
+		}
+		for _, addr := range r.cluster.Replicas(shard) {
+			byNode[addr] = append(byNode[addr], shard)
+			p.awaited[shard]++
+		}
+	}
+	for addr, shards := range byNode {
+		go p.ask(ctx, addr, shards)
+	}
+	patience := time.NewTimer(hedgeAfter)
+	defer patience.Stop()
+	for !p.settled() {
+		select {
+		case <-p.changed:
+		case <-patience.C:
+			return p
+		case <-ctx.Done():
+			return p
+		}
+	}
+	return p
+}
+
+func (p *poll) ask(ctx context.Context, addr string, shards []uint32) {
+	known, err := peer.Ask[map[uint32]consensus.Known](ctx, p.router.peers, addr, knownMethod, shards)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, shard := range shards {
+		if p.awaited[shard]--; err != nil {
+			continue
+		}
+		if k, ok := (*known)[shard]; ok {
+			p.replies[shard] = append(p.replies[shard], reply{addr, k})
+		}
+	}
+	select {
+	case p.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (p *poll) settled() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for shard, awaited := range p.awaited {
+		if awaited > 0 && readIndex(p.replies[shard]) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// index returns the log index that a read of a shard must include, or 0 if only a read barrier can tell. It may fall as replies come in.
+func (p *poll) index(shard uint32) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return readIndex(p.replies[shard])
+}
+
+func readIndex(replies []reply) uint64 {
+	known := make([]consensus.Known, len(replies))
+	for i := range replies {
+		known[i] = replies[i].Known
+	}
+	index, _ := consensus.ReadIndex(known)
+	return index
+}
+
+// order returns each shard's copies in the order in which to ask them.
+func (p *poll) order() map[uint32][]string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	quick := map[uint32][]string{}
+	for shard, replies := range p.replies {
+		// Without an index the leader is best, as a barrier goes through it.
+		if readIndex(replies) != 0 {
+			quick[shard] = current(replies)
+		}
+	}
+	first := cover(quick)
+	order := map[uint32][]string{}
+	for shard := range p.awaited {
+		order[shard] = p.router.cluster.Replicas(shard)
+		for _, addr := range slices.Backward(quick[shard]) {
+			order[shard] = promote(order[shard], addr)
+		}
+		if addr, chosen := first[shard]; chosen {
+			order[shard] = promote(order[shard], addr)
+		}
+	}
+	return order
+}
+
+// current returns the copies that are not behind with applying.
+func current(replies []reply) (addrs []string) {
+	best := slices.MaxFunc(replies, func(a, b reply) int { return cmp.Compare(a.Applied, b.Applied) }).Applied
+	for _, r := range replies {
+		if r.Applied+lagEntries >= best {
+			addrs = append(addrs, r.addr)
+		}
+	}
+	return addrs
+}
+
+// cover picks one of each shard's copies, on few nodes. Of nodes that hold equally many, it takes the one that stands earlier in their lists.
+func cover(copies map[uint32][]string) map[uint32]string {
+	held, places := map[string][]uint32{}, map[string]int{}
+	for _, shard := range slices.Sorted(maps.Keys(copies)) {
+		for place, addr := range copies[shard] {
+			held[addr], places[addr] = append(held[addr], shard), places[addr]+place
+		}
+	}
+	chosen := map[uint32]string{}
+	nodes, load := slices.Sorted(maps.Keys(held)), map[string]int{}
+	for limit := shardsANode; len(chosen) < len(copies); {
+		takes := func(addr string) int { return min(len(held[addr]), limit-load[addr]) }
+		best := slices.MaxFunc(nodes, func(a, b string) int { return cmp.Or(takes(a)-takes(b), places[b]-places[a]) })
+		taken := slices.Clone(held[best][:takes(best)])
+		if len(taken) == 0 {
+			limit++
+		}
+		for _, shard := range taken {
+			chosen[shard] = best
+			load[best]++
+			for _, addr := range copies[shard] {
+				held[addr] = slices.DeleteFunc(held[addr], func(s uint32) bool { return s == shard })
+			}
+		}
+	}
+	return chosen
+}
+
+// promote returns a list that starts with addr, and has the others in their order.
+func promote(addrs []string, addr string) []string {
+	return append([]string{addr}, slices.DeleteFunc(slices.Clone(addrs), func(a string) bool { return a == addr })...)
+}
