@@ -177,6 +177,33 @@ func TestErasure(t *testing.T) {
 	c.eventually("the name has left the disks", func() bool { return !c.onDisk(name) })
 }
 
+// The log is kept for a copy that is away, and other shards' kept entries share its files.
+func TestErasureWhileACopyIsAway(t *testing.T) {
+	t.Parallel()
+	s := simulate(13, 4, time.Minute, time.Minute)
+	const name = "Qvzx Jkwp"
+	s.sessions[0].Name = name
+	c := start(t, 3, node.Config{SealEvery: 200 * time.Millisecond, DeadAfter: 3 * time.Second})
+	check(t, c.nodes[2].Close())
+	c.nodes = c.nodes[:2]
+	c.play(s)
+	for seed := range uint64(8) {
+		c.play(simulate(20+seed, 40, time.Minute, time.Minute))
+	}
+	if !c.onDisk(name) {
+		t.Fatal("the search for the name on disk cannot find it")
+	}
+	check(t, c.nodes[0].Router.EraseName(c.ctx, s.room, s.sessions[0].Participant))
+	c.eventually("the name has left the disks", func() bool { return !c.onDisk(name) })
+
+	want := must(c.export(s.room))
+	c.nodes = append(c.nodes, must(node.Start(c.ctx, c.configs[2])))
+	c.eventually("the node has caught up", func() bool { return c.nodes[2].Ready() == nil })
+	if c.onDisk(name) || !slices.Equal(must(c.export(s.room)), want) {
+		t.Error("the name is back, or the room has changed")
+	}
+}
+
 func TestRetention(t *testing.T) {
 	t.Parallel()
 	old, recent := simulate(11, 5, time.Minute, time.Hour), simulate(12, 5, time.Minute, time.Minute)

@@ -9,9 +9,6 @@ import (
 	"example.com/freezeframe/internal/storage/wal"
 )
 
-// cutEvery is how often the machine is asked how much of the log it still needs.
-const cutEvery = time.Second
-
 // applying is the machine's side of a group. Only the machine's goroutine changes machine, index and durable.
 type applying struct {
 	machine Machine // nil while it is being opened or rebuilt
@@ -23,6 +20,8 @@ type applying struct {
 	damage error
 	// sending counts the snapshots being sent, and pinnedUntil is a tick some time after the last.
 	sending, pinnedUntil int
+
+	erasures erasures
 
 	proposals map[uint64]proposal
 	ledAt     int
@@ -194,29 +193,4 @@ func (g *Group) applied(index uint64) (p proposal, awaited bool) {
 		g.log.Release(a.index)
 	}
 	return p, awaited
-}
-
-// cut drops the entries that the machine has on disk, except a bounded amount that a follower still lacks.
-func (g *Group) cut() {
-	durable := g.apply.machine.Durable()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	a := &g.apply
-	a.durable = durable
-	g.log.Release(a.index)
-	to, retain := min(durable, a.index, g.state.Commit), g.node.config.RetainBytes
-	if a.sending > 0 || g.ticks < a.pinnedUntil {
-		retain *= pinFactor
-	}
-	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.log.Damaged() {
-		to = keep
-	}
-	// The deputy's backlog is measured in this log, and admit bounds it.
-	if g.lead != nil && g.lead.deputy != 0 {
-		to = min(to, g.lead.deputy)
-	}
-	if term, err := g.log.Term(to); err == nil {
-		g.state.Base, g.state.BaseTerm = to, term
-		g.save()
-	}
 }

@@ -58,6 +58,8 @@ const (
 	stuckLimit = 10 * time.Second
 	// handoverLimit is how long a stopping node waits for others to take over.
 	handoverLimit = 2 * time.Second
+	// maxErasures is how many erasures a group keeps the times of: over an hour's worth.
+	maxErasures = 4096
 	// maxPulls is how many snapshots a node fetches at once.
 	maxPulls = 3
 )

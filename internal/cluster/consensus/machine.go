@@ -11,6 +11,9 @@ type Machine interface {
 	// Durable returns the index up to which all is on the machine's own disk.
 	// Replay starts after it, and the log may be cut to it. It is called often, beside Apply.
 	Durable() uint64
+	// Erased returns the index of the last command that erased something, or 0. The log
+	// before it is then not kept for long, even for a copy that is away. It is called between commands.
+	Erased() uint64
 	// Snapshot returns the state as of a durable index. It runs beside Apply.
 	Snapshot() (index uint64, stream io.ReadCloser, err error)
 	// Close may be called while readers still hold the machine. They must then get an error or a right answer.

@@ -43,6 +43,8 @@ type Config struct {
 	Machines func(group uint32) Machines
 	// RetainBytes of each group's log are kept for a follower that is away.
 	RetainBytes int64
+	// RetainErased is how long after an erasure the log before it may be kept for one.
+	RetainErased time.Duration
 }
 
 // Node is one node's replicas.

@@ -101,6 +101,7 @@ type sink struct{ replica.Machine }
 func (sinks) Open(uint32, string) (replica.Machine, error) { return sink{}, nil }
 func (sink) Apply(uint64, []byte) ([]byte, error)          { return nil, nil }
 func (sink) Durable() uint64                               { return 0 }
+func (sink) Erased() uint64                                { return 0 }
 func (sink) Close() error                                  { return nil }
 
 // BenchmarkIdle gives the cores that 64 nodes use when nothing happens. An operation is one second.

@@ -40,6 +40,7 @@ type Config struct {
 	// Zone names the node's failure domain. A shard's copies spread over zones.
 	Zone string
 	// DeadAfter is how long a node may be silent before its copies are rebuilt elsewhere.
+	// Until then the log is kept for it even if it holds what has been erased.
 	DeadAfter time.Duration
 	// Seed, if set, gives the snapshot that a shard starts from when the
 	// cluster is founded. It must give the same bytes on every founder.

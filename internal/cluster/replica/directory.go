@@ -93,6 +93,8 @@ func (d *directory) Apply(index uint64, command []byte) (taken []byte, err error
 
 func (d *directory) Durable() uint64 { return d.edition.Load().Index }
 
+func (*directory) Erased() uint64 { return 0 }
+
 func (d *directory) Snapshot() (uint64, io.ReadCloser, error) {
 	e := d.edition.Load()
 	return e.Index, io.NopCloser(bytes.NewReader(pack.Marshal(e))), nil

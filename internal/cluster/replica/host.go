@@ -58,6 +58,7 @@ func Start(ctx context.Context, config Config) (_ *Host, err error) {
 	}
 	h.node, err = consensus.Open(consensus.Config{
 		FS: config.FS, Dir: config.Dir, Server: config.Server, Peers: config.Peers, Machines: h.machines, RetainBytes: config.RetainBytes,
+		RetainErased: config.DeadAfter,
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())

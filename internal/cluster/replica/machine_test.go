@@ -93,6 +93,8 @@ func (m *list) Snapshot() (uint64, io.ReadCloser, error) {
 	return m.saved.Index, io.NopCloser(bytes.NewReader(pack.Marshal(m.saved))), nil
 }
 
+func (*list) Erased() uint64 { return 0 }
+
 func (m *list) Close() error { return nil }
 
 func (m *list) items() []string {

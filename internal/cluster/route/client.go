@@ -51,7 +51,8 @@ type Config struct {
 type Client struct {
 	config  Config
 	clock   *skew.Monitor
-	spread  int // gives edges different witnesses
+	spread  int           // gives edges different witnesses
+	stirred chan struct{} // wakes watch when a group comes into use
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -85,6 +86,7 @@ func New(config Config) *Client {
 		config:   config,
 		clock:    skew.NewMonitor(config.Now, func() time.Duration { return time.Since(start) }),
 		changed:  make(chan struct{}),
+		stirred:  make(chan struct{}, 1),
 		contacts: map[string]*contact{},
 		leaders:  map[uint32]*leader{},
 		spread:   rand.IntN(math.MaxInt32),
@@ -188,16 +190,15 @@ func (c *Client) Replicas(shard uint32) []string {
 	defer c.mu.Unlock()
 	addrs := c.rank(shard)
 	if len(addrs) > 0 {
-		c.leader(shard).usedAt = time.Now()
+		c.use(shard)
 	}
 	return addrs
 }
 
-// follow has a group's nodes polled for a while.
 func (c *Client) follow(group uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.leader(group).usedAt = time.Now()
+	c.use(group)
 }
 
 func (c *Client) rank(shard uint32) []string {

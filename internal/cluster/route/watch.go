@@ -68,32 +68,52 @@ func (c *Client) Refresh(addrs ...string) {
 }
 
 func (c *Client) watch() {
-	ticker := time.NewTicker(pollUrgent)
-	defer ticker.Stop()
+	next := time.NewTimer(0)
+	defer next.Stop()
 	for {
-		c.pollRound(time.Now())
 		select {
 		case <-c.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-next.C:
+		case <-c.stirred:
 		}
+		now, every := time.Now(), pollWitness
+		if c.pollRound(now) {
+			every = pollUrgent
+		}
+		// Rounds keep to the wall clock, so that a node wakes once for many polls.
+		next.Reset(every - time.Duration(now.UnixNano())%every)
 	}
 }
 
-func (c *Client) pollRound(now time.Time) {
+// use has a group's nodes polled for a while. It needs mu.
+func (c *Client) use(group uint32) {
+	lead, now := c.leader(group), time.Now()
+	if now.Sub(lead.usedAt) > inUseFor {
+		select {
+		case c.stirred <- struct{}{}:
+		default:
+		}
+	}
+	lead.usedAt = now
+}
+
+// pollRound reports whether there is more to watch than the witnesses.
+func (c *Client) pollRound(now time.Time) (busy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.layout == nil {
 		for _, addr := range c.config.Seeds {
 			c.pollIfDue(addr, now, pollUrgent)
 		}
-		return
+		return true
 	}
 	for number, lead := range c.leaders {
 		group := c.layout.Group(number)
 		if group == nil || now.Sub(lead.usedAt) > inUseFor {
 			continue
 		}
+		busy = true
 		every := pollUrgent
 		if n := c.contacts[lead.addr]; n != nil && !n.suspect(now) && n.health.copyOf(number).Leads {
 			every = pollInUse
@@ -103,6 +123,7 @@ func (c *Client) pollRound(now time.Time) {
 		}
 	}
 	c.pollWitnesses(now)
+	return busy || !c.clock.Trusted()
 }
 
 // pollWitnesses polls the next few live nodes around the ring, and judges the clock by them.

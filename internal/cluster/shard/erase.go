@@ -6,6 +6,9 @@ import (
 	"example.com/freezeframe/internal/pack"
 )
 
+// Erased is the log index of the last erasure. Only the goroutine that applies may ask.
+func (s *Shard) Erased() uint64 { return s.counters.Erased }
+
 func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	h, err := s.byName(c.Lane)
 	if h == nil {
@@ -23,7 +26,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		return result, nil
 	}
 
-	s.changed.purge = true
+	s.changed.purge, s.counters.Erased = true, s.Begun()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Issued verdicts quote names, so they go with any name.

@@ -45,6 +45,8 @@ type counters struct {
 	FrozenUntil int64
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
 	Purge bool
+	// Erased is the log index of the last erasure.
+	Erased uint64
 }
 
 // Shard is one replica.

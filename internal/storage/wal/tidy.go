@@ -70,22 +70,33 @@ func (w *WAL) removeObsolete() {
 	}
 }
 
-// pinned returns the oldest segment if it is worth freeing: because that is cheap, or
-// because a slow group holds it, and with it a log that is mostly waste.
+// Scrub has all that has been cut so far leave the disk, even where that means writing much of the log again.
+// A segment is left to fall empty by itself until it is as old as patience or carryAge.
+func (w *WAL) Scrub(patience time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// A frame that is being written may start one more segment.
+	w.scrubTo, w.scrubAge = w.segments[len(w.segments)-1].number+1, min(patience, carryAge)
+}
+
+// pinned returns the oldest segment in use if it is worth freeing: because that is cheap, because
+// a slow group holds it, and with it a log that is mostly waste, or because it is being scrubbed.
 func (w *WAL) pinned(now time.Time) *segment {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.segments) < 2 || w.segments[0].live == 0 || w.failure != nil || w.backlog.Load() > w.options.SegmentBytes {
+	i := slices.IndexFunc(w.segments, func(s *segment) bool { return s.live > 0 })
+	if i < 0 || i == len(w.segments)-1 || w.failure != nil || w.backlog.Load() > w.options.SegmentBytes {
 		return nil
 	}
 	var live, waste int64
-	for _, s := range w.segments {
+	for _, s := range w.segments[i:] {
 		live, waste = live+s.live, waste+s.held-s.live
 	}
-	oldest := w.segments[0]
+	oldest := w.segments[i]
 	age := now.Sub(oldest.born)
 	cheap := oldest.live < w.options.SegmentBytes/cheapShare && age > segmentAge && waste > 0
-	if cheap || waste > live && (age > carryAge || waste > carrySegments*w.options.SegmentBytes) {
+	scrubbed := oldest.number <= w.scrubTo && age > w.scrubAge
+	if cheap || scrubbed || waste > live && (age > carryAge || waste > carrySegments*w.options.SegmentBytes) {
 		return oldest
 	}
 	return nil

@@ -99,6 +99,9 @@ type WAL struct {
 	seal              bool   // the next frame is written even if empty
 	sealed            bool   // the last frame was empty
 	obsolete          uint64 // the segments up to this number are durably unused
+	// The segments up to scrubTo are freed once they are scrubAge old, whatever is left in them.
+	scrubTo  uint64
+	scrubAge time.Duration
 
 	// Only the writer's.
 	lastNumber uint64
