@@ -102,28 +102,42 @@ func (d *Desk) identify(ctx context.Context, r *ticket.Reading, when *ticket.Whe
 	if err != nil {
 		return nil, err
 	}
+	s := &subject{room: room, id: r.Room, participant: chosen, span: when.Likely(now), zone: now.Location()}
 	var people []ticket.Person
 	if chosen == "" {
 		people, err = find(ctx, room, r)
 	} else {
-		people, err = lookUp(ctx, room, r.Room, chosen)
+		people, err = d.lookUp(ctx, s)
 	}
 	if err != nil {
 		return nil, err
 	}
 	person, span, err := r.Choose(people, when, now)
-	return &subject{room: room, id: r.Room, participant: person.Participant, span: span, zone: now.Location()}, err
+	s.participant, s.span = person.Participant, span
+	return s, err
 }
 
-func lookUp(ctx context.Context, room Room, id, participant string) ([]ticket.Person, error) {
-	answer, err := room.Ask(ctx, &survey.Question{People: []string{participant}})
+// lookUp returns the person that the agent chose. The day is certain only once their stays are known, but it
+// is nearly always the likely one, so the verdict's first round is asked on that.
+func (d *Desk) lookUp(ctx context.Context, s *subject) ([]ticket.Person, error) {
+	var answer *survey.Answer
+	err := checkSpan(s.span, MaxSpan)
+	if err == nil {
+		var guessed *opening
+		if guessed, err = d.begin(ctx, s); err == nil {
+			s.guessed, answer = guessed, guessed.Answer
+		}
+	}
+	if refusal.Is(err, refusal.Invalid) || refusal.Is(err, refusal.TooLarge) || refusal.Is(err, refusal.Expired) {
+		answer, err = s.room.Ask(ctx, &survey.Question{People: []string{s.participant}})
+	}
 	if err != nil {
 		return nil, err
 	}
 	if len(answer.People) == 0 {
-		return nil, unknownParticipant(id, participant)
+		return nil, unknownParticipant(s.id, s.participant)
 	}
-	return gather(answer.People), nil
+	return gather(slices.Clone(answer.People)), nil
 }
 
 // find returns the people who fit the ticket's words best. Near misses cost a search of every name, so they get a round of their own.

@@ -8,6 +8,8 @@ import (
 	"context"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/survey"
 	"example.com/freezeframe/internal/refusal"
@@ -28,15 +30,20 @@ type Room interface {
 	Ask(ctx context.Context, q *survey.Question) (*survey.Answer, error)
 }
 
-// Desk answers questions about rooms. It holds no state, and is safe for concurrent use.
+// Desk answers questions about rooms. No answer depends on an earlier one. It is safe for concurrent use.
 // The errors that a caller can act on are refusals.
 type Desk struct {
 	rooms Rooms
 	now   func() time.Time
+	// stages has, by room, the senders whose reports recent tickets needed.
+	stages *lru.Cache[string, []string]
 }
 
 // New returns a desk. Now is what "yesterday" and "5 minutes ago" count from.
-func New(rooms Rooms, now func() time.Time) *Desk { return &Desk{rooms: rooms, now: now} }
+func New(rooms Rooms, now func() time.Time) *Desk {
+	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
+	return &Desk{rooms: rooms, now: now, stages: stages}
+}
 
 // Options adjust a verdict.
 type Options struct {

@@ -35,7 +35,7 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
-	w := &verdict.Waiting{Until: h.reads.To, Sessions: h.first.Coverage.Awaited}
+	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}

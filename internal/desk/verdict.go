@@ -47,24 +47,48 @@ type subject struct {
 	id, participant string
 	span            clock.Span
 	zone            *time.Location
+	// guessed is a first round that was asked before the span was certain.
+	guessed *opening
 }
+
+func (s *subject) reads() clock.Span { return s.span.Widen(readsBefore, readsAfter) }
 
 func (d *Desk) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.Verdict, err error) {
 	defer contain.Panic("the verdict", &err)
+	first := s.guessed
 	for earlier := 0; ; earlier++ {
-		h := &hearing{subject: s, reads: s.span.Widen(readsBefore, readsAfter), lenient: earlier >= strictHearings}
-		v, err := rules.Judge(rounds(func(q *survey.Question) (*survey.Answer, error) { return h.ask(ctx, q) }),
-			s.participant, s.span, rules.Options{AllWitnesses: opt.AllWitnesses})
-		if errors.Is(err, errLateReports) {
-			continue
+		if first == nil || first.span != s.span || earlier > 0 {
+			if first, err = d.begin(ctx, s); err != nil {
+				return nil, err
+			}
 		}
-		if err != nil {
-			return nil, err
+		v, err := d.hear(ctx, &hearing{subject: s, first: first, lenient: earlier >= strictHearings}, opt)
+		if !errors.Is(err, errLateReports) {
+			return v, err
 		}
-		v.Watermark, v.Reading = d.shownWatermark(h.first.Watermark, h.reads.To), h.reading()
-		h.setStatus(v)
-		return v, nil
 	}
+}
+
+func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verdict, error) {
+	if err := checkKept(h.first.Answer, h.reads()); err != nil {
+		return nil, err
+	}
+	if len(h.first.People) == 0 {
+		return nil, unknownParticipant(h.id, h.participant)
+	}
+	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *survey.Question) (*survey.Answer, error) {
+		if q.Accounts != nil && h.first.Lanes > 1 {
+			d.noteStage(h.id, q.Accounts.Participants)
+		}
+		return h.ask(ctx, q)
+	}}
+	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses})
+	if err != nil {
+		return nil, err
+	}
+	v.Watermark, v.Reading = d.shownWatermark(h.first.Watermark, h.reads().To), h.reading()
+	h.setStatus(v)
+	return v, nil
 }
 
 // hearing is the rounds of one verdict. The room goes on saving reports between them.
@@ -73,38 +97,29 @@ func (d *Desk) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.V
 // it afterwards is late. So if every round also counts the same late reports, all saw the same data.
 type hearing struct {
 	*subject
-	reads clock.Span
-	first *survey.Answer
+	first *opening
 	// lenient lets late reports come between the rounds of a verdict that is revised already.
 	lenient bool
 }
 
-// ask puts the rules' question to the room, with what the status needs riding along.
+// ask puts a later question to the room, and checks that the first round's status still holds.
 func (h *hearing) ask(ctx context.Context, q *survey.Question) (*survey.Answer, error) {
-	q.Late = &h.reads
-	if h.first == nil {
-		q.People = []string{h.participant}
-		q.Coverage = &survey.CoverageQuestion{Ends: h.span, Reads: h.reads, Complainant: h.participant}
-	}
+	reads := h.reads()
+	q.Late = &reads
 	answer, err := h.room.Ask(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkKept(answer, h.reads); err != nil {
+	if err := checkKept(answer, reads); err != nil {
 		return nil, err
 	}
-	switch {
-	case h.first == nil && len(answer.People) == 0:
-		return nil, unknownParticipant(h.id, h.participant)
-	case h.first == nil:
-		h.first = answer
-	case h.closed() && answer.Late != h.first.Late && (!h.lenient || h.first.Late == 0):
+	if h.closed() && answer.Late != h.first.Late && (!h.lenient || h.first.Late == 0) {
 		return nil, errLateReports
 	}
 	return answer, nil
 }
 
-func (h *hearing) closed() bool { return h.first.Watermark >= h.reads.To }
+func (h *hearing) closed() bool { return h.first.Watermark >= h.reads().To }
 
 // rounds is a rules.Room that asks each thing in one round.
 type rounds func(*survey.Question) (*survey.Answer, error)

@@ -46,6 +46,14 @@ type Zone struct {
 
 type date struct{ year, month, day int } // year 0 is the latest that fits
 
+// Likely returns what w means for someone who has been in the room for the last day, or an empty span.
+func (w *When) Likely(now time.Time) clock.Span {
+	if spans := w.spans([]clock.Span{{From: now.UnixMilli() - day, To: now.UnixMilli()}}, now); len(spans) > 0 {
+		return spans[0]
+	}
+	return clock.Span{}
+}
+
 // spans returns the times that w can mean for someone who was in the room during the stays.
 // More than one is an ambiguity. The ticket's time zone is now's.
 func (w *When) spans(stays []clock.Span, now time.Time) []clock.Span {
