@@ -3,6 +3,8 @@ package shard_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 // A node's share of the peak is 375,000 sessions. Far fewer would fit the processor's cache, and flatter the result.
 const (
 	benchSeats   = 200_000
+	benchShards  = 6 // so that none has enough log to seal early, unmeasured
 	benchKeynote = 8000
 	benchSeconds = 30
 	entryParts   = 100
@@ -48,80 +51,109 @@ type benchClient struct {
 	hash   uint64
 }
 
-func applyAndSeal(b *testing.B, perPart int) {
-	s := must(shard.Open(0, b.TempDir(), shard.Options{SealEvery: time.Hour}))
-	defer s.Close()
-	var index uint64
-	apply := func(entry []byte) []byte {
-		index++
-		return must(s.Apply(index, entry))
+// benchShard is a replica, its sessions, and the end of its log.
+type benchShard struct {
+	*shard.Shard
+	index   uint64
+	clients []*benchClient
+}
+
+func (s *benchShard) apply(entry []byte) []byte {
+	s.index++
+	return must(s.Apply(s.index, entry))
+}
+
+// second applies a second's reports and ticks, and returns how many reports there were and the CPU that took.
+func (s *benchShard) second(second, perPart int) (reports int, spent time.Duration) {
+	entries := [][]byte{}
+	for i, c := range s.clients {
+		if (i+second)%perPart == 0 {
+			if len(entries) == 0 || i%(entryParts*perPart) < perPart {
+				entries = append(entries, command.NewReports(nil))
+			}
+			reports += c.send(&entries[len(entries)-1], perPart)
+		}
 	}
-	clients := enrol(apply)
+	began := cpu()
+	for i, entry := range entries {
+		if s.apply(entry); i%(len(entries)/4+1) == 0 {
+			s.apply(tick(start + int64(second*1000+i*1000/len(entries))))
+		}
+	}
+	return reports, cpu() - began
+}
+
+func (s *benchShard) seal(b *testing.B) {
+	flushed := make(chan error)
+	go func(index uint64) { flushed <- s.Flush(b.Context(), index) }(s.index)
+	for {
+		select {
+		case err := <-flushed:
+			if err != nil {
+				b.Fatal(err)
+			}
+			return
+		case <-time.After(100 * time.Millisecond):
+			s.apply(tick(0))
+		}
+	}
+}
+
+func applyAndSeal(b *testing.B, perPart int) {
+	shards := make([]*benchShard, benchShards)
+	for i := range shards {
+		shards[i] = &benchShard{Shard: must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour}))}
+		defer shards[i].Close()
+	}
+	enrol(shards)
 	// The first period fills tables that later ones find ready.
 	for period := range 2 {
 		var applying time.Duration
 		reports := 0
 		for second := period * benchSeconds; second < (period+1)*benchSeconds; second++ {
-			entries := [][]byte{}
-			for i, c := range clients {
-				if (i+second)%perPart == 0 {
-					if len(entries) == 0 || i%(entryParts*perPart) < perPart {
-						entries = append(entries, command.NewReports(nil))
-					}
-					reports += c.send(&entries[len(entries)-1], perPart)
-				}
+			for _, s := range shards {
+				n, spent := s.second(second, perPart)
+				reports, applying = reports+n, applying+spent
 			}
-			began := cpu()
-			for i, entry := range entries {
-				if apply(entry); i%(len(entries)/4+1) == 0 {
-					apply(tick(start + int64(second*1000+i*1000/len(entries))))
-				}
-			}
-			applying += cpu() - began
 		}
+		runtime.GC() // of what making the reports left
 		began := cpu()
-		flushed := make(chan error)
-		go func(index uint64) { flushed <- s.Flush(b.Context(), index) }(index)
-		for waiting := true; waiting; {
-			select {
-			case err := <-flushed:
-				if err != nil {
-					b.Fatal(err)
-				}
-				waiting = false
-			case <-time.After(100 * time.Millisecond):
-				apply(tick(0))
-			}
+		for _, s := range shards {
+			s.seal(b)
 		}
+		sealing := cpu() - began
 		b.ReportMetric(float64(applying)/float64(reports), "apply-ns/report")
-		b.ReportMetric(float64(applying+cpu()-began)/float64(reports), "all-ns/report")
+		b.ReportMetric(float64(sealing)/float64(reports), "seal-ns/report")
+		b.ReportMetric(float64(applying+sealing)/float64(reports), "all-ns/report")
 	}
 }
 
-// enrol registers the mix, and returns its sessions in no order.
-func enrol(apply func([]byte) []byte) (clients []*benchClient) {
+// enrol registers the mix, and gives each shard its sessions in no order.
+func enrol(shards []*benchShard) {
 	m := must(mix.New(mix.Config{Seed: 1, Start: start, Seats: benchSeats, Keynote: benchKeynote}))
 	for i := range m.Rooms() {
 		room := m.Room(i)
 		for first := 0; first < room.Size; first += laneSize {
 			var sessions []report.Session
-			lane := len(clients)
+			s := shards[(i+first/laneSize)%len(shards)]
+			lane := len(s.clients)
 			for seat := first; seat < min(room.Size, first+laneSize); seat++ {
-				clients = append(clients, &benchClient{stream: m.Stream(room.First+seat, 0)})
-				sessions = append(sessions, clients[len(clients)-1].stream.Person.Session)
+				s.clients = append(s.clients, &benchClient{stream: m.Stream(room.First+seat, 0)})
+				sessions = append(sessions, s.clients[len(s.clients)-1].stream.Person.Session)
 			}
 			entry := command.Encode(command.KindRegister, &command.Register{
 				Lane: command.LaneName{Room: room.ID, Number: first / laneSize}, Sessions: sessions, Now: start,
 			})
 			var result command.Result
-			_ = pack.Unmarshal(apply(entry), &result)
+			_ = pack.Unmarshal(s.apply(entry), &result)
 			for j, place := range result.Places {
-				clients[lane+j].at = place.Address
+				s.clients[lane+j].at = place.Address
 			}
 		}
 	}
-	rand.New(rand.NewPCG(1, 1)).Shuffle(len(clients), func(i, j int) { clients[i], clients[j] = clients[j], clients[i] })
-	return clients
+	for _, s := range shards {
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.clients), reflect.Swapper(s.clients))
+	}
 }
 
 var (

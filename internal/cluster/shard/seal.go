@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"time"
 
 	"example.com/freezeframe/internal/core/lane"
@@ -93,13 +94,14 @@ func (w *blockWriter) write(commit *history.Commit, id uint64, stretch *lane.Str
 			return err
 		}
 	}
-	add := func(r *lane.Saved) {
-		w.records = append(w.records, history.Record{Layout: r.Layout, Row: r.Row, Late: r.Late, Loose: r.Loose, At: r.At})
-	}
 	return commit.AddBlock(id, stretch.Ends(), func(yield func(history.Series) bool) {
-		for slot := range stretch.Slots() {
-			w.records = w.records[:0]
-			if stretch.Each(slot, add); len(w.records) > 0 && !yield(history.Series{Slot: slot, Records: w.records}) {
+		for slot, series := range stretch.Sessions() {
+			w.records = slices.Grow(w.records[:0], len(series))[:len(series)]
+			for i := range series {
+				from, to := &series[i], &w.records[i]
+				to.Layout, to.Row, to.Late, to.Loose, to.At = from.Layout, from.Row, from.Late, from.Loose, from.At
+			}
+			if !yield(history.Series{Slot: slot, Records: w.records}) {
 				return
 			}
 			if w.coded += len(w.records); w.coded >= yieldReports {
