@@ -49,32 +49,43 @@ type replica struct {
 // tap sees each report once, on the goroutine of its shard.
 type tap func(shard int, c *client, a *arrival)
 
-// fill returns replicas that have taken the feed's first seconds.
+// fill returns replicas that have taken the feed's first seconds, and take no more.
 func fill(dir string, f *feed, seconds, nodes, shards, laneSize int, see tap) (*replicas, error) {
+	r, err := fillLive(dir, f, seconds, nodes, shards, laneSize, see)
+	for _, s := range r.shards {
+		s.clients = nil // or the collector would charge the generator's memory to our side
+	}
+	return r, err
+}
+
+// fillLive is fill for replicas that go on with the feed.
+func fillLive(dir string, f *feed, seconds, nodes, shards, laneSize int, see tap) (*replicas, error) {
 	r := &replicas{dir: dir, nodes: nodes, laneSize: laneSize, rooms: map[string]command.Room{}, now: opening}
 	for range shards {
 		r.shards = append(r.shards, &replica{})
 	}
 	err := r.restart()
-	for second := 1; second <= seconds && err == nil; second++ {
-		if err = r.register(f.joining(r.now + 1000)); err != nil {
-			break
-		}
-		r.now += 1000
-		err = r.each(func(id int, s *replica) error {
-			if err := s.take(id, r.now, see); err != nil || second%sealSeconds != sealPhase {
-				return err
-			}
-			return s.seal(r.now)
-		})
-	}
-	for _, s := range r.shards {
-		s.clients = nil // or the collector would charge the generator's memory to our side
+	for second := 0; second < seconds && err == nil; second++ {
+		err = r.advance(f, see)
 	}
 	if err != nil {
 		r.close()
 	}
 	return r, err
+}
+
+// advance takes the feed's next second.
+func (r *replicas) advance(f *feed, see tap) error {
+	if err := r.register(f.joining(r.now + 1000)); err != nil {
+		return err
+	}
+	r.now += 1000
+	return r.each(func(id int, s *replica) error {
+		if err := s.take(id, r.now, see); err != nil || (r.now-opening)/1000%sealSeconds != sealPhase {
+			return err
+		}
+		return s.seal(r.now)
+	})
 }
 
 func (r *replicas) each(do func(id int, s *replica) error) error {

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/survey"
+	"example.com/freezeframe/internal/core/verdict"
+	"example.com/freezeframe/internal/desk"
+	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sim/mix"
+	"example.com/freezeframe/internal/sim/world"
+)
+
+const (
+	// A storm lasts for one period of sealing. Fewer tickets than at the peak leave less to gain from a cache.
+	stormSeconds          = sealSeconds
+	stormTicketsPerSecond = 20
+	// As in the load generator, a live ticket ends liveLagMs ago, one in two is live, and one in three is typed.
+	liveLagMs = 2000
+)
+
+// storm asks the load generator's tickets of a keynote that goes on reporting, one at a time, and notes each round's CPU.
+type storm struct {
+	*replicas
+	rounds   map[string][]time.Duration
+	findings xxhash.Digest
+}
+
+func timeStorm(dir string, t *table) error {
+	f, err := newFeed(*viewers, *viewers)
+	if err != nil {
+		return err
+	}
+	r, err := fillLive(dir, f, ticketSeconds, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	s := &storm{replicas: r, rounds: map[string][]time.Duration{}}
+	s.findings.Reset()
+	var cpu time.Duration
+	for second := range int64(stormSeconds) {
+		if err := r.advance(f, nil); err != nil {
+			return err
+		}
+		tickets := make([]mix.Ticket, stormTicketsPerSecond)
+		for i := range tickets {
+			tickets[i] = f.Ticket(second*stormTicketsPerSecond+int64(i), world.Span{To: r.now - liveLagMs})
+		}
+		took, err := measure("storm", func() error { return s.askAll(tickets) })
+		if err != nil {
+			return err
+		}
+		cpu += took.cpu
+	}
+	const asked = stormSeconds * stormTicketsPerSecond
+	t.note("Storm of %d tickets on %d viewers: %.2f ms of CPU each. The findings hash to %016x.", asked, *viewers, ms(cpu)/asked, s.findings.Sum64())
+	for _, kind := range slices.Sorted(maps.Keys(s.rounds)) {
+		each := slices.Sorted(slices.Values(s.rounds[kind]))
+		var sum time.Duration
+		for _, took := range each {
+			sum += took
+		}
+		t.note("%s: %d rounds, %.2f ms a ticket; a round takes %.2f ms at the median and %.2f at p99.",
+			kind, len(each), ms(sum)/asked, ms(median(each)), ms(each[len(each)*99/100]))
+	}
+	return nil
+}
+
+func (s *storm) askAll(tickets []mix.Ticket) error {
+	for n, t := range tickets {
+		v, err := s.ask(n, t)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(&s.findings, v.Rule, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Witnesses, v.Coverage, v.Sentence)
+	}
+	return nil
+}
+
+func (s *storm) ask(n int, t mix.Ticket) (*verdict.Verdict, error) {
+	ctx, d := context.Background(), desk.New(s, func() time.Time { return time.UnixMilli(s.now) })
+	if now := s.now - liveLagMs; n%2 == 0 && t.Person.Leaves > now {
+		t.From, t.To = t.From+now-t.To, now
+	}
+	if n%3 != 0 {
+		return d.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, desk.Options{})
+	}
+	minute := time.UnixMilli(max((t.From+t.To)/2, t.Person.JoinedAt)).UTC().Format("15:04")
+	text := fmt.Sprintf("%s, room %s, around %s", t.Person.Name, t.Room, minute)
+	v, err := d.Ask(ctx, text, "UTC", desk.Options{})
+	if refusal.Is(err, refusal.Ambiguous) {
+		return d.Ask(ctx, text, "UTC", desk.Options{Participant: t.Participant})
+	}
+	return v, err
+}
+
+func (s *storm) Open(ctx context.Context, id string) (desk.Room, error) {
+	opened, err := s.replicas.Open(ctx, id)
+	return &timedRoom{opened, s}, err
+}
+
+type timedRoom struct {
+	desk.Room
+	storm *storm
+}
+
+func (r *timedRoom) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, error) {
+	before := processCPU()
+	answer, err := r.Room.Ask(ctx, q)
+	kind := kindOf(q)
+	r.storm.rounds[kind] = append(r.storm.rounds[kind], processCPU()-before)
+	return answer, err
+}
+
+func kindOf(q *survey.Question) string {
+	var parts []string
+	for part, asked := range map[string]bool{
+		"names": q.Find != nil, "coverage": q.Coverage != nil, "accounts": q.Accounts != nil,
+		"crowd": q.Windows != nil && len(q.Windows.Probes) > 0, "grid": q.Windows != nil && len(q.Windows.Grids) > 0,
+	} {
+		if asked {
+			parts = append(parts, part)
+		}
+	}
+	slices.Sort(parts)
+	return "Round of " + strings.Join(parts, " and ")
+}
