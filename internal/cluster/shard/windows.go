@@ -16,6 +16,8 @@ type WindowCache struct {
 	mu           sync.Mutex
 	sets         *simplelru.LRU[cacheKey, cachedSet]
 	bytes, limit int
+	// polls holds what probes made of those sets.
+	polls *window.Memo
 }
 
 // blockKey names the open store and not the shard, as a rebuilt replica has other blocks under the same indexes.
@@ -40,7 +42,8 @@ type cachedSet struct {
 
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
-	c := &WindowCache{limit: limit}
+	const pollsShare = 4
+	c := &WindowCache{limit: limit - limit/pollsShare, polls: window.NewMemo(limit / pollsShare)}
 	c.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ cacheKey, gone cachedSet) { c.bytes -= gone.bytes })
 	return c
 }
@@ -65,6 +68,7 @@ func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 }
 
 func (c *WindowCache) put(key blockKey, set *window.Set) {
+	c.polls.Adopt(set)
 	c.add(wholeKey(key), cachedSet{set, &set.Counts, set.Bytes()})
 }
 

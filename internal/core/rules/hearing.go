@@ -64,7 +64,7 @@ func (q *inquiry) probeFor(lead *strand, strands []*strand) window.Probe {
 		core.To = core.From + probeMs
 	}
 	p := window.Probe{
-		Ruler: window.NewRuler(core.Widen(leadMs+lead.errMs, trailMs+lead.errMs).Intersect(limits)),
+		Ruler: window.NewRuler(core, leadMs+lead.errMs, trailMs+lead.errMs, limits),
 		Until: reads.To, Near: lead.link.relay,
 	}
 	for _, span := range lead.core {
@@ -74,7 +74,7 @@ func (q *inquiry) probeFor(lead *strand, strands []*strand) window.Probe {
 	p.Need = (p.Core.Len() + 1) / 2
 	if lead.coarse {
 		// The loss was somewhere in a long report.
-		p.Ruler = window.NewRuler(lead.reported().Intersect(limits))
+		p.Ruler = window.NewRuler(lead.reported(), 0, 0, limits)
 		p.Core, p.Slack = p.Ruler.Ticks(p.Ruler.Span), int(lead.errMs>>p.Ruler.Shift)
 		p.Need = max(1, min(p.Core.Len()/2, int(lead.worstMs/2>>p.Ruler.Shift)))
 	} else if core.From == lead.core[0].From {
@@ -82,9 +82,10 @@ func (q *inquiry) probeFor(lead *strand, strands []*strand) window.Probe {
 		if lead.outage {
 			opening = max(crispOpeningMs, lead.darkBy-core.From)
 		}
-		p.Opening = p.Ruler.Ticks(clock.Span{From: core.From, To: min(core.To, core.From+opening)}) & p.Core
+		// Both are measured from the middle of a tick, so that a storm's tickets ask the same few questions.
+		p.Opening = p.Ruler.Ticks(clock.Span{From: core.From, To: p.Ruler.Middle(core.From) + opening}) & p.Core
 		// Trouble before the episode sets a witness apart only if the viewer had none then.
-		before := clock.Span{From: p.Ruler.Span.From, To: lead.span.From - leadGapMs - lead.errMs - 1<<p.Ruler.Shift}
+		before := clock.Span{From: p.Ruler.Span.From, To: p.Ruler.Middle(lead.span.From) - leadGapMs - lead.errMs - 1<<p.Ruler.Shift}
 		if lead.part != entire || touched(lead.viewings, func(b *beat) bool { return b.sign >= symptom.Lossy }).overlap(before) == 0 {
 			p.Lead = p.Ruler.Ticks(before)
 		}

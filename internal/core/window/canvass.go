@@ -3,7 +3,6 @@ package window
 import (
 	"math/bits"
 	"slices"
-	"sort"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/roster"
@@ -11,354 +10,203 @@ import (
 	"example.com/freezeframe/internal/core/verdict"
 )
 
-// canvass answers a probe by going through a lane's sessions one at a time.
+// canvass answers a probe in two steps. It polls the whole lane in a way that does not depend on who asks, or finds
+// that poll in a Memo. Then it amends the poll for the few sessions that are special to this probe, or of which
+// the lane has heard more since: it counts each out as the poll saw it, and in again as it is.
 type canvass struct {
 	*Probe
-	roster   *roster.Roster
-	ends     clock.Span
-	dossiers *dossiers
-	answer   ProbeAnswer
+	roster *roster.Roster
 	// whole is all the ruler's ticks, and aftermath those well after the episode.
 	whole, aftermath Ticks
 	keyFrameTicks    int
-	// spared is the fate of a session that reported throughout, and has no sign on a sender's tracks.
-	spared Fate
 
-	tracks    map[Stream]*track
-	senders   map[string]*sender
-	relays    map[string]*relay
-	shapes    map[string]*view
-	trackList []*track
-	viewList  []*view
-	sources   map[Source]bool
+	senders  []string
+	tracks   int
+	relays   map[string]*relay
+	diets    map[string]*diet
+	lastDiet struct {
+		of    *translation
+		shape *shape
+		diet  *diet
+	}
+	dossiers *dossiers
 
-	// common and key are room to look a shape up in.
-	common shape
-	key    []byte
+	// weight is 1 while sessions are counted in, and -1 while they are counted out.
+	weight int32
+	// personal says that sessions are seen as this probe sees them, and not as a poll does.
+	personal bool
 
-	// What is known of the session at hand.
-	visit   uint32
-	views   []sighting
-	present []*sender
-	hosts   []*relay
+	// What has been counted, beside the relays' and views' counts.
+	onsets  Histogram
+	sum     verdict.WitnessSum
+	sources []sending
+	lonely  []uint32
 }
 
-type sighting struct {
-	view  *view
-	ticks Ticks
-}
+// amendedShare is the part of a lane, one in so many, beyond which amending a poll costs more than a new one.
+const amendedShare = 8
 
 func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
-	c := canvass{
-		Probe: p, roster: r, ends: p.reads(), answer: ProbeAnswer{Limit: max(0, p.Witnesses)},
-		tracks: map[Stream]*track{}, senders: map[string]*sender{}, relays: map[string]*relay{},
-		shapes: map[string]*view{}, sources: map[Source]bool{},
-	}
 	if p.Core == 0 {
-		return c.answer
-	}
-	c.dossiers = newDossiers(r.Len())
-	defer c.dossiers.release()
-	for _, s := range within(sets, c.ends) {
-		c.gather(s)
+		return ProbeAnswer{Limit: max(0, p.Witnesses)}
 	}
 	const settleMs = 3000
-	c.whole = p.Ruler.Ticks(p.Ruler.Span)
-	c.spared = p.fate(&traces{watched: c.whole})
-	c.keyFrameTicks = 1 + symptom.KeyFrameMs>>p.Ruler.Shift
-	c.aftermath = p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To})
-	const skipped, named, compared, affected = 1, 2, 4, 8
-	notes := make([]uint8, r.Len())
-	for _, participant := range p.Named {
-		for _, slot := range r.Of(participant) {
-			notes[slot] = named
-		}
+	c := &canvass{
+		Probe: p, roster: r, relays: map[string]*relay{}, diets: map[string]*diet{},
+		whole: p.Ruler.Ticks(p.Ruler.Span), keyFrameTicks: 1 + symptom.KeyFrameMs>>p.Ruler.Shift,
+		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
 	}
-	if slot, here := r.Slot(p.Skip); here {
-		notes[slot] = skipped
+	sets = p.setsOf(sets)
+	all := c.cursors(c.translate(sets))
+	c.dossiers = newDossiers(c.tracks)
+	defer c.dossiers.release()
+
+	polled, memo := all, memoOf(sets)
+	news := slotsWithNews(all, memo, r.Len()/amendedShare)
+	if news == nil {
+		memo = nil
+	} else {
+		polled = slices.DeleteFunc(slices.Clone(all), func(k cursor) bool { return k.of.memo != memo })
 	}
-	for slot, note := range notes {
-		if note == skipped {
-			continue
-		}
-		if isCompared, isAffected := c.session(uint32(slot), note == named); isCompared {
-			c.answer.Sum.Add(r.Hash(uint32(slot)), isAffected)
-			notes[slot] |= compared
-			if isAffected {
-				notes[slot] |= affected
+	crowd := memo.poll(p, sets, func() *poll { return c.pollAll(polled) })
+	return c.amend(crowd, polled, all, news)
+}
+
+// setsOf returns the sets that may tell of the ruler's time.
+func (p *Probe) setsOf(sets []*Set) []*Set {
+	return slices.DeleteFunc(within(sets, p.reads()), func(s *Set) bool { return !s.told.Overlaps(p.Ruler.Span) })
+}
+
+// slotsWithNews lists the sessions of which the sets outside a memo tell. It is nil if there is no memo, or they are too many.
+func slotsWithNews(cursors []cursor, memo *Memo, most int) []uint32 {
+	if memo == nil {
+		return nil
+	}
+	slots := []uint32{}
+	for _, k := range cursors {
+		for i := 0; k.of.memo != memo && i < len(k.rest); i++ {
+			if i == 0 || k.rest[i].slot != k.rest[i-1].slot {
+				slots = append(slots, k.rest[i].slot)
+			}
+			if len(slots) > most {
+				return nil
 			}
 		}
 	}
-	for _, slot := range r.ByID() {
-		note, listed := notes[slot], len(c.answer.Witnesses) < c.answer.Limit
-		if note&compared == 0 || !listed && note&named == 0 {
-			continue
-		}
-		s := r.Session(slot)
-		w := verdict.Witness{Session: s.ID, Participant: s.Participant, Affected: note&affected != 0}
-		if listed {
-			c.answer.Witnesses = append(c.answer.Witnesses, w)
-		}
-		if note&named != 0 {
-			c.answer.Named = append(c.answer.Named, w)
-		}
-	}
-	return c.finish()
+	return slots
 }
 
-// session counts one session.
-func (c *canvass) session(slot uint32, named bool) (compared, affected bool) {
-	c.visit++
-	file := c.dossiers.files[slot]
-	watched := c.sight(file.sightings)
-	if watched&c.Core == 0 {
-		return false, false
-	}
-	if v := c.views[0].view; len(c.views) == 1 && file.marks == 0 && !named && !v.sends && watched == c.whole {
-		return c.countUntroubled(v), false
-	}
-
-	c.trace(file.marks)
-	at, stay, moved := c.locate()
-	by := ""
-	if named {
-		by = c.roster.Session(slot).Participant
-	}
-	c.present = c.present[:0]
-	for _, s := range c.views {
-		if s.view.sends && s.view.relay == at {
-			c.sources[Source{c.roster.Session(slot).Participant, at.Relay}] = true
-		}
-		for _, t := range s.view.tracks {
-			c.enter(t, s.ticks)
-		}
-	}
-	var onset, hit Ticks
-	var traces traces
-	for _, s := range c.present {
-		lost := c.join(s, watched, &traces)
-		if moved {
-			// Whoever got away sooner was hit for less long, by the same fault.
-			traces.watched &= stay
-		}
-		fate := c.spared
-		if traces.watched != c.whole || traces.heavy|traces.light != 0 {
-			fate = c.fate(&traces)
-		}
-		if fate == unseen {
-			if !lost && (traces.quiet&c.Core).Len() >= c.Need {
-				s.count(at, by).Silent++
+// pollAll counts every session.
+func (c *canvass) pollAll(cursors []cursor) *poll {
+	cursors, c.weight = slices.Clone(cursors), 1
+	d, standings, judged := c.dossiers, make([]standing, c.roster.Len()), 0
+	for first := 0; first < len(standings); first += len(d.files) {
+		batch := standings[first:min(len(standings), first+len(d.files))]
+		c.gather(cursors, uint32(first), uint32(first+len(batch)))
+		for i := range batch {
+			switch f := &d.files[i]; {
+			case f.view == nil:
+			case f.marked == 0 && f.next == 0 && f.ticks == c.whole && !f.view.sends:
+				if f.view.untroubled++; f.view.compared {
+					batch[i] = spared
+				}
+			default:
+				batch[i] = c.judge(uint32(i), "")
+				judged++
 			}
+		}
+	}
+	var sum verdict.WitnessSum
+	for slot, found := range standings {
+		if found != leftOut {
+			sum.Add(c.roster.Hash(uint32(slot)), found == affected)
+		}
+	}
+	c.sum = sum
+	crowd := c.drain()
+	crowd.standings, crowd.judged = standings, judged
+	return crowd
+}
+
+// amend turns a poll of some cursors into the probe's answer on all of them.
+func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeAnswer {
+	var named []uint32
+	for _, participant := range c.Named {
+		named = append(named, c.roster.Of(participant)...)
+	}
+	slices.Sort(named)
+	slots := slices.Concat(news, crowd.lonely, named)
+	skip, skipped := c.roster.Slot(c.Skip)
+	if skipped {
+		slots = append(slots, skip)
+	}
+	slices.Sort(slots)
+	slots = slices.DeleteFunc(slices.Compact(slots), func(slot uint32) bool { return int(slot) >= c.roster.Len() })
+
+	standings := make([]standing, c.roster.Len())
+	copy(standings, crowd.standings)
+	polled, c.weight = slices.Clone(polled), -1
+	var out verdict.WitnessSum
+	for _, slot := range slots {
+		c.gather(polled, slot, slot+1)
+		if found := c.judge(0, ""); found != leftOut {
+			out.Add(c.roster.Hash(slot), found == affected)
+		}
+		standings[slot] = leftOut
+	}
+	a := ProbeAnswer{Limit: max(0, c.Witnesses)}
+	c.weight, c.personal, c.sum = 1, true, verdict.WitnessSum{-out[0], -out[1]}
+	for _, slot := range slots {
+		if skipped && slot == skip {
 			continue
 		}
-		outcome := s.count(at, by)
-		outcome.Fates[fate]++
-		// Over a long episode, nearly everybody loses a stray packet at some time.
-		if hit := (traces.heavy | traces.light) & c.Core; fate >= Grazed && 4*(traces.starved&hit).Len() >= max(1, hit.Len()) {
-			outcome.Starved++
+		by := ""
+		if _, is := slices.BinarySearch(named, slot); is {
+			by = c.roster.Session(slot).Participant
 		}
-		if lost {
-			compared, hit = true, hit|traces.heavy
-		}
-		if lost && fate >= Later {
-			affected = true
-			onset |= traces.sharp
-		}
-	}
-	if compared {
-		at.Compared++
-		countHit(&c.answer.All, hit)
-		if at.Relay == c.Near {
-			countHit(&c.answer.Near, hit)
-		}
-	}
-	if affected {
-		at.Affected++
-		if moved {
-			at.Moved++
-		} else if stay&c.aftermath != 0 {
-			at.Stayed++
-		}
-		if onset != 0 {
-			c.answer.Onsets[onset.First()]++
-		}
-	}
-	return compared, affected
-}
-
-// sight fills c.views, and returns when the session reported at all.
-func (c *canvass) sight(head uint32) (watched Ticks) {
-	c.views = c.views[:0]
-	for head != 0 {
-		n := &c.dossiers.notes[head-1]
-		c.views, watched, head = append(c.views, sighting{c.viewList[n.id], n.ticks}), watched|n.ticks, n.next
-	}
-	return watched
-}
-
-// trace notes the session's signs on its tracks.
-func (c *canvass) trace(head uint32) {
-	for head != 0 {
-		mark := &c.dossiers.notes[head-1]
-		t, sign := c.trackList[mark.id], mark.traits.sign()
-		ticks := mark.ticks &^ t.idle
-		t.begin(c.visit)
-		head = mark.next
-		switch {
-		case sign == symptom.Quiet && !t.vouched:
-			t.quiet |= ticks
+		c.gather(all, slot, slot+1)
+		if standings[slot] = c.judge(0, by); standings[slot] == leftOut {
 			continue
-		case sign == symptom.Light:
-			t.light |= ticks
-		case mark.traits&vague == 0:
-			t.sharp |= ticks
-			fallthrough
-		default:
-			t.heavy |= ticks
 		}
-		if mark.traits&starved != 0 {
-			t.starved |= ticks
+		if c.sum.Add(c.roster.Hash(slot), standings[slot] == affected); by != "" {
+			a.Named = append(a.Named, c.witness(slot, standings[slot]))
 		}
 	}
-}
-
-// countHit notes only where each run of ticks starts and ends. finish sums the changes up.
-func countHit(h *Histogram, hit Ticks) {
-	change := int32(1)
-	for edges := hit ^ hit<<1; edges != 0; edges &= edges - 1 {
-		h[edges.First()] += change
-		change = -change
-	}
-}
-
-func (t *track) begin(visit uint32) {
-	if t.visit != visit {
-		t.visit, t.traces = visit, traces{}
-	}
-}
-
-func (c *canvass) enter(t *track, ticks Ticks) {
-	t.begin(c.visit)
-	s := t.sender
-	if s.visit != c.visit {
-		s.visit, s.tracks = c.visit, s.tracks[:0]
-		c.present = append(c.present, s)
-	}
-	if t.watched == 0 {
-		s.tracks = append(s.tracks, t)
-	}
-	t.watched |= ticks
-}
-
-// join joins the tracks by which the session at hand judges a sender. Lost says that they are among the probe's.
-func (c *canvass) join(s *sender, reported Ticks, all *traces) (lost bool) {
-	*all = traces{}
-	all.unsent = c.whole
-	best := unrelated
-	for _, t := range s.tracks {
-		if t.watched&c.Core != 0 {
-			best = max(best, t.match)
-		}
-	}
-	for _, t := range s.tracks {
-		// A sibling track says nothing of the lost one: audio survives much that video does not.
-		if t.match == best && best != sibling {
-			watched := t.watched
-			if away := reported &^ watched; away != 0 && t.picture {
-				// A picture that was paused or hidden stands still until its next key frame.
-				watched &^= away.prolong(c.keyFrameTicks)
-			}
-			all.watched |= watched &^ (t.quiet | t.idle)
-			all.unsent &= t.idle
-			all.quiet |= t.quiet & watched
-			all.light |= t.light & watched
-			all.heavy |= t.heavy & watched
-			all.sharp |= t.sharp & watched
-			all.starved |= t.starved & watched
-		}
-	}
-	return best >= sameKind
-}
-
-// locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
-func (c *canvass) locate() (at *relay, stay Ticks, moved bool) {
-	if len(c.views) == 1 {
-		return c.views[0].view.relay, c.views[0].ticks, false
-	}
-	c.hosts = c.hosts[:0]
-	for _, s := range c.views {
-		r := s.view.relay
-		if r.visit != c.visit {
-			r.visit, r.watched = c.visit, 0
-			c.hosts = append(c.hosts, r)
-		}
-		r.watched |= s.ticks
-	}
-	// A report names the relay at its end, so look a little before the episode.
-	const lookBackMs = 1000
-	since := ^Ticks(0) << max(0, c.Core.First()-lookBackMs>>c.Ruler.Shift-c.Slack)
-	at = slices.MinFunc(c.hosts, func(a, b *relay) int {
-		if order := (a.watched & since).First() - (b.watched & since).First(); order != 0 {
-			return order
-		}
-		return compareTurnouts(&a.Turnout, &b.Turnout)
-	})
-	return at, at.watched, slices.ContainsFunc(c.hosts, func(r *relay) bool { return r.Relay != "" && r.watched > at.watched })
-}
-
-func (c *canvass) finish() ProbeAnswer {
-	for _, v := range c.viewList {
-		for _, outcome := range v.clean {
-			outcome.Fates[Clean] += v.untroubled
-		}
-		if v.compared {
-			v.relay.Compared += v.untroubled
-		}
-	}
-	a := c.answer
-	for tick := 1; tick < len(a.All); tick++ {
-		a.All[tick] += a.All[tick-1]
-		a.Near[tick] += a.Near[tick-1]
-	}
-	for _, s := range c.senders {
-		for _, outcome := range s.outcomes {
-			a.Outcomes = append(a.Outcomes, *outcome)
-		}
-	}
-	for _, r := range c.relays {
-		if r.Compared > 0 {
-			a.Turnouts = append(a.Turnouts, r.Turnout)
-		}
-	}
-	for source := range c.sources {
-		a.Sources = append(a.Sources, source)
-	}
-	sortBy(a.Outcomes, compareOutcomes)
-	sortBy(a.Turnouts, compareTurnouts)
-	sortBy(a.Sources, compareSources)
+	sortBy(a.Named, compareWitnesses)
+	a.Witnesses = c.firstWitnesses(standings, a.Limit)
+	amended := c.drain()
+	a.count(crowd, c.Near)
+	a.count(amended, c.Near)
+	a.dropEmpty()
+	a.Sources = c.sourcesOf(append(amended.sources, crowd.sourcesBeside(slots)...))
 	return a
 }
 
-// countUntroubled counts a session that had one shape throughout and no sign. Only the first needs judging.
-func (c *canvass) countUntroubled(v *view) (compared bool) {
-	if v.untroubled++; v.untroubled > 1 {
-		return v.compared
-	}
-	c.present = c.present[:0]
-	for _, t := range v.tracks {
-		c.enter(t, c.whole)
-	}
-	for _, s := range c.present {
-		var traces traces
-		if lost := c.join(s, c.whole, &traces); c.fate(&traces) == Clean {
-			v.clean = append(v.clean, s.count(v.relay, ""))
-			v.compared = v.compared || lost
-		}
-	}
-	return v.compared
+func (c *canvass) witness(slot uint32, found standing) verdict.Witness {
+	s := c.roster.Session(slot)
+	return verdict.Witness{Session: s.ID, Participant: s.Participant, Affected: found == affected}
 }
 
-func sortBy[T any](list []T, compare func(a, b *T) int) {
-	// Pointers to copies would move each one to the heap.
-	sort.Slice(list, func(i, j int) bool { return compare(&list[i], &list[j]) < 0 })
+func (c *canvass) firstWitnesses(standings []standing, limit int) []verdict.Witness {
+	if limit == 0 {
+		return nil
+	}
+	first := make([]verdict.Witness, 0, min(limit, len(standings)))
+	for _, slot := range c.roster.ByID() {
+		if standings[slot] == leftOut {
+			continue
+		}
+		if first = append(first, c.witness(slot, standings[slot])); len(first) == limit {
+			break
+		}
+	}
+	return first
+}
+
+func (c *canvass) sourcesOf(all []sending) (sources []Source) {
+	for _, s := range all {
+		sources = append(sources, Source{c.roster.Session(s.slot).Participant, s.relay})
+	}
+	sortBy(sources, compareSources)
+	return slices.Compact(sources)
 }

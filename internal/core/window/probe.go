@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"math/bits"
+	"strings"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/verdict"
@@ -40,11 +41,26 @@ type Ruler struct {
 	Shift uint8
 }
 
-// NewRuler returns the finest ruler that holds the span.
-func NewRuler(span clock.Span) Ruler {
+// NewRuler returns the finest ruler that holds a span and a margin on either side, as far as the limits allow.
+// Its ticks are counted from 1970, and its margins from the span's ticks, so that people who were hit together
+// mostly have the same ruler.
+func NewRuler(span clock.Span, beforeMs, afterMs int64, limits clock.Span) Ruler {
 	const finest = 7
-	return Ruler{Span: span, Shift: uint8(max(finest, bits.Len64(uint64(max(0, span.Length()-1)>>6))))}
+	for r := (Ruler{Shift: finest}); ; r.Shift++ {
+		ticks := func(ms int64) int64 { return r.round(ms + r.tickMs()/2) }
+		r.Span = clock.Span{From: r.round(span.From), To: r.round(span.To-1) + r.tickMs()}
+		if r.Span = r.Span.Widen(ticks(beforeMs), ticks(afterMs)).Intersect(limits); r.Span.Length() <= 64*r.tickMs() {
+			return r
+		}
+	}
 }
+
+func (r *Ruler) tickMs() int64 { return 1 << r.Shift }
+
+func (r *Ruler) round(ms int64) int64 { return ms &^ (r.tickMs() - 1) }
+
+// Middle returns the middle of the tick that holds a time.
+func (r *Ruler) Middle(ms int64) int64 { return r.round(ms) + r.tickMs()/2 }
 
 // Ticks returns the ticks that the span overlaps.
 func (r *Ruler) Ticks(span clock.Span) Ticks {
@@ -52,7 +68,7 @@ func (r *Ruler) Ticks(span clock.Span) Ticks {
 	if from >= to {
 		return 0
 	}
-	return (Ticks(2)<<uint64((to-1)>>r.Shift) - 1) &^ (Ticks(1)<<uint64(from>>r.Shift) - 1)
+	return Ticks(2)<<((to-1)>>(r.Shift&63)&63) - Ticks(1)<<(from>>(r.Shift&63)&63)
 }
 
 // Time is when a tick starts.
@@ -119,7 +135,6 @@ const (
 
 // Outcome counts the fates of one sender's viewers on one relay.
 type Outcome struct {
-	_           struct{} `cbor:",toarray"`
 	From, Relay string
 	// By is set if the outcome is that of one named participant.
 	By    string
@@ -130,9 +145,16 @@ type Outcome struct {
 	Silent int
 }
 
+func (o *Outcome) add(other *Outcome) {
+	for fate, n := range &other.Fates {
+		o.Fates[fate] += n
+	}
+	o.Starved += other.Starved
+	o.Silent += other.Silent
+}
+
 // Turnout counts the sessions on one relay that were compared on the probe's streams.
 type Turnout struct {
-	_                  struct{} `cbor:",toarray"`
 	Relay              string
 	Compared, Affected int
 	// Of the affected sessions, Moved ended up on another relay and Stayed were still on this one well after.
@@ -147,6 +169,8 @@ func (t Turnout) Plus(o Turnout) Turnout {
 	t.Stayed += o.Stayed
 	return t
 }
+
+func (t *Turnout) add(other *Turnout) { *t = t.Plus(*other) }
 
 // Source is a participant who was sending through a relay.
 type Source struct{ Participant, Relay string }
@@ -172,33 +196,30 @@ type ProbeAnswer struct {
 }
 
 func compareOutcomes(a, b *Outcome) int {
-	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.By, b.By))
+	if order := strings.Compare(a.From, b.From); order != 0 {
+		return order
+	}
+	if order := strings.Compare(a.Relay, b.Relay); order != 0 {
+		return order
+	}
+	return strings.Compare(a.By, b.By)
 }
 
-func compareTurnouts(a, b *Turnout) int { return cmp.Compare(a.Relay, b.Relay) }
+func compareTurnouts(a, b *Turnout) int { return strings.Compare(a.Relay, b.Relay) }
 
 func compareSources(a, b *Source) int {
 	return cmp.Or(cmp.Compare(a.Participant, b.Participant), cmp.Compare(a.Relay, b.Relay))
 }
 
-func compareWitnesses(a, b *verdict.Witness) int { return cmp.Compare(a.Session, b.Session) }
+func compareWitnesses(a, b *verdict.Witness) int { return strings.Compare(a.Session, b.Session) }
 
 func (a *ProbeAnswer) merge(b *ProbeAnswer) {
-	a.Outcomes = mergeSorted(a.Outcomes, b.Outcomes, compareOutcomes, func(a, b Outcome) Outcome {
-		for fate, n := range b.Fates {
-			a.Fates[fate] += n
-		}
-		a.Starved += b.Starved
-		a.Silent += b.Silent
-		return a
-	})
-	a.Turnouts = mergeSorted(a.Turnouts, b.Turnouts, compareTurnouts, Turnout.Plus)
+	a.Outcomes = addSorted(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).add)
+	a.Turnouts = addSorted(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
 	a.Sources = mergeSorted(a.Sources, b.Sources, compareSources, func(a, _ Source) Source { return a })
-	for tick := range b.Onsets {
-		a.Onsets[tick] += b.Onsets[tick]
-		a.All[tick] += b.All[tick]
-		a.Near[tick] += b.Near[tick]
-	}
+	a.Onsets.add(&b.Onsets)
+	a.All.add(&b.All)
+	a.Near.add(&b.Near)
 	a.Sum.Merge(b.Sum)
 	a.Limit = max(a.Limit, b.Limit)
 	a.Witnesses = firstOf(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)

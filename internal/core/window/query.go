@@ -2,6 +2,8 @@ package window
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/roster"
@@ -97,7 +99,7 @@ func mergeSorted[T any](a, b []T, compare func(a, b *T) int, combine func(a, b T
 	if len(b) == 0 {
 		return a
 	}
-	out := make([]T, 0, max(len(a), len(b)))
+	out := make([]T, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
 		switch order := compare(&a[0], &b[0]); {
 		case order < 0:
@@ -111,8 +113,37 @@ func mergeSorted[T any](a, b []T, compare func(a, b *T) int, combine func(a, b T
 	return append(append(out, a...), b...)
 }
 
+// addSorted adds sorted b to sorted a, in place if a has all of its items, as another lane's mostly does.
+func addSorted[T any](a, b []T, compare func(a, b *T) int, add func(to, from *T)) []T {
+	if len(a) == 0 {
+		return slices.Clone(b)
+	}
+	var missing []T
+	for i, j := 0, 0; j < len(b); {
+		order := 1
+		if i < len(a) {
+			order = compare(&a[i], &b[j])
+		}
+		switch {
+		case order < 0:
+			i++
+		case order > 0:
+			missing, j = append(missing, b[j]), j+1
+		default:
+			add(&a[i], &b[j])
+			i, j = i+1, j+1
+		}
+	}
+	return mergeSorted(a, missing, compare, nil)
+}
+
 // firstOf merges two sorted lists with no item in common, and keeps the first limit items.
 func firstOf[T any](a, b []T, limit int, compare func(a, b *T) int) []T {
 	all := mergeSorted(a, b, compare, func(a, _ T) T { return a })
 	return all[:min(len(all), limit)]
+}
+
+func sortBy[T any](list []T, compare func(a, b *T) int) {
+	// Pointers to copies would move each one to the heap.
+	sort.Slice(list, func(i, j int) bool { return compare(&list[i], &list[j]) < 0 })
 }

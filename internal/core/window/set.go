@@ -45,6 +45,9 @@ type Set struct {
 
 	// sealed is set if the set was decoded. It reads its sections when they are needed.
 	sealed *sections
+	// memo, if it is set, knows the set by its serial number.
+	memo   *Memo
+	serial uint64
 }
 
 // shape is where a session is and what it takes in.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -109,6 +110,54 @@ func (l *stretches) near(span clock.Span, visit func([]stretch)) {
 	}
 }
 
+// bySlot visits lists, each in order of slot, that together hold every stretch that overlaps the span.
+func (l *stretches) bySlot(span clock.Span, visit func([]stretch)) {
+	if len(l.all) == 0 {
+		l.near(span, func(list []stretch) {
+			if len(list) > 0 {
+				visit(list)
+			}
+		})
+		return
+	}
+	var found []stretch
+	for i := range l.all {
+		if s := &l.all[i]; s.from < span.To && span.From < s.to() {
+			found = append(found, *s)
+		}
+	}
+	if len(found) > 0 {
+		visit(sortedBySlot(found))
+	}
+}
+
+// sortedBySlot sorts a long list by counting, as it has about as many stretches as slots.
+func sortedBySlot(list []stretch) []stretch {
+	const short = 256
+	if len(list) < short {
+		slices.SortStableFunc(list, func(a, b stretch) int { return cmp.Compare(a.slot, b.slot) })
+		return list
+	}
+	var highest uint32
+	for i := range list {
+		highest = max(highest, list[i].slot)
+	}
+	starts := make([]uint32, highest+2)
+	for i := range list {
+		starts[list[i].slot+1]++
+	}
+	for slot := range highest {
+		starts[slot+1] += starts[slot]
+	}
+	sorted := make([]stretch, len(list))
+	for i := range list {
+		start := &starts[list[i].slot]
+		sorted[*start] = list[i]
+		*start++
+	}
+	return sorted
+}
+
 func (l *stretches) bytes() int {
 	const stretchBytes, shelfBytes = 24, 88
 	n := stretchBytes*cap(l.all) + 4*(cap(l.newest)+cap(l.previous))
@@ -144,7 +193,7 @@ func shelve(all []stretch) []shelf {
 }
 
 func (s *shelf) encode(start int64, all []stretch) {
-	slices.SortFunc(all, func(a, b stretch) int { return cmp.Compare(a.slot, b.slot) })
+	all = sortedBySlot(all)
 	s.span, s.count = clock.Span{From: start, To: start}, len(all)
 	var slot uint32
 	for _, one := range all {
@@ -182,7 +231,7 @@ func (s *shelf) decode(ids int) {
 		if t&alone != 0 {
 			endsBefore, at = uvarintAt(b, at)
 		}
-		if at > len(b) || head>>traitBits >= uint64(ids) {
+		if at > len(b) || head>>traitBits >= uint64(ids) || gap > math.MaxUint32-uint64(slot) {
 			break
 		}
 		slot += uint32(gap)

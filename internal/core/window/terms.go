@@ -1,6 +1,7 @@
 package window
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"example.com/freezeframe/report"
@@ -8,9 +9,10 @@ import (
 
 // Each set numbers its streams, relays and shapes in its own way. These are a canvass's terms for all of them.
 
-type canvassedSet struct {
+// translation is a set's numbers in a canvass's terms.
+type translation struct {
 	*Set
-	views  []*view  // by shape
+	views  []*view  // by shape, once needed
 	tracks []*track // by stream
 }
 
@@ -25,108 +27,91 @@ const (
 )
 
 type track struct {
-	sender  *sender
-	match   match
-	picture bool
+	index, sender uint32
+	match         match
+	picture       bool
 	// vouched says that the probe knows when it was idle.
 	vouched bool
 	idle    Ticks
-	index   uint32
-	visit   uint32
-	traces
 }
 
-type sender struct {
-	id     string
-	visit  uint32
-	tracks []*track // those of the session at hand
-	// Each of the outcomes is also in one of the others.
-	outcomes, byRelay []*Outcome
-	named             map[outcomeKey]*Outcome
-}
-
-type outcomeKey struct {
-	relay *relay
-	by    string
-}
+// senderBit stands for a sender in a set of them that may hold too many.
+func senderBit(sender uint32) uint64 { return 1 << (sender % 64) }
 
 type relay struct {
 	Turnout
-	index   int
-	visit   uint32
-	watched Ticks
+	views []*view
+	// changes is, for each tick, how many more sessions were hit than in the one before. It is nil while none was.
+	changes *Histogram
 }
 
-// view is a shape in common terms.
-type view struct {
-	index  uint32
-	relay  *relay
+// diet is a shape without its relay.
+type diet struct {
 	sends  bool
 	tracks []*track
-	// untroubled counts the sessions that had this shape throughout, and no sign. Most do.
-	untroubled int
-	// They count as clean in these outcomes, and as compared if that is set.
-	clean    []*Outcome
+	// charges is how to judge a session that had no other diet. Compared says that one with no sign is a witness.
+	charges  []charge
 	compared bool
 }
 
-func (s *sender) count(at *relay, by string) *Outcome {
-	if by != "" {
-		key := outcomeKey{at, by}
-		if s.named[key] == nil {
-			s.named[key] = s.newOutcome(at, by)
+// view is a shape in common terms, and counts the sessions that are judged by it.
+type view struct {
+	*diet
+	relay *relay
+	by    string
+	// untroubled counts the sessions that had this shape throughout, and no sign. Most do.
+	untroubled int32
+	votes      []votes // by charge
+}
+
+// votes counts sessions by fate, and then those that were starved and silent.
+type votes [Fates + 2]int32
+
+const (
+	starvedVotes = Fates + iota
+	silentVotes
+)
+
+// translate numbers the sets' tracks, and their senders in order of id.
+func (c *canvass) translate(sets []*Set) []translation {
+	for _, s := range sets {
+		for _, stream := range s.streams {
+			c.senders = append(c.senders, stream.From)
 		}
-		return s.named[key]
 	}
-	if missing := at.index + 1 - len(s.byRelay); missing > 0 {
-		s.byRelay = append(s.byRelay, make([]*Outcome, missing)...)
-	}
-	if s.byRelay[at.index] == nil {
-		s.byRelay[at.index] = s.newOutcome(at, by)
-	}
-	return s.byRelay[at.index]
-}
-
-func (s *sender) newOutcome(at *relay, by string) *Outcome {
-	s.outcomes = append(s.outcomes, &Outcome{From: s.id, Relay: at.Relay, By: by})
-	return s.outcomes[len(s.outcomes)-1]
-}
-
-func (c *canvass) track(s *canvassedSet, id uint32) *track {
-	if t := s.tracks[id]; t != nil {
-		return t
-	}
-	return c.newTrack(s, id)
-}
-
-func (c *canvass) newTrack(s *canvassedSet, id uint32) *track {
-	stream := s.streams[id]
-	t := c.tracks[stream]
-	if t == nil {
-		if c.senders[stream.From] == nil {
-			c.senders[stream.From] = &sender{id: stream.From, named: map[outcomeKey]*Outcome{}}
+	slices.Sort(c.senders)
+	c.senders = slices.Compact(c.senders)
+	all, tracks := make([]translation, len(sets)), map[Stream]*track{}
+	for i, s := range sets {
+		all[i] = translation{Set: s, views: make([]*view, len(s.shapes)), tracks: make([]*track, len(s.streams))}
+		for id, stream := range s.streams {
+			t := tracks[stream]
+			if t == nil {
+				sender, _ := slices.BinarySearch(c.senders, stream.From)
+				t = &track{index: uint32(len(tracks)), sender: uint32(sender), picture: stream.Kind != report.Audio}
+				c.match(t, stream)
+				tracks[stream] = t
+			}
+			all[i].tracks[id] = t
 		}
-		t = &track{sender: c.senders[stream.From], picture: stream.Kind != report.Audio, index: uint32(len(c.tracks))}
-		c.match(t, stream)
-		c.tracks[stream], c.trackList = t, append(c.trackList, t)
 	}
-	s.tracks[id] = t
-	return t
+	c.tracks = len(tracks)
+	return all
 }
 
-func (c *canvass) match(t *track, stream Stream) {
-	for _, p := range c.Streams {
-		if p.From != stream.From {
+func (p *Probe) match(t *track, stream Stream) {
+	for _, probed := range p.Streams {
+		if probed.From != stream.From {
 			continue
 		}
-		if p.Stream == stream || p.Kind == stream.Kind && !t.vouched {
-			t.vouched, t.idle = true, p.Idle
+		if probed.Stream == stream || probed.Kind == stream.Kind && !t.vouched {
+			t.vouched, t.idle = true, probed.Idle
 		}
 		switch {
-		case !p.Lost:
-		case p.Stream == stream:
+		case !probed.Lost:
+		case probed.Stream == stream:
 			t.match = same
-		case p.Kind == stream.Kind:
+		case probed.Kind == stream.Kind:
 			t.match = max(t.match, sameKind)
 		default:
 			t.match = max(t.match, sibling)
@@ -134,35 +119,57 @@ func (c *canvass) match(t *track, stream Stream) {
 	}
 }
 
-func (c *canvass) view(s *canvassedSet, id uint32) *view {
-	if v := s.views[id]; v != nil {
-		return v
-	}
-	return c.newView(s, id)
-}
-
-// newView gives one view to the same shape in all sets, so that a session that spans them has only one.
-func (c *canvass) newView(s *canvassedSet, id uint32) *view {
+// viewOf gives one view to the same shape in all sets, so that a session that spans them has only one.
+func (c *canvass) viewOf(s *translation, id uint32) *view {
 	sh := &s.shapes[id]
 	name := s.relays[sh.relay]
-	if c.relays[name] == nil {
-		c.relays[name] = &relay{Turnout: Turnout{Relay: name}, index: len(c.relays)}
+	at := c.relays[name]
+	if at == nil {
+		at = &relay{Turnout: Turnout{Relay: name}}
+		c.relays[name] = at
 	}
-	common := &c.common
-	common.relay, common.sends, common.streams = uint32(c.relays[name].index), sh.sends, common.streams[:0]
-	for _, stream := range sh.streams {
-		common.streams = append(common.streams, c.track(s, stream).index)
+	d := c.dietOf(s, sh)
+	// A relay has few diets. One that has very many gets some twice, which costs time and no truth.
+	const searched = 16
+	recent := at.views[max(0, len(at.views)-searched):]
+	if i := slices.IndexFunc(recent, func(v *view) bool { return v.diet == d }); i >= 0 {
+		s.views[id] = recent[i]
+	} else {
+		s.views[id] = newView(d, at, "")
 	}
-	slices.Sort(common.streams)
-	c.key = common.append(c.key[:0])
-	v := c.shapes[string(c.key)]
-	if v == nil {
-		v = &view{index: uint32(len(c.viewList)), relay: c.relays[name], sends: sh.sends, tracks: make([]*track, len(common.streams))}
-		for i, index := range common.streams {
-			v.tracks[i] = c.trackList[index]
-		}
-		c.shapes[string(c.key)], c.viewList = v, append(c.viewList, v)
-	}
-	s.views[id] = v
+	return s.views[id]
+}
+
+func newView(d *diet, at *relay, by string) *view {
+	v := &view{diet: d, relay: at, by: by, votes: make([]votes, len(d.charges))}
+	at.views = append(at.views, v)
 	return v
+}
+
+func (c *canvass) dietOf(s *translation, sh *shape) *diet {
+	// A crowd's shapes mostly differ in nothing but their relay.
+	if last := &c.lastDiet; last.of == s && last.shape.sends == sh.sends && slices.Equal(last.shape.streams, sh.streams) {
+		return last.diet
+	}
+	d := &diet{sends: sh.sends, tracks: make([]*track, len(sh.streams))}
+	for i, stream := range sh.streams {
+		d.tracks[i] = s.tracks[stream]
+	}
+	slices.SortFunc(d.tracks, func(a, b *track) int { return int(a.index) - int(b.index) })
+	key := make([]byte, 1, 64)
+	if sh.sends {
+		key[0] = 1
+	}
+	for _, t := range d.tracks {
+		key = binary.AppendUvarint(key, uint64(t.index))
+	}
+	if known := c.diets[string(key)]; known != nil {
+		d = known
+	} else {
+		d.charges = c.chargesOf([]sighting{{view: &view{diet: d}, ticks: c.whole}}, c.whole)
+		d.compared = slices.ContainsFunc(d.charges, func(ch charge) bool { return ch.lost && ch.spared != unseen })
+		c.diets[string(key)] = d
+	}
+	c.lastDiet.of, c.lastDiet.shape, c.lastDiet.diet = s, sh, d
+	return d
 }

@@ -115,7 +115,8 @@ func randomEntries(dice *rand.Rand) (entries []entry) {
 }
 
 func probeOf(core clock.Span) Probe {
-	p := Probe{Ruler: NewRuler(core.Widen(5000, 5000)), Until: core.To + 5000 + Reach, Witnesses: 3}
+	p := Probe{Ruler: NewRuler(core, 5000, 5000, clock.Always), Witnesses: 3}
+	p.Until = p.Ruler.Span.To + Reach
 	p.Streams = []Probed{{Stream: hostCam, Lost: true}, {Stream: hostMic, Lost: true}}
 	p.Core, p.Opening = p.Ruler.Ticks(core), p.Ruler.Ticks(clock.Span{From: core.From, To: core.From + 700})
 	p.Lead, p.Need = p.Ruler.Ticks(clock.Span{From: core.From - 5000, To: core.From - 2500}), p.Core.Len()/2
