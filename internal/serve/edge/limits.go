@@ -25,7 +25,7 @@ var defaultTimeouts = timeouts{
 
 const (
 	// crowd is the number of streams from which their cost is more than an idle process has anyway.
-	crowd = 1000
+	crowd = 200
 	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.
 	ackItems = 64
 	// retryAfter is the least wait after a refusal for overload or rate.
