@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/node"
+	"example.com/freezeframe/internal/tuning"
 )
 
 func init() { commands = append(commands, newEdgeCommand) }
@@ -27,7 +28,9 @@ Edges can be started and stopped at will.`,
 			}
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
-				return node.Connect(ctx, config)
+				member, err := node.Connect(ctx, config)
+				go tuning.SpareThreads(ctx) // only now, as the front is about to size its queues by the number of threads
+				return member, err
 			})
 		},
 	}

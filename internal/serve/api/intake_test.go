@@ -2,13 +2,12 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -129,20 +128,16 @@ func TestADoubtedClockIsNeverGivenOut(t *testing.T) {
 	}
 }
 
-func TestOnlyAConnectionThatPausesAfterItsAckIsPatient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t)
-		token, connection := b.register("7731", "u-1", "Anna"), ConnContext(t.Context())
-		for _, pause := range []time.Duration{time.Second, time.Second, time.Millisecond, time.Second} {
-			time.Sleep(pause)
-			r := httptest.NewRequestWithContext(connection, http.MethodPost, "/v1/reports", strings.NewReader(`{"reports": [{"seq": 0, "t": 1}]}`))
-			r.Header.Set("Authorization", "Bearer "+token)
-			b.ServeHTTP(httptest.NewRecorder(), r)
-		}
-		if want := []bool{false, true, false, true}; !slices.Equal(b.cluster.patient, want) || b.gates.posts.present != 0 {
-			t.Errorf("patient: %v, want %v; %d turns are still taken", b.cluster.patient, want, b.gates.posts.present)
-		}
-	})
+func TestIngestHearsWhichPostsArePatient(t *testing.T) {
+	b := newRig(t)
+	token, want := b.register("7731", "u-1", "Anna"), []bool{false, true, false}
+	for _, patient := range want {
+		b.Patient = func(context.Context) bool { return patient }
+		b.want(http.StatusOK, "POST /v1/reports", token, `{"reports": [{"seq": 0, "t": 1}]}`)
+	}
+	if !slices.Equal(b.cluster.patient, want) || b.gates.posts.present != 0 {
+		t.Errorf("patient: %v, want %v; %d turns are still taken", b.cluster.patient, want, b.gates.posts.present)
+	}
 }
 
 func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {

@@ -37,8 +37,6 @@ const (
 	longSpan = 10 * time.Minute
 	// writeWait outlasts an election with room to spare. Nobody is watching, and a refusal means sending it all again.
 	writeWait = 5 * time.Second
-	// restedAfter is the pause between an ack and a connection's next post that shows a client with time to spare.
-	restedAfter = 250 * time.Millisecond
 	// stallLimit is how long a caller may take to send a body, or to take a part of an answer.
 	stallLimit        = 30 * time.Second
 	retryAfterSeconds = "1"

@@ -1,13 +1,11 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -105,21 +103,6 @@ func (s *senders) remove(at command.Address) {
 	}
 }
 
-// connection is what one HTTP connection's posts, which come in turn, know of each other.
-type connection struct{ answered time.Time }
-
-type connectionKey struct{}
-
-// ConnContext is the context for a new connection's requests. Without it no post waits for others.
-func ConnContext(ctx context.Context) context.Context {
-	return context.WithValue(ctx, connectionKey{}, new(connection))
-}
-
-// rested tells a client that posts by the clock from one that posts as fast as it is answered.
-func (c *connection) rested() bool {
-	return c != nil && !c.answered.IsZero() && time.Since(c.answered) >= restedAfter
-}
-
 func laneKey(at command.Address) string {
 	return strconv.FormatUint(uint64(at.Shard), 10) + " " + strconv.FormatUint(at.Lane, 10)
 }
@@ -133,8 +116,7 @@ func (s *Server) saveReports(w http.ResponseWriter, c *call) error {
 		return refusal.New(refusal.RateLimited, "this session has over %d requests open at once", maxPostsOfASession)
 	}
 	defer s.senders.remove(at)
-	from, _ := c.Context().Value(connectionKey{}).(*connection)
-	patient, post := from.rested(), ingest.NewPost()
+	patient, post := s.Patient != nil && s.Patient(c.Context()), ingest.NewPost()
 	defer post.Recycle()
 	leave := func() {}
 	// The turn comes after the upload, which a client can stall, and before the parsing, which is most of the cost.
@@ -165,9 +147,6 @@ func (s *Server) saveReports(w http.ResponseWriter, c *call) error {
 	}
 	if s.Cluster.ClockTrusted() {
 		answer.Server = s.Now().UnixMilli()
-	}
-	if from != nil {
-		from.answered = time.Now()
 	}
 	return writeJSON(w, answer)
 }

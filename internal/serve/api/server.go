@@ -58,6 +58,8 @@ type Config struct {
 	Cluster Cluster
 	// Ready says why this process should not be sent work, if it should not.
 	Ready func() error
+	// Patient, if set, says whether the post with this context may wait for others.
+	Patient func(context.Context) bool
 
 	Keys   *access.Keys
 	SignIn *access.Console

@@ -25,22 +25,27 @@ var errDrained error = os.ErrDeadlineExceeded
 
 // detach moves the socket to a descriptor of its own. Otherwise each message would also wake Go's poller.
 func (s *socket) detach() error {
-	tcp, ok := s.Conn.(syscall.Conn)
-	if !ok {
-		return errors.New("the listener's connections have no descriptor")
-	}
-	raw, err := tcp.SyscallConn()
+	fd, err := duplicate(s.Conn)
 	if err != nil {
 		return err
 	}
-	d := &detached{Conn: s.Conn}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { d.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = errors.Join(err, dupErr); err != nil {
-		return err
+	watched := s.Conn
+	s.Conn = &detached{Conn: watched, fd: fd}
+	return watched.Close()
+}
+
+func duplicate(conn net.Conn) (fd int, err error) {
+	tcp, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0, errors.New("the listener's connections have no descriptor")
 	}
-	s.Conn = d
-	return d.Conn.Close()
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var dupErr error
+	err = raw.Control(func(old uintptr) { fd, dupErr = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(err, dupErr)
 }
 
 func detachedOf(c *conn) *detached { return c.socket.Conn.(*detached) }
@@ -63,8 +68,10 @@ func (d *detached) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-func (d *detached) Write(b []byte) (int, error) {
-	n, err := call(unix.SYS_SENDTO, d.fd, b, unix.MSG_NOSIGNAL)
+func (d *detached) Write(b []byte) (int, error) { return send(d.fd, b) }
+
+func send(fd int, b []byte) (int, error) {
+	n, err := call(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL)
 	if err == nil && n < len(b) {
 		err = io.ErrShortWrite
 	}

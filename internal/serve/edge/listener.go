@@ -12,6 +12,7 @@ import (
 // are let in to be told 503, and past the capacity of `places` they wait in the kernel.
 type listener struct {
 	net.Listener
+	dozer   *dozer
 	places  chan struct{}
 	served  int64
 	serving atomic.Int64
@@ -19,9 +20,9 @@ type listener struct {
 	closing sync.Once
 }
 
-func limitListener(tcp net.Listener, streams int) net.Listener {
+func limitListener(tcp net.Listener, streams int, z *dozer) net.Listener {
 	spare := spareConnections(streams)
-	return &listener{Listener: tcp, places: make(chan struct{}, streams+2*spare), served: int64(streams + spare), closed: make(chan struct{})}
+	return &listener{Listener: tcp, dozer: z, places: make(chan struct{}, streams+2*spare), served: int64(streams + spare), closed: make(chan struct{})}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -35,7 +36,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		<-l.places
 		return nil, err
 	}
-	s := &socket{Conn: conn, listener: l, excess: l.serving.Load() >= l.served}
+	s := &socket{Conn: l.dozer.wrap(conn), listener: l, excess: l.serving.Load() >= l.served}
 	if !s.excess {
 		l.serving.Add(1)
 	}
@@ -51,6 +52,7 @@ func (l *listener) Close() error {
 // socket is a connection below TLS.
 type socket struct {
 	net.Conn
+	rhythm
 	listener *listener
 	excess   bool
 	closed   atomic.Bool
@@ -92,10 +94,7 @@ func (s *socket) Close() error {
 
 type socketKey struct{}
 
-func (s *Server) connContext(ctx context.Context, conn net.Conn) context.Context {
-	if s.config.ConnContext != nil {
-		ctx = s.config.ConnContext(ctx)
-	}
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, socketUnder(conn))
 }
 

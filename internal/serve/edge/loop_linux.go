@@ -2,12 +2,10 @@ package edge
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -28,13 +26,13 @@ const (
 
 // loop is the carrier on Linux: one goroutine and one epoll set for all connections.
 type loop struct {
-	server      *Server
-	epoll, bell int
-	conns       []*conn     // by descriptor
-	footprints  []footprint // likewise
-	work        workspace
-	raw, plain  [readBytes]byte
-	done        chan struct{}
+	epoll
+	server     *Server
+	conns      []*conn     // by descriptor
+	footprints []footprint // likewise
+	work       workspace
+	raw, plain [readBytes]byte
+	done       chan struct{}
 
 	mu      sync.Mutex
 	mail    mail
@@ -55,37 +53,15 @@ type arrival struct {
 }
 
 func newCarrier(s *Server) carrier {
-	l := &loop{server: s, done: make(chan struct{})}
-	var epollErr, bellErr error
-	l.epoll, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	l.bell, bellErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err := errors.Join(epollErr, bellErr, l.watch(unix.EPOLL_CTL_ADD, l.bell)); err != nil {
-		_, _ = unix.Close(l.epoll), unix.Close(l.bell)
+	set, err := newEpoll()
+	if err != nil {
 		slog.Warn("no epoll, so each stream gets a goroutine, which costs more CPU", "error", err)
 		return newGoroutines()
 	}
+	l := &loop{epoll: set, server: s, done: make(chan struct{})}
 	context.AfterFunc(s.draining, func() { l.post(func(m *mail) { m.drain = true }) })
 	go l.run()
 	return l
-}
-
-// watch asks for one event now if anything is waiting, and one whenever more comes.
-// Without EPOLLET the kernel would look at each socket a second time, in the next round.
-func (l *loop) watch(op, fd int) error {
-	return unix.EpollCtl(l.epoll, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
-}
-
-// wait tries first without telling the scheduler, which would wake its monitor thread.
-func (l *loop) wait(events []unix.EpollEvent, limit time.Duration) []unix.EpollEvent {
-	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0) //nolint:gosec // the buffer of a system call
-	if errno == 0 && ready > 0 {
-		return events[:ready]
-	}
-	n, err := unix.EpollWait(l.epoll, events, int(limit.Milliseconds()))
-	if err != nil && !errors.Is(err, unix.EINTR) {
-		panic(err) // only a wrong descriptor or buffer can cause it
-	}
-	return events[:max(n, 0)]
 }
 
 // post reports whether the loop will read the mail.
@@ -98,7 +74,7 @@ func (l *loop) post(write func(*mail)) bool {
 	write(&l.mail)
 	if !l.rung {
 		l.rung = true
-		_, _ = unix.Write(l.bell, binary.NativeEndian.AppendUint64(nil, 1)) // it fails only if rung 2^64 times
+		l.ring()
 	}
 	return true
 }
@@ -150,7 +126,7 @@ func (l *loop) run() {
 			c.close()
 		}
 	}
-	_, _ = unix.Close(l.epoll), unix.Close(l.bell)
+	l.release()
 }
 
 func (l *loop) rest() time.Duration {

@@ -110,7 +110,9 @@ func start(t *testing.T, config Config, limits ingest.Options, secure bool) *rig
 	}
 	config.Batcher, config.Session = ingest.New(&r.shards, limits), session
 	config.Now = func() (int64, bool) { return serverTime, !r.distrusted.Load() }
-	config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
+	if config.Handler == nil {
+		config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.check(err)
 	r.Server, r.addr = New(config), listener.Addr().String()

@@ -32,8 +32,6 @@ type Config struct {
 	Batcher *ingest.Batcher
 	// Handler serves all but the report stream.
 	Handler http.Handler
-	// ConnContext, if set, adds to the context that Handler gets for all requests of a connection.
-	ConnContext func(context.Context) context.Context
 	// Session checks a token. Its error is shown to the client.
 	Session func(token string) (at command.Address, expires time.Time, err error)
 	// Now is the time to give to clients, in Unix ms. None is given unless it is trusted.
@@ -62,6 +60,7 @@ type Server struct {
 	config  Config
 	http    *http.Server
 	carrier carrier
+	dozer   *dozer
 
 	streams  atomic.Int64 // WebSocket connections
 	channels atomic.Int64
@@ -85,10 +84,10 @@ func New(config Config) *Server {
 	if config.carrier == nil {
 		config.carrier = newCarrier
 	}
-	s.carrier = config.carrier(s)
+	s.carrier, s.dozer = config.carrier(s), newDozer(config.timeouts.hello/4)
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
-		ConnContext:       s.connContext,
+		ConnContext:       withSocket,
 		ReadHeaderTimeout: config.timeouts.hello,
 		IdleTimeout:       config.timeouts.idle,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -102,7 +101,7 @@ func New(config Config) *Server {
 
 // Serve takes connections from a plain TCP listener until Shutdown, and then returns nil.
 func (s *Server) Serve(tcp net.Listener) error {
-	listener := limitListener(tcp, s.config.MaxConnections)
+	listener := limitListener(tcp, s.config.MaxConnections, s.dozer)
 	if s.config.TLS != nil {
 		listener = tls.NewListener(listener, s.tlsConfig())
 	}
@@ -125,6 +124,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	}
 	s.carrier.close()
+	defer s.dozer.close()
 	return errors.Join(err, s.http.Close())
 }
 
@@ -153,8 +153,12 @@ var (
 )
 
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	from := socketOf(r.Context())
+	if from.arrive(r) {
+		defer func() { from.answered = time.Now() }()
+	}
 	switch {
-	case socketOf(r.Context()).excess:
+	case from.excess:
 		s.turnAway(w, errFull)
 	case r.URL.Path != wire.Path:
 		if r.Method == http.MethodPost {

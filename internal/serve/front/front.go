@@ -113,10 +113,11 @@ func (f *front) serve(ctx context.Context, listener net.Listener, member *node.N
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
+	f.api.Patient = edge.Rested
 	routes := api.New(f.api)
 	defer routes.Close()
 	port := edge.New(edge.Config{
-		Batcher: batcher, Handler: routes, ConnContext: api.ConnContext, Ready: state.contact.Err, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
+		Batcher: batcher, Handler: routes, Ready: state.contact.Err, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
 		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
 		Origins: f.Origins, Pace: f.Pace, MaxConnections: f.MaxConnections,
