@@ -43,11 +43,12 @@ type checkpoint struct {
 }
 
 type sealedLane struct {
-	held    *held
-	head    head
-	members *members // nil if unchanged
-	state   *lane.Snapshot
-	stretch *lane.Stretch
+	held     *held
+	head     head
+	members  *members // nil if unchanged
+	state    *lane.Snapshot
+	stretch  *lane.Stretch
+	overflow pagedList
 }
 
 // sealer paces checkpoints. One is written at a time, beside Apply.
@@ -139,9 +140,9 @@ func (s *Shard) cut(index uint64) *checkpoint {
 		h.lane.Forget(c.counters.Gauge.Tide.Expired - expiryMargin)
 		h.sealing = h.lane.Seal()
 		h.mu.Unlock()
-		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing}
+		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.cut()}
 		if h.membersDirty {
-			sealed.members = &members{Sessions: h.lane.Sessions(), LaneSize: h.laneSize, Overflow: h.overflow}
+			sealed.members = &members{Sessions: h.lane.Sessions()}
 		}
 		if mark := h.lane.Watermark(c.counters.Gauge.Tide); mark > 0 {
 			lag = max(lag, c.counters.Gauge.Tide.Now-mark)

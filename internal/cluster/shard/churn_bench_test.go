@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/internal/sim/mix"
 	"example.com/freezeframe/internal/sim/world"
 )
@@ -39,7 +40,7 @@ func churn(b *testing.B) {
 	for second := 1; second <= churnMinutes*60; second++ {
 		now, entry := start+int64(second)*1000, command.NewReports(nil)
 		for seat, stream := range coming {
-			if stream.Person.JoinedAt < now {
+			if stream != nil && stream.Person.JoinedAt < now {
 				place := log.assign(stream.Room.ID, now, stream.Person.Session)[0]
 				nth[seat]++
 				clients, coming[seat] = append(clients, &benchClient{stream: stream, at: place.Address}), m.Stream(seat, nth[seat])
@@ -52,8 +53,13 @@ func churn(b *testing.B) {
 			}
 			return !more
 		})
-		log.apply(entry)
-		if log.apply(tick(now)); second%30 == 0 {
+		for outcomes := log.apply(entry); len(outcomes) > 0; {
+			var outcome command.Outcome
+			if outcome, outcomes, _ = command.NextOutcome(outcomes); outcome.Status != command.Accepted {
+				b.Fatalf("a part got status %d", outcome.Status)
+			}
+		}
+		if log.apply(command.Encode(command.KindTick, &watermark.Tick{Now: now, Serving: true, Lateness: 120_000, Retention: 1 << 32})); second%30 == 0 {
 			log.seal(now)
 		}
 		if second%300 == 0 {

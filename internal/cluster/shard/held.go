@@ -23,6 +23,8 @@ type head struct {
 	Name    command.LaneName
 	Active  int64 // when the lane last changed
 	Erasing bool
+	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
+	LaneSize, Overflow int
 }
 
 func (h *head) expired(tide watermark.Tide) bool { return h.Active < tide.Expired-tokenLife }
@@ -31,11 +33,9 @@ func (h *head) expired(tide watermark.Tide) bool { return h.Active < tide.Expire
 type held struct {
 	id uint64
 
-	mu       sync.RWMutex
-	head     head
-	lane     *lane.Lane
-	laneSize int
-	overflow []string
+	mu   sync.RWMutex
+	head head
+	lane *lane.Lane
 	// sealing is on its way to history. Blocks up to the log index sealed are what lies behind it.
 	sealing *lane.Stretch
 	sealed  uint64
@@ -43,7 +43,7 @@ type held struct {
 	idle int // checkpoints since its last use; guarded by Shard.mu
 
 	// Only Apply uses these.
-	numbers                      map[string]int // the lane of each session in overflow
+	overflow                     overflow
 	touched, dirty, membersDirty bool
 	erased                       bool
 }
@@ -101,7 +101,6 @@ func (s *Shard) load(id uint64) (*held, error) {
 	if h.lane, err = lane.Restore(m.Sessions, &state, departed); err != nil {
 		return nil, fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, id, err)
 	}
-	h.laneSize, h.overflow = m.LaneSize, m.Overflow
 	s.lanes[id] = h
 	return h, nil
 }

@@ -9,14 +9,20 @@ import (
 // pageBytes is the size of the values in which a list that only grows is stored. A checkpoint rewrites the last one, and no other.
 const pageBytes = 1024
 
-// putPages stores a lane's list, whose first kept bytes are stored already. Pages beyond its end may remain from a longer list.
-func putPages(commit *history.Commit, prefix string, id uint64, list []byte, kept int) {
-	if kept == len(list) {
+// pagedList is one of a lane's lists at a checkpoint. Its first kept bytes are stored already.
+type pagedList struct {
+	bytes []byte
+	kept  int
+}
+
+// put stores the list. Pages beyond its end may remain from a longer one.
+func (l pagedList) put(commit *history.Commit, prefix string, id uint64) {
+	if l.kept == len(l.bytes) {
 		return
 	}
-	for page := kept / pageBytes; page*pageBytes < len(list); page++ {
+	for page := l.kept / pageBytes; page*pageBytes < len(l.bytes); page++ {
 		key := binary.BigEndian.AppendUint32([]byte(laneKey(prefix, id)), uint32(page))
-		commit.Put(key, list[page*pageBytes:min(len(list), (page+1)*pageBytes)])
+		commit.Put(key, l.bytes[page*pageBytes:min(len(l.bytes), (page+1)*pageBytes)])
 	}
 }
 
@@ -31,8 +37,14 @@ func (s *Shard) getPages(prefix string, id uint64) (list []byte, err error) {
 // dropLane removes a lane's blocks and pages. Checkpoints are written one at a time, so all of them are in the store.
 func (s *Shard) dropLane(commit *history.Commit, id uint64) error {
 	commit.DropLane(id)
-	return s.store.Scan([]byte(laneKey(departedPrefix, id)), func(key, _ []byte) error {
-		commit.Delete(key)
-		return nil
-	})
+	for _, prefix := range [...]string{departedPrefix, overflowPrefix} {
+		err := s.store.Scan([]byte(laneKey(prefix, id)), func(key, _ []byte) error {
+			commit.Delete(key)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

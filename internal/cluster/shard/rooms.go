@@ -20,8 +20,8 @@ func unknownRoom(room string) *refusal.Error {
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
 	lanes := 1
-	if home.laneSize > 0 {
-		lanes += (len(home.overflow) + home.laneSize - 1) / home.laneSize
+	if home.head.LaneSize > 0 {
+		lanes += (home.head.Overflow + home.head.LaneSize - 1) / home.head.LaneSize
 	}
 	return command.Room{Home: home.id, Lanes: lanes, Watermark: home.lane.Watermark(s.Tide())}
 }
@@ -39,10 +39,13 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	case home.head.Erasing:
 		return refused(refusal.Unavailable, "room %q is being erased", c.Room)
 	}
+	if err := s.loadOverflow(home); err != nil {
+		return result, err
+	}
 	s.change(home)
 	defer home.mu.Unlock()
-	if home.laneSize == 0 {
-		home.laneSize = max(1, c.LaneSize)
+	if home.head.LaneSize == 0 {
+		home.head.LaneSize = max(1, c.LaneSize)
 	}
 	if why := s.cannotTake(home, c.Sessions); why != nil {
 		return command.Result{Refusal: why}, nil
@@ -59,7 +62,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 }
 
 func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error {
-	total := home.lane.Roster().Len() + len(home.overflow)
+	total := home.lane.Roster().Len() + home.head.Overflow
 	before := total
 	for _, session := range sessions {
 		if _, known := home.known(session.ID); !known {
@@ -69,7 +72,7 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error
 	switch {
 	case total > MaxRoomSessions:
 		return refusal.New(refusal.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
-	case total > max(before, home.laneSize) && s.counters.Gauge.Tide.Now < s.counters.FrozenUntil:
+	case total > max(before, home.head.LaneSize) && s.counters.Gauge.Tide.Now < s.counters.FrozenUntil:
 		return refusal.New(refusal.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
@@ -80,28 +83,21 @@ func (h *held) known(session string) (number int, known bool) {
 	if _, here := h.lane.Roster().Slot(session); here {
 		return 0, true
 	}
-	if h.numbers == nil && len(h.overflow) > 0 {
-		h.numbers = make(map[string]int, len(h.overflow))
-		for i, id := range h.overflow {
-			h.numbers[id] = 1 + i/h.laneSize
-		}
-	}
-	number, known = h.numbers[session]
-	return number, known
+	place, known := h.overflow.place(session)
+	return 1 + place/h.head.LaneSize, known
 }
 
 // number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
 func (h *held) number(session string) int {
-	number, known := h.known(session)
-	if known || h.lane.Roster().Len() < h.laneSize {
+	if number, known := h.known(session); known {
 		return number
 	}
-	number = 1 + len(h.overflow)/h.laneSize
-	h.overflow, h.membersDirty = append(h.overflow, session), true
-	if h.numbers != nil {
-		h.numbers[session] = number
+	if h.lane.Roster().Len() < h.head.LaneSize {
+		return 0
 	}
-	return number
+	h.overflow.add(idHash(session))
+	h.head.Overflow++
+	return 1 + (h.head.Overflow-1)/h.head.LaneSize
 }
 
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
@@ -141,7 +137,7 @@ func (s *Shard) home(room string) (*held, error) {
 	if h != nil {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		if gone := len(h.overflow) == 0 && h.head.Active < s.Tide().Expired; !gone && !h.head.Erasing {
+		if gone := h.head.Overflow == 0 && h.head.Active < s.Tide().Expired; !gone && !h.head.Erasing {
 			return h, nil
 		}
 	}

@@ -45,7 +45,8 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		put(laneKey(headPrefix, id), &l.head)
 		put(laneKey(statePrefix, id), l.state.State())
 		departed, kept := l.state.Departed()
-		putPages(commit, departedPrefix, id, departed, kept)
+		pagedList{departed, kept}.put(commit, departedPrefix, id)
+		l.overflow.put(commit, overflowPrefix, id)
 		if l.members != nil {
 			put(laneKey(rosterPrefix, id), l.members)
 		}

@@ -19,6 +19,7 @@ const (
 	rosterPrefix   = "r" // a lane's id: its members
 	statePrefix    = "s" // a lane's id: its lane.State
 	departedPrefix = "d" // a lane's id and a page's number: the records of its departed sessions
+	overflowPrefix = "o" // the same: its overflow
 	notePrefix     = "t" // a home lane's id and a note's key: the note
 )
 
