@@ -51,7 +51,7 @@ func newRunCommand() *cobra.Command {
 	}
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
-	cmd.Flags().IntVar(&count, "faults", 55, "how many faults to inflict")
+	cmd.Flags().IntVar(&count, "faults", 57, "how many faults to inflict")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
 	cmd.Flags().BoolVar(&r.timed, "timed", true, timedUsage)
 	return cmd

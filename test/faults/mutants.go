@@ -70,6 +70,10 @@ var mutants = map[string]mutant{
 		patch("cluster/consensus/known.go", "len(covered) > highest.Voters/2", "len(covered) > 0"),
 		[]string{"isolate", "isolate"}, check.Whole,
 	},
+	"commit-known-to-one": {
+		patch("cluster/consensus/known.go", "(with != g.id || len(m.voters) == 1)", "true"),
+		[]string{"mute", "mute", "mute"}, check.Whole,
+	},
 	"early-watermark": {
 		patch("core/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
 		[]string{rig.Calm}, check.NotEarly,

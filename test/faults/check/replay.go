@@ -174,7 +174,7 @@ func (o *oracle) answer(a asked) (any, error) {
 	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
 	switch a.kind {
 	case record.Timeline:
-		return o.desk.Timeline(ctx, a.Room, desk.View{Span: span, Step: a.step, Participant: a.Participant})
+		return o.desk.Timeline(ctx, a.Room, desk.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
 	case record.Moment:
 		return o.desk.Moment(ctx, a.Room, a.From)
 	}

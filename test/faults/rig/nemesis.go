@@ -49,6 +49,7 @@ var faults = map[string]fault{
 	"replace":         {1, (*Nemesis).replace},
 	"stay-dead":       {1, (*Nemesis).stayDead},
 	"overlap":         {4, (*Nemesis).overlap},
+	"mute":            {2, (*Nemesis).mute},
 	"relapse":         {2, (*Nemesis).relapse},
 	"troubled-drain":  {1, (*Nemesis).troubledDrain},
 	"backup":          {2, (*Nemesis).backUp},

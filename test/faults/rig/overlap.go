@@ -66,6 +66,22 @@ func (n *Nemesis) relapse() error {
 	return nil
 }
 
+// mute silences the victim while slow disks still owe it acks. So it learns of commits, and can tell its clients and no other node.
+func (n *Nemesis) mute() error {
+	for range 3 {
+		n.set(func(c *hook.Conditions) { c.Disk.SyncTakes = slowSync }, n.Nodes...)
+		n.hold(time.Second, 1500*time.Millisecond)
+		n.cut([]*Process{n.victim}, n.others(n.victim))
+		n.hold(time.Second, time.Second)
+		n.set(healthy, n.all()...)
+		if err := n.waitWhole(n.ctx); err != nil {
+			return err
+		}
+		n.victim = n.anyOf(n.Nodes)
+	}
+	return nil
+}
+
 // troubledDrain harms a node while the copies of a draining one are on the move.
 func (n *Nemesis) troubledDrain() error {
 	if _, err := n.grow(); err != nil {

@@ -81,7 +81,7 @@ func (w *Workload) timeline(ctx context.Context, node string, r *room, q record.
 	q.From, q.To = q.From/step*step, (q.To+step-1)/step*step
 	e := r.event(record.Timeline, node)
 	e.Question, e.Step = q, step
-	return w.view(ctx, e, fmt.Sprintf("/timeline?%s&step=%d", spanQuery(q).Encode(), step))
+	return w.view(ctx, e, fmt.Sprintf("/timeline?%s&step=%d&by=relay", spanQuery(q).Encode(), step))
 }
 
 func (w *Workload) moment(ctx context.Context, node string, r *room, second int64) *record.Event {

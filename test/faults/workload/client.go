@@ -26,6 +26,9 @@ const (
 	habits
 )
 
+// One in followUpEvery deliveries is followed by a ticket.
+const followUpEvery = 3
+
 type batch = stream.Batch
 
 // client is one session. It keeps every report until it is acknowledged.
@@ -109,6 +112,11 @@ func (c *client) run(ctx context.Context, from int64) {
 		if last || !c.holds(end, len(held.Reports)) {
 			c.deliver(ctx, held)
 			held = batch{}
+			// An agent elsewhere asks about this very report, the moment it is acknowledged.
+			if q := c.room.question(c.seat%askedSeats, (end-c.room.start)/spanLength); (int(seq)+c.seat)%followUpEvery == 0 {
+				node := c.node(c.turn + 1 + int(seq)%2)
+				c.agents.Go(func() { c.ticket(ctx, node, c.room, q) })
+			}
 		}
 		if last {
 			return
