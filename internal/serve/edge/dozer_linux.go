@@ -15,7 +15,9 @@ const restPerPost = 2 * time.Millisecond
 // wake threads for each request, which costs several times what serving it does. This wakes them once a round.
 type dozer struct {
 	epoll
-	done chan struct{}
+	sweepEvery time.Duration
+	start      sync.Once // most servers never need it
+	running    sync.WaitGroup
 
 	mu      sync.Mutex
 	sockets map[int]*dozable // nil once closed
@@ -27,9 +29,7 @@ func newDozer(sweepEvery time.Duration) *dozer {
 	if err != nil {
 		return nil
 	}
-	z := &dozer{epoll: set, done: make(chan struct{}), sockets: map[int]*dozable{}}
-	go z.run(sweepEvery)
-	return z
+	return &dozer{epoll: set, sweepEvery: sweepEvery, sockets: map[int]*dozable{}}
 }
 
 func (z *dozer) wrap(conn net.Conn) net.Conn {
@@ -45,12 +45,14 @@ func (z *dozer) close() {
 		return
 	}
 	z.mu.Lock()
-	if z.sockets != nil {
-		z.sockets = nil
-		z.ring()
-	}
+	open := z.sockets != nil
+	z.sockets = nil
 	z.mu.Unlock()
-	<-z.done
+	if open {
+		z.ring()
+		z.running.Wait()
+		z.release()
+	}
 }
 
 func (z *dozer) add(fd int, d *dozable) bool {
@@ -60,6 +62,7 @@ func (z *dozer) add(fd int, d *dozable) bool {
 		return false
 	}
 	z.sockets[fd] = d
+	z.start.Do(func() { z.running.Go(z.run) })
 	return true
 }
 
@@ -73,12 +76,10 @@ func (z *dozer) remove(fd int) {
 	}
 }
 
-func (z *dozer) run(sweepEvery time.Duration) {
-	defer close(z.done)
-	defer z.release()
+func (z *dozer) run() {
 	events := make([]unix.EpollEvent, 1024)
 	for swept := time.Now(); ; {
-		ready := z.wait(events, sweepEvery)
+		ready := z.wait(events, z.sweepEvery)
 		now := time.Now()
 		z.mu.Lock()
 		if z.sockets == nil {
@@ -90,7 +91,7 @@ func (z *dozer) run(sweepEvery time.Duration) {
 				d.stir(event.Events != unix.EPOLLIN)
 			}
 		}
-		if now.Sub(swept) >= sweepEvery {
+		if now.Sub(swept) >= z.sweepEvery {
 			swept = now
 			for _, d := range z.sockets {
 				if d.expired() {
