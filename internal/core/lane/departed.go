@@ -30,20 +30,24 @@ type departed struct {
 	kept, sealed int
 
 	// The first reader unpacks the ledgers, as most lanes never get a ticket.
-	unpacking sync.Mutex
-	unpacked  atomic.Bool
-	ledgers   []ledger.Ledger // by number
-	unread    int             // seals
+	unpacking  sync.Mutex
+	unpacked   atomic.Bool
+	ledgers    []ledger.Ledger // by number
+	unfinished []numbered
+	unread     int // seals
 }
 
+type numbered struct{ slot, number uint32 }
+
 func (d *departed) ledger(number uint32) *ledger.Ledger {
-	if !d.unpacked.Load() {
-		d.unpack()
-	}
+	d.unpack()
 	return &d.ledgers[number]
 }
 
 func (d *departed) unpack() {
+	if d.unpacked.Load() {
+		return
+	}
 	d.unpacking.Lock()
 	defer d.unpacking.Unlock()
 	if d.unpacked.Load() {
@@ -53,7 +57,9 @@ func (d *departed) unpack() {
 	for number := len(d.ledgers); number < len(d.offsets); number++ {
 		var r record
 		d.read(uint32(number), &r)
-		d.ledgers = append(d.ledgers, r.ledger)
+		if d.ledgers = append(d.ledgers, r.ledger); !r.ledger.Finished() {
+			d.unfinished = append(d.unfinished, numbered{r.slot, uint32(number)})
+		}
 	}
 	d.unpacked.Store(true)
 }
@@ -106,14 +112,16 @@ func (l *Lane) unseatDeparted() {
 			continue
 		}
 		if kept < seat {
-			l.seats[s.slot], l.sessions[kept], l.frontiers[kept] = uint32(kept), *s, l.frontiers[seat]
+			l.seats[s.slot], l.sessions[kept] = uint32(kept), *s
+			l.setFrontier(uint32(kept), l.frontiers[seat])
 		}
 		kept++
 	}
-	l.sessions, l.frontiers, d.sealed = shrunk(l.sessions, kept), shrunk(l.frontiers, kept), len(d.records)
+	l.sessions, l.frontiers, l.irregular = shrunk(l.sessions, kept), shrunk(l.frontiers, kept), shrunk(l.irregular, kept)
+	d.sealed = len(d.records)
 	d.unpacked.Store(false)
 	if d.unread++; d.unread > unreadSeals {
-		d.ledgers = nil
+		d.ledgers, d.unfinished = nil, nil
 	}
 }
 
@@ -146,6 +154,6 @@ func (l *Lane) reseat(slot uint32) (seat uint32) {
 		l.departed.silent--
 	}
 	seat = l.seat(&r.session)
-	l.frontiers[seat] = r.frontier
+	l.setFrontier(seat, r.frontier)
 	return seat
 }

@@ -43,7 +43,7 @@ func (w *twin) sight(tide watermark.Tide) sight {
 	return s
 }
 
-func numbered(n int, joined int64) report.Session {
+func nthSession(n int, joined int64) report.Session {
 	return report.Session{ID: strconv.Itoa(n), Participant: "u", JoinedAt: joined}
 }
 
@@ -54,9 +54,9 @@ func event(t *testing.T, rng *rand.Rand, known *lane.Lane, now int64) func(*lane
 	kind, back := rng.IntN(20), rng.Int64N(3)*rng.Int64N(2)
 	switch {
 	case kind == 0 || count == 0:
-		return func(l *lane.Lane) any { _, check := l.Register(numbered(count, now-back*4000), now); return check }
+		return func(l *lane.Lane) any { _, check := l.Register(nthSession(count, now-back*4000), now); return check }
 	case kind == 1:
-		again := numbered(int(slot), 0)
+		again := nthSession(int(slot), 0)
 		again.LeftAt = rng.Int64N(2) * (now + rng.Int64N(20_000) - 10_000)
 		return func(l *lane.Lane) any { _, check := l.Register(again, now); return l.Admits(slot, check) }
 	case kind == 2:
@@ -69,6 +69,20 @@ func event(t *testing.T, rng *rand.Rand, known *lane.Lane, now int64) func(*lane
 	}
 	layout, _ := report.ParseLayout(report.AppendLayout(nil, r))
 	return func(l *lane.Lane) any { return [2]any{l.Hear(slot, layout.Hash), save(t, l, slot, r)} }
+}
+
+func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
+	t.Helper()
+	listed := map[uint32]int{}
+	for slot := range l.MayOwe(before) {
+		listed[slot]++
+	}
+	for slot, s := range l.Sessions() {
+		owed := l.Ledger(uint32(slot)).Owed(&s, clock.Span{From: 0, To: before}, before)
+		if times := listed[uint32(slot)]; times > 1 || times == 0 && owed > 0 {
+			t.Fatalf("slot %d owes %d reports, and is listed %d times", slot, owed, times)
+		}
+	}
 }
 
 // One twin is never sealed, so nobody departs from it. The other is sealed and restarted at random.
@@ -95,6 +109,7 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 			if rng.IntN(10) > 0 {
 				continue
 			}
+			checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
 			later := watermark.Tide{Now: now + 5000, Overdue: now + 1000}
 			if diff := cmp.Diff(steady.sight(later), shaky.sight(later), cmpopts.EquateEmpty()); diff != "" {
 				t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
@@ -111,12 +126,12 @@ func TestACheckpointHoldsOnlyThosePresent(t *testing.T) {
 	for n := range 3000 {
 		now := start + int64(n)*1000
 		l.Advance(watermark.Tide{Now: now, Overdue: now - 10_000})
-		slot, _ := l.Register(numbered(n, now), now)
+		slot, _ := l.Register(nthSession(n, now), now)
 		r := anchored(0, now+1000)
 		r.Last, r.Relay = report.FlagIf(n%2 == 0), strconv.Itoa(n)
 		l.Hear(slot, 0)
 		save(t, l, slot, r)
-		l.Register(numbered(0, 0), now) // one that keeps coming back
+		l.Register(nthSession(0, 0), now) // one that keeps coming back
 		l.Seal()
 	}
 	snapshot := l.Snapshot()

@@ -39,8 +39,10 @@ type Lane struct {
 
 	roster   *roster.Roster
 	departed *departed
-	forms    forms
-	waiting  int // reports, over all sessions
+	// irregular marks, by seat, the sessions whose frontier does not tell what they owe.
+	irregular []bool
+	forms     forms
+	waiting   int // reports, over all sessions
 }
 
 type lateSession struct {
@@ -137,8 +139,15 @@ func (l *Lane) Sessions() []report.Session {
 func (l *Lane) hold(seat uint32) {
 	s := &l.sessions[seat]
 	registered := l.roster.Session(s.slot)
-	l.frontiers[seat], s.leftAt = s.ledger.Frontier(registered), registered.LeftAt
+	s.leftAt = registered.LeftAt
 	s.steady = s.isSteady()
+	l.setFrontier(seat, s.ledger.Frontier(registered))
+}
+
+// setFrontier must follow every change of a seat but a steady session's next report.
+func (l *Lane) setFrontier(seat uint32, frontier int64) {
+	s := &l.sessions[seat]
+	l.frontiers[seat], l.irregular[seat] = frontier, !s.steady && !s.ledger.Finished()
 }
 
 // Advance brings the watermark up to the tide. It must be called before any

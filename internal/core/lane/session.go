@@ -54,6 +54,7 @@ func (s seating) of(slot uint32) (seatOrNumber uint32, seated bool) {
 func (l *Lane) seat(s *session) (seat uint32) {
 	seat = uint32(len(l.sessions))
 	l.seats[s.slot], l.sessions, l.frontiers = seat, append(l.sessions, *s), append(l.frontiers, 0)
+	l.irregular = append(l.irregular, false)
 	l.open.seats, l.open.newest = l.seats, append(l.open.newest, nowhere)
 	return seat
 }

@@ -142,6 +142,7 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 		named = append(named, known)
 	}
 	l.sessions, l.frontiers, l.open.newest = make([]session, state.Seated), make([]int64, state.Seated), make([]position, state.Seated)
+	l.irregular = make([]bool, state.Seated)
 	in, before := coder{reading: true, data: state.Sessions}, new(session)
 	for seat := range l.sessions {
 		var r record
@@ -157,7 +158,8 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, named[w.Layout], saved})
 		}
 		r.form, before = named[r.layout], &l.sessions[seat]
-		l.sessions[seat], l.frontiers[seat], l.seats[r.slot] = r.session, r.frontier, uint32(seat)
+		l.sessions[seat], l.seats[r.slot] = r.session, uint32(seat)
+		l.setFrontier(uint32(seat), r.frontier)
 		l.waiting += len(r.waiting)
 	}
 	return true

@@ -35,7 +35,7 @@ func TestAStretchGivesBackEachRowAndTheSameWindowsAsDecodingThemAll(t *testing.T
 		rng := rand.New(rand.NewPCG(seed, 4))
 		l, want := lane.New(0, start), make([][][]byte, 1+rng.IntN(60))
 		for n := range want {
-			l.Register(numbered(n, start), start)
+			l.Register(nthSession(n, start), start)
 		}
 		decoded := window.NewSet()
 		var frozen *lane.Stretch

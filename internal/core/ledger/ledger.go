@@ -49,6 +49,9 @@ func (l *Ledger) Next() int64 { return l.Tip.Next }
 // Unbroken reports whether every seq below Next is saved.
 func (l *Ledger) Unbroken() bool { return l.Tip.First == 0 }
 
+// Finished reports whether every report is saved, up to the session's last.
+func (l *Ledger) Finished() bool { return l.Unbroken() && l.Total > 0 }
+
 // Gaps bounds the memory that the session's holes take.
 func (l *Ledger) Gaps() int { return len(l.Earlier) + len(l.Dropped) }
 
@@ -176,10 +179,8 @@ const leftSlack = 900
 func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
 	var owed int64
 	next, end := int64(0), s.JoinedAt
-	if l.Tip.First == 0 {
-		if l.Total > 0 || l.Tip.Next > 0 && l.Tip.End >= span.To {
-			return 0
-		}
+	if l.Finished() || l.Unbroken() && l.Tip.Next > 0 && l.Tip.End >= span.To {
+		return 0
 	}
 	for i := 0; i <= len(l.Earlier) && l.Tip.Next > 0; i++ {
 		run := l.run(i)

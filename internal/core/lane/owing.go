@@ -1,0 +1,25 @@
+package lane
+
+import (
+	"iter"
+
+	"example.com/freezeframe/report"
+)
+
+// MayOwe yields, in no order, every slot whose ledger can owe a report that ends before a time, and a few others.
+// It reads a few bytes for each session, where asking each ledger would read a few cache lines.
+func (l *Lane) MayOwe(before int64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for seat, frontier := range l.frontiers {
+			if (frontier < before-report.DefaultDur || l.irregular[seat]) && !yield(l.sessions[seat].slot) {
+				return
+			}
+		}
+		l.departed.unpack()
+		for _, d := range l.departed.unfinished {
+			if l.seats[d.slot] == unseated+d.number && !yield(d.slot) {
+				return
+			}
+		}
+	}
+}
