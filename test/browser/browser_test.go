@@ -1,16 +1,16 @@
-// Package browser_test runs calls in headless Chromium, through a relay whose links fail,
+// Package browser_test runs calls in headless Chromium or Firefox, through a relay whose links fail,
 // and checks what a real cluster makes of the client library's reports.
 package browser_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,8 +26,9 @@ const (
 )
 
 var (
-	more = flag.Bool("more", false, "also run the further scenes, which need about 8 cores")
-	keep = flag.String("keep", "", "a directory for every room's recording and tickets; without it only a failed room's are kept")
+	more      = flag.Bool("more", false, "also run the further scenes, which need about 8 cores")
+	inFirefox = flag.String("firefox", "", "the participants who use Firefox, such as host,anna, or all")
+	keep      = flag.String("keep", "", "a directory for every room's recording and tickets; without it only a failed room's are kept")
 )
 
 func TestMainScenes(t *testing.T) { play(t, mainScenes) }
@@ -42,8 +43,8 @@ func TestMoreScenes(t *testing.T) {
 // stage is what all rooms share.
 type stage struct {
 	*cluster
-	origin   string
-	chromium context.Context
+	origin            string
+	chromium, firefox program
 	// joined holds every room back until all are set up, since opening windows makes a small machine stutter.
 	joined sync.WaitGroup
 	// played does the same for closing them.
@@ -54,6 +55,9 @@ type stage struct {
 func play(t *testing.T, scenes []scene) {
 	s := &stage{origin: serveApp(t)}
 	s.cluster, s.chromium = startCluster(t, s.origin), startChromium(t)
+	if *inFirefox != "" {
+		s.firefox = startFirefox(t)
+	}
 	s.crash = sync.OnceValue(s.crashLastNode)
 	s.joined.Add(len(scenes))
 	s.played.Add(len(scenes))
@@ -65,6 +69,9 @@ func play(t *testing.T, scenes []scene) {
 			defer joined()
 			defer played()
 			t.Run(sc.name, func(t *testing.T) {
+				if sc.needsChromium && *inFirefox != "" {
+					t.Skip("only Chromium can be starved or minimized")
+				}
 				r := s.join(t, sc)
 				joined()
 				s.joined.Wait()
@@ -88,6 +95,7 @@ func play(t *testing.T, scenes []scene) {
 }
 
 type participant struct {
+	t *testing.T
 	member
 	window
 	*relay.Member
@@ -105,11 +113,14 @@ func (s *stage) join(t *testing.T, sc scene) room {
 		seat, err := relay.Join(m.id, uint64(i))
 		check(t, err)
 		t.Cleanup(seat.Close)
-		chromium := s.chromium
-		if m.id == sc.alone {
-			chromium = startChromium(t)
+		browser := s.chromium
+		switch {
+		case m.id == sc.alone:
+			browser = startChromium(t)
+		case *inFirefox == "all" || slices.Contains(strings.Split(*inFirefox, ","), m.id):
+			browser = s.firefox
 		}
-		r[m.id] = &participant{m, openWindow(t, chromium, s.origin), seat}
+		r[m.id] = &participant{t, m, browser.open(t, s.origin), seat}
 	}
 	for _, m := range cast {
 		p := r[m.id]
@@ -155,7 +166,7 @@ func (r room) leave(t *testing.T) {
 			if problems := p.call(map[bool]string{true: "leave", false: "problems"}[p.sends], nil); problems != "" {
 				t.Errorf("%s's client: %s", p.id, problems)
 			}
-			p.close()
+			check(t, p.close())
 		}
 	}
 }

@@ -3,10 +3,6 @@ package browser_test
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"syscall"
@@ -19,21 +15,9 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// serveApp serves the participants' page and the built library, on an origin that is not the cluster's.
-func serveApp(t *testing.T) (origin string) {
-	const library = "../../web/client/dist"
-	if _, err := os.Stat(library + "/index.js"); err != nil {
-		t.Fatalf("run `npm ci && npm run build` in web/client first: %v", err)
-	}
-	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServer(http.Dir("page")))
-	mux.Handle("/client/", http.StripPrefix("/client/", http.FileServer(http.Dir(library))))
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return server.URL
-}
+type chromium struct{ ctx context.Context }
 
-func startChromium(t *testing.T) context.Context {
+func startChromium(t *testing.T) chromium {
 	path, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if err != nil {
 		t.Fatalf("install Chromium, or name it in $CHROMIUM: %v", err)
@@ -55,44 +39,33 @@ func startChromium(t *testing.T) context.Context {
 	}
 	allocator, free := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(free)
-	chromium, quit := chromedp.NewContext(allocator)
+	ctx, quit := chromedp.NewContext(allocator)
 	t.Cleanup(quit)
-	check(t, chromedp.Do(chromium))
-	return chromium
+	check(t, chromedp.Do(ctx))
+	return chromium{ctx}
 }
 
-// window is one participant's page.
-type window struct {
+func (c chromium) open(t *testing.T, url string) window {
+	ctx, cancel := chromedp.NewContext(c.ctx)
+	t.Cleanup(cancel)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(url)))
+	return chromiumWindow{t, ctx}
+}
+
+type chromiumWindow struct {
 	t   *testing.T
 	ctx context.Context
 }
 
-func openWindow(t *testing.T, chromium context.Context, url string) window {
-	ctx, cancel := chromedp.NewContext(chromium)
-	t.Cleanup(cancel)
-	check(t, chromedp.Do(ctx, chromedp.Navigate(url)))
-	return window{t, ctx}
-}
-
-// call calls a function of page/participant.js, and returns its result as text.
-func (w window) call(function string, argument any) string {
-	w.t.Helper()
-	text, err := json.Marshal(argument)
-	check(w.t, err)
+func (w chromiumWindow) evaluate(script string) (string, error) {
 	ctx, cancel := context.WithTimeout(w.ctx, patience)
 	defer cancel()
-	script := fmt.Sprintf(`Promise.resolve(app.%s(%s)).then((result) => result ?? "")`, function, text)
-	result, err := chromedp.Run(ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
-	if err != nil {
-		w.t.Fatalf("%s: %v", function, err)
-	}
-	return result
+	return chromedp.Run(ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
 }
 
-// close closes the window as a user would, with no word to the app.
-func (w window) close() { check(w.t, chromedp.Cancel(w.ctx)) }
+func (w chromiumWindow) close() error { return chromedp.Cancel(w.ctx) }
 
-func (w window) minimize(on bool) {
+func (w chromiumWindow) minimize(on bool) {
 	found, err := chromedp.Call(w.ctx, browser.GetWindowForTarget, browser.GetWindowForTargetParams{})
 	check(w.t, err)
 	state := map[bool]browser.WindowState{true: browser.WindowStateMinimized, false: browser.WindowStateNormal}[on]
@@ -102,7 +75,7 @@ func (w window) minimize(on bool) {
 
 // starve lets all pages of the window's browser, with their encoders and decoders, run for only
 // a small part of the time. The browser's network process runs on, as a kernel would.
-func (w window) starve(length time.Duration) {
+func (w chromiumWindow) starve(length time.Duration) {
 	const stopped, running = 700 * time.Millisecond, 30 * time.Millisecond
 	info, err := chromedp.CallBrowser(w.ctx, systeminfo.GetProcessInfo, cdp.Empty{})
 	check(w.t, err)

@@ -14,7 +14,8 @@ type scene struct {
 	// shares makes the senders' video a shared screen.
 	shares bool
 	// alone names a participant who needs a browser of their own.
-	alone string
+	alone         string
+	needsChromium bool
 	// fault returns when it is over.
 	fault   func(r room)
 	tickets map[string]blame
@@ -115,16 +116,18 @@ var moreScenes = []scene{
 		tickets: map[string]blame{"anna": annasNetwork},
 	},
 	{
-		name:    "starved-sender",
-		alone:   "host",
-		fault:   func(r room) { r["host"].starve(faultLength) },
-		tickets: map[string]blame{"anna": {"sender", "device", "host"}, "host": {"sender", "device", "host"}},
+		name:          "starved-sender",
+		alone:         "host",
+		needsChromium: true,
+		fault:         func(r room) { r["host"].inChromium().starve(faultLength) },
+		tickets:       map[string]blame{"anna": {"sender", "device", "host"}, "host": {"sender", "device", "host"}},
 	},
 	{
-		name:    "starved-viewer",
-		alone:   "anna",
-		fault:   func(r room) { r["anna"].starve(faultLength) },
-		tickets: map[string]blame{"anna": {"viewer", "device", "anna"}, "ben": nobody},
+		name:          "starved-viewer",
+		alone:         "anna",
+		needsChromium: true,
+		fault:         func(r room) { r["anna"].inChromium().starve(faultLength) },
+		tickets:       map[string]blame{"anna": {"viewer", "device", "anna"}, "ben": nobody},
 	},
 	{
 		name:    "muted",
@@ -138,13 +141,14 @@ var moreScenes = []scene{
 		tickets: map[string]blame{"anna": nobody, "host": nobody},
 	},
 	{
-		name: "hidden-tabs",
+		name:          "hidden-tabs",
+		needsChromium: true,
 		fault: func(r room) {
-			r["anna"].minimize(true)
-			r["host"].minimize(true)
+			r["anna"].inChromium().minimize(true)
+			r["host"].inChromium().minimize(true)
 			time.Sleep(faultLength)
-			r["anna"].minimize(false)
-			r["host"].minimize(false)
+			r["anna"].inChromium().minimize(false)
+			r["host"].inChromium().minimize(false)
 		},
 		tickets: map[string]blame{"anna": nobody, "ben": nobody},
 	},
@@ -163,3 +167,5 @@ func toggle(p *participant, function string) {
 	time.Sleep(faultLength)
 	p.call(function, false)
 }
+
+func (p *participant) inChromium() chromiumWindow { return p.window.(chromiumWindow) }

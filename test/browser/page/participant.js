@@ -5,6 +5,7 @@ import { Session } from "/client/index.js";
 const WIDTH = 320;
 const HEIGHT = 180;
 const FPS = 20;
+const CONNECT_MS = 120_000;
 
 const connections = {};
 const problems = [];
@@ -85,7 +86,14 @@ window.app = {
   /** Resolves once every camera that it subscribes to shows a picture. */
   async watching() {
     const shown = (video) => video.videoWidth > 0;
-    while (![...document.querySelectorAll("video")].every(shown)) await new Promise((wake) => setTimeout(wake, 100));
+    const deadline = performance.now() + CONNECT_MS;
+    while (![...document.querySelectorAll("video")].every(shown)) {
+      if (performance.now() > deadline) {
+        const states = Object.values(connections).map((pc) => pc.connectionState);
+        throw new Error(`no picture, and the connections are ${states}`);
+      }
+      await new Promise((wake) => setTimeout(wake, 100));
+    }
   },
 
   unplugCamera: (off) => sender.replaceTrack(off ? null : camera),
