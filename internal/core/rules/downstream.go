@@ -14,14 +14,17 @@ func (t *trial) downstream() ruling {
 		return t.withoutRelays()
 	}
 	peers := t.peers()
-	switch all := peers.plus(t.own(t.from)); {
+	all := peers.plus(t.own(t.from))
+	// A relay that spared some by luck, and a link that most of its viewers share, are both rare.
+	doubtful := t.viewer != nil && (all.hit >= several && all.atLeast(doubtPercent) || all.hit >= crowd && all.most())
+	switch {
 	case t.viewer == nil && peers.hit < 2:
 		return t.blameViewer(verdict.Downlink, ruleAlone)
 	case !peers.any():
 		return t.withoutPeers()
-	case t.whole(all):
+	case t.whole(all), doubtful && t.whole(votes{all.hit, min(all.spared, t.fates(t.from, on(here))[window.Clean])}):
 		return t.relayFault()
-	case peers.hit >= multitude && peers.atLeast(surgePercent):
+	case doubtful, peers.hit >= multitude && peers.atLeast(surgePercent):
 		return t.undecided(rulePartOfRelay, verdict.Relay, verdict.Viewer)
 	case peers.hit > 0 && t.turnout(here).Affected > 0 && percent(peers.hit, peers.hit+peers.spared) >= t.backgroundPercent():
 		return t.blameViewer(verdict.Downlink, ruleOffice)

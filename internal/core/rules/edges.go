@@ -24,12 +24,14 @@ func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
 		return gaps{own: missing}, nil
 	}
 	var reported clock.Span
+	var errMs int64
 	// idle says that the person's reports stop after all streams have, so that no other report on a stream can stop with them.
 	idle := true
 	for i := range q.accounts {
 		if reports := q.accounts[i].Reports; len(reports) > 0 {
 			first, last := &reports[0], &reports[len(reports)-1]
 			reported = reported.Cover(first.Interval()).Cover(last.Interval())
+			errMs = max(errMs, min(int64(last.At.Err), window.Blur))
 			idle = idle && len(last.Received)+len(last.Sent) == 0
 		}
 	}
@@ -43,12 +45,18 @@ func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
 	}
 	var found gaps
 	for _, gap := range outer {
-		edge, past := clock.Instant(reported.To), clock.Span{From: reported.To + togetherMs, To: clock.Always.To}
+		// Clocks with no exchanges stop apart. That is allowed for only if the span outlasts them all: one that ends now cannot show it.
+		slack := int64(togetherMs)
+		if gap.Length() > togetherMs+2*window.Blur {
+			slack += errMs + window.Blur
+		}
+		edge, past := clock.Instant(reported.To), clock.Span{From: reported.To + slack, To: clock.Always.To}
 		if gap.To <= reported.From {
 			// No fault holds up only the oldest reports, so clocks get the benefit of the doubt here.
-			edge, past = clock.Instant(reported.From), clock.Span{From: clock.Always.From, To: reported.From - togetherMs - window.Blur}
+			slack = togetherMs + errMs + window.Blur
+			edge, past = clock.Instant(reported.From), clock.Span{From: clock.Always.From, To: reported.From - slack}
 		}
-		if (idle || others.overlap(edge.Widen(togetherMs, togetherMs)) > 0) && others.overlap(past) == 0 {
+		if (idle || others.overlap(edge.Widen(slack, slack)) > 0) && others.overlap(past) == 0 {
 			found.beyond = append(found.beyond, gap)
 		}
 	}
@@ -67,7 +75,7 @@ func (q *inquiry) signedOff() bool {
 func (q *inquiry) othersReported(outer spans) (spans, error) {
 	var query window.Query
 	for _, gap := range outer {
-		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(2*togetherMs+window.Blur, 2*togetherMs+window.Blur).Intersect(q.reads.Widen(-1000, -window.Reach-1000))})
+		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs).Intersect(q.reads.Widen(-1000, -window.Reach-1000))})
 	}
 	answer, err := ask(q.room, &query)
 	if err != nil {

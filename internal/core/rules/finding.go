@@ -63,8 +63,8 @@ func (q *inquiry) try(hearings []*hearing) []*finding {
 		for _, s := range h.strands {
 			t := q.newTrial(s, h)
 			if f := (&finding{ruling: t.judge(), trial: t, hearing: h, strands: []*strand{s}, span: s.span}); q.concerns(f) {
-				// A long report reaches into the span with trouble that the witnesses may place after it.
-				if f.date(); !t.coarse || f.span.From < q.span.To {
+				// A long or vaguely placed report reaches into the span with trouble that the witnesses may place after it.
+				if f.date(); !t.coarse && t.errMs <= vagueErrMs || f.span.From < q.span.To {
 					findings = append(findings, f)
 				}
 			}
@@ -95,7 +95,7 @@ func (q *inquiry) overshadowed(f *finding) (ms int64) {
 func (q *inquiry) concerns(f *finding) bool {
 	t := f.trial
 	if t.viewer != nil {
-		return true
+		return !t.hint || f.bearsOut()
 	}
 	audience := t.poll(t.from, anywhere)
 	witnessed := audience.hit > 0 || audience.any() && f.rule == ruleEncoder

@@ -3,6 +3,7 @@ package rules
 import (
 	"example.com/freezeframe/internal/core/account"
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/window"
 )
 
 // missingFrom returns the parts of the span for which a person's reports are missing.
@@ -20,7 +21,7 @@ func missingFrom(accounts []account.Account, span, reads clock.Span) spans {
 			if joined := a.Session.JoinedAt; !reported {
 				gaps = append(gaps, clock.Span{From: joined, To: span.To})
 			} else if joined >= reads.From {
-				gaps = append(gaps, silence(accounts, i, joined, span))
+				gaps = append(gaps, silence(accounts, i, joined, 0, span))
 			}
 			continue
 		}
@@ -39,7 +40,7 @@ func missingFrom(accounts []account.Account, span, reads clock.Span) spans {
 		}
 		// A report so long that it ends after what may be read is not missing.
 		if !last.Last.On() && last.At.End+next < reads.To {
-			gaps = append(gaps, silence(accounts, i, last.At.End, span))
+			gaps = append(gaps, silence(accounts, i, last.At.End, min(int64(last.At.Err), window.Blur), span))
 		}
 	}
 	for i := range gaps {
@@ -49,14 +50,15 @@ func missingFrom(accounts []account.Account, span, reads clock.Span) spans {
 }
 
 // silence is the time from a session's falling silent until the person's next session, unless that is too short to matter.
-func silence(accounts []account.Account, session int, since int64, span clock.Span) clock.Span {
+// The clock that dates it may be off by errMs.
+func silence(accounts []account.Account, session int, since, errMs int64, span clock.Span) clock.Span {
 	gap := clock.Span{From: since, To: span.To}
 	for i := range accounts {
 		if joined := accounts[i].Session.JoinedAt; i != session && joined > since-gapMs {
 			gap.To = min(gap.To, joined)
 		}
 	}
-	if gap.From > span.From && (gap.Length() < tailMs || gap.To < span.To && gap.Length() < gapMs) {
+	if gap.From > span.From && (gap.Length() < tailMs+errMs || gap.To < span.To && gap.Length() < gapMs) {
 		return clock.Span{}
 	}
 	return gap

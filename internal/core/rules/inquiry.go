@@ -80,7 +80,7 @@ func (q *inquiry) gatherViewing() (err error) {
 		viewings, illegible := viewingsOf(&q.accounts[i])
 		sessions[i], q.illegible = viewings, q.illegible || illegible && len(viewings) == 0
 		for _, v := range viewings {
-			v.measure(nil, true)
+			v.measure(nil, true, true)
 			suspected = append(suspected, v.lossesOf(false)...)
 		}
 	}
@@ -92,11 +92,16 @@ func (q *inquiry) gatherViewing() (err error) {
 	}
 	for _, viewings := range sessions {
 		for _, v := range viewings {
-			v.measure(q.sources[v.From], false)
+			v.measure(q.sources[v.From], false, false)
 			q.excusedMs = max(q.excusedMs, v.excusedDuring(q.span))
 			v.findDoubt(q.sources[v.From])
 		}
 		q.strands = append(q.strands, strandsOf(viewings, q.span)...)
+	}
+	if !slices.ContainsFunc(q.strands, func(s *strand) bool { return s.cost(q.span) >= inSpanMs }) {
+		for _, viewings := range sessions {
+			q.followHints(viewings)
+		}
 	}
 	return nil
 }

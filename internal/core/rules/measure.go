@@ -12,8 +12,9 @@ import (
 
 // measure works out what each beat lost, given what the sender says.
 // Before the sender's account is read, suspect counts all that it might confirm.
-func (v *viewing) measure(from *source, suspect bool) {
+func (v *viewing) measure(from *source, suspect, hints bool) {
 	slowed := spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
+	thinned := from.shortOfFrames(v.Stream).widen(switchMs)
 	off, sparse := from.idle(v.Stream)
 	if from.disowns(v.Stream) && !slices.ContainsFunc(v.beats, func(b beat) bool { return !b.Dark() }) {
 		// The app still lists a track that ended long ago.
@@ -25,7 +26,7 @@ func (v *viewing) measure(from *source, suspect bool) {
 			worstErr = max(worstErr, min(int64(b.report.At.Err), window.Blur))
 		}
 	}
-	excuses := v.withKeyFrames(unite(append(off.widen(worstErr), v.away...)))
+	excuses := v.withKeyFrames(unite(slices.Concat(off.widen(worstErr), v.away, v.starts(hints))))
 	for i := range v.beats {
 		b := &v.beats[i]
 		free := excuses.overlap(b.span)
@@ -44,7 +45,9 @@ func (v *viewing) measure(from *source, suspect bool) {
 			b.lostMs = min(b.Dur, max(0, count(b.Concealed))+max(0, count(b.Silent)))
 		case b.Kind != report.Audio && b.booked > 0:
 			v.dateFreeze(i, excuses)
-		case !b.excused && (v.lostUnbooked(i) || b.slowed && (suspect || slowed.overlap(b.span) > 0)):
+		case b.excused:
+		case v.lostUnbooked(i), hints && b.dipped, b.slowed && (suspect || slowed.overlap(b.span) > 0),
+			b.halved && (suspect || thinned.overlap(b.span) > 0):
 			b.lostMs = max(b.lostMs, b.deficit())
 		}
 	}
@@ -179,8 +182,9 @@ func (v *viewing) eachRun(visit func(run []beat)) {
 
 // excusedDuring is how long the stream stood still in the span, for no fault.
 func (v *viewing) excusedDuring(span clock.Span) (ms int64) {
+	starting := unite(v.starting)
 	for i := range v.beats {
-		if b := &v.beats[i]; b.Kind != report.Audio && b.Dark() && b.lostMs == 0 && b.follows {
+		if b := &v.beats[i]; b.Kind != report.Audio && b.Dark() && b.lostMs == 0 && b.follows && starting.overlap(b.span) == 0 {
 			ms += b.span.Intersect(span).Length()
 		}
 	}

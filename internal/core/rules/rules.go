@@ -131,7 +131,7 @@ func otherEpisodes(findings []*finding, unheard []*hearing, judged clock.Span) (
 		episodes = append(episodes, e)
 	}
 	for _, h := range unheard {
-		if e := h.episode(); !judged.Overlaps(clock.Span{From: e.Start, To: e.End}) {
+		if e := h.episode(); !h.strands[0].hint && !judged.Overlaps(clock.Span{From: e.Start, To: e.End}) {
 			episodes = append(episodes, e)
 		}
 	}
@@ -149,7 +149,7 @@ func Episodes(room Room, participant string, span clock.Span) (episodes []verdic
 	if err := q.gatherViewing(); err != nil {
 		return nil, nil, err
 	}
-	for _, h := range hearingsOf(q.strands, span) {
+	for _, h := range hearingsOf(slices.DeleteFunc(q.strands, func(s *strand) bool { return s.hint }), span) {
 		episodes = append(episodes, h.episode())
 		for _, s := range h.strands {
 			losses = append(losses, s.losses...)

@@ -263,7 +263,7 @@ func (p *player) watch(c *counters, out output, loss float64, t int64) {
 	arrived, shown := out.frames, out.frames
 	switch {
 	case loss == 1 || p.now(t, "paused", p.name) != nil:
-		out.packets, arrived, shown, c.keyMs = 0, 0, 0, 1200
+		out.packets, arrived, shown, c.keyMs = 0, 0, 0, int64(1000*p.number(p.options, "keyframe", 1.2))
 	case c.keyMs > 0:
 		arrived, shown, c.keyMs = 0, 0, c.keyMs-stepMs
 	case loss >= 0.2 && t%800 < 400, p.now(t, "hiccup", p.name) != nil, p.now(t, "delay", p.name) != nil && t%1000 < 600:
@@ -323,11 +323,14 @@ func (p *player) report(seq, from, t int64) report.Report {
 		if track != "mic" {
 			sent.Frames = c.take(p.person, "frames")
 		}
-		if out.cpu && !p.has("omit", "limited") {
-			sent.Limited = report.LimitCPU
-		}
-		if p.now(t, "throttled", p.name) != nil {
+		switch {
+		case p.has("omit", "limited"):
+		case p.now(t, "throttled", p.name) != nil:
 			sent.Limited = report.LimitBandwidth
+		case out.cpu:
+			sent.Limited = report.LimitCPU
+		default:
+			sent.Limited = report.LimitNone
 		}
 		if !p.has("omit", "sent") {
 			r.Sent = append(r.Sent, sent)

@@ -134,7 +134,7 @@ func (s *source) absences(senders []*account.Account, live spans) (gone []clock.
 		last := &a.Reports[len(a.Reports)-1]
 		absence := clock.Span{From: clock.Always.To, To: clock.Always.To}
 		if last.Last.On() {
-			absence.From = last.At.End
+			absence.From = last.At.End - min(int64(last.At.Err), window.Blur)
 		}
 		if later := live.since(last.At.End); len(later) > 0 {
 			absence.To = later[0].From

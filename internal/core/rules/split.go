@@ -106,7 +106,7 @@ func (h *hearing) crowdTimes() (most, few spans) {
 
 // clip returns the strand of the losses that lie mostly in the given time, or nil if that is not noticeable.
 func (s *strand) clip(p part, during spans) *strand {
-	piece := &strand{from: s.from, viewer: s.viewer, doubtful: s.doubtful, part: p}
+	piece := &strand{from: s.from, viewer: s.viewer, doubtful: s.doubtful, hint: s.hint, part: p}
 	for _, l := range s.losses {
 		if 2*during.overlap(l.Span) >= l.Span.Length() {
 			piece.add(l)

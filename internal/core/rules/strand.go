@@ -29,6 +29,8 @@ type strand struct {
 	midway bool
 	// doubtful says that the sender may just have switched the track off.
 	doubtful bool
+	// hint says that it is an episode only if the room bears it out.
+	hint bool
 	nature
 	part part
 
@@ -54,6 +56,8 @@ type nature struct {
 	// lagging says that frames arrived and were not decoded; unfed, that whole frames did not arrive.
 	lagging, unfed bool
 	countsLoss     bool
+	// unbooked says that no counter of lost picture or speech showed it, so witnesses' like browsers may not either.
+	unbooked bool
 	// grazed says that some packets were lost about then, if too few to count as lossy.
 	grazed bool
 	// darkBy is when the first report with nothing in it began.
@@ -259,6 +263,7 @@ func (s *strand) describe(watched []*viewing) {
 	if s.core = unite(all); len(s.core) == 0 {
 		s.core = spans{fault}
 	}
+	s.unbooked = true
 	for _, v := range viewings {
 		s.nature.add(v.Kind, slices.DeleteFunc(v.within(fault), func(b *beat) bool { return b.excused }), fault)
 	}
@@ -281,14 +286,13 @@ func (s *strand) describe(watched []*viewing) {
 func (n *nature) add(kind report.Kind, beats []*beat, fault clock.Span) {
 	var lost, packets, lostMs, hurt, lagging, unfed int64
 	for _, b := range beats {
-		n.countsLoss = n.countsLoss || b.Lost.Known()
-		if b.Packets.Known() {
-			lost, packets = lost+max(0, count(b.Lost)), packets+max(0, count(b.Packets))
-		}
+		n.countsLoss = n.countsLoss || b.Lost.Known() && b.Packets.Known()
+		lost, packets = lost+max(0, count(b.Lost)), packets+min(mostCount, b.Got())
 		if b.lostMs == 0 {
 			continue
 		}
 		lostMs, hurt = lostMs+b.lostMs, hurt+1
+		n.unbooked = n.unbooked && !b.booksDamage()
 		n.jittery = n.jittery || count(b.jitter) >= beats[0].usual.jitter+jitterMs
 		n.short[kind] = n.short[kind] || b.short()
 		if b.Dark() && (n.darkBy == 0 || b.span.From < n.darkBy) {

@@ -120,11 +120,11 @@ type testimony struct {
 	lost, lossPercent int64 // beyond the usual; the share is of the worst track
 	hasVoice          bool
 
-	// countsRate says that it tells its video's bitrate, and backedOff that the bitrate fell.
-	countsRate, backedOff bool
-	usualFPS, fps         int64
-	collapsed, faltered   bool // frames fell far; frames fell at all
-	cpu, bandwidth        bool
+	// reacts says that it tells its video's bitrate and is of a kind that backs off, and backedOff that the bitrate fell.
+	reacts, backedOff   bool
+	usualFPS, fps       int64
+	collapsed, faltered bool // frames fell far; frames fell at all
+	cpu, bandwidth      bool
 	// throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
 	throttled bool
 	// dipped says, by kind, that it sent far fewer packets than usual, and stopped that it sent next to none.
@@ -291,7 +291,8 @@ func (t *testimony) readOutput(track *report.Sent, p *phases, span clock.Span) {
 		return sent != nil && sent.Limited != report.LimitBandwidth
 	})
 	if track.Kind == report.Video && known && usual > 0 {
-		t.countsRate, t.backedOff = true, t.backedOff || t.dipped[track.Kind]
+		// Firefox, which never says what limits it, keeps its bitrate through a blackout.
+		t.reacts, t.backedOff = t.reacts || track.Limited != 0, t.backedOff || t.dipped[track.Kind]
 	}
 	usual, least, mean, known := series(func(s *report.Sent) report.Num { return s.Frames })
 	if !known || track.Kind == report.Screen && !t.cpu {
@@ -314,5 +315,5 @@ func (t *testimony) clean(harmPercent int64) bool {
 
 // steady reports whether the sender kept its bitrate for longer than it would have on a bad path.
 func (t *testimony) steady(span clock.Span) bool {
-	return t.heard && t.countsRate && !t.backedOff && span.Length() >= backoffMs
+	return t.heard && t.reacts && !t.backedOff && span.Length() >= backoffMs
 }

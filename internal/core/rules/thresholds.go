@@ -59,6 +59,8 @@ const (
 	enoughReportedMs = 30_000
 	// connectMs is how long a stream that was just taken up may take to bring its first packet.
 	connectMs = 4000
+	// unseenOutageMs is the longest outage that may leave no report empty.
+	unseenOutageMs = 2000
 	// backgroundMs is how long a hidden app may take over one report.
 	backgroundMs = 62_000
 )
@@ -112,8 +114,10 @@ const (
 	// wholePercent of a relay's viewers being hit is all of them, give or take a lucky one or a client that lies.
 	wholePercent = 80
 	// crowd is more viewers than a shared link usually has. Of so many, crowdPercent is enough to blame the relay.
-	crowd        = 10
+	crowd        = 7
 	crowdPercent = 66
+	// From doubtPercent of a relay's viewers, a relay that spared the rest by luck is as likely as so large an office.
+	doubtPercent = 60
 	// multitude hit together is too many for one office, and yet need not be the relay.
 	multitude = 100
 	// surgePercent of a relay's viewers hit in one second is worth a probe.

@@ -128,16 +128,25 @@ func (t *trial) judge() ruling {
 			return found
 		}
 	}
-	if t.hurtByRepairedUplink() {
+	if t.hurtByUnseenUplink() || t.ownedUp() {
 		return t.blameSender(verdict.Uplink, ruleUplink)
 	}
 	return t.downstream()
 }
 
-// hurtByRepairedUplink reports whether the viewer froze with nothing wrong on their own way, while the sender lost heavily.
-// The relay's repairs hide that loss from all viewers, so those with no freeze counter seem spared.
-func (t *trial) hurtByRepairedUplink() bool {
-	return t.viewer != nil && t.countsLoss && !t.lossy && !t.outage && !t.speech && !t.link.queued() && t.sender.lossPercent >= severePercent
+// hurtByUnseenUplink reports whether the viewer froze with nothing wrong on their own way, while the sender lost heavily.
+// The relay's repairs hide that loss from all viewers, so those with no freeze counter seem spared. So they do in a short outage.
+func (t *trial) hurtByUnseenUplink() bool {
+	unseen := t.countsLoss && !t.lossy && !t.outage && !t.speech || t.unbooked && t.coreSpan().Length() <= unseenOutageMs
+	return t.viewer != nil && unseen && !t.link.queued() && t.sender.lossPercent >= severePercent
+}
+
+// ownedUp reports whether the sender lost about as much as the viewer did, and the viewer lost nobody else.
+// No viewer gets what never reached the relay, so the few who claim to have been fine are not believed.
+func (t *trial) ownedUp() bool {
+	fates := t.fates(t.from, anywhere)
+	return t.viewer != nil && t.sender.lossPercent >= max(severePercent, t.harmPercent/2) && !t.lostOthers() && !t.link.queued() &&
+		t.errMs <= vagueErrMs && !t.coarse && fates[window.Clean] < several && fates[window.Partly] == 0
 }
 
 // severe reports whether the fault was too heavy for anyone behind it to be spared.
@@ -172,7 +181,12 @@ func (t *trial) slowEncoder(audience votes) bool {
 	if s.faltered && !s.lostEnough(0) && !s.queued() && !s.bandwidth && audience.atLeast(confirmedPercent) && t.crowdFed() && (s.cpu || !t.speech || t.lossy) {
 		return true
 	}
-	return s.collapsed && !t.lossy && !s.lostEnough(0) && (s.starved && !t.dark[report.Audio] || s.cpu && !t.lagging && !t.inTransit())
+	if t.lossy || s.lostEnough(0) {
+		return false
+	}
+	// Witnesses who book no freeze say nothing of frames that the sender never made.
+	unmade := s.collapsed && (s.cpu || t.unbooked && !t.speech && !s.queued() && !s.bandwidth) || s.cpu && s.faltered && t.unbooked
+	return s.collapsed && s.starved && !t.dark[report.Audio] || unmade && !t.lagging && !t.inTransit()
 }
 
 // reachesAll reports whether the fault lies above the point where the sender's stream fans out.

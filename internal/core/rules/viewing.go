@@ -30,8 +30,12 @@ type beat struct {
 	usual  usual
 	// slowed says that a camera showed only a fraction of its usual frames, which a change of layer does too.
 	slowed bool
+	// halved says that it showed about half of them or fewer, in a browser that books no freeze.
+	halved bool
 	// delayed says that frames fell as jitter rose, in a browser that books no freeze.
 	delayed bool
+	// fell says that far fewer packets came than just before, and dipped that the sender's other track fell too.
+	fell, dipped bool
 	// follows says that the beat before it in the viewing is the report before it.
 	follows bool
 	// excused says that there was nothing to lose, sparse that there was little, and lostMs is what was lost.
@@ -49,6 +53,8 @@ type viewing struct {
 	beats   []beat
 	// away is when the session reported that it was not watching.
 	away []clock.Span
+	// starting is the first moments after each such time.
+	starting []clock.Span
 	// connectsBy is until when the stream, just taken up and still silent, may be setting up.
 	connectsBy int64
 	// doubtful is when the stream went quiet and nobody can say if its sender switched it off.
@@ -85,6 +91,7 @@ func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 	for _, v := range all {
 		v.learnUsual()
 	}
+	findDips(all)
 	return all, illegible
 }
 
@@ -104,17 +111,18 @@ func (v *viewing) add(a *account.Account, index int, t *report.Received) {
 	}
 	// A report that is here and lacks the stream, or a sleep, is time away. A missing report is not.
 	if !b.follows && (r.Seq == 0 || index > 0 && a.Reports[index-1].Seq == r.Seq-1) {
-		away := clock.Span{From: since, To: b.span.From}
+		start := clock.Span{From: b.span.From, To: b.span.From}
 		if woke := len(v.beats) > 0 && v.beats[len(v.beats)-1].report.Seq == r.Seq-1; woke || b.Loss() != symptom.Lossy {
 			// A stream is ragged for its first moments, and books as lost what was sent during a sleep.
-			away.To += min(b.Dur, report.DefaultDur)
+			start.To += min(b.Dur, report.DefaultDur)
 		}
-		v.away, v.connectsBy = append(v.away, away), b.span.From+connectMs
+		v.away = append(v.away, clock.Span{From: since, To: b.span.From})
+		v.starting, v.connectsBy = append(v.starting, start), b.span.From+connectMs
 	}
 	if b.sign != symptom.Quiet || b.span.To > v.connectsBy {
 		v.connectsBy = clock.Always.From
-	} else if len(v.away) > 0 {
-		v.away[len(v.away)-1].To = b.span.To + min(b.Dur, report.DefaultDur)
+	} else if len(v.starting) > 0 {
+		v.starting[len(v.starting)-1].To = b.span.To + min(b.Dur, report.DefaultDur)
 	}
 	v.beats = append(v.beats, b)
 }
@@ -124,12 +132,12 @@ func (v *viewing) learnUsual() {
 	var healthy []*beat
 	for i := range v.beats {
 		b := &v.beats[i]
-		if n := len(healthy); n >= several && b.Kind == report.Video && b.Frames().Known() {
-			recent := median([]int64{healthy[n-1].fps(), healthy[n-2].fps(), healthy[n-3].fps()})
-			b.slowed = recent > 0 && percent(b.fps(), recent) <= collapsePercent
-			b.delayed = !b.Frozen.Known() && percent(b.fps(), recent) <= 100-deficitPercent && count(b.jitter) >= count(healthy[n-several].jitter)+jitterMs
+		if n := len(healthy); n >= several {
+			v.compare(i, healthy[n-several:])
 		}
-		if !b.slowed && !b.delayed && (b.sign == symptom.Fine || b.sign == symptom.Light && !b.Slideshow()) {
+		// The report after trouble may hold all the frames that were held up.
+		catchesUp := b.follows && v.beats[i-1].sign >= symptom.Lossy && len(healthy) >= several
+		if !b.unusual() && !catchesUp && (b.sign == symptom.Fine || b.sign == symptom.Light && !b.Slideshow()) {
 			healthy = append(healthy, b)
 		}
 	}
@@ -139,7 +147,7 @@ func (v *viewing) learnUsual() {
 			seen++
 		}
 		near := v.beats[max(0, i-1):min(len(v.beats), i+2)]
-		if slices.ContainsFunc(near, func(b beat) bool { return b.sign != symptom.Fine || b.slowed || b.delayed }) {
+		if slices.ContainsFunc(near, func(b beat) bool { return b.sign != symptom.Fine || b.unusual() }) {
 			from := max(0, seen-usualReports)
 			v.beats[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
 		}
@@ -154,6 +162,36 @@ func usualOf(healthy []*beat) usual {
 	n := len(healthy)
 	return usual{median(frames[:n]), median(packets[:n]), median(loss[:n]), median(jitter[:n])}
 }
+
+// compare notes how beat i differs from the last three healthy ones.
+func (v *viewing) compare(i int, recent []*beat) {
+	b := &v.beats[i]
+	if b.Kind == report.Video && b.Frames().Known() {
+		if fps := middleOf(recent[0].fps(), recent[1].fps(), recent[2].fps()); fps > 0 {
+			kept := percent(b.fps(), fps)
+			b.slowed, b.halved = kept <= collapsePercent, !b.Frozen.Known() && kept <= backoffPercent
+			b.delayed = !b.Frozen.Known() && kept <= 100-deficitPercent && count(b.jitter) >= count(recent[0].jitter)+jitterMs
+		}
+	}
+	if b.Packets.Known() && !b.booksDamage() {
+		pps := middleOf(recent[0].pps(), recent[1].pps(), recent[2].pps())
+		b.fell = percent(b.pps(), pps) <= shortAudioPercent && v.recovers(i, pps)
+	}
+}
+
+func middleOf(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
+
+func (b *beat) unusual() bool { return b.slowed || b.halved || b.delayed || b.fell }
+
+// recovers reports whether packets come at nearly the given rate again within two reports after beat i.
+func (v *viewing) recovers(i int, pps int64) bool {
+	return slices.ContainsFunc(v.beats[i+1:min(len(v.beats), i+3)], func(b beat) bool { return percent(b.pps(), pps) > shortAudioPercent })
+}
+
+// booksDamage reports whether the browser counts the speech or picture that it lost.
+func (b *beat) booksDamage() bool { return b.Concealed.Known() || b.Frozen.Known() }
+
+func (b *beat) pps() int64 { return rate(b.Packets, b.Dur) }
 
 func (b *beat) fps() int64 { return rate(b.Frames(), b.Dur) }
 

@@ -52,8 +52,9 @@ func (t *trial) poll(from string, filter func(*window.Outcome) bool) votes {
 		} else {
 			v.spared += fates[window.Grazed]
 		}
-		// Luck spares some for part of a long episode, but not three in four.
-		if several*v.hit <= fates[window.Partly] && t.coreSpan().Length() >= longMs {
+		// Luck spares some for part of a long episode, but not three in four, and none from steady loss.
+		steady := t.lossPercent >= unmistakablePercent || t.viewer == nil && t.sender.clean(0) && !t.sender.faltered
+		if (steady || several*v.hit <= fates[window.Partly]) && t.coreSpan().Length() >= longMs {
 			v.spared += fates[window.Partly]
 		}
 		return v
@@ -85,6 +86,12 @@ func (t *trial) fates(from string, filter func(*window.Outcome) bool) (fates [wi
 func (t *trial) overtaken() bool {
 	fates := t.fates(t.from, anywhere)
 	return fates[window.Later] >= several && fates[window.Later] > fates[window.Together]+fates[window.Already]+fates[window.Clean]
+}
+
+// forestalled reports whether most of the witnesses who were hit were in trouble before the strand began.
+func (t *trial) forestalled() bool {
+	fates := t.fates(t.from, anywhere)
+	return fates[window.Already] > fates[window.Together]+fates[window.Later]
 }
 
 // starved reports whether most of the witnesses who were hit were missing packets.

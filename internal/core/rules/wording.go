@@ -40,7 +40,7 @@ var (
 	}
 	rulePartOfRelay = rule{
 		name:     "part-of-relay",
-		sentence: "Inconclusive: either part of relay {here} or a network that {viewer} shares with many, because only {on relay} were hit, and the reports do not say what those have in common.",
+		sentence: "Inconclusive: either part of relay {here} or a network that {viewer} shares with others, because only {on relay} were hit, and the reports do not say what those have in common.",
 		missing:  "what the viewers who were hit have in common",
 	}
 	ruleSenderUnheard = rule{

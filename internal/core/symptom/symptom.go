@@ -35,6 +35,11 @@ const (
 	fewPackets       = 2
 	// heavyLossPercent is more than audio's error correction hides.
 	heavyLossPercent = 12
+	// ruinousLossPercent is more than retransmissions repair in time.
+	ruinousLossPercent = 20
+	// Speech comes in packets of 20 ms, and a camera at 1.5 Mbit/s fills about 150 a second.
+	ordinaryAudioPPS = 50
+	ordinaryVideoPPS = 150
 	// longestPacketMs is the most speech that one packet holds.
 	longestPacketMs = 60
 	// SlideshowFPS is a camera frame rate below that of any simulcast layer.
@@ -113,10 +118,22 @@ func (s *Sample) Slideshow() bool {
 // LossPercent is the share of packets lost, and 0 if they are too few to tell.
 func (s *Sample) LossPercent() int64 {
 	lost := s.Lost.Int()
-	if lost < fewPackets || !s.Packets.Known() {
+	if lost < fewPackets {
 		return 0
 	}
-	return lost * 100 / (lost + max(0, s.Packets.Int()))
+	return lost * 100 / (lost + s.Got())
+}
+
+// Got is the packets that arrived or, if the browser does not say, what the loss leaves of an ordinary stream.
+func (s *Sample) Got() int64 {
+	if s.Packets.Known() {
+		return max(0, s.Packets.Int())
+	}
+	rate := int64(ordinaryVideoPPS)
+	if s.Kind == report.Audio {
+		rate = ordinaryAudioPPS
+	}
+	return max(0, rate*s.Dur/1000-max(0, s.Lost.Int()))
 }
 
 // Loss grades the packet loss alone: Fine, Light or Lossy.
@@ -179,6 +196,9 @@ func (s *Sample) picture() (Sign, int64) {
 	case frozen >= shortestFreezeMs:
 		// A shared screen that stood still books a freeze too.
 		return Quiet, frozen
+	case !s.Frozen.Known() && !s.Frames().Known() && s.LossPercent() >= ruinousLossPercent:
+		// No counter could show that it was repaired.
+		return Hurt, s.Dur * s.LossPercent() / 100
 	}
 	if loss := s.Loss(); loss != Fine || !s.Slideshow() {
 		return loss, 0

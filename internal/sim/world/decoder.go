@@ -337,7 +337,7 @@ func (r *Room) Harm(f *Fault, track *Track, viewer *Person) (lost []Span) {
 			lost = append(lost, s)
 		}
 	}
-	s := f.Wake().Widen(200, 0).Intersect(track.listed(viewer))
+	s := f.Wake().Widen(200, 0).Intersect(track.listed(viewer).Widen(-connectTime, 0))
 	if track.Sender.Crashes && e.leg != Source {
 		s.To = min(s.To, track.Sender.Leaves)
 	}
