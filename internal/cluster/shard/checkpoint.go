@@ -45,7 +45,7 @@ type checkpoint struct {
 type sealedLane struct {
 	held     *held
 	head     head
-	members  *members // nil if unchanged
+	members  *sealedRoster // nil if unchanged
 	state    *lane.Snapshot
 	stretch  *lane.Stretch
 	overflow pagedList
@@ -142,7 +142,7 @@ func (s *Shard) cut(index uint64) *checkpoint {
 		h.mu.Unlock()
 		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.cut()}
 		if h.membersDirty {
-			sealed.members = &members{Sessions: h.lane.Sessions()}
+			sealed.members = h.cutRoster()
 		}
 		if mark := h.lane.Watermark(c.counters.Gauge.Tide); mark > 0 {
 			lag = max(lag, c.counters.Gauge.Tide.Now-mark)

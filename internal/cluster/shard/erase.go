@@ -17,7 +17,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	s.change(h)
 	result.Room = s.room(h)
 	if c.Participant != "" {
-		h.membersDirty = h.lane.EraseName(c.Participant) || h.membersDirty
+		if h.lane.EraseName(c.Participant) {
+			h.membersDirty, h.roster.outdated = true, true
+		}
 	} else {
 		h.head.Erasing = true
 	}
@@ -46,7 +48,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 }
 
 func keysOf(id uint64) []string {
-	return []string{laneKey(headPrefix, id), laneKey(rosterPrefix, id), laneKey(statePrefix, id)}
+	return []string{laneKey(headPrefix, id), laneKey(membersPrefix, id), laneKey(statePrefix, id)}
 }
 
 // sweep finds the keys of the stored lanes that have expired. They already count as absent, so any replica may remove them at any time.

@@ -44,6 +44,7 @@ type held struct {
 
 	// Only Apply uses these.
 	overflow                     overflow
+	roster                       storedRoster
 	touched, dirty, membersDirty bool
 	erased                       bool
 }
@@ -89,16 +90,15 @@ func (s *Shard) load(id uint64) (*held, error) {
 	if found, err := s.table.get(laneKey(headPrefix, id), &h.head); !found {
 		return nil, err
 	}
-	var m members
 	var state lane.State
 	departed, departedErr := s.getPages(departedPrefix, id)
-	foundMembers, membersErr := s.table.get(laneKey(rosterPrefix, id), &m)
+	sessions, rosterErr := s.loadRoster(h)
 	foundState, stateErr := s.table.get(laneKey(statePrefix, id), &state)
-	err := errors.Join(departedErr, membersErr, stateErr)
-	if err != nil || !foundMembers || !foundState {
+	err := errors.Join(departedErr, rosterErr, stateErr)
+	if err != nil || sessions == nil || !foundState {
 		return nil, err // the sweep has just removed it
 	}
-	if h.lane, err = lane.Restore(m.Sessions, &state, departed); err != nil {
+	if h.lane, err = lane.Restore(sessions, &state, departed); err != nil {
 		return nil, fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, id, err)
 	}
 	s.lanes[id] = h

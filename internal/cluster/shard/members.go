@@ -1,47 +1,68 @@
 package shard
 
 import (
+	"fmt"
+
+	"example.com/freezeframe/internal/core/roster"
 	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/report"
+	"example.com/freezeframe/internal/storage/history"
 )
 
-// members is the part of a lane that only registration changes.
+// members is what a lane's roster has beside its records. Those are in pages, so that a checkpoint writes only the newcomers'.
 type members struct {
-	Sessions []report.Session
-	// A home lane gives the sessions that do not fit it to further lanes, LaneSize to each, in the order of Overflow.
-	LaneSize int
-	Overflow []string
+	_           struct{} `cbor:",toarray"`
+	RecordBytes int
+	Leavings    []byte
 }
 
-// MarshalBinary is by hand because the first ticket on an old keynote waits for every lane's members.
-func (m *members) MarshalBinary() ([]byte, error) {
-	out := pack.AppendNumbers(nil, int64(m.LaneSize), int64(len(m.Sessions)))
-	var joined int64
-	for i := range m.Sessions {
-		s := &m.Sessions[i]
-		out = pack.AppendText(pack.AppendText(pack.AppendText(pack.AppendText(out, s.ID), s.Participant), s.Name), s.Role)
-		out, joined = pack.AppendNumbers(out, s.JoinedAt-joined, s.LeftAt), s.JoinedAt
-	}
-	out = pack.AppendNumbers(out, int64(len(m.Overflow)))
-	for _, id := range m.Overflow {
-		out = pack.AppendText(out, id)
-	}
-	return out, nil
+// storedRoster is what the checkpoints so far hold of a lane's roster.
+type storedRoster struct {
+	bytes int
+	// outdated says that a name has been erased since, so the roster has not merely grown.
+	outdated bool
 }
 
-func (m *members) UnmarshalBinary(b []byte) error {
-	in := pack.NewFields(b)
-	m.LaneSize, m.Sessions = int(in.Int()), make([]report.Session, in.Count())
-	var joined int64
-	for i := range m.Sessions {
-		m.Sessions[i] = report.Session{
-			ID: in.Text(), Participant: in.Text(), Name: in.Text(), Role: report.Role(in.Text()), JoinedAt: joined + in.Int(), LeftAt: in.Int(),
+// sealedRoster is a lane's roster at a checkpoint.
+type sealedRoster struct {
+	records, leavings []byte
+	before            storedRoster
+}
+
+func (h *held) cutRoster() *sealedRoster {
+	r := h.lane.Roster()
+	sealed := &sealedRoster{r.Records(), r.Leavings(), h.roster}
+	h.roster = storedRoster{bytes: len(sealed.records)}
+	return sealed
+}
+
+func (r *sealedRoster) put(commit *history.Commit, id uint64) {
+	commit.Put([]byte(laneKey(membersPrefix, id)), pack.Marshal(&members{RecordBytes: len(r.records), Leavings: r.leavings}))
+	list := pagedList{r.records, r.before.bytes}
+	if r.before.outdated {
+		// The pages that it no longer needs could hold the name.
+		for page := 0; page*pageBytes < r.before.bytes; page++ {
+			commit.Delete(pageKey(rosterPrefix, id, page))
 		}
-		joined = m.Sessions[i].JoinedAt
+		list.kept = 0
 	}
-	m.Overflow = make([]string, in.Count())
-	for i := range m.Overflow {
-		m.Overflow[i] = in.Text()
+	list.put(commit, rosterPrefix, id)
+}
+
+// loadRoster returns nil if the lane has none.
+func (s *Shard) loadRoster(h *held) (*roster.Roster, error) {
+	// The members come last. If they are still there, the sweep has not taken the pages.
+	records, err := s.getPages(rosterPrefix, h.id)
+	if err != nil {
+		return nil, err
 	}
-	return in.Err()
+	var m members
+	if found, err := s.table.get(laneKey(membersPrefix, h.id), &m); !found {
+		return nil, err
+	}
+	r, err := roster.Restore(records, m.Leavings)
+	if err != nil || len(records) != m.RecordBytes {
+		return nil, fmt.Errorf("%w: the roster of lane %d", history.ErrDamaged, h.id)
+	}
+	h.roster.bytes = len(records)
+	return r, nil
 }

@@ -48,7 +48,7 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		pagedList{departed, kept}.put(commit, departedPrefix, id)
 		l.overflow.put(commit, overflowPrefix, id)
 		if l.members != nil {
-			put(laneKey(rosterPrefix, id), l.members)
+			l.members.put(commit, id)
 		}
 		if err := blocks.write(commit, id, l.stretch); err != nil {
 			return err

@@ -16,10 +16,11 @@ const (
 	countersKey    = "c"
 	namePrefix     = "n" // a lane's name: its id
 	headPrefix     = "h" // a lane's id: its head
-	rosterPrefix   = "r" // a lane's id: its members
+	membersPrefix  = "m" // a lane's id: its members
 	statePrefix    = "s" // a lane's id: its lane.State
 	departedPrefix = "d" // a lane's id and a page's number: the records of its departed sessions
 	overflowPrefix = "o" // the same: its overflow
+	rosterPrefix   = "r" // the same: the records of its roster
 	notePrefix     = "t" // a home lane's id and a note's key: the note
 )
 

@@ -70,7 +70,7 @@ func FuzzRestore(f *testing.F) {
 	state := l.Snapshot().State()
 	f.Add(state.Seated, state.Sessions, l.departed.records)
 	f.Fuzz(func(t *testing.T, seated int, sessions, departed []byte) {
-		restored, err := Restore(l.Sessions(), &State{Seated: seated, Sessions: sessions, DepartedBytes: len(departed)}, departed)
+		restored, err := Restore(l.roster, &State{Seated: seated, Sessions: sessions, DepartedBytes: len(departed)}, departed)
 		for slot := uint32(0); err == nil && slot < 3; slot++ {
 			if restored.Ledger(slot) == nil {
 				t.Fatalf("slot %d has no ledger", slot)

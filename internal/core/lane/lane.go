@@ -76,9 +76,6 @@ func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 		s.JoinedAt = max(now, l.watermark)
 	}
 	slot, added := l.roster.Add(s)
-	if stands := l.roster.Session(slot); stands.LeftAt != 0 {
-		stands.LeftAt = max(stands.LeftAt, stands.JoinedAt)
-	}
 	if added {
 		l.seats = append(l.seats, 0)
 		l.seat(&session{slot: slot, registered: now})
@@ -91,7 +88,7 @@ func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 }
 
 func (l *Lane) checkOf(slot uint32) uint32 {
-	return uint32(l.roster.Hash(slot)[0]) ^ uint32(l.roster.Session(slot).JoinedAt)
+	return uint32(l.roster.Hash(slot)[0]) ^ uint32(l.roster.Stay(slot).JoinedAt)
 }
 
 // Admits reports whether a slot and check are those of a registered session. Only whoever changes the lane may call it.
@@ -130,7 +127,7 @@ func (l *Lane) EraseName(participant string) bool {
 func (l *Lane) Sessions() []report.Session {
 	sessions := make([]report.Session, l.roster.Len())
 	for slot := range sessions {
-		sessions[slot] = *l.roster.Session(uint32(slot))
+		sessions[slot] = l.roster.Session(uint32(slot))
 	}
 	return sessions
 }
@@ -138,7 +135,7 @@ func (l *Lane) Sessions() []report.Session {
 // hold works out a seated session's claim on the watermark.
 func (l *Lane) hold(seat uint32) {
 	s := &l.sessions[seat]
-	registered := l.roster.Session(s.slot)
+	registered := l.roster.Stay(s.slot)
 	s.leftAt = registered.LeftAt
 	s.steady = s.isSteady()
 	l.setFrontier(seat, s.ledger.Frontier(registered))

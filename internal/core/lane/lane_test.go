@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/core/roster"
 	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/report"
@@ -100,7 +101,11 @@ func restarted(t *testing.T, l *lane.Lane) *lane.Lane {
 		t.Fatal(err)
 	}
 	departed, _ := l.Snapshot().Departed()
-	l, err := lane.Restore(l.Sessions(), &state, departed)
+	sessions, err := roster.Restore(l.Roster().Records(), l.Roster().Leavings())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := lane.Restore(sessions, &state, departed)
 	if err != nil {
 		t.Fatal(err)
 	}

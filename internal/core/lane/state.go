@@ -102,10 +102,10 @@ var errState = errors.New("a lane's state is malformed, or does not fit its rost
 
 // Restore returns the lane that had this roster, state and records, with nothing in its open stretch.
 // It keeps them, and ignores what follows the records.
-func Restore(sessions []report.Session, state *State, departed []byte) (*Lane, error) {
+func Restore(sessions *roster.Roster, state *State, departed []byte) (*Lane, error) {
 	l := New(state.Watermark, state.Opening)
 	l.tide, l.lateReports, l.lateSessions = state.Tide, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
-	l.roster = roster.From(sessions)
+	l.roster = sessions
 	if uint(state.Seated) > uint(l.roster.Len()) || uint(state.DepartedBytes) > uint(len(departed)) {
 		return nil, errState
 	}

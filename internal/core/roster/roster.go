@@ -2,150 +2,174 @@
 package roster
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
-	"strings"
-	"sync"
+	"unsafe"
 
-	"example.com/freezeframe/internal/core/name"
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/freezeframe/report"
 )
 
 // Roster gives each session of a lane a slot: 0, 1, 2, ... in order of registration.
 // Slots differ between the cluster and a recording, so no finding may depend on them.
 // Reads may run together, but not with a change.
+//
+// It is held as it is stored, so the first ticket on an old keynote decodes next to nothing, and the
+// garbage collector has no pointers to follow.
 type Roster struct {
-	sessions []report.Session
-	hashes   [][2]uint64
-	slots    map[string]uint32
-
-	// Most lanes never get a ticket, so the first reader builds these.
-	indexing      sync.Mutex
-	byID          []uint32
-	byParticipant map[string][]uint32
-	nameParts     [][]string // by slot
-	byNamePart    map[string][]uint32
+	// records has each session's id, participant, name and role, and its joined_at less the one before.
+	// Its bytes never change, so the texts that a roster returns are parts of it.
+	records []byte
+	offsets []uint32 // by slot
+	stays   []stay
+	index
 }
 
-// From returns the roster that has these sessions, which must differ, in these slots. It keeps the slice.
-func From(sessions []report.Session) *Roster {
-	r := &Roster{sessions: sessions, hashes: make([][2]uint64, len(sessions)), slots: make(map[string]uint32, len(sessions))}
-	for slot := range sessions {
-		s := &sessions[slot]
-		r.slots[s.ID], r.hashes[slot] = uint32(slot), Hash(s.ID, s.Participant)
-	}
-	return r
-}
+type stay struct{ joined, left int64 }
 
-// Add returns the session's slot. A known session keeps its first registration, but for left_at.
-func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
-	if slot, known := r.slots[s.ID]; known {
-		if s.LeftAt != 0 {
-			r.sessions[slot].LeftAt = s.LeftAt
+// recordTexts is how many texts a record has.
+const recordTexts = 4
+
+var errMalformed = errors.New("a roster is malformed")
+
+// Restore returns the roster of which these were the Records and the Leavings. It keeps the records.
+func Restore(records, leavings []byte) (*Roster, error) {
+	const usualBytes = 16
+	r, joined := &Roster{records: records}, int64(0)
+	// Each session has a byte or more of leavings.
+	most := min(len(leavings), len(records)/usualBytes+1)
+	r.offsets, r.stays = make([]uint32, 0, most), make([]stay, 0, most)
+	for at := 0; at < len(records); {
+		r.offsets = append(r.offsets, uint32(at))
+		for range recordTexts {
+			length, size := binary.Uvarint(records[at:])
+			if size <= 0 || length > uint64(len(records)-at-size) {
+				return nil, errMalformed
+			}
+			at += size + int(length)
 		}
-		return slot, false
+		later, size := binary.Varint(records[at:])
+		stayed, leavingSize := binary.Uvarint(leavings)
+		if size <= 0 || leavingSize <= 0 {
+			return nil, errMalformed
+		}
+		at, leavings, joined = at+size, leavings[leavingSize:], joined+later
+		if r.stays = append(r.stays, stay{joined: joined}); stayed > 0 {
+			r.stays[len(r.stays)-1].left = joined + int64(stayed-1)
+		}
 	}
-	if r.slots == nil {
-		r.slots = map[string]uint32{}
+	if len(leavings) > 0 {
+		return nil, errMalformed
 	}
-	slot = uint32(len(r.sessions))
-	r.slots[s.ID] = slot
-	r.sessions = append(r.sessions, s)
-	r.hashes = append(r.hashes, Hash(s.ID, s.Participant))
-	return slot, true
+	return r, nil
 }
 
-// Hash identifies a session by values that do not depend on its slot, for sums over sets of sessions.
-func Hash(session, participant string) [2]uint64 {
-	text := append(binary.AppendUvarint(make([]byte, 0, 64), uint64(len(session))), session...)
-	sum := sha256.Sum256(append(text, participant...))
-	return [2]uint64{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+// Records returns all of the roster but left_at. Add only appends to it.
+func (r *Roster) Records() []byte { return slices.Clip(r.records) }
+
+// Leavings returns, for each session, one more than the ms for which it stayed, or 0 if it has not left.
+func (r *Roster) Leavings() []byte {
+	b := make([]byte, 0, 2*len(r.stays))
+	for _, s := range r.stays {
+		if s.left == 0 {
+			b = append(b, 0)
+		} else {
+			b = binary.AppendUvarint(b, uint64(s.left-s.joined)+1)
+		}
+	}
+	return b
+}
+
+// Add returns the session's slot. A known session keeps its first registration, but for left_at,
+// which is never before joined_at.
+func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
+	slot, known := r.Slot(s.ID)
+	if !known {
+		slot = r.append(&s)
+	}
+	if s.LeftAt != 0 {
+		r.stays[slot].left = max(s.LeftAt, r.stays[slot].joined)
+	}
+	return slot, !known
+}
+
+func (r *Roster) append(s *report.Session) (slot uint32) {
+	record, before := r.records, int64(0)
+	for _, text := range [recordTexts]string{s.ID, s.Participant, s.Name, string(s.Role)} {
+		record = append(binary.AppendUvarint(record, uint64(len(text))), text...)
+	}
+	if r.Len() > 0 {
+		before = r.stays[r.Len()-1].joined
+	}
+	r.offsets, r.stays = append(r.offsets, uint32(len(r.records))), append(r.stays, stay{joined: s.JoinedAt})
+	r.records = binary.AppendVarint(record, s.JoinedAt-before)
+	return uint32(r.Len() - 1)
 }
 
 // Len is the number of sessions.
-func (r *Roster) Len() int { return len(r.sessions) }
+func (r *Roster) Len() int { return len(r.offsets) }
 
-// Session returns the session in a slot. The pointer is good until the next change.
-func (r *Roster) Session(slot uint32) *report.Session { return &r.sessions[slot] }
+// cut splits the first text off some records.
+func cut(records string) (text, rest string) {
+	length, size := int(records[0]), 1
+	if length >= 0x80 {
+		long, longSize := binary.Uvarint([]byte(records[:min(len(records), binary.MaxVarintLen64)]))
+		length, size = int(long), longSize
+	}
+	return records[size : size+length], records[size+length:]
+}
+
+func (r *Roster) record(slot uint32) string {
+	return unsafe.String(unsafe.SliceData(r.records), len(r.records))[r.offsets[slot]:]
+}
+
+// ID returns the id of the session in a slot.
+func (r *Roster) ID(slot uint32) string {
+	id, _ := cut(r.record(slot))
+	return id
+}
+
+// Participant returns whose session is in a slot.
+func (r *Roster) Participant(slot uint32) string {
+	_, rest := cut(r.record(slot))
+	participant, _ := cut(rest)
+	return participant
+}
+
+// Stay returns the session in a slot with nothing but its times, which is several times quicker than Session.
+func (r *Roster) Stay(slot uint32) *report.Session {
+	return &report.Session{JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left}
+}
+
+// Session returns the session in a slot.
+func (r *Roster) Session(slot uint32) report.Session {
+	id, rest := cut(r.record(slot))
+	participant, rest := cut(rest)
+	name, rest := cut(rest)
+	role, _ := cut(rest)
+	return report.Session{ID: id, Participant: participant, Name: name, Role: report.Role(role), JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left}
+}
+
+// Hash identifies a session by values that do not depend on its slot, for sums over sets of sessions.
+// Such sums are no defence against forgery whatever is summed, so it need only be quick and well mixed.
+func Hash(session, participant string) [2]uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	id, person := xxhash.Sum64String(session), xxhash.Sum64String(participant)
+	return [2]uint64{mix(id ^ mix(person)), mix(person*odd + mix(id+odd))}
+}
+
+// mix is the finisher of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
 
 // Hash returns Hash of the session in a slot.
-func (r *Roster) Hash(slot uint32) [2]uint64 { return r.hashes[slot] }
-
-// Slot finds a session by its id.
-func (r *Roster) Slot(session string) (slot uint32, known bool) {
-	slot, known = r.slots[session]
-	return slot, known
-}
-
-// ByID returns every slot, in order of session id. The caller must not change it.
-func (r *Roster) ByID() []uint32 {
-	r.index()
-	return r.byID
-}
-
-// Of returns the slots of a participant's sessions. The caller must not change it.
-func (r *Roster) Of(participant string) []uint32 {
-	r.index()
-	return r.byParticipant[participant]
-}
-
-func (r *Roster) index() {
-	r.indexing.Lock()
-	defer r.indexing.Unlock()
-	if r.byParticipant == nil {
-		r.byParticipant = make(map[string][]uint32, len(r.sessions))
-	}
-	indexed := len(r.byID)
-	if indexed == len(r.sessions) {
-		return
-	}
-	fresh := make([]uint32, 0, len(r.sessions)-indexed)
-	for slot := uint32(indexed); int(slot) < len(r.sessions); slot++ {
-		fresh = append(fresh, slot)
-	}
-	// Most people have one session, so their lists share one allocation.
-	lists := slices.Clone(fresh)
-	for i, slot := range fresh {
-		participant, list := r.sessions[slot].Participant, lists[i:i+1:i+1]
-		if earlier := r.byParticipant[participant]; earlier != nil {
-			list = append(earlier, slot)
-		}
-		r.byParticipant[participant] = list
-	}
-	// In a live room a few join between any two tickets, so they are merged in: sorting all again would cost each ticket.
-	byID := func(a, b uint32) int { return strings.Compare(r.sessions[a].ID, r.sessions[b].ID) }
-	slices.SortFunc(fresh, byID)
-	r.byID = append(r.byID, fresh...)
-	for i, slot := range slices.Backward(fresh) {
-		at, _ := slices.BinarySearchFunc(r.byID[:indexed], slot, byID)
-		copy(r.byID[at+i+1:], r.byID[at:indexed])
-		r.byID[at+i], indexed = slot, at
-	}
-}
-
-// Names returns the parts of each slot's name, and the slots in whose name each part is.
-// The caller must not change them.
-func (r *Roster) Names() (parts [][]string, slots map[string][]uint32) {
-	r.indexing.Lock()
-	defer r.indexing.Unlock()
-	if r.byNamePart == nil {
-		r.byNamePart = map[string][]uint32{}
-	}
-	for slot := uint32(len(r.nameParts)); int(slot) < len(r.sessions); slot++ {
-		own := name.Parts(r.sessions[slot].Name)
-		r.nameParts = append(r.nameParts, own)
-		for i, part := range own {
-			others := r.byNamePart[part]
-			if len(others) > 0 {
-				// All Annas share one string, which a search of them then finds in the cache.
-				first := r.nameParts[others[0]]
-				own[i] = first[slices.Index(first, part)]
-			}
-			if !slices.Contains(own[:i], part) {
-				r.byNamePart[part] = append(others, slot)
-			}
-		}
-	}
-	return r.nameParts, r.byNamePart
+func (r *Roster) Hash(slot uint32) [2]uint64 {
+	id, rest := cut(r.record(slot))
+	participant, _ := cut(rest)
+	return Hash(id, participant)
 }

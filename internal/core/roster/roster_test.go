@@ -2,8 +2,10 @@ package roster
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/freezeframe/report"
@@ -38,7 +40,72 @@ func TestASecondRegistrationChangesOnlyLeftAt(t *testing.T) {
 	var r Roster
 	r.Add(report.Session{ID: "s", Participant: "u-1", JoinedAt: 5})
 	slot, added := r.Add(report.Session{ID: "s", Participant: "u-2", JoinedAt: 6, LeftAt: 9})
-	if got, want := *r.Session(slot), (report.Session{ID: "s", Participant: "u-1", JoinedAt: 5, LeftAt: 9}); added || got != want {
+	if got, want := r.Session(slot), (report.Session{ID: "s", Participant: "u-1", JoinedAt: 5, LeftAt: 9}); added || got != want {
 		t.Errorf("got %+v, added %v; want %+v", got, added, want)
 	}
+}
+
+// Ids share long beginnings and differ late, and some texts need two bytes for their length.
+func TestARestoredRosterFindsEverySession(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		r, want := &Roster{}, map[string]report.Session{}
+		for range random.IntN(3000) {
+			s := report.Session{
+				ID:          strings.Repeat("ab", random.IntN(1+int(seed)*3)) + strings.Repeat("\x00", random.IntN(2)) + fmt.Sprint(random.IntN(900)),
+				Participant: fmt.Sprint("u", random.IntN(700)), Name: strings.Repeat("n", random.IntN(200)), Role: report.Host,
+				JoinedAt: 1 + random.Int64N(1<<40),
+			}
+			if s.LeftAt = random.Int64N(2) * (s.JoinedAt + random.Int64N(3)); want[s.ID].ID == "" {
+				want[s.ID] = s
+				r.Add(s)
+			}
+			if random.IntN(500) == 0 {
+				r = restored(t, r)
+			}
+		}
+		r, stays := restored(t, r), 0
+		if ids := slices.Sorted(maps.Keys(want)); !slices.EqualFunc(r.ByID(), ids, func(slot uint32, id string) bool { return r.ID(slot) == id }) {
+			t.Fatalf("seed %d: ByID is out of order", seed)
+		}
+		for id, s := range want {
+			slot, known := r.Slot(id)
+			if !known || r.Session(slot) != s || !slices.Contains(r.Of(s.Participant), slot) || r.Hashes()[slot] != Hash(id, s.Participant) {
+				t.Fatalf("seed %d: %+v is found as %+v (%v), its participant's slots being %v", seed, s, r.Session(slot), known, r.Of(s.Participant))
+			}
+		}
+		for participant := range 701 {
+			stays += len(r.Of(fmt.Sprint("u", participant)))
+		}
+		if _, known := r.Slot("nobody"); known || stays != len(want) {
+			t.Errorf("seed %d: %d sessions are found by participant, of %d; a stranger is known: %v", seed, stays, len(want), known)
+		}
+	}
+}
+
+func restored(t *testing.T, r *Roster) *Roster {
+	t.Helper()
+	r, err := Restore(r.Records(), r.Leavings())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func FuzzRestore(f *testing.F) {
+	var r Roster
+	r.Add(report.Session{ID: "s", Participant: "u", Name: strings.Repeat("n", 130), JoinedAt: 5, LeftAt: 9})
+	r.Add(report.Session{ID: "t", Participant: "u", JoinedAt: 3})
+	f.Add(r.Records(), r.Leavings())
+	f.Fuzz(func(t *testing.T, records, leavings []byte) {
+		r, err := Restore(records, leavings)
+		if err != nil {
+			return
+		}
+		for _, slot := range r.ByID() {
+			if s := r.Session(slot); !slices.Contains(r.Of(s.Participant), slot) {
+				t.Errorf("%+v is not among its participant's sessions", s)
+			}
+		}
+	})
 }

@@ -27,7 +27,7 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 		if err != nil {
 			return err
 		}
-		session := *lane.Roster().Session(slot)
+		session := lane.Roster().Session(slot)
 		session.LeftAt = 0 // it can change after a verdict is final, so the rules must not see it
 		if len(reports) > 0 || session.JoinedAt < q.Accounts.Ends.To {
 			a.Accounts = append(a.Accounts, Packed{Session: session, Rows: reports})

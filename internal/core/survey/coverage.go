@@ -47,21 +47,21 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 	open := clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}
 	r, now := lane.Roster(), lane.Now()
 	for slot := range uint32(r.Len()) {
-		s, l := r.Session(slot), lane.Ledger(slot)
+		s, l := r.Stay(slot), lane.Ledger(slot)
 		if owed := l.Owed(s, asked.Ends, now); owed > 0 {
 			c.Owed += owed
 			c.Missing++
 		}
 		if !open.Empty() && l.Owed(s, open, now) > 0 {
 			c.Awaited++
-			c.Named = admit(c.Named, lane, slot, weight(s, asked.Complainant))
+			c.Named = admit(c.Named, lane, slot, weight(r.Session(slot), asked.Complainant))
 		}
 	}
 	return nil
 }
 
 // weight says how much a session's missing reports may matter to a verdict.
-func weight(s *report.Session, complainant string) int {
+func weight(s report.Session, complainant string) int {
 	switch {
 	case s.Participant == complainant:
 		return 3

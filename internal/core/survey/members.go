@@ -40,7 +40,7 @@ func memberAt(lane Lane, slot uint32) Member {
 }
 
 func stayAt(lane Lane, slot uint32) ticket.Stay {
-	s, l := lane.Roster().Session(slot), lane.Ledger(slot)
+	s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
 	stay := ticket.Stay{Span: clock.Span{From: s.JoinedAt, To: max(s.JoinedAt+1, l.Extent().To)}, Open: l.Total == 0 && s.LeftAt == 0}
 	if l.Total == 0 {
 		stay.To = max(stay.To, s.LeftAt)
@@ -65,7 +65,7 @@ func foremost(members []Member) (first []Member) {
 
 // admit is foremost of the list and one more session, which is cheap when it has no chance.
 func admit(first []Member, lane Lane, slot uint32, rank int) []Member {
-	if len(first) == maxNamed && byRank(Member{Rank: rank, Session: lane.Roster().Session(slot).ID}, first[maxNamed-1]) > 0 {
+	if len(first) == maxNamed && byRank(Member{Rank: rank, Session: lane.Roster().ID(slot)}, first[maxNamed-1]) > 0 {
 		return first
 	}
 	m := memberAt(lane, slot)

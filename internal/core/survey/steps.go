@@ -30,7 +30,7 @@ func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*window.Coun
 	window.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
 	r, now := lane.Roster(), lane.Now()
 	for slot := range uint32(r.Len()) {
-		s, l, stay := r.Session(slot), lane.Ledger(slot), stayAt(lane, slot)
+		s, l, stay := r.Stay(slot), lane.Ledger(slot), stayAt(lane, slot)
 		if a.Extent = a.Extent.Cover(stay.Span); stay.Open {
 			stay.To = clock.Always.To
 		}
@@ -50,7 +50,8 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 			return err
 		}
 		if len(reports) > 0 {
-			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, lane.Roster().Session(slot), reports.Unpack()))
+			session := lane.Roster().Session(slot)
+			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, &session, reports.Unpack()))
 		}
 	}
 	return nil

@@ -163,6 +163,6 @@ func slotsOf(r *roster.Roster, participants []string) (slots []uint32) {
 	for _, p := range participants {
 		slots = append(slots, r.Of(p)...)
 	}
-	slices.SortFunc(slots, func(a, b uint32) int { return byID(r.Session(a), r.Session(b)) })
+	slices.SortFunc(slots, func(a, b uint32) int { return strings.Compare(r.ID(a), r.ID(b)) })
 	return slices.Compact(slots)
 }

@@ -244,7 +244,7 @@ func (m Mention) Suggest(r *roster.Roster, visit func(slot uint32, score int)) {
 	for _, w := range m[:min(len(m), enough)] {
 		if hasDigit(w.Typed) {
 			for slot := range scores {
-				if name.Near(w.Typed, r.Session(uint32(slot)).Participant) {
+				if name.Near(w.Typed, r.Participant(uint32(slot))) {
 					scores[slot] += nearScore
 				}
 			}

@@ -117,9 +117,9 @@ func (c *canvass) pollAll(cursors []cursor) *poll {
 		}
 	}
 	var sum verdict.WitnessSum
-	for slot, found := range standings {
-		if found != leftOut {
-			sum.Add(c.roster.Hash(uint32(slot)), found == affected)
+	for slot, hash := range c.roster.Hashes() {
+		if found := standings[slot]; found != leftOut {
+			sum.Add(hash, found == affected)
 		}
 	}
 	c.sum = sum
@@ -162,7 +162,7 @@ func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeA
 		}
 		by := ""
 		if _, is := slices.BinarySearch(named, slot); is {
-			by = c.roster.Session(slot).Participant
+			by = c.roster.Participant(slot)
 		}
 		c.gather(all, slot, slot+1)
 		if standings[slot] = c.judge(0, by); standings[slot] == leftOut {
@@ -183,8 +183,7 @@ func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeA
 }
 
 func (c *canvass) witness(slot uint32, found standing) verdict.Witness {
-	s := c.roster.Session(slot)
-	return verdict.Witness{Session: s.ID, Participant: s.Participant, Affected: found == affected}
+	return verdict.Witness{Session: c.roster.ID(slot), Participant: c.roster.Participant(slot), Affected: found == affected}
 }
 
 func (c *canvass) firstWitnesses(standings []standing, limit int) []verdict.Witness {
@@ -205,7 +204,7 @@ func (c *canvass) firstWitnesses(standings []standing, limit int) []verdict.Witn
 
 func (c *canvass) sourcesOf(all []sending) (sources []Source) {
 	for _, s := range all {
-		sources = append(sources, Source{c.roster.Session(s.slot).Participant, s.relay})
+		sources = append(sources, Source{c.roster.Participant(s.slot), s.relay})
 	}
 	sortBy(sources, compareSources)
 	return slices.Compact(sources)
