@@ -105,7 +105,7 @@ func restarted(t *testing.T, l *lane.Lane) *lane.Lane {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := lane.Restore(sessions, &state, departed)
+	l, err = lane.Restore(sessions, &state, departed)
 	if err != nil {
 		t.Fatal(err)
 	}
