@@ -103,8 +103,8 @@ func (g *Group) startRaft() {
 		Storage:                   storage{g},
 		Applied:                   g.state.Commit,
 		AsyncStorageWrites:        true,
-		HeartbeatTick:             heartbeatTicks,
-		ElectionTick:              quorumTicks,
+		HeartbeatTick:             1, // Raft is ticked only for heartbeats
+		ElectionTick:              quorumTicks / heartbeatTicks,
 		MaxSizePerMsg:             appendBytes,
 		MaxInflightMsgs:           4096,
 		MaxInflightBytes:          inflightBytes,
@@ -129,7 +129,7 @@ func (g *Group) send(m message) {
 	g.node.post(m, g.haste)
 }
 
-func (g *Group) tick(paused bool) {
+func (g *Group) tick(paused, beat bool) {
 	g.ticks++
 	if g.recovery != nil {
 		g.tickRecovery()
@@ -138,7 +138,7 @@ func (g *Group) tick(paused bool) {
 		return
 	}
 	if g.lead != nil {
-		g.tickLeader()
+		g.tickLeader(beat)
 	} else {
 		g.tickFollower()
 	}

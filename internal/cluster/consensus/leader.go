@@ -142,7 +142,7 @@ func (g *Group) renewTerm(forgetful placement.ReplicaID) {
 	g.step((&message{kind: pb.MsgTimeoutNow, from: g.id}).raft())
 }
 
-func (g *Group) tickLeader() {
+func (g *Group) tickLeader(beat bool) {
 	l := g.lead
 	g.apply.ledAt, g.follow.heardAt = g.ticks, g.ticks
 	g.follow.commit, g.follow.keep = max(g.state.Commit, l.start), g.state.Commit
@@ -180,7 +180,9 @@ func (g *Group) tickLeader() {
 		g.steerMembers()
 	}
 	g.steerLeadership()
-	g.raft.Tick()
+	if beat {
+		g.raft.Tick()
+	}
 }
 
 // steerMembers takes the next step toward the members that the map wants. A copy

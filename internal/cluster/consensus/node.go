@@ -23,6 +23,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/peer"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -207,25 +208,28 @@ func (n *Node) Run(clockTrusted func() bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.ticking.Go(func() {
-		ticker := time.NewTicker(tick)
-		defer ticker.Stop()
-		for ctx.Err() == nil {
+		next := time.NewTimer(0)
+		defer next.Stop()
+		for beat := false; ctx.Err() == nil; {
+			// Every other tick has all groups' heartbeats. An extra one gets the node into step with its peers.
+			beat = !beat || skew.UntilNext(heartbeatTicks*tick) > tick
 			stall, err := n.wal.Stall()
 			n.syncing.Store(stall > tick)
 			n.stuck.Store(err != nil || stall > stuckLimit)
 			n.fit.Store(err == nil && stall < stallLimit && !n.stopping.Load() && clockTrusted())
 			paused := n.paused()
 			for _, g := range n.Groups() {
-				g.do(func() { g.tick(paused) })
+				g.do(func() { g.tick(paused, beat) })
 			}
 			n.tickedAt.Store(int64(time.Since(n.born)))
 			n.flush(prompt)
 			if n.syncing.Load() {
 				n.flush(withSync) // the followers can commit without this disk
 			}
+			next.Reset(skew.UntilNext(tick))
 			select {
 			case <-ctx.Done():
-			case <-ticker.C:
+			case <-next.C:
 			}
 		}
 	})

@@ -70,7 +70,7 @@ func Start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.Server.Handle(route.MethodPoll, peer.Answer(h.health))
 	config.Server.Handle(route.MethodChange, peer.Answer(h.change))
 	config.Server.Handle(route.MethodVouch, peer.Answer(h.vouch))
-	config.Server.HandleInline(route.MethodPropose, h.submit)
+	config.Server.HandleInline(route.MethodPropose, h.serveProposal)
 	ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.running.Go(func() { h.followMap(ctx) })
 	h.running.Go(func() { h.direct(ctx) })
@@ -168,17 +168,21 @@ func (h *Host) Propose(ctx context.Context, shard uint32, command []byte) ([]byt
 	return g.Propose(ctx, command)
 }
 
-func (h *Host) submit(body []byte, answer func([]byte, error)) {
-	shard, command, err := route.SplitProposal(body)
-	var g *consensus.Group
-	if err == nil {
-		g, err = h.group(shard)
-	}
-	if err != nil {
+// Submit is Propose for a caller who does not wait. answer is called once, and must not block.
+func (h *Host) Submit(shard uint32, command []byte, answer func(result []byte, err error)) {
+	if g, err := h.group(shard); err != nil {
 		answer(nil, err)
-		return
+	} else {
+		g.Submit(command, answer)
 	}
-	g.Submit(command, answer)
+}
+
+func (h *Host) serveProposal(body []byte, answer func([]byte, error)) {
+	if shard, command, err := route.SplitProposal(body); err != nil {
+		answer(nil, err)
+	} else {
+		h.Submit(shard, command, answer)
+	}
 }
 
 // Leading returns the shards that this node leads, in order.

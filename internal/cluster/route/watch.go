@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/peer"
+	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/refusal"
 )
 
@@ -77,12 +78,11 @@ func (c *Client) watch() {
 		case <-next.C:
 		case <-c.stirred:
 		}
-		now, every := time.Now(), pollWitness
-		if c.pollRound(now) {
+		every := pollWitness
+		if c.pollRound(time.Now()) {
 			every = pollUrgent
 		}
-		// Rounds keep to the wall clock, so that a node wakes once for many polls.
-		next.Reset(every - time.Duration(now.UnixNano())%every)
+		next.Reset(skew.UntilNext(every))
 	}
 }
 

@@ -19,6 +19,12 @@ const (
 	settle = time.Second
 )
 
+// UntilNext returns the wait for the next multiple of period on the system's clock. Processes
+// that keep to those moments do their chores together, so each wakes once for all its peers.
+func UntilNext(period time.Duration) time.Duration {
+	return period - time.Duration(time.Now().UnixNano())%period
+}
+
 // Monitor watches one wall clock. It starts out distrusting it.
 type Monitor struct {
 	wall      func() time.Time
