@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -9,32 +10,89 @@ import (
 	"example.com/freezeframe/internal/storage/history"
 )
 
-// countsKey names the counts of a block, as far as some detail needs them.
+const (
+	// The blocks that end in the same foldMs are kept as one sum. The first and last
+	// of a timeline's folds change every 30 s, and are then added up again.
+	foldMs = 300_000
+	// Fewer blocks than foldFrom are quicker to go through than to fold.
+	foldFrom = 4
+)
+
+// countsKey names the counts of some blocks of a lane, as far as some detail needs them.
 type countsKey struct {
 	blockKey
 	detail window.Detail
+	// folded has the indexes of the blocks after the first.
+	folded string
+}
+
+func (s *Shard) countsKey(blocks []history.Block, detail window.Detail) countsKey {
+	var folded []byte
+	for _, b := range blocks[1:] {
+		folded = binary.AppendUvarint(folded, b.Index)
+	}
+	return countsKey{blockKey{s.store, blocks[0].Lane, blocks[0].Index}, detail, string(folded)}
 }
 
 // Counts reads only the front of each block's windows. For an hour of a keynote that is a twentieth of them.
 func (v *view) Counts(ends clock.Span, detail window.Detail) (all []*window.Counts, err error) {
-	err = v.eachBlock(ends, func(b history.Block) {
-		key, cache := countsKey{blockKey{v.shard.store, b.Lane, b.Index}, detail}, v.shard.opt.Windows
+	var blocks []history.Block
+	err = v.eachBlock(ends, func(b history.Block) { blocks = append(blocks, b) })
+	for _, fold := range foldsOf(blocks, detail) {
+		key := v.shard.countsKey(fold, detail)
 		if loaded := v.counts[key]; loaded != nil {
 			all = append(all, *loaded)
-			return
+			continue
 		}
-		counts := cache.getCounts(key)
+		counts := v.shard.opt.Windows.getCounts(key)
 		if v.counts[key], all = &counts, append(all, counts); counts == nil {
 			v.wanted = append(v.wanted, func() (err error) {
-				counts, err = v.shard.loadCounts(b, key)
+				counts, err = v.shard.loadFold(fold, key)
 				return err
 			})
 		}
-	})
+	}
 	if len(v.wanted) > 0 {
 		return nil, err
 	}
 	return append(all, window.CountsOf(v.unsealedWindows(ends))...), err
+}
+
+// foldsOf splits blocks into those whose counts are kept as one.
+func foldsOf(blocks []history.Block, detail window.Detail) (folds [][]history.Block) {
+	// One wild timestamp makes a block too long to fold.
+	foldable := func(b history.Block) bool {
+		return detail == window.Tens && b.Ends.Length() < window.MaxFoldMs-2*foldMs
+	}
+	for len(blocks) > 0 {
+		n := slices.IndexFunc(blocks, func(b history.Block) bool { return !foldable(b) || b.Ends.To/foldMs != blocks[0].Ends.To/foldMs })
+		if n < 0 {
+			n = len(blocks)
+		}
+		if n < foldFrom {
+			n = 1
+		}
+		folds, blocks = append(folds, blocks[:n]), blocks[n:]
+	}
+	return folds
+}
+
+func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *window.Counts, err error) {
+	parts := make([]*window.Counts, len(blocks))
+	for i, b := range blocks {
+		own := s.countsKey(blocks[i:i+1], key.detail)
+		if parts[i] = s.opt.Windows.getCounts(own); parts[i] == nil {
+			if parts[i], err = s.loadCounts(b, own); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	folded := window.Fold(parts)
+	s.opt.Windows.putCounts(key, folded)
+	return folded, nil
 }
 
 func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *window.Counts, err error) {

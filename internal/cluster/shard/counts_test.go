@@ -18,9 +18,10 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// fillCrowd has a lane whose counts are large enough to be stored by ten seconds too. It returns the last log index.
-func fillCrowd(s *shard.Shard) uint64 {
-	const viewers, relays, seconds = 1200, 150, 20
+// fillCrowd makes a lane whose first 20 s have counts large enough to be stored by ten seconds too.
+// With seal, they become one block, and each 3 s after them another, which are enough to be folded.
+func fillCrowd(s *shard.Shard, seal bool) {
+	const viewers, relays, seconds = 1200, 150, 36
 	assign := command.Assign{Room: lane.Room, Now: start, LaneSize: viewers}
 	for i := range viewers {
 		assign.Sessions = append(assign.Sessions, report.Session{ID: fmt.Sprint(i), Participant: fmt.Sprint("u-", i), JoinedAt: start})
@@ -40,33 +41,34 @@ func fillCrowd(s *shard.Shard) uint64 {
 			index++
 			must(s.Apply(index, reports(place.Address, &r)))
 		}
+		for last := index; seal && seq >= 20 && seq%3 == 2 && s.Durable() < last; time.Sleep(time.Millisecond) {
+			index++
+			must(s.Apply(index, tick(start+seq*1000+2500)))
+		}
 	}
-	return index
 }
 
 // Each question leaves in the cache what it read, which may be too little for the next.
 func TestCountsFromHistoryAreRightWhateverWasAskedBefore(t *testing.T) {
 	steady, disk := open(vfs.NewMem(), time.Hour), vfs.NewMem()
 	defer steady.Close()
-	fillCrowd(steady)
+	fillCrowd(steady, false)
 	sealer := open(disk, time.Microsecond)
-	last := fillCrowd(sealer)
-	for index := last + 1; sealer.Durable() < last; index++ {
-		must(sealer.Apply(index, tick(start+22_000)))
-		time.Sleep(time.Millisecond)
-	}
+	fillCrowd(sealer, true)
 	_ = sealer.Close()
 
-	ask := func(s *shard.Shard, step int64) []any {
-		grid := must(timeline.NewGrid(clock.Span{From: start, To: start + 30_000}, step))
+	ask := func(s *shard.Shard, step, length int64) []any {
+		grid := must(timeline.NewGrid(clock.Span{From: start, To: start + length}, step))
 		answer := must(s.Ask(lane, &survey.Question{Crowd: &survey.CrowdQuestion{Grid: grid, Cells: grid.Cells(false), Census: true}}))
 		return []any{answer.Crowd.Cells.Series(), answer.Census.Reports}
 	}
 	for _, steps := range [][]int64{{10_000, 1000, 30_000}, {1000, 10_000}, {5000, 10_000, 10_000}} {
 		cold := open(disk, time.Hour)
 		for _, step := range steps {
-			if diff := cmp.Diff(ask(steady, step), ask(cold, step)); diff != "" {
-				t.Errorf("steps of %d ms, among %v (-in memory +from history):\n%s", step, steps, diff)
+			for _, length := range []int64{10_000, 20_000, 60_000, 10_000} {
+				if diff := cmp.Diff(ask(steady, step, length), ask(cold, step, length)); diff != "" {
+					t.Errorf("%d ms in steps of %d, among %v (-in memory +from history):\n%s", length, step, steps, diff)
+				}
 			}
 		}
 		_ = cold.Close()

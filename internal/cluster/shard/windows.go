@@ -59,7 +59,11 @@ func (c *WindowCache) get(key blockKey) *window.Set {
 func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, key := range [...]cacheKey{{key, false}, {countsKey{key.blockKey, window.Seconds}, false}, wholeKey(key.blockKey)} {
+	sources := []cacheKey{{key, false}, {countsKey{key.blockKey, window.Seconds, ""}, false}, wholeKey(key.blockKey)}
+	if key.folded != "" {
+		sources = sources[:1]
+	}
+	for _, key := range sources {
 		if cached, found := c.sets.Get(key); found {
 			return cached.counts
 		}

@@ -116,18 +116,21 @@ func (d Detail) position(second int64) int64 {
 	return secondOf(second * 1000 / Tens.seconds())
 }
 
+func (t *total) addReports(all []*Counts, steps scale) {
+	for _, c := range all {
+		if c.open != nil {
+			t.add(c.open.reports(Seconds), steps)
+		} else {
+			stored, steps := c.stored(steps)
+			t.add(stored.reports, steps)
+		}
+	}
+}
+
 // CountSteps adds to each count the reports that end in its step. From and step are whole seconds, in ms.
 func CountSteps(all []*Counts, from, step int64, counts []int) {
 	sum, first := spareTotals.Get().(*total), secondOf(from)
-	steps := scale{first, first + step/1000*int64(len(counts)), step / 1000}
-	for _, c := range all {
-		if c.open != nil {
-			sum.add(c.open.reports(Seconds), steps)
-			continue
-		}
-		stored, steps := c.stored(steps)
-		sum.add(stored.reports, steps)
-	}
+	sum.addReports(all, scale{first, first + step/1000*int64(len(counts)), step / 1000})
 	for _, cell := range sum.cells() {
 		counts[cell.Step] += int(cell.WatchedMs)
 	}

@@ -70,3 +70,33 @@ func TestTensAloneRefuseDamage(t *testing.T) {
 		t.Errorf("the tens, read as seconds, give %v", err)
 	}
 }
+
+func TestAFoldAnswersAsItsPartsDo(t *testing.T) {
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		var parts []*Counts
+		for part := range int64(1 + dice.IntN(6)) {
+			entries := randomEntries(dice)
+			for i := range entries {
+				entries[i].at.End += (part-3)*int64(seed)*7001 - epoch
+			}
+			parts = append(parts, &sealed(t, laneOf(t, entries).sets[0]).Counts)
+		}
+		if seed%4 == 0 {
+			parts = append(parts, &sealed(t, largeSet(t, dice)).Counts)
+		}
+		folded := []*Counts{Fold(parts)}
+		for range 10 {
+			step, steps := 10*(1+dice.Int64N(3)), 1+dice.Int64N(60)
+			from := (folded[0].ends.From/10_000 + dice.Int64N(30) - 10) * 10_000
+			answer := func(all []*Counts) []any {
+				grid, reports := Grid{Span: clock.Span{From: from, To: from + steps*step*1000}, StepSeconds: step}, make([]int, steps)
+				CountSteps(all, from, step*1000, reports)
+				return []any{reports, grid.Ask(all), Senders(all, 8)}
+			}
+			if diff := cmp.Diff(answer(parts), answer(folded), equalAnswers); diff != "" {
+				t.Fatalf("seed %d, %d steps of %d s from %d (-parts +folded):\n%s", seed, steps, step, from, diff)
+			}
+		}
+	}
+}

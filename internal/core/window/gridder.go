@@ -51,18 +51,35 @@ func (g *Grid) Ask(sets []*Counts) GridAnswer {
 	if len(sets) == 0 {
 		return GridAnswer{}
 	}
-	b := gridder{
+	b := g.gather(sets)
+	a := GridAnswer{make(map[label][][]byte, len(b.piles))}
+	var column []byte
+	var streams []Stream
+	b.addUp(func(p *pile, sum *total) {
+		streams = streams[:0]
+		for _, stream := range p.streams {
+			streams = append(streams, b.streams[stream])
+		}
+		slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
+		column = sum.appendColumn(column[:0])
+		a.add(labelOf(b.relays[p.relay], streams...), slices.Clone(column))
+	})
+	return a
+}
+
+// gather piles the sets' tallies. The caller must add them up.
+func (g *Grid) gather(sets []*Counts) *gridder {
+	b := &gridder{
 		Grid: g, heap: spareHeaps.Get().(*heap),
 		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, pileOf: map[line]uint32{},
 	}
-	defer spareHeaps.Put(b.heap)
 	b.scale, b.tallies = g.scale(), b.tallies[:0]
 	for _, s := range sets {
 		if s.ends.Overlaps(g.Reads()) {
 			b.addSet(s)
 		}
 	}
-	return b.answer()
+	return b
 }
 
 func (b *gridder) addSet(s *Counts) {
@@ -133,29 +150,23 @@ func (b *gridder) put(at uint32, r *reader) {
 	}
 }
 
-func (b *gridder) answer() GridAnswer {
-	a, sum := GridAnswer{make(map[label][][]byte, len(b.piles))}, spareTotals.Get().(*total)
+// addUp visits each pile that has any amount, with its total, which visit must empty.
+func (b *gridder) addUp(visit func(*pile, *total)) {
+	sum := spareTotals.Get().(*total)
 	if b.step > 1 {
 		sum.ignored = 1 << lostMs
 	}
-	var column []byte
-	var streams []Stream
-	for _, p := range b.piles {
+	for i := range b.piles {
+		p := &b.piles[i]
 		for at := p.newest; at != 0 && len(p.streams) > 0; at = b.tallies[at-1].previous {
 			t := &b.tallies[at-1]
 			sum.add(b.sources[t.source].data[t.from:t.to], b.sources[t.source].scale)
 		}
-		if column = sum.appendColumn(column[:0]); len(column) == 0 {
-			continue
+		if sum.used != 0 {
+			visit(p, sum)
 		}
-		streams = streams[:0]
-		for _, stream := range p.streams {
-			streams = append(streams, b.streams[stream])
-		}
-		slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
-		a.add(labelOf(b.relays[p.relay], streams...), slices.Clone(column))
 	}
 	sum.ignored = 0
 	spareTotals.Put(sum)
-	return a
+	spareHeaps.Put(b.heap)
 }

@@ -107,7 +107,10 @@ func (t *total) empty() {
 }
 
 // appendColumn writes the total, and leaves it empty.
-func (t *total) appendColumn(column []byte) []byte {
+func (t *total) appendColumn(column []byte) []byte { return t.appendMoved(column, 0) }
+
+// appendMoved is appendColumn with step 0 at the start of some leaf.
+func (t *total) appendMoved(column []byte, firstLeaf int64) []byte {
 	w := columnWriter{column: column}
 	for number := t.low >> leafShift; number<<leafShift < t.high; number++ {
 		for i, steps := range t.steps {
@@ -115,7 +118,7 @@ func (t *total) appendColumn(column []byte) []byte {
 				t.out[i] = [leafSize]int64(steps[number<<leafShift:])
 			}
 		}
-		w.write(int64(number), &t.out, t.used)
+		w.write(firstLeaf+int64(number), &t.out, t.used)
 	}
 	t.empty()
 	return w.column
