@@ -44,7 +44,6 @@ What mattered was asking fewer nodes. See [lane-size.md](lane-size.md).
 - **6 million reports a second on 20 nodes** saved 4.7 million and refused two tickets in three, with nodes and generators both out of CPU.
 - **The same on 36 nodes** saved all 5.95 million a second, and still refused half the tickets.
 
-## Next
+## Afterwards
 
-A ticket's crowd round costs about 0.5 µs for each viewer, and a storm asks nearly the same question thousands of times. The probes differ only
-because each is cut to its complainant's own episode. Snapping them to the room's shared episode would let a lane keep the answer until its reports for that time change.
+The stalls were not ours: see [reads-without-a-leader.md](reads-without-a-leader.md).

@@ -77,7 +77,7 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
 	flags.Uint64Var(&l.Seed, "seed", 1, "picks the rooms, people and faults")
 	flags.DurationVar(&l.Ramp, "ramp", 10*time.Second, "the time over which the rooms open")
-	flags.DurationVar(&l.Warmup, "warmup", 10*time.Second, "the time between the ramp and the measuring; twice this unless --per-message is 1")
+	flags.DurationVar(&l.Warmup, "warmup", 35*time.Second, "the time between the ramp and the measuring")
 	flags.DurationVar(&l.Duration, "duration", 30*time.Second, "the measured time")
 	flags.DurationVar(&l.Slice, "slice", 5*time.Second, "the time that one row of the table covers")
 	flags.DurationVar(&l.Drain, "drain", 30*time.Second, "the longest wait for the last acks")
@@ -118,9 +118,6 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	p := &b.plan
 	if !cmd.Flags().Changed("keynote") {
 		p.Keynote = min(p.Participants/4*2, largestKeynote)
-	}
-	if !cmd.Flags().Changed("warmup") && p.PerMessage != 1 {
-		p.Warmup *= 2 // at a slower pace acks are put off for longer
 	}
 	own := b.cluster == "" && len(p.Target.ReportURLs()) == 0
 	if err := b.validate(own); err != nil {

@@ -61,7 +61,7 @@ func (m *room) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, err
 		return nil, err
 	}
 	if all.Room == nil {
-		return nil, m.erased()
+		return nil, erased(m.id)
 	}
 	info := *all.Room
 	if stale := asked.Lanes > 1 && (asked.Home != info.Home || asked.Lanes > info.Lanes); stale {
@@ -92,7 +92,7 @@ func (m *room) learn(info command.Room, seen map[int]uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.answered && info.Home != m.info.Home {
-		return m.erased()
+		return erased(m.id)
 	}
 	if !m.answered || info.Lanes > m.info.Lanes {
 		m.info = info
@@ -108,8 +108,8 @@ func (m *room) learn(info command.Room, seen map[int]uint64) error {
 	return nil
 }
 
-func (m *room) erased() error {
-	return refusal.New(refusal.UnknownRoom, "room %q has been erased", m.id)
+func erased(room string) error {
+	return refusal.New(refusal.UnknownRoom, "room %q has been erased", room)
 }
 
 // create makes lanes that the room lists and their shards lack, because a registration
@@ -124,7 +124,7 @@ func (m *room) create(ctx context.Context, info command.Room, absent []int) (lan
 		return nil, err
 	}
 	if home.Room == nil || home.Room.Home != info.Home {
-		return nil, m.erased()
+		return nil, erased(m.id)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, number := range absent {

@@ -148,7 +148,7 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 var crowdWork = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
 
 func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *survey.Question) (*askResponse, error) {
-	if lane.Number > 0 && q.Windows != nil {
+	if lane.Number > 0 && (q.Windows != nil || q.Crowd != nil) {
 		if crowdWork.Acquire(ctx, 1) != nil {
 			return nil, refusal.New(refusal.Overloaded, "questions on large rooms come faster than this node can answer them")
 		}
@@ -181,7 +181,10 @@ func (replicas Replicas) export(ctx context.Context, request *exportRequest, w i
 	if _, err := io.WriteString(w, streamStarted); err != nil {
 		return err
 	}
-	return replica.Export(ctx, request.Lane.Name, request.Ends, w)
+	if err = replica.Export(ctx, request.Lane.Name, request.Ends, w); errors.Is(err, shard.ErrNoLane) {
+		return erased(request.Lane.Name.Room)
+	}
+	return err
 }
 
 func (replicas Replicas) snapshot(ctx context.Context, request *laneRef, w io.Writer) error {

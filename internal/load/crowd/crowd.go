@@ -172,7 +172,9 @@ func (c *crowd) tokens(ctx context.Context, room string, joiners []*session, due
 	for backoff := outbox.Backoff(0); ; {
 		tokens, err := c.api.Register(ctx, room, sessions)
 		if err == nil {
-			c.count(func() { c.tally.Registration.Add(time.Since(due)) })
+			if !due.Before(c.plan.Measured()) {
+				c.count(func() { c.tally.Registration.Add(time.Since(due)) })
+			}
 			return tokens
 		}
 		if !c.retry(ctx, &backoff, "registering", err) {

@@ -1,0 +1,54 @@
+# A ticket reads from any two copies, not through the leader
+
+## The problem
+
+The peak's ticket p99 was 121 ms on one set of machines and 400 ms on the next, with the same code. The target is 100.
+
+## How I found out
+
+I logged every call of a peak run (1.5 million connections, 12 nodes), with its time in the network, waiting for the replica, and working.
+Beside each node ran a goroutine and a separate process that slept for 5 ms and noted when they woke late.
+
+One machine of the twelve was on a busy host. The outside process overslept there 130 times in 90 s, and at most 18 times on any other. A call to it took 10 ms
+at the median, against 2 to 7. It led one of the keynote's eight lanes, so **every round of every ticket waited for it**. All but one
+of the calls that waited over 120 ms were to it, or in the two seconds when it stalled and followers waited for its read barrier.
+
+So hedging had been useless where it mattered: a follower must ask the leader how far the log is committed. I had put the stalls down to our own seals
+and collections, and tuned those. A cluster always has a slowest machine, and a keynote touches most of them.
+
+## Options
+
+| option | |
+| --- | --- |
+| Leases, so that a leader reads with no heartbeats | Not built. It trusts clocks, which a paused process breaks, and the leader is still in the way |
+| The leader answers at once, and its term is confirmed beside the later rounds | Built in `bae6896` and removed in `5148da5`, before a peak run. It hides the barrier's hop, but the first round and the confirmation still wait for a sick leader |
+| Confirm the term with the followers directly | Not built. One hop fewer, and the same flaw |
+| Hold acks until followers have applied, and read from them | Not built. A read could still see a watermark at the leader that the next read, at a follower, lacks: `final`, then `provisional` |
+| **No copy applies an entry until two know that it is committed** | Chosen. Whatever was acknowledged or read is then known to one of any two copies |
+
+The ticket asks all copies for their commit index, and goes on when two of each shard have answered. That is the second fastest of three, which has
+almost no tail. It costs every ack one more hop, with no fsync, and nobody waits for an ack. While members change, or before a restarted copy has caught up,
+the copy declines, and the read falls back to the barrier. [docs/replication.md](../docs/replication.md) has the argument.
+
+I had planned a moving average of each node's latency, to choose copies by. The poll makes it needless: the order of its replies is a measurement that is a millisecond old.
+Since copies lie on neighbours in a ring, three nodes hold all eight lanes of a keynote.
+
+Two rounds also went. The first one now brings the reports of the senders that earlier tickets on the room needed. And when an agent has picked one of
+several namesakes, the first round is asked on the likely day, in place of a look-up. Both are guesses that are checked, and a wrong one costs only the round.
+
+## Results
+
+One peak run each, 90 s and 7,500 tickets, in ms as p50 / p99. The second set of machines was quieter: the generator's own CPU was 29% lower, and
+calls took 1.7 ms at the median, not 3.9. Nodes had also become cheaper in between. So the table overstates this change, by up to half.
+
+| | `69eb5c0` | `c7da646` |
+| --- | --- | --- |
+| tickets by id | 60 / 333 | 15 / 50 |
+| typed tickets, which on a keynote take two requests | 128 / 511 | 27 / 78 |
+| the poll | | 2.3 / 11 |
+| a first round's wait for its replica | 1.8 / 43 | 0.1 / 1.5 |
+| calls for each of a keynote's rounds | 8 | 3 to 4 |
+| rounds that asked for the senders, on the keynote | 4,776 | 22 |
+
+With a node paused, the p99 of those 10 s was 344 ms, where an earlier run had 655. With one killed it was 78, where it had been 264.
+What is left under a pause is the client's own 300 ms, for the one ticket in twelve that it sent to the paused node.
