@@ -128,12 +128,14 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
+	blocks := lender{n, server.Addr()}
+	server.Handle(methodBlocks, blocks.lend)
 	router.Serve(server, n.replica, n.known)
 
 	hosting := replica.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now,
-		Machines: machines{SealEvery: config.SealEvery, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
+		Machines: machines{SealEvery: config.SealEvery, Lender: blocks, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
 	}
 	if config.Restore != "" {
 		archive, err := backup.Open(config.Restore)

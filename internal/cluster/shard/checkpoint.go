@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ type changes struct {
 	lanes  []*held
 	erased []uint64
 	bytes  int
+	due    bool
 	purge  bool // something was erased, and must leave the disk soon
 }
 
@@ -40,6 +40,7 @@ type checkpoint struct {
 	edits    edits
 	lanes    []sealedLane
 	erased   []uint64
+	loan     *loan // nil if another replica codes the blocks
 }
 
 type sealedLane struct {
@@ -49,28 +50,40 @@ type sealedLane struct {
 	state    *lane.Snapshot
 	stretch  *lane.Stretch
 	overflow pagedList
+	block    history.Coded // nil if the stretch is empty
 }
 
 // sealer paces checkpoints. One is written at a time, beside Apply.
 type sealer struct {
-	due, sweepDue time.Time
-	wanted        atomic.Bool
-	busy          atomic.Bool
-	running       sync.WaitGroup
-	durable       atomic.Uint64
-	failed        atomic.Pointer[error]
+	lastCut, sweepDue time.Time
+	loan              atomic.Pointer[loan] // of the last checkpoint, if this replica coded it
+	wanted            atomic.Bool
+	busy              atomic.Bool
+	running           sync.WaitGroup
+	durable           atomic.Uint64
+	failed            atomic.Pointer[error]
 	// unpurged says that erased bytes are still on disk, because the last purge failed.
 	unpurged atomic.Bool
 }
 
-// ownPhase keeps a shard's three copies from pausing for their checkpoints at the same moment.
-var ownPhase = rand.Uint32()
-
-func (s *sealer) start(shard uint32, durable uint64, every time.Duration) {
-	// The golden ratio spreads any set of shards evenly over the period, and with them the CPU that sealing takes.
-	phase := float64(shard*2654435769+ownPhase) / (1 << 32)
-	s.due = time.Now().Add(time.Duration((0.25 + phase) * float64(every)))
-	s.durable.Store(durable)
+// onTime reports whether the log's time has reached the next seal. That is a function of the log,
+// so a shard's replicas cut at the same index and can share their blocks.
+func (s *Shard) onTime() bool {
+	now, every, due := s.counters.Gauge.Tide.Now, max(1, s.opt.SealEvery.Milliseconds()), &s.counters.SealAt
+	switch {
+	case now == 0:
+	case *due == 0 || *due > now+2*every:
+		// The golden ratio spreads any set of shards evenly over the period, and with them the CPU that sealing takes.
+		phase := int64(s.id * 2654435769 >> 22)
+		*due = (now+every/4)/every*every + every*phase>>10
+		if *due <= now+every/4 {
+			*due += every
+		}
+	case now >= *due:
+		*due += ((now-*due)/every + 1) * every
+		return true
+	}
+	return false
 }
 
 // Durable is the log index up to which history holds everything.
@@ -102,18 +115,17 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 	if err := sealer.failed.Load(); err != nil {
 		return *err
 	}
+	// The log's time stands still while no clock is trusted.
+	s.changed.due = s.onTime() || s.changed.due || time.Since(sealer.lastCut) > 2*s.opt.SealEvery
 	early := s.changed.bytes > sealBytes || s.changed.purge || sealer.wanted.Load()
-	if !early && time.Now().Before(sealer.due) || sealer.busy.Load() {
+	if !early && !s.changed.due || sealer.busy.Load() {
 		return nil
-	}
-	for !sealer.due.After(time.Now()) {
-		sealer.due = sealer.due.Add(s.opt.SealEvery)
 	}
 	sealer.wanted.Store(false)
 	sealer.busy.Store(true)
-	began := time.Now()
+	sealer.lastCut = time.Now()
 	c := s.cut(index)
-	cutSeconds.Observe(time.Since(began).Seconds())
+	cutSeconds.Observe(time.Since(sealer.lastCut).Seconds())
 	sealer.running.Go(func() {
 		if err := s.writeUntilDone(c); err != nil {
 			sealer.failed.Store(&err)
@@ -125,7 +137,7 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {
-	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased}
+	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, loan: s.promise(index)}
 	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.sealer.unpurged.Load()
 	s.mu.Lock()
 	s.evictIdle()
@@ -158,7 +170,11 @@ func (s *Shard) cut(index uint64) *checkpoint {
 // writeUntilDone outlasts a full disk. Until it is done, the log keeps what the checkpoint holds.
 func (s *Shard) writeUntilDone(c *checkpoint) error {
 	slices.SortFunc(c.lanes, func(a, b sealedLane) int { return cmp.Compare(a.held.id, b.held.id) })
-	for began := time.Now(); ; {
+	began := time.Now()
+	if err := s.findBlocks(c); err != nil {
+		return err
+	}
+	for {
 		err := s.write(c)
 		if err == nil {
 			sealSeconds.Observe(time.Since(began).Seconds())

@@ -2,11 +2,8 @@ package shard
 
 import (
 	"errors"
-	"runtime"
-	"slices"
 	"time"
 
-	"example.com/freezeframe/internal/core/lane"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -39,7 +36,6 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 	}
 	put := func(key string, v any) { commit.Put([]byte(key), pack.Marshal(v)) }
 	put(countersKey, &c.counters)
-	var blocks blockWriter
 	for _, l := range c.lanes {
 		id := l.held.id
 		put(laneKey(headPrefix, id), &l.head)
@@ -50,7 +46,10 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		if l.members != nil {
 			l.members.put(commit, id)
 		}
-		if err := blocks.write(commit, id, l.stretch); err != nil {
+		if l.block == nil {
+			continue
+		}
+		if err := commit.AddBlock(id, l.stretch.Ends(), l.stretch.Reports(), l.block); err != nil {
 			return err
 		}
 	}
@@ -74,41 +73,4 @@ func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {
 		commit.Delete([]byte(key))
 	}
 	return err
-}
-
-// yieldReports take about a millisecond to code. After so many, whatever waits for a core goes first.
-const yieldReports = 3000
-
-// blockWriter keeps its buffers from one lane to the next.
-type blockWriter struct {
-	records []history.Record
-	windows []byte
-	coded   int // since it last yielded
-}
-
-func (w *blockWriter) write(commit *history.Commit, id uint64, stretch *lane.Stretch) (err error) {
-	if stretch.Ends().Empty() {
-		return nil
-	}
-	if w.windows = w.windows[:0]; stretch.WorthStoring() {
-		if w.windows, err = stretch.Windows().AppendBinary(w.windows); err != nil {
-			return err
-		}
-	}
-	return commit.AddBlock(id, stretch.Ends(), func(yield func(history.Series) bool) {
-		for slot, series := range stretch.Sessions() {
-			w.records = slices.Grow(w.records[:0], len(series))[:len(series)]
-			for i := range series {
-				from, to := &series[i], &w.records[i]
-				to.Layout, to.Row, to.Late, to.Loose, to.At = from.Layout, from.Row, from.Late, from.Loose, from.At
-			}
-			if !yield(history.Series{Slot: slot, Records: w.records}) {
-				return
-			}
-			if w.coded += len(w.records); w.coded >= yieldReports {
-				w.coded = 0
-				runtime.Gosched()
-			}
-		}
-	}, w.windows)
 }

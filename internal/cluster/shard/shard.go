@@ -30,7 +30,9 @@ type Options struct {
 	History history.Options
 	// SealEvery is how often a replica moves its reports from memory to history.
 	SealEvery time.Duration
-	Windows   *WindowCache
+	// Lender is nil if each replica codes its own blocks.
+	Lender  Lender
+	Windows *WindowCache
 	// Now is the wall clock. It serves only the estimate of what is owed.
 	Now func() time.Time
 	// Damaged is told when bytes on disk fail their checksum outside Apply.
@@ -43,6 +45,7 @@ type counters struct {
 	Gauge       watermark.Gauge
 	LastLane    uint64
 	FrozenUntil int64
+	SealAt      int64 // the tide at which the next checkpoint is due
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
 	Purge bool
 	// Erased is the log index of the last erasure.
@@ -100,7 +103,8 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	s.tide.Store(&tide)
 	s.begun.Store(store.Index())
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.sealer.start(id, store.Index(), opt.SealEvery)
+	s.sealer.lastCut = time.Now()
+	s.sealer.durable.Store(store.Index())
 	go s.scrub()
 	return s, nil
 }

@@ -61,7 +61,7 @@ func BenchmarkShard(b *testing.B) {
 		began := threadTime(b)
 		c := s.NewCommit(index)
 		for lane, block := range blocks {
-			must(b, c.AddBlock(uint64(lane), stretch(index), columntest.BySlot(block.Series), nil))
+			must(b, c.AddBlock(uint64(lane), stretch(index), block.Reports, code(b, block, "")))
 			c.Put(fmt.Append(nil, "lane", lane), block.Series[int(index)%len(block.Series)].Records[0].Row)
 			reports += float64(block.Reports)
 		}

@@ -3,12 +3,10 @@ package history
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/storage/column"
 )
 
 var errCommitOver = errors.New("the commit was already finished or aborted")
@@ -20,7 +18,6 @@ type Commit struct {
 	batch   batch
 	values  edit // nil once the commit is over
 	dropped map[uint64]bool
-	content []byte
 }
 
 // NewCommit starts the commit of the state at a log index. The index must be
@@ -29,32 +26,20 @@ func (s *Store) NewCommit(index uint64) *Commit {
 	return &Commit{store: s, index: index, values: edit{}, dropped: map[uint64]bool{}}
 }
 
-// AddBlock codes a lane's reports, whose corrected ends lie in ends. Lanes and slots
-// must ascend. It keeps neither series nor summary.
-func (c *Commit) AddBlock(lane uint64, ends clock.Span, series iter.Seq[Series], summary []byte) (err error) {
+// AddBlock adds a lane's block of so many reports, whose corrected ends lie in ends. Lanes must ascend. It copies the block.
+func (c *Commit) AddBlock(lane uint64, ends clock.Span, reports int, block Coded) error {
 	if n := len(c.batch.blocks); n > 0 && lane <= c.batch.blocks[n-1].Lane {
 		return fmt.Errorf("lane %d is added after lane %d", lane, c.batch.blocks[n-1].Lane)
 	}
 	if ends.Empty() || ends != ends.Intersect(clock.Always) {
 		return fmt.Errorf("the block of lane %d has the empty or impossible span %v", lane, ends)
 	}
-	b := stored{Block: Block{Index: c.index, Lane: lane, Ends: ends}}
-	c.content, err = column.Append(c.content[:0], func(yield func(Series) bool) {
-		series(func(s Series) bool {
-			b.Reports += len(s.Records)
-			return yield(s)
-		})
-	})
-	if err != nil {
+	if err := block.Check(); err != nil {
 		return fmt.Errorf("lane %d: %w", lane, err)
 	}
-	b.rowBytes = len(c.content)
-	c.content = appendSummary(c.content, summary)
-	b.summaryBytes = len(c.content) - b.rowBytes
-	if b.contentBytes() > maxPartBytes {
-		return fmt.Errorf("the block of lane %d has %d bytes; the limit is %d", lane, b.contentBytes(), maxPartBytes)
-	}
-	c.batch.add(b, c.content)
+	b := stored{Block: Block{Index: c.index, Lane: lane, Ends: ends, Reports: reports}, rowBytes: int(block.rowBytes())}
+	b.summaryBytes = len(block.content()) - b.rowBytes
+	c.batch.add(b, block.content())
 	return nil
 }
 

@@ -43,6 +43,13 @@ func open(tb testing.TB, disk vfs.FS) *history.Store {
 	return s
 }
 
+func code(tb testing.TB, b *columntest.Block, summary string) history.Coded {
+	tb.Helper()
+	block, err := history.Code(nil, columntest.BySlot(b.Series), []byte(summary))
+	must(tb, err)
+	return block
+}
+
 // contents is all that can be read from a store.
 type contents struct {
 	Index  uint64
@@ -138,7 +145,7 @@ func (c *change) add(tb testing.TB, lane uint64, ends clock.Span, summary string
 		r := b.Add(tb, 7, &report.Report{Seq: seq, T: int64(c.after.Index) + seq, Relay: "r", RTT: report.N(int64(lane) + seq)})
 		text += r.Layout.Encoded + string(r.Row)
 	}
-	must(tb, c.AddBlock(lane, ends, columntest.BySlot(b.Series), []byte(summary)))
+	must(tb, c.AddBlock(lane, ends, b.Reports, code(tb, &b, summary)))
 	c.after.Blocks[history.Block{Index: c.after.Index, Lane: lane, Ends: ends, Reports: 3}] = text
 }
 

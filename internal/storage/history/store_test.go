@@ -102,11 +102,14 @@ func TestMisuseIsRefused(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	want := fill(t, s, empty(), 2)
 	again, aborted := s.NewCommit(2), s.NewCommit(3)
-	must(t, again.AddBlock(2, stretch(2), columntest.BySlot(nil), nil))
+	none := code(t, new(columntest.Block), "")
+	must(t, again.AddBlock(2, stretch(2), 0, none))
 	aborted.Abort()
 	for name, err := range map[string]error{
-		"a lane twice":            again.AddBlock(2, stretch(2), columntest.BySlot(nil), nil),
-		"an empty span":           again.AddBlock(3, clock.Span{}, columntest.BySlot(nil), nil),
+		"a lane twice":            again.AddBlock(2, stretch(2), 0, none),
+		"a block cut short":       again.AddBlock(3, stretch(2), 0, none[:len(none)-1]),
+		"another version":         again.AddBlock(3, stretch(2), 0, append(history.Coded{2}, none[1:]...)),
+		"an empty span":           again.AddBlock(3, clock.Span{}, 0, none),
 		"blocks at an old index":  again.Finish(),
 		"an index that goes back": s.NewCommit(1).Finish(),
 		"an aborted commit":       aborted.Finish(),
@@ -151,7 +154,7 @@ func TestBlocksFindsExactlyThoseThatOverlap(t *testing.T) {
 func TestOneSessionOfALargeBlock(t *testing.T) {
 	s, lane := open(t, vfs.NewMem()), columntest.Mix(t, 500, 500, 1)[0]
 	c := s.NewCommit(1)
-	must(t, c.AddBlock(0, lane.Ends, columntest.BySlot(lane.Series), nil))
+	must(t, c.AddBlock(0, lane.Ends, lane.Reports, code(t, lane, "")))
 	must(t, c.Finish())
 	for _, series := range lane.Series {
 		left := series.Records

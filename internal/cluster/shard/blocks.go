@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"runtime"
+	"slices"
+
+	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+// yieldReports take about a millisecond to code. After so many, whatever waits for a core goes first.
+const yieldReports = 3000
+
+// blockCoder keeps its buffers from one lane to the next.
+type blockCoder struct {
+	records []history.Record
+	windows []byte
+	block   []byte
+	coded   int // since it last yielded
+}
+
+// code returns a stretch's block, which is valid until the next call.
+func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
+	if c.windows = c.windows[:0]; stretch.WorthStoring() {
+		if c.windows, err = stretch.Windows().AppendBinary(c.windows); err != nil {
+			return nil, err
+		}
+	}
+	c.block, err = history.Code(c.block[:0], func(yield func(history.Series) bool) {
+		for slot, series := range stretch.Sessions() {
+			c.records = slices.Grow(c.records[:0], len(series))[:len(series)]
+			for i := range series {
+				from, to := &series[i], &c.records[i]
+				to.Layout, to.Row, to.Late, to.Loose, to.At = from.Layout, from.Row, from.Late, from.Loose, from.At
+			}
+			if !yield(history.Series{Slot: slot, Records: c.records}) {
+				return
+			}
+			if c.coded += len(series); c.coded >= yieldReports {
+				c.coded = 0
+				runtime.Gosched()
+			}
+		}
+	}, c.windows)
+	return c.block, err
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/internal/varint"
+)
+
+// Coding blocks is nearly all of a seal's work, and replicas that cut at the same index have the
+// same reports to code. So one codes them and the others borrow its bytes. No replica depends on that:
+// it takes a block only if it was made from reports with the same sum as its own, and codes any other itself.
+
+// borrowWithin is the most that a seal waits for a loan. It holds its reports in memory, and the log uncut, that much longer.
+const borrowWithin = 5 * time.Second
+
+// Lender is the way to the replica that codes a shard's blocks.
+type Lender interface {
+	// Lends reports whether that is this one, as far as is known.
+	Lends(shard uint32) bool
+	// Borrow returns what that replica's Lend returns.
+	Borrow(ctx context.Context, shard uint32, index uint64) ([]byte, error)
+}
+
+// loan is the blocks of one checkpoint, for other replicas.
+type loan struct {
+	index uint64
+	ready chan struct{}
+	// bytes is, for each block, its lane, the sum of its reports and the block; then a hash of all that.
+	bytes []byte
+}
+
+const loanHashBytes = 8
+
+// Lend returns the blocks of the checkpoint at a log index that this replica has applied, once they are coded.
+func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
+	if l := s.sealer.loan.Load(); l != nil && l.index == index {
+		select {
+		case <-l.ready:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if l.bytes != nil {
+			return l.bytes, nil
+		}
+	}
+	return nil, refusal.New(refusal.Unavailable, "this copy of shard %d is not coding a checkpoint at index %d", s.id, index)
+}
+
+// promise decides, at the cut, whether this replica codes the checkpoint for others.
+func (s *Shard) promise(index uint64) (l *loan) {
+	if s.opt.Lender == nil || s.opt.Lender.Lends(s.id) {
+		l = &loan{index: index, ready: make(chan struct{})}
+	}
+	s.sealer.loan.Store(l)
+	return l
+}
+
+// lent is a borrowed block, and the sum of the reports that it was made from.
+type lent struct {
+	sum   uint64
+	block history.Coded
+}
+
+// borrow returns the lender's blocks by lane, or none.
+func (s *Shard) borrow(index uint64) map[uint64]lent {
+	ctx, cancel := context.WithTimeout(s.closing, min(borrowWithin, s.opt.SealEvery/2))
+	defer cancel()
+	bytes, err := s.opt.Lender.Borrow(ctx, s.id, index)
+	if err != nil {
+		s.log.Debug("cannot borrow blocks; coding them here", "error", err)
+		return nil
+	}
+	end := len(bytes) - loanHashBytes
+	if end < 0 || xxhash.Sum64(bytes[:end]) != binary.LittleEndian.Uint64(bytes[end:]) {
+		s.log.Warn("borrowed blocks fail their checksum; coding them here")
+		return nil
+	}
+	blocks := map[uint64]lent{}
+	for in := varint.NewReader(bytes[:end]); in.More(); {
+		id, l := in.Uint(), lent{in.Uint(), in.Bytes()}
+		if l.block.Check() == nil {
+			blocks[id] = l
+		}
+	}
+	return blocks
+}
+
+// findBlocks gives each lane of the checkpoint that has reports its block, and keeps the promise of a loan if it made one.
+func (s *Shard) findBlocks(c *checkpoint) error {
+	var borrowed map[uint64]lent
+	reports := 0
+	for _, l := range c.lanes {
+		reports += l.stretch.Reports()
+	}
+	var own []byte
+	if c.loan != nil {
+		defer close(c.loan.ready)
+		const usualBytes = 4 // a report
+		own = make([]byte, 0, usualBytes*reports)
+	} else if reports > 0 {
+		borrowed = s.borrow(c.index)
+	}
+	var coder blockCoder
+	for i := range c.lanes {
+		l := &c.lanes[i]
+		if l.stretch.Reports() == 0 {
+			continue
+		}
+		sum := l.stretch.Sum()
+		if theirs, found := borrowed[l.held.id]; found && theirs.sum == sum {
+			l.block = theirs.block
+			reportsBorrowed.Add(float64(l.stretch.Reports()))
+			continue
+		}
+		block, err := coder.code(l.stretch)
+		if err != nil {
+			return err
+		}
+		own = varint.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(own, l.held.id), sum), block)
+		l.block = own[len(own)-len(block):]
+	}
+	if c.loan != nil {
+		c.loan.bytes = binary.LittleEndian.AppendUint64(own, xxhash.Sum64(own))
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package shard_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
+)
+
+// way is a follower's way to its leader. It counts the loans that were asked for.
+type way struct {
+	carry func(ctx context.Context, index uint64) ([]byte, error)
+	asked atomic.Int64
+}
+
+func (*way) Lends(uint32) bool { return false }
+
+func (w *way) Borrow(ctx context.Context, _ uint32, index uint64) ([]byte, error) {
+	w.asked.Add(1)
+	return w.carry(ctx, index)
+}
+
+func counter(name string) float64 {
+	for _, family := range must(prometheus.DefaultGatherer.Gather()) {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	panic("there is no " + name)
+}
+
+// One replica never seals. The follower must show the same, whatever comes of asking its leader for blocks.
+func TestAFollowerTakesOnlyBlocksOfItsOwnReports(t *testing.T) {
+	type lend = func(context.Context) ([]byte, error)
+	for name, c := range map[string]struct {
+		carry      func(context.Context, lend) ([]byte, error)
+		every      time.Duration
+		otherRTT   bool // the leader's memory holds other reports
+		takesBlock bool
+	}{
+		"a sound leader":       {takesBlock: true},
+		"a leader that strays": {otherRTT: true},
+		"a dead leader":        {carry: func(context.Context, lend) ([]byte, error) { return nil, errors.New("no answer") }},
+		"an empty answer":      {carry: func(context.Context, lend) ([]byte, error) { return nil, nil }},
+		"a paused leader": {every: 20 * time.Millisecond, carry: func(ctx context.Context, _ lend) ([]byte, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}},
+		"a flipped bit": {carry: func(ctx context.Context, lend lend) ([]byte, error) {
+			loan, err := lend(ctx)
+			if loan = bytes.Clone(loan); err == nil {
+				loan[len(loan)*2/3] ^= 4
+			}
+			return loan, err
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			every := time.Minute
+			if c.every != 0 {
+				every = c.every
+			}
+			steady, leader := open(vfs.NewMem(), 1000*time.Hour), open(vfs.NewMem(), every)
+			path := &way{carry: func(ctx context.Context, index uint64) ([]byte, error) {
+				if c.carry == nil {
+					return leader.Lend(ctx, index)
+				}
+				return c.carry(ctx, func(ctx context.Context) ([]byte, error) { return leader.Lend(ctx, index) })
+			}}
+			follower := must(shard.Open(0, "/shard", shard.Options{
+				History: history.Options{FS: vfs.NewMem()}, SealEvery: every, Now: time.Now, Windows: shard.NewWindowCache(1 << 20), Lender: path,
+			}))
+			defer func() { _, _, _ = steady.Close(), leader.Close(), follower.Close() }()
+			sessions, index, rng := places(steady), uint64(1), rand.New(rand.NewPCG(1, 2))
+			places(leader)
+			places(follower)
+			apply := func(entry, leaders []byte) {
+				index++
+				must(leader.Apply(index, leaders))
+				must(steady.Apply(index, entry))
+				must(follower.Apply(index, entry))
+				leader.WaitForSeal()
+				follower.WaitForSeal()
+			}
+			sealed, borrowed := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
+			for seq := int64(0); seq < 300; seq += 1 + rng.Int64N(9) {
+				at := start + seq*1000
+				r := &report.Report{Seq: seq, T: at, RTT: report.N(40), Clock: []report.Exchange{{Sent: at - 40, Server: at - 20, Received: at}}}
+				from := sessions[rng.IntN(3)].Address
+				entry := reports(from, r)
+				if c.otherRTT {
+					r.RTT = report.N(41)
+				}
+				apply(entry, reports(from, r))
+				apply(tick(at), tick(at))
+				if seq > 150 && seq < 160 {
+					erase := command.Encode(command.KindErase, &command.Erase{Lane: lane, Participant: "u-1"})
+					apply(erase, erase)
+				}
+				if !slices.Equal(visible(steady), visible(follower)) {
+					t.Fatalf("after entry %d one has\n%v\nand the follower\n%v", index, visible(steady), visible(follower))
+				}
+			}
+			sealed, borrowed = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-borrowed
+			if path.asked.Load() < 4 || follower.Durable() < index/2 || (borrowed > 0) != c.takesBlock {
+				t.Errorf("it asked %d times, sealed up to %d of %d, and borrowed %v of %v reports", path.asked.Load(), follower.Durable(), index, borrowed, sealed)
+			}
+		})
+	}
+}
+
+func TestOnlyTheReplicaThatCodedACheckpointLendsIt(t *testing.T) {
+	path := &way{carry: func(context.Context, uint64) ([]byte, error) { return nil, errors.New("no answer") }}
+	leader := open(vfs.NewMem(), time.Minute)
+	follower := must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Lender: path}))
+	for _, s := range []*shard.Shard{leader, follower} {
+		defer s.Close()
+		must(s.Apply(1, tick(start)))
+		must(s.Apply(2, tick(start+120_000)))
+		for index := range uint64(4) {
+			if _, err := s.Lend(t.Context(), index); (err == nil) != (s == leader && index == 2) {
+				t.Errorf("the loan of index %d gave %v", index, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"example.com/freezeframe/internal/cluster/peer"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/refusal"
+)
+
+const methodBlocks = "blocks.v1"
+
+type blocksRequest struct {
+	Shard uint32
+	Index uint64
+}
+
+// lender makes a shard's leader the copy that codes its blocks. It is the first to apply the log, and leaders are spread evenly.
+type lender struct {
+	node *Node
+	self string
+}
+
+// leader is the best guess, and this node if it has none.
+func (l lender) leader(id uint32) string {
+	if host := l.node.host.Load(); host != nil {
+		if addrs := host.Route().Replicas(id); len(addrs) > 0 {
+			return addrs[0]
+		}
+	}
+	return l.self
+}
+
+func (l lender) Lends(id uint32) bool { return l.leader(id) == l.self }
+
+func (l lender) Borrow(ctx context.Context, id uint32, index uint64) ([]byte, error) {
+	return l.node.Peers.CallAs(ctx, peer.Bulk, l.leader(id), methodBlocks, pack.Marshal(blocksRequest{id, index}))
+}
+
+func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {
+	var request blocksRequest
+	if err := pack.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	host := l.node.host.Load()
+	if host == nil {
+		return nil, refusal.New(refusal.Unavailable, "the node is starting")
+	}
+	machine, err := host.Reach(ctx, request.Shard, request.Index)
+	if err != nil {
+		return nil, err
+	}
+	replica, ok := machine.(*shard.Shard)
+	if !ok {
+		return nil, refusal.New(refusal.Unavailable, "group %d is no shard", request.Shard)
+	}
+	return replica.Lend(ctx, request.Index)
+}
