@@ -152,7 +152,7 @@ func (c *catalog) settle(e *engine) error {
 func (c *catalog) repair() error {
 	var halted bool
 	err := c.use(func(e *engine) error {
-		halted = e.halted.Load()
+		halted = e.halted.Load() || e.spent.Load()
 		return e.damage()
 	})
 	if errors.Is(err, ErrDamaged) {

@@ -50,6 +50,8 @@ type engine struct {
 	// halted is set where Pebble would end the process. From then on its writes
 	// fail, so the disk stays as a crash would have left it.
 	halted atomic.Bool
+	// spent says that it compacts no more.
+	spent atomic.Bool
 	// created says that this opening has written a manifest.
 	created atomic.Bool
 	damaged atomic.Pointer[error]
@@ -132,14 +134,23 @@ func (e *engine) Fatalf(format string, args ...any) {
 
 // compact drops the old versions of the keys that start with prefix.
 func (e *engine) compact(prefix []byte) error {
-	ctx, abandon := context.WithCancelCause(context.Background())
+	failed, abandon := context.WithCancelCause(context.Background())
 	defer abandon(nil)
 	if e.abandon.Store(&abandon); e.halted.Load() {
 		return errHalted
 	}
+	// Pebble may have picked the compaction already, and panics if it runs one that was cancelled.
+	// So none may run from then on, until the next change reopens the catalog.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(failed, func() {
+		e.spent.Store(true)
+		e.scheduler.Unregister()
+		cancel()
+	})()
 	err := e.db.Compact(ctx, prefix, after(prefix), false)
 	if errors.Is(err, context.Canceled) {
-		return cmp.Or(e.damage(), context.Cause(ctx))
+		return cmp.Or(e.damage(), context.Cause(failed))
 	}
 	return err
 }

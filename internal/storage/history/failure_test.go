@@ -8,10 +8,14 @@ package history_test
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -72,4 +76,41 @@ func TestFinishCanBeRetried(t *testing.T) {
 	}
 	expect(t, s, c.after)
 	expect(t, open(t, disk.mem.CrashClone(vfs.CrashCloneCfg{})), c.after)
+}
+
+// A purge that waits behind a failing compaction gives up. Pebble has by then picked the purge's own, and panics if it runs that later.
+func TestAPurgeBehindAFailingCompaction(t *testing.T) {
+	var held, failing atomic.Bool
+	release := make(chan struct{})
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpCreate {
+			return nil
+		}
+		// Only compactions create tables under their final names.
+		if strings.HasSuffix(op.Path, ".sst") && !held.Swap(true) {
+			<-release
+		}
+		if failing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	want := empty()
+	for !held.Load() {
+		want = fill(t, s, want, 1)
+		time.Sleep(time.Millisecond)
+	}
+	time.AfterFunc(300*time.Millisecond, func() {
+		failing.Store(true)
+		close(release)
+	})
+	if s.Purge() == nil {
+		t.Error("a purge succeeded with no compaction")
+	}
+	<-release
+	time.Sleep(500 * time.Millisecond) // for Pebble's retries
+	failing.Store(false)
+	want = fill(t, s, want, 2)
+	must(t, s.Purge())
+	expect(t, s, want)
 }
