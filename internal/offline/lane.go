@@ -3,6 +3,7 @@ package offline
 import (
 	"cmp"
 	"context"
+	"iter"
 	"runtime"
 	"slices"
 
@@ -124,6 +125,16 @@ func (l *lane) Ledger(slot uint32) *ledger.Ledger { return &l.ledgers[slot] }
 func (l *lane) Watermark() int64                  { return clock.Always.To }
 func (l *lane) Expired() int64                    { return clock.Always.From }
 func (l *lane) Now() int64                        { return l.rooms.End().UnixMilli() }
+
+func (l *lane) MayOwe(int64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for slot := range uint32(len(l.ledgers)) {
+			if !yield(slot) {
+				return
+			}
+		}
+	}
+}
 
 func (l *lane) Counts(clock.Span, window.Detail) ([]*window.Counts, error) {
 	return []*window.Counts{&l.windows.Counts}, nil

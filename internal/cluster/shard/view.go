@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -100,6 +101,8 @@ func (v *view) Ledger(slot uint32) *ledger.Ledger { return v.held.lane.Ledger(sl
 func (v *view) Watermark() int64                  { return v.held.lane.Watermark(v.tide) }
 func (v *view) Late(ends clock.Span) (int, error) { return v.held.lane.Late(ends), nil }
 func (v *view) Expired() int64                    { return v.tide.Expired }
+
+func (v *view) MayOwe(before int64) iter.Seq[uint32] { return v.held.lane.MayOwe(before) }
 
 // Now does not wait for a tick. Before the first, or after an outage, coverage would otherwise show nothing owed.
 func (v *view) Now() int64 {

@@ -78,7 +78,7 @@ func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
 		listed[slot]++
 	}
 	for slot, s := range l.Sessions() {
-		owed := l.Ledger(uint32(slot)).Owed(&s, clock.Span{From: 0, To: before}, before)
+		owed := l.Ledger(uint32(slot)).Owed(&s, clock.Always, before)
 		if times := listed[uint32(slot)]; times > 1 || times == 0 && owed > 0 {
 			t.Fatalf("slot %d owes %d reports, and is listed %d times", slot, owed, times)
 		}

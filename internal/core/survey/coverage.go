@@ -46,7 +46,7 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 	// What is owed behind the watermark is missing, but no longer waited for.
 	open := clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}
 	r, now := lane.Roster(), lane.Now()
-	for slot := range uint32(r.Len()) {
+	for slot := range lane.MayOwe(min(max(asked.Ends.To, asked.Reads.To), now)) {
 		s, l := r.Stay(slot), lane.Ledger(slot)
 		if owed := l.Owed(s, asked.Ends, now); owed > 0 {
 			c.Owed += owed

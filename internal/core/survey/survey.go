@@ -5,6 +5,7 @@
 package survey
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -28,6 +29,8 @@ type Lane interface {
 	// Counts returns the counts of the same sets, with that detail at least.
 	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
 	Ledger(slot uint32) *ledger.Ledger
+	// MayOwe yields, each once, at least the slots that have a gap, or that owe a report that ends before a time.
+	MayOwe(before int64) iter.Seq[uint32]
 	Watermark() int64
 	// Late counts the reports and sessions for that time that were saved behind the watermark.
 	Late(ends clock.Span) (int, error)
