@@ -28,6 +28,23 @@ type outbox struct {
 	messages []message
 }
 
+// extend adds an append to the group's last one, if it follows on. The follower then steps and acks
+// once for all that came between two fsyncs, and there is one commit to announce. inflightBytes bounds the size.
+func (box *outbox) extend(m *message) bool {
+	for i := len(box.messages) - 1; i >= 0 && m.kind == pb.MsgApp; i-- {
+		last := &box.messages[i]
+		if last.group != m.group {
+			continue
+		}
+		follows := last.term == m.term && last.to == m.to && last.index+uint64(len(last.entries)) == m.index
+		if follows {
+			last.entries, last.commit = append(slices.Clip(last.entries), m.entries...), m.commit
+		}
+		return follows
+	}
+	return false
+}
+
 type outboxKey struct {
 	node  placement.NodeID
 	class peer.Class
@@ -64,7 +81,9 @@ func (n *Node) post(m message, when haste) {
 	n.mesh.mu.Unlock()
 
 	box.mu.Lock()
-	box.messages = append(box.messages, m)
+	if !box.extend(&m) {
+		box.messages = append(box.messages, m)
+	}
 	box.mu.Unlock()
 
 	n.mesh.mu.Lock()

@@ -65,10 +65,40 @@ func headerSum(header []byte, segment uint64, offset int64) uint32 {
 	return crc32.Update(uint32(segment*0x9e3779b1)^uint32(offset)^0x46465731, castagnoli, header[:8])
 }
 
-// sealFrame fills in the header at the start of frame.
-func sealFrame(frame []byte, segment uint64, offset int64) {
+// sums are a running checksum before and after an entry's bytes. So one pass over a frame checks it and each of its entries.
+type sums struct{ before, after uint32 }
+
+func (s sums) match(data []byte) bool { return crc32.Update(s.before, castagnoli, data) == s.after }
+
+// appendFrame appends a frame that will lie in a segment at base plus its place in dst. It notes each entry's offset in dst.
+func appendFrame(dst []byte, records []record, segment uint64, base int64) []byte {
+	start := len(dst)
+	dst = append(dst, make([]byte, frameHeaderBytes)...)
+	summed, sum := len(dst), uint32(0)
+	sumAll := func() uint32 {
+		summed, sum = len(dst), crc32.Update(sum, castagnoli, dst[summed:])
+		return sum
+	}
+	for i := range records {
+		dst = records[i].appendHead(dst)
+		for j := range records[i].entries {
+			e := &records[i].entries[j]
+			for _, n := range [...]uint64{e.slot.index, e.slot.term, uint64(e.slot.kind), uint64(len(e.data))} {
+				dst = binary.AppendUvarint(dst, n)
+			}
+			e.offset, e.sum.before = int64(len(dst)), sumAll()
+			dst = append(dst, e.data...)
+			e.sum.after = sumAll()
+		}
+	}
+	sealFrame(dst[start:], sumAll(), segment, base+int64(start))
+	return dst
+}
+
+// sealFrame fills in the header at the start of frame, given the checksum of the rest.
+func sealFrame(frame []byte, sum uint32, segment uint64, offset int64) {
 	le.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
-	le.PutUint32(frame[4:], checksum(frame[frameHeaderBytes:]))
+	le.PutUint32(frame[4:], sum)
 	le.PutUint32(frame[8:], headerSum(frame, segment, offset))
 }
 
@@ -99,11 +129,11 @@ type placed struct {
 	slot   *slot
 	data   []byte
 	offset int64
-	sum    uint32
+	sum    sums
 }
 
-// append notes each entry's offset in dst.
-func (r *record) append(dst []byte) []byte {
+// appendHead appends all that comes before the entries.
+func (r *record) appendHead(dst []byte) []byte {
 	var flags uint64
 	if r.state.Lossy {
 		flags |= flagLossy
@@ -115,16 +145,7 @@ func (r *record) append(dst []byte) []byte {
 	for _, n := range [...]uint64{uint64(r.group), flags, s.Owner, s.Term, s.Vote, s.Commit, s.Base, s.BaseTerm, r.last, uint64(len(s.Members))} {
 		dst = binary.AppendUvarint(dst, n)
 	}
-	dst = binary.AppendUvarint(append(dst, s.Members...), uint64(len(r.entries)))
-	for i := range r.entries {
-		e := &r.entries[i]
-		for _, n := range [...]uint64{e.slot.index, e.slot.term, uint64(e.slot.kind), uint64(len(e.data))} {
-			dst = binary.AppendUvarint(dst, n)
-		}
-		e.offset, e.sum = int64(len(dst)), checksum(e.data)
-		dst = append(dst, e.data...)
-	}
-	return dst
+	return binary.AppendUvarint(append(dst, s.Members...), uint64(len(r.entries)))
 }
 
 // parseRecords gives offsets in payload.
@@ -142,7 +163,7 @@ func parseRecords(payload []byte) ([]record, error) {
 			s := &slot{index: in.Uint(), term: in.Uint(), kind: pb.EntryType(in.Uint())}
 			data := in.Bytes()
 			s.size = len(data)
-			r.entries = append(r.entries, placed{slot: s, offset: int64(len(payload) - len(in.Rest()) - len(data)), sum: checksum(data)})
+			r.entries = append(r.entries, placed{slot: s, offset: int64(len(payload) - len(in.Rest()) - len(data)), sum: sums{after: checksum(data)}})
 		}
 		records = append(records, r)
 	}

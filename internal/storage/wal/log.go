@@ -38,7 +38,7 @@ type slot struct {
 	cached      *pb.Entry // nil once evicted
 	segment     *segment  // nil until written
 	offset      int64
-	sum         uint32
+	sum         sums
 }
 
 func (s *slot) weight() int64 { return int64(s.size) + entryOverhead }
@@ -239,7 +239,7 @@ func (l *Log) locate(lo, hi, maxBytes uint64) (entries []*pb.Entry, onDisk []slo
 // read needs wal.files held, and a slot of the caller's own.
 func (l *Log) read(s *slot) ([]byte, error) {
 	data := make([]byte, s.size)
-	if n, _ := s.segment.file.ReadAt(data, s.offset); n == len(data) && checksum(data) == s.sum {
+	if n, _ := s.segment.file.ReadAt(data, s.offset); n == len(data) && s.sum.match(data) {
 		return data, nil
 	}
 	damage.Inc()

@@ -345,10 +345,10 @@ func TestMemoryHoldsOnlyATail(t *testing.T) {
 
 func FuzzOpen(f *testing.F) {
 	rec := record{group: 1, state: State{Owner: 2, Term: 3, Commit: 1}, last: 1, entries: []placed{{slot: &slot{index: 1, term: 3}, data: []byte("x")}}}
-	f.Add(rec.append(nil), []byte("tail"))
+	f.Add(appendFrame(nil, []record{rec}, 1, 0)[frameHeaderBytes:], []byte("tail"))
 	f.Fuzz(func(t *testing.T, payload, tail []byte) {
 		frame := append(make([]byte, frameHeaderBytes), payload...)
-		sealFrame(frame, 1, segmentHeaderBytes)
+		sealFrame(frame, checksum(payload), 1, segmentHeaderBytes)
 		fs := vfs.NewMem()
 		_ = open(t, fs, 0).Close()
 		rewrite(fs, 1, func(b []byte) []byte { return slices.Concat(b[:segmentHeaderBytes], frame, tail) })

@@ -140,12 +140,7 @@ func (w *WAL) write(b *batch) (err error) {
 		}
 		w.frame = appendSegmentHeader(w.frame, b.previous)
 	}
-	start := len(w.frame)
-	w.frame = append(w.frame, make([]byte, frameHeaderBytes)...)
-	for i := range b.records {
-		w.frame = b.records[i].append(w.frame)
-	}
-	sealFrame(w.frame[start:], b.into.number, b.into.size+int64(start))
+	w.frame = appendFrame(w.frame, b.records, b.into.number, b.into.size)
 	if _, err = b.into.file.Write(w.frame); err == nil {
 		err = b.into.file.SyncData()
 	}
