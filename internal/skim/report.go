@@ -31,19 +31,23 @@ var (
 func Line(text []byte, e *Envelope, r *report.Report) (ok bool) {
 	*e = Envelope{}
 	return scan(text, func(s *scanner) {
-		s.report(e, r)
+		s.report(e)
+		*r = s.current
 		r.Clock, r.Sent, r.Received = slices.Clone(r.Clock), slices.Clone(r.Sent), slices.Clone(r.Received)
 	})
 }
 
 // Reports reads the body {"reports": [...]}, and declines one that is empty or drops any. It gives
-// each report, not validated, to take, which must not keep it and may decline the body.
+// each report, not validated, to take, which must not keep or change it, and may decline the body.
 func Reports(text []byte, take func(*report.Report) bool) (ok bool) {
 	some := false
 	ok = scan(text, func(s *scanner) {
 		for m := object(bodyKeys); m.next(s); {
 			for first := true; s.more(first, '[', ']'); first = false {
-				if s.report(new(Envelope), &s.current); m.key != 0 || s.declined || !take(&s.current) {
+				if !s.echo() {
+					s.report(new(Envelope))
+				}
+				if m.key != 0 || s.declined || !take(&s.current) {
 					s.decline()
 				}
 				some = true
@@ -53,9 +57,10 @@ func Reports(text []byte, take func(*report.Report) bool) (ok bool) {
 	return ok && some
 }
 
-// report leaves the report's lists in the scanner's memory.
-func (s *scanner) report(e *Envelope, r *report.Report) {
-	*r = report.Blank()
+// report reads into s.current, whose lists are in the scanner's memory.
+func (s *scanner) report(e *Envelope) {
+	r := &s.current
+	*r, s.last = report.Blank(), pattern{start: s.at, places: s.last.places[:0]}
 	for m := object(lineKeys); m.next(s); {
 		switch m.key {
 		case 0:
@@ -66,54 +71,53 @@ func (s *scanner) report(e *Envelope, r *report.Report) {
 			// A keynote has too many sessions to remember.
 			e.Session = string(s.quoted())
 		case 3:
-			r.Seq = s.whole()
+			s.wholeInto(&r.Seq)
 		case 4:
-			r.T = s.whole()
+			s.wholeInto(&r.T)
 		case 5:
-			r.Dur = s.num()
+			s.numInto(&r.Dur)
 		case 6:
-			r.Clock = list(s, &s.clock, (*scanner).exchange)
+			r.Clock = list(s, s.clock[:], (*scanner).exchange)
 		case 7:
 			r.Relay = s.string()
 		case 8:
-			r.RTT = s.num()
+			s.numInto(&r.RTT)
 		case 9:
-			r.UplinkKbps = s.num()
+			s.numInto(&r.UplinkKbps)
 		case 10:
 			r.Hidden = s.flag()
 		case 11:
 			r.Last = s.flag()
 		case 12:
-			r.Sent = list(s, &s.sent, (*scanner).sentTrack)
+			r.Sent = list(s, s.sent[:], (*scanner).sentTrack)
 		case 13:
-			r.Received = list(s, &s.received, (*scanner).receivedTrack)
+			r.Received = list(s, s.received[:], (*scanner).receivedTrack)
 		case 14:
 			e.Late = s.flag().On()
 		default:
 			s.decline()
 		}
 	}
+	s.last.end = s.at
 }
 
-func list[T any](s *scanner, scratch *[]T, read func(*scanner, *T)) []T {
-	items := (*scratch)[:0]
-	for s.more(len(items) == 0, '[', ']') {
-		var zero T
-		if items = append(items, zero); len(items) > report.MaxTracks {
+func list[T any](s *scanner, room []T, read func(*scanner, *T)) []T {
+	n := 0
+	for ; s.more(n == 0, '[', ']'); n++ {
+		if n == len(room) {
 			s.decline()
+			break
 		}
-		read(s, &items[len(items)-1])
+		clear(room[n : n+1])
+		read(s, &room[n])
 	}
-	if *scratch = items; len(items) == 0 {
-		return []T{}
-	}
-	return items
+	return room[:n]
 }
 
 func (s *scanner) exchange(e *report.Exchange) {
 	times := [...]*int64{&e.Sent, &e.Server, &e.Received}
 	for m := object(exchangeKeys); m.next(s); {
-		*times[m.key] = s.whole()
+		s.wholeInto(times[m.key])
 	}
 }
 
@@ -139,7 +143,7 @@ func (s *scanner) sentTrack(t *report.Sent) {
 		case 7:
 			t.Muted = s.flag()
 		default:
-			*numbers[m.key] = s.num()
+			s.numInto(numbers[m.key])
 		}
 	}
 }
@@ -159,7 +163,7 @@ func (s *scanner) receivedTrack(t *report.Received) {
 		case 12:
 			t.Paused = s.flag()
 		default:
-			*numbers[m.key] = s.num()
+			s.numInto(numbers[m.key])
 		}
 	}
 }

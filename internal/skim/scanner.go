@@ -26,9 +26,10 @@ type scanner struct {
 	recent [1024]string
 
 	current  report.Report
-	clock    []report.Exchange
-	sent     []report.Sent
-	received []report.Received
+	clock    [report.MaxExchanges]report.Exchange
+	sent     [report.MaxTracks]report.Sent
+	received [report.MaxTracks]report.Received
+	last     pattern
 }
 
 var (
@@ -40,7 +41,7 @@ var (
 func scan(text []byte, read func(*scanner)) bool {
 	s := scanners.Get().(*scanner)
 	defer scanners.Put(s)
-	s.text, s.at, s.declined = text, 0, false
+	s.text, s.at, s.declined, s.last.end = text, 0, false, 0
 	read(s)
 	s.peek()
 	s.text = nil

@@ -1,8 +1,11 @@
 package skim
 
 import (
+	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -83,10 +86,40 @@ func TestTheCallerMayDeclineABody(t *testing.T) {
 	}
 }
 
+// Reports that follow a pattern and reports that break it, in any order, are read as the library reads them.
+func TestARunOfSimilarReports(t *testing.T) {
+	number, random := regexp.MustCompile(`: (-?[0-9][0-9.e]*|null)`), rand.New(rand.NewPCG(1, 2))
+	values := []string{": 0", ": 7", ":  1234", ": -3", ": 2.5", ": null"}
+	start := strings.Index(usual, `"relay"`)
+	for range 200 {
+		var texts []string
+		for seq := range 10 {
+			tail := number.ReplaceAllStringFunc(usual[start:], func(string) string { return values[random.IntN(len(values))] })
+			if random.IntN(4) == 0 {
+				tail = strings.Replace(tail, [...]string{`"last": false,`, `, "paused": true`, `-cam`}[random.IntN(3)], "", 1)
+			}
+			texts = append(texts, strings.Replace(usual[:start], "41", strconv.Itoa(seq), 1)+tail)
+		}
+		body := []byte(`{"reports": [` + strings.Join(texts, ",") + `]}`)
+		var want struct {
+			Reports []report.Report `json:"reports"`
+		}
+		err := report.Unmarshal(body, &want)
+		if got, ok := readReports(body, 10); !ok || err != nil || !reflect.DeepEqual(want.Reports, got) {
+			t.Fatalf("taken: %v, %v\n%s", ok, err, cmp.Diff(want.Reports, got))
+		}
+	}
+}
+
 // FuzzAgainstTheLibrary checks that whatever skim takes, the library reads the same.
 func FuzzAgainstTheLibrary(f *testing.F) {
 	f.Add([]byte(usual))
 	f.Add([]byte(`{"reports":[` + usual + `,{"seq":0,"t":1,"sent":[]}]}`))
+	for _, change := range [][2]string{
+		{"41", "42"}, {"41", "-1"}, {"38.5", "null"}, {"null", " 7"}, {"1.8e3", "1e13"}, {"208", `208, "packets": 1`}, {"host", "post"}, {"true}]", "true}, {}]"}, {`"}"`, "2"},
+	} {
+		f.Add([]byte(`{"reports":[` + usual + `,` + strings.Replace(usual, change[0], change[1], 1) + `,` + usual + `]}`))
+	}
 	for _, odd := range []string{
 		`"seq":1,"seq":2`, `"x":1,"x":2`, `"seq":01`, `"seq":1.0`, `"dur":1e13`, `"dur":+1`, `"dur":"1"`, `"x":tru`, `"x":{]`, `"s\u0065q":1`,
 		`"relay":"` + "\xff" + `"`, `"seq":1,`, `"sent":[{},]`, `"sent":null`, `"type":"report","late":true`, `"seq":99999999999999999999`,

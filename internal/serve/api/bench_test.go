@@ -45,6 +45,19 @@ func BenchmarkReports(b *testing.B) {
 	}
 }
 
+// BenchmarkBacklog is the same for the most reports that a post may hold.
+func BenchmarkBacklog(b *testing.B) {
+	rig, one := newRig(b), bytes.TrimSuffix(bytes.TrimPrefix(reportBody(6), []byte(`{"reports":[`)), []byte("]}"))
+	rig.Reports = nowhere{}
+	token, body := rig.Keys.Token(command.Address{}, rig.Now()), []byte(list("reports", string(one), maxReports))
+	b.ReportAllocs()
+	for b.Loop() {
+		if w := rig.postReports(token, body); w.Code != http.StatusOK {
+			b.Fatal(w.Body)
+		}
+	}
+}
+
 func FuzzReports(f *testing.F) {
 	f.Add(reportBody(2))
 	f.Add([]byte(`{"reports": null, "dropped": [[0, 5]], "x": {}}`))

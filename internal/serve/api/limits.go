@@ -23,6 +23,7 @@ const (
 const (
 	bodyBudgetBytes = 256 << 20
 	smallBodyBytes  = 64 << 10
+	firstPieceBytes = 4 << 10
 	readStep        = 64 << 10
 	maxPooledBytes  = 256 << 10
 )
