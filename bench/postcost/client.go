@@ -166,7 +166,7 @@ func (c *client) post(path, secret string, body []byte) error {
 	}
 	defer response.Body.Close() //nolint:errcheck // it was read
 	answer, err := io.ReadAll(response.Body)
-	if err == nil && (response.StatusCode != http.StatusOK || !*register && !bytes.Contains(answer, []byte(`"duplicate":0`))) {
+	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s: %s: %s", path, response.Status, answer)
 	}
 	return err
