@@ -12,6 +12,8 @@ const (
 	cookieName = "freezeframe_console"
 	// SignInLife covers an agent's shift.
 	SignInLife = 12 * time.Hour
+	// ProviderLife replaces it after OpenID Connect. Only a new sign-in shows that the provider has removed someone, and it takes one click.
+	ProviderLife = time.Hour
 	// CodeLife is how long a sign-in link may wait to be clicked.
 	CodeLife = 15 * time.Minute
 	maxCodes = 256
@@ -56,9 +58,15 @@ func (c *Console) readCookie(r *http.Request, name string, kind purpose, now tim
 
 // SignIn gives the browser an agent's rights, in the caller's name.
 func (c *Console) SignIn(w http.ResponseWriter, who Caller, now time.Time) {
-	value := c.keys.seal(consoleCookie, append(who.key[:], who.Name...), now, now.Add(SignInLife))
-	c.setCookie(w, cookieName, value, SignInLife, http.SameSiteStrictMode)
+	life := SignInLife
+	if c.byProvider(who) {
+		life = ProviderLife
+	}
+	value := c.keys.seal(consoleCookie, append(who.key[:], who.Name...), now, now.Add(life))
+	c.setCookie(w, cookieName, value, life, http.SameSiteStrictMode)
 }
+
+func (c *Console) byProvider(who Caller) bool { return c.policy != [8]byte{} && who.key == c.policy }
 
 // SignOut makes the browser forget its sign-in.
 func (c *Console) SignOut(w http.ResponseWriter) {
@@ -74,7 +82,7 @@ func (c *Console) Caller(r *http.Request, now time.Time) (Caller, bool) {
 		return Caller{}, false
 	}
 	who.Name = string(payload[copy(who.key[:], payload):])
-	return who, c.policy != [8]byte{} && who.key == c.policy || c.keys.holds(who)
+	return who, c.byProvider(who) || c.keys.holds(who)
 }
 
 // NewCode returns a code that signs the caller in once, at this process.

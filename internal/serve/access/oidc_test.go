@@ -130,6 +130,9 @@ func TestTakingSomeoneOffTheListsEndsTheirSignIn(t *testing.T) {
 	}
 	before, w := listing("kim@partner.example", "lee@partner.example"), httptest.NewRecorder()
 	before.SignIn(w, Caller{Role: Agent, Name: "oidc:kim@partner.example", key: before.policy}, noon)
+	if _, ok := before.Caller(withCookies(w, "/"), noon.Add(ProviderLife)); ok {
+		t.Error("the provider was not asked again after an hour")
+	}
 	for name, test := range map[string]struct {
 		console  *Console
 		signedIn bool
