@@ -63,7 +63,7 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Once,
 	},
 	"lane-skipped": {
-		patch("cluster/router/ask.go", "byNode[addr] = append(byNode[addr], lane)", "if lane.Name.Number != 1 { byNode[addr] = append(byNode[addr], lane) }"),
+		patch("cluster/router/round.go", "byNode[addr] = append(byNode[addr], lane)", "if lane.Name.Number != 1 { byNode[addr] = append(byNode[addr], lane) }"),
 		[]string{"kill"}, check.Whole,
 	},
 	"no-read-barrier": {
@@ -73,6 +73,14 @@ var mutants = map[string]mutant{
 	"commit-known-to-one": {
 		patch("cluster/consensus/known.go", "(with != g.id || len(m.voters) == 1)", "true"),
 		[]string{"mute", "mute", "mute"}, check.Whole,
+	},
+	"restarted-copy-trusted": {
+		patch("cluster/consensus/known.go", "refreshed := ", "refreshed := true || "),
+		[]string{"power-all", "kill-all", "power-all"}, check.Whole,
+	},
+	"any-block-borrowed": {
+		patch("cluster/shard/loan.go", "found && theirs.sum == sum", "found"),
+		[]string{"disk-full", "wipe", "fsync-fails", "relapse"}, check.Durable,
 	},
 	"early-watermark": {
 		patch("core/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
@@ -109,7 +117,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"free-text-misread": {
-		patch("desk/ask.go", "span: span, zone:", "span: span.Widen(0, 60_000), zone:"),
+		patch("desk/ask.go", "person.Participant, span\n", "person.Participant, span.Widen(0, 60_000)\n"),
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"io"
 	"net/http"
 
 	"example.com/freezeframe/test/faults/record"
@@ -50,8 +51,13 @@ func readsFrom(e *record.Event) (int64, bool) {
 // isGone reports whether a call got 404, with the right code, for something that can have been erased or have expired.
 func (h *history) isGone(e *record.Event) bool {
 	r := h.rooms[roomKey(e)]
-	if e.Status != http.StatusNotFound || r == nil {
+	if r == nil {
 		return false
+	}
+	overtaken := r.erasure.mayShow(e) && !r.erasure.mustShow(e)
+	if e.Status != http.StatusNotFound {
+		// An export that has begun can only break off.
+		return overtaken && e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error()
 	}
 	switch from, needsSpan := readsFrom(e); refusalCode(e) {
 	case "unknown_room":
@@ -60,7 +66,7 @@ func (h *history) isGone(e *record.Event) bool {
 		return r.nameErasure(e).mayShow(e)
 	case expiredCode:
 		// A read that an erasure overtakes cannot tell it from an expiry.
-		return needsSpan && h.mayHaveExpired(from, e) || r.erasure.mayShow(e) && !r.erasure.mustShow(e)
+		return needsSpan && h.mayHaveExpired(from, e) || overtaken
 	}
 	return false
 }
