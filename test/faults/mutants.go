@@ -76,11 +76,11 @@ var mutants = map[string]mutant{
 	},
 	"restarted-copy-trusted": {
 		patch("cluster/consensus/known.go", "refreshed := ", "refreshed := true || "),
-		[]string{"power-all", "kill-all", "power-all"}, check.Whole,
+		[]string{"stale-majority"}, check.Whole,
 	},
 	"any-block-borrowed": {
 		patch("cluster/shard/loan.go", "found && theirs.sum == sum", "found"),
-		[]string{"disk-full", "wipe", "fsync-fails", "relapse"}, check.Durable,
+		[]string{"disk-full", "wipe", "fsync-fails", "relapse"}, check.Once,
 	},
 	"early-watermark": {
 		patch("core/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
