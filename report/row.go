@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+
+	"example.com/freezeframe/internal/varint"
 )
 
 // Head is the part of a row that says which report it is and when it ended.
@@ -87,19 +89,6 @@ func (r *Row) Append(dst []byte) []byte {
 	return dst
 }
 
-// uvarintAt reads the uvarint at an index, and returns the index after it. If there is none,
-// that is beyond the end of b, as it is after every further read. No valid number of a row takes ten bytes.
-func uvarintAt(b []byte, at int) (v uint64, next int) {
-	for shift := uint(0); at < len(b) && shift < 63; shift += 7 {
-		next := b[at]
-		at++
-		if v |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
-			return v, at
-		}
-	}
-	return 0, len(b) + 1
-}
-
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
 // digits joins the low seven bits of each byte of a word.
@@ -118,12 +107,12 @@ func sizeTo(ends uint64) uint { return uint(bits.TrailingZeros64(ends)+1) / 8 }
 // Neighbours that fit one word, as nearly all do, are taken from it together.
 func (h *Head) Decode(b []byte) (values []byte, err error) {
 	var t uint64
-	seq, at := uvarintAt(b, 0)
+	seq, at := varint.At(b, 0)
 	if word := peek(b, at); ^word&highBits != 0 {
 		size := sizeTo(^word & highBits)
 		t, at = digits(word)&(1<<(7*size&63)-1), at+int(size)
 	} else {
-		t, at = uvarintAt(b, at)
+		t, at = varint.At(b, at)
 	}
 	if at >= len(b) {
 		return nil, errRow
@@ -154,9 +143,9 @@ func (h *Head) Decode(b []byte) (values []byte, err error) {
 			one, two, three, all := 7*sizeTo(first)&63, 7*sizeTo(second)&63, sizeTo(third), digits(word)
 			age, trip, ahead, at = all&(1<<one-1), all&(1<<two-1)>>one, all&(1<<(7*three&63)-1)>>two, at+int(three)
 		} else {
-			age, at = uvarintAt(b, at)
-			trip, at = uvarintAt(b, at)
-			ahead, at = uvarintAt(b, at)
+			age, at = varint.At(b, at)
+			trip, at = varint.At(b, at)
+			ahead, at = varint.At(b, at)
 		}
 		e := &clock[i]
 		e.Sent = h.T - unzigzag(age)

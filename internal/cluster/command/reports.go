@@ -45,9 +45,11 @@ func AppendRow(rows, row []byte) []byte { return varint.AppendBytes(rows, row) }
 
 // NextRow splits the first row off a part's Rows.
 func NextRow(rows []byte) (row, rest []byte, err error) {
-	r := varint.NewReader(rows)
-	row = r.Bytes()
-	return row, r.Rest(), r.Err()
+	row, at := varint.BytesAt(rows, 0)
+	if at > len(rows) {
+		return nil, nil, varint.ErrMalformed
+	}
+	return row, rows[at:], nil
 }
 
 // AppendPart adds a part to a Reports command.
@@ -63,18 +65,26 @@ func AppendPart(dst []byte, p *Part) []byte {
 
 // Decode reads the first part of a Reports command's body, which p then aliases.
 func (p *Part) Decode(body []byte) (rest []byte, err error) {
-	r := varint.NewReader(body)
-	p.Address.Lane, p.Address.Slot = r.Uint(), uint32(r.Uint())
-	fixed := r.Take(4 + 8)
-	if fixed == nil {
-		return nil, r.Err()
+	lane, at := varint.At(body, 0)
+	slot, at := varint.At(body, at)
+	if at+4+8 > len(body) {
+		return nil, varint.ErrMalformed
 	}
-	p.Address.Check, p.LayoutHash = binary.LittleEndian.Uint32(fixed), binary.LittleEndian.Uint64(fixed[4:])
-	p.Layout, p.Rows, p.Dropped = r.Bytes(), r.Bytes(), p.Dropped[:0]
-	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
-		p.Dropped = append(p.Dropped, report.SeqRange{int64(r.Uint()), int64(r.Uint())})
+	p.Address.Lane, p.Address.Slot, p.Address.Check = lane, uint32(slot), binary.LittleEndian.Uint32(body[at:])
+	p.LayoutHash = binary.LittleEndian.Uint64(body[at+4:])
+	p.Layout, at = varint.BytesAt(body, at+4+8)
+	p.Rows, at = varint.BytesAt(body, at)
+	dropped, at := varint.At(body, at)
+	for p.Dropped = p.Dropped[:0]; dropped > 0 && at <= len(body); dropped-- {
+		var first, last uint64
+		first, at = varint.At(body, at)
+		last, at = varint.At(body, at)
+		p.Dropped = append(p.Dropped, report.SeqRange{int64(first), int64(last)})
 	}
-	return r.Rest(), r.Err()
+	if at > len(body) {
+		return nil, varint.ErrMalformed
+	}
+	return body[at:], nil
 }
 
 // AppendOutcome adds to a Reports command's result, which has an outcome for each part, in order.

@@ -117,6 +117,7 @@ func (s *Shard) create(name command.LaneName, floor, now int64) *held {
 
 // evictIdle frees the lanes that history holds whole and that nobody has used of late. It runs under Shard.mu.
 func (s *Shard) evictIdle() {
+	clear(s.saver.recent[:])
 	for id, h := range s.lanes {
 		if h.idle++; h.idle > idleSeals && !h.dirty {
 			delete(s.lanes, id)

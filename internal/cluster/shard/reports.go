@@ -1,13 +1,22 @@
 package shard
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/internal/prefetch"
 	"example.com/freezeframe/report"
 )
 
 // groupSize parts are looked up together. See lane.Touch.
 const groupSize = 32
+
+const usualPartBytes = 96
+
+// recentLanes is several times the live lanes of a shard at the peak.
+const recentLanes = 4096
 
 // saver is the scratch space of saveReports.
 type saver struct {
@@ -15,6 +24,8 @@ type saver struct {
 	lanes [groupSize]*held
 	row   report.Row
 	late  int
+	// recent spares most parts the shard's lock and its map. It is emptied when lanes are evicted.
+	recent [recentLanes]*held
 }
 
 func (s *Shard) saveReports(body []byte) (result []byte, err error) {
@@ -28,6 +39,8 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 				return command.AppendOutcome(result, command.Outcome{Status: command.Malformed}), nil //nolint:nilerr // an error would mean a damaged disk
 			}
 		}
+		// The next group's parts arrive while this one is saved.
+		prefetch.After(body[:0], uintptr(min(len(body), groupSize*usualPartBytes))).Fetch()
 		parts, lanes := v.parts[:count], v.lanes[:count]
 		if err := s.find(parts, lanes); err != nil {
 			return nil, err
@@ -50,19 +63,49 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 
 // find looks up each part's lane, and starts to fetch the memory that saving it will need.
 func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
-	s.mu.Lock()
-	for i := 0; i < len(parts) && err == nil; i++ {
-		lanes[i], err = s.hold(parts[i].Address.Lane)
+	recent := &s.saver.recent
+	for i := range parts {
+		lanes[i] = recent[parts[i].Address.Lane%recentLanes]
+		prefetch.Of(lanes[i]).Fetch()
 	}
-	s.mu.Unlock()
-	for depth := 0; depth < lane.TouchDepth && err == nil; depth++ {
+	for i, h := range lanes {
+		if id := parts[i].Address.Lane; h == nil || h.id != id {
+			s.mu.Lock()
+			lanes[i], err = s.hold(id)
+			if s.mu.Unlock(); err != nil {
+				return err
+			}
+			recent[id%recentLanes] = lanes[i]
+		}
+	}
+	for depth := range lane.TouchDepth {
 		for i, h := range lanes {
 			if h != nil {
 				h.lane.Touch(depth, parts[i].Address.Slot)
 			}
 		}
 	}
-	return err
+	return nil
+}
+
+// advance brings the watermarks of the lanes that have changed up to a tide.
+func (s *Shard) advance(tide watermark.Tide) {
+	for group := range slices.Chunk(s.touched, groupSize) {
+		for depth := range 2 {
+			for _, h := range group {
+				h.lane.TouchHolds(depth)
+			}
+		}
+		for _, h := range group {
+			h.mu.Lock()
+			h.lane.Advance(tide)
+			h.mu.Unlock()
+			h.lane.KeepUp()
+			h.touched = false
+		}
+	}
+	clear(s.touched)
+	s.touched = s.touched[:0]
 }
 
 func (v *saver) save(l *lane.Lane, part *command.Part) (outcome command.Outcome) {

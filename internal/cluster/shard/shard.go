@@ -167,15 +167,7 @@ func refuse(why *refusal.Error) ([]byte, error) {
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.counters.Gauge.Apply(*t)
 	tide := s.counters.Gauge.Tide
-	for _, h := range s.touched {
-		h.mu.Lock()
-		h.lane.Advance(tide)
-		h.mu.Unlock()
-		h.lane.KeepUp()
-		h.touched = false
-	}
-	clear(s.touched)
-	s.touched = s.touched[:0]
+	s.advance(tide)
 	s.tide.Store(&tide)
 	// Checkpoints are cut only here, where no lane is waiting for its tick.
 	return s.checkpointIfDue(index)

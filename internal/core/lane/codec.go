@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/ledger"
 	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/varint"
 	"example.com/freezeframe/report"
 )
 
@@ -41,18 +42,8 @@ func (c *coder) number(n *int64, near int64) {
 		c.data = binary.AppendVarint(c.data, *n-near)
 		return
 	}
-	var zigzag uint64
-	for shift := 0; ; shift += 7 {
-		if c.at >= len(c.data) || shift > 63 {
-			c.failed = true
-			break
-		}
-		next := c.data[c.at]
-		c.at++
-		if zigzag |= uint64(next&0x7f) << shift; next < 0x80 {
-			break
-		}
-	}
+	zigzag, next := varint.At(c.data, c.at)
+	c.at, c.failed = min(next, len(c.data)), c.failed || next > len(c.data)
 	*n = near + (int64(zigzag>>1) ^ -int64(zigzag&1))
 }
 

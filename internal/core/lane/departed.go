@@ -24,8 +24,6 @@ type departed struct {
 	offsets []uint32 // by number
 	// void counts the records that no longer stand.
 	void int
-	// silent counts those that never said that they had ended. They keep the watermark at the overdue time.
-	silent int
 	// kept is how much of records was the same at the seal before the last, and sealed how much there was at the last.
 	kept, sealed int
 
@@ -107,7 +105,7 @@ func (l *Lane) unseatDeparted() {
 		if l.hasDeparted(s, l.frontiers[seat]) {
 			r := record{session: *s, frontier: l.frontiers[seat]}
 			if l.seats[s.slot] = unseated + d.add(&r); r.isSilent() {
-				d.silent++
+				l.silent++
 			}
 			continue
 		}
@@ -135,7 +133,7 @@ func shrunk[T any](list []T, length int) []T {
 
 // withoutVoid packs the records that stand anew, and renumbers them.
 func (l *Lane) withoutVoid() *departed {
-	fresh := &departed{silent: l.departed.silent}
+	fresh := &departed{}
 	for slot := range l.seats {
 		if number, seated := l.seats.of(uint32(slot)); !seated {
 			var r record
@@ -151,7 +149,7 @@ func (l *Lane) reseat(slot uint32) (seat uint32) {
 	var r record
 	l.departed.read(number, &r)
 	if l.departed.void++; r.isSilent() {
-		l.departed.silent--
+		l.silent--
 	}
 	seat = l.seat(&r.session)
 	l.setFrontier(seat, r.frontier)

@@ -25,11 +25,15 @@ type Lane struct {
 	sessions []session // by seat
 	// frontiers is apart from sessions so that each tick scans little memory.
 	frontiers []int64
+	// irregular marks the sessions that are neither steady nor finished, whose frontier does not tell what they owe.
+	irregular []bool
 	open      *Stretch
 
 	overdue   int64 // Tide.Overdue, as of the latest Advance
 	watermark int64
-	tide      int64 // Tide.Now when the watermark last advanced
+	// silent counts the departed that never said that they had ended. They keep the watermark at the overdue time.
+	silent int
+	tide   int64 // Tide.Now when the watermark last advanced
 	// opening is when the lane was made, until its first report; then 0. Meanwhile the
 	// watermark stands still, so a backend may register a past room in several calls.
 	opening int64
@@ -39,10 +43,8 @@ type Lane struct {
 
 	roster   *roster.Roster
 	departed *departed
-	// irregular marks, by seat, the sessions whose frontier does not tell what they owe.
-	irregular []bool
-	forms     forms
-	waiting   int // reports, over all sessions
+	forms    forms
+	waiting  int // reports, over all sessions
 }
 
 type lateSession struct {
@@ -156,7 +158,7 @@ func (l *Lane) Advance(tide watermark.Tide) {
 	}
 	for seat, frontier := range l.frontiers {
 		// No report accounts for time after it was saved, whatever its timestamp says.
-		if frontier > tide.Now && frontier != ledger.Settled && l.sessions[seat].ledger.Next() > 0 {
+		if frontier > tide.Now && frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].ledger.Next() > 0) {
 			l.frontiers[seat] = tide.Now
 		}
 	}
@@ -174,11 +176,15 @@ func (l *Lane) Watermark(tide watermark.Tide) int64 {
 // limit is how far the sessions' holds let the watermark go.
 func (l *Lane) limit(tide watermark.Tide) int64 {
 	least := tide.Horizon()
-	if l.departed.silent > 0 {
+	if l.silent > 0 {
 		least = min(least, tide.Overdue)
 	}
 	for seat, frontier := range l.frontiers {
-		if frontier < least {
+		switch {
+		case frontier >= least:
+		case frontier >= tide.Overdue && !l.irregular[seat]:
+			least = frontier // as its hold would say, without a wait for the session's memory
+		default:
 			s := &l.sessions[seat]
 			least = min(least, watermark.Hold{Frontier: frontier, Registered: s.registered, LeftAt: s.leftAt}.Limit(tide))
 		}

@@ -49,7 +49,7 @@ func (l *Lane) Snapshot() *Snapshot {
 		state: State{
 			Watermark: l.watermark, Tide: l.tide, Opening: l.opening,
 			LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
-			Seated: len(l.sessions), DepartedBytes: len(d.records), Silent: d.silent,
+			Seated: len(l.sessions), DepartedBytes: len(d.records), Silent: l.silent,
 		},
 		sessions: slices.Clone(l.sessions), frontiers: slices.Clone(l.frontiers), departed: slices.Clip(d.records), kept: d.kept,
 	}
@@ -120,7 +120,7 @@ func Restore(sessions *roster.Roster, state *State, departed []byte) (*Lane, err
 
 func (l *Lane) restoreDeparted(records []byte, silent int) (ok bool) {
 	d := l.departed
-	d.records, d.silent, d.kept, d.sealed = slices.Clip(records), silent, len(records), len(records)
+	d.records, l.silent, d.kept, d.sealed = slices.Clip(records), silent, len(records), len(records)
 	for in := (coder{reading: true, data: records}); in.at < len(records); {
 		d.offsets = append(d.offsets, uint32(in.at))
 		slot := in.skipFramed()

@@ -93,17 +93,17 @@ const gathered = 16
 // Sessions is Each for every session that has reports, by slot. It reuses the list that it yields.
 func (s *Stretch) Sessions() iter.Seq2[uint32, []Saved] {
 	return func(yield func(uint32, []Saved) bool) {
-		var group []chain
 		var series []Saved
+		var group chains
 		for next := uint32(0); next < s.Slots(); {
-			group, next = s.gather(group[:0], next)
-			for i := range group {
-				c := &group[i]
-				series = slices.Grow(series[:0], len(c.entries))[:len(c.entries)]
-				for j, e := range c.entries {
-					e.read(&series[len(series)-1-j], s.layouts)
+			next = s.gather(&group, next)
+			for i, slot := range group.slots[:group.count] {
+				length := group.lengths[i]
+				series = slices.Grow(series[:0], length)[:length]
+				for step := range length {
+					s.arena.at(group.steps[step][i]).read(&series[length-1-step], s.layouts)
 				}
-				if !yield(c.slot, series) {
+				if !yield(slot, series) {
 					return
 				}
 			}
@@ -111,35 +111,38 @@ func (s *Stretch) Sessions() iter.Seq2[uint32, []Saved] {
 	}
 }
 
-// chain is a session's entries, newest first, as far as they have been followed.
-type chain struct {
-	slot    uint32
-	next    position
-	entries []entry
+// chains is where some sessions' entries are, newest first.
+type chains struct {
+	count   int
+	slots   [gathered]uint32
+	lengths [gathered]int
+	steps   [][gathered]position
 }
 
 // gather follows the chains of the next few sessions from a slot on, and returns the slot after them.
-func (s *Stretch) gather(group []chain, slot uint32) ([]chain, uint32) {
-	for group = slices.Grow(group, gathered); len(group) < gathered && slot < s.Slots(); slot++ {
-		if newest := s.newestOf(slot); newest != nowhere {
-			group = group[:len(group)+1]
-			c := &group[len(group)-1]
-			c.slot, c.next, c.entries = slot, newest, c.entries[:0]
+func (s *Stretch) gather(c *chains, slot uint32) uint32 {
+	const usualSteps = 32
+	var step [gathered]position
+	*c = chains{steps: slices.Grow(c.steps[:0], usualSteps)}
+	for ; c.count < gathered && slot < s.Slots(); slot++ {
+		if step[c.count] = s.newestOf(slot); step[c.count] != nowhere {
+			c.slots[c.count] = slot
+			c.count++
 		}
 	}
-	for more := true; more; {
-		more = false
-		for i := range group {
-			if c := &group[i]; c.next != nowhere {
-				e := s.arena.at(c.next)
-				c.entries, c.next, more = append(c.entries, e), e.previous(), true
-				if c.next != nowhere {
-					prefetch.After(s.arena.at(c.next)[:0], usualEntryBytes).Fetch()
-				}
+	for step != [gathered]position{} {
+		c.steps = append(c.steps, step)
+		for i, at := range step[:c.count] {
+			if at == nowhere {
+				continue
+			}
+			c.lengths[i]++
+			if step[i] = s.arena.at(at).previous(); step[i] != nowhere {
+				prefetch.After(s.arena.at(step[i])[:0], usualEntryBytes).Fetch()
 			}
 		}
 	}
-	return group, slot
+	return slot
 }
 
 // Frozen returns the stretch's reports as they are now, to read while the lane goes on.

@@ -40,6 +40,17 @@ func (l *Lane) Touch(depth int, slot uint32) {
 	}
 }
 
+// TouchHolds is Touch for Advance. It has a depth of two.
+func (l *Lane) TouchHolds(depth int) {
+	if depth == 0 {
+		l.Touch(0, 0)
+	} else if len(l.frontiers) > 0 {
+		// The processor sees the rest coming.
+		front(&l.frontiers[0], uintptr(min(len(l.frontiers), 32))*unsafe.Sizeof(l.frontiers[0])).Fetch()
+		prefetch.Of(&l.irregular[0]).Fetch()
+	}
+}
+
 // front is the first bytes of what p points to.
 func front[T any](p *T, bytes uintptr) prefetch.Span {
 	span := prefetch.Of(p)
