@@ -54,12 +54,14 @@ type benchClient struct {
 // benchShard is a replica, its sessions, and the end of its log.
 type benchShard struct {
 	*shard.Shard
-	index   uint64
-	clients []*benchClient
+	follower   *shard.Shard // borrows its blocks
+	index      uint64
+	unfollowed [][]byte // the end of the log, which the follower has yet to apply
+	clients    []*benchClient
 }
 
 func (s *benchShard) apply(entry []byte) []byte {
-	s.index++
+	s.index, s.unfollowed = s.index+1, append(s.unfollowed, entry)
 	return must(s.Apply(s.index, entry))
 }
 
@@ -83,20 +85,25 @@ func (s *benchShard) second(second, perPart int) (reports int, spent time.Durati
 	return reports, cpu() - began
 }
 
-func (s *benchShard) seal(b *testing.B) {
-	flushed := make(chan error)
-	go func(index uint64) { flushed <- s.Flush(b.Context(), index) }(s.index)
-	for {
-		select {
-		case err := <-flushed:
-			if err != nil {
-				b.Fatal(err)
-			}
-			return
-		case <-time.After(100 * time.Millisecond):
-			s.apply(tick(0))
-		}
+func (s *benchShard) seal() {
+	s.WantSeal()
+	s.apply(tick(0))
+	s.WaitForSeal()
+}
+
+// follow has the follower catch up, and returns the CPU of its seal at the last entry.
+func (s *benchShard) follow() time.Duration {
+	last := len(s.unfollowed) - 1
+	for i, entry := range s.unfollowed[:last] {
+		must(s.follower.Apply(s.index-uint64(last-i), entry))
 	}
+	runtime.GC()
+	began := cpu()
+	s.follower.WantSeal()
+	must(s.follower.Apply(s.index, s.unfollowed[last]))
+	s.follower.WaitForSeal()
+	s.unfollowed = nil
+	return cpu() - began
 }
 
 func applyAndSeal(b *testing.B, perPart int) {
@@ -104,6 +111,8 @@ func applyAndSeal(b *testing.B, perPart int) {
 	for i := range shards {
 		shards[i] = &benchShard{Shard: must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour}))}
 		defer shards[i].Close()
+		shards[i].follower = must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour, Lender: &way{carry: shards[i].Lend}}))
+		defer shards[i].follower.Close()
 	}
 	enrol(shards)
 	// The first period fills tables that later ones find ready.
@@ -119,9 +128,13 @@ func applyAndSeal(b *testing.B, perPart int) {
 		runtime.GC() // of what making the reports left
 		began := cpu()
 		for _, s := range shards {
-			s.seal(b)
+			s.seal()
 		}
-		sealing := cpu() - began
+		sealing, borrowing := cpu()-began, time.Duration(0)
+		for _, s := range shards {
+			borrowing += s.follow()
+		}
+		b.ReportMetric(float64(borrowing)/float64(reports), "follower-seal-ns/report")
 		b.ReportMetric(float64(applying)/float64(reports), "apply-ns/report")
 		b.ReportMetric(float64(sealing)/float64(reports), "seal-ns/report")
 		b.ReportMetric(float64(applying+sealing)/float64(reports), "all-ns/report")

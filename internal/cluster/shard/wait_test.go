@@ -2,3 +2,6 @@ package shard
 
 // WaitForSeal returns once no checkpoint is being written. Only the goroutine that applies the log may call it.
 func (s *Shard) WaitForSeal() { s.sealer.running.Wait() }
+
+// WantSeal has the next tick cut a checkpoint.
+func (s *Shard) WantSeal() { s.sealer.wanted.Store(true) }
