@@ -63,16 +63,17 @@ func (r *blockReader) Slice(from, to int) ([]byte, error) {
 		return nil, nil
 	}
 	if from < r.heldAt || to > r.heldAt+len(r.held) {
-		if err := r.fetch(from/pageBytes, min((to+pageBytes-1)/pageBytes*pageBytes, r.contentBytes())); err != nil {
+		if err := r.fetch(nil, from/pageBytes, min((to+pageBytes-1)/pageBytes*pageBytes, r.contentBytes())); err != nil {
 			return nil, err
 		}
 	}
 	return r.held[from-r.heldAt : to-r.heldAt : to-r.heldAt], nil
 }
 
-func (r *blockReader) fetch(page, to int) error {
+// fetch reads the content from the start of a page, into space if that is large enough.
+func (r *blockReader) fetch(space []byte, page, to int) error {
 	from := page * pageBytes
-	paged := make([]byte, pagedBytes(to-from))
+	paged := slices.Grow(space[:0], pagedBytes(to-from))[:pagedBytes(to-from)]
 	if n, err := r.file.ReadAt(paged, r.offset+int64(pagedBytes(from))); n < len(paged) {
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 			return r.damaged(err)

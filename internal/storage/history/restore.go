@@ -8,8 +8,12 @@ import (
 	"example.com/freezeframe/internal/varint"
 )
 
-// restoreBytes is how much of a snapshot is held in memory before it is written.
-const restoreBytes = 16 << 20
+// So much of a snapshot's blocks, and of its values and records, is held in memory before it is written.
+// Each edit of the catalog has much of it compacted again, so they are few.
+const (
+	restoreBytes = 16 << 20
+	recordBytes  = 160 // what a record takes in memory, beside a value's bytes
+)
 
 // Restore is Options.Restore on the real disk.
 func Restore(dir string, stream io.Reader) error { return Options{}.Restore(dir, stream) }
@@ -54,36 +58,59 @@ func (s *Store) fill(r *frameReader) error {
 	case magic[len(snapshotMagic)] != formatVersion:
 		return fmt.Errorf("%w: the snapshot has version %d, and this release reads %d", ErrVersion, magic[len(snapshotMagic)], formatVersion)
 	}
-	f := filler{Commit: s.NewCommit(0)}
+	f := filler{store: s, edit: edit{}, segment: 1}
 	for {
 		frame, err := r.next()
 		if err != nil {
 			return err
 		} else if len(frame) == 0 {
-			return f.flush()
+			return f.write(0)
 		}
 		for items := varint.NewReader(frame); items.More(); {
 			if err := f.item(items); err != nil {
 				return err
 			}
 		}
-		if f.held += len(frame); f.held >= restoreBytes {
-			if err := f.flush(); err != nil {
-				return err
-			}
+		if err := f.write(restoreBytes); err != nil {
+			return err
 		}
 	}
 }
 
-// filler writes a snapshot's items as a series of commits at the snapshot's index.
+// filler writes a snapshot's items to a new store, which counts only once it is whole.
 type filler struct {
-	*Commit
-	held int
+	store      *Store
+	index      uint64
+	segment    uint64
+	batch      batch
+	edit       edit
+	valueBytes int
 }
 
-func (f *filler) flush() error {
-	err := f.store.change(f.write)
-	f.Commit, f.held = f.store.NewCommit(f.index), 0
+// write writes the blocks, and then the edit, if they have reached a size.
+func (f *filler) write(size int) error {
+	if len(f.batch.paged) >= size {
+		if err := f.writeBlocks(); err != nil {
+			return err
+		}
+	}
+	if f.valueBytes+recordBytes*len(f.edit) < size {
+		return nil
+	}
+	err := f.store.change(func() error { return f.store.apply(f.edit, f.index, nil) })
+	if f.edit, f.valueBytes = (edit{}), 0; err == nil {
+		f.store.moveMark()
+	}
+	return err
+}
+
+func (f *filler) writeBlocks() error {
+	if len(f.batch.blocks) == 0 {
+		return nil
+	}
+	seg, err := f.store.write(f.segment, &f.batch, f.edit)
+	f.store.segments[f.segment], f.edit[string(segmentKey(f.segment))] = seg, seg.value()
+	f.batch = batch{f.batch.blocks[:0], f.batch.paged[:0]}
 	return err
 }
 
@@ -95,12 +122,11 @@ func (f *filler) item(items *varint.Reader) (err error) {
 		f.store.expired.Store(state.Int())
 		err = end(state)
 	case itemValue:
-		f.Put(items.Bytes(), items.Bytes())
+		key, value := valueKey(items.Bytes()), items.Bytes()
+		f.edit[string(key)], f.valueBytes = append([]byte{}, value...), f.valueBytes+len(key)+len(value)
 	case itemSegment:
-		if len(f.batch.blocks) > 0 {
-			err = f.flush()
-		}
-		f.store.active = 0
+		err = f.writeBlocks()
+		f.segment++
 	case itemBlock:
 		var b stored
 		b, err = parseBlock(items.Bytes(), items.Bytes())

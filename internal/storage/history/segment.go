@@ -1,9 +1,13 @@
 package history
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -30,6 +34,9 @@ type batch struct {
 
 func (b *batch) add(block stored, content []byte) {
 	block.offset = int64(len(b.paged))
+	if need := pagedBytes(len(content)); cap(b.paged)-len(b.paged) < need {
+		b.paged = slices.Grow(b.paged, max(need, len(b.paged))) // append would add only a quarter, and so copy five times
+	}
 	b.blocks, b.paged = append(b.blocks, block), block.appendPages(b.paged, content)
 }
 
@@ -77,9 +84,46 @@ func (c *catalog) contents(id uint64) (blocks []Block, keys []string, err error)
 	return blocks, keys, err
 }
 
-// eachBlock reads and checks the blocks of a segment that have neither expired nor been dropped.
-func (s *Store) eachBlock(id uint64, visit func(b stored, content []byte) error) error {
+// places finds the blocks of a segment that have neither expired nor been dropped, in the order of the file.
+// In the order of their keys, a lane's blocks are neighbours, which makes finding them ten times cheaper.
+func (s *Store) places(id uint64) (places []stored, err error) {
 	blocks, _, err := s.catalog.contents(id)
+	if err != nil {
+		return nil, err
+	}
+	var keys [][]byte
+	for _, b := range blocks {
+		if b.Ends.To > s.expired.Load() {
+			keys = append(keys, b.key())
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	err = s.catalog.iterate([]byte{blockPrefix}, func(it *pebble.Iterator) error {
+		for _, key := range keys {
+			if !it.SeekGE(key) {
+				break
+			} else if !bytes.Equal(it.Key(), key) {
+				continue
+			}
+			value, err := it.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			at, err := parseBlock(key, value)
+			if err != nil {
+				return err
+			}
+			places = append(places, at)
+		}
+		return nil
+	})
+	slices.SortFunc(places, func(a, b stored) int { return cmp.Compare(a.offset, b.offset) })
+	return places, err
+}
+
+// eachBlock reads and checks the blocks that places finds. The content is valid only during the visit.
+func (s *Store) eachBlock(id uint64, visit func(b stored, content []byte) error) error {
+	places, err := s.places(id)
 	if err != nil {
 		return err
 	}
@@ -88,22 +132,14 @@ func (s *Store) eachBlock(id uint64, visit func(b stored, content []byte) error)
 		return damagedIfMissing(err)
 	}
 	defer func() { _ = file.Close() }()
-	for _, b := range blocks {
-		if b.Ends.To <= s.expired.Load() {
-			continue
-		}
-		at, err := s.catalog.locate(b)
-		if errors.Is(err, ErrGone) {
-			continue
-		} else if err != nil {
+	var space []byte
+	for _, at := range places {
+		space = slices.Grow(space[:0], pagedBytes(at.contentBytes()))
+		r := blockReader{stored: at, file: file}
+		if err := r.fetch(space, 0, at.contentBytes()); err != nil {
 			return err
 		}
-		r := blockReader{stored: at, file: file}
-		content, err := r.Slice(0, at.contentBytes())
-		if err == nil {
-			err = visit(at, content)
-		}
-		if err != nil {
+		if err := visit(at, r.held); err != nil {
 			return err
 		}
 	}
