@@ -2,20 +2,15 @@ package shard
 
 import (
 	"errors"
-	"math"
-	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"example.com/freezeframe/internal/core/recent"
 	"example.com/freezeframe/internal/core/window"
 	"example.com/freezeframe/internal/storage/history"
 )
 
 // WindowCache holds the windows of sealed blocks, which never change, for all the replicas of a node.
 type WindowCache struct {
-	mu           sync.Mutex
-	sets         *simplelru.LRU[cacheKey, cachedSet]
-	bytes, limit int
+	sets *recent.Cache[cacheKey, cachedSet]
 	// polls holds what probes made of those sets.
 	polls *window.Memo
 }
@@ -37,28 +32,32 @@ func wholeKey(key blockKey) cacheKey { return cacheKey{countsKey{blockKey: key},
 type cachedSet struct {
 	set    *window.Set // nil if there are only counts
 	counts *window.Counts
-	bytes  int
 }
 
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
 	const pollsShare = 4
-	c := &WindowCache{limit: limit - limit/pollsShare, polls: window.NewMemo(limit / pollsShare)}
-	c.sets, _ = simplelru.NewLRU(math.MaxInt, func(_ cacheKey, gone cachedSet) { c.bytes -= gone.bytes })
-	return c
+	return &WindowCache{sets: recent.New[cacheKey, cachedSet](limit - limit/pollsShare), polls: window.NewMemo(limit / pollsShare)}
+}
+
+// unusedLife, in ms, outlasts an agent's pause between two looks at a room. What a storm reads is used every second.
+const unusedLife = 120_000
+
+// age drops what no question has read of late.
+func (c *WindowCache) age(now int64) {
+	if c != nil {
+		c.sets.Age(now, unusedLife)
+		c.polls.Age(now, unusedLife)
+	}
 }
 
 func (c *WindowCache) get(key blockKey) *window.Set {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	cached, _ := c.sets.Get(wholeKey(key))
 	return cached.set
 }
 
 // getCounts also finds counts with more detail, and those of a whole set.
 func (c *WindowCache) getCounts(key countsKey) *window.Counts {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	sources := []cacheKey{{key, false}, {countsKey{key.blockKey, window.Seconds, ""}, false}, wholeKey(key.blockKey)}
 	if key.folded != "" {
 		sources = sources[:1]
@@ -73,21 +72,11 @@ func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 
 func (c *WindowCache) put(key blockKey, set *window.Set) {
 	c.polls.Adopt(set)
-	c.add(wholeKey(key), cachedSet{set, &set.Counts, set.Bytes()})
+	c.sets.Put(wholeKey(key), cachedSet{set, &set.Counts}, set.Bytes())
 }
 
 func (c *WindowCache) putCounts(key countsKey, counts *window.Counts) {
-	c.add(cacheKey{key, false}, cachedSet{nil, counts, counts.Bytes()})
-}
-
-func (c *WindowCache) add(key cacheKey, cached cachedSet) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sets.Remove(key)
-	c.sets.Add(key, cached)
-	for c.bytes += cached.bytes; c.bytes > c.limit; {
-		c.sets.RemoveOldest()
-	}
+	c.sets.Put(cacheKey{key, false}, cachedSet{nil, counts}, counts.Bytes())
 }
 
 // loadWindows reads a block's windows. A small lane's were not kept, and another

@@ -2,11 +2,9 @@ package window
 
 import (
 	"encoding/binary"
-	"math"
-	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"example.com/freezeframe/internal/core/recent"
 )
 
 // Memo remembers the polls that were dear to make. In a storm thousands of tickets ask about the same few ticks.
@@ -16,19 +14,18 @@ import (
 type Memo struct {
 	serials atomic.Uint64
 
-	mu           sync.Mutex
-	polls        *simplelru.LRU[string, *poll]
-	bytes, limit int
+	polls *recent.Cache[string, *poll]
 	// leastJudged is how many sessions a poll must have judged one by one to be worth its memory.
 	leastJudged int
 }
 
 // NewMemo returns a memo of about limit bytes.
 func NewMemo(limit int) *Memo {
-	m := &Memo{limit: limit, leastJudged: 512}
-	m.polls, _ = simplelru.NewLRU(math.MaxInt, func(key string, gone *poll) { m.bytes -= len(key) + gone.bytes() })
-	return m
+	return &Memo{polls: recent.New[string, *poll](limit), leastJudged: 512}
 }
+
+// Age drops the polls that have not been used for life.
+func (m *Memo) Age(now, life int64) { m.polls.Age(now, life) }
 
 // Adopt has the memo remember polls of a set. The set must take no more reports, and must not be in use yet.
 func (m *Memo) Adopt(s *Set) { s.memo, s.serial = m, m.serials.Add(1) }
@@ -48,27 +45,14 @@ func (m *Memo) poll(p *Probe, sets []*Set, take func() *poll) *poll {
 		return take()
 	}
 	key := m.key(p, sets)
-	m.mu.Lock()
-	known, found := m.polls.Get(key)
-	m.mu.Unlock()
-	if found {
+	if known, found := m.polls.Get(key); found {
 		return known
 	}
 	taken := take()
 	if taken.judged >= m.leastJudged {
-		m.put(key, taken)
+		m.polls.Put(key, taken, len(key)+taken.bytes())
 	}
 	return taken
-}
-
-func (m *Memo) put(key string, p *poll) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.polls.Remove(key)
-	m.polls.Add(key, p)
-	for m.bytes += len(key) + p.bytes(); m.bytes > m.limit; {
-		m.polls.RemoveOldest()
-	}
 }
 
 // key is all that a poll depends on.

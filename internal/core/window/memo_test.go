@@ -17,7 +17,8 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 	hits := 0
 	for seed := range uint64(40) {
 		dice := rand.New(rand.NewPCG(seed, 1))
-		memo := NewMemo([]int{8 << 10, 1 << 20}[seed%2])
+		limit := []int{8 << 10, 1 << 20}[seed%2]
+		memo := NewMemo(limit)
 		memo.leastJudged = 0
 		var live, whole testLane
 		for idle := range dice.IntN(100) {
@@ -40,7 +41,7 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 			}
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
-				if memo.polls.Contains(memo.key(&p, p.setsOf(live.sets))) {
+				if _, found := memo.polls.Get(memo.key(&p, p.setsOf(live.sets))); found {
 					hits++
 				}
 				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {
@@ -48,8 +49,8 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 				}
 			}
 		}
-		if memo.bytes > memo.limit {
-			t.Errorf("seed %d: a memo of %d bytes holds %d", seed, memo.limit, memo.bytes)
+		if memo.polls.Bytes() > limit {
+			t.Errorf("seed %d: a memo of %d bytes holds %d", seed, limit, memo.polls.Bytes())
 		}
 	}
 	if hits < 500 {
