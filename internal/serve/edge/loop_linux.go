@@ -28,8 +28,9 @@ const (
 type loop struct {
 	epoll
 	server     *Server
-	conns      []*conn     // by descriptor
-	footprints []footprint // likewise
+	conns      []*conn         // by descriptor
+	footprints []footprint     // likewise
+	dues       []time.Duration // likewise, since epoch, so that a sweep need not touch each connection
 	work       workspace
 	raw, plain [readBytes]byte
 	done       chan struct{}
@@ -148,6 +149,7 @@ func (l *loop) readMail() (stopped bool) {
 		if fd >= len(l.conns) {
 			l.conns = append(l.conns, make([]*conn, fd+1-len(l.conns))...)
 			l.footprints = append(l.footprints, make([]footprint, fd+1-len(l.footprints))...)
+			l.dues = append(l.dues, make([]time.Duration, fd+1-len(l.dues))...)
 		}
 		l.conns[fd] = c
 		c.gone = l.watch(unix.EPOLL_CTL_ADD, fd) != nil
@@ -172,8 +174,9 @@ func (l *loop) readMail() (stopped bool) {
 }
 
 func (l *loop) sweep(all bool) {
-	for _, c := range l.conns {
-		if c != nil && (all || !l.work.now.Before(c.due)) {
+	now := l.work.now.Sub(epoch)
+	for fd, c := range l.conns {
+		if c != nil && (all || l.dues[fd] <= now) {
 			c.attend(&l.work)
 			l.reap(c)
 		}
@@ -216,10 +219,11 @@ func (l *loop) decrypt(c *conn) {
 	}
 }
 
-// reap needs no epoll call: closing a descriptor removes it.
+// reap follows each use of a connection. It needs no epoll call: closing a descriptor removes it.
 func (l *loop) reap(c *conn) {
-	if c.gone {
-		l.conns[detachedOf(c).fd] = nil
+	fd := detachedOf(c).fd
+	if l.dues[fd] = c.due.Sub(epoch); c.gone {
+		l.conns[fd] = nil
 		c.close()
 	}
 }

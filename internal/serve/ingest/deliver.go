@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/command"
@@ -16,8 +17,9 @@ const overloadPause = 50 * time.Millisecond
 func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	ctx, cancel := context.WithTimeout(q.batcher.ctx, q.batcher.options.Timeout)
 	defer cancel()
-	outcomes, err := q.propose(ctx, e.command, len(e.parts))
-	if err != nil {
+	e.outcomes = slices.Grow(e.outcomes[:0], len(e.parts))[:len(e.parts)]
+	outcomes := e.outcomes
+	if err := q.propose(ctx, e.command, outcomes); err != nil {
 		return nil, err
 	}
 	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
@@ -37,31 +39,34 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	if len(again) == 0 {
 		return outcomes, nil
 	}
-	second, err := q.propose(ctx, resent, len(again))
+	second := make([]command.Outcome, len(again))
+	if err := q.propose(ctx, resent, second); err != nil {
+		return nil, err
+	}
 	for j, outcome := range second {
 		outcomes[again[j]] = outcome
 	}
-	return outcomes, err
+	return outcomes, nil
 }
 
 // propose holds on to an entry that meets overload. The queue behind it then fills,
 // and admit refuses the heavy lanes, where giving up would refuse all alike.
-func (q *queue) propose(ctx context.Context, entry []byte, parts int) ([]command.Outcome, error) {
+func (q *queue) propose(ctx context.Context, entry []byte, outcomes []command.Outcome) error {
 	for {
 		result, err := q.try(ctx, entry)
 		switch {
 		case err == nil:
-			return readOutcomes(result, parts)
+			return readOutcomes(result, outcomes)
 		case refusal.Is(err, refusal.Unavailable):
-			return nil, err
+			return err
 		case !refusal.Is(err, refusal.Overloaded):
-			return nil, refusal.New(refusal.Unavailable, "shard %d is out of reach: %v", q.shard, err)
+			return refusal.New(refusal.Unavailable, "shard %d is out of reach: %v", q.shard, err)
 		}
 		q.noteOverload()
 		select {
 		case <-time.After(rand.N(2 * overloadPause)): //nolint:gosec // jitter
 		case <-ctx.Done():
-			return nil, err
+			return err
 		}
 	}
 }
@@ -86,18 +91,17 @@ func (q *queue) setSentAt(t time.Time) {
 
 var errResult = refusal.New(refusal.Internal, "the shard's answer does not fit the reports that it was sent")
 
-func readOutcomes(result []byte, parts int) ([]command.Outcome, error) {
-	outcomes := make([]command.Outcome, parts)
+func readOutcomes(result []byte, outcomes []command.Outcome) error {
 	for i := range outcomes {
 		var err error
 		if outcomes[i], result, err = command.NextOutcome(result); err != nil {
-			return nil, errResult
+			return errResult
 		}
 	}
 	if len(result) != 0 {
-		return nil, errResult
+		return errResult
 	}
-	return outcomes, nil
+	return nil
 }
 
 func explain(status command.Status) error {

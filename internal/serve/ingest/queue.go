@@ -15,30 +15,39 @@ const (
 	// laneBuckets is how many lanes are told apart for fairness. Lanes are numbered
 	// densely, and few are heavy, so a small lane seldom shares a heavy one's bucket.
 	laneBuckets = 1024
+	roomyRounds = 8
 	// coolOff is how long after a failed entry reports are refused without a try.
 	coolOff = 500 * time.Millisecond
 )
 
 // entry is a Reports command, with what it takes to settle its parts.
 type entry struct {
-	command []byte
-	parts   []part
-	held    int
+	command  []byte
+	parts    []part
+	outcomes []command.Outcome
+	held     int
+	roomy    int // rounds in a row that used under a third of it
 }
 
-var spareEntries = sync.Pool{New: func() any { return new(entry) }}
-
-func newEntry() *entry {
-	e := spareEntries.Get().(*entry)
+// newEntry reuses the queue's last entry, which has about the size that its shard needs.
+func (q *queue) newEntry() *entry {
+	e := q.spare
+	if q.spare = nil; e == nil {
+		e = new(entry)
+	}
 	e.command = command.NewReports(e.command)
 	return e
 }
 
-func (e *entry) recycle() {
+// keep lets go of an entry that has been far too large for several rounds, as after a backlog.
+func (q *queue) keep(e *entry) {
+	if e.roomy++; 3*len(e.command) >= cap(e.command) {
+		e.roomy = 0
+	}
 	clear(e.parts)
 	e.parts, e.held = e.parts[:0], 0
-	if cap(e.command) <= 2*entryBytes {
-		spareEntries.Put(e)
+	if e.roomy < roomyRounds && cap(e.command) <= 2*entryBytes {
+		q.spare = e
 	}
 }
 
@@ -59,6 +68,7 @@ type queue struct {
 
 	mu           sync.Mutex
 	waiting      []*entry
+	spare        *entry
 	held         int
 	laneHeld     [laneBuckets]int32
 	sentAt       time.Time // of the proposal in flight
@@ -123,7 +133,7 @@ func (q *queue) hold(s *Stream, size int) {
 
 func (q *queue) append(s *Stream, runs []Run, size int) {
 	if n := len(q.waiting); n == 0 || q.waiting[n-1].held >= entryBytes {
-		q.waiting = append(q.waiting, newEntry())
+		q.waiting = append(q.waiting, q.newEntry())
 		signal(q.ready)
 	}
 	e := q.waiting[len(q.waiting)-1]
@@ -174,7 +184,6 @@ func (q *queue) run() {
 		if e := q.take(); e != nil {
 			outcomes, err := q.deliver(e)
 			q.finish(e, outcomes, err)
-			e.recycle()
 		}
 	}
 }
@@ -203,6 +212,7 @@ func (q *queue) take() *entry {
 func (q *queue) finish(e *entry, outcomes []command.Outcome, err error) {
 	q.mu.Lock()
 	wake := q.settle(nil, e, outcomes, err)
+	q.keep(e)
 	q.failure, q.failedAt = nil, time.Time{}
 	if err != nil {
 		for _, behind := range q.waiting {

@@ -2,7 +2,9 @@ package tuning
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -11,13 +13,17 @@ const (
 	// A process that has used under calmShare of a core for calmSeconds gets one thread, until a second in which it uses busyShare.
 	calmShare, busyShare = 0.3, 0.5
 	calmSeconds          = 5
+	// calmGrowth is GOGC meanwhile. An edge's heap is nearly all its connections' lasting state.
+	calmGrowth = 50
 )
 
-// SpareThreads runs Go code on one thread for as long as that is mostly idle, until ctx ends. With more, each goroutine
-// that wakes also wakes a thread to look for work. It suits a process that does nothing in parallel for a caller who waits.
-func SpareThreads(ctx context.Context) {
-	all, used := runtime.GOMAXPROCS(0), cpuTime()
-	defer runtime.GOMAXPROCS(all)
+// Economize runs a process on one thread and in a tighter heap for as long as it is mostly idle, until ctx ends.
+// With more threads, each goroutine that wakes also wakes one to look for work.
+// It suits a process that does nothing in parallel for a caller who waits, and makes little garbage.
+func Economize(ctx context.Context) {
+	threads, growth := runtime.GOMAXPROCS(0), debug.SetGCPercent(calmGrowth)
+	debug.SetGCPercent(growth)
+	sparing, used := false, cpuTime()
 	var calm calmness
 	for at := time.Now(); ; {
 		// On the second, when the process wakes anyway.
@@ -27,12 +33,17 @@ func SpareThreads(ctx context.Context) {
 		case <-time.After(time.Second - time.Duration(time.Now().Nanosecond())):
 		}
 		now, total := time.Now(), cpuTime()
-		if calm.note(float64(total-used) / float64(now.Sub(at))) {
+		spare := calm.note(float64(total-used) / float64(now.Sub(at)))
+		if spare && !sparing {
 			runtime.GOMAXPROCS(1)
-		} else {
-			runtime.GOMAXPROCS(all)
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(calmGrowth)
+			}
+		} else if sparing && !spare {
+			runtime.GOMAXPROCS(threads)
+			debug.SetGCPercent(growth)
 		}
-		at, used = now, total
+		at, used, sparing = now, total, spare
 	}
 }
 
