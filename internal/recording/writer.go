@@ -15,6 +15,23 @@ type Writer struct {
 	out     *bufio.Writer
 	encoder *jsontext.Encoder
 	report  reportLine // kept here so that a line costs no allocation
+
+	// Row's last line, how much of it names whose report it is, and whose that was.
+	line         []byte
+	named        int
+	owner        owner
+	stencils     map[outline]*stencil
+	stencilBytes int
+	numbers      []report.Num
+}
+
+// maxStencilBytes bounds the layouts that a Writer keeps stencils for. A stencil is about 30 times its layout.
+const maxStencilBytes = 64 << 10
+
+type owner struct {
+	Type    string `json:"type"`
+	Room    string `json:"room"`
+	Session string `json:"session"`
 }
 
 type sessionLine struct {
@@ -25,9 +42,7 @@ type sessionLine struct {
 }
 
 type reportLine struct {
-	Type    string `json:"type"`
-	Room    string `json:"room"`
-	Session string `json:"session"`
+	owner
 	report.Report
 	Late bool `json:"late,omitzero"`
 }
@@ -35,7 +50,7 @@ type reportLine struct {
 // NewWriter returns a Writer on w.
 func NewWriter(w io.Writer) *Writer {
 	out := bufio.NewWriterSize(w, 64<<10)
-	return &Writer{out: out, encoder: jsontext.NewEncoder(out)}
+	return &Writer{out: out, encoder: jsontext.NewEncoder(out), stencils: map[outline]*stencil{}}
 }
 
 // Session writes a registration. Late says that it was saved behind the watermark.
@@ -45,8 +60,45 @@ func (w *Writer) Session(room string, s *report.Session, late bool) error {
 
 // Report writes a report. Late says that it was saved behind the watermark.
 func (w *Writer) Report(room, session string, r *report.Report, late bool) error {
-	w.report = reportLine{Type: typeReport, Room: room, Session: session, Report: *r, Late: late}
+	w.report = reportLine{owner{typeReport, room, session}, *r, late}
 	return json.MarshalEncode(w.encoder, &w.report)
+}
+
+// Row writes what Report would for a layout and one of its rows, much faster.
+func (w *Writer) Row(room, session string, layout *report.Layout, row *report.Row, late bool) error {
+	if whose := (owner{typeReport, room, session}); whose != w.owner {
+		text, err := json.Marshal(&whose)
+		if err != nil {
+			return err
+		}
+		w.owner, w.line, w.named = whose, append(append(w.line[:0], text[:len(text)-1]...), ','), len(text)
+	}
+	s, err := w.stencil(layout, row)
+	if err != nil {
+		return err
+	}
+	w.numbers = numbersOf(w.numbers[:0], row)
+	if w.line = s.fill(w.line[:w.named], w.numbers); late {
+		w.line = append(w.line, `,"late":true`...)
+	}
+	w.line = append(w.line, "}\n"...)
+	_, err = w.out.Write(w.line)
+	return err
+}
+
+func (w *Writer) stencil(layout *report.Layout, row *report.Row) (s *stencil, err error) {
+	key := outlineOf(layout, row)
+	if s = w.stencils[key]; s != nil {
+		return s, nil
+	}
+	if w.stencilBytes += len(key.layout); w.stencilBytes > maxStencilBytes {
+		clear(w.stencils)
+		w.stencilBytes = len(key.layout)
+	}
+	if s, err = newStencil(layout, row); err == nil {
+		w.stencils[key] = s
+	}
+	return s, err
 }
 
 // Flush writes what is buffered.

@@ -1,14 +1,10 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/core/clock"
@@ -66,7 +62,7 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 		return err
 	}
 
-	batch := exportBatch{w: w, room: name.Room, sessions: c.sessions, ends: ends}
+	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, ends: ends}
 	for _, block := range c.blocks {
 		if err := s.exportBlock(ctx, block, &batch); err != nil {
 			return err
@@ -122,12 +118,12 @@ func (s *Shard) exportBlock(ctx context.Context, block history.Block, batch *exp
 
 // exportBatch is the reports that are about to be written.
 type exportBatch struct {
-	w        io.Writer
+	lines    *recording.Writer
 	room     string
 	sessions []report.Session
 	ends     clock.Span
 	reports  []exported
-	writers  []*lineWriter
+	row      report.Row
 }
 
 type exported struct {
@@ -151,46 +147,13 @@ func (b *exportBatch) addSeries(slot uint32, series []lane.Saved) error {
 	return b.write()
 }
 
-// write makes the JSON, which is nearly all of an export's work, on up to half the cores.
 func (b *exportBatch) write() error {
-	const linesEach, mostCores = 256, 4
-	for round := range slices.Chunk(b.reports, linesEach*min(max(1, runtime.GOMAXPROCS(0)/2), mostCores)) {
-		var group errgroup.Group
-		for i, share := range slices.Collect(slices.Chunk(round, linesEach)) {
-			if i == len(b.writers) {
-				fresh := new(lineWriter)
-				fresh.lines, b.writers = recording.NewWriter(&fresh.text), append(b.writers, fresh)
-			}
-			writer := b.writers[i]
-			group.Go(func() error { return writer.write(b.room, share) })
-		}
-		if err := group.Wait(); err != nil {
+	for i := range b.reports {
+		e := &b.reports[i]
+		if err := b.lines.Row(b.room, e.session, e.saved.Layout, e.saved.Decode(&b.row), e.saved.Late); err != nil {
 			return err
-		}
-		for _, writer := range b.writers {
-			if _, err := writer.text.WriteTo(b.w); err != nil {
-				return err
-			}
 		}
 	}
 	b.reports = b.reports[:0]
-	return nil
-}
-
-// lineWriter is one core's share of an export.
-type lineWriter struct {
-	text  bytes.Buffer
-	lines *recording.Writer
-	row   report.Row
-}
-
-func (w *lineWriter) write(room string, reports []exported) error {
-	for i := range reports {
-		e := &reports[i]
-		r := e.saved.Layout.Report(e.saved.Decode(&w.row))
-		if err := w.lines.Report(room, e.session, &r, e.saved.Late); err != nil {
-			return err
-		}
-	}
-	return w.lines.Flush()
+	return b.lines.Flush()
 }
