@@ -10,8 +10,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// record is a session as it is stored. Records are written at every seal, and read by the first
-// ticket on an old room, so they are coded by hand.
+// record is a session as it is stored. Records are written at every seal, so they are coded by hand.
 type record struct {
 	session
 	frontier int64
@@ -33,7 +32,8 @@ type disorder struct {
 type coder struct {
 	reading, failed bool
 	data            []byte
-	at              int // while reading
+	at              int    // while reading
+	scratch         []byte // while writing
 }
 
 // number codes a number as its distance from one that is near it, and that was coded before.
@@ -63,42 +63,52 @@ func (c *coder) bytes(b *[]byte) {
 const (
 	flagTipLast = 1 << iota
 	flagSettled
+	flagSteady
+	flagFinished
 	flagDisorder
+	flagWaiting
 	flagBits = iota
 )
 
-// record codes a record. Its slot and times are near those of the one before.
-func (c *coder) record(r *record, slotBefore uint32, heardBefore int64) {
-	l, run := &r.ledger, &r.ledger.Tip
-	slot, tipErr := int64(r.slot), int64(r.tipErr)
-	flags := r.layout<<flagBits | int64(flagIf(r.tipLast, flagTipLast)|flagIf(r.frontier == ledger.Settled, flagSettled)|
-		flagIf(l.Gaps() > 0 || r.loose != nil, flagDisorder))
-	c.number(&slot, int64(slotBefore))
-	c.number(&flags, 0)
-	c.number(&r.heard, heardBefore)
+// recordHead is as much of a record as a lane needs of a session that stays packed.
+type recordHead struct{ slot, flags, heard, frontier int64 }
+
+func (h *recordHead) layout() int64 { return h.flags >> flagBits }
+
+func (c *coder) head(h *recordHead, base int64) {
+	c.number(&h.slot, 0)
+	c.number(&h.flags, 0)
+	if c.number(&h.heard, base); h.flags&flagSettled != 0 {
+		h.frontier = ledger.Settled
+	} else {
+		c.number(&h.frontier, h.heard)
+	}
+}
+
+// record codes a record whose times are near a base.
+func (c *coder) record(r *record, base int64) {
+	l, run, tipErr := &r.ledger, &r.ledger.Tip, int64(r.tipErr)
+	h := recordHead{slot: int64(r.slot), heard: r.heard, frontier: r.frontier, flags: r.layout<<flagBits | int64(
+		flagIf(r.tipLast, flagTipLast)|flagIf(r.frontier == ledger.Settled, flagSettled)|flagIf(r.steady, flagSteady)|
+			flagIf(l.Finished(), flagFinished)|flagIf(l.Gaps() > 0 || r.loose != nil, flagDisorder)|flagIf(len(r.waiting) > 0, flagWaiting))}
+	c.head(&h, base)
 	c.number(&run.First, 0)
 	c.number(&run.Next, 0)
-	c.number(&run.End, r.heard)
+	c.number(&run.End, h.heard)
 	c.number(&run.Start, run.End-run.Next*report.DefaultDur)
 	c.number(&r.registered, run.Start)
 	c.number(&tipErr, 0)
 	c.number(&run.Reach, run.End-tipErr)
 	c.number(&r.tipT, run.End)
 	c.number(&l.Dur, report.DefaultDur)
-	c.number(&l.Total, int64(flagIf(flags&flagTipLast != 0, uint64(run.Next))))
+	c.number(&l.Total, int64(flagIf(h.flags&flagTipLast != 0, uint64(run.Next))))
 	c.number(&l.Ends.From, run.Start+report.DefaultDur)
 	c.number(&l.Ends.To, run.End)
-	c.number(&r.leftAt, 0)
-	if flags&flagSettled != 0 {
-		r.frontier = ledger.Settled
-	} else {
-		c.number(&r.frontier, run.Reach)
-	}
-	if flags&flagDisorder != 0 {
+	if c.number(&r.leftAt, 0); h.flags&flagDisorder != 0 {
 		c.disorder(r)
 	}
-	r.slot, r.tipErr, r.tipLast, r.layout = uint32(slot), int32(tipErr), flags&flagTipLast != 0, flags>>flagBits
-	r.steady = r.isSteady()
+	r.slot, r.heard, r.frontier, r.layout = uint32(h.slot), h.heard, h.frontier, h.layout()
+	r.tipErr, r.tipLast, r.steady = int32(tipErr), h.flags&flagTipLast != 0, h.flags&flagSteady != 0
 }
 
 func (c *coder) disorder(r *record) {
@@ -119,23 +129,24 @@ func (c *coder) disorder(r *record) {
 	}
 }
 
-// framed codes a record that stands alone, after its length.
-func (c *coder) framed(r *record) {
+// framed codes a record after its length.
+func (c *coder) framed(r *record, base int64) {
 	inner := coder{reading: c.reading}
 	if !c.reading {
-		inner.record(r, 0, 0)
+		inner.data = c.scratch[:0]
+		inner.record(r, base)
+		c.scratch = inner.data
 	}
 	if c.bytes(&inner.data); c.reading {
-		inner.record(r, 0, 0)
+		inner.record(r, base)
 		c.failed = c.failed || inner.failed
 	}
 }
 
-// skipFramed passes over what framed wrote, and returns the slot.
-func (c *coder) skipFramed() (slot int64) {
+// framedHead reads the head of what framed wrote, and passes over the rest.
+func (c *coder) framedHead(h *recordHead, base int64) {
 	inner := coder{reading: true}
 	c.bytes(&inner.data)
-	inner.number(&slot, 0)
+	inner.head(h, base)
 	c.failed = c.failed || inner.failed
-	return slot
 }

@@ -47,12 +47,12 @@ func TestRecordsKeepEveryField(t *testing.T) {
 			want.loose = &loose{Stamps: make([]clock.Stamp, 1)}
 			scramble(reflect.ValueOf(&want.loose.Stamps[0]).Elem(), dice)
 		}
-		want.layout, want.check, want.steady = int64(uint16(want.layout)), 0, want.isSteady()
+		want.layout, want.check = int64(uint16(want.layout)), 0
 		written := want
 		var out coder
-		out.framed(&written)
+		out.framed(&written, int64(seed))
 		in := coder{reading: true, data: out.data}
-		in.framed(&got)
+		in.framed(&got, int64(seed))
 		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(record{}, session{})); in.failed || diff != "" {
 			t.Fatalf("seed %d: %s", seed, diff)
 		}

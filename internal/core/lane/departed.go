@@ -1,79 +1,47 @@
 package lane
 
-import (
-	"slices"
-	"sync"
-	"sync/atomic"
+import "example.com/freezeframe/internal/core/ledger"
 
-	"example.com/freezeframe/internal/core/ledger"
-)
+// maxDepartedDisorder is the most gaps, and stamps, of a session that gives up its seat. So the
+// records of even the largest room stay within what an offset can hold.
+const maxDepartedDisorder = 32
 
-const (
-	// A session with more disorder than this, in gaps and stamps, keeps its seat. So the
-	// records of even the largest room stay within what an offset can hold.
-	maxDepartedDisorder = 32
-	// unreadSeals is how many seals the ledgers of the departed stay unpacked after a question.
-	unreadSeals = 10
-)
-
-// departed is the sessions that have been silent for the lateness allowance, packed in some 30 bytes each.
+// departed is the sessions that have been silent for the lateness allowance.
 // They cost nothing at a tick or a checkpoint, and one gets a seat again if it is ever heard of.
 type departed struct {
-	// records is only appended to, or replaced. A session's latest record stands, unless it is seated.
-	records []byte
-	offsets []uint32 // by number
+	// Records are only appended, or replaced as a whole. A session's latest stands, unless it is seated.
+	packed
 	// void counts the records that no longer stand.
 	void int
-	// kept is how much of records was the same at the seal before the last, and sealed how much there was at the last.
-	kept, sealed int
-
-	// The first reader unpacks the ledgers, as most lanes never get a ticket.
-	unpacking  sync.Mutex
-	unpacked   atomic.Bool
-	ledgers    []ledger.Ledger // by number
+	// kept is how many bytes of the records were the same at the seal before the last.
+	kept int
+	// unfinished lists the records whose ledgers may owe reports.
 	unfinished []numbered
-	unread     int // seals
 }
 
 type numbered struct{ slot, number uint32 }
 
-func (d *departed) ledger(number uint32) *ledger.Ledger {
-	d.unpack()
-	return &d.ledgers[number]
-}
-
-func (d *departed) unpack() {
-	if d.unpacked.Load() {
-		return
-	}
-	d.unpacking.Lock()
-	defer d.unpacking.Unlock()
-	if d.unpacked.Load() {
-		return
-	}
-	d.ledgers, d.unread = slices.Grow(d.ledgers, len(d.offsets)-len(d.ledgers)), 0
-	for number := len(d.ledgers); number < len(d.offsets); number++ {
-		var r record
-		d.read(uint32(number), &r)
-		if d.ledgers = append(d.ledgers, r.ledger); !r.ledger.Finished() {
-			d.unfinished = append(d.unfinished, numbered{r.slot, uint32(number)})
-		}
-	}
-	d.unpacked.Store(true)
-}
-
-// read unpacks a record, which this lane wrote or which came with a checksum.
-func (d *departed) read(number uint32, r *record) {
-	in := coder{reading: true, data: d.records, at: int(d.offsets[number])}
-	in.framed(r)
-}
-
-// add packs a session, and returns its number.
+// add packs a session, and returns what its slot is to hold.
 func (d *departed) add(r *record) uint32 {
-	out := coder{data: d.records}
-	out.framed(r)
-	d.offsets, d.records = append(d.offsets, uint32(len(d.records))), out.data
-	return uint32(len(d.offsets) - 1)
+	number := d.packed.add(r)
+	if !r.ledger.Finished() {
+		d.unfinished = append(d.unfinished, numbered{r.slot, number})
+	}
+	return unseated + number
+}
+
+func (l *Lane) restoreDeparted(records []byte) (ok bool) {
+	d := l.departed
+	d.kept = len(records)
+	return d.restore(records, func(number uint32, h *recordHead) bool {
+		if uint64(h.slot) >= uint64(len(l.seats)) {
+			return false
+		}
+		if l.seats[h.slot] = unseated + number; h.flags&flagFinished == 0 {
+			d.unfinished = append(d.unfinished, numbered{uint32(h.slot), number})
+		}
+		return true
+	})
 }
 
 // isSilent reports whether a departed session still holds the watermark.
@@ -96,7 +64,7 @@ func (l *Lane) hasDeparted(s *session, frontier int64) bool {
 // unseatDeparted packs the sessions that have departed, and closes the seats up. The open stretch must be replaced next.
 func (l *Lane) unseatDeparted() {
 	d, kept := l.departed, 0
-	if d.kept = d.sealed; 2*d.void > len(d.offsets) {
+	if d.kept = len(d.records); 2*d.void > len(d.offsets) {
 		d = l.withoutVoid()
 		l.departed = d
 	}
@@ -104,7 +72,7 @@ func (l *Lane) unseatDeparted() {
 		s := &l.sessions[seat]
 		if l.hasDeparted(s, l.frontiers[seat]) {
 			r := record{session: *s, frontier: l.frontiers[seat]}
-			if l.seats[s.slot] = unseated + d.add(&r); r.isSilent() {
+			if l.seats[s.slot] = d.add(&r); r.isSilent() {
 				l.silent++
 			}
 			continue
@@ -116,11 +84,7 @@ func (l *Lane) unseatDeparted() {
 		kept++
 	}
 	l.sessions, l.frontiers, l.irregular = shrunk(l.sessions, kept), shrunk(l.frontiers, kept), shrunk(l.irregular, kept)
-	d.sealed = len(d.records)
-	d.unpacked.Store(false)
-	if d.unread++; d.unread > unreadSeals {
-		d.ledgers, d.unfinished = nil, nil
-	}
+	d.sealed()
 }
 
 // shrunk returns the start of a list, in less memory if it takes under two thirds.
@@ -136,18 +100,20 @@ func (l *Lane) withoutVoid() *departed {
 	fresh := &departed{}
 	for slot := range l.seats {
 		if number, seated := l.seats.of(uint32(slot)); !seated {
-			var r record
-			l.departed.read(number, &r)
-			l.seats[slot] = unseated + fresh.add(&r)
+			r := l.departed.read(number)
+			l.seats[slot] = fresh.add(&r)
 		}
 	}
 	return fresh
 }
 
 func (l *Lane) reseat(slot uint32) (seat uint32) {
-	number, _ := l.seats.of(slot)
-	var r record
-	l.departed.read(number, &r)
+	l.wake()
+	number, seated := l.seats.of(slot)
+	if seated {
+		return number
+	}
+	r := l.departed.read(number)
 	if l.departed.void++; r.isSilent() {
 		l.silent--
 	}

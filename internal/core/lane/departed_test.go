@@ -85,6 +85,14 @@ func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
 	}
 }
 
+func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {
+	t.Helper()
+	tide := watermark.Tide{Now: now, Overdue: now - 4000}
+	if diff := cmp.Diff(steady.sight(tide), shaky.sight(tide), cmpopts.EquateEmpty()); diff != "" {
+		t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
+	}
+}
+
 // One twin is never sealed, so nobody departs from it. The other is sealed and restarted at random.
 func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 	departures := 0
@@ -97,6 +105,8 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 			if shaky.Advance(tide); rng.IntN(3) == 0 {
 				if shaky.sealed = append(shaky.sealed, shaky.Seal()); rng.IntN(4) == 0 {
 					shaky.Lane = restarted(t, shaky.Lane)
+					compare(t, seed, steady, shaky, now+rng.Int64N(10_000))
+					checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
 					shaky.Advance(tide)
 				}
 				departures += shaky.Roster().Len() - shaky.Snapshot().State().Seated
@@ -110,10 +120,7 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 				continue
 			}
 			checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
-			later := watermark.Tide{Now: now + 5000, Overdue: now + 1000}
-			if diff := cmp.Diff(steady.sight(later), shaky.sight(later), cmpopts.EquateEmpty()); diff != "" {
-				t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
-			}
+			compare(t, seed, steady, shaky, now+5000)
 		}
 	}
 	if departures == 0 {

@@ -37,6 +37,9 @@ type Lane struct {
 	// opening is when the lane was made, until its first report; then 0. Meanwhile the
 	// watermark stands still, so a backend may register a past room in several calls.
 	opening int64
+	// registered is when the latest session was.
+	registered int64
+	dormant    *dormant // while it is not nil, sessions is
 
 	lateReports  lateReports
 	lateSessions []lateSession
@@ -63,8 +66,11 @@ func (l *Lane) Roster() *roster.Roster { return l.roster }
 // Ledger returns what a session has delivered.
 func (l *Lane) Ledger(slot uint32) *ledger.Ledger {
 	seat, seated := l.seats.of(slot)
-	if !seated {
+	switch {
+	case !seated:
 		return l.departed.ledger(seat)
+	case l.dormant != nil:
+		return l.dormant.ledger(seat)
 	}
 	return &l.sessions[seat].ledger
 }
@@ -77,8 +83,10 @@ func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 	if s.JoinedAt == 0 {
 		s.JoinedAt = max(now, l.watermark)
 	}
+	l.wake()
 	slot, added := l.roster.Add(s)
 	if added {
+		l.registered = max(l.registered, now)
 		l.seats = append(l.seats, 0)
 		l.seat(&session{slot: slot, registered: now})
 		if s.JoinedAt < l.watermark {
@@ -98,8 +106,8 @@ func (l *Lane) Admits(slot, check uint32) bool {
 	if int(slot) >= len(l.seats) {
 		return false
 	}
-	seat, seated := l.seats.of(slot)
-	if !seated {
+	seat := l.seats[slot]
+	if int(seat) >= len(l.sessions) {
 		return check == l.checkOf(slot)
 	}
 	s := &l.sessions[seat]
@@ -153,6 +161,7 @@ func (l *Lane) setFrontier(seat uint32, frontier int64) {
 // change to the lane, and at the first tick after one. Other ticks can be
 // skipped, so an idle lane costs nothing.
 func (l *Lane) Advance(tide watermark.Tide) {
+	l.wake()
 	if l.overdue = tide.Overdue; tide.Now == l.tide {
 		return
 	}
@@ -184,9 +193,10 @@ func (l *Lane) limit(tide watermark.Tide) int64 {
 		case frontier >= least:
 		case frontier >= tide.Overdue && !l.irregular[seat]:
 			least = frontier // as its hold would say, without a wait for the session's memory
+		case least <= tide.Overdue && l.registered <= tide.Overdue:
+			return least // as no hold goes lower
 		default:
-			s := &l.sessions[seat]
-			least = min(least, watermark.Hold{Frontier: frontier, Registered: s.registered, LeftAt: s.leftAt}.Limit(tide))
+			least = min(least, l.holdAt(seat).Limit(tide))
 		}
 	}
 	return least

@@ -15,7 +15,7 @@ import (
 
 const start = 1_799_000_000_000
 
-func save(t *testing.T, l *lane.Lane, slot uint32, r *report.Report) lane.Outcome {
+func save(t testing.TB, l *lane.Lane, slot uint32, r *report.Report) lane.Outcome {
 	t.Helper()
 	var row report.Row
 	row.Set(r)

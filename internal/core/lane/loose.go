@@ -34,7 +34,7 @@ type waiting struct {
 
 // Waiting visits the session's reports that are not yet in a stretch, at their present placement.
 func (l *Lane) Waiting(slot uint32, visit func(*Saved)) {
-	if seat, seated := l.seats.of(slot); seated {
+	if seat, seated := l.seats.of(slot); seated && l.waiting > 0 {
 		l.sessions[seat].loose.each(visit)
 	}
 }

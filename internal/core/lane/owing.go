@@ -11,11 +11,10 @@ import (
 func (l *Lane) MayOwe(before int64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for seat, frontier := range l.frontiers {
-			if (frontier < before-report.DefaultDur || l.irregular[seat]) && !yield(l.sessions[seat].slot) {
+			if (frontier < before-report.DefaultDur || l.irregular[seat]) && !yield(l.slotAt(seat)) {
 				return
 			}
 		}
-		l.departed.unpack()
 		for _, d := range l.departed.unfinished {
 			if l.seats[d.slot] == unseated+d.number && !yield(d.slot) {
 				return

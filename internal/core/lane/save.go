@@ -100,6 +100,7 @@ func (l *Lane) admit(saved *Saved) {
 
 // Seal hands over the open stretch, which never changes again, and starts a new one.
 func (l *Lane) Seal() *Stretch {
+	l.wake()
 	sealed := l.open
 	l.seats = slices.Clone(l.seats)
 	l.unseatDeparted()

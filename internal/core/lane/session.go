@@ -61,7 +61,7 @@ func (l *Lane) seat(s *session) (seat uint32) {
 
 // recall returns a session's seat, and first gives it one again if it had departed.
 func (l *Lane) recall(slot uint32) uint32 {
-	if seat := l.seats[slot]; seat < unseated {
+	if seat := l.seats[slot]; int(seat) < len(l.sessions) {
 		return seat
 	}
 	return l.reseat(slot)

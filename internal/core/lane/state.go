@@ -11,12 +11,12 @@ import (
 
 // State is a lane, but for its roster, its stretches and the records of the departed, as plain values to store.
 type State struct {
-	_                        struct{} `cbor:",toarray"`
-	Watermark, Tide, Opening int64
-	LateReports              []int64
-	LateSeconds              []lateSecond
-	LateSessions             []lateSession
-	Layouts                  [][]byte
+	_                                    struct{} `cbor:",toarray"`
+	Watermark, Tide, Opening, Registered int64
+	LateReports                          []int64
+	LateSeconds                          []lateSecond
+	LateSessions                         []lateSession
+	Layouts                              [][]byte
 	// Sessions has the records of the Seated.
 	Seated   int
 	Sessions []byte
@@ -44,10 +44,11 @@ type Snapshot struct {
 
 // Snapshot does little but copy memory, as the whole shard waits for it.
 func (l *Lane) Snapshot() *Snapshot {
+	l.wake()
 	d := l.departed
 	c := &Snapshot{
 		state: State{
-			Watermark: l.watermark, Tide: l.tide, Opening: l.opening,
+			Watermark: l.watermark, Tide: l.tide, Opening: l.opening, Registered: l.registered,
 			LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
 			Seated: len(l.sessions), DepartedBytes: len(d.records), Silent: l.silent,
 		},
@@ -70,7 +71,7 @@ func (c *Snapshot) Departed() (records []byte, kept int) { return c.departed, c.
 
 // State returns the snapshot as values to store.
 func (c *Snapshot) State() *State {
-	const usualBytes = 28
+	const usualBytes = 32
 	state, numbers := c.state, map[*report.Layout]int64{}
 	number := func(layout *report.Layout) int64 {
 		n, known := numbers[layout]
@@ -81,7 +82,7 @@ func (c *Snapshot) State() *State {
 		}
 		return n
 	}
-	out, before := coder{data: make([]byte, 0, usualBytes*len(c.sessions))}, new(session)
+	out := coder{data: make([]byte, 0, usualBytes*len(c.sessions))}
 	for seat := range c.sessions {
 		r := record{session: c.sessions[seat], frontier: c.frontiers[seat]}
 		if r.form != nil {
@@ -91,8 +92,7 @@ func (c *Snapshot) State() *State {
 			w := &r.loose.Waiting[i]
 			r.waiting = append(r.waiting, waitingState{Seq: w.Seq, Layout: number(w.Layout), Row: w.Row, At: w.At, Late: w.Late})
 		}
-		out.record(&r, before.slot, before.heard)
-		before = &c.sessions[seat]
+		out.framed(&r, state.Tide)
 	}
 	state.Sessions = out.data
 	return &state
@@ -105,62 +105,15 @@ var errState = errors.New("a lane's state is malformed, or does not fit its rost
 func Restore(sessions *roster.Roster, state *State, departed []byte) (*Lane, error) {
 	l := New(state.Watermark, state.Opening)
 	l.tide, l.lateReports, l.lateSessions = state.Tide, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
-	l.roster = sessions
+	l.roster, l.registered, l.silent = sessions, state.Registered, state.Silent
 	if uint(state.Seated) > uint(l.roster.Len()) || uint(state.DepartedBytes) > uint(len(departed)) {
 		return nil, errState
 	}
 	const unfilled = 1<<32 - 1
 	l.seats = slices.Repeat(seating{unfilled}, l.roster.Len())
-	if !l.restoreDeparted(departed[:state.DepartedBytes], state.Silent) || !l.restoreSeated(state) || slices.Contains(l.seats, unfilled) {
+	if !l.restoreDeparted(departed[:state.DepartedBytes]) || !l.restoreSeated(state) || slices.Contains(l.seats, unfilled) {
 		return nil, errState
 	}
-	l.open.seats, l.departed.void = l.seats, len(l.departed.offsets)+len(l.sessions)-len(l.seats)
+	l.open.seats, l.departed.void = l.seats, len(l.departed.offsets)+state.Seated-len(l.seats)
 	return l, nil
-}
-
-func (l *Lane) restoreDeparted(records []byte, silent int) (ok bool) {
-	d := l.departed
-	d.records, l.silent, d.kept, d.sealed = slices.Clip(records), silent, len(records), len(records)
-	for in := (coder{reading: true, data: records}); in.at < len(records); {
-		d.offsets = append(d.offsets, uint32(in.at))
-		slot := in.skipFramed()
-		if in.failed || uint64(slot) >= uint64(len(l.seats)) {
-			return false
-		}
-		l.seats[slot] = unseated + uint32(len(d.offsets)-1)
-	}
-	return true
-}
-
-func (l *Lane) restoreSeated(state *State) (ok bool) {
-	named := []*form{nil}
-	for _, encoded := range state.Layouts {
-		known, err := l.forms.intern(encoded)
-		if err != nil {
-			return false
-		}
-		named = append(named, known)
-	}
-	l.sessions, l.frontiers, l.open.newest = make([]session, state.Seated), make([]int64, state.Seated), make([]position, state.Seated)
-	l.irregular = make([]bool, state.Seated)
-	in, before := coder{reading: true, data: state.Sessions}, new(session)
-	for seat := range l.sessions {
-		var r record
-		in.record(&r, before.slot, before.heard)
-		if in.failed || int(r.slot) >= len(l.seats) || uint64(r.layout) >= uint64(len(named)) {
-			return false
-		}
-		for _, w := range r.waiting {
-			if uint64(w.Layout-1) >= uint64(len(state.Layouts)) {
-				return false
-			}
-			saved := Saved{Layout: named[w.Layout].layout, Row: w.Row, At: w.At, Late: w.Late, Loose: true}
-			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, named[w.Layout], saved})
-		}
-		r.form, before = named[r.layout], &l.sessions[seat]
-		l.sessions[seat], l.seats[r.slot] = r.session, uint32(seat)
-		l.setFrontier(uint32(seat), r.frontier)
-		l.waiting += len(r.waiting)
-	}
-	return true
 }

@@ -25,8 +25,8 @@ func (l *Lane) Touch(depth int, slot uint32) {
 		front(l.open, unsafe.Offsetof(l.open.seats)).Fetch()
 		return
 	}
-	seat, seated := l.seats.of(slot)
-	if !seated {
+	seat := l.seats[slot]
+	if int(seat) >= len(l.sessions) {
 		return
 	}
 	s := &l.sessions[seat]

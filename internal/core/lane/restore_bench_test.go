@@ -1,0 +1,28 @@
+package lane_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/core/watermark"
+)
+
+// BenchmarkRestore gives what a lane's state costs the first ticket on an old keynote.
+func BenchmarkRestore(b *testing.B) {
+	const sessions = 8192
+	l := lane.New(0, start)
+	l.Advance(watermark.Tide{Now: start})
+	for n := range sessions {
+		slot, _ := l.Register(nthSession(n, start), start)
+		l.Hear(slot, 0)
+		save(b, l, slot, anchored(0, start+int64(n)))
+	}
+	state := l.Snapshot().State()
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := lane.Restore(l.Roster(), state, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/sessions, "ns/session")
+}
