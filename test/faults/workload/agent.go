@@ -118,7 +118,10 @@ func (w *Workload) otherRoute(ctx context.Context, r *room, q record.Question, r
 		second := q.From + 1000*rng.Int64N((q.To-q.From)/1000)
 		return func(node string) *record.Event { return w.moment(ctx, node, r, second) }
 	}
-	step := []int64{1000, 1000, 2000, 5000}[rng.IntN(4)]
+	step := []int64{1000, 1000, 2000, 5000, 10_000, 30_000}[rng.IntN(6)]
+	if step >= 10_000 { // as in the overview of an hour, which reads sums and not seconds
+		q.From = q.To - 3600_000
+	}
 	return func(node string) *record.Event { return w.timeline(ctx, node, r, q, step) }
 }
 
