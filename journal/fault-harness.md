@@ -76,7 +76,40 @@ My first test for `joined_at` passed on the old code too, as the shard had had n
 The record of seed 105 predates the new field. With that one restart added from the edge's log, the new checker passes it; without, it still fails it, as it does seed 101.
 In those six runs, the excuse for a goodbye that lay unread covered two failed calls.
 
+## A net for caches
+
+The hot paths were then rewritten: lanes kept answers, departed sessions left memory, one replica sealed for all, and reads stopped going through the leader.
+The harness would have missed most of what can go wrong with those. Its rooms were too small to keep windows. And it compared a digest only when the verdict was
+final, or all that it reads was in. A cache that is stale for a second passes both, as long as coverage is counted afresh.
+The mutant `keynote-verdict-kept` is such a cache: it broke `up-to-date` 55 times, and no older check at all.
+
+| question | options | choice |
+| --- | --- | --- |
+| What must an answer be while reports are still missing? | Any of the subsets of what was in flight; or only judge answers with nothing in flight | The latter. Subsets are exponential, and a verdict of several rounds may rightly mix them. Keynotes are replayed in waves to make such moments common: about two in three of all verdicts have one |
+| How to judge them? | `diagnose` on each subset; or the offline desk in the checker's process | In process. There are thousands of subsets, and `diagnose` has no timelines. Each answer is served by a stretch of moments, and the fewest that serve all are replayed. The price: a record must be checked at its own commit, and a bug in the shared core is on both sides. `diagnose` is still the oracle for finals |
+| How to have lanes of 4 and of 1,100 in one cluster? | A second cluster; or a different `--lane-size` at the edge | The edge, as the first registration fixes a room's size. Keynotes then meet the same faults as the small rooms |
+| When must a span be refused as expired? | By the recorder's clock; or by the answer's own watermark | The watermark. Expiry moves with ticks, which stop in an outage, so the clock would need a timed allowance |
+| How to check a restore? | Compare it with the old cluster; or with the record | The record. Calls to the restored cluster are given the backup's start and end, and then every other check applies as it is |
+| When to take backups? | All the time; or as a fault | As a fault. A backup forces a seal, which would hide what a power cut loses |
+
+Again the losers were not built.
+
+| finding | evidence | fix |
+| --- | --- | --- |
+| A node panicked when its disk failed during an erasure | Seeds 400 and 501: "did not find manual compaction". Pebble keeps a compaction that our scheduler has put off, even after it is cancelled. It needed erasures and failing disks together | 8c809de: a purge stops the scheduler before it cancels |
+| An export that raced its room's erasure got 500 | Seeds 401, 402 and 502 | 644ede9: it gets 404 |
+| A flood of streams starved a small room on the same shard | At d14cb36, 9 of 240 tickets got 503, and posts had a p99 of 2.2 s | It went with the new lanes and reads: at 36bd032, 0 of 240 and 408 ms |
+
+Reads with no leader are wrong only while one copy alone knows of a commit, which lasts about one fsync. `mute` stretches that with slow disks, and a third of all
+deliveries are now followed at once by a ticket at another process. I expected power cuts to expose a restarted copy that is trusted too soon, and they did not.
+`stale-majority` does, as it keeps two such copies without a leader for seconds.
+
+One new check was wrong. It blamed a rolling restart for an export that broke off because its room was being erased (seeds 502, 600 and 601).
+Now only an export that overlaps its own room's erasure may break off.
+
+The floods were three times the measured capacity, but batches grow under load, so they were only two to three times what was accepted. Their pace now follows what is accepted, and the trial fails below three times.
+
 ## Not covered
 
-Faults overlap only where one is built of several. The cluster has three or four nodes, no zones, no TLS on its public port, and about 60 reports a second.
+The cluster has three or four nodes, no zones and no TLS on its public port. Its rooms have one sender, and last under two minutes.
 Damage to history stays on one node at a time. Whether a liar can outvote honest witnesses is a matter for the rules, and is not checked here.
