@@ -30,13 +30,16 @@ func (l *lateReports) add(end int64) {
 	if l.ends = append(l.ends, end); len(l.ends) <= maxLateEnds {
 		return
 	}
-	all := slices.Grow(slices.Clone(l.seconds), len(l.ends))
-	for _, end := range l.ends {
-		all = append(all, lateSecond{First: end, Last: end, Count: 1})
-	}
-	slices.SortFunc(all, func(a, b lateSecond) int { return cmp.Compare(a.First, b.First) })
-	l.ends, l.seconds = nil, nil
-	for _, s := range all {
+	ends, before := slices.Clone(l.ends), l.seconds
+	slices.Sort(ends)
+	l.ends, l.seconds = nil, make([]lateSecond, 0, len(before)+min(len(ends), int((ends[len(ends)-1]-ends[0])/1000)+2))
+	for len(ends)+len(before) > 0 {
+		var s lateSecond
+		if len(before) == 0 || len(ends) > 0 && ends[0] < before[0].First {
+			s, ends = lateSecond{First: ends[0], Last: ends[0], Count: 1}, ends[1:]
+		} else {
+			s, before = before[0], before[1:]
+		}
 		if n := len(l.seconds); n > 0 && l.seconds[n-1].First/1000 == s.First/1000 {
 			same := &l.seconds[n-1]
 			same.Last, same.Count = max(same.Last, s.Last), same.Count+s.Count
