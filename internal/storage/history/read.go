@@ -26,9 +26,25 @@ func (s *Store) Blocks(lane uint64, ends clock.Span) ([]Block, error) {
 	if ends = ends.Intersect(clock.Always); ends.Empty() {
 		return nil, nil
 	}
-	var blocks []Block
 	earliest := max(ends.From, s.expired.Load()) + 1
-	err := s.catalog.iterate(numberKey(blockPrefix, lane), func(it *pebble.Iterator) error {
+	l, err := s.listing(lane)
+	if l.tooLong {
+		return s.search(lane, earliest, ends.To)
+	} else if err != nil {
+		return nil, err
+	}
+	var blocks []Block
+	for i := range l.blocks {
+		if b := &l.blocks[i].Block; b.Ends.To >= earliest && b.Ends.From < ends.To {
+			blocks = append(blocks, *b)
+		}
+	}
+	return blocks, nil
+}
+
+// search finds a long lane's blocks that end at earliest or later, and start before a time.
+func (s *Store) search(lane uint64, earliest, before int64) (blocks []Block, err error) {
+	err = s.catalog.iterate(numberKey(blockPrefix, lane), func(it *pebble.Iterator) error {
 		for it.SeekGE(classKey(lane, 0, earliest)); it.Valid(); {
 			value, err := it.ValueAndErr()
 			if err != nil {
@@ -41,10 +57,10 @@ func (s *Store) Blocks(lane uint64, ends clock.Span) ([]Block, error) {
 			switch class := it.Key()[classAt]; {
 			case b.Ends.To < earliest:
 				it.SeekGE(classKey(lane, class, earliest))
-			case b.Ends.To-longest(class) >= ends.To:
+			case b.Ends.To-longest(class) >= before:
 				it.SeekGE(classKey(lane, class+1, earliest))
 			default:
-				if b.Ends.From < ends.To {
+				if b.Ends.From < before {
 					blocks = append(blocks, b.Block)
 				}
 				it.Next()
@@ -92,7 +108,7 @@ func (c *catalog) locate(b Block) (stored, error) {
 func (s *Store) withBlock(b Block, read func(*blockReader) error) error {
 	var tried uint64
 	for {
-		at, err := s.catalog.locate(b)
+		at, err := s.locate(b)
 		if err != nil {
 			return err
 		}

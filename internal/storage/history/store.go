@@ -82,6 +82,7 @@ type Store struct {
 	index        atomic.Uint64
 	expired      atomic.Int64
 	segmentBytes atomic.Int64
+	listings     atomic.Pointer[listings]
 
 	purging sync.Mutex
 
@@ -113,6 +114,7 @@ func Open(dir string, opt Options) (*Store, error) {
 func openGeneration(dir string, opt Options) (*Store, error) {
 	s := &Store{fs: opt.FS, dir: dir, segments: map[uint64]segment{}, nextSegment: 1}
 	s.expired.Store(clock.Always.From)
+	s.listings.Store(new(listings))
 	if err := makeDir(s.fs, dir); err != nil {
 		return nil, err
 	}
@@ -172,6 +174,7 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	s.catalog.close()
+	s.listings.Store(new(listings))
 	return nil
 }
 
@@ -215,7 +218,8 @@ func (s *Store) apply(e edit, index uint64, changed map[uint64]segment) error {
 	for id, seg := range changed {
 		e[string(segmentKey(id))] = seg.value()
 	}
-	if err := s.catalog.apply(e); err != nil {
+	err := s.catalog.apply(e)
+	if s.listings.Store(new(listings)); err != nil {
 		return err
 	}
 	for id, seg := range changed {

@@ -315,3 +315,25 @@ func TestReadsRunBesideEveryChange(t *testing.T) {
 	}
 	expect(t, s, want)
 }
+
+// A short lane is listed from memory, and a long one from the catalog.
+func TestBlocksAreFoundInALaneOfAnyLength(t *testing.T) {
+	s, random := open(t, vfs.NewMem()), rand.New(rand.NewPCG(2, 2))
+	var all []history.Block
+	for index := uint64(1); index <= 1100; index++ {
+		ends := stretch(index).Widen(random.Int64N(1<<random.IntN(24)), 0)
+		c := s.NewCommit(index)
+		must(t, c.AddBlock(7, ends, 0, code(t, new(columntest.Block), fmt.Sprint(index))))
+		must(t, c.Finish())
+		all = append(all, history.Block{Index: index, Lane: 7, Ends: ends})
+		span := stretch(1+random.Uint64N(index)).Widen(0, random.Int64N(200_000))
+		want := slices.DeleteFunc(slices.Clone(all), func(b history.Block) bool { return b.Ends.Intersect(span).Empty() })
+		got, err := s.Blocks(7, span)
+		if must(t, err); !slices.Equal(got, want) {
+			t.Fatalf("after commit %d, %v has\n%v, want\n%v", index, span, got, want)
+		}
+		if summary, err := s.Summary(got[0]); string(summary) != fmt.Sprint(got[0].Index) {
+			t.Fatalf("block %d has the summary %q: %v", got[0].Index, summary, err)
+		}
+	}
+}
