@@ -4,8 +4,10 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/ticket"
 	"example.com/freezeframe/internal/core/timeline"
 	"example.com/freezeframe/internal/core/window"
+	"example.com/freezeframe/internal/prefetch"
 )
 
 // UplinkQuestion asks what a few people's sessions said of their own sending, step by step.
@@ -15,11 +17,23 @@ type UplinkQuestion struct {
 	Grid         timeline.Grid
 }
 
+// ledgersAhead is how many sessions ahead a ledger is asked for. They lie in no order, and waiting for each was most of a census.
+const ledgersAhead = 16
+
+func eachStay(lane Lane, visit func(ticket.Stay)) {
+	sessions := uint32(lane.Roster().Len())
+	for slot := range sessions {
+		if slot+ledgersAhead < sessions {
+			l := lane.Ledger(slot + ledgersAhead)
+			prefetch.Span{From: prefetch.Of(&l.Total).From, To: prefetch.Of(&l.Ends).To}.Fetch()
+		}
+		visit(stayAt(lane, slot))
+	}
+}
+
 func (a *Answer) extent(q *Question, lane Lane) error {
 	if q.Extent {
-		for slot := range uint32(lane.Roster().Len()) {
-			a.Extent = a.Extent.Cover(stayAt(lane, slot).Span)
-		}
+		eachStay(lane, func(stay ticket.Stay) { a.Extent = a.Extent.Cover(stay.Span) })
 	}
 	return nil
 }
@@ -28,13 +42,15 @@ func (a *Answer) extent(q *Question, lane Lane) error {
 func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*window.Counts) {
 	a.Census = timeline.NewCensus(grid)
 	window.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
-	r, now := lane.Roster(), lane.Now()
-	for slot := range uint32(r.Len()) {
-		s, l, stay := r.Stay(slot), lane.Ledger(slot), stayAt(lane, slot)
+	eachStay(lane, func(stay ticket.Stay) {
 		if a.Extent = a.Extent.Cover(stay.Span); stay.Open {
 			stay.To = clock.Always.To
 		}
 		a.Census.AddStay(grid, stay.Span)
+	})
+	now := lane.Now()
+	for slot := range lane.MayOwe(min(grid.To, now)) {
+		s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
 		a.Census.AddOwed(grid, func(ends clock.Span) int { return l.Owed(s, ends, now) })
 	}
 	a.Census.Finish()
