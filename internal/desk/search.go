@@ -51,10 +51,13 @@ func (f foreseen) Ask(q *window.Query) (*window.Answer, error) {
 	return f.rounds.Ask(q)
 }
 
-// episodes searches each stretch at the same time.
+// searchesAtOnce is more stretches than a timeline of the default length has as a rule.
+const searchesAtOnce = 8
+
 func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 	found := make([][]verdict.Shared, len(stretches))
 	var searches errgroup.Group
+	searches.SetLimit(searchesAtOnce)
 	for i, stretch := range stretches {
 		searches.Go(func() (err error) {
 			defer contain.Panic("the search for episodes", &err)
@@ -69,7 +72,7 @@ func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 		})
 	}
 	err := searches.Wait()
-	return slices.Concat(found...), err
+	return timeline.Join(found), err
 }
 
 // foresee asks in one round for the seconds of a stretch, which a grid of longer steps lacks, and for its senders' reports.

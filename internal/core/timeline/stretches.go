@@ -1,14 +1,20 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/rules"
+	"example.com/freezeframe/internal/core/verdict"
 )
 
-// maxStretches bounds the searches for shared episodes that one timeline starts.
-const maxStretches = 8
+const (
+	// Troubled steps less than stretchGap apart are one search, so that an episode is seldom cut in two.
+	stretchGap = 30 * second
+	// longestStretch cuts a search short all the same. One search judges only its costliest few dozen episodes, and holds its seconds in memory.
+	longestStretch = 900 * second
+)
 
 // Stretches returns, in order, the only parts of the grid in which a shared episode can lie.
 // Searching an hour second by second costs many times more than the rest of its timeline.
@@ -30,29 +36,48 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 	}
 	var stretches []clock.Span
 	for step := range troubled {
-		if troubled[step] {
-			stretches = append(stretches, c.grid.Between(step, step+1).Widen(c.grid.Step, c.grid.Step).Intersect(c.grid.Span))
+		if !troubled[step] {
+			continue
+		}
+		s, last := c.grid.Between(step, step+1).Widen(c.grid.Step, c.grid.Step).Intersect(c.grid.Span), len(stretches)-1
+		switch {
+		case last < 0 || s.From-stretches[last].To >= stretchGap:
+			stretches = append(stretches, s)
+		case s.To-stretches[last].From <= longestStretch:
+			stretches[last].To = s.To
+		case s.To > stretches[last].To:
+			stretches = append(stretches, clock.Span{From: max(s.From, stretches[last].To), To: s.To})
 		}
 	}
-	// Those that are close together are one search, or an episode between them would be listed twice.
-	for gap := int64(30 * second); ; gap *= 2 {
-		joined := stretches[:0]
-		for _, s := range stretches {
-			if last := len(joined) - 1; last >= 0 && s.From-joined[last].To < gap {
-				joined[last].To = s.To
-			} else {
-				joined = append(joined, s)
-			}
-		}
-		if stretches = joined; len(stretches) <= maxStretches {
-			return stretches
-		}
-	}
+	return stretches
 }
 
-// searchBudget bounds, in seconds of one track on one relay, the search for shared
-// episodes that a timeline waits for. It is about ten troubled minutes of a keynote.
-const searchBudget = 150_000
+// Join makes one list, in order of time, of the episodes found in each stretch. One that two stretches share is listed once.
+func Join(found [][]verdict.Shared) (all []verdict.Shared) {
+	for _, episodes := range found {
+		earlier := len(all)
+		for _, e := range episodes {
+			i := slices.IndexFunc(all[:earlier], func(o verdict.Shared) bool {
+				return o.Side == e.Side && o.Culprit == e.Culprit && o.Start < e.End && e.Start < o.End
+			})
+			if i < 0 {
+				all = append(all, e)
+				continue
+			}
+			start, end := min(all[i].Start, e.Start), max(all[i].End, e.End)
+			if e.End-e.Start > all[i].End-all[i].Start {
+				all[i] = e
+			}
+			all[i].Start, all[i].End = start, end
+		}
+	}
+	slices.SortStableFunc(all, func(a, b verdict.Shared) int { return cmp.Compare(a.Start, b.Start) })
+	return all
+}
+
+// searchBudget bounds, in seconds of one track on one relay, the search for shared episodes that
+// a long timeline waits for. It is what one of the default length can take in a keynote of 60,000.
+const searchBudget = 80_000
 
 // Affords reports whether a timeline should search the stretches. One of the default length always does.
 func (c *Crowd) Affords(stretches []clock.Span) bool {
@@ -61,7 +86,7 @@ func (c *Crowd) Affords(stretches []clock.Span) bool {
 		series += int64(len(stream))
 	}
 	for _, s := range stretches {
-		seconds += s.Length() / second
+		seconds += rules.AudienceGrid(s).Span.Length() / second
 	}
 	return c.grid.Length() <= DefaultLength+2*c.grid.Step || series*seconds <= searchBudget
 }

@@ -2,10 +2,12 @@ package timeline
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/verdict"
 	"example.com/freezeframe/internal/core/window"
 )
 
@@ -42,8 +44,35 @@ func TestStretchesSkipBackgroundTroubleAndJoinNeighbours(t *testing.T) {
 func TestOnlyASmallRoomAffordsAnHourOfTrouble(t *testing.T) {
 	for relays, want := range map[int]bool{10: true, 100: false} {
 		crowd := hourOf(t, relays, func(step int64) bool { return step%15 == 0 })
-		if got := crowd.Stretches(nil); len(got) > maxStretches || crowd.Affords(got) != want {
+		if got := crowd.Stretches(nil); crowd.Affords(got) != want {
 			t.Errorf("with %d relays got %v, afforded: %v", relays, got, !want)
 		}
+	}
+}
+
+func TestEndlessTroubleIsSearchedPieceByPiece(t *testing.T) {
+	next := int64(0)
+	for _, s := range hourOf(t, 1, func(int64) bool { return true }).Stretches(nil) {
+		if s.From != next || s.Empty() || s.Length() > longestStretch {
+			t.Fatalf("the stretch after %d is %v", next, s)
+		}
+		next = s.To
+	}
+	if next != 3600*second {
+		t.Errorf("the stretches end at %d", next)
+	}
+}
+
+func TestAnEpisodeInTwoStretchesIsListedOnce(t *testing.T) {
+	episode := func(culprit string, start, end int64) verdict.Shared {
+		return verdict.Shared{Blame: verdict.Blame{Side: verdict.Relay, Culprit: culprit}, Start: start, End: end, Affected: int(end - start)}
+	}
+	got := Join([][]verdict.Shared{
+		{episode("a", 10, 20), episode("a", 90, 107)},
+		{episode("b", 80, 120), episode("a", 95, 150), episode("a", 150, 160)},
+	})
+	want := []verdict.Shared{episode("a", 10, 20), episode("b", 80, 120), episode("a", 95, 150), episode("a", 150, 160)}
+	if want[2].Start = 90; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
