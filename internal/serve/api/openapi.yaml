@@ -170,6 +170,7 @@ paths:
         - {$ref: "#/components/parameters/optionalTo"}
         - {$ref: "#/components/parameters/step"}
         - {name: participant, in: query, description: Adds this person's series., schema: {type: string}}
+        - {name: by, in: query, description: Adds each track's audience on each relay., schema: {type: string, enum: [relay]}}
       responses:
         "200":
           description: Each column has one value for each step.
@@ -704,6 +705,7 @@ components:
       required: [watching, hit]
       properties: {watching: {$ref: "#/components/schemas/Counts"}, hit: {$ref: "#/components/schemas/Counts"}}
     Relays:
+      description: Of a track, its audience on each relay. Of the room, in each step, that of the track that fared worst there.
       type: array
       items: {allOf: [{$ref: "#/components/schemas/Audience"}, {type: object, properties: {relay: {type: string}}}]}
     Uplink:

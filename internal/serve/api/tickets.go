@@ -27,8 +27,8 @@ type answer struct {
 // deliver sends a ticket's answer in some form.
 type deliver func(context.Context, answer) error
 
-func asJSON(w http.ResponseWriter) deliver {
-	return func(_ context.Context, a answer) error { return writeJSON(w, a) }
+func asJSON(w http.ResponseWriter, c *call) deliver {
+	return func(_ context.Context, a answer) error { return writeLarge(w, c, a) }
 }
 
 func (c *call) ticketOptions() (desk.Options, error) {
@@ -46,7 +46,7 @@ func (s *Server) verdict(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.judgeSpan(c, opt, asJSON(w))
+	return s.judgeSpan(c, opt, asJSON(w, c))
 }
 
 func (s *Server) judgeSpan(c *call, opt desk.Options, send deliver) error {
@@ -77,7 +77,7 @@ func (s *Server) ask(w http.ResponseWriter, c *call) error {
 		return err
 	}
 	c.subject.Room = parsed.Readings[0].Room
-	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w), func(ctx context.Context) (*verdict.Verdict, error) {
+	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
 		return s.desk.Ask(ctx, text, c.param("tz"), opt)
 	})
 }

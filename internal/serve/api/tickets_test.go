@@ -43,6 +43,8 @@ func TestAgentsRoutes(t *testing.T) {
 		"/v1/rooms/7731/timeline": http.StatusOK,
 		"/v1/rooms/7731/timeline?participant=u-1&step=5000&" + span: http.StatusOK,
 		"/v1/rooms/7731/timeline?from=0&to=9223372036854775807":     http.StatusBadRequest,
+		"/v1/rooms/7731/timeline?by=relay":                          http.StatusOK,
+		"/v1/rooms/7731/timeline?by=track":                          http.StatusBadRequest,
 		"/v1/rooms/7731/person?participant=host&" + span:            http.StatusOK,
 		"/v1/rooms/7731/person?" + span:                             http.StatusBadRequest,
 		"/v1/rooms/7731/names":                                      http.StatusOK,

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"example.com/freezeframe/internal/desk"
+	"example.com/freezeframe/internal/refusal"
 )
 
 // show answers with one of the desk's views of a room.
@@ -22,7 +23,7 @@ func (s *Server) show(w http.ResponseWriter, c *call, badInput error, look func(
 		if err != nil {
 			return err
 		}
-		return writeJSON(w, view)
+		return writeLarge(w, c, view)
 	})
 }
 
@@ -33,7 +34,10 @@ func (c *call) view() (v desk.View, err error) {
 		v.Span, badSpan = c.span()
 	}
 	v.Step, badStep = c.millis("step", new(int64))
-	v.ByRelay = c.param("by") == "relay"
+	if by := c.param("by"); by != "" && by != "relay" {
+		return v, refusal.New(refusal.Invalid, "by must be relay, or absent")
+	}
+	v.ByRelay = c.param("by") != ""
 	if c.param("participant") != "" {
 		v.Participant, badParticipant = c.participant()
 	}
