@@ -35,7 +35,8 @@ export function sentence(text: string): string {
 }
 
 /** fold makes case and accents not count in a search. */
-export const fold = (text: string) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+export const fold = (text: string) =>
+  (/[^ -~]/.test(text) ? text.normalize("NFKD").replace(/\p{M}/gu, "") : text).toLowerCase();
 
 export function blameInWords({ side, cause, culprit }: Blame): string {
   switch (side) {

@@ -19,7 +19,7 @@ interface Options<T> {
   seed?: T | undefined;
   /** How long after this answer to ask again, if at all. */
   refreshMs?: (data: T) => number | undefined;
-  /** How long a new URL must stand before it is asked for. */
+  /** A new URL is asked for at once, unless it comes this soon after the last. Then it must stand this long first. */
   settleMs?: number;
   /** Shows the last URL's answer until the new one's has come. */
   keep?: boolean;
@@ -36,6 +36,7 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
   const latest = useRef(options);
   latest.current = options;
   const seed = useRef(options.seed);
+  const changedAt = useRef(-Infinity);
 
   useEffect(() => {
     if (url === undefined) return;
@@ -72,8 +73,11 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
     };
     const load = () => void requestJSON<T>(url, { signal }).then(succeed, fail);
 
+    const { settleMs = 0 } = latest.current;
+    const hurried = performance.now() - changedAt.current < settleMs;
+    changedAt.current = performance.now();
     if (seed.current) succeed(seed.current);
-    else timer = window.setTimeout(load, latest.current.settleMs);
+    else timer = window.setTimeout(load, hurried ? settleMs : 0);
     seed.current = undefined;
     return () => {
       stop.abort();

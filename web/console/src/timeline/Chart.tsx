@@ -9,7 +9,7 @@ import { judgedSpan, spanOf } from "../verdict/gist";
 import { blameInWords, count, duration } from "../words";
 import * as rows from "./rows";
 import { place, Scrubber, type Steer } from "./Scrubber";
-import { Strips, usePalette, type Stage } from "./Strips";
+import { More, Strips, usePalette, type Stage } from "./Strips";
 import { moveCursor, overlap, type View } from "./view";
 
 // These keep a keynote's chart within a laptop's screen.
@@ -19,8 +19,9 @@ const relaysAtFirst = 4;
 interface Props {
   verdict: Verdict;
   room: Timeline;
-  /** Undefined while they are being searched for. */
+  /** Undefined while they are being searched for, or if the view is too long for a search. */
   episodes: SharedEpisode[] | undefined;
+  searching: boolean;
   view: View;
   steer: Steer;
   clock: Clock;
@@ -29,7 +30,7 @@ interface Props {
   onByRelay: () => void;
 }
 
-export function Chart({ verdict, room, episodes, view, steer, clock, opened, onClose, onByRelay }: Props) {
+export function Chart({ verdict, room, episodes, searching, view, steer, clock, opened, onClose, onByRelay }: Props) {
   const [width, setWidth] = useState(0);
   const [mostSenders, setMostSenders] = useState(sendersAtFirst);
   const [mostRelays, setMostRelays] = useState(relaysAtFirst);
@@ -82,7 +83,7 @@ export function Chart({ verdict, room, episodes, view, steer, clock, opened, onC
           ))}
         </div>
         <span class={`value ${current ? "is-trouble" : "is-absent"}`}>
-          {current ? blameInWords(current) : episodes ? "none" : "searching…"}
+          {current ? blameInWords(current) : episodes ? "none" : searching ? "searching…" : "zoom in to see"}
         </span>
       </div>
       <Strips group={groups.comparison} stage={stage} />
@@ -106,15 +107,6 @@ export function Chart({ verdict, room, episodes, view, steer, clock, opened, onC
       <More hidden={room.relays.length - mostRelays} noun="relay" onShow={() => setMostRelays(Infinity)} />
       <Strips group={groups.census} stage={stage} />
     </div>
-  );
-}
-
-function More({ hidden, noun, onShow }: { hidden: number; noun: string; onShow: () => void }) {
-  if (hidden <= 0) return null;
-  return (
-    <button class="link" onClick={onShow}>
-      Show {count(hidden, `more ${noun}`)}
-    </button>
   );
 }
 

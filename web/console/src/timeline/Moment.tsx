@@ -7,7 +7,7 @@ import { Refused } from "../parts/Refused";
 import { count, number, plain } from "../words";
 import { refreshUntilSettled } from "./refresh";
 
-/** The rows follow the cursor at once. Who was hit takes a request, so it waits for the cursor to rest. */
+/** The rows follow the cursor at once. Who was hit takes a request, so during a drag it waits for the cursor to rest. */
 const settleMs = 200;
 
 interface Props {

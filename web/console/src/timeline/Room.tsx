@@ -12,8 +12,10 @@ import { refreshUntilSettled } from "./refresh";
 import { SharedEpisodes } from "./SharedEpisodes";
 import { focusOn, gridFor, length, pan, show, widen, zoom, type View } from "./view";
 
-/** A zoom or pan asks for nothing until it has rested this long. */
+/** A zoom or pan that goes on asks for nothing more until it has rested this long. */
 const settleMs = 150;
+/** Hours of a keynote take the cluster seconds to search for shared episodes, which each pan would ask of it again. */
+const longestSearch = 100 * 60_000;
 
 function ticketView(verdict: Verdict): View {
   const { from, to } = judgedSpan(verdict) ?? verdict.reading;
@@ -42,9 +44,8 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
     refreshMs: refreshUntilSettled,
   });
   const { data } = timeline;
-  const apart = useLoad<Episodes>(
-    data?.episodes_omitted ? roomURL(room, "episodes", { from: data.from, to: data.to }) : undefined,
-  );
+  const searching = data?.episodes_omitted === true && length(data) <= longestSearch;
+  const apart = useLoad<Episodes>(searching ? roomURL(room, "episodes", { from: data.from, to: data.to }) : undefined);
   const control = (label: string, sign: string, change: (view: View) => View) => (
     <button class="sign" aria-label={label} title={label} onClick={() => steer(change)}>
       {sign}
@@ -80,6 +81,7 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
                 verdict={verdict}
                 room={data}
                 episodes={(data.episodes_omitted ? apart.data : data)?.episodes}
+                searching={searching}
                 view={view}
                 steer={steer}
                 clock={clock}

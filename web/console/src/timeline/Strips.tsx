@@ -1,9 +1,12 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Grid } from "../api/types";
+import { count } from "../words";
 import { paint, readPalette, type Palette } from "./paint";
 import type { Group, Row } from "./rows";
 import type { View } from "./view";
+
+const relaysUnfolded = 8;
 
 /** Stage is what all rows are drawn with. */
 export interface Stage {
@@ -40,11 +43,21 @@ export function Strips({ group, stage, children }: { group: Group; stage: Stage;
   );
 }
 
+export function More({ hidden, noun, onShow }: { hidden: number; noun: string; onShow: () => void }) {
+  if (hidden <= 0) return null;
+  return (
+    <button class="link" onClick={onShow}>
+      Show {count(hidden, `more ${noun}`)}
+    </button>
+  );
+}
+
 function Strip({ row, stage }: { row: Row; stage: Stage }) {
   const { grid, view, width, palette } = stage;
   const { from, to, cursor } = view;
   const { cells, label, parts = [], byRelay } = row;
   const [open, setOpen] = useState(false);
+  const [mostParts, setMostParts] = useState(byRelay ? relaysUnfolded : Infinity);
   const canvas = useRef<HTMLCanvasElement>(null);
   // The cursor is not painted, so scrubbing repaints nothing.
   useLayoutEffect(() => {
@@ -80,9 +93,10 @@ function Strip({ row, stage }: { row: Row; stage: Stage }) {
       </div>
       {open && (
         <div class="parts">
-          {parts.map((part) => (
+          {parts.slice(0, mostParts).map((part) => (
             <Strip key={part.id} row={part} stage={stage} />
           ))}
+          <More hidden={parts.length - mostParts} noun="relay" onShow={() => setMostParts(Infinity)} />
         </div>
       )}
     </>

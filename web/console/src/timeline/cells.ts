@@ -24,6 +24,8 @@ const notableLoss = 0.02;
 /** In a large audience about 1% are always hit by their own links. In red, they would hide the episodes. */
 const usualShare = 0.02;
 const largeAudience = 200;
+/** From this many on, two counts do not fit beside a row. */
+const manyReports = 10_000;
 
 const flat = (state: State, words: string): Cell => ({ state, level: state === "missing" ? 1 : 0, words: () => words });
 const at = (column: number[], step: number) => column[step] ?? 0;
@@ -125,7 +127,8 @@ export function coverageCells(room: Census): Cells {
     return {
       state: "missing",
       level: lacking / expected,
-      words: () => `${number(lacking)} of ${number(expected)} missing`,
+      words: () =>
+        `${expected < manyReports ? `${number(lacking)} of ${number(expected)}` : percent(lacking, expected)} missing`,
     };
   };
 }

@@ -1,6 +1,6 @@
 // Which rows the timeline has, and in what order.
 
-import type { Kind, Person, Timeline, Track } from "../api/types";
+import type { Audience, Kind, Person, Timeline, Track } from "../api/types";
 import { nameOf, plain, relayName } from "../words";
 import { audienceCells, coverageCells, lossCells, movementCells, presentCells, uplinkCells, type Cells } from "./cells";
 
@@ -10,7 +10,7 @@ export interface Row {
   cells: Cells;
   /** Rows that break this one down, shown on request. */
   parts?: Row[];
-  /** Its parts are relays, which are loaded only once such a row is opened. */
+  /** Its parts are relays, worst first, which are loaded only once such a row is opened. */
   byRelay?: boolean;
 }
 
@@ -75,27 +75,32 @@ export function senders(room: Timeline, first?: string): Group[] {
   });
 }
 
+const sum = (column: number[]) => column.reduce((a, b) => a + b, 0);
+const shareHit = ({ hit, watching }: Audience) => sum(hit) / (1 + sum(watching));
+
 function trackRow(room: Timeline, track: Track): Row {
   return {
     id: id(track.from, track.track, track.kind),
     label: `${kinds[track.kind]} at viewers`,
     cells: audienceCells(room, [track]),
     byRelay: true,
-    parts: (track.relays ?? []).map((relay) => ({
-      id: relay.relay,
-      label: relayName(relay.relay),
-      cells: audienceCells(room, [relay]),
-    })),
+    parts: (track.relays ?? [])
+      .map((relay) => ({ relay, share: shareHit(relay) }))
+      .sort((a, b) => b.share - a.share)
+      .map(({ relay }) => ({
+        id: relay.relay,
+        label: relayName(relay.relay),
+        cells: audienceCells(room, [relay]),
+      })),
   };
 }
 
 /** relays has the `most` that matter: this person's, the one that is blamed, and then the worst hit. */
 export function relays(room: Timeline, blamed: string | undefined, most: number): Group {
   const named = new Set([blamed, ...(room.person?.sessions.flatMap((session) => session.relays) ?? [])]);
-  const sum = (column: number[]) => column.reduce((a, b) => a + b, 0);
   const ranked = room.relays.map((on) => ({
     on,
-    weight: named.has(on.relay) ? Infinity : sum(on.hit) / (1 + sum(on.watching)),
+    weight: named.has(on.relay) ? Infinity : shareHit(on),
   }));
   const shown = ranked.sort((a, b) => b.weight - a.weight).slice(0, most);
   const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: audienceCells(room, [on]) }));

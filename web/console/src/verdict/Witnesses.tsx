@@ -34,19 +34,26 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
 
   const { participant, name: ownName } = verdict.reading;
   const listed = (whole.data ?? verdict).witnesses;
-  const indexed = useMemo(() => {
-    const known = new Map(names.data?.people.map((who) => [who.participant, who.name])).set(participant, ownName);
-    return listed.map((witness) => {
-      const name = known.get(witness.participant);
-      return { ...witness, name, text: fold(`${name ?? ""} ${witness.participant} ${witness.session}`) };
-    });
-  }, [listed, names.data, participant, ownName]);
+  const known = useMemo(() => {
+    const byID = new Map<string, string | undefined>();
+    for (const who of names.data?.people ?? []) byID.set(who.participant, who.name);
+    return byID.set(participant, ownName);
+  }, [names.data, participant, ownName]);
+  // A keynote's takes a good part of a second to make, so it waits for a search and for the names.
+  const searchable = search !== "" && !names.loading;
+  const texts = useMemo(
+    () =>
+      searchable ? listed.map((w) => fold(`${known.get(w.participant) ?? ""} ${w.participant} ${w.session}`)) : [],
+    [listed, known, searchable],
+  );
   const found = useMemo(() => {
     const terms = fold(search).split(/\s+/);
-    return indexed.filter(
-      (w) => (filter === "all" || w.affected === (filter === "hit")) && terms.every((term) => w.text.includes(term)),
+    return listed.filter(
+      (w, i) =>
+        (filter === "all" || w.affected === (filter === "hit")) &&
+        terms.every((term) => (texts[i] ?? "").includes(term)),
     );
-  }, [indexed, search, filter]);
+  }, [listed, texts, search, filter]);
 
   const download = useAction(async () => {
     const response = await request(roomURL(room, "witnesses.csv", question));
@@ -56,7 +63,9 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
 
   const complete = !partial || whole.data !== undefined;
   const page = Math.min(wantedPage, Math.max(0, Math.ceil(found.length / pageSize) - 1));
-  const shown = found.slice(page * pageSize, (page + 1) * pageSize);
+  const shown = found
+    .slice(page * pageSize, (page + 1) * pageSize)
+    .map((w) => ({ ...w, name: known.get(w.participant) }));
   const drifted = [whole.data?.digest, savedDigest].some((digest) => digest && digest !== verdict.digest);
   const spared = (who: Someone) => {
     if (verdict.start === undefined) return "No episode was judged";
