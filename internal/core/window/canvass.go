@@ -29,7 +29,12 @@ type canvass struct {
 		shape *shape
 		diet  *diet
 	}
-	dossiers *dossiers
+	// views[0] stands for none.
+	views        []view
+	dossiers     *dossiers
+	spareRelays  stock[relay]
+	spareVotes   stock[votes]
+	spareChanges stock[Histogram]
 
 	// weight is 1 while sessions are counted in, and -1 while they are counted out.
 	weight int32
@@ -52,7 +57,7 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 	}
 	const settleMs = 3000
 	c := &canvass{
-		Probe: p, roster: r, relays: map[string]*relay{}, diets: map[string]*diet{},
+		Probe: p, roster: r, diets: map[string]*diet{},
 		whole: p.Ruler.Ticks(p.Ruler.Span), keyFrameTicks: 1 + symptom.KeyFrameMs>>p.Ruler.Shift,
 		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
 	}
@@ -62,7 +67,7 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 	defer c.dossiers.release()
 
 	polled, memo := all, memoOf(sets)
-	news := slotsWithNews(all, memo, r.Len()/amendedShare)
+	news := c.slotsWithNews(sets, memo)
 	if news == nil {
 		memo = nil
 	} else {
@@ -78,19 +83,20 @@ func (p *Probe) setsOf(sets []*Set) []*Set {
 }
 
 // slotsWithNews lists the sessions of which the sets outside a memo tell. It is nil if there is no memo, or they are too many.
-func slotsWithNews(cursors []cursor, memo *Memo, most int) []uint32 {
+func (c *canvass) slotsWithNews(sets []*Set, memo *Memo) []uint32 {
 	if memo == nil {
 		return nil
 	}
-	slots := []uint32{}
-	for _, k := range cursors {
-		for i := 0; k.of.memo != memo && i < len(k.rest); i++ {
-			if i == 0 || k.rest[i].slot != k.rest[i-1].slot {
-				slots = append(slots, k.rest[i].slot)
-			}
-			if len(slots) > most {
-				return nil
-			}
+	slots, noted, most := []uint32{}, make([]bool, c.roster.Len()), c.roster.Len()/amendedShare
+	note := func(s *stretch) (more bool) {
+		if int(s.slot) < len(noted) && !noted[s.slot] {
+			slots, noted[s.slot] = append(slots, s.slot), true
+		}
+		return len(slots) <= most
+	}
+	for _, s := range sets {
+		if s.memo != memo && !(s.watching.near(c.Ruler.Span, note) && s.marks.near(c.Ruler.Span, note)) {
+			return nil
 		}
 	}
 	return slots
@@ -105,9 +111,9 @@ func (c *canvass) pollAll(cursors []cursor) *poll {
 		c.gather(cursors, uint32(first), uint32(first+len(batch)))
 		for i := range batch {
 			switch f := &d.files[i]; {
-			case f.view == nil:
-			case f.marked == 0 && f.next == 0 && f.ticks == c.whole && !f.view.sends:
-				if f.view.untroubled++; f.view.compared {
+			case f.view == 0:
+			case f.marked == 0 && f.next == 0 && f.ticks == c.whole && !c.views[f.view].sends:
+				if c.views[f.view].untroubled++; c.views[f.view].compared {
 					batch[i] = spared
 				}
 			default:

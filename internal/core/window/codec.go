@@ -23,6 +23,7 @@ var (
 // sections are the parts of a decoded set that most questions do not need.
 type sections struct {
 	arrivals []byte
+	reports  int
 	size     int
 }
 
@@ -58,6 +59,7 @@ func Decode(b []byte) (*Set, error) {
 	if r.failed || r.more() {
 		return nil, ErrDamaged
 	}
+	eachSecond(s.sealed.arrivals, func(_ int64, reports int, _ []byte) { s.sealed.reports += reports })
 	return s, nil
 }
 

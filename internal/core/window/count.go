@@ -12,10 +12,13 @@ import (
 func Count(sets []*Set, span clock.Span) int {
 	n := 0
 	for _, s := range within(sets, span) {
-		if s.sealed != nil {
-			n += countSealed(s.sealed.arrivals, span)
-		} else {
+		switch {
+		case s.sealed == nil:
 			n += s.open.arrivals.count(span)
+		case s.ends.Intersect(span) == s.ends:
+			n += s.sealed.reports
+		default:
+			n += countSealed(s.sealed.arrivals, span)
 		}
 	}
 	return n
@@ -70,8 +73,11 @@ func countEnds(second int64, ends []uint16, span clock.Span) (n int) {
 	case 1000:
 		return len(ends)
 	default:
+		// The ends are in no order, so this is written to compile without a branch.
+		part := whole.Intersect(span)
+		first, length := uint16(part.From-whole.From), uint16(part.Length())
 		for _, ms := range ends {
-			if span.Contains(whole.From + int64(ms)) {
+			if ms-first < length {
 				n++
 			}
 		}

@@ -11,8 +11,8 @@ import (
 // A lane is gone through in such batches, so that all of this stays in the processor's nearest cache.
 type dossiers struct {
 	// first is the slot of files[0].
-	first uint32
-	files []file
+	first, tracks uint32
+	files         []file
 	// signs is, for each file and track, when it had each kind of sign. Written lists the entries that may not be zero.
 	signs   []Ticks
 	written []uint32
@@ -33,9 +33,8 @@ type file struct {
 
 // sighting is when a session had one view. Next leads to its other sightings, by index plus one.
 type sighting struct {
-	view  *view
-	ticks Ticks
-	next  uint32
+	ticks      Ticks
+	view, next uint32
 }
 
 // The kinds of sign that a probe tells apart. Each has a second, one higher, for when packets were missing.
@@ -74,6 +73,7 @@ var spareDossiers = sync.Pool{New: func() any { return new(dossiers) }}
 
 func newDossiers(tracks int) *dossiers {
 	d, sessions := spareDossiers.Get().(*dossiers), max(1, min(batchSessions, batchCells/max(1, tracks)))
+	d.tracks = uint32(tracks)
 	d.files = slices.Grow(d.files[:0], sessions)[:sessions]
 	d.signs = slices.Grow(d.signs[:0], sessions*tracks*signKinds)[:sessions*tracks*signKinds]
 	return d
@@ -90,110 +90,21 @@ func (d *dossiers) begin(first uint32) {
 		d.signs[at] = 0
 	}
 	clear(d.files)
-	clear(d.others)
 	d.first, d.written, d.others = first, d.written[:0], d.others[:0]
 }
 
-// cursor is what is left of a list of one set's stretches, which is in order of slot.
-type cursor struct {
-	of    *translation
-	marks bool
-	rest  []stretch
+func (d *dossiers) mark(session uint32, t *track, mark traits, ticks Ticks) {
+	at := (session*d.tracks+t.index)*signKinds + uint32(kindOfSign[mark%(1<<traitBits)])
+	d.signs[at] |= ticks
+	d.files[session].marked |= senderBit(t.sender)
+	d.written = append(d.written, at)
 }
 
-// seek drops the stretches before a slot.
-func (k *cursor) seek(slot uint32) {
-	rest := k.rest
-	if len(rest) == 0 || rest[0].slot >= slot {
-		return
+// sight adds ticks to the file's first sighting, unless that is of another view.
+func (f *file) sight(view uint32, ticks Ticks) (added bool) {
+	if f.view != view && f.view != 0 {
+		return false
 	}
-	low, high := 0, len(rest)
-	for low < high {
-		if middle := int(uint(low+high) >> 1); rest[middle].slot < slot {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	k.rest = rest[low:]
-}
-
-// cursors returns the lists that hold what the sets say of the ruler's time.
-func (c *canvass) cursors(sets []translation) (all []cursor) {
-	for i := range sets {
-		s := &sets[i]
-		s.watching.bySlot(c.Ruler.Span, func(list []stretch) { all = append(all, cursor{s, false, list}) })
-		s.marks.bySlot(c.Ruler.Span, func(list []stretch) { all = append(all, cursor{s, true, list}) })
-	}
-	return all
-}
-
-// gather files the stretches of the slots from first up to end.
-func (c *canvass) gather(cursors []cursor, first, end uint32) {
-	c.dossiers.begin(first)
-	for i := range cursors {
-		k := &cursors[i]
-		switch k.seek(first); {
-		case len(k.rest) == 0 || k.rest[0].slot >= end:
-		case k.marks:
-			k.rest = k.rest[c.fileMarks(k.of, k.rest, end):]
-		default:
-			k.rest = k.rest[c.fileSightings(k.of, k.rest, end):]
-		}
-	}
-}
-
-func (c *canvass) fileSightings(s *translation, runs []stretch, end uint32) (filed int) {
-	d, ruler := c.dossiers, c.Ruler
-	for i := range runs {
-		run := &runs[i]
-		if run.slot >= end {
-			return i
-		}
-		ticks := ruler.Ticks(run.span())
-		if ticks == 0 || run.traits&alone != 0 && !c.admits(run) {
-			continue
-		}
-		v, f := s.views[run.id], &d.files[run.slot-d.first]
-		if v == nil {
-			v = c.viewOf(s, run.id)
-		}
-		switch f.view {
-		case nil:
-			f.view, f.ticks = v, ticks
-		case v:
-			f.ticks |= ticks
-		default:
-			d.others = append(d.others, sighting{v, ticks, f.next})
-			f.next = uint32(len(d.others))
-		}
-	}
-	return len(runs)
-}
-
-func (c *canvass) fileMarks(s *translation, marks []stretch, end uint32) (filed int) {
-	d, ruler, tracks := c.dossiers, c.Ruler, uint32(c.tracks)
-	written := d.written
-	for ; filed < len(marks) && marks[filed].slot < end; filed++ {
-		mark := &marks[filed]
-		ticks := ruler.Ticks(mark.span())
-		if ticks == 0 || mark.traits&alone != 0 && !c.admits(mark) {
-			continue
-		}
-		t, session := s.tracks[mark.id], mark.slot-d.first
-		at := (session*tracks+t.index)*signKinds + uint32(kindOfSign[mark.traits%(1<<traitBits)])
-		d.signs[at] |= ticks
-		d.files[session].marked |= senderBit(t.sender)
-		written = append(written, at)
-	}
-	d.written = written
-	return filed
-}
-
-// admits reports whether a stretch that stands alone is read. That depends on who asks, so a poll only notes its session.
-func (c *canvass) admits(s *stretch) bool {
-	if !c.personal {
-		c.lonely = append(c.lonely, s.slot)
-	}
-	return c.personal && s.counts(c.reads())
+	f.view, f.ticks = view, f.ticks|ticks
+	return true
 }

@@ -22,14 +22,17 @@ type watchedTrack struct {
 	ticks Ticks
 }
 
-// chargesOf chooses the tracks by which a session with these sightings is judged on each sender.
-func (c *canvass) chargesOf(sightings []sighting, reported Ticks) (charges []charge) {
-	var all []watchedTrack
-	for _, s := range sightings {
-		for _, t := range s.view.tracks {
-			all = append(all, watchedTrack{*t, s.ticks})
-		}
+// watched appends the diet's tracks, as taken in during some ticks.
+func (d *diet) watched(all []watchedTrack, ticks Ticks) []watchedTrack {
+	all = slices.Grow(all, len(d.tracks))
+	for _, t := range d.tracks {
+		all = append(all, watchedTrack{*t, ticks})
 	}
+	return all
+}
+
+// chargesOf chooses, of all that a session took in, the tracks by which it is judged on each sender. It keeps the list.
+func (c *canvass) chargesOf(all []watchedTrack, reported Ticks) (charges []charge) {
 	slices.SortFunc(all, func(a, b watchedTrack) int { return cmp.Or(int(a.sender)-int(b.sender), int(a.index)-int(b.index)) })
 	joined := all[:0]
 	for _, t := range all {
@@ -106,8 +109,8 @@ const (
 func (c *canvass) judge(session uint32, by string) standing {
 	d := c.dossiers
 	f := &d.files[session]
-	v, reported, stay, moved := f.view, f.ticks, f.ticks, false
-	if v != nil && (f.next != 0 || by != "") {
+	v, reported, stay, moved := &c.views[f.view], f.ticks, f.ticks, false
+	if f.view != 0 && (f.next != 0 || by != "") {
 		v, reported, stay, moved = c.ownView(f, by)
 	}
 	if reported&c.Core == 0 {
@@ -152,7 +155,7 @@ func (c *canvass) judge(session uint32, by string) standing {
 	}
 	if found != leftOut {
 		v.relay.Compared += int(c.weight)
-		v.relay.countHit(hit, c.weight)
+		c.countHit(v.relay, hit)
 	}
 	if found == affected {
 		v.relay.countAffected(moved, stay&c.aftermath != 0, int(c.weight))
@@ -172,16 +175,15 @@ func (r *relay) countAffected(moved, stayed bool, n int) {
 }
 
 // countHit notes only where each run of ticks starts and ends.
-func (r *relay) countHit(hit Ticks, n int32) {
+func (c *canvass) countHit(r *relay, hit Ticks) {
 	if hit == 0 {
 		return
 	}
 	if r.changes == nil {
-		r.changes = new(Histogram)
+		r.changes = &c.spareChanges.take(1)[0]
 	}
-	for edges := hit ^ hit<<1; edges != 0; edges &= edges - 1 {
+	for n, edges := c.weight, hit^hit<<1; edges != 0; n, edges = -n, edges&(edges-1) {
 		r.changes[edges.First()%len(r.changes)] += n
-		n = -n
 	}
 }
 
@@ -193,12 +195,15 @@ func (c *canvass) ownView(f *file, by string) (v *view, reported, stay Ticks, mo
 		sightings = append(sightings, c.dossiers.others[next-1])
 	}
 	at, stay, moved := c.locate(sightings)
-	own := diet{}
+	var own diet
+	var tracks []watchedTrack
 	for _, s := range sightings {
-		reported, own.sends = reported|s.ticks, own.sends || s.view.sends && s.view.relay == at
+		seen := &c.views[s.view]
+		reported, own.sends, tracks = reported|s.ticks, own.sends || seen.sends && seen.relay == at, seen.watched(tracks, s.ticks)
 	}
-	own.charges = c.chargesOf(sightings, reported)
-	return newView(&own, at, by), reported, stay, moved
+	own.charges = c.chargesOf(tracks, reported)
+	number := c.newView(&own, at, by)
+	return &c.views[number], reported, stay, moved
 }
 
 // locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
@@ -209,7 +214,7 @@ func (c *canvass) locate(sightings []sighting) (at *relay, stay Ticks, moved boo
 	}
 	hosts := make([]host, 0, 4)
 	for _, s := range sightings {
-		hosts = append(hosts, host{s.view.relay, s.ticks})
+		hosts = append(hosts, host{c.views[s.view].relay, s.ticks})
 	}
 	slices.SortFunc(hosts, func(a, b host) int { return strings.Compare(a.Relay, b.Relay) })
 	for i := len(hosts) - 1; i > 0; i-- {

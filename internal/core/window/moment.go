@@ -86,11 +86,10 @@ func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
 
 // each visits the stretches that hold the instant.
 func (m *Moment) each(list *stretches, r *roster.Roster, visit func(*stretch)) {
-	list.near(clock.Instant(m.At), func(all []stretch) {
-		for i := range all {
-			if s := &all[i]; s.span().Contains(m.At) && s.counts(m.reads()) && int(s.slot) < r.Len() {
-				visit(s)
-			}
+	list.near(clock.Instant(m.At), func(s *stretch) bool {
+		if s.counts(m.reads()) && int(s.slot) < r.Len() {
+			visit(s)
 		}
+		return true
 	})
 }

@@ -38,7 +38,7 @@ func (c *canvass) drain() *poll {
 	p := &poll{onsets: c.onsets, sum: c.sum, sources: c.sources, lonely: c.lonely}
 	c.onsets, c.sum, c.sources, c.lonely = Histogram{}, verdict.WitnessSum{}, nil, nil
 	relays := slices.AppendSeq(make([]*relay, 0, len(c.relays)), maps.Values(c.relays))
-	relays = slices.DeleteFunc(relays, func(r *relay) bool { return !r.settle() })
+	relays = slices.DeleteFunc(relays, func(r *relay) bool { return !c.settle(r) })
 	slices.SortFunc(relays, func(a, b *relay) int { return strings.Compare(a.Relay, b.Relay) })
 	p.outcomes, p.turnouts, p.changes = c.drainOutcomes(relays), make([]Turnout, len(relays)), make([]*Histogram, len(relays))
 	for i, r := range relays {
@@ -50,8 +50,9 @@ func (c *canvass) drain() *poll {
 }
 
 // settle counts the untroubled sessions, and reports whether the relay has any count.
-func (r *relay) settle() (counted bool) {
-	for _, v := range r.views {
+func (c *canvass) settle(r *relay) (counted bool) {
+	for number := r.newest; number != 0; number = c.views[number].earlier {
+		v := &c.views[number]
 		for i := range v.charges {
 			if v.charges[i].spared == Clean {
 				v.votes[i][Clean] += v.untroubled
@@ -68,19 +69,22 @@ func (r *relay) settle() (counted bool) {
 
 // drainOutcomes takes the votes of the relays' views. The relays and the senders are in order, so little is left to sort.
 func (c *canvass) drainOutcomes(relays []*relay) []Outcome {
+	views := make([]*view, 0, len(relays))
+	for _, r := range relays {
+		first := len(views)
+		for number := r.newest; number != 0; number = c.views[number].earlier {
+			views = append(views, &c.views[number])
+		}
+		slices.SortFunc(views[first:], func(a, b *view) int { return strings.Compare(a.by, b.by) })
+	}
 	each := func(visit func(v *view, sender uint32, cast *votes)) {
-		for _, r := range relays {
-			for _, v := range r.views {
-				for i := range v.votes {
-					if v.votes[i] != (votes{}) {
-						visit(v, v.charges[i].sender, &v.votes[i])
-					}
+		for _, v := range views {
+			for i := range v.votes {
+				if v.votes[i] != (votes{}) {
+					visit(v, v.charges[i].sender, &v.votes[i])
 				}
 			}
 		}
-	}
-	for _, r := range relays {
-		slices.SortFunc(r.views, func(a, b *view) int { return strings.Compare(a.by, b.by) })
 	}
 	starts := make([]int, len(c.senders)+1)
 	each(func(_ *view, sender uint32, _ *votes) { starts[sender+1]++ })
@@ -154,6 +158,6 @@ func (p *poll) sourcesBeside(slots []uint32) []sending {
 }
 
 func (p *poll) bytes() int {
-	const fixed, outcome, relay, source = 1024, 112, 320, 24
+	const fixed, outcome, relay, source = 1024, 112, 448, 24
 	return fixed + outcome*cap(p.outcomes) + relay*len(p.turnouts) + source*cap(p.sources) + 4*cap(p.lonely) + len(p.standings)
 }

@@ -68,7 +68,12 @@ func (r *Ruler) Ticks(span clock.Span) Ticks {
 	if from >= to {
 		return 0
 	}
-	return Ticks(2)<<((to-1)>>(r.Shift&63)&63) - Ticks(1)<<(from>>(r.Shift&63)&63)
+	return ticksOf(from, to, r.Shift)
+}
+
+// ticksOf returns the ticks of a part of a ruler that is not empty, in ms from its start.
+func ticksOf(from, to int64, shift uint8) Ticks {
+	return Ticks(2)<<((to-1)>>(shift%64)&63) - Ticks(1)<<(from>>(shift%64)&63)
 }
 
 // Time is when a tick starts.

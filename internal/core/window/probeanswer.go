@@ -13,17 +13,17 @@ var errProbeAnswer = errors.New("a probe's answer is malformed")
 // would walk them by reflection.
 func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, 256+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses)))
-	b = appendCounts(b, len(a.Outcomes))
+	b = appendNumbers(b, len(a.Outcomes))
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		b = appendBytes(appendBytes(appendBytes(b, o.From), o.Relay), o.By)
-		b = appendCounts(appendCounts(b, o.Fates[:]...), o.Starved, o.Silent)
+		b = appendNumbers(appendNumbers(b, o.Fates[:]...), o.Starved, o.Silent)
 	}
-	b = appendCounts(b, len(a.Turnouts))
+	b = appendNumbers(b, len(a.Turnouts))
 	for _, t := range a.Turnouts {
-		b = appendCounts(appendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
+		b = appendNumbers(appendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
 	}
-	b = appendCounts(b, len(a.Sources))
+	b = appendNumbers(b, len(a.Sources))
 	for _, s := range a.Sources {
 		b = appendBytes(appendBytes(b, s.Participant), s.Relay)
 	}
@@ -33,18 +33,18 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 		}
 	}
 	for _, list := range [...][]verdict.Witness{a.Witnesses, a.Named} {
-		b = appendCounts(b, len(list))
+		b = appendNumbers(b, len(list))
 		for _, w := range list {
 			if b = append(appendBytes(appendBytes(b, w.Session), w.Participant), 0); w.Affected {
 				b[len(b)-1] = 1
 			}
 		}
 	}
-	return appendCounts(binary.AppendUvarint(binary.AppendUvarint(b, a.Sum[0]), a.Sum[1]), a.Limit), nil
+	return appendNumbers(binary.AppendUvarint(binary.AppendUvarint(b, a.Sum[0]), a.Sum[1]), a.Limit), nil
 }
 
-func appendCounts(b []byte, counts ...int) []byte {
-	for _, n := range counts {
+func appendNumbers(b []byte, numbers ...int) []byte {
+	for _, n := range numbers {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	return b

@@ -12,7 +12,7 @@ import (
 // translation is a set's numbers in a canvass's terms.
 type translation struct {
 	*Set
-	views  []*view  // by shape, once needed
+	views  []uint32 // by shape: its number in canvass.views, or 0 until it is needed
 	tracks []*track // by stream
 }
 
@@ -40,7 +40,8 @@ func senderBit(sender uint32) uint64 { return 1 << (sender % 64) }
 
 type relay struct {
 	Turnout
-	views []*view
+	// newest is the number of its latest view.
+	newest uint32
 	// changes is, for each tick, how many more sessions were hit than in the one before. It is nil while none was.
 	changes *Histogram
 }
@@ -59,6 +60,8 @@ type view struct {
 	*diet
 	relay *relay
 	by    string
+	// earlier is the number of the relay's view before this one.
+	earlier uint32
 	// untroubled counts the sessions that had this shape throughout, and no sign. Most do.
 	untroubled int32
 	votes      []votes // by charge
@@ -74,16 +77,19 @@ const (
 
 // translate numbers the sets' tracks, and their senders in order of id.
 func (c *canvass) translate(sets []*Set) []translation {
+	relays := 0
 	for _, s := range sets {
+		relays = max(relays, len(s.relays))
 		for _, stream := range s.streams {
 			c.senders = append(c.senders, stream.From)
 		}
 	}
+	c.relays, c.views = make(map[string]*relay, relays), make([]view, 1, relays+8)
 	slices.Sort(c.senders)
 	c.senders = slices.Compact(c.senders)
 	all, tracks := make([]translation, len(sets)), map[Stream]*track{}
 	for i, s := range sets {
-		all[i] = translation{Set: s, views: make([]*view, len(s.shapes)), tracks: make([]*track, len(s.streams))}
+		all[i] = translation{Set: s, views: make([]uint32, len(s.shapes)), tracks: make([]*track, len(s.streams))}
 		for id, stream := range s.streams {
 			t := tracks[stream]
 			if t == nil {
@@ -120,30 +126,46 @@ func (p *Probe) match(t *track, stream Stream) {
 }
 
 // viewOf gives one view to the same shape in all sets, so that a session that spans them has only one.
-func (c *canvass) viewOf(s *translation, id uint32) *view {
+func (c *canvass) viewOf(s *translation, id uint32) uint32 {
 	sh := &s.shapes[id]
 	name := s.relays[sh.relay]
 	at := c.relays[name]
 	if at == nil {
-		at = &relay{Turnout: Turnout{Relay: name}}
-		c.relays[name] = at
+		at = &c.spareRelays.take(1)[0]
+		at.Relay, c.relays[name] = name, at
 	}
 	d := c.dietOf(s, sh)
 	// A relay has few diets. One that has very many gets some twice, which costs time and no truth.
 	const searched = 16
-	recent := at.views[max(0, len(at.views)-searched):]
-	if i := slices.IndexFunc(recent, func(v *view) bool { return v.diet == d }); i >= 0 {
-		s.views[id] = recent[i]
-	} else {
-		s.views[id] = newView(d, at, "")
+	for number, depth := at.newest, 0; number != 0 && depth < searched; number, depth = c.views[number].earlier, depth+1 {
+		if c.views[number].diet == d {
+			s.views[id] = number
+			return number
+		}
 	}
+	s.views[id] = c.newView(d, at, "")
 	return s.views[id]
 }
 
-func newView(d *diet, at *relay, by string) *view {
-	v := &view{diet: d, relay: at, by: by, votes: make([]votes, len(d.charges))}
-	at.views = append(at.views, v)
-	return v
+func (c *canvass) newView(d *diet, at *relay, by string) uint32 {
+	c.views = append(c.views, view{diet: d, relay: at, by: by, earlier: at.newest, votes: c.spareVotes.take(len(d.charges))})
+	at.newest = uint32(len(c.views) - 1)
+	return at.newest
+}
+
+// stock hands out zero values from a few allocations, as a keynote's probe needs some for each of hundreds of relays.
+type stock[T any] struct {
+	rest  []T
+	taken int
+}
+
+func (s *stock[T]) take(n int) []T {
+	if s.taken += n; len(s.rest) < n {
+		s.rest = make([]T, max(n, s.taken/2))
+	}
+	taken := s.rest[:n:n]
+	s.rest = s.rest[n:]
+	return taken
 }
 
 func (c *canvass) dietOf(s *translation, sh *shape) *diet {
@@ -166,7 +188,7 @@ func (c *canvass) dietOf(s *translation, sh *shape) *diet {
 	if known := c.diets[string(key)]; known != nil {
 		d = known
 	} else {
-		d.charges = c.chargesOf([]sighting{{view: &view{diet: d}, ticks: c.whole}}, c.whole)
+		d.charges = c.chargesOf(d.watched(nil, c.whole), c.whole)
 		d.compared = slices.ContainsFunc(d.charges, func(ch charge) bool { return ch.lost && ch.spared != unseen })
 		c.diets[string(key)] = d
 	}

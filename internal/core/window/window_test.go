@@ -366,3 +366,34 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// A record holds the low bits of a stretch, so this room has high slots, thousands of streams and shapes, and long stretches.
+func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
+	dice := rand.New(rand.NewPCG(6, 0))
+	var lane testLane
+	for idle := range 1<<16 - 5 {
+		lane.roster.Add(report.Session{ID: fmt.Sprint("idle", idle)})
+	}
+	for i := range 1100 {
+		e := entry{session: "many", at: clock.Placement{End: epoch + int64(i)*50}}
+		e.report.Received = []report.Received{received(Stream{"host", fmt.Sprint(i), report.Audio}, 300)}
+		lane.add(t, 0, &e)
+	}
+	for second := range 1200 {
+		e := entry{session: "long", at: clock.Placement{End: epoch + int64(second-1160)*1000}}
+		e.report.Received = []report.Received{received(hostMic, 1000)}
+		lane.add(t, 0, &e)
+	}
+	for range 3 {
+		for _, e := range randomEntries(dice) {
+			lane.add(t, 0, &e)
+		}
+	}
+	stored := []*Set{sealed(t, lane.sets[0])}
+	for range 20 {
+		q := randomQuery(dice)
+		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets), Ask(q, &lane.roster, stored), equalAnswers) {
+			t.Fatalf("the answers to %+v differ", q)
+		}
+	}
+}

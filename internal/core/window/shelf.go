@@ -1,0 +1,121 @@
+package window
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"example.com/freezeframe/internal/core/clock"
+)
+
+// A record is a stretch in 8 bytes. These are where its fields begin, and where the last ends.
+// Each holds the low bits of its value, and the high ones are its shelf's.
+const (
+	lengthAt    = 13 // after from
+	traitsAt    = 32
+	idAt        = traitsAt + traitBits
+	slotAt      = 48
+	recordBytes = 8
+)
+
+type record uint64
+
+func (r record) from() int64    { return int64(r & (1<<lengthAt - 1)) }
+func (r record) length() int64  { return int64(uint32(r) >> lengthAt) }
+func (r record) traits() traits { return traits(r>>traitsAt) & (1<<traitBits - 1) }
+func (r record) id() uint32     { return uint32(r>>idAt) & (1<<(slotAt-idAt) - 1) }
+func (r record) slot() uint32   { return uint32(r >> slotAt) }
+
+// split returns a stretch's record, and what is left of it for its shelf.
+func (s *stretch) split() (record, stretch) {
+	r := record(s.from)&(1<<lengthAt-1) | record(uint32(s.length)<<lengthAt) | record(s.traits)<<traitsAt |
+		record(s.id&(1<<(slotAt-idAt)-1))<<idAt | record(s.slot)<<slotAt
+	return r, stretch{from: s.from - r.from(), length: s.length - int32(r.length()), endsBefore: s.endsBefore, slot: s.slot - r.slot(), id: s.id - r.id()}
+}
+
+// shelf is the stored stretches that begin in the same 8 s, in order of slot. A set holds late reports from minutes
+// back, and a question about one episode should read only those near it. It is read where it lies, with no decoding.
+type shelf struct {
+	// base is what is added to each record. Mostly it has only a from.
+	base stretch
+	// to is where the last stretch ends.
+	to      int64
+	records []byte
+}
+
+func (s *shelf) overlaps(span clock.Span) bool { return s.base.from < span.To && span.From < s.to }
+
+func recordAt(records []byte) record { return record(binary.LittleEndian.Uint64(records)) }
+
+// stretchOf trusts the checksum for meaning. For safety, the caller must check the id and the slot.
+func (s *shelf) stretchOf(r record) stretch {
+	b := &s.base
+	return stretch{
+		from: b.from + r.from(), length: b.length + int32(r.length()), endsBefore: b.endsBefore,
+		traits: r.traits(), slot: b.slot + r.slot(), id: b.id + r.id(),
+	}
+}
+
+// seek drops those of some of the shelf's records that come before a slot.
+func (s *shelf) seek(records []byte, slot uint32) []byte {
+	reached := func(i int) bool { return s.base.slot+recordAt(records[i*recordBytes:]).slot() >= slot }
+	if len(records) == 0 || reached(0) {
+		return records
+	}
+	return records[recordBytes*sort.Search(len(records)/recordBytes, reached):]
+}
+
+// shelved returns the shelves of a list that is being built.
+func (l *stretches) shelved() (shelves []shelf) {
+	byBase := map[stretch]*shelf{}
+	var latest *shelf
+	for _, at := range l.newest {
+		for ; at != 0; at = l.previous[at-1] {
+			one := &l.all[at-1]
+			r, base := one.split()
+			if latest == nil || latest.base != base {
+				if latest = byBase[base]; latest == nil {
+					latest = &shelf{base: base, to: base.from}
+					byBase[base] = latest
+				}
+			}
+			latest.to, latest.records = max(latest.to, one.to()), binary.LittleEndian.AppendUint64(latest.records, uint64(r))
+		}
+	}
+	for _, base := range slices.SortedFunc(maps.Keys(byBase), func(a, b stretch) int {
+		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id), cmp.Compare(a.length, b.length), cmp.Compare(a.endsBefore, b.endsBefore))
+	}) {
+		shelves = append(shelves, *byBase[base])
+	}
+	return shelves
+}
+
+func (l *stretches) append(dst []byte) []byte {
+	shelves := l.shelves
+	if len(l.all) > 0 {
+		shelves = l.shelved()
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(shelves)))
+	var before int64
+	for i := range shelves {
+		s, b := &shelves[i], &shelves[i].base
+		dst = appendSpan(dst, clock.Span{From: b.from - before, To: s.to - before})
+		dst, before = appendBytes(appendNumbers(dst, int(b.length), int(b.endsBefore), int(b.slot), int(b.id)), s.records), b.from
+	}
+	return dst
+}
+
+func (l *stretches) read(r *reader, ids int) {
+	l.ids, l.shelves = uint32(ids), make([]shelf, r.count())
+	var before int64
+	for i := range l.shelves {
+		s, span := &l.shelves[i], r.span()
+		s.base = stretch{from: before + span.From, length: int32(r.below(math.MaxInt32)), endsBefore: int16(r.below(Blur + 1)), slot: r.below(math.MaxInt32), id: r.below(ids)}
+		if s.to, s.records, before = before+span.To, r.bytes(), s.base.from; len(s.records)%recordBytes != 0 {
+			r.fail()
+		}
+	}
+}
