@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/core/lane"
@@ -39,6 +40,7 @@ type held struct {
 	// sealing is on its way to history. Blocks up to the log index sealed are what lies behind it.
 	sealing *lane.Stretch
 	sealed  uint64
+	listed  atomic.Pointer[listing]
 
 	idle int // checkpoints since its last use; guarded by Shard.mu
 
@@ -91,7 +93,7 @@ func (s *Shard) load(id uint64) (*held, error) {
 		return nil, err
 	}
 	var state lane.State
-	departed, departedErr := s.getPages(departedPrefix, id)
+	departed, departedErr := s.getPages(departedPrefix, id, 0)
 	sessions, rosterErr := s.loadRoster(h)
 	foundState, stateErr := s.table.get(laneKey(statePrefix, id), &state)
 	err := errors.Join(departedErr, rosterErr, stateErr)

@@ -40,7 +40,7 @@ func (r *sealedRoster) put(commit *history.Commit, id uint64) {
 	list := pagedList{r.records, r.before.bytes}
 	if r.before.outdated {
 		// The pages that it no longer needs could hold the name.
-		for page := 0; page*pageBytes < r.before.bytes; page++ {
+		for page := 0; page*pageBytes(rosterPrefix) < r.before.bytes; page++ {
 			commit.Delete(pageKey(rosterPrefix, id, page))
 		}
 		list.kept = 0
@@ -50,19 +50,21 @@ func (r *sealedRoster) put(commit *history.Commit, id uint64) {
 
 // loadRoster returns nil if the lane has none.
 func (s *Shard) loadRoster(h *held) (*roster.Roster, error) {
-	// The members come last. If they are still there, the sweep has not taken the pages.
-	records, err := s.getPages(rosterPrefix, h.id)
+	var m members
+	key := laneKey(membersPrefix, h.id)
+	if found, err := s.table.get(key, &m); !found {
+		return nil, err
+	}
+	records, err := s.getPages(rosterPrefix, h.id, m.RecordBytes)
 	if err != nil {
 		return nil, err
 	}
-	var m members
-	if found, err := s.table.get(laneKey(membersPrefix, h.id), &m); !found {
-		return nil, err
+	if r, err := roster.Restore(records, m.Leavings); err == nil && len(records) == m.RecordBytes {
+		h.roster.bytes = len(records)
+		return r, nil
 	}
-	r, err := roster.Restore(records, m.Leavings)
-	if err != nil || len(records) != m.RecordBytes {
-		return nil, fmt.Errorf("%w: the roster of lane %d", history.ErrDamaged, h.id)
+	if found, err := s.table.get(key, &m); !found {
+		return nil, err // the sweep has just removed the lane
 	}
-	h.roster.bytes = len(records)
-	return r, nil
+	return nil, fmt.Errorf("%w: the roster of lane %d", history.ErrDamaged, h.id)
 }

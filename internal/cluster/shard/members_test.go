@@ -27,8 +27,8 @@ func TestARosterOutlivesGrowingAndShrinking(t *testing.T) {
 		}
 	}
 	join := func(participant, name string) {
-		assign := command.Assign{Room: lane.Room, Now: start, LaneSize: 1000}
-		for range 40 {
+		assign := command.Assign{Room: lane.Room, Now: start, LaneSize: 2000}
+		for range 400 {
 			sessions++
 			assign.Sessions = append(assign.Sessions, report.Session{ID: fmt.Sprint(sessions), Participant: participant, Name: name})
 		}
@@ -50,7 +50,7 @@ func TestARosterOutlivesGrowingAndShrinking(t *testing.T) {
 	for _, m := range must(s.Ask(lane, &survey.Question{People: []string{"stays", "goes"}})).People {
 		names[m.Participant+" "+m.Name]++
 	}
-	if must(0, s.Close()); names["stays Anna"] != 80 || names["goes "] != 80 {
-		t.Errorf("the roster has %v, want 80 sessions of Anna and 80 with no name", names)
+	if must(0, s.Close()); names["stays Anna"] != 800 || names["goes "] != 800 {
+		t.Errorf("the roster has %v, want 800 sessions of Anna and 800 with no name", names)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Shard) loadOverflow(home *held) error {
 	if len(home.overflow.hashes) == want {
 		return nil
 	}
-	hashes, err := s.getPages(overflowPrefix, home.id)
+	hashes, err := s.getPages(overflowPrefix, home.id, want)
 	if err != nil {
 		return err
 	} else if len(hashes) != want {

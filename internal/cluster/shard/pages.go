@@ -2,13 +2,18 @@ package shard
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"example.com/freezeframe/internal/storage/history"
 )
 
 // pageBytes is the size of the values in which a list that only grows is stored. A checkpoint rewrites the last one, and no other.
-const pageBytes = 1024
+// A roster's are larger, as the first ticket on an old keynote waits for all of them.
+func pageBytes(prefix string) int {
+	if prefix == rosterPrefix {
+		return 32 << 10
+	}
+	return 1024
+}
 
 func pageKey(prefix string, id uint64, page int) []byte {
 	return binary.BigEndian.AppendUint32([]byte(laneKey(prefix, id)), uint32(page))
@@ -25,17 +30,16 @@ func (l pagedList) put(commit *history.Commit, prefix string, id uint64) {
 	if l.kept == len(l.bytes) {
 		return
 	}
-	for page := l.kept / pageBytes; page*pageBytes < len(l.bytes); page++ {
-		commit.Put(pageKey(prefix, id, page), l.bytes[page*pageBytes:min(len(l.bytes), (page+1)*pageBytes)])
+	size := pageBytes(prefix)
+	for page := l.kept / size; page*size < len(l.bytes); page++ {
+		commit.Put(pageKey(prefix, id, page), l.bytes[page*size:min(len(l.bytes), (page+1)*size)])
 	}
 }
 
-func (s *Shard) getPages(prefix string, id uint64) (list []byte, err error) {
+// getPages returns a list, which is expected to have so many bytes.
+func (s *Shard) getPages(prefix string, id uint64, expected int) (list []byte, err error) {
+	list = make([]byte, 0, max(0, expected))
 	err = s.store.Scan([]byte(laneKey(prefix, id)), func(_, page []byte) error {
-		if len(page) > cap(list)-len(list) {
-			// Doubling copies a keynote's roster twice, and append's own growth five times.
-			list = slices.Grow(list, max(len(page), len(list)))
-		}
 		list = append(list, page...)
 		return nil
 	})

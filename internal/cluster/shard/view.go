@@ -77,8 +77,6 @@ type view struct {
 	held  *held
 	tide  watermark.Tide
 
-	listed   []history.Block // those that overlap listedAt
-	listedAt clock.Span
 	// What has been read for this question. Loads run together, so each fills a place of its own.
 	windows map[uint64]**window.Set // by the block's index
 	counts  map[countsKey]**window.Counts
@@ -92,7 +90,7 @@ func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
 	if v.held.head.Erasing {
 		return nil, unknownRoom(v.held.head.Name.Room)
 	}
-	v.tide, v.listedAt = v.shard.Tide(), clock.Span{}
+	v.tide = v.shard.Tide()
 	return survey.Ask(q, v)
 }
 
@@ -109,32 +107,11 @@ func (v *view) Now() int64 {
 	return watermark.Tide{Now: max(v.tide.Now, v.shard.opt.Now().UnixMilli())}.Horizon()
 }
 
-// blocks lists the lane's history that overlaps a span, under the lane's lock.
-func (h *held) blocks(store *history.Store, ends clock.Span) ([]history.Block, error) {
-	blocks, err := store.Blocks(h.id, ends)
-	return slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > h.sealed }), err
-}
-
 // stretches lists what is not in history yet and overlaps a span, under the lane's lock.
 func (h *held) stretches(ends clock.Span) []*lane.Stretch {
 	return slices.DeleteFunc([]*lane.Stretch{h.sealing, h.lane.Open()}, func(s *lane.Stretch) bool {
 		return s == nil || !s.Ends().Overlaps(ends)
 	})
-}
-
-func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) (err error) {
-	if cover := v.listedAt.Cover(ends); cover != v.listedAt {
-		if v.listed, err = v.held.blocks(v.shard.store, cover); err != nil {
-			return err
-		}
-		v.listedAt = cover
-	}
-	for _, b := range v.listed {
-		if b.Ends.Overlaps(ends) {
-			visit(b)
-		}
-	}
-	return nil
 }
 
 func (v *view) Windows(ends clock.Span) (sets []*window.Set, err error) {

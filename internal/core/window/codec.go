@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/varint"
 )
 
 // formatVersion changes with the bytes, and with what package symptom reads from a report.
@@ -85,22 +86,10 @@ func (r *reader) more() bool { return r.at < len(r.data) }
 
 func (r *reader) fail() { r.at, r.failed = len(r.data), true }
 
-// uvarintAt returns the varint at an index and the index after it, which is beyond the end of b if there is none.
-func uvarintAt(b []byte, at int) (v uint64, next int) {
-	for shift := uint(0); uint(at) < uint(len(b)); shift += 7 {
-		c := b[at]
-		at++
-		if v |= uint64(c&0x7f) << (shift & 63); c < 0x80 {
-			return v, at
-		}
-	}
-	return 0, len(b) + 1
-}
-
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
 func (r *reader) uvarint() (v uint64) {
-	if v, r.at = uvarintAt(r.data, r.at); r.at > len(r.data) {
+	if v, r.at = varint.At(r.data, r.at); r.at > len(r.data) {
 		r.fail()
 	}
 	return v
