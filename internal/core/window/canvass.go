@@ -95,7 +95,7 @@ func (c *canvass) slotsWithNews(sets []*Set, memo *Memo) []uint32 {
 		return len(slots) <= most
 	}
 	for _, s := range sets {
-		if s.memo != memo && !(s.watching.near(c.Ruler.Span, note) && s.marks.near(c.Ruler.Span, note)) {
+		if s.memo != memo && (!s.watching.near(c.Ruler.Span, note) || !s.marks.near(c.Ruler.Span, note)) {
 			return nil
 		}
 	}
