@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/consensus"
 	"example.com/freezeframe/internal/cluster/replica"
 	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/core/watermark"
@@ -32,7 +33,8 @@ func tick(ctx context.Context, host *replica.Host, serving func(shard uint32) bo
 				Now: now, Serving: serving(shard),
 				Lateness: config.Lateness.Milliseconds(), Retention: config.Retention.Milliseconds(),
 			})
-			host.Submit(shard, entry, func([]byte, error) { inFlight.Delete(shard) }) // a lost tick is made up for by the next
+			// A lost tick is made up for by the next.
+			host.Submit(shard, entry, consensus.Shared, func([]byte, error) { inFlight.Delete(shard) })
 		}
 	}
 }

@@ -16,11 +16,9 @@ type applying struct {
 	index   uint64
 	durable uint64
 	// needs is the index that the machine must be brought to with a snapshot, and damage why it must be replaced.
-	needs  uint64
-	damage error
-	// sending counts the snapshots being sent, and pinnedUntil is a tick some time after the last.
-	sending, pinnedUntil int
-
+	needs    uint64
+	damage   error
+	pin      pin
 	erasures erasures
 
 	proposals map[uint64]proposal

@@ -37,6 +37,29 @@ func (e *erasures) drop(base uint64) (dropped bool) {
 	return dropped
 }
 
+// pin keeps the log for a copy that is fetching the machine, and then until it has caught up.
+type pin struct {
+	sending int
+	// sent is the bytes of snapshots since the pin began.
+	sent int64
+	// until is a tick some time after the copy was last seen to get on, and keep how far it had got.
+	until int
+	keep  uint64
+}
+
+// allowance returns how much of the log may be kept in place of usual, given what the slowest follower has and lacks.
+func (p *pin) allowance(now int, usual int64, keep uint64, lacks int64) (bytes int64, holds bool) {
+	if p.sending == 0 && now >= p.until {
+		*p = pin{}
+		return 0, false
+	}
+	if keep > p.keep && lacks > usual {
+		p.until = now + pinTicks
+	}
+	p.keep = keep
+	return usual*pinFactor + p.sent/pinShare, true
+}
+
 // cut drops the entries that the machine has on disk, except a bounded amount that a follower still lacks.
 func (g *Group) cut() {
 	durable, erased := g.apply.machine.Durable(), g.apply.machine.Erased()
@@ -47,9 +70,9 @@ func (g *Group) cut() {
 	a.erasures.note(erased, g.ticks)
 	g.log.Release(a.index)
 	to, retain := min(durable, a.index, g.state.Commit), config.RetainBytes
-	switch {
-	case a.sending > 0 || g.ticks < a.pinnedUntil:
-		retain *= pinFactor // erasures wait too, or a large shard could never be fetched
+	switch pinned, holds := a.pin.allowance(g.ticks, retain, g.follow.keep, g.log.BytesAfter(g.follow.keep)); {
+	case holds:
+		retain = pinned // erasures wait too, or a large shard could never be fetched
 	case a.erasures.olderThan(g.ticks - int(config.RetainErased/tick)):
 		retain = 0
 	}

@@ -130,6 +130,9 @@ func (g *Group) fromLeader(m *message) {
 	g.step(m.raft())
 	g.pump()
 	g.share(m.from, theirs)
+	if m.kind == pb.MsgApp && Fsync(m.hint) == Own {
+		g.node.wal.Rush()
+	}
 	if changed {
 		g.askReadAgain()
 	}

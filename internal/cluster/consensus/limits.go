@@ -26,7 +26,7 @@ const (
 	leaderlessTicks = 40
 	// retryTicks is the pause before a snapshot notice, a change of members or a handover is tried again.
 	retryTicks = 5
-	// pinTicks is how long the log is kept, after a snapshot has been sent, for its receiver to open it.
+	// pinTicks is how long the log is kept, after a snapshot has been sent, for its receiver to open it or take more entries.
 	pinTicks = 600
 )
 
@@ -49,6 +49,8 @@ const (
 	// at peak. It needs a snapshot after that. While one is sent, pinFactor times as much is kept.
 	defaultRetainBytes = 512 << 20
 	pinFactor          = 8
+	// The pin also grows by one pinShare of the snapshot. So any shard can be fetched over a link that is that many times as fast as its log.
+	pinShare = 8
 )
 
 const (

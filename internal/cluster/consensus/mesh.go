@@ -38,7 +38,7 @@ func (box *outbox) extend(m *message) bool {
 		}
 		follows := last.term == m.term && last.to == m.to && last.index+uint64(len(last.entries)) == m.index
 		if follows {
-			last.entries, last.commit = append(slices.Clip(last.entries), m.entries...), m.commit
+			last.entries, last.commit, last.hint = append(slices.Clip(last.entries), m.entries...), m.commit, max(last.hint, m.hint)
 		}
 		return follows
 	}
@@ -59,6 +59,8 @@ const (
 	// New entries leave when the node starts to write them itself. That costs
 	// no timer, and a node then sends as often as it syncs, however many entries it takes.
 	withSync
+	// rushed entries leave promptly, and ask their receiver to write them at once.
+	rushed
 )
 
 type mesh struct {
@@ -71,6 +73,12 @@ func (n *Node) post(m message, when haste) {
 	key := outboxKey{m.to.Node(), peer.Small}
 	if m.kind == pb.MsgApp { // also the empty ones, which must not overtake those that they follow
 		key.class = peer.Bulk
+		if when == rushed {
+			m.hint = uint64(Own)
+		}
+	}
+	if when == rushed {
+		when = prompt
 	}
 	n.mesh.mu.Lock()
 	box := n.mesh.outboxes[key]

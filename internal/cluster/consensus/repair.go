@@ -19,6 +19,8 @@ const (
 	// The pause between repairs doubles between these, so that a fault that comes back does not keep peers sending.
 	firstRepairPause = 100 * time.Millisecond
 	lastRepairPause  = 5 * time.Second
+	// countEvery bytes of a snapshot are added to its pin at a time.
+	countEvery = 16 << 20
 )
 
 var errBehind = errors.New("the machine is behind the start of the log")
@@ -195,9 +197,9 @@ func (n *Node) serveSnapshot(_ context.Context, body []byte, w io.Writer) error 
 	}
 	g.mu.Lock()
 	machine := g.apply.machine
-	g.apply.sending++
+	g.apply.pin.sending++
 	g.mu.Unlock()
-	defer g.do(func() { g.apply.sending, g.apply.pinnedUntil = g.apply.sending-1, g.ticks+pinTicks })
+	defer g.do(func() { g.apply.pin.sending, g.apply.pin.until = g.apply.pin.sending-1, g.ticks+pinTicks })
 	if machine == nil {
 		return g.unavailable("is being rebuilt")
 	}
@@ -209,6 +211,11 @@ func (n *Node) serveSnapshot(_ context.Context, body []byte, w io.Writer) error 
 	if index < request.Reaching {
 		return g.unavailable("has no checkpoint that is recent enough")
 	}
-	_, err = io.Copy(w, stream)
-	return err
+	for {
+		sent, err := io.Copy(w, io.LimitReader(stream, countEvery))
+		if err != nil || sent < countEvery {
+			return err
+		}
+		g.do(func() { g.apply.pin.sent += sent })
+	}
 }

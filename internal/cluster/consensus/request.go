@@ -45,10 +45,19 @@ func (g *Group) wait(ctx context.Context, done <-chan struct{}, why string) erro
 	}
 }
 
+// Fsync says how soon the copies write a command.
+type Fsync uint64
+
+// A command waits for the log's next fsync, or has one of its own.
+const (
+	Shared Fsync = iota
+	Own
+)
+
 // Submit calls answer with the command's result, once a majority has it on disk and this replica has applied it.
 // It does not wait, and does not keep command. answer must not block, nor call the group.
 // After refusal.Unavailable, the command may or may not be applied.
-func (g *Group) Submit(command []byte, answer func(result []byte, err error)) {
+func (g *Group) Submit(command []byte, fsync Fsync, answer func(result []byte, err error)) {
 	err := g.request(func() error {
 		if err := g.admit(len(command)); err != nil {
 			return err
@@ -56,7 +65,10 @@ func (g *Group) Submit(command []byte, answer func(result []byte, err error)) {
 		if g.raft.Propose(command) != nil {
 			return g.unavailable("is handing over its leadership")
 		}
-		g.haste = withSync
+		if g.haste = withSync; fsync == Own {
+			g.haste = rushed
+			defer g.node.wal.Rush()
+		}
 		g.pump()
 		g.haste = prompt
 		last := g.last()
@@ -73,7 +85,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
 	var result []byte
 	var failed error
 	done := make(chan struct{})
-	g.Submit(command, func(r []byte, err error) {
+	g.Submit(command, Shared, func(r []byte, err error) {
 		result, failed = r, err
 		close(done)
 	})

@@ -222,9 +222,12 @@ func (c *cluster) roles() (nodes []*node) {
 func (c *cluster) try(ctx context.Context, shard uint32) error {
 	c.mu.Lock()
 	c.serial++
-	item := fmt.Sprint("item-", c.serial)
+	item, propose := fmt.Sprint("item-", c.serial), c.route.Propose
+	if c.serial%3 == 0 {
+		propose = c.route.ProposeNow
+	}
 	c.mu.Unlock()
-	result, err := c.route.Propose(ctx, shard, []byte(item))
+	result, err := propose(ctx, shard, []byte(item))
 	if err != nil {
 		return err
 	} else if string(result) != item {

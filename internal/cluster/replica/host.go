@@ -70,7 +70,8 @@ func Start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.Server.Handle(route.MethodPoll, peer.Answer(h.health))
 	config.Server.Handle(route.MethodChange, peer.Answer(h.change))
 	config.Server.Handle(route.MethodVouch, peer.Answer(h.vouch))
-	config.Server.HandleInline(route.MethodPropose, h.serveProposal)
+	config.Server.HandleInline(route.MethodPropose, h.serveProposals(consensus.Shared))
+	config.Server.HandleInline(route.MethodProposeNow, h.serveProposals(consensus.Own))
 	ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.running.Go(func() { h.followMap(ctx) })
 	h.running.Go(func() { h.direct(ctx) })
@@ -169,19 +170,21 @@ func (h *Host) Propose(ctx context.Context, shard uint32, command []byte) ([]byt
 }
 
 // Submit is Propose for a caller who does not wait. answer is called once, and must not block.
-func (h *Host) Submit(shard uint32, command []byte, answer func(result []byte, err error)) {
+func (h *Host) Submit(shard uint32, command []byte, fsync consensus.Fsync, answer func(result []byte, err error)) {
 	if g, err := h.group(shard); err != nil {
 		answer(nil, err)
 	} else {
-		g.Submit(command, answer)
+		g.Submit(command, fsync, answer)
 	}
 }
 
-func (h *Host) serveProposal(body []byte, answer func([]byte, error)) {
-	if shard, command, err := route.SplitProposal(body); err != nil {
-		answer(nil, err)
-	} else {
-		h.Submit(shard, command, answer)
+func (h *Host) serveProposals(fsync consensus.Fsync) peer.InlineHandler {
+	return func(body []byte, answer func([]byte, error)) {
+		if shard, command, err := route.SplitProposal(body); err != nil {
+			answer(nil, err)
+		} else {
+			h.Submit(shard, command, fsync, answer)
+		}
 	}
 }
 

@@ -242,16 +242,25 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 // sent to the next and may be applied twice. The error is refusal.Overloaded at
 // once, or refusal.Unavailable when ctx ends.
 func (c *Client) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+	if len(command) >= patientBytes {
+		return c.propose(ctx, peer.Patient, MethodPropose, shard, command)
+	}
+	return c.propose(ctx, peer.Bulk, MethodPropose, shard, command)
+}
+
+// ProposeNow is Propose for a caller who can do nothing until it returns. The command
+// does not wait for others to share its packets and fsyncs, so it costs several times the CPU.
+func (c *Client) ProposeNow(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+	return c.propose(ctx, peer.Bulk, MethodProposeNow, shard, command)
+}
+
+func (c *Client) propose(ctx context.Context, class peer.Class, method string, shard uint32, command []byte) ([]byte, error) {
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	*body = append(binary.LittleEndian.AppendUint32((*body)[:0], shard), command...)
-	class := peer.Bulk
-	if len(command) >= patientBytes {
-		class = peer.Patient
-	}
 	var result []byte
 	err := c.atLeader(ctx, shard, func(ctx context.Context, addr string) (err error) {
-		result, err = c.config.Peers.CallAs(ctx, class, addr, MethodPropose, *body)
+		result, err = c.config.Peers.CallAs(ctx, class, addr, method, *body)
 		return err
 	})
 	return result, err
@@ -267,7 +276,7 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 		}
 		if len(addrs) > 0 {
 			attempt, cancel := context.WithCancel(ctx)
-			release := context.AfterFunc(reign, cancel)
+			release := context.AfterFunc(reign, func() { time.AfterFunc(c.grace(likely), cancel) })
 			slow := time.AfterFunc(slowCall, func() { c.follow(group) })
 			err := try(attempt, likely)
 			slow.Stop()
@@ -289,6 +298,20 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 		}
 	}
 	return refusal.New(refusal.Unavailable, "%s is out of reach: %v", placement.GroupName(group), last)
+}
+
+// grace is how long a call goes on after its node has lost the leadership: until that node would be a suspect.
+// A live one still answers for what it took. Sent again, a first report would count as a duplicate.
+func (c *Client) grace(addr string) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch n := c.contacts[addr]; {
+	case n == nil || n.failed:
+		return 0
+	case n.waiting:
+		return suspectAfter - time.Since(n.askedAt)
+	}
+	return suspectAfter
 }
 
 // aim returns the group's nodes, the one to propose to, and the reign of that choice.

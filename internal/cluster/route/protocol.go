@@ -9,10 +9,11 @@ import (
 
 // The methods that every node serves for routing and for operators.
 const (
-	MethodPoll    = "cluster.poll"    // Poll gives Health
-	MethodPropose = "cluster.propose" // a shard number and a command give the command's result
-	MethodChange  = "cluster.change"  // placement.Change gives placement.Map
-	MethodVouch   = "cluster.vouch"   // nothing gives the numbers of the groups that were waiting
+	MethodPoll       = "cluster.poll"        // Poll gives Health
+	MethodPropose    = "cluster.propose"     // a shard number and a command give the command's result
+	MethodProposeNow = "cluster.propose-now" // the same, with an fsync of its own
+	MethodChange     = "cluster.change"      // placement.Change gives placement.Map
+	MethodVouch      = "cluster.vouch"       // nothing gives the numbers of the groups that were waiting
 )
 
 // Poll asks a node how it is.

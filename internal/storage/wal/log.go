@@ -133,7 +133,7 @@ func (l *Log) Save(state State, entries []*pb.Entry) {
 		electing = electing || entries[len(entries)-1].GetTerm() != l.lastTerm()
 	}
 	if electing {
-		signal(l.wal.rush)
+		l.wal.Rush()
 	}
 	for _, e := range entries {
 		s := &slot{index: e.GetIndex(), term: e.GetTerm(), kind: e.GetType(), size: len(e.GetData()), cached: e}

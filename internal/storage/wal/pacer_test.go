@@ -3,6 +3,8 @@ package wal
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestOnlyABusyLogSpacesItsSyncs(t *testing.T) {
@@ -21,4 +23,25 @@ func TestOnlyABusyLogSpacesItsSyncs(t *testing.T) {
 			t.Errorf("%d bytes a second: a gap of %v", c.perSecond, gap)
 		}
 	}
+}
+
+// With an hour between fsyncs, this ends only if the pause is cut short.
+func TestElectionsAndRushedEntriesDoNotWait(t *testing.T) {
+	w := must(Open(vfs.NewMem(), "/log", Options{SyncEvery: time.Hour, tidyEvery: time.Hour}))
+	defer w.Close()
+	l := w.Create(1, State{Term: 1})
+	flush(t, w)
+	synced := func() {
+		done := make(chan struct{})
+		if l.AfterSync(func() { close(done) }) {
+			<-done
+		}
+	}
+	l.Save(State{Term: 2, Vote: 1}, nil)
+	synced()
+	put(l, 1, 2, 1)
+	synced()
+	put(l, 2, 2, 1)
+	w.Rush()
+	synced()
 }

@@ -157,6 +157,9 @@ func (w *WAL) Sync(ctx context.Context) error {
 	}
 }
 
+// Rush has what was saved written without the usual pause since the last fsync.
+func (w *WAL) Rush() { signal(w.rush) }
+
 // Backlog returns the size of the entries that wait to be written.
 func (w *WAL) Backlog() int64 { return w.backlog.Load() }
 

@@ -53,6 +53,7 @@ func (w *WAL) writeLoop(ctx context.Context) {
 		select {
 		case <-pause.C:
 		case <-w.rush:
+		case <-ctx.Done():
 		}
 	}
 }
