@@ -38,14 +38,19 @@ func TestRulesMeetTheTargets(t *testing.T) {
 }
 
 func TestEveryDecidableCapturedTicketIsRight(t *testing.T) {
-	sheet, err := gradeDir(t, "../../testdata/captures")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if total := sheet.Total(); total.Right != (Share{45, 45}) || total.Misled != (Share{0, 1}) {
-		t.Errorf("%#v", total)
-	}
-	for _, m := range sheet.Misses {
-		t.Error(&m)
+	for dir, want := range map[string]struct{ decidable, undecidable int }{
+		"../../testdata/captures":         {45, 1},
+		"../../testdata/captures/firefox": {35, 0},
+	} {
+		sheet, err := gradeDir(t, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if total := sheet.Total(); total.Right != (Share{want.decidable, want.decidable}) || total.Misled != (Share{0, want.undecidable}) {
+			t.Errorf("%s: %#v", dir, total)
+		}
+		for _, m := range sheet.Misses {
+			t.Error(&m)
+		}
 	}
 }

@@ -99,8 +99,14 @@ export class Sampler {
       .all("candidate-pair")
       .filter((pair) => pair.selected === true || transports.some((t) => t.selectedCandidatePairId === pair.id));
     const bytes = (stats: Stat[]) => sum(stats.map((stat) => counters.change(stat, "bytesSent")));
+    const trips = pairs.map((pair) => numberOf(pair, "currentRoundTripTime"));
+    // Firefox's own figure stays put behind a queue. The relay's reports on what was sent show it.
+    if (pairs.some((pair) => pair.selected === true)) {
+      const fresh = counters.all("remote-inbound-rtp").filter((r) => counters.change(r, "roundTripTimeMeasurements"));
+      trips.push(...fresh.map((remote) => numberOf(remote, "roundTripTime")));
+    }
     return {
-      rtt_ms: whole(max(pairs.map((pair) => numberOf(pair, "currentRoundTripTime"))), 1000),
+      rtt_ms: whole(max(trips), 1000),
       uplink_kbps: whole(bytes(transports) ?? bytes(pairs), 8 / dur),
     };
   }

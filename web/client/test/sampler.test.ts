@@ -151,6 +151,14 @@ test("a browser with no mid and no transport", () => {
   assert.deepEqual(media, expected);
 });
 
+test("Firefox's round trip also comes from the relay's fresh reports", () => {
+  const { next } = camera();
+  const pair = { id: "pair", type: "candidate-pair", selected: true, currentRoundTripTime: 0.03 };
+  const feedback = { id: "rr", type: "remote-inbound-rtp", roundTripTime: 0.63, roundTripTimeMeasurements: 7 };
+  assert.equal(next(pair, feedback).rtt_ms, 630);
+  assert.equal(next(pair, feedback).rtt_ms, 30);
+});
+
 test("every way to switch a camera off is a mute", () => {
   const on = outbound("a", { active: true });
   const ways: Record<string, (only: ReturnType<typeof transceiver>) => unknown> = {
