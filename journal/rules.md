@@ -37,7 +37,7 @@ Twenty seeds flattered the first version. After the fourth row, each check used 
 - **The lump of `lost` comes just after the episode.** It comes after the outage, and a viewer who left or slept never saw that
   end. The lump is now matched by size: it counts if that many packets reach back to the episode.
 - **A relay's fault hits 85% of its viewers, or it is an office.** True of the captures. A relay that failed 33 of 39 was called
-  an office. Ten people who are two thirds of a relay are now the relay. The reports cannot settle this line; it is a prior.
+  an office. Seven people who are two thirds of a relay are now the relay. The reports cannot settle this line; it is a prior.
 - **A sender who keeps their bitrate is not in a blackout.** Chromium backs off within 2 s, but a sender that never does got its viewer
   blamed. It no longer clears a sender whose outage has not ended.
 - **A round trip that rises is a queue.** A real Chromium that is starved of CPU reports 730 ms, because it answers late,

@@ -72,6 +72,8 @@ The chosen rule is not free either. On the held-out seeds `late-witnesses` went 
 
 ## What I left
 
+[Wrong answers under defaults](wrong-answers.md) takes these up, and mends ends that do not line up, part of a relay, and some of the missing counters.
+
 - **The only sender's whole relay fails.** A fifth of undecidable tickets name a wrong culprit, mostly for this. Stale round
   trips would tell, but only those of that relay's own viewers, which most tickets do not read. And in the captures a round trip repeats for
   seconds anyway. `inconclusive` would give up the commonest ticket of all. The verdict now says that the relay is not ruled out,
@@ -80,10 +82,6 @@ The chosen rule is not free either. On the held-out seeds `late-witnesses` went 
   episode looks the same, and must be judged. The side stands, and the advice says how much is missing.
 - **Too few counters.** A device at half its frames with no `freeze_ms` looks like a smaller layer. An outage of a second
   with no `concealed_ms` looks like a pause. These are most of the false `none`s that I looked at.
-- **Ends that do not line up.** In round 4, 44 healthy people still get `inconclusive`, 26 of them in rooms with no exchanges. A clock that
-  is 3 s off looks like reports that are 3 s behind. Allowing for it is the option above that took stragglers for healthy, so that kind stays under 95%.
-- **Half to four fifths of a small relay.** 6 of 9 viewers hit is a relay that spared some, or an office. The rules say office,
-  which is 9 of round 4's 34 wrong blames. A lower threshold would blame the relay for large offices instead.
 - **Which of two faults is worse.** A bad downlink is charged for what another fault took at the same time. So 30% of private loss
   can outrank a sender's longer outage. Both are listed.
 - **A blip on a vague clock.** With no exchanges, a witness's trouble is widened by seconds each way. That probably lets one short

@@ -85,7 +85,7 @@ func (f *finding) notRelay() string {
 		return ""
 	case f.rule == ruleEncoder:
 		return "The frames were missing before they left the sender."
-	case t.sender.relay != "" && !t.serves(t.sender.relay) && !t.letsOut() && !t.sender.queued():
+	case f.relayUnproven():
 		return "Unlikely, but not ruled out: no other stream showed that the sender's relay was working, and its failure as a whole would look the same."
 	case t.poll(t.from, beside(t.link.relay)).most():
 		return "Viewers on different relays were hit together."
@@ -93,6 +93,12 @@ func (f *finding) notRelay() string {
 		return "The same relay delivered other senders well at that time."
 	}
 	return "The sender's own reports show the trouble on the way to the relay."
+}
+
+// relayUnproven reports whether the blame is on a sender's link, and nothing shows that their relay was working.
+func (f *finding) relayUnproven() bool {
+	t := f.trial
+	return f.Side == verdict.Sender && f.rule != ruleEncoder && t.sender.relay != "" && !t.serves(t.sender.relay) && !t.letsOut() && !t.sender.queued()
 }
 
 func (f *finding) notViewer() string {
@@ -122,7 +128,7 @@ func (q *inquiry) picture(f *finding) *verdict.Picture {
 			return verdict.Faulty
 		case slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == side && b.Culprit == id }):
 			return verdict.Suspect
-		case side == verdict.Relay && id == "":
+		case side == verdict.Relay && (id == "" || id == t.sender.relay && f.relayUnproven()):
 			return verdict.Unknown
 		}
 		return verdict.Cleared

@@ -64,7 +64,7 @@ func (q *inquiry) explainNothing(v *verdict.Verdict, listed int) (verdict.Witnes
 		r, c = ruleUnwitnessed, counselInconclusive
 	case q.illegible:
 		r, c = ruleIllegible, counselInconclusive
-	case reportedMs == 0 && q.inBackground():
+	case q.inBackground():
 		r = ruleBackground
 	case reportedMs == 0:
 		r = ruleAbsent
@@ -84,11 +84,11 @@ func (q *inquiry) explainNothing(v *verdict.Verdict, listed int) (verdict.Witnes
 	return called.close(listed), nil
 }
 
-// inBackground reports whether a session of the person's was last seen hidden, before the span, and has not ended.
+// inBackground reports whether a session of the person's was last seen hidden, well before the span's end, and has not ended.
 func (q *inquiry) inBackground() bool {
 	return slices.ContainsFunc(q.accounts, func(a account.Account) bool {
 		n := len(a.Reports)
-		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On()
+		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.span.To-tailMs
 	})
 }
 
