@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/core/account"
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/symptom"
 	"example.com/freezeframe/internal/core/verdict"
@@ -32,33 +33,31 @@ func (v *viewing) starts(hints bool) []clock.Span {
 // findDips marks the reports in which one sender's speech and picture both fell short, and no counter could book it.
 // An outage of a second leaves no more trace than that, and neither does a pause in speech beside a change of layer.
 func findDips(viewings []*viewing) {
-	for _, voice := range viewings {
-		if voice.Kind != report.Audio {
-			continue
-		}
-		for i := range voice.beats {
-			if spoken := &voice.beats[i]; !spoken.Concealed.Known() && spoken.fell {
-				for _, picture := range viewings {
-					if picture.From == voice.From && picture.Kind == report.Video {
-						picture.dipWith(spoken)
-					}
+	type moment struct {
+		report *account.Placed
+		from   string
+	}
+	eachFall := func(kind report.Kind, visit func(moment, *beat)) {
+		for _, v := range viewings {
+			for i := range v.beats {
+				if b := &v.beats[i]; b.fell && b.Kind == kind {
+					visit(moment{b.report, v.From}, b)
 				}
 			}
 		}
 	}
-}
-
-func (v *viewing) dipWith(spoken *beat) {
-	for _, b := range v.within(spoken.span) {
-		if b.report == spoken.report && !b.Frozen.Known() && b.fell {
-			b.dipped, spoken.dipped = true, true
+	spoken := map[moment]*beat{}
+	eachFall(report.Audio, func(at moment, b *beat) { spoken[at] = b })
+	eachFall(report.Video, func(at moment, b *beat) {
+		if voice := spoken[at]; voice != nil {
+			b.dipped, voice.dipped = true, true
 		}
-	}
+	})
 }
 
 // hinted reports whether hints would add anything to what the stream lost.
 func (v *viewing) hinted() bool {
-	return slices.ContainsFunc(v.starting, v.startsBadly) || slices.ContainsFunc(v.beats, func(b beat) bool { return b.dipped })
+	return slices.ContainsFunc(v.starting, v.startsBadly) || v.has(func(b *beat) bool { return b.dipped })
 }
 
 // followHints adds the strands that one session has only if hints count.

@@ -11,12 +11,17 @@ import (
 )
 
 // measure works out what each beat lost, given what the sender says.
-// Before the sender's account is read, suspect counts all that it might confirm.
+// Before the sender's account is read, suspect counts all that it might confirm. With hints, those count too.
 func (v *viewing) measure(from *source, suspect, hints bool) {
-	slowed := spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
-	thinned := from.shortOfFrames(v.Stream).widen(switchMs)
+	var slowed, thinned spans
+	if v.has(func(b *beat) bool { return b.slowed }) {
+		slowed = spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
+	}
+	if v.has(func(b *beat) bool { return b.halved }) {
+		thinned = from.shortOfFrames(v.Stream).widen(switchMs)
+	}
 	off, sparse := from.idle(v.Stream)
-	if from.disowns(v.Stream) && !slices.ContainsFunc(v.beats, func(b beat) bool { return !b.Dark() }) {
+	if from.disowns(v.Stream) && !v.has(func(b *beat) bool { return !b.Dark() }) {
 		// The app still lists a track that ended long ago.
 		off = spans{clock.Always}
 	}

@@ -146,8 +146,8 @@ func (v *viewing) learnUsual() {
 		if seen < len(healthy) && healthy[seen] == &v.beats[i] {
 			seen++
 		}
-		near := v.beats[max(0, i-1):min(len(v.beats), i+2)]
-		if slices.ContainsFunc(near, func(b beat) bool { return b.sign != symptom.Fine || b.unusual() }) {
+		near := viewing{beats: v.beats[max(0, i-1):min(len(v.beats), i+2)]}
+		if near.has(func(b *beat) bool { return b.sign != symptom.Fine || b.unusual() }) {
 			from := max(0, seen-usualReports)
 			v.beats[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
 		}
@@ -161,6 +161,16 @@ func usualOf(healthy []*beat) usual {
 	}
 	n := len(healthy)
 	return usual{median(frames[:n]), median(packets[:n]), median(loss[:n]), median(jitter[:n])}
+}
+
+// has reports whether some beat passes the test.
+func (v *viewing) has(test func(*beat) bool) bool {
+	for i := range v.beats {
+		if test(&v.beats[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // compare notes how beat i differs from the last three healthy ones.
