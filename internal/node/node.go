@@ -128,7 +128,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
-	blocks := lender{n, server.Addr()}
+	blocks := lender{n}
 	server.Handle(methodBlocks, blocks.lend)
 	router.Serve(server, n.replica, n.known)
 

@@ -17,25 +17,23 @@ type blocksRequest struct {
 }
 
 // lender makes a shard's leader the copy that codes its blocks. It is the first to apply the log, and leaders are spread evenly.
-type lender struct {
-	node *Node
-	self string
-}
+type lender struct{ node *Node }
 
-// leader is the best guess, and this node if it has none.
 func (l lender) leader(id uint32) string {
 	if host := l.node.host.Load(); host != nil {
-		if addrs := host.Route().Replicas(id); len(addrs) > 0 {
-			return addrs[0]
-		}
+		return host.Leader(id)
 	}
-	return l.self
+	return ""
 }
 
-func (l lender) Lends(id uint32) bool { return l.leader(id) == l.self }
+func (l lender) Lends(id uint32) bool { return l.leader(id) == "" }
 
 func (l lender) Borrow(ctx context.Context, id uint32, index uint64) ([]byte, error) {
-	return l.node.Peers.CallAs(ctx, peer.Bulk, l.leader(id), methodBlocks, pack.Marshal(blocksRequest{id, index}))
+	addr := l.leader(id)
+	if addr == "" {
+		return nil, refusal.New(refusal.Unavailable, "this copy of shard %d follows no other", id)
+	}
+	return l.node.Peers.CallAs(ctx, peer.Bulk, addr, methodBlocks, pack.Marshal(blocksRequest{id, index}))
 }
 
 func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {

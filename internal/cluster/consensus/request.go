@@ -143,6 +143,16 @@ func (g *Group) State() State {
 	return s
 }
 
+// Leader returns the address of the other node that the replica follows, or "" if it leads or knows of none.
+func (g *Group) Leader() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lead != nil || g.follow.leader == 0 || g.follow.leader == g.id {
+		return ""
+	}
+	return g.node.addrOf(g.follow.leader)
+}
+
 // Ready returns nil if the replica votes, has caught up since it started, and has a leader.
 // A copy that is only arriving or leaving is no part of the node's readiness.
 func (g *Group) Ready() error {

@@ -199,6 +199,14 @@ func (h *Host) Leading() (shards []uint32) {
 	return shards
 }
 
+// Leader returns the address of the other node whose copy of a shard the local one follows, or "".
+func (h *Host) Leader(shard uint32) string {
+	if g, err := h.group(shard); err == nil {
+		return g.Leader()
+	}
+	return ""
+}
+
 // Damaged has a shard's machine replaced by a peer's.
 func (h *Host) Damaged(shard uint32, cause error) {
 	if g, err := h.group(shard); err == nil {
