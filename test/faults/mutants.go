@@ -113,7 +113,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.UpToDate,
 	},
 	"timeline-kept": {
-		withCache(patch("serve/api/views.go", "return writeJSON(w, view)", "return writeJSON(w, kept(c.URL.String(), view))")),
+		withCache(patch("serve/api/views.go", "return writeLarge(w, c, view)", "return writeLarge(w, c, kept(c.URL.String(), view))")),
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"free-text-misread": {
