@@ -140,7 +140,7 @@ func (l *lane) Counts(clock.Span, window.Detail) ([]*window.Counts, error) {
 	return []*window.Counts{&l.windows.Counts}, nil
 }
 
-func (l *lane) Windows(clock.Span) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
+func (l *lane) Windows(*window.Need) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
 
 func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {
 	reports, store := l.sessions[slot].reports, &l.rooms.rows

@@ -116,10 +116,9 @@ func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *window.Count
 		s.opt.Windows.putCounts(key, counts)
 		return counts, nil
 	}
-	set, err := s.loadWindows(b)
+	set, err := s.loadWindows(b, nil, new(window.Need))
 	if err != nil {
 		return nil, err
 	}
-	s.opt.Windows.put(key.blockKey, set)
 	return &set.Counts, nil
 }

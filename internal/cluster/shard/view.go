@@ -114,26 +114,29 @@ func (h *held) stretches(ends clock.Span) []*lane.Stretch {
 	})
 }
 
-func (v *view) Windows(ends clock.Span) (sets []*window.Set, err error) {
-	err = v.eachBlock(ends, func(b history.Block) {
-		if v.windows[b.Index] == nil {
-			key, cache := blockKey{v.shard.store, b.Lane, b.Index}, v.shard.opt.Windows
-			set := cache.get(key)
-			if v.windows[b.Index] = &set; set == nil {
-				v.wanted = append(v.wanted, func() (err error) {
-					if set, err = v.shard.loadWindows(b); err == nil {
-						cache.put(key, set)
-					}
-					return err
-				})
-			}
+func (v *view) Windows(need *window.Need) (sets []*window.Set, err error) {
+	if need.Ends.Empty() {
+		return nil, nil
+	}
+	err = v.eachBlock(need.Ends, func(b history.Block) {
+		var set *window.Set
+		if loaded := v.windows[b.Index]; loaded != nil {
+			set = *loaded
 		}
-		sets = append(sets, *v.windows[b.Index])
+		if set == nil {
+			set = v.shard.opt.Windows.get(blockKey{v.shard.store, b.Lane, b.Index})
+		}
+		if v.windows[b.Index], sets = &set, append(sets, set); set == nil || set.Lacks(need) {
+			v.wanted = append(v.wanted, func() (err error) {
+				set, err = v.shard.loadWindows(b, set, need)
+				return err
+			})
+		}
 	})
 	if len(v.wanted) > 0 {
 		return nil, err
 	}
-	return append(sets, v.unsealedWindows(ends)...), err
+	return append(sets, v.unsealedWindows(need.Ends)...), err
 }
 
 func (v *view) unsealedWindows(ends clock.Span) (sets []*window.Set) {

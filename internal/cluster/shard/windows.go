@@ -21,7 +21,7 @@ type blockKey struct {
 	lane, index uint64
 }
 
-// cacheKey names a block's whole set, or only its counts.
+// cacheKey names a block's set, or only its counts.
 type cacheKey struct {
 	countsKey
 	whole bool
@@ -30,8 +30,8 @@ type cacheKey struct {
 func wholeKey(key blockKey) cacheKey { return cacheKey{countsKey{blockKey: key}, true} }
 
 type cachedSet struct {
-	set    *window.Set // nil if there are only counts
-	counts *window.Counts
+	set    *window.Set    // nil if there are only counts
+	counts *window.Counts // nil if there is only part of a set
 }
 
 // NewWindowCache returns a cache of about limit bytes.
@@ -63,7 +63,7 @@ func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 		sources = sources[:1]
 	}
 	for _, key := range sources {
-		if cached, found := c.sets.Get(key); found {
+		if cached, found := c.sets.Get(key); found && cached.counts != nil {
 			return cached.counts
 		}
 	}
@@ -71,29 +71,46 @@ func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 }
 
 func (c *WindowCache) put(key blockKey, set *window.Set) {
-	c.polls.Adopt(set)
-	c.sets.Put(wholeKey(key), cachedSet{set, &set.Counts}, set.Bytes())
+	cached := cachedSet{set: set}
+	if set.Whole() {
+		cached.counts = &set.Counts
+	}
+	c.sets.Put(wholeKey(key), cached, set.Bytes())
 }
 
 func (c *WindowCache) putCounts(key countsKey, counts *window.Counts) {
 	c.sets.Put(cacheKey{key, false}, cachedSet{nil, counts}, counts.Bytes())
 }
 
-// loadWindows reads a block's windows. A small lane's were not kept, and another
-// release's do not fit these rules, so those are worked out from the reports.
-func (s *Shard) loadWindows(b history.Block) (*window.Set, error) {
-	kept, err := s.store.Summary(b)
+// loadWindows reads what is needed of a block's windows, of which it may be given some, and caches them.
+// A small lane's were not kept, and another release's do not fit these rules, so those are worked out from the reports.
+func (s *Shard) loadWindows(b history.Block, set *window.Set, need *window.Need) (*window.Set, error) {
+	fresh := set == nil
+	err := s.store.ReadSummary(b, func(summary history.Source) (err error) {
+		if fresh && summary.Size() > 0 {
+			set, err = window.Open(summary)
+		}
+		if set == nil {
+			return err
+		}
+		return set.Fetch(need, summary)
+	})
+	if err != nil && !errors.Is(err, window.ErrVersion) {
+		return nil, err
+	}
+	if set == nil {
+		set = window.NewSet()
+		err = s.store.Read(b, nil, func(e *history.Entry) error {
+			set.Add(e.Slot, e.At, e.Layout, e.Row)
+			return nil
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(kept) > 0 {
-		if set, err := window.Decode(kept); !errors.Is(err, window.ErrVersion) {
-			return set, err
-		}
+	if fresh {
+		s.opt.Windows.polls.Adopt(set)
 	}
-	set := window.NewSet()
-	return set, s.store.Read(b, nil, func(e *history.Entry) error {
-		set.Add(e.Slot, e.At, e.Layout, e.Row)
-		return nil
-	})
+	s.opt.Windows.put(blockKey{s.store, b.Lane, b.Index}, set)
+	return set, nil
 }

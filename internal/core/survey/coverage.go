@@ -38,7 +38,7 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 	if asked == nil {
 		return nil
 	}
-	sets, err := lane.Windows(asked.Ends)
+	sets, err := lane.Windows(window.CountNeed(asked.Ends))
 	if err != nil {
 		return err
 	}

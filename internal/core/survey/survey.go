@@ -24,8 +24,8 @@ type Lane interface {
 	Roster() *roster.Roster
 	// Reports returns a session's reports that end in the span. The caller keeps them.
 	Reports(slot uint32, ends clock.Span) (account.Rows, error)
-	// Windows returns the sets that hold the reports that end in the span. They may hold others too.
-	Windows(ends clock.Span) ([]*window.Set, error)
+	// Windows returns the sets that hold the reports that end in need.Ends, lacking nothing. They may hold others too.
+	Windows(need *window.Need) ([]*window.Set, error)
 	// Counts returns the counts of the same sets, with that detail at least.
 	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
 	Ledger(slot uint32) *ledger.Ledger
@@ -101,11 +101,21 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 	if q.Windows == nil {
 		return nil
 	}
-	sets, err := lane.Windows(q.Windows.Reads())
-	if err == nil {
-		a.Windows = window.Ask(q.Windows, lane.Roster(), sets)
+	sessions := window.Query{Probes: q.Windows.Probes, Moments: q.Windows.Moments}
+	sets, err := lane.Windows(sessions.Need())
+	if err != nil {
+		return err
 	}
-	return err
+	a.Windows = window.Ask(&sessions, lane.Roster(), sets)
+	for i := range q.Windows.Grids {
+		grid := &q.Windows.Grids[i]
+		counts, err := lane.Counts(grid.Reads(), window.Seconds)
+		if err != nil {
+			return err
+		}
+		a.Windows.Grids = append(a.Windows.Grids, grid.Ask(counts))
+	}
+	return nil
 }
 
 func (a *Answer) late(q *Question, lane Lane) (err error) {

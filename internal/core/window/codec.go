@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/varint"
@@ -21,47 +22,142 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// sections are the parts of a decoded set that most questions do not need.
+// sections is what only a stored set has.
 type sections struct {
-	arrivals []byte
-	reports  int
-	size     int
+	// seconds has, for each second, how many reports ended in it and how many bytes of ends say when.
+	seconds []byte
+	ends    part
+	reports int
+	// whole says that all of the set was read. Size is the bytes that are held.
+	whole bool
+	size  atomic.Int64
 }
 
-// AppendBinary appends the set in the format of docs/formats/windows.md.
+// wholeBytes is the size up to which a set is read at once. History unpacks those whole anyway.
+const wholeBytes = 64 << 10
+
+const contentsSizeBytes = 4
+
+func (s *Set) lists() [3]*stretches { return [...]*stretches{&s.watching, &s.marks, &s.hurts} }
+
+// AppendBinary appends the set in the format of docs/formats/windows.md. It must be whole.
 func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 	dst = s.appendCounts(dst)
 	start := len(dst)
-	dst = s.hurts.append(s.marks.append(s.watching.append(appendSpan(dst, s.told))))
-	if s.sealed != nil {
-		dst = appendBytes(dst, s.sealed.arrivals)
-	} else {
-		dst = appendBytes(dst, s.open.arrivals.append(nil))
+	dst = appendSpan(append(dst, make([]byte, contentsSizeBytes)...), s.told)
+	var parts [][]byte
+	for _, list := range s.lists() {
+		dst, parts = list.append(dst, parts)
 	}
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli)), nil
+	var seconds, ends []byte
+	if s.sealed != nil {
+		seconds, ends = s.sealed.seconds, s.sealed.ends.bytes()
+	} else {
+		seconds, ends = s.open.arrivals.encode()
+	}
+	dst = appendNumbers(appendBytes(dst, seconds), len(ends))
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start+crc32.Size))
+	dst = appendChecksum(dst, start)
+	start = len(dst)
+	for _, part := range append(parts, ends) {
+		dst = append(dst, part...)
+	}
+	return appendChecksum(dst, start), nil
 }
 
-// Decode reads a set's names, and leaves the rest until a question needs it. It keeps b.
+func appendChecksum(dst []byte, start int) []byte {
+	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+func checksummed(b []byte) bool {
+	end := len(b) - crc32.Size
+	return end >= 0 && crc32.Checksum(b[:end], castagnoli) == binary.LittleEndian.Uint32(b[end:])
+}
+
+// inMemory is a Stored.
+type inMemory []byte
+
+func (b inMemory) Size() int { return len(b) }
+
+func (b inMemory) Slice(from, to int) ([]byte, error) { return b[from:to], nil }
+
+// Decode reads a whole set. It keeps b.
 func Decode(b []byte) (*Set, error) {
-	counts, err := DecodeCounts(b, Seconds)
+	s, partsFrom, err := open(inMemory(b), Seconds)
 	if err != nil {
 		return nil, err
 	}
-	start, end := CountsSize(b, Seconds), len(b)-crc32.Size
-	if end < start || crc32.Checksum(b[start:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
+	if !checksummed(b[partsFrom:]) {
 		return nil, ErrDamaged
 	}
-	r := reader{data: b[start:end]}
-	s := &Set{Counts: *counts, told: r.span(), sealed: &sections{size: len(b)}}
-	s.watching.read(&r, len(s.shapes))
-	s.marks.read(&r, len(s.streams))
-	s.hurts.read(&r, len(s.streams))
-	s.sealed.arrivals = r.bytes()
-	if r.failed || r.more() {
-		return nil, ErrDamaged
+	for _, list := range s.lists() {
+		for i := range list.shelves {
+			p := &list.shelves[i].part
+			p.hold(b[p.from:p.to])
+		}
 	}
-	eachSecond(s.sealed.arrivals, func(_ int64, reports int, _ []byte) { s.sealed.reports += reports })
+	s.sealed.ends.hold(b[s.sealed.ends.from:s.sealed.ends.to])
+	s.sealed.whole = true
+	s.sealed.size.Store(int64(len(b)))
 	return s, nil
+}
+
+// Open reads a small set whole. Of a large one it reads the names and the table of contents, and leaves the rest to Fetch.
+func Open(stored Stored) (*Set, error) {
+	if stored.Size() > wholeBytes {
+		s, _, err := open(stored, Tens)
+		return s, err
+	}
+	b, err := stored.Slice(0, stored.Size())
+	if err != nil {
+		return nil, err
+	}
+	return Decode(b)
+}
+
+// Whole reports whether the set has all its parts, and Counts that serve any grid.
+func (s *Set) Whole() bool { return s.sealed == nil || s.sealed.whole }
+
+func open(stored Stored, detail Detail) (s *Set, partsFrom int, err error) {
+	// After a failure it gives nothing.
+	slice := func(from, length int) (b []byte) {
+		if from = min(from, stored.Size()); err == nil {
+			b, err = stored.Slice(from, min(from+length, stored.Size()))
+		}
+		return b
+	}
+	head := slice(0, HeadBytes)
+	front, start := slice(0, CountsSize(head, detail)), CountsSize(head, Seconds)
+	contents := slice(start, contentsSizeBytes)
+	if len(contents) == contentsSizeBytes {
+		contents = slice(start, int(binary.LittleEndian.Uint32(contents)))
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	counts, err := DecodeCounts(front, detail)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(contents) < contentsSizeBytes+crc32.Size || !checksummed(contents) {
+		return nil, 0, ErrDamaged
+	}
+	r, partsFrom := reader{data: contents[contentsSizeBytes : len(contents)-crc32.Size]}, start+len(contents)
+	s = &Set{Counts: *counts, told: r.span(), sealed: new(sections)}
+	at := partsFrom
+	place := func(p *part) {
+		p.from, at = at, at+int(r.below(stored.Size()))
+		p.to = at
+	}
+	s.watching.read(&r, len(s.shapes), place)
+	s.marks.read(&r, len(s.streams), place)
+	s.hurts.read(&r, len(s.streams), place)
+	s.sealed.seconds = r.bytes()
+	if place(&s.sealed.ends); r.failed || r.more() || at+crc32.Size != stored.Size() || !s.sealed.sumSeconds() {
+		return nil, 0, ErrDamaged
+	}
+	s.sealed.size.Store(int64(len(front) + len(contents) + 2*storedPageBytes))
+	return s, partsFrom, nil
 }
 
 func appendSpan(dst []byte, span clock.Span) []byte {

@@ -15,14 +15,16 @@ func Count(sets []*Set, span clock.Span) int {
 		switch {
 		case s.sealed == nil:
 			n += s.open.arrivals.count(span)
-		case s.ends.Intersect(span) == s.ends:
+		case s.endsWithin(span):
 			n += s.sealed.reports
 		default:
-			n += countSealed(s.sealed.arrivals, span)
+			n += s.sealed.count(span)
 		}
 	}
 	return n
 }
+
+func (s *Set) endsWithin(span clock.Span) bool { return s.ends.Intersect(span) == s.ends }
 
 // secondOf rounds down, also before 1970, where a wild clock can place a report.
 func secondOf(ms int64) int64 {
@@ -85,29 +87,25 @@ func countEnds(second int64, ends []uint16, span clock.Span) (n int) {
 	return n
 }
 
-// append writes each second's total ahead of its ends, which only a span's first and last second need.
-func (a *arrivals) append(dst []byte) []byte {
+// encode writes each second's total apart from its ends, which only a span's first and last second need.
+func (a *arrivals) encode() (totals, body []byte) {
 	var previous int64
-	var body []byte
 	for _, second := range slices.Sorted(maps.Keys(a.seconds)) {
 		ends := *a.seconds[second]
 		var at [1000]uint32
 		for _, ms := range ends {
 			at[ms]++
 		}
-		body = body[:0]
-		last := 0
+		start, last := len(body), 0
 		for ms, n := range at {
 			if n > 0 {
 				body = appendRepeat(body, uint64(ms-last), uint64(n))
 				last = ms
 			}
 		}
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, second-previous), uint64(len(ends)))
-		dst = appendBytes(dst, body)
-		previous = second
+		totals, previous = appendNumbers(binary.AppendVarint(totals, second-previous), len(ends), len(body)-start), second
 	}
-	return dst
+	return totals, body
 }
 
 // repeatBits of a gap's varint hold how many reports end there. Zero says that the number follows.
@@ -120,32 +118,53 @@ func appendRepeat(dst []byte, gap, n uint64) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, gap<<repeatBits), n)
 }
 
-func eachSecond(section []byte, visit func(second int64, reports int, ends []byte)) {
-	var second int64
-	for r := (reader{data: section}); r.more(); {
+// eachSecond visits each second's total, and where its ends are in their part.
+func (p *sections) eachSecond(visit func(second clock.Span, reports, from, to int)) {
+	second, at := int64(0), 0
+	for r := (reader{data: p.seconds}); r.more(); {
 		second += r.varint()
-		visit(second, int(r.uvarint()), r.bytes())
+		reports, size := int(r.uvarint()), int(uint32(r.uvarint()))
+		visit(spanOf(second), reports, at, at+size)
+		at += size
 	}
 }
 
-func countSealed(section []byte, span clock.Span) (n int) {
-	eachSecond(section, func(second int64, reports int, ends []byte) {
-		switch whole := spanOf(second); whole.Intersect(span).Length() {
-		case 0:
-		case 1000:
+// sumSeconds reports whether the seconds fit their ends.
+func (p *sections) sumSeconds() (ok bool) {
+	size := 0
+	p.eachSecond(func(_ clock.Span, reports, _, to int) { p.reports, size = p.reports+reports, to })
+	return size == p.ends.to-p.ends.from
+}
+
+// cutsASecond reports whether the span begins or ends within a second in which reports ended.
+func (p *sections) cutsASecond(span clock.Span) (cuts bool) {
+	p.eachSecond(func(second clock.Span, _, _, _ int) {
+		cuts = cuts || second.Overlaps(span) && second.Intersect(span) != second
+	})
+	return cuts
+}
+
+func (p *sections) count(span clock.Span) (n int) {
+	p.eachSecond(func(second clock.Span, reports, from, to int) {
+		if second.Intersect(span) == second {
 			n += reports
-		default:
-			for end, body := whole.From, (reader{data: ends}); body.more(); {
-				code := body.uvarint()
-				repeats := code & (1<<repeatBits - 1)
-				if repeats == 0 {
-					repeats = body.uvarint()
-				}
-				if end += int64(code >> repeatBits); span.Contains(end) {
-					n += int(repeats)
-				}
-			}
+		} else if second.Overlaps(span) {
+			n += countStored(p.ends.bytes()[from:to], second.From, span)
 		}
 	})
+	return n
+}
+
+func countStored(ends []byte, end int64, span clock.Span) (n int) {
+	for r := (reader{data: ends}); r.more() && end < span.To; {
+		code := r.uvarint()
+		repeats := code & (1<<repeatBits - 1)
+		if repeats == 0 {
+			repeats = r.uvarint()
+		}
+		if end += int64(code >> repeatBits); span.Contains(end) {
+			n += int(repeats)
+		}
+	}
 	return n
 }

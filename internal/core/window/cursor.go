@@ -21,7 +21,7 @@ func (c *canvass) cursors(sets []translation) (all []cursor) {
 			}
 			for j := range list.shelves {
 				if shelf := &list.shelves[j]; shelf.overlaps(c.Ruler.Span) {
-					all = append(all, cursor{of: s, marks: marks, shelf: shelf, rest: shelf.records})
+					all = append(all, cursor{of: s, marks: marks, shelf: shelf, rest: shelf.bytes()})
 				}
 			}
 		}

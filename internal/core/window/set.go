@@ -285,7 +285,7 @@ const nameBytes, pageBytes = 96, 320
 func (s *Set) Bytes() int {
 	n := nameBytes*(len(s.streams)+len(s.relays)+len(s.shapes)) + s.watching.bytes() + s.marks.bytes() + s.hurts.bytes()
 	if s.sealed != nil {
-		return n + s.sealed.size
+		return n + int(s.sealed.size.Load())
 	}
 	return n + nameBytes*s.open.planned + pageBytes*s.open.pages + s.open.arrivals.bytes()
 }

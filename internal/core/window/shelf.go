@@ -41,12 +41,12 @@ func (s *stretch) split() (record, stretch) {
 type shelf struct {
 	// base is what is added to each record. Mostly it has only a from.
 	base stretch
-	// to is where the last stretch ends.
-	to      int64
-	records []byte
+	// end is where the last stretch ends.
+	end int64
+	part
 }
 
-func (s *shelf) overlaps(span clock.Span) bool { return s.base.from < span.To && span.From < s.to }
+func (s *shelf) overlaps(span clock.Span) bool { return s.base.from < span.To && span.From < s.end }
 
 func recordAt(records []byte) record { return record(binary.LittleEndian.Uint64(records)) }
 
@@ -69,52 +69,65 @@ func (s *shelf) seek(records []byte, slot uint32) []byte {
 }
 
 // shelved returns the shelves of a list that is being built.
-func (l *stretches) shelved() (shelves []shelf) {
-	byBase := map[stretch]*shelf{}
-	var latest *shelf
+func (l *stretches) shelved() []shelf {
+	type filling struct {
+		base    stretch
+		end     int64
+		records []byte
+	}
+	byBase := map[stretch]*filling{}
+	var latest *filling
 	for _, at := range l.newest {
 		for ; at != 0; at = l.previous[at-1] {
 			one := &l.all[at-1]
 			r, base := one.split()
 			if latest == nil || latest.base != base {
 				if latest = byBase[base]; latest == nil {
-					latest = &shelf{base: base, to: base.from}
+					latest = &filling{base: base, end: base.from}
 					byBase[base] = latest
 				}
 			}
-			latest.to, latest.records = max(latest.to, one.to()), binary.LittleEndian.AppendUint64(latest.records, uint64(r))
+			latest.end, latest.records = max(latest.end, one.to()), binary.LittleEndian.AppendUint64(latest.records, uint64(r))
 		}
 	}
-	for _, base := range slices.SortedFunc(maps.Keys(byBase), func(a, b stretch) int {
-		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id), cmp.Compare(a.length, b.length), cmp.Compare(a.endsBefore, b.endsBefore))
-	}) {
-		shelves = append(shelves, *byBase[base])
+	shelves := make([]shelf, len(byBase))
+	for i, base := range slices.SortedFunc(maps.Keys(byBase), compareBases) {
+		shelves[i].base, shelves[i].end = base, byBase[base].end
+		shelves[i].hold(byBase[base].records)
 	}
 	return shelves
 }
 
-func (l *stretches) append(dst []byte) []byte {
+func compareBases(a, b stretch) int {
+	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id),
+		cmp.Compare(a.length, b.length), cmp.Compare(a.endsBefore, b.endsBefore))
+}
+
+// append appends the list's shelves to a table of contents, and their records to the parts.
+func (l *stretches) append(contents []byte, parts [][]byte) ([]byte, [][]byte) {
 	shelves := l.shelves
 	if len(l.all) > 0 {
 		shelves = l.shelved()
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(shelves)))
+	contents = appendNumbers(contents, len(shelves))
 	var before int64
 	for i := range shelves {
 		s, b := &shelves[i], &shelves[i].base
-		dst = appendSpan(dst, clock.Span{From: b.from - before, To: s.to - before})
-		dst, before = appendBytes(appendNumbers(dst, int(b.length), int(b.endsBefore), int(b.slot), int(b.id)), s.records), b.from
+		contents, before = appendSpan(contents, clock.Span{From: b.from - before, To: s.end - before}), b.from
+		contents = appendNumbers(contents, int(b.length), int(b.endsBefore), int(b.slot), int(b.id), len(s.bytes()))
+		parts = append(parts, s.bytes())
 	}
-	return dst
+	return contents, parts
 }
 
-func (l *stretches) read(r *reader, ids int) {
+func (l *stretches) read(r *reader, ids int, place func(*part)) {
 	l.ids, l.shelves = uint32(ids), make([]shelf, r.count())
 	var before int64
 	for i := range l.shelves {
 		s, span := &l.shelves[i], r.span()
-		s.base = stretch{from: before + span.From, length: int32(r.below(math.MaxInt32)), endsBefore: int16(r.below(Blur + 1)), slot: r.below(math.MaxInt32), id: r.below(ids)}
-		if s.to, s.records, before = before+span.To, r.bytes(), s.base.from; len(s.records)%recordBytes != 0 {
+		s.base.from, s.end, before = before+span.From, before+span.To, before+span.From
+		s.base.length, s.base.endsBefore, s.base.slot, s.base.id = int32(r.below(math.MaxInt32)), int16(r.below(Blur+1)), r.below(math.MaxInt32), r.below(ids)
+		if place(&s.part); (s.to-s.from)%recordBytes != 0 {
 			r.fail()
 		}
 	}

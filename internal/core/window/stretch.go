@@ -91,7 +91,10 @@ func (l *stretches) near(span clock.Span, visit func(*stretch) (more bool)) bool
 	var one stretch
 	for i := range l.shelves {
 		s := &l.shelves[i]
-		for rest := s.records; len(rest) > 0 && s.overlaps(span); rest = rest[recordBytes:] {
+		if !s.overlaps(span) {
+			continue
+		}
+		for rest := s.bytes(); len(rest) > 0; rest = rest[recordBytes:] {
 			if one = s.stretchOf(recordAt(rest)); one.overlaps(span) && one.id < l.ids && !visit(&one) {
 				return false
 			}
@@ -102,6 +105,6 @@ func (l *stretches) near(span clock.Span, visit func(*stretch) (more bool)) bool
 
 // bytes leaves out the shelves' own, which are the stored set's.
 func (l *stretches) bytes() int {
-	const stretchBytes, shelfBytes = 24, 64
+	const stretchBytes, shelfBytes = 24, 96
 	return stretchBytes*cap(l.all) + 4*(cap(l.newest)+cap(l.previous)) + shelfBytes*len(l.shelves)
 }

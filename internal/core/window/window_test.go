@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -347,15 +348,18 @@ func FuzzDecode(f *testing.F) {
 	lane, q := laneOf(f, randomEntries(dice)), randomQuery(dice)
 	for _, set := range []*Set{NewSet(), lane.sets[0], laneOf(f, viewer("v", "#-?#")).sets[0]} {
 		b, _ := set.AppendBinary(nil)
-		f.Add(b[HeadBytes:CountsSize(b, Seconds)-crc32.Size], b[CountsSize(b, Seconds):len(b)-crc32.Size])
+		contents := CountsSize(b, Seconds)
+		parts := contents + int(binary.LittleEndian.Uint32(b[contents:]))
+		f.Add(b[HeadBytes:contents-crc32.Size], b[contents+contentsSizeBytes:parts-crc32.Size], b[parts:len(b)-crc32.Size])
 	}
 	checked := func(b []byte) []byte {
 		return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
 	}
-	f.Fuzz(func(t *testing.T, counts, rest []byte) {
+	f.Fuzz(func(t *testing.T, counts, contents, parts []byte) {
 		size := binary.LittleEndian.AppendUint32(nil, uint32(HeadBytes+len(counts)+crc32.Size))
 		head := slices.Concat([]byte{formatVersion}, size, size)
-		set, err := Decode(append(checked(append(head, counts...)), checked(rest)...))
+		contents = append(binary.LittleEndian.AppendUint32(nil, uint32(contentsSizeBytes+len(contents)+crc32.Size)), contents...)
+		set, err := Decode(slices.Concat(checked(append(head, counts...)), checked(contents), checked(parts)))
 		if err != nil {
 			return
 		}
@@ -394,6 +398,47 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 		q := randomQuery(dice)
 		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets), Ask(q, &lane.roster, stored), equalAnswers) {
 			t.Fatalf("the answers to %+v differ", q)
+		}
+	}
+}
+
+// countingSource notes how much of a stored set is read.
+type countingSource struct {
+	inMemory
+	read int
+}
+
+func (s *countingSource) Slice(from, to int) ([]byte, error) {
+	s.read += to - from
+	return s.inMemory.Slice(from, to)
+}
+
+func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
+	dice, lane := rand.New(rand.NewPCG(7, 0)), new(testLane)
+	for copies := range 60 {
+		for _, e := range randomEntries(dice) {
+			e.session += strings.Repeat("'", copies)
+			lane.add(t, 0, &e)
+		}
+	}
+	stored, _ := lane.sets[0].AppendBinary(nil)
+	for range 20 {
+		all, from := randomQuery(dice), int64(epoch+dice.IntN(2)*dice.IntN(1000)+1000*dice.IntN(90))
+		span := clock.Span{From: from, To: from + int64(1000*dice.IntN(20))}
+		probe, moment := &Query{Probes: all.Probes}, &Query{Moments: all.Moments}
+		for need, ask := range map[*Need]func([]*Set) any{
+			probe.Need():    func(sets []*Set) any { return Ask(probe, &lane.roster, sets) },
+			moment.Need():   func(sets []*Set) any { return Ask(moment, &lane.roster, sets) },
+			CountNeed(span): func(sets []*Set) any { return Count(sets, span) },
+		} {
+			source := &countingSource{inMemory: stored}
+			set, err := Open(source)
+			if err != nil || set.Fetch(need, source) != nil || set.Lacks(need) || source.read >= len(stored) {
+				t.Fatalf("opening gave %v, and %d of %d bytes were read", err, source.read, len(stored))
+			}
+			if diff := cmp.Diff(ask(lane.sets), ask([]*Set{set}), equalAnswers); diff != "" {
+				t.Fatalf("%+v (-whole +part):\n%s", need, diff)
+			}
 		}
 	}
 }
