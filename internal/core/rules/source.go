@@ -121,7 +121,9 @@ func (s *source) idle(stream window.Stream) (off, sparse spans) {
 				// Viewers may list a track some time before its first frame.
 				offs = append(offs, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
 			}
-			live = append(live, interval)
+			if len(s.accounts) > 1 { // only another session can end an absence
+				live = append(live, interval)
+			}
 		}
 	}
 	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses)

@@ -72,7 +72,7 @@ func median(values []int64) int64 {
 	if len(values) == 0 {
 		return 0
 	}
-	values = slices.Clone(values)
+	values = append(make([]int64, 0, usualReports), values...)
 	slices.Sort(values)
 	return values[len(values)/2]
 }

@@ -177,19 +177,17 @@ func (v *viewing) has(test func(*beat) bool) bool {
 func (v *viewing) compare(i int, recent []*beat) {
 	b := &v.beats[i]
 	if b.Kind == report.Video && b.Frames().Known() {
-		if fps := middleOf(recent[0].fps(), recent[1].fps(), recent[2].fps()); fps > 0 {
+		if fps := median([]int64{recent[0].fps(), recent[1].fps(), recent[2].fps()}); fps > 0 {
 			kept := percent(b.fps(), fps)
 			b.slowed, b.halved = kept <= collapsePercent, !b.Frozen.Known() && kept <= backoffPercent
 			b.delayed = !b.Frozen.Known() && kept <= 100-deficitPercent && count(b.jitter) >= count(recent[0].jitter)+jitterMs
 		}
 	}
 	if b.Packets.Known() && !b.booksDamage() {
-		pps := middleOf(recent[0].pps(), recent[1].pps(), recent[2].pps())
+		pps := median([]int64{recent[0].pps(), recent[1].pps(), recent[2].pps()})
 		b.fell = percent(b.pps(), pps) <= shortAudioPercent && v.recovers(i, pps)
 	}
 }
-
-func middleOf(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
 
 func (b *beat) unusual() bool { return b.slowed || b.halved || b.delayed || b.fell }
 
