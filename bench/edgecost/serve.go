@@ -19,6 +19,10 @@ type sink struct{}
 
 func (sink) Shards() int { return 48 }
 
+func (s sink) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	return s.Propose(ctx, shard, entry)
+}
+
 func (sink) Propose(_ context.Context, _ uint32, entry []byte) (result []byte, err error) {
 	time.Sleep(5 * time.Millisecond)
 	var part command.Part

@@ -34,7 +34,7 @@ const (
 	minLinger, maxLinger = 250 * time.Millisecond, time.Second
 	// hurriedPerSecond bounds the extra entries for callers who wait. An idle
 	// process sends theirs at once, and a busy one makes them share.
-	hurriedPerSecond, hurriedBurst = 1000, 100
+	hurriedPerSecond, hurriedBurst = 2000, 100
 	// awaitedPerSecond is the same for streams that would like an ack soon. No person waits for
 	// one, so beyond this rate they go with the next round, and a busy process makes no more entries than a quiet one.
 	awaitedPerSecond, awaitedBurst = 2, 200
@@ -52,6 +52,8 @@ const (
 // Proposer appends a command to a shard's log, and returns its result. It does not keep the command.
 type Proposer interface {
 	Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error)
+	// ProposeNow is Propose for a caller who is held up. It shares less with other commands, so it costs more.
+	ProposeNow(ctx context.Context, shard uint32, command []byte) ([]byte, error)
 	Shards() int
 }
 

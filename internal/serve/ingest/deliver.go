@@ -19,7 +19,7 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	defer cancel()
 	e.outcomes = slices.Grow(e.outcomes[:0], len(e.parts))[:len(e.parts)]
 	outcomes := e.outcomes
-	if err := q.propose(ctx, e.command, outcomes); err != nil {
+	if err := q.propose(ctx, e.command, e.urgent, outcomes); err != nil {
 		return nil, err
 	}
 	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
@@ -40,7 +40,7 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 		return outcomes, nil
 	}
 	second := make([]command.Outcome, len(again))
-	if err := q.propose(ctx, resent, second); err != nil {
+	if err := q.propose(ctx, resent, e.urgent, second); err != nil {
 		return nil, err
 	}
 	for j, outcome := range second {
@@ -51,9 +51,9 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 
 // propose holds on to an entry that meets overload. The queue behind it then fills,
 // and admit refuses the heavy lanes, where giving up would refuse all alike.
-func (q *queue) propose(ctx context.Context, entry []byte, outcomes []command.Outcome) error {
+func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes []command.Outcome) error {
 	for {
-		result, err := q.try(ctx, entry)
+		result, err := q.try(ctx, entry, urgent)
 		switch {
 		case err == nil:
 			return readOutcomes(result, outcomes)
@@ -71,11 +71,15 @@ func (q *queue) propose(ctx context.Context, entry []byte, outcomes []command.Ou
 	}
 }
 
-func (q *queue) try(ctx context.Context, entry []byte) ([]byte, error) {
+func (q *queue) try(ctx context.Context, entry []byte, urgent bool) ([]byte, error) {
 	start := time.Now()
 	q.setSentAt(start)
 	defer q.setSentAt(time.Time{})
-	result, err := q.batcher.proposer.Propose(ctx, q.shard, entry)
+	propose := q.batcher.proposer.Propose
+	if urgent {
+		propose = q.batcher.proposer.ProposeNow
+	}
+	result, err := propose(ctx, q.shard, entry)
 	if err == nil {
 		entrySeconds.Observe(time.Since(start).Seconds())
 		sentBytes.Add(float64(len(entry)))

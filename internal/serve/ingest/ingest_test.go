@@ -166,8 +166,8 @@ func TestPatientPostsShareEntriesOnlyUnderLoad(t *testing.T) {
 				r.Errorf("%s: a post that is not patient waited for %v", name, time.Since(start))
 			}
 			posts.Wait()
-			if entries, layouts := r.shards.Counts(); entries-1 > c.mostEntries || layouts != 1001 {
-				r.Errorf("%s: %d entries and %d layouts", name, entries, layouts)
+			if entries, layouts := r.shards.Counts(); entries-1 > c.mostEntries || layouts != 1001 || r.shards.Urgent.Load() != 1 {
+				r.Errorf("%s: %d entries, %d of them urgent, and %d layouts", name, entries, r.shards.Urgent.Load(), layouts)
 			}
 		})
 	}

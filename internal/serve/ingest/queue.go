@@ -26,7 +26,8 @@ type entry struct {
 	parts    []part
 	outcomes []command.Outcome
 	held     int
-	roomy    int // rounds in a row that used under a third of it
+	urgent   bool // a client sends nothing more until it is saved
+	roomy    int  // rounds in a row that used under a third of it
 }
 
 // newEntry reuses the queue's last entry, which has about the size that its shard needs.
@@ -45,7 +46,7 @@ func (q *queue) keep(e *entry) {
 		e.roomy = 0
 	}
 	clear(e.parts)
-	e.parts, e.held = e.parts[:0], 0
+	e.parts, e.held, e.urgent = e.parts[:0], 0, false
 	if e.roomy < roomyRounds && cap(e.command) <= 2*entryBytes {
 		q.spare = e
 	}

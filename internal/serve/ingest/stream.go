@@ -133,7 +133,12 @@ func (s *Stream) await(how haste) {
 	case pending == 0:
 	case how == withOthers:
 		q.batcher.gathering.join(q)
-	case how == atOnce, pending >= backlogItems, q.batcher.awaited.Allow():
+	case how == atOnce:
+		if n := len(q.waiting); n > 0 {
+			q.waiting[n-1].urgent = true
+		}
+		signal(q.hurry)
+	case pending >= backlogItems, q.batcher.awaited.Allow():
 		signal(q.hurry)
 	}
 }

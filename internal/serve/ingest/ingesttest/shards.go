@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/report"
@@ -22,6 +23,8 @@ type session struct {
 
 // Shards applies Reports commands in memory. The zero value is ready.
 type Shards struct {
+	Urgent atomic.Int64
+
 	mu               sync.Mutex
 	sessions         map[command.Address]*session
 	before           func(ctx context.Context, shard uint32) error
@@ -51,6 +54,12 @@ func (s *Shards) Hold() (release func()) {
 
 // Shards is the number of shards.
 func (s *Shards) Shards() int { return 4 }
+
+// ProposeNow is Propose, and is counted in Urgent.
+func (s *Shards) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	s.Urgent.Add(1)
+	return s.Propose(ctx, shard, entry)
+}
 
 // Propose applies a command. It panics on a layout or row that is not valid, as those must never reach a log.
 func (s *Shards) Propose(ctx context.Context, shard uint32, entry []byte) (result []byte, err error) {
