@@ -195,8 +195,12 @@ func (l *Log) AfterSync(fn func()) bool {
 	if l.needs <= l.wal.finished {
 		return false
 	}
-	l.wal.callbacks = append(l.wal.callbacks, fn)
-	l.needs = l.wal.hurry()
+	if l.needs == l.wal.started && l.wal.failure == nil {
+		l.wal.late = append(l.wal.late, fn)
+	} else {
+		l.wal.callbacks = append(l.wal.callbacks, fn)
+		l.needs = l.wal.hurry()
+	}
 	return true
 }
 

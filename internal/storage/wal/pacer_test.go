@@ -30,13 +30,13 @@ func TestElectionsAndRushedEntriesDoNotWait(t *testing.T) {
 	w := must(Open(vfs.NewMem(), "/log", Options{SyncEvery: time.Hour, tidyEvery: time.Hour}))
 	defer w.Close()
 	l := w.Create(1, State{Term: 1})
-	flush(t, w)
 	synced := func() {
 		done := make(chan struct{})
 		if l.AfterSync(func() { close(done) }) {
 			<-done
 		}
 	}
+	synced()
 	l.Save(State{Term: 2, Vote: 1}, nil)
 	synced()
 	put(l, 1, 2, 1)

@@ -90,6 +90,8 @@ type WAL struct {
 	segments  []*segment
 	dirty     []*Log
 	callbacks []func()
+	// late are callbacks for the batch that the writer has already taken.
+	late []func()
 	// Batches are numbered. started is the last that the writer took, and finished the last whose callbacks have run.
 	started, finished uint64
 	waitingSince      time.Time // of the oldest urgent change that the writer has not taken

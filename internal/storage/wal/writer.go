@@ -40,12 +40,11 @@ func (w *WAL) writeLoop(ctx context.Context) {
 			time.Sleep(retryEvery)
 			continue
 		}
-		for _, fn := range callbacks {
-			fn()
+		for more := true; more; callbacks, more = w.finish() {
+			for _, fn := range callbacks {
+				fn()
+			}
 		}
-		w.mu.Lock()
-		w.finished = w.started
-		w.mu.Unlock()
 		if w.options.Synced != nil {
 			w.options.Synced()
 		}
@@ -56,6 +55,16 @@ func (w *WAL) writeLoop(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// finish ends a synced batch, unless it has more callbacks.
+func (w *WAL) finish() (late []func(), more bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if late, w.late = w.late, nil; len(late) == 0 {
+		w.finished = w.started
+	}
+	return late, len(late) > 0
 }
 
 // batch is the changes that share a frame.
@@ -197,7 +206,7 @@ func (w *WAL) putBack(b *batch, err error) {
 	for i, l := range b.logs {
 		l.dirty, l.unwritten = true, append(b.records[i].entries, l.unwritten...)
 	}
-	w.callbacks = append(b.callbacks, w.callbacks...)
+	w.callbacks, w.late = slices.Concat(b.callbacks, w.late, w.callbacks), nil
 	w.failure, w.rotate = err, true
 	w.hurry()
 }
