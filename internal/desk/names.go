@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/core/survey"
 )
@@ -32,12 +33,19 @@ func (d *Desk) Names(ctx context.Context, room string) (*Names, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(answer.People, func(a, b survey.Member) int {
-		return cmp.Or(cmp.Compare(a.Participant, b.Participant), cmp.Compare(b.From, a.From), cmp.Compare(a.Session, b.Session))
+	members := make([]*survey.Member, len(answer.People))
+	for i := range members {
+		members[i] = &answer.People[i]
+	}
+	slices.SortFunc(members, func(a, b *survey.Member) int {
+		if order := strings.Compare(a.Participant, b.Participant); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(b.From, a.From), strings.Compare(a.Session, b.Session))
 	})
 	names := &Names{Room: room}
-	for i := range answer.People {
-		if m := &answer.People[i]; i == 0 || m.Participant != answer.People[i-1].Participant {
+	for i, m := range members {
+		if i == 0 || m.Participant != members[i-1].Participant {
 			names.People = append(names.People, Named{m.Participant, m.Name})
 		}
 	}

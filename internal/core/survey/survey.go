@@ -161,10 +161,15 @@ func (a *Answer) Merge(b *Answer) {
 	}
 }
 
+// merged joins two sorted lists, from the back, so that a's memory can be reused.
 func merged[T any](a, b []T, order func(T, T) int) []T {
-	if len(b) > 0 {
-		a = append(a, b...)
-		slices.SortFunc(a, order)
+	left := len(a)
+	for a = append(a, b...); len(b) > 0; {
+		if to := left + len(b) - 1; left > 0 && order(a[left-1], b[len(b)-1]) > 0 {
+			a[to], left = a[left-1], left-1
+		} else {
+			a[to], b = b[len(b)-1], b[:len(b)-1]
+		}
 	}
 	return a
 }
