@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,7 +115,7 @@ func (c *cluster) start(nodes ...*node) {
 				time.Sleep(600 * time.Millisecond)
 			}
 			if n.full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSyncData) {
-				return errors.New("no space left on device")
+				return syscall.ENOSPC
 			}
 			return nil
 		}))

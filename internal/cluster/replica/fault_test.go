@@ -109,6 +109,28 @@ func TestFullDisksNeverAcknowledge(t *testing.T) {
 	}
 }
 
+func TestStartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	c.write(3)
+	n := c.nodes[0]
+	c.kill(n)
+	files := len(must(n.disk.List("/data/log")))
+	n.full.Store(true)
+	c.start(n)
+	select {
+	case <-n.started:
+		t.Fatalf("the start ended, with %v", n.err)
+	case <-time.After(2 * aWhile):
+	}
+	if left := len(must(n.disk.List("/data/log"))) - files; left > 1 {
+		t.Errorf("the attempts have left %d files", left)
+	}
+	c.write(3)
+	c.mend()
+	c.verify()
+}
+
 func TestEveryMachineFailsAtOnce(t *testing.T) {
 	t.Parallel()
 	var failing atomic.Bool

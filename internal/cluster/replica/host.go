@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,9 @@ import (
 	"example.com/freezeframe/internal/refusal"
 	"example.com/freezeframe/internal/storage/durable"
 )
+
+// startAgainAfter spaces the attempts to start on a bad disk. Each reads the whole log.
+const startAgainAfter = time.Second
 
 // Host is a node's share of the cluster.
 type Host struct {
@@ -43,7 +47,25 @@ type Host struct {
 
 // Start returns once the node is a member of a cluster, which may take until other nodes are up.
 // Its copies catch up afterwards: see Ready. ctx bounds only the start.
-func Start(ctx context.Context, config Config) (_ *Host, err error) {
+// It outlasts a full or failing disk, as a running node does: that is just when nodes get restarted.
+func Start(ctx context.Context, config Config) (*Host, error) {
+	for first := true; ; first = false {
+		h, err := start(ctx, config)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.EIO) {
+			return h, err
+		}
+		if first {
+			slog.Error("cannot use the disk: this node starts when it can", "dir", config.Dir, "err", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		case <-time.After(startAgainAfter):
+		}
+	}
+}
+
+func start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.DeadAfter = cmp.Or(config.DeadAfter, DefaultDeadAfter)
 	if config.Now == nil {

@@ -47,6 +47,7 @@ func (w *WAL) recover() error {
 	}
 	// The new segment fixes where the old ones end, and which groups are Lossy.
 	if _, err := w.commit(); err != nil {
+		_ = w.fs.Remove(w.path(w.lastNumber + 1)) // or each attempt would leave one
 		return err
 	}
 	w.finished = w.started
