@@ -46,10 +46,9 @@ type checkpoint struct {
 type sealedLane struct {
 	held     *held
 	head     head
-	members  *sealedRoster // nil if unchanged
 	state    *lane.Snapshot
 	stretch  *lane.Stretch
-	overflow pagedList
+	overflow lane.Tail
 	block    history.Coded // nil if the stretch is empty
 }
 
@@ -150,16 +149,15 @@ func (s *Shard) cut(index uint64) *checkpoint {
 		}
 		h.mu.Lock()
 		h.lane.Forget(c.counters.Gauge.Tide.Expired - expiryMargin)
-		h.sealing = h.lane.Seal()
-		h.mu.Unlock()
-		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.cut()}
-		if h.membersDirty {
-			sealed.members = h.cutRoster()
+		if h.sealing = h.lane.Seal(); h.unasked.Add(1) > unaskedSeals {
+			h.lane.Shed()
 		}
+		h.mu.Unlock()
+		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.trail.Seal()}
 		if mark := h.lane.Watermark(c.counters.Gauge.Tide); mark > 0 {
 			lag = max(lag, c.counters.Gauge.Tide.Now-mark)
 		}
-		h.dirty, h.membersDirty = false, false
+		h.dirty = false
 		c.lanes = append(c.lanes, sealed)
 	}
 	watermarkLag.WithLabelValues(s.label()).Set(float64(lag) / 1000)

@@ -14,12 +14,13 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	if h == nil {
 		return result, err
 	}
+	if err := s.lockAndRecall(h); err != nil {
+		return result, err
+	}
 	s.change(h)
 	result.Room = s.room(h)
 	if c.Participant != "" {
-		if h.lane.EraseName(c.Participant) {
-			h.membersDirty, h.roster.outdated = true, true
-		}
+		h.lane.EraseName(c.Participant)
 	} else {
 		h.head.Erasing = true
 	}
@@ -48,7 +49,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 }
 
 func keysOf(id uint64) []string {
-	return []string{laneKey(headPrefix, id), laneKey(membersPrefix, id), laneKey(statePrefix, id)}
+	return []string{laneKey(headPrefix, id), laneKey(statePrefix, id)}
 }
 
 // sweep finds the keys of the stored lanes that have expired. They already count as absent, so any replica may remove them at any time.

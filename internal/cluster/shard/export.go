@@ -28,7 +28,9 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	if h == nil {
 		return c, cmp.Or(err, ErrNoLane)
 	}
-	h.mu.RLock()
+	if err := s.readWhole(h); err != nil {
+		return c, err
+	}
 	defer h.mu.RUnlock()
 	c.sessions, c.late = h.lane.Sessions(), h.lane.LateSessions()
 	for _, stretch := range h.stretches(ends) {

@@ -42,13 +42,13 @@ type held struct {
 	sealed  uint64
 	listed  atomic.Pointer[listing]
 
-	idle int // checkpoints since its last use; guarded by Shard.mu
+	idle    int          // checkpoints since its last use; guarded by Shard.mu
+	unasked atomic.Int32 // checkpoints that it was in since the last question
 
 	// Only Apply uses these.
-	overflow                     overflow
-	roster                       storedRoster
-	touched, dirty, membersDirty bool
-	erased                       bool
+	overflow       overflow
+	touched, dirty bool
+	erased         bool
 }
 
 // hold returns a lane, which it loads if need be, or nil if there is none. It runs under Shard.mu.
@@ -93,14 +93,17 @@ func (s *Shard) load(id uint64) (*held, error) {
 		return nil, err
 	}
 	var state lane.State
-	departed, departedErr := s.getPages(departedPrefix, id, 0)
-	sessions, rosterErr := s.loadRoster(h)
-	foundState, stateErr := s.table.get(laneKey(statePrefix, id), &state)
-	err := errors.Join(departedErr, rosterErr, stateErr)
-	if err != nil || sessions == nil || !foundState {
+	if found, err := s.table.get(laneKey(statePrefix, id), &state); !found {
 		return nil, err // the sweep has just removed it
 	}
-	if h.lane, err = lane.Restore(sessions, &state, departed); err != nil {
+	stored, err := s.getMembers(id, state.Lengths)
+	if err != nil {
+		return nil, err
+	}
+	if h.lane, err = lane.Restore(&state, stored); err != nil {
+		if found, err := s.table.get(laneKey(headPrefix, id), new(head)); !found {
+			return nil, err // likewise
+		}
 		return nil, fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, id, err)
 	}
 	s.lanes[id] = h
@@ -109,7 +112,7 @@ func (s *Shard) load(id uint64) (*held, error) {
 
 func (s *Shard) create(name command.LaneName, floor, now int64) *held {
 	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now}, lane: lane.New(floor, now), membersDirty: true}
+	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now}, lane: lane.New(floor, now)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lanes[h.id], s.ids[name] = h, h.id

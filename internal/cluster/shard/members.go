@@ -1,70 +1,70 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 
-	"example.com/freezeframe/internal/core/roster"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/core/lane"
 	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
 )
 
-// members is what a lane's roster has beside its records. Those are in pages, so that a checkpoint writes only the newcomers'.
-type members struct {
-	_           struct{} `cbor:",toarray"`
-	RecordBytes int
-	Leavings    []byte
+// unaskedSeals is how many checkpoints a lane keeps its departed in memory after a question.
+// Reading them back takes about a millisecond for a full lane.
+const unaskedSeals = 4
+
+func (s *Shard) getMembers(id uint64, lengths lane.Lengths) (stored lane.Stored, err error) {
+	var departedErr error
+	stored.Roster, err = s.getPages(rosterPrefix, id, lengths.Roster)
+	stored.Departed, departedErr = s.getPages(departedPrefix, id, lengths.Departed)
+	return stored, errors.Join(err, departedErr)
 }
 
-// storedRoster is what the checkpoints so far hold of a lane's roster.
-type storedRoster struct {
-	bytes int
-	// outdated says that a name has been erased since, so the roster has not merely grown.
-	outdated bool
-}
-
-// sealedRoster is a lane's roster at a checkpoint.
-type sealedRoster struct {
-	records, leavings []byte
-	before            storedRoster
-}
-
-func (h *held) cutRoster() *sealedRoster {
-	r := h.lane.Roster()
-	sealed := &sealedRoster{r.Records(), r.Leavings(), h.roster}
-	h.roster = storedRoster{bytes: len(sealed.records)}
-	return sealed
-}
-
-func (r *sealedRoster) put(commit *history.Commit, id uint64) {
-	commit.Put([]byte(laneKey(membersPrefix, id)), pack.Marshal(&members{RecordBytes: len(r.records), Leavings: r.leavings}))
-	list := pagedList{r.records, r.before.bytes}
-	if r.before.outdated {
-		// The pages that it no longer needs could hold the name.
-		for page := 0; page*pageBytes(rosterPrefix) < r.before.bytes; page++ {
-			commit.Delete(pageKey(rosterPrefix, id, page))
-		}
-		list.kept = 0
+// recall makes a lane whole. It runs under the lane's lock.
+func (s *Shard) recall(h *held) error {
+	if !h.lane.Lean() {
+		return nil
 	}
-	list.put(commit, rosterPrefix, id)
-}
-
-// loadRoster returns nil if the lane has none.
-func (s *Shard) loadRoster(h *held) (*roster.Roster, error) {
-	var m members
-	key := laneKey(membersPrefix, h.id)
-	if found, err := s.table.get(key, &m); !found {
-		return nil, err
-	}
-	records, err := s.getPages(rosterPrefix, h.id, m.RecordBytes)
+	stored, err := s.getMembers(h.id, h.lane.Lengths())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if r, err := roster.Restore(records, m.Leavings); err == nil && len(records) == m.RecordBytes {
-		h.roster.bytes = len(records)
-		return r, nil
+	if err := h.lane.Recall(stored); err != nil && h.head.expired(s.Tide()) {
+		return ErrNoLane // the sweep has just removed it
+	} else if err != nil {
+		return fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, h.id, err)
 	}
-	if found, err := s.table.get(key, &m); !found {
-		return nil, err // the sweep has just removed the lane
+	return nil
+}
+
+// recallFor does so if the lane could not otherwise tell whether it knows the sessions.
+func (s *Shard) recallFor(h *held, sessions []report.Session) error {
+	for i := range sessions {
+		if h.lane.MayHaveShed(sessions[i].ID) {
+			return s.recall(h)
+		}
 	}
-	return nil, fmt.Errorf("%w: the roster of lane %d", history.ErrDamaged, h.id)
+	return nil
+}
+
+func (s *Shard) lockAndRecall(h *held) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return s.recall(h)
+}
+
+// readWhole locks a lane for a question. Unless it fails, the caller unlocks it.
+func (s *Shard) readWhole(h *held) error {
+	for {
+		if h.unasked.Load() != 0 {
+			h.unasked.Store(0)
+		}
+		if h.mu.RLock(); !h.lane.Lean() {
+			return nil
+		}
+		h.mu.RUnlock()
+		if err := s.lockAndRecall(h); err != nil {
+			return err
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"example.com/freezeframe/internal/core/lane"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -13,10 +14,8 @@ import (
 // It keeps only hashes of their ids. Were two the same, the second session would
 // get the first one's lane, on every replica and for good, which does no harm.
 type overflow struct {
-	hashes []byte
-	places map[uint64]uint32 // in hashes
-	// stored is how much of hashes the checkpoints so far hold.
-	stored int
+	places map[uint64]uint32 // in the list
+	trail  lane.Trail
 }
 
 const idHashBytes = 8
@@ -38,19 +37,14 @@ func (o *overflow) add(hash uint64) {
 	if o.places == nil {
 		o.places = map[uint64]uint32{}
 	}
-	o.places[hash], o.hashes = uint32(len(o.hashes)/idHashBytes), binary.LittleEndian.AppendUint64(o.hashes, hash)
-}
-
-// cut returns the list for a checkpoint, and how much of it earlier ones hold.
-func (o *overflow) cut() (list pagedList) {
-	list, o.stored = pagedList{o.hashes, o.stored}, len(o.hashes)
-	return list
+	o.places[hash] = uint32(len(o.places))
+	o.trail.Append(binary.LittleEndian.AppendUint64(nil, hash))
 }
 
 // loadOverflow reads a home lane's overflow when a registration first needs it, so that no ticket waits for that.
 func (s *Shard) loadOverflow(home *held) error {
 	want := home.head.Overflow * idHashBytes
-	if len(home.overflow.hashes) == want {
+	if home.overflow.trail.Len() == want {
 		return nil
 	}
 	hashes, err := s.getPages(overflowPrefix, home.id, want)
@@ -59,8 +53,9 @@ func (s *Shard) loadOverflow(home *held) error {
 	} else if len(hashes) != want {
 		return fmt.Errorf("%w: lane %d lacks sessions of its further lanes", history.ErrDamaged, home.id)
 	}
-	for home.overflow.stored = want; len(hashes) > 0; hashes = hashes[idHashBytes:] {
-		home.overflow.add(binary.LittleEndian.Uint64(hashes))
+	home.overflow = overflow{places: make(map[uint64]uint32, home.head.Overflow), trail: lane.TrailAfter(want)}
+	for place := range home.head.Overflow {
+		home.overflow.places[binary.LittleEndian.Uint64(hashes[place*idHashBytes:])] = uint32(place)
 	}
 	return nil
 }

@@ -2,7 +2,10 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
+	"example.com/freezeframe/internal/core/lane"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -19,26 +22,38 @@ func pageKey(prefix string, id uint64, page int) []byte {
 	return binary.BigEndian.AppendUint32([]byte(laneKey(prefix, id)), uint32(page))
 }
 
-// pagedList is one of a lane's lists at a checkpoint. Its first kept bytes are stored already.
-type pagedList struct {
-	bytes []byte
-	kept  int
-}
-
-// put stores the list. Pages beyond its end may remain from a longer one.
-func (l pagedList) put(commit *history.Commit, prefix string, id uint64) {
-	if l.kept == len(l.bytes) {
-		return
+// putTail stores the end of one of a lane's lists. Checkpoints are written one at a time, so the store has the rest.
+func (s *Shard) putTail(commit *history.Commit, prefix string, id uint64, tail lane.Tail) error {
+	if tail.Anew {
+		// The pages that it no longer needs could hold an erased name.
+		if err := s.dropPages(commit, prefix, id); err != nil {
+			return err
+		}
 	}
 	size := pageBytes(prefix)
-	for page := l.kept / size; page*size < len(l.bytes); page++ {
-		commit.Put(pageKey(prefix, id, page), l.bytes[page*size:min(len(l.bytes), (page+1)*size)])
+	page, before, list := tail.From/size, tail.From%size, tail.Bytes
+	if before > 0 && len(list) > 0 {
+		start, err := s.store.Get(pageKey(prefix, id, page))
+		if err != nil {
+			return err
+		} else if len(start) < before {
+			return fmt.Errorf("%w: list %q of lane %d is cut short", history.ErrDamaged, prefix, id)
+		}
+		list = slices.Concat(start[:before], list)
 	}
+	for content := range slices.Chunk(list, size) {
+		commit.Put(pageKey(prefix, id, page), content)
+		page++
+	}
+	return nil
 }
 
 // getPages returns a list, which is expected to have so many bytes.
 func (s *Shard) getPages(prefix string, id uint64, expected int) (list []byte, err error) {
-	list = make([]byte, 0, max(0, expected))
+	if expected <= 0 {
+		return nil, nil
+	}
+	list = make([]byte, 0, expected)
 	err = s.store.Scan([]byte(laneKey(prefix, id)), func(_, page []byte) error {
 		list = append(list, page...)
 		return nil
@@ -46,15 +61,18 @@ func (s *Shard) getPages(prefix string, id uint64, expected int) (list []byte, e
 	return list, err
 }
 
-// dropLane removes a lane's blocks and pages. Checkpoints are written one at a time, so all of them are in the store.
+func (s *Shard) dropPages(commit *history.Commit, prefix string, id uint64) error {
+	return s.store.Scan([]byte(laneKey(prefix, id)), func(key, _ []byte) error {
+		commit.Delete(key)
+		return nil
+	})
+}
+
+// dropLane removes a lane's blocks and pages.
 func (s *Shard) dropLane(commit *history.Commit, id uint64) error {
 	commit.DropLane(id)
 	for _, prefix := range [...]string{departedPrefix, overflowPrefix, rosterPrefix} {
-		err := s.store.Scan([]byte(laneKey(prefix, id)), func(key, _ []byte) error {
-			commit.Delete(key)
-			return nil
-		})
-		if err != nil {
+		if err := s.dropPages(commit, prefix, id); err != nil {
 			return err
 		}
 	}

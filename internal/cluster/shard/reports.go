@@ -46,11 +46,9 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 			return nil, err
 		}
 		for i, h := range lanes {
-			outcome, at := command.Outcome{Status: command.UnknownSession}, &parts[i].Address
-			if h != nil && !h.head.Erasing && !h.head.expired(s.counters.Gauge.Tide) && h.lane.Admits(at.Slot, at.Check) {
-				s.change(h)
-				outcome = v.save(h.lane, &parts[i])
-				h.mu.Unlock()
+			outcome, err := s.savePart(h, &parts[i])
+			if err != nil {
+				return nil, err
 			}
 			saved += outcome.Saved
 			result = command.AppendOutcome(result, outcome)
@@ -59,6 +57,22 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 	reportsApplied.Add(float64(saved))
 	reportsLate.Add(float64(v.late))
 	return result, nil
+}
+
+func (s *Shard) savePart(h *held, part *command.Part) (outcome command.Outcome, err error) {
+	outcome.Status = command.UnknownSession
+	if h == nil || h.head.Erasing || h.head.expired(s.counters.Gauge.Tide) {
+		return outcome, nil
+	}
+	if !h.lane.Seated(part.Address.Slot) {
+		err = s.lockAndRecall(h)
+	}
+	if err == nil && h.lane.Admits(part.Address.Slot, part.Address.Check) {
+		s.change(h)
+		outcome = s.saver.save(h.lane, part)
+		h.mu.Unlock()
+	}
+	return outcome, err
 }
 
 // find looks up each part's lane, and starts to fetch the memory that saving it will need.

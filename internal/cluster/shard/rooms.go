@@ -44,6 +44,9 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	}
 	s.change(home)
 	defer home.mu.Unlock()
+	if err := s.recallFor(home, c.Sessions); err != nil {
+		return result, err
+	}
 	if home.head.LaneSize == 0 {
 		home.head.LaneSize = max(1, c.LaneSize)
 	}
@@ -62,7 +65,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 }
 
 func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error {
-	total := home.lane.Roster().Len() + home.head.Overflow
+	total := home.lane.Len() + home.head.Overflow
 	before := total
 	for _, session := range sessions {
 		if _, known := home.known(session.ID); !known {
@@ -80,7 +83,7 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error
 
 // known returns the lane that a home lane has given to a session.
 func (h *held) known(session string) (number int, known bool) {
-	if _, here := h.lane.Roster().Slot(session); here {
+	if h.lane.Has(session) {
 		return 0, true
 	}
 	place, known := h.overflow.place(session)
@@ -92,7 +95,7 @@ func (h *held) number(session string) int {
 	if number, known := h.known(session); known {
 		return number
 	}
-	if h.lane.Roster().Len() < h.head.LaneSize {
+	if h.lane.Len() < h.head.LaneSize {
 		return 0
 	}
 	h.overflow.add(idHash(session))
@@ -102,7 +105,6 @@ func (h *held) number(session string) int {
 
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
 	slot, check := h.lane.Register(session, now)
-	h.membersDirty = true
 	return command.Address{Shard: s.id, Lane: h.id, Slot: slot, Check: check}
 }
 
@@ -117,6 +119,9 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 	}
 	s.change(h)
 	defer h.mu.Unlock()
+	if err := s.recallFor(h, c.Sessions); err != nil {
+		return result, err
+	}
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
 	}

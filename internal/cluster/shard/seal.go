@@ -40,11 +40,10 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		id := l.held.id
 		put(laneKey(headPrefix, id), &l.head)
 		put(laneKey(statePrefix, id), l.state.State())
-		departed, kept := l.state.Departed()
-		pagedList{departed, kept}.put(commit, departedPrefix, id)
-		l.overflow.put(commit, overflowPrefix, id)
-		if l.members != nil {
-			l.members.put(commit, id)
+		err := errors.Join(s.putTail(commit, rosterPrefix, id, l.state.Roster), s.putTail(commit, departedPrefix, id, l.state.Departed),
+			s.putTail(commit, overflowPrefix, id, l.overflow))
+		if err != nil {
+			return err
 		}
 		if l.block == nil {
 			continue

@@ -16,7 +16,6 @@ const (
 	countersKey    = "c"
 	namePrefix     = "n" // a lane's name: its id
 	headPrefix     = "h" // a lane's id: its head
-	membersPrefix  = "m" // a lane's id: its members
 	statePrefix    = "s" // a lane's id: its lane.State
 	departedPrefix = "d" // a lane's id and a page's number: the records of its departed sessions
 	overflowPrefix = "o" // the same: its overflow

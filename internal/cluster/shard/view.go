@@ -85,7 +85,9 @@ type view struct {
 }
 
 func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
-	v.held.mu.RLock()
+	if err := v.shard.readWhole(v.held); err != nil {
+		return nil, err
+	}
 	defer v.held.mu.RUnlock()
 	if v.held.head.Erasing {
 		return nil, unknownRoom(v.held.head.Name.Room)

@@ -71,13 +71,14 @@ const (
 )
 
 // recordHead is as much of a record as a lane needs of a session that stays packed.
-type recordHead struct{ slot, flags, heard, frontier int64 }
+type recordHead struct{ slot, flags, heard, frontier, leftAt int64 }
 
 func (h *recordHead) layout() int64 { return h.flags >> flagBits }
 
 func (c *coder) head(h *recordHead, base int64) {
 	c.number(&h.slot, 0)
 	c.number(&h.flags, 0)
+	c.number(&h.leftAt, 0)
 	if c.number(&h.heard, base); h.flags&flagSettled != 0 {
 		h.frontier = ledger.Settled
 	} else {
@@ -88,7 +89,7 @@ func (c *coder) head(h *recordHead, base int64) {
 // record codes a record whose times are near a base.
 func (c *coder) record(r *record, base int64) {
 	l, run, tipErr := &r.ledger, &r.ledger.Tip, int64(r.tipErr)
-	h := recordHead{slot: int64(r.slot), heard: r.heard, frontier: r.frontier, flags: r.layout<<flagBits | int64(
+	h := recordHead{slot: int64(r.slot), heard: r.heard, frontier: r.frontier, leftAt: r.leftAt, flags: r.layout<<flagBits | int64(
 		flagIf(r.tipLast, flagTipLast)|flagIf(r.frontier == ledger.Settled, flagSettled)|flagIf(r.steady, flagSteady)|
 			flagIf(l.Finished(), flagFinished)|flagIf(l.Gaps() > 0 || r.loose != nil, flagDisorder)|flagIf(len(r.waiting) > 0, flagWaiting))}
 	c.head(&h, base)
@@ -104,10 +105,10 @@ func (c *coder) record(r *record, base int64) {
 	c.number(&l.Total, int64(flagIf(h.flags&flagTipLast != 0, uint64(run.Next))))
 	c.number(&l.Ends.From, run.Start+report.DefaultDur)
 	c.number(&l.Ends.To, run.End)
-	if c.number(&r.leftAt, 0); h.flags&flagDisorder != 0 {
+	if h.flags&flagDisorder != 0 {
 		c.disorder(r)
 	}
-	r.slot, r.heard, r.frontier, r.layout = uint32(h.slot), h.heard, h.frontier, h.layout()
+	r.slot, r.heard, r.frontier, r.leftAt, r.layout = uint32(h.slot), h.heard, h.frontier, h.leftAt, h.layout()
 	r.tipErr, r.tipLast, r.steady = int32(tipErr), h.flags&flagTipLast != 0, h.flags&flagSteady != 0
 }
 

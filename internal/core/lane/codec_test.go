@@ -70,7 +70,9 @@ func FuzzRestore(f *testing.F) {
 	state := l.Snapshot().State()
 	f.Add(state.Seated, state.Sessions, l.departed.records)
 	f.Fuzz(func(t *testing.T, seated int, sessions, departed []byte) {
-		restored, err := Restore(l.roster, &State{Seated: seated, Sessions: sessions, DepartedBytes: len(departed)}, departed)
+		restored, err := Restore(
+			&State{Slots: 3, Seated: seated, Sessions: sessions, Lengths: Lengths{Roster: state.Lengths.Roster, Departed: len(departed)}},
+			Stored{Roster: l.roster.Records(), Departed: departed})
 		for slot := uint32(0); err == nil && slot < 3; slot++ {
 			if restored.Ledger(slot) == nil {
 				t.Fatalf("slot %d has no ledger", slot)

@@ -1,6 +1,9 @@
 package lane
 
-import "example.com/freezeframe/internal/core/ledger"
+import (
+	"example.com/freezeframe/internal/core/ledger"
+	"example.com/freezeframe/internal/core/roster"
+)
 
 // maxDepartedDisorder is the most gaps, and stamps, of a session that gives up its seat. So the
 // records of even the largest room stay within what an offset can hold.
@@ -10,11 +13,11 @@ const maxDepartedDisorder = 32
 // They cost nothing at a tick or a checkpoint, and one gets a seat again if it is ever heard of.
 type departed struct {
 	// Records are only appended, or replaced as a whole. A session's latest stands, unless it is seated.
+	// A lean lane has only the trail of them.
 	packed
+	trail Trail
 	// void counts the records that no longer stand.
-	void int
-	// kept is how many bytes of the records were the same at the seal before the last.
-	kept int
+	count, void int
 	// unfinished lists the records whose ledgers may owe reports.
 	unfinished []numbered
 }
@@ -22,24 +25,33 @@ type departed struct {
 type numbered struct{ slot, number uint32 }
 
 // add packs a session, and returns what its slot is to hold.
-func (d *departed) add(r *record) uint32 {
-	number := d.packed.add(r)
+func (d *departed) add(r *record, lean bool) uint32 {
+	var out coder
+	out.framed(r, d.base)
+	number := uint32(d.count)
+	d.count++
+	if d.trail.Append(out.data); lean {
+		return unseated + number
+	}
+	d.offsets, d.records = append(d.offsets, uint32(len(d.records))), append(d.records, out.data...)
 	if !r.ledger.Finished() {
 		d.unfinished = append(d.unfinished, numbered{r.slot, number})
 	}
 	return unseated + number
 }
 
-func (l *Lane) restoreDeparted(records []byte) (ok bool) {
-	d := l.departed
-	d.kept = len(records)
-	return d.restore(records, func(number uint32, h *recordHead) bool {
-		if uint64(h.slot) >= uint64(len(l.seats)) {
+// restore takes stored records, tells a roster when their sessions left, and visits them in order.
+func (d *departed) restore(records []byte, sessions *roster.Roster, visit func(slot, number uint32)) (ok bool) {
+	d.unfinished = nil
+	return d.packed.restore(records, func(number uint32, h *recordHead) bool {
+		slot := uint32(h.slot)
+		if uint64(h.slot) >= uint64(sessions.Len()) {
 			return false
 		}
-		if l.seats[h.slot] = unseated + number; h.flags&flagFinished == 0 {
-			d.unfinished = append(d.unfinished, numbered{uint32(h.slot), number})
+		if sessions.Leave(slot, h.leftAt); h.flags&flagFinished == 0 {
+			d.unfinished = append(d.unfinished, numbered{slot, number})
 		}
+		visit(slot, number)
 		return true
 	})
 }
@@ -64,7 +76,7 @@ func (l *Lane) hasDeparted(s *session, frontier int64) bool {
 // unseatDeparted packs the sessions that have departed, and closes the seats up. The open stretch must be replaced next.
 func (l *Lane) unseatDeparted() {
 	d, kept := l.departed, 0
-	if d.kept = len(d.records); 2*d.void > len(d.offsets) {
+	if 2*d.void > d.count && !l.Lean() {
 		d = l.withoutVoid()
 		l.departed = d
 	}
@@ -72,8 +84,11 @@ func (l *Lane) unseatDeparted() {
 		s := &l.sessions[seat]
 		if l.hasDeparted(s, l.frontiers[seat]) {
 			r := record{session: *s, frontier: l.frontiers[seat]}
-			if l.seats[s.slot] = d.add(&r); r.isSilent() {
+			if l.seats[s.slot] = d.add(&r, l.Lean()); r.isSilent() {
 				l.silent++
+			}
+			if l.Lean() {
+				l.marks = append(l.marks, markOf(l.roster.ID(uint32(seat))))
 			}
 			continue
 		}
@@ -98,10 +113,11 @@ func shrunk[T any](list []T, length int) []T {
 // withoutVoid packs the records that stand anew, and renumbers them.
 func (l *Lane) withoutVoid() *departed {
 	fresh := &departed{}
+	fresh.trail.replace(nil)
 	for slot := range l.seats {
 		if number, seated := l.seats.of(uint32(slot)); !seated {
 			r := l.departed.read(number)
-			l.seats[slot] = fresh.add(&r)
+			l.seats[slot] = fresh.add(&r, false)
 		}
 	}
 	return fresh

@@ -18,19 +18,31 @@ import (
 // twin is one of two lanes that are told the same.
 type twin struct {
 	*lane.Lane
+	disk
 	sealed []*lane.Stretch
+}
+
+// recallIf makes a lean twin whole, as a shard would.
+func (w *twin) recallIf(t *testing.T, needed bool) {
+	t.Helper()
+	if needed && w.Lean() {
+		if err := w.Recall(w.read()); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // sight is all that a twin shows.
 type sight struct {
 	Watermark int64
 	Late      int
+	Sessions  []report.Session
 	Ledgers   []ledger.Ledger
 	Reports   [][]clock.Placement
 }
 
 func (w *twin) sight(tide watermark.Tide) sight {
-	s := sight{Watermark: w.Watermark(tide), Late: w.Late(clock.Always), Reports: make([][]clock.Placement, w.Roster().Len())}
+	s := sight{Watermark: w.Watermark(tide), Late: w.Late(clock.Always), Sessions: w.Sessions(), Reports: make([][]clock.Placement, w.Roster().Len())}
 	for slot := range uint32(w.Roster().Len()) {
 		s.Ledgers = append(s.Ledgers, *w.Ledger(slot))
 		collect := func(saved *lane.Saved) { s.Reports[slot] = append(s.Reports[slot], saved.At) }
@@ -48,27 +60,43 @@ func nthSession(n int, joined int64) report.Session {
 }
 
 // event draws something that a backend or a client does, mostly about the newest sessions, and gives its outcome on a lane.
-func event(t *testing.T, rng *rand.Rand, known *lane.Lane, now int64) func(*lane.Lane) any {
+func event(t *testing.T, rng *rand.Rand, known *lane.Lane, now int64) func(*twin) any {
 	count := known.Roster().Len()
 	slot := uint32(max(0, count-1-rng.IntN(1+rng.IntN(2)*rng.IntN(1+count))))
 	kind, back := rng.IntN(20), rng.Int64N(3)*rng.Int64N(2)
 	switch {
 	case kind == 0 || count == 0:
-		return func(l *lane.Lane) any { _, check := l.Register(nthSession(count, now-back*4000), now); return check }
+		return func(l *twin) any {
+			s := nthSession(count, now-back*4000)
+			l.recallIf(t, l.MayHaveShed(s.ID))
+			slot, check := l.Register(s, now)
+			return [2]uint32{slot, check}
+		}
 	case kind == 1:
 		again := nthSession(int(slot), 0)
 		again.LeftAt = rng.Int64N(2) * (now + rng.Int64N(20_000) - 10_000)
-		return func(l *lane.Lane) any { _, check := l.Register(again, now); return l.Admits(slot, check) }
+		return func(l *twin) any {
+			l.recallIf(t, l.MayHaveShed(again.ID))
+			got, check := l.Register(again, now)
+			return [3]any{got, check, l.Admits(slot, check)}
+		}
 	case kind == 2:
 		seq := known.Ledger(slot).Next() + back
-		return func(l *lane.Lane) any { l.Drop(slot, report.SeqRange{seq, seq + 1}); return nil }
+		return func(l *twin) any {
+			l.recallIf(t, !l.Seated(slot))
+			l.Drop(slot, report.SeqRange{seq, seq + 1})
+			return nil
+		}
 	}
 	r := anchored(max(0, known.Ledger(slot).Next()-back+int64(rng.IntN(15)/14)), now-back*3000+int64(rng.IntN(40)/39)*9000)
 	if r.Last = report.FlagIf(rng.IntN(12) == 0); rng.IntN(15) == 0 {
 		r.Clock = nil
 	}
 	layout, _ := report.ParseLayout(report.AppendLayout(nil, r))
-	return func(l *lane.Lane) any { return [2]any{l.Hear(slot, layout.Hash), save(t, l, slot, r)} }
+	return func(l *twin) any {
+		l.recallIf(t, !l.Seated(slot))
+		return [2]any{l.Hear(slot, layout.Hash), save(t, l.Lane, slot, r)}
+	}
 }
 
 func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
@@ -93,7 +121,7 @@ func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {
 	}
 }
 
-// One twin is never sealed, so nobody departs from it. The other is sealed and restarted at random.
+// One twin is never sealed, so nobody departs from it. The other is sealed, made lean and restarted at random.
 func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 	departures := 0
 	for seed := range uint64(60) {
@@ -103,22 +131,25 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 			tide := watermark.Tide{Now: now, Overdue: now - 4000}
 			steady.Advance(tide)
 			if shaky.Advance(tide); rng.IntN(3) == 0 {
-				if shaky.sealed = append(shaky.sealed, shaky.Seal()); rng.IntN(4) == 0 {
-					shaky.Lane = restarted(t, shaky.Lane)
+				if shaky.sealed = append(shaky.sealed, shaky.seal(shaky.Lane)); rng.IntN(4) == 0 {
+					shaky.Lane = shaky.restart(t)
 					compare(t, seed, steady, shaky, now+rng.Int64N(10_000))
 					checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
 					shaky.Advance(tide)
+				} else if rng.IntN(3) > 0 {
+					shaky.Shed()
 				}
-				departures += shaky.Roster().Len() - shaky.Snapshot().State().Seated
+				departures += shaky.Len() - shaky.writing.State().Seated
 			}
 			for range rng.IntN(8) {
-				if do := event(t, rng, steady.Lane, now); do(steady.Lane) != do(shaky.Lane) {
+				if do := event(t, rng, steady.Lane, now); do(steady) != do(shaky) {
 					t.Fatalf("seed %d, second %d: the outcomes differ", seed, (now-start)/1000)
 				}
 			}
 			if rng.IntN(10) > 0 {
 				continue
 			}
+			shaky.recallIf(t, true)
 			checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
 			compare(t, seed, steady, shaky, now+5000)
 		}
@@ -142,8 +173,11 @@ func TestACheckpointHoldsOnlyThosePresent(t *testing.T) {
 		l.Seal()
 	}
 	snapshot := l.Snapshot()
-	records, kept := snapshot.Departed()
-	if state := snapshot.State(); state.Seated > 12 || len(state.Layouts) > 12 || len(records) > 2*40*3000 || len(records)-kept > 2*40 {
-		t.Errorf("%d sessions and %d layouts are stored, and %d of the %d bytes of the departed", state.Seated, len(state.Layouts), len(records)-kept, len(records))
+	state, written := snapshot.State(), len(snapshot.Roster.Bytes)+len(snapshot.Departed.Bytes)
+	if state.Seated > 12 || len(state.Layouts) > 12 || state.Lengths.Departed > 2*40*3000 || written > 3*40 {
+		t.Errorf("%d sessions and %d layouts are stored, and %d bytes of lists of %+v", state.Seated, len(state.Layouts), written, state.Lengths)
+	}
+	if l.Shed(); l.Roster().Len() != state.Seated {
+		t.Errorf("a lean lane's roster has %d sessions", l.Roster().Len())
 	}
 }

@@ -58,7 +58,7 @@ func (f forms) prune(sessions []session) {
 // The layout of one that was silent for the lateness allowance is forgotten. Every replica
 // goes by that rule, and so need not keep the layouts of those that have departed.
 func (l *Lane) Hear(slot uint32, layoutHash uint64) (known bool) {
-	s := &l.sessions[l.recall(slot)]
+	s := &l.sessions[l.seatOf(slot)]
 	if s.heard < l.overdue {
 		s.form = nil
 	}
@@ -70,7 +70,7 @@ func (l *Lane) Hear(slot uint32, layoutHash uint64) (known bool) {
 func (l *Lane) SetLayout(slot uint32, encoded []byte) error {
 	current, err := l.forms.intern(encoded)
 	if err == nil {
-		l.sessions[l.recall(slot)].form = current
+		l.sessions[l.seatOf(slot)].form = current
 	}
 	return err
 }

@@ -45,6 +45,9 @@ type Lane struct {
 	lateSessions []lateSession
 
 	roster   *roster.Roster
+	enrolled Trail    // of the whole roster's records
+	joined   int64    // the joined_at in the last of those
+	marks    []uint32 // sorted hashes of the ids that a lean lane has shed; nil if it is whole
 	departed *departed
 	forms    forms
 	waiting  int // reports, over all sessions
@@ -60,7 +63,16 @@ func New(floor, now int64) *Lane {
 	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{serial: 1}, departed: &departed{}}
 }
 
-// Roster returns the lane's sessions.
+// Len is how many sessions the lane has ever had.
+func (l *Lane) Len() int { return len(l.seats) }
+
+// Has reports whether a session is registered. A lean lane does not know those that it MayHaveShed.
+func (l *Lane) Has(session string) bool {
+	_, known := l.roster.Slot(session)
+	return known
+}
+
+// Roster returns a whole lane's sessions.
 func (l *Lane) Roster() *roster.Roster { return l.roster }
 
 // Ledger returns what a session has delivered.
@@ -84,21 +96,34 @@ func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 		s.JoinedAt = max(now, l.watermark)
 	}
 	l.wake()
-	slot, added := l.roster.Add(s)
-	if added {
-		l.registered = max(l.registered, now)
-		l.seats = append(l.seats, 0)
-		l.seat(&session{slot: slot, registered: now})
-		if s.JoinedAt < l.watermark {
-			l.lateSessions = append(l.lateSessions, lateSession{slot, clock.Span{From: s.JoinedAt, To: l.watermark}})
-		}
+	number, added := l.roster.Add(s)
+	switch slot = number; {
+	case added:
+		slot = l.enrol(&s, now)
+	case l.Lean():
+		slot = l.sessions[number].slot
 	}
-	l.hold(l.recall(slot))
-	return slot, l.checkOf(slot)
+	seat := l.seatOf(slot)
+	l.hold(seat)
+	l.sessions[seat].check = l.checkOf(number)
+	return slot, l.sessions[seat].check
 }
 
-func (l *Lane) checkOf(slot uint32) uint32 {
-	return uint32(l.roster.Hash(slot)[0]) ^ uint32(l.roster.Stay(slot).JoinedAt)
+// enrol gives a slot and a seat to the session that the roster has just taken.
+func (l *Lane) enrol(s *report.Session, now int64) (slot uint32) {
+	l.enrolled.Append(roster.AppendRecord(nil, s, l.joined))
+	slot, l.joined, l.registered = uint32(len(l.seats)), s.JoinedAt, max(l.registered, now)
+	l.seats = append(l.seats, 0)
+	l.seat(&session{slot: slot, registered: now})
+	if s.JoinedAt < l.watermark {
+		l.lateSessions = append(l.lateSessions, lateSession{slot, clock.Span{From: s.JoinedAt, To: l.watermark}})
+	}
+	return slot
+}
+
+// checkOf returns the check of the session that the roster has under a number. It is never 0.
+func (l *Lane) checkOf(number uint32) uint32 {
+	return max(1, uint32(l.roster.Hash(number)[0])^uint32(l.roster.Stay(number).JoinedAt))
 }
 
 // Admits reports whether a slot and check are those of a registered session. Only whoever changes the lane may call it.
@@ -117,10 +142,10 @@ func (l *Lane) Admits(slot, check uint32) bool {
 	return check == s.check
 }
 
-// EraseName blanks a participant's name, and reports whether they have a session here.
-func (l *Lane) EraseName(participant string) bool {
+// EraseName blanks a participant's name in a whole lane.
+func (l *Lane) EraseName(participant string) {
 	if len(l.roster.Of(participant)) == 0 {
-		return false
+		return
 	}
 	sessions := l.Sessions()
 	l.roster = &roster.Roster{}
@@ -130,7 +155,7 @@ func (l *Lane) EraseName(participant string) bool {
 		}
 		l.roster.Add(s)
 	}
-	return true
+	l.enrolled.replace(l.roster.Records())
 }
 
 // Sessions returns a copy of the roster, by slot.
@@ -145,7 +170,7 @@ func (l *Lane) Sessions() []report.Session {
 // hold works out a seated session's claim on the watermark.
 func (l *Lane) hold(seat uint32) {
 	s := &l.sessions[seat]
-	registered := l.roster.Stay(s.slot)
+	registered := l.roster.Stay(l.numberOf(seat))
 	s.leftAt = registered.LeftAt
 	s.steady = s.isSteady()
 	l.setFrontier(seat, s.ledger.Frontier(registered))

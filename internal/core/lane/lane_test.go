@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/roster"
 	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/report"
@@ -74,6 +73,7 @@ func TestPlacementIgnoresArrivalOrder(t *testing.T) {
 
 		l := lane.New(0, start)
 		l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+		var d disk
 		got := map[int64][]clock.Placement{}
 		collect := func(s *lane.Saved) {
 			seq := s.Decode(&row).Seq
@@ -81,8 +81,8 @@ func TestPlacementIgnoresArrivalOrder(t *testing.T) {
 		}
 		for _, r := range arrivals {
 			if save(t, l, 0, r); rng.IntN(60) == 0 {
-				l.Seal().Each(0, collect)
-				l = restarted(t, l)
+				d.seal(l).Each(0, collect)
+				l = d.restart(t)
 			}
 		}
 		l.Open().Each(0, collect)
@@ -95,29 +95,13 @@ func TestPlacementIgnoresArrivalOrder(t *testing.T) {
 	}
 }
 
-func restarted(t *testing.T, l *lane.Lane) *lane.Lane {
-	var state lane.State
-	if err := pack.Unmarshal(pack.Marshal(l.Snapshot().State()), &state); err != nil {
-		t.Fatal(err)
-	}
-	departed, _ := l.Snapshot().Departed()
-	sessions, err := roster.Restore(l.Roster().Records(), l.Roster().Leavings())
-	if err != nil {
-		t.Fatal(err)
-	}
-	l, err = lane.Restore(sessions, &state, departed)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return l
-}
-
 func TestASessionWithoutExchangesTakesBoundedMemory(t *testing.T) {
 	l := lane.New(0, start)
 	l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
 	for seq := range int64(3000) {
 		save(t, l, 0, &report.Report{Seq: seq, T: start + seq*1000})
 	}
+	l.Seal()
 	if size := len(pack.Marshal(l.Snapshot().State())); size > 8000 {
 		t.Errorf("state takes %d bytes", size)
 	}
@@ -153,12 +137,14 @@ func TestWatermarkAndLateness(t *testing.T) {
 	}
 	l.Register(report.Session{ID: "ben", Participant: "u-3", JoinedAt: start + 20_000}, start+150_000)
 	expect("a session registered for the past does not pull it back", at(151), start+30_000, start+30_000)
+	var d disk
+	d.seal(l)
 	for span, want := range map[clock.Span]int{
 		{From: start, To: start + 10_000}:          1,
 		{From: start, To: start + 25_000}:          2,
 		{From: start + 30_000, To: start + 90_000}: 0,
 	} {
-		if got := restarted(t, l).Late(span); got != want {
+		if got := d.restart(t).Late(span); got != want {
 			t.Errorf("%d late in %+v, want %d", got, span, want)
 		}
 	}

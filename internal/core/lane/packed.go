@@ -28,17 +28,9 @@ type packed struct {
 	seals     int             // since they were last needed
 }
 
-// add packs a session, and returns its number.
-func (p *packed) add(r *record) uint32 {
-	out := coder{data: p.records}
-	out.framed(r, p.base)
-	p.offsets, p.records = append(p.offsets, uint32(len(p.records))), out.data
-	return uint32(len(p.offsets) - 1)
-}
-
 // restore takes stored records, and visits the head of each.
 func (p *packed) restore(records []byte, visit func(number uint32, h *recordHead) (ok bool)) (ok bool) {
-	p.records = slices.Clip(records)
+	p.records, p.offsets = records, p.offsets[:0]
 	var h recordHead
 	for in := (coder{reading: true, data: records}); in.at < len(records); {
 		p.offsets = append(p.offsets, uint32(in.at))
@@ -77,7 +69,7 @@ func (p *packed) ledger(number uint32) *ledger.Ledger {
 	return &p.ledgers[number]
 }
 
-// sealed must follow add. It frees the ledgers once questions have stopped.
+// sealed must follow any new record. It frees the ledgers once questions have stopped.
 func (p *packed) sealed() {
 	p.unpacked.Store(false)
 	if p.seals++; p.seals > unreadSeals {

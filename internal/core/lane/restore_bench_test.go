@@ -7,7 +7,7 @@ import (
 	"example.com/freezeframe/internal/core/watermark"
 )
 
-// BenchmarkRestore gives what a lane's state costs the first ticket on an old keynote.
+// BenchmarkRestore gives what a lane's roster and state cost the first ticket on an old keynote.
 func BenchmarkRestore(b *testing.B) {
 	const sessions = 8192
 	l := lane.New(0, start)
@@ -17,10 +17,13 @@ func BenchmarkRestore(b *testing.B) {
 		l.Hear(slot, 0)
 		save(b, l, slot, anchored(0, start+int64(n)))
 	}
-	state := l.Snapshot().State()
+	var d disk
+	d.seal(l)
+	d.finish()
+	state := d.writing.State()
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := lane.Restore(l.Roster(), state, nil); err != nil {
+		if _, err := lane.Restore(state, d.stored); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -16,13 +16,13 @@ const (
 
 // Scattered reports whether a session has so many holes that it may only fill them.
 func (l *Lane) Scattered(slot uint32) bool {
-	s := &l.sessions[l.recall(slot)]
+	s := &l.sessions[l.seatOf(slot)]
 	return !s.steady && (s.ledger.Gaps() >= maxGaps || s.loose.waiting() >= maxWaiting)
 }
 
 // Drop stops the watermark from waiting for seqs that the client has given up on.
 func (l *Lane) Drop(slot uint32, gone report.SeqRange) {
-	seat := l.recall(slot)
+	seat := l.seatOf(slot)
 	l.sessions[seat].ledger.Drop(gone)
 	l.hold(seat)
 }
@@ -39,7 +39,7 @@ const (
 
 // Save takes one row, in binary, of the session's current layout. It keeps no reference to the bytes, and uses row as scratch space.
 func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, error) {
-	seat := l.recall(slot)
+	seat := l.seatOf(slot)
 	s := &l.sessions[seat]
 	values, err := row.Head.Decode(encoded)
 	if err != nil {
@@ -99,11 +99,16 @@ func (l *Lane) admit(saved *Saved) {
 }
 
 // Seal hands over the open stretch, which never changes again, and starts a new one.
+// The Snapshot that followed the Seal before must be stored by now.
 func (l *Lane) Seal() *Stretch {
 	l.wake()
 	sealed := l.open
 	l.seats = slices.Clone(l.seats)
-	l.unseatDeparted()
+	if l.unseatDeparted(); l.Lean() && l.roster.Len() > len(l.sessions) {
+		l.keepSeated(func(slot uint32) uint32 { return sealed.seats[slot] })
+	}
+	l.enrolled.Seal()
+	l.departed.trail.Seal()
 	l.forms.prune(l.sessions)
 	l.open = &Stretch{serial: sealed.serial + 1, seats: l.seats, newest: make([]position, len(l.sessions), cap(l.sessions))}
 	return sealed

@@ -59,8 +59,8 @@ func (l *Lane) seat(s *session) (seat uint32) {
 	return seat
 }
 
-// recall returns a session's seat, and first gives it one again if it had departed.
-func (l *Lane) recall(slot uint32) uint32 {
+// seatOf returns a session's seat, and first gives it one again if it had departed.
+func (l *Lane) seatOf(slot uint32) uint32 {
 	if seat := l.seats[slot]; int(seat) < len(l.sessions) {
 		return seat
 	}

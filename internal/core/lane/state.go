@@ -20,8 +20,21 @@ type State struct {
 	// Sessions has the records of the Seated.
 	Seated   int
 	Sessions []byte
-	// DepartedBytes is the length of the other records, and Silent how many of those hold the watermark.
-	DepartedBytes, Silent int
+	// Silent is how many of the departed hold the watermark.
+	Silent  int
+	Slots   int
+	Lengths Lengths
+}
+
+// Lengths is the sizes of the lists that are Stored.
+type Lengths struct {
+	_                struct{} `cbor:",toarray"`
+	Roster, Departed int
+}
+
+// Lengths returns the sizes that the lane's lists have once all is stored.
+func (l *Lane) Lengths() Lengths {
+	return Lengths{Roster: l.enrolled.Len(), Departed: l.departed.trail.Len()}
 }
 
 type waitingState struct {
@@ -38,21 +51,20 @@ type Snapshot struct {
 	state     State
 	sessions  []session
 	frontiers []int64
-	departed  []byte
-	kept      int
+	// Roster and Departed are what is new in the lists that are Stored.
+	Roster, Departed Tail
 }
 
-// Snapshot does little but copy memory, as the whole shard waits for it.
+// Snapshot must follow Seal, with no change between. It does little but copy memory, as the whole shard waits for it.
 func (l *Lane) Snapshot() *Snapshot {
-	l.wake()
-	d := l.departed
 	c := &Snapshot{
 		state: State{
 			Watermark: l.watermark, Tide: l.tide, Opening: l.opening, Registered: l.registered,
 			LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
-			Seated: len(l.sessions), DepartedBytes: len(d.records), Silent: l.silent,
+			Seated: len(l.sessions), Silent: l.silent, Slots: len(l.seats), Lengths: l.Lengths(),
 		},
-		sessions: slices.Clone(l.sessions), frontiers: slices.Clone(l.frontiers), departed: slices.Clip(d.records), kept: d.kept,
+		sessions: slices.Clone(l.sessions), frontiers: slices.Clone(l.frontiers),
+		Roster: l.enrolled.sealed, Departed: l.departed.trail.sealed,
 	}
 	for seat := range c.sessions {
 		s := &c.sessions[seat]
@@ -65,9 +77,6 @@ func (l *Lane) Snapshot() *Snapshot {
 	}
 	return c
 }
-
-// Departed returns the records of the departed, and how many of their bytes the lane's last Seal left as they were.
-func (c *Snapshot) Departed() (records []byte, kept int) { return c.departed, c.kept }
 
 // State returns the snapshot as values to store.
 func (c *Snapshot) State() *State {
@@ -98,22 +107,27 @@ func (c *Snapshot) State() *State {
 	return &state
 }
 
-var errState = errors.New("a lane's state is malformed, or does not fit its roster")
+var errState = errors.New("a lane's state is malformed, or does not fit its lists")
 
-// Restore returns the lane that had this roster, state and records, with nothing in its open stretch.
-// It keeps them, and ignores what follows the records.
-func Restore(sessions *roster.Roster, state *State, departed []byte) (*Lane, error) {
+// Restore returns the whole lane that had this state and these lists, with nothing in its open stretch. It keeps them.
+func Restore(state *State, stored Stored) (*Lane, error) {
+	sessions, err := roster.Restore(stored.Roster, state.Slots)
+	if err != nil || uint(state.Seated) > uint(state.Slots) || state.Lengths != (Lengths{Roster: len(stored.Roster), Departed: len(stored.Departed)}) {
+		return nil, errState
+	}
 	l := New(state.Watermark, state.Opening)
 	l.tide, l.lateReports, l.lateSessions = state.Tide, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
-	l.roster, l.registered, l.silent = sessions, state.Registered, state.Silent
-	if uint(state.Seated) > uint(l.roster.Len()) || uint(state.DepartedBytes) > uint(len(departed)) {
-		return nil, errState
+	l.roster, l.enrolled, l.registered, l.silent = sessions, TrailAfter(len(stored.Roster)), state.Registered, state.Silent
+	if state.Slots > 0 {
+		l.joined = sessions.Stay(uint32(state.Slots - 1)).JoinedAt
 	}
 	const unfilled = 1<<32 - 1
-	l.seats = slices.Repeat(seating{unfilled}, l.roster.Len())
-	if !l.restoreDeparted(departed[:state.DepartedBytes]) || !l.restoreSeated(state) || slices.Contains(l.seats, unfilled) {
+	l.seats = slices.Repeat(seating{unfilled}, state.Slots)
+	d := l.departed
+	if !d.restore(stored.Departed, sessions, func(slot, number uint32) { l.seats[slot] = unseated + number }) ||
+		!l.restoreSeated(state) || slices.Contains(l.seats, unfilled) {
 		return nil, errState
 	}
-	l.open.seats, l.departed.void = l.seats, len(l.departed.offsets)+state.Seated-len(l.seats)
+	l.open.seats, d.trail, d.count, d.void = l.seats, TrailAfter(len(stored.Departed)), len(d.offsets), len(d.offsets)+state.Seated-state.Slots
 	return l, nil
 }

@@ -34,13 +34,12 @@ const recordTexts = 4
 
 var errMalformed = errors.New("a roster is malformed")
 
-// Restore returns the roster of which these were the Records and the Leavings. It keeps the records.
-func Restore(records, leavings []byte) (*Roster, error) {
-	const usualBytes = 16
-	r, joined := &Roster{records: records}, int64(0)
-	// Each session has a byte or more of leavings.
-	most := min(len(leavings), len(records)/usualBytes+1)
-	r.offsets, r.stays = make([]uint32, 0, most), make([]stay, 0, most)
+// Restore returns the roster of so many sessions, none of which has left, of which these were the Records. It keeps them.
+func Restore(records []byte, sessions int) (*Roster, error) {
+	if sessions < 0 || sessions > len(records) {
+		return nil, errMalformed
+	}
+	r, joined := &Roster{records: records, offsets: make([]uint32, 0, sessions), stays: make([]stay, 0, sessions)}, int64(0)
 	for at := 0; at < len(records); {
 		r.offsets = append(r.offsets, uint32(at))
 		for range recordTexts {
@@ -51,16 +50,13 @@ func Restore(records, leavings []byte) (*Roster, error) {
 			at += size + int(length)
 		}
 		later, size := binary.Varint(records[at:])
-		stayed, leavingSize := binary.Uvarint(leavings)
-		if size <= 0 || leavingSize <= 0 {
+		if size <= 0 {
 			return nil, errMalformed
 		}
-		at, leavings, joined = at+size, leavings[leavingSize:], joined+later
-		if r.stays = append(r.stays, stay{joined: joined}); stayed > 0 {
-			r.stays[len(r.stays)-1].left = joined + int64(stayed-1)
-		}
+		at, joined = at+size, joined+later
+		r.stays = append(r.stays, stay{joined: joined})
 	}
-	if len(leavings) > 0 {
+	if r.Len() != sessions {
 		return nil, errMalformed
 	}
 	return r, nil
@@ -69,17 +65,15 @@ func Restore(records, leavings []byte) (*Roster, error) {
 // Records returns all of the roster but left_at. Add only appends to it.
 func (r *Roster) Records() []byte { return slices.Clip(r.records) }
 
-// Leavings returns, for each session, one more than the ms for which it stayed, or 0 if it has not left.
-func (r *Roster) Leavings() []byte {
-	b := make([]byte, 0, 2*len(r.stays))
-	for _, s := range r.stays {
-		if s.left == 0 {
-			b = append(b, 0)
-		} else {
-			b = binary.AppendUvarint(b, uint64(s.left-s.joined)+1)
-		}
+// Only returns a roster of the sessions in some slots, in that order.
+func (r *Roster) Only(slots []uint32) *Roster {
+	only := &Roster{offsets: make([]uint32, 0, len(slots)), stays: make([]stay, 0, len(slots))}
+	only.records = make([]byte, 0, len(r.records)/max(1, r.Len())*(len(slots)+len(slots)/8+1))
+	for _, slot := range slots {
+		s := r.Session(slot)
+		only.Leave(only.append(&s), s.LeftAt)
 	}
-	return b
+	return only
 }
 
 // Add returns the session's slot. A known session keeps its first registration, but for left_at,
@@ -89,23 +83,33 @@ func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
 	if !known {
 		slot = r.append(&s)
 	}
-	if s.LeftAt != 0 {
-		r.stays[slot].left = max(s.LeftAt, r.stays[slot].joined)
-	}
+	r.Leave(slot, s.LeftAt)
 	return slot, !known
 }
 
-func (r *Roster) append(s *report.Session) (slot uint32) {
-	record, before := r.records, int64(0)
-	for _, text := range [recordTexts]string{s.ID, s.Participant, s.Name, string(s.Role)} {
-		record = append(binary.AppendUvarint(record, uint64(len(text))), text...)
+// Leave sets a session's left_at, unless at is 0.
+func (r *Roster) Leave(slot uint32, at int64) {
+	if at != 0 {
+		r.stays[slot].left = max(at, r.stays[slot].joined)
 	}
+}
+
+func (r *Roster) append(s *report.Session) (slot uint32) {
+	var before int64
 	if r.Len() > 0 {
 		before = r.stays[r.Len()-1].joined
 	}
 	r.offsets, r.stays = append(r.offsets, uint32(len(r.records))), append(r.stays, stay{joined: s.JoinedAt})
-	r.records = binary.AppendVarint(record, s.JoinedAt-before)
+	r.records = AppendRecord(r.records, s, before)
 	return uint32(r.Len() - 1)
+}
+
+// AppendRecord appends what Add appends to Records, given the joined_at of the session before.
+func AppendRecord(dst []byte, s *report.Session, joinedBefore int64) []byte {
+	for _, text := range [recordTexts]string{s.ID, s.Participant, s.Name, string(s.Role)} {
+		dst = append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+	}
+	return binary.AppendVarint(dst, s.JoinedAt-joinedBefore)
 }
 
 // Len is the number of sessions.

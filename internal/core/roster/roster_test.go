@@ -85,20 +85,23 @@ func TestARestoredRosterFindsEverySession(t *testing.T) {
 
 func restored(t *testing.T, r *Roster) *Roster {
 	t.Helper()
-	r, err := Restore(r.Records(), r.Leavings())
+	again, err := Restore(r.Records(), r.Len())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r
+	for slot := range uint32(r.Len()) {
+		again.Leave(slot, r.Stay(slot).LeftAt)
+	}
+	return again
 }
 
 func FuzzRestore(f *testing.F) {
 	var r Roster
 	r.Add(report.Session{ID: "s", Participant: "u", Name: strings.Repeat("n", 130), JoinedAt: 5, LeftAt: 9})
 	r.Add(report.Session{ID: "t", Participant: "u", JoinedAt: 3})
-	f.Add(r.Records(), r.Leavings())
-	f.Fuzz(func(t *testing.T, records, leavings []byte) {
-		r, err := Restore(records, leavings)
+	f.Add(r.Records(), r.Len())
+	f.Fuzz(func(t *testing.T, records []byte, sessions int) {
+		r, err := Restore(records, sessions)
 		if err != nil {
 			return
 		}
