@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,15 +13,16 @@ import (
 const (
 	// A doomed or aging room has three lanes.
 	shortLivedSize = 10
-	// doomedFor lets a room be sealed before some erasures, and not before others.
-	doomedFor  = 4 * time.Second
-	agingFor   = 20 * time.Second
-	agingEvery = 150 * time.Millisecond
+	// A doomed room lies unasked for up to one of these before each erasure. Within
+	// the first it may not have been sealed yet, and within the second it may leave memory.
+	shortRest, longRest = 4 * time.Second, 40 * time.Second
+	agingFor            = 20 * time.Second
+	agingEvery          = 150 * time.Millisecond
 )
 
 // doomedRoom erases a name and then the room, while agents ask. Its id may then be used again, for other reports on the same time.
-func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand) {
-	r := w.pastRoom("doomed", shortLivedSize, keynoteAge, rng)
+func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand, rest time.Duration) {
+	r := w.pastRoom(fmt.Sprint("doomed", rest), shortLivedSize, keynoteAge, rng)
 	var earlier *client
 	for {
 		clients := w.open(ctx, r, rng)
@@ -35,13 +37,13 @@ func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand) {
 		calls := append(w.bothRoutes(ctx, r, r.question(1, 0)),
 			func(node string) *record.Event { return w.freeText(ctx, node, r, seat, r.start) },
 			func(node string) *record.Event { return w.export(ctx, node, r) })
-		w.eraseAmid(ctx, r, participant(seat), calls, rng)
+		w.eraseAmid(ctx, r, participant(seat), calls, rng, rest)
 		// A registration in doubt could bring the room back, and would be within its rights.
 		if r.life == 2 || r.inDoubt.Load() {
 			w.replayed.add(r)
 			return
 		}
-		w.eraseAmid(ctx, r, "", calls, rng)
+		w.eraseAmid(ctx, r, "", calls, rng, rest)
 		earlier = clients[seat]
 		if earlier.knock(ctx); r.inDoubt.Load() || rng.IntN(3) == 0 {
 			w.erased.add(r)
@@ -54,9 +56,9 @@ func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand) {
 }
 
 // eraseAmid makes the calls before, during and after an erasure of a participant's name, or else of the room.
-func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, calls []asking, rng *rand.Rand) {
+func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, calls []asking, rng *rand.Rand, rest time.Duration) {
 	w.askEverywhere(calls...)
-	sleep(w.live, time.Duration(rng.Int64N(int64(doomedFor))))
+	sleep(w.live, time.Duration(rng.Int64N(int64(rest))))
 	path, turn := "/v1/rooms/"+r.id, rng.IntN(1000)
 	if participant != "" {
 		path += "/participants/" + participant + "/name"

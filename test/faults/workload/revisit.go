@@ -8,7 +8,11 @@ import (
 	"example.com/freezeframe/report"
 )
 
-const revisitEvery = 150 * time.Millisecond
+const (
+	revisitEvery = 150 * time.Millisecond
+	// One in askAfterEvery repeats is followed by questions. More would keep every room in memory.
+	askAfterEvery = 20
+)
 
 // depart leaves the client to revisit.
 func (c *client) depart() {
@@ -34,12 +38,16 @@ func (w *Workload) revisit(ctx context.Context, rng *rand.Rand) {
 		}
 	}
 	if len(c.unsent) == 0 {
-		c.repeat(ctx)
+		if c.repeat(ctx); rng.IntN(askAfterEvery) == 0 {
+			w.askEverywhere(w.bothRoutes(ctx, c.room, c.room.question(c.seat, 0))...)
+		}
 		return
 	}
 	seq := c.unsent[0]
 	calls := w.bothRoutes(ctx, c.room, c.room.question(rng.IntN(askedSeats), (c.firstEnd+seq*1000-c.room.start)/spanLength))
-	w.askEverywhere(calls...)
+	if rng.IntN(2) == 0 { // or else the report finds the lane as it was left
+		w.askEverywhere(calls...)
+	}
 	c.send(ctx, batch{Reports: []report.Report{c.make(seq, false)}})
 	c.unsent = c.unsent[1:]
 	w.askEverywhere(calls...)

@@ -105,7 +105,8 @@ func Start(ctx context.Context, config Config) *Workload {
 	w.agents.Go(func() { w.askAround(ctx) })
 	w.agents.Go(func() { w.askOtherwise(ctx) })
 	w.keepPlaying(ctx, 1, w.revisit)
-	w.keepPlaying(ctx, 2, w.doomedRoom)
+	w.keepPlaying(ctx, 2, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, shortRest) })
+	w.keepPlaying(ctx, 5, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, longRest) })
 	if w.WideURL != "" {
 		w.keepPlaying(ctx, 3, w.keynote)
 	}
