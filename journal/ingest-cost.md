@@ -81,4 +81,4 @@ acks every 20 s should save about 1 µs. I left that, as clients would take 10 s
 At five a message, applying and sealing on three replicas take about 6 µs, so no saving in transport can reach 8. That would need one replica
 to seal and the others to copy its blocks, and followers that keep no windows. A ticket could then not be answered at once by whichever replica is alive.
 
-An idle node costs 0.06 cores, in heartbeats, four ticks a second in each shard's log, and presence signals to every other node.
+An idle node cost 0.06 cores, and [now a fifth less](replication-cost.md#idle-cost), in heartbeats, four ticks a second in each shard's log, and presence signals to every other node.

@@ -52,3 +52,20 @@ calls took 1.7 ms at the median, not 3.9. Nodes had also become cheaper in betwe
 
 With a node paused, the p99 of those 10 s was 344 ms, where an earlier run had 655. With one killed it was 78, where it had been 264.
 What is left under a pause is the client's own 300 ms, for the one ticket in twelve that it sent to the paused node.
+
+## What the rule needed in Raft
+
+The first sketch let the news of a commit ride on the next append. A read at a follower would then wait up to 32 ms for it, and one at the leader twice that.
+So the leader announces each commit at once, in a heartbeat. The library would tell a follower only as far as that follower has fsynced, which is as slow.
+But a log that ends in the leader's term is a prefix of the leader's, so the follower takes the commit index up to its own end.
+
+Working through changes of members found two holes. A copy that has just been removed can hear of one more commit, so it stops applying, and its word does not count.
+And a snapshot can bring members that are newer than the log, so it counts as a restart. A restarted copy now replays its log only once it has heard a leader.
+
+`TestFollowersKnowOfEveryAck` fails at its first write without the rule. The fault harness's slowest ticket, in ms, on a loaded machine, with two seeds each:
+
+| while a node is | through the leader (300, 301) | by poll (302, 303) |
+| --- | --- | --- |
+| paused | 321, 324 | 25, 52 |
+| cut off | 287, 413 | 16, 151 |
+| killed | 433, 299 | 128, 132 |
