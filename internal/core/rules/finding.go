@@ -71,19 +71,24 @@ func (q *inquiry) try(hearings []*hearing) []*finding {
 		}
 	}
 	findings = combine(findings)
+	judged := slices.Clone(findings)
 	sortByWeight(findings, func(f *finding) int64 {
-		return weight(f.cost(q.span)+q.overshadowed(f), f.rule == ruleMaybeOff)
+		return weight(f.cost(q.span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
 	})
 	return findings
 }
 
 // overshadowed is what a fault of all the viewer's streams would have cost of senders who had a fault of their own then.
-func (q *inquiry) overshadowed(f *finding) (ms int64) {
+func (q *inquiry) overshadowed(f *finding, all []*finding) (ms int64) {
 	if t := f.trial; t.viewer == nil || len(t.intact) > 0 || f.Cause != verdict.Downlink && f.rule != ruleRelay {
 		return 0
 	}
 	for _, s := range q.strands {
-		if s.viewer == f.trial.viewer && !s.doubtful && !slices.Contains(f.senders(), s.from) {
+		// What the viewer's own relay took is not theirs to add: that fault may be this one too.
+		nearer := slices.ContainsFunc(all, func(o *finding) bool {
+			return o.Side == verdict.Relay && o.Culprit == s.link.relay && slices.Contains(o.strands, s)
+		})
+		if s.viewer == f.trial.viewer && !s.doubtful && !nearer && !slices.Contains(f.senders(), s.from) {
 			ms += s.cost(f.span.Intersect(q.span))
 		}
 	}

@@ -185,7 +185,7 @@ func (t *trial) slowEncoder(audience votes) bool {
 		return false
 	}
 	// Witnesses who book no freeze say nothing of frames that the sender never made.
-	unmade := s.collapsed && (s.cpu || t.unbooked && !t.speech && !s.queued() && !s.bandwidth) || s.cpu && s.faltered && t.unbooked
+	unmade := s.collapsed && (s.cpu || (t.unbooked || audience.hit > 1) && !t.speech && !s.queued() && !s.bandwidth) || s.cpu && s.faltered && t.unbooked
 	return s.collapsed && s.starved && !t.dark[report.Audio] || unmade && !t.lagging && !t.inTransit()
 }
 
