@@ -46,3 +46,7 @@ that has heard no majority for 300 ms stops sending. A leader with a full disk c
   kept deposing each other. With the wait also stopped during a replica's own fsync, it takes 9 to 16 s.
 - A first version handed over at shutdown only to a follower known to be current. A leader elected a moment before knew of none, and
   stopped as the leader. Now the more pressing the reason to leave, the less is asked of the successor.
+- At twice the peak's load, leaderships were handed back to overloaded nodes over and over, and shards refused writes for a minute. A handover stops writes until the
+  successor has synced them all. A follower counted as fit if it applied in time and no fsync took 1 s, so one with fsyncs of 450 ms was tried every 750 ms, and failed after 500.
+  It must now also have synced what was committed 150 to 300 ms ago, and each attempt doubles the time for which it must keep that up.
+  `TestNoHandoverToADiskThatLags` shows the first. I infer that this was the cause: the nodes' logs of that run were lost.

@@ -65,7 +65,7 @@ Two things must not wait for it. An election is four fsyncs in a row, so a new t
 was held to 4.6 ms a post even on an idle log, so it can ask for an fsync of its own. The test of that found an old race: a promise registered just after the writer
 had taken its change waited for one more round.
 
-What is left is flat. About 0.7 µs goes with the bytes: 80 a report, encrypted three times, decrypted three times and written three times. The rest is wake-ups and Raft's steps, for
+What is left is flat. By my estimate 0.7 µs goes with the bytes: 80 a report, which nodes encrypt twice, decrypt three times and write three times. The rest is wake-ups and Raft's steps, for
 rounds, fsyncs, and one registration for each 550 reports.
 
 | not built | why |
@@ -73,7 +73,7 @@ rounds, fsyncs, and one registration for each 550 reports.
 | Reusing followers' receive buffers | They are a fifth of the garbage, so about 0.1 µs. Entries would need reference counts |
 | Reserving the heap so that it starts out in huge pages | It moves the first touch of each page from a background goroutine to whoever allocates, which may be a ticket |
 | A higher `GOGC` | Since reports are kept without pointers the collector is 0.25 µs, and memory is the nearer limit |
-| A bound on the backlog in time, not bytes | Proposed when a flood starved a small room's tickets. That stopped once they could read from the copy that is least behind |
+| A bound on the backlog in time, not bytes | Proposed when a flood starved a small room's tickets. It did not happen again once they could read from the copy that is least behind, in one run |
 
 ## Idle cost
 

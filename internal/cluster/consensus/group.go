@@ -51,6 +51,7 @@ type Group struct {
 	lead      *leading // nil unless it leads
 	reads     reads
 	knowledge knowledge
+	wariness  wariness
 	apply     applying
 }
 

@@ -19,6 +19,8 @@ type leading struct {
 	deaf      bool
 	// announced is the last commit index that was sent at once.
 	announced uint64
+	// due and overdue are the commit index at the last two multiples of syncedTicks.
+	due, overdue uint64
 	// deputy is the most that any live follower has applied, or 0.
 	deputy uint64
 	// quiet is set while appends with no entries are of no use.
@@ -146,6 +148,9 @@ func (g *Group) tickLeader(beat bool) {
 	l := g.lead
 	g.apply.ledAt, g.follow.heardAt = g.ticks, g.ticks
 	g.follow.commit, g.follow.keep = max(g.state.Commit, l.start), g.state.Commit
+	if g.ticks%syncedTicks == 0 {
+		l.overdue, l.due = l.due, g.state.Commit
+	}
 	hears := 0
 	l.deputy = 0
 	var stuck []uint64
@@ -163,6 +168,10 @@ func (g *Group) tickLeader(beat bool) {
 			f.standing = absent
 		} else if p.State != tracker.StateReplicate {
 			f.standing = min(f.standing, behind)
+		}
+		// A handover stops writes until the successor has synced them all, so one whose disk lags is not fit either.
+		if id != uint64(g.id) && p.Match < l.overdue && f.standing == fit {
+			f.standing = current
 		}
 		if f.standing != fit {
 			f.unfitAt = g.ticks
@@ -218,50 +227,4 @@ func (g *Group) steerMembers() {
 	case have.voters[i] != g.id: // else the next leader removes this one
 		propose(pb.ConfChangeRemoveNode, have.voters[i])
 	}
-}
-
-// steerLeadership hands over: at once if this replica should not lead, and otherwise to a preferred member that has been steady.
-func (g *Group) steerLeadership() {
-	if g.ticks < g.lead.handoverAt {
-		return
-	}
-	if to := g.successor(); to != 0 {
-		g.lead.handoverAt = g.ticks + quorumTicks + retryTicks
-		g.raft.TransferLeader(uint64(to))
-	}
-}
-
-// successor returns who should lead instead, or 0. The more pressing the reason, the less is asked of a successor.
-func (g *Group) successor() placement.ReplicaID {
-	least := fit
-	switch replaying := !g.apply.caughtUp && g.ticks-g.lead.since > lagTicks; {
-	case g.node.stopping.Load():
-		least = behind
-	case !slices.Contains(g.want.Members, g.id), g.node.stuck.Load(), g.apply.machine == nil:
-		least = current
-	case g.node.fit.Load() && !replaying:
-		preferred := g.want.Members[:slices.Index(g.want.Members, g.id)]
-		return g.firstVoter(preferred, func(f *follower) bool { return g.ticks-f.unfitAt >= steadyTicks })
-	}
-	for wanted := fit; wanted >= least; wanted-- {
-		if to := g.firstVoter(g.want.Members, func(f *follower) bool { return f.standing == wanted }); to != 0 {
-			return to
-		}
-	}
-	return 0
-}
-
-func (g *Group) firstVoter(among []placement.ReplicaID, suits func(*follower) bool) placement.ReplicaID {
-	for _, id := range among {
-		if id != g.id && g.members.votes(id) && suits(g.follower(id)) {
-			return id
-		}
-	}
-	return 0
-}
-
-func (g *Group) canHandOver() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.lead != nil && g.successor() != 0
 }

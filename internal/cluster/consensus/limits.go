@@ -22,6 +22,11 @@ const (
 	lagTicks = 10
 	// A preferred leader must have been fit for steadyTicks before it gets the leadership back.
 	steadyTicks = 30
+	// That wait doubles, up to maxDoublings times, with each attempt to hand back, until there has been none for forgiveTicks.
+	maxDoublings = 4
+	forgiveTicks = 1200
+	// A fit follower has synced what was committed syncedTicks ago. A handover must end within quorumTicks.
+	syncedTicks = 3
 	// A replica is not ready after leaderlessTicks without a leader, which is well over an election.
 	leaderlessTicks = 40
 	// retryTicks is the pause before a snapshot notice, a change of members or a handover is tried again.

@@ -63,9 +63,9 @@ type cluster struct {
 type node struct {
 	name string
 	disk *vfs.MemFS
-	// full makes writes fail, slow makes an fsync outlast an election, and skew shifts the wall clock.
-	full, slow atomic.Bool
-	skew       atomic.Int64
+	// full makes writes fail, slow is how long an fsync takes, and skew shifts the wall clock.
+	full       atomic.Bool
+	slow, skew atomic.Int64
 
 	started chan struct{}
 	cancel  context.CancelFunc
@@ -111,8 +111,8 @@ func (c *cluster) start(nodes ...*node) {
 		n.server = must(peer.Listen(peer.ServerConfig{Listener: must(c.net.listen(n.name)), Advertise: n.name, Secrets: secrets}))
 		n.peers = must(peer.NewClient(peer.ClientConfig{Secrets: secrets, Local: n.server, Dial: c.net.dialer(n.name)}))
 		disk := errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if n.slow.Load() && op.Kind == errorfs.OpFileSyncData {
-				time.Sleep(600 * time.Millisecond)
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(n.slow.Load()))
 			}
 			if n.full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSyncData) {
 				return syscall.ENOSPC

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,11 +83,33 @@ func TestElectionOnSlowDisks(t *testing.T) {
 	c := newCluster(t, 3, 2, nil)
 	leader := c.roles()[0]
 	for _, n := range c.nodes {
-		n.slow.Store(true)
+		n.slow.Store(int64(600 * time.Millisecond)) // outlasts an election
 	}
 	c.kill(leader)
 	c.write(2)
 	c.verify()
+}
+
+// Its fsyncs are too quick for the node to give up leading, and too slow for a handover to end.
+func TestNoHandoverToADiskThatLags(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	roles := c.roles()
+	preferred, deputy := roles[0], roles[1]
+	c.net.isolate(preferred.name)
+	c.eventually(func() error {
+		_, err := deputy.host.Propose(c.ctx(patience), 0, []byte("first"))
+		return err
+	})
+	preferred.slow.Store(int64(450 * time.Millisecond))
+	c.net.heal()
+	for start := time.Now(); time.Since(start) < 4*aWhile; time.Sleep(time.Millisecond) {
+		if _, err := deputy.host.Propose(c.ctx(patience), 0, []byte("more")); err != nil && strings.Contains(err.Error(), "handing over") {
+			t.Fatal(err)
+		}
+	}
+	preferred.slow.Store(0)
+	c.roles()
 }
 
 func TestFullDisksNeverAcknowledge(t *testing.T) {
