@@ -49,11 +49,44 @@ A client whose socket cannot take an answer is closed, so there are no write buf
 
 Framing and protocol are shared with a carrier of about 50 lines that uses a goroutine a connection on other systems. The tests run on both.
 
-## Not done
+## The second pass
 
-- A connection holds 8.8 KiB of live heap, where I hoped for a few. 7 KiB of it is `crypto/tls`: two handshake buffers that it never frees, and cipher state.
-  After a backlog its read buffer stays at a full record's size, 16 KiB or more. Our own record layer would save that, but it is not worth owning cryptography.
-- Against a real cluster, at five a message, a profile of the edge gave 5.9 µs a report: 2.6 in the loop, 1.0 in TLS handshakes of people joining,
-  0.7 in ingest, and the rest in peer traffic and the runtime. That leaves the nodes little of the 8 µs. Kernel TLS and `io_uring` are what I would try next.
-- What the edge costs in a whole cluster, and what was done about it, is in [ingest-cost.md](ingest-cost.md).
+At the peak an edge took 14.1 µs a report, and 7.1 at five a message. `perf` on one edge gave: writes 16%, `recvfrom` 16%, reading TLS 16%, epoll 9%, the runtime's wake-ups 9%,
+handshakes 6%. Nearly all of it was cache misses, in the kernel and out of it. The decryption itself was under 2%.
+
+```sh
+freezeframe bench --participants 13400 --keynote 600 --nodes 6 --edges 1 --node-flag=--shards=48 --server-env GOMAXPROCS=2 \
+    --tickets 10 --timelines 0 --check-reports 0 --ramp 6s --warmup 12s --duration 20s --per-message 1    # or 5
+```
+
+| the edge, three runs each in turn; four clusters at once on the 32 cores | before (`69eb5c0`) | after (`26212c3`) |
+| --- | --- | --- |
+| µs a report, one a message | 12.5, 11.9, 12.6 | 8.3, 8.6, 8.8 |
+| five a message | 5.8, 5.5, 5.7 | 4.0, 3.9, 4.0 |
+| memory, GiB | 0.18 to 0.19 | 0.16 to 0.17 |
+
+The steps were each measured once, side by side on a shared machine.
+
+| step | µs a report | its price |
+| --- | --- | --- |
+| Acks ride on the time exchanges, every 30 s. And the loop keeps the addresses of each connection's state in a flat table, TLS's cipher and buffer among them, and prefetches them during `recvfrom` | 9.7 to 7.2, in `edgecost` | A client leaves a front that hangs after 45 s, not 20, and resends up to 35 s of reports after a crash. A front with up to 200 streams keeps the old times. Finding TLS's memory takes reflection, which a test watches |
+| A rest of 50 ms, not 25; 100 ms with a pace | 7.3 to 6.6, in `edgecost` | a time exchange can be that much wider |
+| One thread while the edge is mostly idle | 8.3 to 7.7, and 4.3 to 3.8 at five a message | When 7,000 clients of a dead edge arrived, the last was back about 0.7 s later |
+| A tighter heap meanwhile, and less kept for each connection | 3.4 to 3.6 at five a message, for 0.20 to 0.16 GiB, at `GOGC=40` | I settled on 50, as CPU is the target that is missed |
+
+Reading ahead with plain loads, as the loop did before, could reach only our own structs, and it waited for them. It took 4% of the edge, as the prefetching now does for about four times the memory.
+
+**`io_uring` did not pay**, though it was my first hope. A prototype with multishot receives, a ring of provided buffers and deferred task work took 7.16 µs against epoll's 7.28.
+It saves the system calls and epoll's look at each socket, but those were never the cost: the first to touch a cold socket pays for it, whoever that is.
+It also ties the loop to a thread, and resting in a system call there kept the runtime's monitor busy, for 11 µs. It was not kept.
+
+Two ideas were not built. Reading each socket when its report is due would save epoll's tenth, but trouble and time exchanges come at any moment.
+Rounds of entries every second, not every 750 ms, would save about 0.2 µs over edge and nodes, by the profiles, and make a live ticket's evidence that much older.
+
+## What is left
+
+- At five a message the loop is half of an edge. People who join are a fifth, with a full handshake each, and the rest is calls to the nodes and wake-ups. Time answers are the only writes left.
+- A connection holds about 7 KiB of live heap, and 4.5 of it is `crypto/tls`: cipher state, and handshake buffers that it never frees.
+  After a backlog its read buffer stays at a full record's size, 16 KiB or more. Our own record layer would save most of that, but it is not worth owning cryptography.
+- What an edge costs the nodes is in [ingest-cost.md](ingest-cost.md), and the HTTP side in [json-posts.md](json-posts.md).
 - There is one loop a process. It is a tenth busy at the open-file limit, so only connections that carry many sessions can saturate it.

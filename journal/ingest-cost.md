@@ -75,8 +75,7 @@ A tab that crashes also takes up to four more reports with it. Right blame comes
 
 ## What is left
 
-At one a message an edge is now about half kernel: a `recvfrom`, a share of `epoll_wait`, and a write for every 7.5 reports. Writes are 15 to 20% of it, so
-acks every 20 s should save about 1 µs. I left that, as clients would take 10 s longer to leave a front that hangs. Handshakes of people who join are 5 to 10%.
+The edge was [taken further](edge-event-loop.md#the-second-pass) since, and so were [JSON posts](json-posts.md).
 
 At five a message, applying and sealing on three replicas take about 6 µs, so no saving in transport can reach 8. That would need one replica
 to seal and the others to copy its blocks, and followers that keep no windows. A ticket could then not be answered at once by whichever replica is alive.

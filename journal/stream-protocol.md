@@ -38,7 +38,7 @@ No person waits for a socket's ack. Three nodes, two edges, 12 shards and 30,000
 | all server CPU, µs a report | 68.9 | 55.6 | 52.7 | 52.2 |
 
 So an entry costs the cluster some 200 µs. My first guess, a few ms of linger, would have made entries the largest cost of a hundred edges on 48 shards.
-A process now aims at 64 entries a second over all shards, lingering 250 ms to 1 s. A JSON post, a Flush and a last report go at once, from a budget of 1,000 entries a second.
+A process now aims at 64 entries a second over all shards, lingering 250 ms to 1 s. A backlog goes at once, from a budget of 2,000 entries a second, and so does [a JSON post that holds its client up](json-posts.md).
 
 ## Who is refused
 

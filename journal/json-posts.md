@@ -1,0 +1,76 @@
+# Reports as JSON over HTTP
+
+## The problem
+
+`POST /v1/reports` is the fixed interface, and it cost 585 µs of server CPU a report with 3,000 live clients, forty times the WebSocket's cost.
+Every post went at once, so nearly each had a log entry of its own, with three fsyncs and wake-ups in four processes.
+The same rule served a program that waits for each ack badly too: its entry sat out the log's pause between fsyncs, on two nodes in turn.
+
+So there are two kinds of client, and they want opposite things. A **live** one posts by the clock, and does not care whether its ack takes 100 ms.
+An **ack-bound** one, such as a replay or a load test with a few threads, goes exactly as fast as its acks come.
+
+## Method
+
+```sh
+freezeframe bench --json-reports --participants 3000 --tickets 10 --timelines 0 --check-reports 0 --ramp 6s --warmup 12s --duration 20s
+go run ./bench/postcost -clients 16 -batch 100 -for 3s     # ack-bound; -register times registration
+```
+
+Three nodes, TLS and loopback, on a 32-core AMD EPYC VM. Each cell is three runs, old and new in turn. The two live sizes ran at once,
+beside two WebSocket clusters, with nothing else on the machine. The nodes' figures include other work that landed between the commits.
+
+| live clients | before (`69eb5c0`) | after (`26212c3`) |
+| --- | --- | --- |
+| 3,000: µs a report | 585, 552, 594 | 188, 204, 200 |
+| of which the edge | 271, 257, 276 | 102, 114, 107 |
+| ack p50 and p99, ms | 12 and 23 to 28 | 64 and 133 |
+| 30,000: µs a report | 249, 228, 236 | 112, 116, 118 |
+| of which the edges | 204, 191, 200 | 94, 96, 99 |
+| ack p50 and p99, ms | 36 to 61 and 660 to 940 | 91 to 97 and 530 to 660 |
+
+ACKBOUND
+
+## Telling the two apart
+
+| sign | why not |
+| --- | --- |
+| the rate of posts, with a longer wait as it rises | 16 ack-bound threads and 1,500 live clients make the same rate. Any wait that helps the second divides the first's speed |
+| a quiet moment, after which all who will post are taken to have posted | at 1,000 a second, gaps of a millisecond are common in live traffic too |
+| the time since the session's last post | a few threads that go round many sessions look live, are slowed, and so look more live |
+| **the time since the connection's last ack** | chosen. A client that let its connection rest for 250 ms had time to spare |
+
+None of the first three was built. A connection's first post is not rested, and a pool or a proxy that reuses connections at once looks ack-bound.
+Both errors cost CPU and no time, which is the safe side.
+
+A program with a connection for each session and few threads can still look live. So waiting must be earned: each post of a gathering buys 2 ms
+before the next, up to 100 ms. Under 500 posts a second nothing waits, and such a program is never held below that rate at a front.
+
+## What paid
+
+**Gathering** (`be40fa8`) sends live posts to all shards at one moment. I expected it to remove most of the cost, and on a busy machine it went from 649 to 413 µs.
+A profile showed the scheduler and the waking of threads as the largest item, since each request woke one to read, another for `net/http`'s watch on the connection, and more to look for work.
+
+**Dozing** (`00c2833`) moves a rested connection from Go's poller to an epoll set that is read every 25 ms, as the WebSockets' is. `net/http` still serves it,
+and any other request moves it back. It took 278 to 211 µs, side by side on an overloaded machine, which hides much of what a wake-up costs.
+The other way was to parse requests on the edge's loop. That would also save the goroutine, but it needs a second HTTP server, with its own timeouts and shutdown.
+
+**No pause for the ack-bound** (`7ceeb7c`). Their entries are fsynced at once on every copy. A front makes at most 2,000 such entries a second, and beyond that they share.
+At 3,000, 64 clients were a fifth faster than at 1,000 and 512 clients a third slower, in one run each.
+
+**Parsing** (`b338398`). A session's reports mostly differ only in their numbers. The reader notes where those stood in one report, and for the next only compares the text between them.
+With reused memory for the body, a post of 1,000 reports of six tracks went from 5.7 to 2.0 ms in the handler (`BenchmarkBacklog`), and from 4.2 MB of garbage to 20 kB.
+
+A session's layout now goes to the log once, as on a WebSocket, and not with each post.
+
+## Found on the way
+
+Three runs in 15 answered a first post with `"saved": 0, "duplicate": 1`, in a healthy cluster. A shard's leadership was being handed over, and the front abandoned a call that then committed.
+A call now outlives a hand-over. After a real failure the counts can still say `duplicate` for a report that this very request saved.
+
+## What is left
+
+A live post still costs a front 95 µs and 60 KiB. The profile is flat: 13% is the kernel sending the answer, 10% parsing, under 2% the token, and over a third `net/http`,
+all on memory that has been cold for a second. Only the second HTTP server would halve it, and the WebSocket is there for those who need that.
+
+Registration was measured and left alone. On a busy machine 10,000 sessions in a call took 70 to 80 ms, of which the handler is an eighth. Single joins reached 21,000 a second from 512 clients,
+and 3,000 a second waited 7 ms at the median and 14 at p99, for 830 µs of CPU each, as each is an entry. Merging a room's concurrent joins would pay only far above a keynote's thousand a second.
