@@ -29,6 +29,11 @@ var (
 	errNoLayout = refusal.New(refusal.Invalid, "a Row came before any Layout")
 )
 
+// stay marks a refusal after which the client should try again here, whatever its code.
+type stay struct{ error }
+
+func (s stay) Unwrap() error { return s.error }
+
 // addRow checks a row and adds it to the workspace's run. A closed channel, which is nil, ignores it.
 func (c *channel) addRow(w *workspace, row []byte) {
 	if c == nil || c.ending != nil {
@@ -116,6 +121,10 @@ func (c *channel) tend(w *workspace) {
 	}
 	// The stream's refusal comes first: it is about an earlier item.
 	why := p.Refusal
+	if refusal.Is(why, refusal.Unavailable) && c.link.ending == nil && !c.link.server.sendsAway(w.now) {
+		c.stream.NoteOverload() // so that the lateness allowance does not run against a client that is kept waiting
+		why = stay{why}
+	}
 	if why == nil && p.Pending == 0 {
 		why = c.ending
 	}

@@ -28,8 +28,12 @@ const (
 	crowd = 200
 	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.
 	ackItems = 64
-	// retryAfter is the least wait after a refusal for overload or rate.
+	// retryAfter is the least wait after a refusal that keeps the connection.
 	retryAfter = time.Second
+
+	// leaversPerSecond about doubles a full front's usual handshakes. It moves the clients
+	// of one node in twelve within a minute, which is well inside the lateness allowance.
+	leaversPerSecond, leaversBurst = 20, 100
 
 	// busyPace more than halves the CPU per report. It holds for busyPaceFor after an overload.
 	busyPace    = 5

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"example.com/freezeframe/internal/refusal"
@@ -258,13 +259,13 @@ func (l *link) end(w *workspace, why error) {
 func (l *link) refuse(w *workspace, number uint64, err error) {
 	why := refusal.From(err)
 	f := wire.Frame{Kind: wire.Refusal, Action: wire.Stop, Code: string(why.Code), Bytes: []byte(why.Message)}
-	switch why.Code {
-	case refusal.Overloaded, refusal.RateLimited:
+	switch _, stays := errors.AsType[stay](err); {
+	case stays, why.Code == refusal.Overloaded, why.Code == refusal.RateLimited:
 		f.Action, f.Millis = wire.Retry, uint64(retryAfter.Milliseconds())
 		if l.ending != nil {
 			f.Action = wire.Elsewhere
 		}
-	case refusal.Unavailable, refusal.Internal:
+	case why.Code == refusal.Unavailable, why.Code == refusal.Internal:
 		f.Action = wire.Elsewhere
 	}
 	if why.Code == refusal.Overloaded {

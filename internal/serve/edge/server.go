@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/time/rate"
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/refusal"
@@ -38,6 +39,8 @@ type Config struct {
 	Now func() (ms int64, trusted bool)
 	// Ready says why this process cannot reach the cluster. New streams are then sent elsewhere.
 	Ready func() error
+	// CutOff says that most nodes do not answer this process, so that a shard out of reach is likely its own fault.
+	CutOff func() bool
 
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
@@ -67,6 +70,7 @@ type Server struct {
 	buffered atomic.Int64 // bytes of unfinished messages
 	// turnedAway and overloaded are when a client was last refused so.
 	turnedAway, overloaded moment
+	leavers                *rate.Limiter
 	// heard is when a client last sent a frame or a post.
 	heard moment
 
@@ -79,7 +83,7 @@ func New(config Config) *Server {
 	config.Pace = max(config.Pace, 1)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections())
 	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
-	s := &Server{config: config}
+	s := &Server{config: config, leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	if config.carrier == nil {
 		config.carrier = newCarrier
@@ -136,6 +140,12 @@ func (s *Server) Trouble() presence.Trouble {
 		trouble.Hushed, trouble.Waiting = true, int(s.channels.Load())
 	}
 	return trouble
+}
+
+// sendsAway decides for one client whose shard is out of reach. Most often no other front could do better, and
+// the handshakes of all who moved would drown the healthy. But the fault may lie on the way from here, so a few do move.
+func (s *Server) sendsAway(now time.Time) bool {
+	return s.config.CutOff != nil && s.config.CutOff() || s.leavers.AllowN(now, 1)
 }
 
 func (s *Server) pace() uint64 {

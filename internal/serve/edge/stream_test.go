@@ -175,16 +175,38 @@ func TestOverloadKeepsTheConnectionAndRaisesThePace(t *testing.T) {
 	})
 }
 
-func TestAShardOutOfReachSendsItsClientsElsewhere(t *testing.T) {
+func TestAShardOutOfReachSendsOnlyAFewClientsElsewhere(t *testing.T) {
 	everyWay(t, Config{}, defaults, func(r *rig) {
+		r.leavers.SetLimit(0)
+		r.leavers.SetBurst(1)
+		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
+		first, second, want := r.join("1"), r.join("5"), reports("a", 0, 2)
+		first.send(rows(want))
+		first.wantRefusal(refusal.Unavailable, wire.Elsewhere)
+		first.wantClosed()
+		if got := r.Trouble(); !slices.Equal(got.Unreachable, []uint32{1}) || got.Overloaded != nil {
+			r.Errorf("trouble %+v", got)
+		}
+
+		second.send(rows(want))
+		second.wantRefusal(refusal.Unavailable, wire.Retry)
+		r.shards.Before(nil)
+		time.Sleep(retryAfter)
+		second.send(message(hello("5")), rows(want), message(flush))
+		second.want(wire.Welcome)
+		second.wantAck(2)
+		r.wantSaved(5, want)
+	})
+}
+
+func TestAFrontThatIsCutOffSendsAllClientsElsewhere(t *testing.T) {
+	everyWay(t, Config{CutOff: func() bool { return true }}, defaults, func(r *rig) {
+		r.leavers.SetBurst(0)
 		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
 		c := r.join("1")
 		c.send(rows(reports("a", 0, 1)))
 		c.wantRefusal(refusal.Unavailable, wire.Elsewhere)
 		c.wantClosed()
-		if got := r.Trouble().Unreachable; !slices.Equal(got, []uint32{1}) {
-			r.Errorf("unreachable %v", got)
-		}
 	})
 }
 

@@ -117,7 +117,8 @@ func (f *front) serve(ctx context.Context, listener net.Listener, member *node.N
 	routes := api.New(f.api)
 	defer routes.Close()
 	port := edge.New(edge.Config{
-		Batcher: batcher, Handler: routes, Ready: state.contact.Err, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
+		Batcher: batcher, Handler: routes, Ready: state.contact.Err, CutOff: state.contact.CutOff,
+		TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
 		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
 		Origins: f.Origins, Pace: f.Pace, MaxConnections: f.MaxConnections,

@@ -206,22 +206,28 @@ func TestManyStreamsThatAwaitAcksShareTheNextRound(t *testing.T) {
 	})
 }
 
-func TestALayoutThatAnotherFrontReplacedIsSentAgain(t *testing.T) {
-	run(t, ingest.Options{}, func(r rig) {
-		s := r.open(anna)
-		s.Add(time.Now(), toRun(reports("a", 0, 1)))
-		other := rig{r.T, ingest.New(r.shards, ingest.Options{}), r.shards}
-		defer other.Close()
-		time.Sleep(time.Second)
-		r.want(other.save(anna, reports("b", 1, 1)), "")
-		s.Add(time.Now(), toRun(reports("a", 2, 1)))
-		s.Add(time.Now(), toRun(reports("a", 3, 1)))
-		time.Sleep(time.Second)
-		r.wantSaved(anna, slices.Concat(reports("a", 0, 1), reports("b", 1, 1), reports("a", 2, 2)))
-		if got := s.Progress(); got != (ingest.Progress{Accepted: 3}) {
-			r.Errorf("progress %+v", got)
-		}
-	})
+func TestALayoutThatAnotherConnectionReplacedIsSentAgain(t *testing.T) {
+	for _, sameFront := range []bool{true, false} {
+		run(t, ingest.Options{}, func(r rig) {
+			s, other := r.open(anna), r
+			if !sameFront {
+				other.Batcher = ingest.New(r.shards, ingest.Options{})
+				defer other.Close()
+			}
+			s.Add(time.Now(), toRun(reports("a", 0, 1)))
+			if !sameFront {
+				time.Sleep(time.Second)
+			}
+			r.want(other.save(anna, reports("b", 1, 1)), "")
+			s.Add(time.Now(), toRun(reports("a", 2, 1)))
+			s.Add(time.Now(), toRun(reports("a", 3, 1)))
+			time.Sleep(time.Second)
+			r.wantSaved(anna, slices.Concat(reports("a", 0, 1), reports("b", 1, 1), reports("a", 2, 2)))
+			if got := s.Progress(); got != (ingest.Progress{Accepted: 3}) {
+				r.Errorf("same front %v: progress %+v", sameFront, got)
+			}
+		})
+	}
 }
 
 func TestNothingIsAcceptedUntilTheShardAnswers(t *testing.T) {
@@ -244,6 +250,8 @@ func TestNothingIsAcceptedUntilTheShardAnswers(t *testing.T) {
 		r.shards.Before(nil)
 		r.want(r.save(anna, reports("a", 0, 4)), "")
 		r.wantTrouble(nil, nil)
+		s.NoteOverload()
+		r.wantTrouble([]uint32{anna.Shard}, nil)
 	})
 }
 

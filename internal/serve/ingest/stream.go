@@ -74,6 +74,9 @@ func (s *Stream) Footprint() (stream, allowance prefetch.Span) {
 	return prefetch.Of(s), prefetch.Of(s.allowance)
 }
 
+// NoteOverload is the Batcher's, for this stream's shard.
+func (s *Stream) NoteOverload() { s.queue.noteOverload() }
+
 // Add copies the runs into one entry, or takes none, and then Progress tells why.
 // It does not wait, and seldom allocates.
 func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {

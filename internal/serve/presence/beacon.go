@@ -62,9 +62,12 @@ type Beacon struct {
 }
 
 // Contact is whether a front can reach the cluster at all. The zero value has not lost it.
-type Contact struct{ unanswered atomic.Int32 }
+type Contact struct {
+	// The signals in a row that no node answered, and that at most half did.
+	unanswered, outvoted atomic.Int32
+}
 
-// lostAfter is how many signals in a row no node may answer.
+// lostAfter is how many signals in a row may go unanswered.
 const lostAfter = 3
 
 var errLost = errors.New("no node answers")
@@ -75,6 +78,17 @@ func (c *Contact) Err() error {
 		return errLost
 	}
 	return nil
+}
+
+// CutOff reports whether most nodes are out of reach. A node always reaches itself, so only this shows that it is alone.
+func (c *Contact) CutOff() bool { return c.outvoted.Load() >= lostAfter }
+
+func count(inARow *atomic.Int32, again bool) {
+	if again {
+		inARow.Add(1)
+	} else {
+		inARow.Store(0)
+	}
 }
 
 // Run signals until ctx ends, and then says goodbye. Start it once the front
@@ -102,20 +116,18 @@ func (b Beacon) tellAll(ctx context.Context, goodbye bool) {
 	ctx, cancel := context.WithTimeout(ctx, beaconEvery)
 	defer cancel()
 	var calls sync.WaitGroup
-	var answered atomic.Bool
-	for _, node := range b.Nodes() {
+	var answered atomic.Int32
+	nodes := b.Nodes()
+	for _, node := range nodes {
 		calls.Go(func() {
 			if _, err := b.Caller.Call(ctx, node, Method, body); err == nil {
-				answered.Store(true)
+				answered.Add(1)
 			}
 		})
 	}
 	calls.Wait()
-	switch {
-	case b.Contact == nil:
-	case answered.Load():
-		b.Contact.unanswered.Store(0)
-	default:
-		b.Contact.unanswered.Add(1)
+	if b.Contact != nil {
+		count(&b.Contact.unanswered, answered.Load() == 0)
+		count(&b.Contact.outvoted, 2*int(answered.Load()) <= len(nodes))
 	}
 }

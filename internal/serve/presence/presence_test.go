@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -197,6 +198,34 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 				w.after(5, runs)
 				situation(w)
 			})
+		})
+	}
+}
+
+// reaching answers only for the nodes that it lists.
+type reaching []string
+
+func (r reaching) Call(_ context.Context, addr, _ string, _ []byte) ([]byte, error) {
+	if !slices.Contains(r, addr) {
+		return nil, errors.New("unreachable")
+	}
+	return nil, nil
+}
+
+func TestAFrontIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
+	nodes := []string{"n0", "n1", "n2"}
+	for reached, want := range []bool{true, true, false, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var contact presence.Contact
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			presence.Beacon{
+				Caller: reaching(nodes[:reached]), Contact: &contact,
+				Nodes: func() []string { return nodes }, Trouble: func() presence.Trouble { return presence.Trouble{} },
+			}.Run(ctx)
+			if contact.CutOff() != want || (contact.Err() != nil) != (reached == 0) {
+				t.Errorf("with %d nodes of 3: cut off %v, %v", reached, contact.CutOff(), contact.Err())
+			}
 		})
 	}
 }
