@@ -28,8 +28,6 @@ beside two WebSocket clusters, with nothing else on the machine. The nodes' figu
 | of which the edges | 204, 191, 200 | 94, 96, 99 |
 | ack p50 and p99, ms | 36 to 61 and 660 to 940 | 91 to 97 and 530 to 660 |
 
-ACKBOUND
-
 ## Telling the two apart
 
 | sign | why not |
