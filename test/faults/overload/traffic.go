@@ -133,16 +133,19 @@ func steady(ctx context.Context, perSecond, multiple float64, length time.Durati
 	t, start := &tally{length: length, failed: map[int]int{}}, time.Now()
 	var calls sync.WaitGroup
 	var inFlight atomic.Int64
+	sent := 0
 	gap := func() time.Duration {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		return time.Duration(float64(time.Second) / max(perSecond, multiple*float64(t.accepted)/max(1, time.Since(start).Seconds())))
+		shortfall := max(0, multiple*float64(t.accepted)-float64(sent)) // which the next second makes up
+		return time.Duration(float64(time.Second) / (perSecond + shortfall))
 	}
 	for due := start; due.Sub(start) < length && ctx.Err() == nil; due = due.Add(gap()) {
 		if time.Sleep(time.Until(due)); inFlight.Load() >= maxInFlight {
 			t.unsent++
 			continue
 		}
+		sent++
 		inFlight.Add(1)
 		calls.Go(func() {
 			defer inFlight.Add(-1)
