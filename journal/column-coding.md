@@ -3,66 +3,93 @@
 ## The problem
 
 History must take at most two thirds of sorted Parquet with zstd. Parquet has every advantage of scale: it sorts a whole
-recording and shares its tables over 100,000 rows. A block here is one lane for 30 s, often 60 reports, and one session must come out
-of 4,000 without the rest. Three replicas each code every report.
+recording and shares its tables over a million rows. A block here is one lane for 30 s, often 60 reports, and one session must come out
+of 8,000 in about 100 µs. Coding was also a fifth of a node's CPU at the peak.
 
-## The design, and why
+## The first coder, and where its bits went
 
-- **Fixed tables, not zstd.** A Huffman table would be a large part of a small room's block, and cannot spend less than a bit on a value, when most values
-  here are the usual one. So the coder is rANS over 288 built-in distributions, and a column names one. I ruled out zstd for the numbers on this reasoning, without building it.
-- **Each session apart,** for random access. What it would have shared with its neighbours it gets from one guide: another viewer of the
-  same tracks whose seconds line up with its own.
-- **A prediction chosen for each column,** by the bit lengths of its residuals.
+It coded each session alone, by rANS over 288 fixed tables. A column named its table and its prediction, and could lean on one guide: another viewer
+whose seconds roughly lined up with its own. Commit `69eb5c0` has it. With windows and catalog it came to 0.84 of the best Parquet.
+
+Counting bits by column, on 10,000 seats of the mix:
+
+| bits a report | |
+| --- | --- |
+| plans: predictions, centres, tables, and the opening of each session | 9.0 |
+| video packets | 4.2 |
+| jitter | 5.1 |
+| all other residuals | 10.3 |
+| layouts and directory | 1.9 |
+| in all | 30.4 |
+
+The floor follows from the simulator's dice. A calm viewer of three senders draws about 4 bits of jitter, 1.5 of packets that slip into the next second,
+1.2 of frames, 0.9 of timer lateness, 1.5 of round trip and uplink, and 1.5 of time exchanges: about 11, if video packets were free.
+Rough links, faults and senders add an estimated 5 or 6. So a third of the bits said how to read the rest, and video packets, which all viewers share, were paid for again and again.
+
+## The design now
+
+- **Odds are learnt, not named.** A binary range coder learns along a page of about 16 sessions. Reading one decodes half a page on average.
+- **A count is read off the line between two peers:** the earlier sessions of the page whose intervals on that track end just before and just after its own.
+  The decoder knows their times, so naming them costs nothing.
+- **Each class of column has one other prediction,** from a cause: a late timer shortens the next interval, the uplink is the tracks plus headers.
+- **The first odds come from real browsers,** never from the simulator.
+
+Each idea taken out in turn. On the captures, the odds were learnt from the other half of the rooms.
+
+| bits a report | captures | mix |
+| --- | --- | --- |
+| first coder | 48.9 | 30.4 |
+| **now** | **35.1** | **20.9** |
+| without peers | 36.4 | 27.9 |
+| the nearest peer only, with no line | 35.2 | 21.6 |
+| the uplink not told from its tracks | 36.1 | 21.3 |
+| without the timer | 35.1 | 21.1 |
+| even odds at the start | 39.2 | 21.5 |
+| first odds learnt from the mix | 39.2 | 19.6 |
+| pages of 1, 8, 32 sessions | 39.2, 35.1, 35.1 | 33.2, 22.7, 19.8 |
+| one page a block | 35.1 | 18.3 |
+
+Odds learnt from the simulator would flatter the benchmark by 6%, and are worth nothing on real reports.
+Peers save a quarter on the mix but 4% on the captures, whose rooms have six people. No capture of a large real room exists to confirm the larger figure.
+Pages of 32 landed first. One session then took 200 µs, and a ticket's own reports more than twice as long as before, so 1.2 bits went back.
 
 ## Against Parquet
 
-Bytes for each report. The captures are real browsers, with 3 received tracks a report. The mix is 3,000 seats and the keynote
-one lane of 4,000, both simulated, for five minutes, with about 6 tracks. Parquet is DuckDB 1.5.1, in one file sorted by room, session and `seq`.
-It was given numbers for rooms and sessions, as a block has.
+`go run ./bench/peers --only size`: every file of one replica, on five minutes of 10,000 seats. The coder was tuned on seed 1 only.
 
-| | captures | mix | keynote |
+| bytes a report | ours | Parquet, zstd | at level 19, in groups of a million |
 | --- | --- | --- | --- |
-| reports | 6,281 | 898,284 | 1,197,859 |
-| rows as in the log, without layouts | 55.6 | 73.6 | 73.8 |
-| Parquet, zstd, defaults | 13.06 | 7.98 | 7.49 |
-| the same with `parquet_version v2` | 11.39 | 6.94 | 6.46 |
-| zstd level 19, row groups of a million | 12.04 | 6.33 | 6.01 |
-| v2, in three tables, tracks sorted by session and track | 11.11 | 7.33 | 7.49 |
-| **blocks** | **6.11** | **3.75** | **3.64** |
-| **on disk, with checksums and catalog** | **6.99** | **3.79** | **3.65** |
-| on disk, against the default and the best Parquet | 54%, 63% | 47%, 60% | 49%, 61% |
+| first coder, seed 1 | 4.90 | 7.94 (0.62) | 5.80 (0.84) |
+| now, seed 1 | 3.63 | 7.94 (0.46) | 5.80 (0.63) |
+| now, seed 7 | 3.55 | 7.82 (0.45) | 5.79 (0.61) |
 
-```sql
-copy (from read_json('reports.jsonl', sample_size=-1) order by room, session, seq) to 'a.parquet' (compression zstd);
-```
+About 2.6 bytes are rows, and the rest is stored windows, rosters and the catalog.
 
-This leaves out rosters and the windows that large lanes store. Windows add about 0.85 bytes on a lane of 4,000, which makes the keynote 60% of the default Parquet,
-but 75% of the best. The simulator is quieter than real browsers, for both formats.
-
-## Where the bits went
-
-The first version took 4.22 bytes on the mix, too close to the limit. I had expected the noisy counters to be the cost. Counting bits by column showed
-that the time exchanges took 8 of 34 bits, and the columns' plans about 9. Each piece paid in full for its first four exchanges, and 11 bits or more for each change to the list.
-Now they are stored in order of time, as gaps, and the usual changes have short codes.
-
-After that, each idea was taken out in turn (`BenchmarkBlocks`, one stretch of 30 s):
-
-| bytes a report | captures | mix | keynote |
-| --- | --- | --- | --- |
-| first version | 6.69 | 4.22 | 3.62 |
-| with all of the below | 6.32 | 3.64 | 3.04 |
-| without the guide's values as a prediction | 6.44 | 4.73 | 4.07 |
-| without expecting that prediction for video packets | 6.34 | 3.76 | 3.17 |
-| without keeping a like column's table when it nearly fits | 6.38 | 3.67 | 3.07 |
-| without the carry mode | 6.34 | 3.66 | 3.07 |
-| with a guide for every 6 sessions, not 12 (kept) | 6.11 | 3.65 | 3.04 |
-
-The guide's values save a quarter on simulated rooms, but only 2% on the captures, whose rooms have six people and so few whose seconds line up.
-No capture of a large real room exists to confirm the larger figure. The carry mode, which I thought would matter, hardly does.
+On the captures, the best Parquet takes 11.1 bytes a report and the blocks 4.4. Real browsers are noisier than the simulator, for both formats.
 
 ## Speed
 
-On a busy AMD EPYC, coding a six-track report takes 550 to 630 ns, of which about a quarter is decoding the row. The aim was 500.
-Decoding takes 240 to 280 ns, and 350 on the captures' small blocks. One session of 4,000 takes 70 to 100 µs from the page cache.
+I expected the new coder to be faster too, as it tries less. It was not (`1bc3dbb`): asking of every row whether it missed is 21 questions a report,
+and each column was still passed over several times as 64-bit numbers. Three changes halved it (`1fd12b7`), for 0.2 bits:
 
-Replacing the coder's division with a table of reciprocals gained nothing (565 ns against 554, best of 25), and was dropped.
+- Rows are spread to a byte a value and transposed eight by eight. Most columns are then settled by a few operations on four words.
+- A column that only slips by 1 codes its rows at once, as their rank among all sets of that size.
+- A lane's sessions are coded as they are gathered, so rows come from memory once.
+
+`BenchmarkBlocks` on an otherwise idle AMD EPYC VM, the range of three alternating runs. The benchmark now lays a session's rows side by side, which is part of the gain;
+[a whole seal](sealing.md) is the fairer comparison.
+
+| | first coder | now |
+| --- | --- | --- |
+| coding the mix, ns a report | 885 to 992 | 465 to 501 |
+| coding a keynote's lane | 771 to 942 | 466 to 517 |
+| coding the captures | 624 to 795 | 661 to 990 |
+| decoding the mix | 406 to 441 | 421 to 459 |
+| decoding a keynote's lane | 312 to 354 | 374 to 479 |
+| one session of a keynote's lane, µs | 70 to 100, measured earlier | 113 to 130 |
+
+So real browsers' small rooms code no faster than before: more of their columns miss by more than 1. Reading is a little slower.
+
+What is left is flat: a fifth is the range coder, an eighth decoding heads, and nothing else is over 8%.
+In the first coder, tables in place of the division and of the bit-length instruction gained nothing.
+Since [only one replica codes](sealing.md), a nanosecond here costs a third of what it did.

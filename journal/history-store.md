@@ -48,12 +48,31 @@ I assumed that Pebble would return a failed write as an error. The test that fai
 While the disk is too full to reopen the catalog, reads go on through a read-only opening.
 Only the last row was foreseen, and the first in part. One flaw is left: an `Open` that fails leaks one of Pebble's goroutines.
 
+The fault harness later found one more: Pebble panics if it runs a requested compaction that it had picked before the request was cancelled.
+A purge that gives up now stops all compactions first, and the next change reopens the catalog.
+
 The tests that fail writes do not run under the race detector, which also turns on Pebble's checks of itself. Now and then one of those
 panicked: a compaction whose manifest write had failed left the level-0 tables numbered for the version that was never installed.
 The new numbers are no larger than the old, so a normal build stays in bounds, and the engine is halted and reopened before it compacts again.
 
+## Rebuilding a replica
+
+A rebuild had only been timed on a few megabytes. `BenchmarkRebuild` copies eight hours of one shard's share of the peak, 2.4 GB, with no network. Three alternating runs on a busy machine:
+
+| | before | after (`f2d5fbf`) |
+| --- | --- | --- |
+| MB/s | 91 to 96 | 196 to 349, as the shared disk allowed |
+| CPU-seconds for each GB, both ends | 16.9 to 18.6 | 3.1 to 4.9 |
+
+I expected checksums and system calls. It was a buffer grown afresh for each 16 MiB, a look-up in Pebble for each block, and the compaction after each small edit.
+Blocks are now found in the order of their keys, and the catalog is edited once for about 100,000 of them.
+The arithmetic also showed that a fixed 4 GiB of log would not outlast the copy of a shard with 30 days of the peak, so the log that is kept now grows with what has been sent.
+
 ## Smaller choices
 
+- **Places in memory.** Listing a lane's blocks, and finding one again for each read, was 7% of a storm's CPU. A lane of up to 1,024 blocks is now listed once between commits.
+- **Export** was bound by JSON's reflection, not by decoding. Each layout's JSON is now made once and filled in: 0.76 µs a line against 3.8.
+  One room went from 157,000 lines a second, made on four cores, to 316,000 on one (one run of each).
 - **Wild clocks.** A client that says it is the year 4000 gives a block with that span. Sorted by end alone, one long block makes every search of
   its lane read to the end, so blocks are classed by length. It would also pin its segment, so expiry waits only for the usual blocks and moves the rest.
 - **A commit is gathered in memory,** about 4 MB for a million reports, so that a retry needs nothing from the caller.

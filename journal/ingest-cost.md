@@ -77,7 +77,6 @@ A tab that crashes also takes up to four more reports with it. Right blame comes
 
 The edge was [taken further](edge-event-loop.md#the-second-pass) since, and so were [JSON posts](json-posts.md).
 
-At five a message, applying and sealing on three replicas take about 6 µs, so no saving in transport can reach 8. That would need one replica
-to seal and the others to copy its blocks, and followers that keep no windows. A ticket could then not be answered at once by whichever replica is alive.
+At five a message, applying and sealing on three replicas took about 6 µs, so no saving in transport could reach 8. Since then [one replica seals](sealing.md) and the others copy its blocks.
 
 An idle node cost 0.06 cores, and [now a fifth less](replication-cost.md#idle-cost), in heartbeats, four ticks a second in each shard's log, and presence signals to every other node.
