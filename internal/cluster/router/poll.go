@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,13 +11,8 @@ import (
 	"example.com/freezeframe/internal/cluster/peer"
 )
 
-const (
-	// lagEntries is how far a copy may have applied less than another and still be asked first. It is about 100 ms of a busy log.
-	lagEntries = 12
-	// shardsANode is how many of a room's shards one node is asked about while other nodes are left out.
-	// A round waits for its slowest node, so few are better, for as long as each has a core for every lane.
-	shardsANode = 4
-)
+// lagEntries is how far a copy may have applied less than another and still be asked first. It is about 100 ms of a busy log.
+const lagEntries = 12
 
 // poll asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
 // that covers all that was acknowledged or read before, so no ticket waits for one node, not even for the leader.
@@ -116,21 +110,16 @@ func readIndex(replies []reply) uint64 {
 func (p *poll) order() map[uint32][]string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	quick := map[uint32][]string{}
-	for shard, replies := range p.replies {
+	order, quick := map[uint32][]string{}, map[uint32][]string{}
+	for shard := range p.awaited {
+		order[shard] = p.router.cluster.Replicas(shard)
 		// Without an index the leader is best, as a barrier goes through it.
-		if readIndex(replies) != 0 {
+		if replies := p.replies[shard]; readIndex(replies) != 0 {
 			quick[shard] = current(replies)
 		}
 	}
-	first := cover(quick)
-	order := map[uint32][]string{}
-	for shard := range p.awaited {
-		order[shard] = p.router.cluster.Replicas(shard)
-		for _, addr := range slices.Backward(quick[shard]) {
-			order[shard] = promote(order[shard], addr)
-		}
-		if addr, chosen := first[shard]; chosen {
+	for shard, first := range choose(order, quick) {
+		for _, addr := range slices.Backward(promote(quick[shard], first)) {
 			order[shard] = promote(order[shard], addr)
 		}
 	}
@@ -146,37 +135,4 @@ func current(replies []reply) (addrs []string) {
 		}
 	}
 	return addrs
-}
-
-// cover picks one of each shard's copies, on few nodes. Of nodes that hold equally many, it takes the one that stands earlier in their lists.
-func cover(copies map[uint32][]string) map[uint32]string {
-	held, places := map[string][]uint32{}, map[string]int{}
-	for _, shard := range slices.Sorted(maps.Keys(copies)) {
-		for place, addr := range copies[shard] {
-			held[addr], places[addr] = append(held[addr], shard), places[addr]+place
-		}
-	}
-	chosen := map[uint32]string{}
-	nodes, load := slices.Sorted(maps.Keys(held)), map[string]int{}
-	for limit := shardsANode; len(chosen) < len(copies); {
-		takes := func(addr string) int { return min(len(held[addr]), limit-load[addr]) }
-		best := slices.MaxFunc(nodes, func(a, b string) int { return cmp.Or(takes(a)-takes(b), places[b]-places[a]) })
-		taken := slices.Clone(held[best][:takes(best)])
-		if len(taken) == 0 {
-			limit++
-		}
-		for _, shard := range taken {
-			chosen[shard] = best
-			load[best]++
-			for _, addr := range copies[shard] {
-				held[addr] = slices.DeleteFunc(held[addr], func(s uint32) bool { return s == shard })
-			}
-		}
-	}
-	return chosen
-}
-
-// promote returns a list that starts with addr, and has the others in their order.
-func promote(addrs []string, addr string) []string {
-	return append([]string{addr}, slices.DeleteFunc(slices.Clone(addrs), func(a string) bool { return a == addr })...)
 }

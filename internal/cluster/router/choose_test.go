@@ -43,8 +43,23 @@ func TestAHugeRoomIsSpreadOverASmallCluster(t *testing.T) {
 }
 
 func TestASmallRoomIsReadFromTheQuickestCopy(t *testing.T) {
-	if got := cover(map[uint32][]string{7: {"b", "a", "c"}})[7]; got != "b" {
+	if got := choose(map[uint32][]string{7: {"a", "b", "c"}}, map[uint32][]string{7: {"b", "a", "c"}})[7]; got != "b" {
 		t.Errorf("it went to %q", got)
+	}
+}
+
+func TestAKeynoteKeepsItsCopiesWhileTheyAreQuick(t *testing.T) {
+	usual, quick := choose(ring(8, 12), ring(8, 12)), ring(8, 12)
+	slow := usual[0]
+	for shard, addrs := range quick {
+		slices.Reverse(addrs)
+		quick[shard] = slices.DeleteFunc(addrs, func(addr string) bool { return addr == slow })
+	}
+	chosen := choose(ring(8, 12), quick)
+	for shard, was := range usual {
+		if now := chosen[shard]; !slices.Contains(quick[shard], now) || was != slow && now != was {
+			t.Errorf("with %s slow, shard %d went from %s to %q", slow, shard, was, now)
+		}
 	}
 }
 
