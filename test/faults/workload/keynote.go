@@ -135,13 +135,16 @@ func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
 
 // storm asks nearly the same thing again and again: a few people, and spans a second or two apart.
 func (w *Workload) storm(ctx, until context.Context, r *room, rng *rand.Rand) {
-	seats := []int{0, 1, 2, troubledEvery - 1, WideLane - 1, WideLane, keynoteSize - 1, rng.IntN(keynoteSize)}
+	seats := []int{0, 1, 2, troubledEvery - 1, longFreezeSeat, WideLane - 1, WideLane, speakerSeat, keynoteSize - 1, rng.IntN(keynoteSize)}
 	for sleep(until, stormEvery) {
 		q, node := r.question(seats[rng.IntN(len(seats))], rng.Int64N(2)), w.node(rng.IntN(1000))
 		q.From, q.To = q.From+1000*rng.Int64N(3), q.To+1000*rng.Int64N(2)
 		ask := w.bothRoutes(ctx, r, q)[0]
 		if rng.IntN(5) == 0 {
 			ask = w.otherRoute(ctx, r, q, rng)
+		} else if rng.IntN(4) == 0 { // in mid-second, yet clear of any report's end
+			q.From, q.To = q.From+900, q.To+100
+			ask = w.bothRoutes(ctx, r, q)[0]
 		}
 		w.agents.Go(func() { ask(node) })
 	}

@@ -158,9 +158,23 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 	return m
 }
 
-// vary gives some viewers of a crowd the oddities that change a report's layout, or take it off a fast path.
+// The first seat of a wide room with each of these parts. The speaker sits in its second lane.
+const longFreezeSeat, speakerSeat = 45, WideLane + 2
+
+// vary gives a crowd a second sender, and some of its viewers the oddities that change a report's layout, or take it off a fast path.
 func vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
 	video, odd := &m.Received[0], (since+int64(seat))%9 < 3
+	if seat == speakerSeat {
+		m.Sent = []report.Sent{{Track: "slides", Kind: report.Video, Packets: report.N(60), Lost: report.N(0), Frames: report.N(15)}}
+	} else if seat%3 > 0 {
+		slides := *video
+		slides.Track, slides.From = "slides", participant(speakerSeat)
+		if since/3 == 5 { // a fault of the speaker's, which overlaps a relay's
+			slides.Packets, slides.Lost, slides.FramesReceived, slides.FramesDecoded = report.N(10), report.N(50), report.N(0), report.N(0)
+		}
+		m.Received = append(m.Received, slides)
+		video = &m.Received[0]
+	}
 	switch seat % 53 {
 	case 10:
 		m.Hidden = report.FlagIf(odd)
@@ -173,6 +187,10 @@ func vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
 	case 40:
 		if odd {
 			m.Received = m.Received[1:]
+		}
+	case longFreezeSeat:
+		if since == 8 {
+			video.Freezes, video.FreezeMs = report.N(1), report.N(45_000)
 		}
 	case 50:
 		video.Lost, video.FramesDecoded = report.N(rng.IntN(40)-3), report.N(rng.IntN(31))
