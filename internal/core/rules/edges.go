@@ -25,14 +25,16 @@ func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
 	}
 	var reported clock.Span
 	var errMs int64
-	// idle says that the person's reports stop after all streams have, so that no other report on a stream can stop with them.
+	// idle says that the person's reports stop after all streams have, or all but their own,
+	// so that no other report on a stream can stop with them.
 	idle := true
 	for i := range q.accounts {
 		if reports := q.accounts[i].Reports; len(reports) > 0 {
 			first, last := &reports[0], &reports[len(reports)-1]
 			reported = reported.Cover(first.Interval()).Cover(last.Interval())
 			errMs = max(errMs, min(int64(last.At.Err), window.Blur))
-			idle = idle && len(last.Received)+len(last.Sent) == 0
+			leftAlone := slices.ContainsFunc(reports, func(r account.Placed) bool { return len(r.Received) > 0 })
+			idle = idle && len(last.Received) == 0 && (len(last.Sent) == 0 || leftAlone)
 		}
 	}
 	outer := missing.minus(spans{reported})

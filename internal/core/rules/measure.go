@@ -37,7 +37,8 @@ func (v *viewing) measure(from *source, suspect, hints bool) {
 		free := excuses.overlap(b.span)
 		b.excused, b.lostMs = 2*free > b.Dur, 0
 		// What is sent only now and then pauses without any fault. Only loss, or a long stall, counts there.
-		b.sparse = b.Loss() == symptom.Fine && sparse.overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
+		stray := b.Loss() == symptom.Fine || b.Kind == report.Screen && count(b.Lost) < leastExplainPackets
+		b.sparse = stray && sparse.overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
 		if b.Kind == report.Audio && !b.sparse && !b.booksOldLoss() || b.Kind != report.Audio && b.blank() {
 			b.lostMs = max(0, b.booked-free)
 		}

@@ -195,7 +195,8 @@ func tracksOf(p *person) []string {
 func (p *player) eachWatched(t int64, visit func(from *person, track string)) {
 	for _, from := range p.people {
 		watches := p.options["watches"] == "" || p.has("watches", from.name)
-		if watches && from.participant() != p.participant() && t >= p.stay(from).From {
+		listed := t >= p.stay(from).From && (from.options["lingers"] != "no" || t < p.stay(from).To)
+		if watches && listed && from.participant() != p.participant() {
 			for _, track := range tracksOf(from) {
 				visit(from, track)
 			}

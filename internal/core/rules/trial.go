@@ -128,7 +128,7 @@ func (t *trial) judge() ruling {
 			return found
 		}
 	}
-	if t.hurtByUnseenUplink() || t.ownedUp() {
+	if t.hurtByUnseenUplink() || t.ownedUp() || t.heldUpAtSource(audience) {
 		return t.blameSender(verdict.Uplink, ruleUplink)
 	}
 	return t.downstream()
@@ -139,6 +139,13 @@ func (t *trial) judge() ruling {
 func (t *trial) hurtByUnseenUplink() bool {
 	unseen := t.countsLoss && !t.lossy && !t.outage && !t.speech || t.unbooked && t.coreSpan().Length() <= unseenOutageMs
 	return t.viewer != nil && unseen && !t.link.queued() && t.sender.lossPercent >= severePercent
+}
+
+// heldUpAtSource reports whether the stream came late but whole, while packets queued on the sender's link and not on the viewer's.
+// Witnesses who book no freeze show nothing of that.
+func (t *trial) heldUpAtSource(audience votes) bool {
+	return t.viewer != nil && t.jittery && !t.lossy && !t.outage && t.sender.queued() && t.link.usualRTT > 0 && !t.link.queued() &&
+		!t.lostOthers() && (t.unbooked || audience.most())
 }
 
 // ownedUp reports whether the sender lost about as much as the viewer did, and the viewer lost nobody else.
