@@ -29,6 +29,7 @@ var (
 	engineSeats = flag.Int("engine-seats", 100_000, "sessions in the engine's minute of the mix")
 	sizeSeats   = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
 	viewers     = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
+	stormRate   = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
 	laneSize    = flag.Int("lane-size", router.DefaultLaneSize, "sessions in a lane")
 )
 
@@ -55,8 +56,8 @@ func run(names []string) error {
 			return fmt.Errorf("--only: there is no part %q", name)
 		}
 	}
-	if *repeats < 1 || *laneSize < 1 {
-		return errors.New("--repeats and --lane-size must be at least 1")
+	if *repeats < 1 || *laneSize < 1 || *stormRate < 1 {
+		return errors.New("--repeats, --lane-size and --storm-rate must be at least 1")
 	}
 	root, err := os.MkdirTemp(*scratch, "freezeframe-peers-")
 	if err != nil {

@@ -21,9 +21,8 @@ import (
 )
 
 const (
-	// A storm lasts for one period of sealing. Fewer tickets than at the peak leave less to gain from a cache.
-	stormSeconds          = sealSeconds
-	stormTicketsPerSecond = 20
+	// A storm lasts for one period of sealing, and begins with empty caches.
+	stormSeconds = sealSeconds
 	// As in the load generator, a live ticket ends liveLagMs ago, one in two is live, and one in three is typed.
 	liveLagMs = 2000
 )
@@ -52,9 +51,9 @@ func timeStorm(dir string, t *table) error {
 		if err := r.advance(f, nil); err != nil {
 			return err
 		}
-		tickets := make([]mix.Ticket, stormTicketsPerSecond)
+		tickets := make([]mix.Ticket, *stormRate)
 		for i := range tickets {
-			tickets[i] = f.Ticket(second*stormTicketsPerSecond+int64(i), world.Span{To: r.now - liveLagMs})
+			tickets[i] = f.Ticket(second*int64(*stormRate)+int64(i), world.Span{To: r.now - liveLagMs})
 		}
 		took, err := measure("storm", func() error { return s.askAll(tickets) })
 		if err != nil {
@@ -62,8 +61,8 @@ func timeStorm(dir string, t *table) error {
 		}
 		cpu += took.cpu
 	}
-	const asked = stormSeconds * stormTicketsPerSecond
-	t.note("Storm of %d tickets on %d viewers: %.2f ms of CPU each. The findings hash to %016x.", asked, *viewers, ms(cpu)/asked, s.findings.Sum64())
+	asked := float64(stormSeconds * *stormRate)
+	t.note("Storm of %.0f tickets on %d viewers: %.2f ms of CPU each. The findings hash to %016x.", asked, *viewers, ms(cpu)/asked, s.findings.Sum64())
 	for _, kind := range slices.Sorted(maps.Keys(s.rounds)) {
 		each := slices.Sorted(slices.Values(s.rounds[kind]))
 		var sum time.Duration

@@ -40,7 +40,6 @@ type held struct {
 	// sealing is on its way to history. Blocks up to the log index sealed are what lies behind it.
 	sealing *lane.Stretch
 	sealed  uint64
-	listed  atomic.Pointer[listing]
 
 	idle    int          // checkpoints since its last use; guarded by Shard.mu
 	unasked atomic.Int32 // checkpoints that it was in since the last question

@@ -109,11 +109,25 @@ func (v *view) Now() int64 {
 	return watermark.Tide{Now: max(v.tide.Now, v.shard.opt.Now().UnixMilli())}.Horizon()
 }
 
+// blocks lists the lane's history that overlaps a span, under the lane's lock.
+func (h *held) blocks(store *history.Store, ends clock.Span) ([]history.Block, error) {
+	blocks, err := store.Blocks(h.id, ends)
+	return slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > h.sealed }), err
+}
+
 // stretches lists what is not in history yet and overlaps a span, under the lane's lock.
 func (h *held) stretches(ends clock.Span) []*lane.Stretch {
 	return slices.DeleteFunc([]*lane.Stretch{h.sealing, h.lane.Open()}, func(s *lane.Stretch) bool {
 		return s == nil || !s.Ends().Overlaps(ends)
 	})
+}
+
+func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) error {
+	blocks, err := v.held.blocks(v.shard.store, ends)
+	for _, b := range blocks {
+		visit(b)
+	}
+	return err
 }
 
 func (v *view) Windows(need *window.Need) (sets []*window.Set, err error) {
