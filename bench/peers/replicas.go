@@ -25,7 +25,7 @@ const (
 	sealPhase  = sealSeconds / 2
 	entryBytes = 64 << 10
 	// Each node has this much for windows, as in the product.
-	windowCacheBytes = 128 << 20
+	windowCacheBytes = 192 << 20
 )
 
 // replicas is one copy of every shard, on disk, with no Raft: the feed is their log, and its time is their clock.

@@ -33,7 +33,7 @@ const (
 	DefaultSealEvery = 30 * time.Second
 	DefaultDeadAfter = replica.DefaultDeadAfter
 
-	windowCacheBytes = 128 << 20
+	windowCacheBytes = 192 << 20
 )
 
 // Config describes a node. An edge uses only Peers, Secrets, LaneSize, Now and Dial. Zero values take the defaults.

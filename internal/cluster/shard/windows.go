@@ -36,7 +36,7 @@ type cachedSet struct {
 
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
-	const pollsShare = 4
+	const pollsShare = 2
 	return &WindowCache{sets: recent.New[cacheKey, cachedSet](limit - limit/pollsShare), polls: window.NewMemo(limit / pollsShare)}
 }
 

@@ -219,3 +219,18 @@ func (r *reader) bytes() []byte {
 	r.at += n
 	return r.data[r.at-n : r.at : r.at]
 }
+
+// texts reads a list of texts into one allocation.
+func (r *reader) texts() []string {
+	texts := make([]string, r.count())
+	ahead := *r
+	for range texts {
+		ahead.bytes()
+	}
+	start, all := r.at, string(r.data[r.at:ahead.at])
+	for i := range texts {
+		size := len(r.bytes())
+		texts[i] = all[r.at-start-size : r.at-start]
+	}
+	return texts
+}

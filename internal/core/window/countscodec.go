@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
 // HeadBytes is the start of a stored set: its version, and for each Detail the size of all that it needs.
@@ -114,17 +115,19 @@ func (c *Counts) readNames(r *reader) {
 	for i := range c.streams {
 		c.streams[i] = r.stream()
 	}
-	c.relays = make([]string, r.count())
-	for i := range c.relays {
-		c.relays[i] = string(r.bytes())
-	}
+	// Each probe of a keynote goes through hundreds of relays and shapes, so they share what memory they can.
+	c.relays = r.texts()
 	c.shapes = make([]shape, r.count())
+	var streams, before []uint32
 	for i := range c.shapes {
 		head := r.below(2 * len(c.relays))
-		sh := shape{relay: head >> 1, sends: head&1 != 0, streams: make([]uint32, r.count())}
-		for j := range sh.streams {
-			sh.streams[j] = r.below(len(c.streams))
+		streams = streams[:0]
+		for range r.count() {
+			streams = append(streams, r.below(len(c.streams)))
 		}
-		c.shapes[i] = sh
+		if !slices.Equal(streams, before) {
+			before = slices.Clone(streams)
+		}
+		c.shapes[i] = shape{relay: head >> 1, sends: head&1 != 0, streams: before}
 	}
 }

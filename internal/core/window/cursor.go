@@ -16,7 +16,7 @@ func (c *canvass) cursors(sets []translation) (all []cursor) {
 		s := &sets[i]
 		for _, list := range [...]*stretches{&s.watching, &s.marks} {
 			marks := list == &s.marks
-			if len(list.all) > 0 && !list.near(c.Ruler.Span, func(*stretch) bool { return false }) {
+			if len(list.all) > 0 {
 				all = append(all, cursor{of: s, marks: marks, open: list})
 			}
 			for j := range list.shelves {

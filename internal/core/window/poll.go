@@ -104,11 +104,14 @@ func (c *canvass) drainOutcomes(relays []*relay) []Outcome {
 		}
 		o.Starved, o.Silent, *cast = o.Starved+int(cast[starvedVotes]), o.Silent+int(cast[silentVotes]), votes{}
 	})
-	packed := all[:0]
+	packed := 0
 	for sender := range c.senders {
-		packed = append(packed, all[starts[sender]:ends[sender]]...)
+		if packed < starts[sender] {
+			copy(all[packed:], all[starts[sender]:ends[sender]])
+		}
+		packed += ends[sender] - starts[sender]
 	}
-	return packed
+	return all[:packed]
 }
 
 func (h *Histogram) add(other *Histogram) {

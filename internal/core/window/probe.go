@@ -201,6 +201,9 @@ type ProbeAnswer struct {
 }
 
 func compareOutcomes(a, b *Outcome) int {
+	if a.Relay == b.Relay && a.From == b.From && a.By == b.By {
+		return 0 // as when two lanes' are added up, and far cheaper to find out
+	}
 	if order := strings.Compare(a.From, b.From); order != 0 {
 		return order
 	}

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"slices"
 	"sort"
 
 	"example.com/freezeframe/internal/core/clock"
@@ -113,10 +112,11 @@ func mergeSorted[T any](a, b []T, compare func(a, b *T) int, combine func(a, b T
 	return append(append(out, a...), b...)
 }
 
-// addSorted adds sorted b to sorted a, in place if a has all of its items, as another lane's mostly does.
+// addSorted adds sorted b to sorted a, in place.
 func addSorted[T any](a, b []T, compare func(a, b *T) int, add func(to, from *T)) []T {
 	if len(a) == 0 {
-		return slices.Clone(b)
+		const spare = 8 // for the few that a named session or a later lane adds
+		return append(make([]T, 0, len(b)+spare), b...)
 	}
 	var missing []T
 	for i, j := 0, 0; j < len(b); {
@@ -134,7 +134,19 @@ func addSorted[T any](a, b []T, compare func(a, b *T) int, add func(to, from *T)
 			i, j = i+1, j+1
 		}
 	}
-	return mergeSorted(a, missing, compare, nil)
+	// Merge from the back, so that a's own room serves.
+	kept := len(a)
+	a = append(a, missing...)
+	for j, to := len(missing)-1, len(a)-1; j >= 0; to-- {
+		if kept > 0 && compare(&a[kept-1], &missing[j]) > 0 {
+			kept--
+			a[to] = a[kept]
+		} else {
+			a[to] = missing[j]
+			j--
+		}
+	}
+	return a
 }
 
 // firstOf merges two sorted lists with no item in common, and keeps the first limit items.
