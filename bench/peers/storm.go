@@ -30,7 +30,7 @@ const (
 // storm asks the load generator's tickets of a keynote that goes on reporting, one at a time, and notes each round's CPU.
 type storm struct {
 	*replicas
-	rounds   map[string][]time.Duration
+	rounds   map[string][]cost
 	findings xxhash.Digest
 }
 
@@ -44,7 +44,7 @@ func timeStorm(dir string, t *table) error {
 		return err
 	}
 	defer r.close()
-	s := &storm{replicas: r, rounds: map[string][]time.Duration{}}
+	s := &storm{replicas: r, rounds: map[string][]cost{}}
 	s.findings.Reset()
 	var cpu time.Duration
 	for second := range int64(stormSeconds) {
@@ -64,15 +64,19 @@ func timeStorm(dir string, t *table) error {
 	asked := float64(stormSeconds * *stormRate)
 	t.note("Storm of %.0f tickets on %d viewers: %.2f ms of CPU each. The findings hash to %016x.", asked, *viewers, ms(cpu)/asked, s.findings.Sum64())
 	for _, kind := range slices.Sorted(maps.Keys(s.rounds)) {
-		each := slices.Sorted(slices.Values(s.rounds[kind]))
 		var sum time.Duration
-		for _, took := range each {
-			sum += took
+		var cpus, walls []time.Duration
+		for _, took := range s.rounds[kind] {
+			sum, cpus, walls = sum+took.cpu, append(cpus, took.cpu), append(walls, took.wall)
 		}
-		t.note("%s: %d rounds, %.2f ms a ticket; a round takes %.2f ms at the median and %.2f at p99.",
-			kind, len(each), ms(sum)/asked, ms(median(each)), ms(each[len(each)*99/100]))
+		t.note("%s: %d rounds, %.2f ms a ticket; a round takes %.2f ms at the median and %.2f at p99, and lasts %.2f at p99.",
+			kind, len(cpus), ms(sum)/asked, ms(median(cpus)), ms(p99(cpus)), ms(p99(walls)))
 	}
 	return nil
+}
+
+func p99(all []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(all))[len(all)*99/100]
 }
 
 func (s *storm) askAll(tickets []mix.Ticket) error {
@@ -114,10 +118,10 @@ type timedRoom struct {
 }
 
 func (r *timedRoom) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, error) {
-	before := processCPU()
+	before, began := processCPU(), time.Now()
 	answer, err := r.Room.Ask(ctx, q)
 	kind := kindOf(q)
-	r.storm.rounds[kind] = append(r.storm.rounds[kind], processCPU()-before)
+	r.storm.rounds[kind] = append(r.storm.rounds[kind], cost{processCPU() - before, time.Since(began)})
 	return answer, err
 }
 
