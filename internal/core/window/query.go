@@ -3,8 +3,6 @@ package window
 import (
 	"cmp"
 	"sort"
-	"sync"
-	"sync/atomic"
 
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/roster"
@@ -59,49 +57,13 @@ func Ask(q *Query, r *roster.Roster, sets []*Set) *Answer {
 	for i := range q.Grids {
 		a.Grids = append(a.Grids, q.Grids[i].Ask(CountsOf(sets)))
 	}
-	a.Probes = askProbes(q.Probes, r, sets)
+	for i := range q.Probes {
+		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets))
+	}
 	for i := range q.Moments {
 		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
 	}
 	return a
-}
-
-// A struggler's ticket has up to six probes, which nobody else asks and each of which can take a large lane a ms or
-// more. Those tickets are the slowest, so from probesAtOnce probes and largeLane sessions they share a few cores.
-const (
-	probesAtOnce = 3
-	largeLane    = 2048
-)
-
-func askProbes(probes []Probe, r *roster.Roster, sets []*Set) []ProbeAnswer {
-	if len(probes) == 0 {
-		return nil
-	}
-	answers := make([]ProbeAnswer, len(probes))
-	var taken atomic.Int32
-	work := func() {
-		for i := int(taken.Add(1)) - 1; i < len(probes); i = int(taken.Add(1)) - 1 {
-			answers[i] = probes[i].ask(r, sets)
-		}
-	}
-	if len(probes) < probesAtOnce || r.Len() < largeLane {
-		work()
-		return answers
-	}
-	// A panic is the caller's to contain, once all have stopped reading the lane.
-	var panics [probesAtOnce]any
-	var workers sync.WaitGroup
-	for i := range panics {
-		workers.Go(func() {
-			defer func() { panics[i] = recover() }()
-			work()
-		})
-	}
-	workers.Wait()
-	if cause := cmp.Or(panics[:]...); cause != nil {
-		panic(cause)
-	}
-	return answers
 }
 
 func within(sets []*Set, ends clock.Span) []*Set {
