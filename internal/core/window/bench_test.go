@@ -162,3 +162,24 @@ func BenchmarkGrid(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkAmend is a remembered poll of a shared fault, with news of some sessions.
+func BenchmarkAmend(b *testing.B) {
+	k := keynoteLane()
+	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
+	for _, sessions := range []int{0, 20, laneSessions/amendedShare - 1} {
+		b.Run(fmt.Sprint("news=", sessions), func(b *testing.B) {
+			memo, sets, open := NewMemo(1<<20), k.decode(b), NewSet()
+			for _, s := range sets {
+				memo.Adopt(s)
+			}
+			for i := range sessions {
+				a := k.arrivals[0][0]
+				open.Add(uint32(i*laneSessions/sessions), clock.Placement{End: epoch + faultSecond*1000}, a.layout, a.row)
+			}
+			for sets = append(sets, open); b.Loop(); {
+				Ask(q, &k.roster, sets)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -49,7 +50,7 @@ type canvass struct {
 }
 
 // amendedShare is the part of a lane, one in so many, beyond which amending a poll costs more than a new one.
-const amendedShare = 8
+const amendedShare = 16
 
 func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 	if p.Core == 0 {
@@ -136,42 +137,39 @@ func (c *canvass) pollAll(cursors []cursor) *poll {
 
 // amend turns a poll of some cursors into the probe's answer on all of them.
 func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeAnswer {
-	var named []uint32
+	var named, skipped []uint32
 	for _, participant := range c.Named {
 		named = append(named, c.roster.Of(participant)...)
 	}
-	slices.Sort(named)
-	slots := slices.Concat(news, crowd.lonely, named)
-	skip, skipped := c.roster.Slot(c.Skip)
-	if skipped {
-		slots = append(slots, skip)
+	if slot, here := c.roster.Slot(c.Skip); here {
+		skipped = append(skipped, slot)
 	}
+	slices.Sort(named)
+	slots := slices.Concat(news, crowd.lonely, named, skipped)
 	slices.Sort(slots)
-	slots = slices.DeleteFunc(slices.Compact(slots), func(slot uint32) bool { return int(slot) >= c.roster.Len() })
+	slots = slices.Compact(slots)
 
 	standings := make([]standing, c.roster.Len())
 	copy(standings, crowd.standings)
-	polled, c.weight = slices.Clone(polled), -1
 	var out verdict.WitnessSum
-	for _, slot := range slots {
-		c.gather(polled, slot, slot+1)
-		if found := c.judge(0, ""); found != leftOut {
+	c.weight = -1
+	for slot, session := range c.visit(polled, slots) {
+		if found := c.judge(session, ""); found != leftOut {
 			out.Add(c.roster.Hash(slot), found == affected)
 		}
 		standings[slot] = leftOut
 	}
 	a := ProbeAnswer{Limit: max(0, c.Witnesses)}
 	c.weight, c.personal, c.sum = 1, true, verdict.WitnessSum{-out[0], -out[1]}
-	for _, slot := range slots {
-		if skipped && slot == skip {
+	for slot, session := range c.visit(all, slots) {
+		if slices.Contains(skipped, slot) {
 			continue
 		}
 		by := ""
 		if _, is := slices.BinarySearch(named, slot); is {
 			by = c.roster.Participant(slot)
 		}
-		c.gather(all, slot, slot+1)
-		if standings[slot] = c.judge(0, by); standings[slot] == leftOut {
+		if standings[slot] = c.judge(session, by); standings[slot] == leftOut {
 			continue
 		}
 		if c.sum.Add(c.roster.Hash(slot), standings[slot] == affected); by != "" {
@@ -186,6 +184,24 @@ func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeA
 	a.dropEmpty()
 	a.Sources = c.sourcesOf(append(amended.sources, crowd.sourcesBeside(slots)...))
 	return a
+}
+
+// visit gathers the dossiers of some slots, which are in order, and yields each with its place among the files.
+// Neighbours share a batch, so that even a visit to most of a lane costs no more than a poll.
+func (c *canvass) visit(cursors []cursor, slots []uint32) iter.Seq2[uint32, uint32] {
+	return func(yield func(slot, session uint32) bool) {
+		for cursors := slices.Clone(cursors); len(slots) > 0; {
+			first := slots[0]
+			n, _ := slices.BinarySearch(slots, first+uint32(len(c.dossiers.files)))
+			c.gather(cursors, first, slots[n-1]+1)
+			for _, slot := range slots[:n] {
+				if !yield(slot, slot-first) {
+					return
+				}
+			}
+			slots = slots[n:]
+		}
+	}
 }
 
 func (c *canvass) witness(slot uint32, found standing) verdict.Witness {

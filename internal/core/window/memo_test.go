@@ -14,17 +14,19 @@ import (
 
 // Reports arrive a few sessions at a time, sets are sealed now and then, and people ask about the same few episodes.
 func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
-	hits := 0
+	// Lanes share a memo, and the same episodes.
+	hits, limits := 0, [...]int{8 << 10, 4 << 20}
+	memos := [...]*Memo{NewMemo(limits[0]), NewMemo(limits[1])}
 	for seed := range uint64(40) {
 		dice := rand.New(rand.NewPCG(seed, 1))
-		limit := []int{8 << 10, 1 << 20}[seed%2]
-		memo := NewMemo(limit)
+		memo, limit := memos[seed%2], limits[seed%2]
 		memo.leastJudged = 0
 		var live, whole testLane
-		for idle := range dice.IntN(100) {
-			live.roster.Add(report.Session{ID: fmt.Sprint("idle", idle), Participant: "p3"})
+		for idle := range dice.IntN(250) {
+			live.roster.Add(report.Session{ID: fmt.Sprint("idle", idle), Participant: fmt.Sprint("p", idle)})
 		}
-		episodes := []Probe{randomQuery(dice).Probes[0], randomQuery(dice).Probes[0]}
+		shared := rand.New(rand.NewPCG(seed/4, 2))
+		episodes := []Probe{randomQuery(shared).Probes[0], randomQuery(shared).Probes[0]}
 		entries := randomEntries(dice)
 		batches := slices.Collect(slices.Chunk(entries, 15))
 		dice.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
