@@ -60,10 +60,10 @@ Pages of 32 landed first. One session then took 200 µs, and a ticket's own repo
 | bytes a report | ours | Parquet, zstd | at level 19, in groups of a million |
 | --- | --- | --- | --- |
 | first coder, seed 1 | 4.90 | 7.94 (0.62) | 5.80 (0.84) |
-| now, seed 1 | 3.63 | 7.94 (0.46) | 5.80 (0.63) |
-| now, seed 7 | 3.55 | 7.82 (0.45) | 5.79 (0.61) |
+| now, seed 1 | 3.59 | 7.94 (0.45) | 5.80 (0.62) |
+| now, seed 7 | 3.53 | 7.82 (0.45) | 5.79 (0.61) |
 
-About 2.6 bytes are rows, and the rest is stored windows, rosters and the catalog.
+About 2.7 bytes are rows, 0.7 stored windows, and 0.2 rosters and the catalog. Windows took 0.9 at the fastest level of zstd; its default costs 7 ns a report more.
 
 On the captures, the best Parquet takes 11.1 bytes a report and the blocks 4.4. Real browsers are noisier than the simulator, for both formats.
 

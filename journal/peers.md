@@ -54,4 +54,4 @@ A table in place of the bit-length instruction in column coding gained nothing (
 - **Ticket.** A room-wide episode is compared with each of 60,000 witnesses, at about 0.6 µs each, which is already over half of the allowance.
   Cold, it also reads, unpacks and decodes whole window sets. From history it hashes and indexes every roster too.
   Storing a set's counts apart from its stretches would help here and in the hour's timeline, and was not built.
-- **Bytes.** Met since, by [a coder that learns its odds](column-coding.md): 3.63 bytes, which is 0.63 of the tuned Parquet.
+- **Bytes.** Met since, by [a coder that learns its odds](column-coding.md): 3.59 bytes, which is 0.62 of the tuned Parquet.
