@@ -187,12 +187,16 @@ func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeA
 }
 
 // visit gathers the dossiers of some slots, which are in order, and yields each with its place among the files.
-// Neighbours share a batch, so that even a visit to most of a lane costs no more than a poll.
+// Many neighbours share a batch, so that even a visit to most of a lane costs no more than a poll.
 func (c *canvass) visit(cursors []cursor, slots []uint32) iter.Seq2[uint32, uint32] {
+	const worthABatch = 12
 	return func(yield func(slot, session uint32) bool) {
 		for cursors := slices.Clone(cursors); len(slots) > 0; {
 			first := slots[0]
 			n, _ := slices.BinarySearch(slots, first+uint32(len(c.dossiers.files)))
+			if n < worthABatch {
+				n = 1
+			}
 			c.gather(cursors, first, slots[n-1]+1)
 			for _, slot := range slots[:n] {
 				if !yield(slot, slot-first) {
