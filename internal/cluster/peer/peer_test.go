@@ -265,7 +265,8 @@ func TestInlineAndPatientCalls(t *testing.T) {
 		var calls sync.WaitGroup
 		for i := range 120 {
 			calls.Go(func() {
-				body, method := bytes.Repeat([]byte{byte(i)}, 1+i*i*200), []string{"later", "echo"}[i%2]
+				// The last few are too large for the shared buffer, and all together fit in a queue.
+				body, method := bytes.Repeat([]byte{byte(i)}, 1+i*i*20+i/114*keepBytes), []string{"later", "echo"}[i%2]
 				if reply, err := c.CallAs(t.Context(), Class(i%3), s.Addr(), method, body); err != nil || !bytes.Equal(reply, body) {
 					t.Errorf("call %d gave %d bytes and %v", i, len(reply), err)
 				}
