@@ -75,9 +75,13 @@ func Join(found [][]verdict.Shared) (all []verdict.Shared) {
 	return all
 }
 
-// searchBudget bounds, in seconds of one track on one relay, the search for shared episodes that
-// a long timeline waits for. It is what one of the default length can take in a keynote of 60,000.
-const searchBudget = 80_000
+const (
+	// searchBudget bounds, in seconds of one track on one relay, the search for shared episodes that
+	// a long timeline waits for. It is what one of the default length can take in a keynote of 60,000.
+	searchBudget = 100_000
+	// sendersCost is about what a second of the senders' own reports costs a search, in the same unit.
+	sendersCost = 30
+)
 
 // Affords reports whether a timeline should search the stretches. One of the default length always does.
 func (c *Crowd) Affords(stretches []clock.Span) bool {
@@ -88,5 +92,5 @@ func (c *Crowd) Affords(stretches []clock.Span) bool {
 	for _, s := range stretches {
 		seconds += rules.AudienceGrid(s).Span.Length() / second
 	}
-	return c.grid.Length() <= DefaultLength+2*c.grid.Step || series*seconds <= searchBudget
+	return c.grid.Length() <= DefaultLength+2*c.grid.Step || (series+sendersCost)*seconds <= searchBudget
 }

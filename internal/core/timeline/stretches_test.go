@@ -41,11 +41,15 @@ func TestStretchesSkipBackgroundTroubleAndJoinNeighbours(t *testing.T) {
 	}
 }
 
-func TestOnlyASmallRoomAffordsAnHourOfTrouble(t *testing.T) {
-	for relays, want := range map[int]bool{10: true, 100: false} {
-		crowd := hourOf(t, relays, func(step int64) bool { return step%15 == 0 })
-		if got := crowd.Stretches(nil); crowd.Affords(got) != want {
-			t.Errorf("with %d relays got %v, afforded: %v", relays, got, !want)
+func TestAnHourIsSearchedOnlyIfItsRoomIsSmallAndItsTroubleRare(t *testing.T) {
+	for _, c := range []struct {
+		relays       int
+		everySeconds int64
+		want         bool
+	}{{24, 150, true}, {100, 150, false}, {24, 75, false}} {
+		crowd := hourOf(t, c.relays, func(step int64) bool { return 5*step%c.everySeconds == 0 })
+		if got := crowd.Stretches(nil); crowd.Affords(got) != c.want {
+			t.Errorf("%+v: got %v", c, got)
 		}
 	}
 }
