@@ -21,7 +21,7 @@ lie on a lattice of 60 steps, so a small pan needs no request.
 | panning 99 s, all relays shown | 58 | 5.2 / 10.5 ms | 33 ms | 6 |
 | panning 4 h, all relays shown | 58 | 5.2 / 10.0 ms | 33 ms | 1 |
 
-The last row flatters: the room fills 110 s of those 4 hours, so most steps are blank. A keynote of hours was not measured.
+The last row flatters: the room fills 110 s of those 4 hours, so most steps are blank.
 
 The first measurement said 0.1 ms a frame, which was too good. The chart was so tall that the mouse had been pressed off the screen,
 and nothing had moved. The figures above come from runs that counted the cursor's distinct positions.
@@ -56,6 +56,18 @@ searches. In a storm, a ticket then costs a verdict, a timeline, a moment and th
 
 The download is the server's CSV, which keeps the escaping for spreadsheets in one place. It is judged afresh, so the page compares
 its digest with the verdict's, and says when they differ.
+
+## Two hours of 6,000, and 250,000 at once
+
+Both were filled by `freezeframe bench --backfill` on three nodes, and driven by a script. Each figure is from one run.
+
+| finding | change |
+| --- | --- |
+| The verdict came in 70 to 90 ms, and the chart 200 to 290 ms later. 150 ms of that, and 200 of the moment's 240, was the pause meant for drags | A single click or key asks at once. On 60,000 the moment follows the chart by 37 ms |
+| A search of 250,000 witnesses loaded 30 MB, and blocked the page twice for half a second | Large answers are gzip, about an eighth of the size, and the list is indexed once |
+| A track unfolded into 169 relays, with 2 MB behind them, and each key then took 50 ms | It shows the worst eight, and other views no longer load them |
+| Each pan of a view of hours searched all of it for episodes again | Beyond about 80 minutes the row says to zoom in. The list below can still search the whole room |
+| "Can still change" lay across the episodes, and "10,024 of 182,799 missing" was cut off | The label moved, and large counts are a share |
 
 ## Refreshing
 

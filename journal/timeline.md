@@ -32,5 +32,60 @@ I had expected that searching only the troubled stretches would make an hour's e
 leaves its episodes out and says so, and `/episodes` has them. Caching them by closed stretches of time would not help the first request, and
 they hold names that must be erasable, so it was not built.
 
-What is left is mostly the lanes reading each second of each series, which they do at the same time in a cluster. Sums for every 10 s in
-sealed windows would cut that by ten. An hour has not been timed on a cluster.
+## On a cluster it still missed
+
+On real machines at peak the median was 127 ms and the p99 186 to 408 ms. A round there waits for the slowest of 8 nodes, 20 ms at
+the p99, and a timeline took six in a row: extent, grid, senders, and for its episodes the grid again, the senders again, and probes.
+
+A profile of five minutes (205 ms of CPU, on a room 7 minutes old) had half in the two grids, a quarter in probes, and 3% in JSON.
+A lane's answer has 43 relays × 6 tracks × 337 seconds, and nearly every cell has trouble, as 1% of any crowd does.
+
+Figures below are CPU in ms for all lanes in one process, on a machine with a load of 20 to 70. They vary by about a fifth.
+After each step the JSON was the same, byte for byte, but for the relays that the last row changes.
+
+| step | effect |
+| --- | --- |
+| Columns in leaves of 32 values of one width, in place of varints (987b827) | five minutes 218 to 177, and 5.17 to 5.09 bytes a report |
+| One round for grid, census, extent and senders, whose answer serves the rules too (c79956a) | 177 to 151, and six rounds to two |
+| Counts at the front of a stored set, with sums by ten seconds (the same) | an hour reads about 8 KB of each block, not 170. It costs 0.03 bytes a report in a keynote |
+| Five minutes of those sums kept as one fold (656dfd2) | an hour again 212 to 145. The first is no cheaper, 513 and 506 |
+| A track's audience on each relay only on request (c79956a) | 924 KB to 177 KB. Three minutes are 23 KB with gzip |
+
+**Wrong guess: varints.** I expected fixed widths to cut the grid by four, as each varint costs a mispredicted branch. They gave about a third.
+Stragglers make a block span 130 s and not 30, so its leaves are half empty, and the cost moved from the value to the leaf.
+By ten seconds a block has four values in a leaf, which is why folds were needed as well.
+
+**Who the senders are** is known only from the viewers' reports, which had cost a round. The desk could remember them from the last timeline, but
+the first would stay slow, and it would hold ids that can be erased. Going by role misses a sender's second session. So each lane sends the reports of
+the senders that its own viewers name, and says who those were. The desk asks again only for a sender that some lane left out.
+
+**The test room was too young.** After an hour of churn a room of 60,000 has had 220,000 sessions in 27 lanes, and the census, which
+had been 7 ms, was 31. It waited for each session's ledger. Prefetching them gained little.
+
+**Hours of trouble lost episodes.** Stretches were joined until there were eight, so two hours of a keynote were one search, and a search judges
+only its 64 costliest episodes. It showed as a hole in the console's row of episodes. A stretch now ends after 15 minutes, and an episode
+that two of them find is listed once. Two hours then gave the same 94 episodes as thirty short searches.
+
+**The slowest timelines were of middling rooms.** An hour of 6,000 viewers came just under the bound on the search that a timeline waits for, and took up to 397 ms.
+With the bound halved an hour of 1,500 still did, and took 338, as the senders' reports cost the same in any room. The bound now counts them too.
+
+## Where it stands
+
+`go run ./bench/peers --only timeline`, on 4 cores, with one person's series. Each is the median of five, from one run of each version on the busy machine.
+"First" is after a restart. The gain includes cheaper probes and rosters.
+
+| a room of 60,000, an hour old | before (69eb5c0) | after |
+| --- | --- | --- |
+| five minutes, first / again | 597 / 329 | 332 / 138 |
+| an hour, first / again | 905 / 506 | 586 / 142 |
+| the same two with every lane on disk | 810 / 283, 993 / 419 | 522 / 131, 735 / 111 |
+| JSON, five minutes / an hour | 961 / 1,191 KB | 211 / 281 KB |
+
+The aim was a tenth of the CPU, and it is missed: it is a half to a quarter when warm, and about two thirds when cold.
+At 250,000 viewers five minutes take 1,044 / 530 ms and 555 KB, as both lanes and relays grow with the room.
+
+| not built | why |
+| --- | --- |
+| Seconds only for the relays that the sums by ten show in trouble | It is the one way that I see to a tenth. It adds a round, which costs more than a lane's 3 ms, and a second's surge is 3% of ten, which is hardly above the usual |
+| Merged grids kept at the desk | Stragglers change the last two of the five minutes, and a first request gains nothing |
+| Folds on disk | They would save about a third of a first hour, and need expiry and erasure of their own. That third is spread over all nodes |
