@@ -33,6 +33,9 @@ const (
 	DefaultSealEvery = 30 * time.Second
 	DefaultDeadAfter = replica.DefaultDeadAfter
 
+	// streamsWithin leaves a stop well inside the 30 s that service managers allow.
+	streamsWithin = 10 * time.Second
+
 	windowCacheBytes = 192 << 20
 )
 
@@ -75,6 +78,7 @@ type Node struct {
 	Watch *presence.Watch
 
 	host    atomic.Pointer[replica.Host] // nil in an edge
+	server  *peer.Server                 // nil in an edge
 	closers []io.Closer                  // closed last to first
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -121,7 +125,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, server)
+	n.server, n.closers = server, append(n.closers, server)
 	if n.Peers, err = peer.NewClient(peer.ClientConfig{Secrets: config.Secrets, Local: server, Dial: config.Dial}); err != nil {
 		return err
 	}
@@ -196,8 +200,11 @@ func (n *Node) Ready() error {
 // ClockTrusted reports whether the process's clock agrees with the cluster's.
 func (n *Node) ClockTrusted() bool { return n.Route.ClockTrusted() }
 
-// Close hands a node's leaderships over, and stops.
+// Close finishes the exports that other processes are reading from a node, hands its leaderships over, and stops.
 func (n *Node) Close() (err error) {
+	if n.server != nil {
+		n.server.FinishStreams(streamsWithin)
+	}
 	n.stop()
 	n.running.Wait()
 	for i := len(n.closers) - 1; i >= 0; i-- {

@@ -221,6 +221,45 @@ func TestStreams(t *testing.T) {
 	})
 }
 
+func TestStoppingFinishesStreams(t *testing.T) {
+	s, c := listen(t, oldSecret), client(t, ClientConfig{})
+	begun, rest := make(chan struct{}), make(chan struct{})
+	s.HandleStream("quick", func(context.Context, []byte, io.Writer) error { return nil })
+	s.HandleStream("slow", func(ctx context.Context, _ []byte, w io.Writer) error {
+		close(begun)
+		select {
+		case <-rest:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		_, err := io.WriteString(w, "the rest")
+		return err
+	})
+	slow := must(c.Stream(t.Context(), s.Addr(), "slow", nil))
+	defer slow.Close()
+	<-begun
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(func() {
+		s.FinishStreams(time.Hour)
+		_ = s.Close()
+	})
+	var err error
+	for err == nil {
+		quick := must(c.Stream(t.Context(), s.Addr(), "quick", nil))
+		_, err = io.ReadAll(quick)
+		_ = quick.Close()
+	}
+	if !refusal.Is(err, refusal.Unavailable) {
+		t.Errorf("a new stream gave %v", err)
+	}
+	s.FinishStreams(time.Millisecond) // gives up
+	close(rest)
+	if got, err := io.ReadAll(slow); string(got) != "the rest" || err != nil {
+		t.Errorf("the stream under way gave %q and %v", got, err)
+	}
+}
+
 func TestBrokenStreamIsNotAnEnd(t *testing.T) {
 	s := listen(t, oldSecret)
 	s.HandleStream("endless", func(_ context.Context, _ []byte, w io.Writer) (err error) {

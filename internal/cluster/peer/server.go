@@ -53,6 +53,9 @@ type Server struct {
 	running  sync.WaitGroup
 	handOver chan func() // to a spare goroutine
 	spare    atomic.Int32
+	// streaming counts the streams under way. Once finishing is set, no more begin.
+	streaming atomic.Int32
+	finishing atomic.Bool
 
 	calls, inline, messages, streams sync.Map // by method
 }

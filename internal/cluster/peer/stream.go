@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/contain"
+	"example.com/freezeframe/internal/refusal"
 )
 
 // streamSilence is how long a reader waits for a stream's next frame. The
 // server signs each second while its handler thinks, so only a lost server is this quiet.
 const streamSilence = 10 * time.Second
+
+const finishCheck = 10 * time.Millisecond
 
 // Stream runs a stream method at addr. The reader ends with io.EOF only if the
 // handler returned nil, and otherwise with its error. The caller must close it.
@@ -79,7 +82,18 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// FinishStreams refuses new streams, so that callers go to another copy, and waits up to limit for those under way.
+func (s *Server) FinishStreams(limit time.Duration) {
+	s.finishing.Store(true)
+	for start := time.Now(); s.streaming.Load() > 0 && time.Since(start) < limit; {
+		time.Sleep(finishCheck)
+	}
+}
+
 func (s *Server) stream(ctx context.Context, method string, body []byte, w io.Writer) (err error) {
+	if s.finishing.Load() {
+		return refusal.New(refusal.Unavailable, "node %s is shutting down", s.addr)
+	}
 	h, ok := s.streams.Load(method)
 	if !ok {
 		return s.notServing(method)
@@ -89,6 +103,8 @@ func (s *Server) stream(ctx context.Context, method string, body []byte, w io.Wr
 }
 
 func (s *Server) serveStream(ctx context.Context, c *conn, request frame) {
+	s.streaming.Add(1) // until the last frame is written
+	defer s.streaming.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.running.Go(func() {
