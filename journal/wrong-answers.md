@@ -68,6 +68,18 @@ fractions and a missing `joined_at` broke nothing.
 Reading halved frames as a loss exposed an older bug. The frames held up by an outage come in one burst, and two bursts made the baseline,
 so that the rest of the call looked frozen. Firefox gives two in a row after a single cap.
 
+## The second simulator again
+
+Reading its misses found four more causes: a sender's queue that loses nothing, which browsers with no freeze counter cannot witness; such
+browsers outvoting a collapsed encoder; stray loss on a still screen; and the last person in a call. They took the seeds that I had read from 99.41% to 99.49%.
+
+| 100 fresh seeds, 16,274 tickets | right | wrong blame | `inconclusive` | false `none` | no exchanges | a sender whose reports stop |
+| --- | --- | --- | --- | --- | --- | --- |
+| before all of this page | 99.21% | 0.20% | 54 | 41 | 95.9% | 93.0% |
+| after (`419c91f`) | 99.41% | 0.17% | 39 | 29 | over 97% | 93.0% |
+
+It still misses 99.5%. I did not read these seeds' misses. On the others, most were browsers with few counters, and a silent sender whose only witness is the complainant.
+
 ## Firefox and the statistics
 
 The first 27 tickets on [Firefox rooms](../testdata/captures/firefox/README.md) were right with no change. Reading the reports found two faults that no ticket had met.
