@@ -35,10 +35,10 @@ scheduler also starts spare ones to look for work, which triples the cost. Compa
 | 1 a message | 15.7 | 13.8 | 10.7 | 9.4 |
 | 5 a message | 8.1 | 7.5 | 5.2 | 4.2 |
 
-I had guessed that 5 ms would be enough. A round has a fixed cost of well over 100 µs, so the loop rests for 25 ms. That can add 25 ms to a time
+I had guessed that 5 ms would be enough. A round has a fixed cost of well over 100 µs, so the loop rests for 25 ms, and [longer with a crowd](#the-second-pass). That can add 25 ms to a time
 exchange, which still bounds the clock's offset correctly, and is small beside one-second windows. An idle loop blocks in `epoll_wait`.
 
-**Then it is writes.** With an ack every 9 s and five reports a message, writes were 35% of the profile and reads 11%. So an ack now covers at least four
+**Then it is writes.** With an ack every 9 s and five reports a message, writes were 35% of the profile and reads 11%. So an ack covers many
 messages, and rides on time answers. See [pace](stream-protocol.md#pace).
 
 ## How it works

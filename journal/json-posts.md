@@ -28,6 +28,18 @@ beside two WebSocket clusters, with nothing else on the machine. The nodes' figu
 | of which the edges | 204, 191, 200 | 94, 96, 99 |
 | ack p50 and p99, ms | 36 to 61 and 660 to 940 | 91 to 97 and 530 to 660 |
 
+The ack-bound runs were on a busy machine, at a load average of 40 to 50, with 3 s measured in each.
+
+| clients, and reports a post | reports a second, before | after (`f6c4168`) | µs a report, before | after |
+| --- | --- | --- | --- | --- |
+| 1, 1 | 199 to 203 | 535 to 750 | 2,810 to 3,030 | 1,750 to 2,560 |
+| 16, 1 | 1,300 to 1,580 | 3,280 to 5,090 | 780 to 1,210 | 670 to 890 |
+| 256, 1 | 13,300 to 15,000 | 19,300 to 21,200 | 220 to 244 | 207 to 224 |
+| 16, 100 | 72,000 to 77,000 | 195,000 to 391,000 | 17.6 to 19.2 | 13.0 to 15.5 |
+| 8, 1,000 | 211,000 to 276,000 | 550,000 to 961,000 | 11.3 to 13.2 | 6.4 to 6.9 |
+
+A lone post's ack takes 1.3 to 1.8 ms, down from 4.8. Such posts are faster but hardly cheaper, as they still share little.
+
 ## Telling the two apart
 
 | sign | why not |
@@ -54,6 +66,7 @@ The other way was to parse requests on the edge's loop. That would also save the
 
 **No pause for the ack-bound** (`7ceeb7c`). Their entries are fsynced at once on every copy. A front makes at most 2,000 such entries a second, and beyond that they share.
 At 3,000, 64 clients were a fifth faster than at 1,000 and 512 clients a third slower, in one run each.
+It doubled the capacity that the overload trial measures, so a flood now gets 82% of it through, not 131%, and 39% in one run on an overloaded machine. Serving and refusing requests is then 60% of a node.
 
 **Parsing** (`b338398`). A session's reports mostly differ only in their numbers. The reader notes where those stood in one report, and for the next only compares the text between them.
 With reused memory for the body, a post of 1,000 reports of six tracks went from 5.7 to 2.0 ms in the handler (`BenchmarkBacklog`), and from 4.2 MB of garbage to 20 kB.
@@ -70,5 +83,5 @@ A call now outlives a hand-over. After a real failure the counts can still say `
 A live post still costs a front 95 µs and 60 KiB. The profile is flat: 13% is the kernel sending the answer, 10% parsing, under 2% the token, and over a third `net/http`,
 all on memory that has been cold for a second. Only the second HTTP server would halve it, and the WebSocket is there for those who need that.
 
-Registration was measured and left alone. On a busy machine 10,000 sessions in a call took 70 to 80 ms, of which the handler is an eighth. Single joins reached 21,000 a second from 512 clients,
+Registration was measured and left alone. On a busy machine 10,000 sessions in a call took 75 to 87 ms, of which the handler is an eighth, and 93 to 99 at `f6c4168`, probably for a busy log's longer pauses. Single joins reached 21,000 a second from 512 clients,
 and 3,000 a second waited 7 ms at the median and 14 at p99, for 830 µs of CPU each, as each is an entry. Merging a room's concurrent joins would pay only far above a keynote's thousand a second.

@@ -17,6 +17,22 @@ Closing the socket is the simplest way to shed load, and the worst: a TLS connec
 would feed itself. Refusing single messages would need selective acks. Instead the channel ends, and Hello starts it again on the same socket.
 The edge holds a refusal back until the items before it have settled, so that the client does not resend what was saved.
 
+## A shard in trouble costs no connection
+
+At first a shard out of reach sent its clients to another front, since the fault might be this front's. With 6 million connections, two or three nodes fell behind, and
+13 million handshakes followed in 90 s. They drowned the clients of the healthy shards, and no other front could do better.
+
+Never moving anyone would strand the clients of a front that has lost its way to one leader. Moving all when most shards fail would bring the storm back in a general overload,
+where entries time out everywhere. So all move only when most nodes do not answer the front's small presence signals. Otherwise 20 a second do, and the rest try again on the same socket, with the lateness allowance paused.
+
+| 13,400 clients of one edge; two nodes of six paused for 30 s; one run each | before | after (`f6c4168`) |
+| --- | --- | --- |
+| shards that lost their majority, which differ by chance | 14 | 8 |
+| dials, of which some 14,000 are first ones | 36,330 | 14,647 |
+| the edge's cores in the worst 5 s, against 0.12 before the fault | 0.70 | 0.15 |
+
+No report was lost in either. A client still sends again the items of an entry that timed out, though the shard may have saved it. It is not measured at 6 million.
+
 ## Pace
 
 The edge alone, 15,000 connections, µs a report ([method](edge-event-loop.md#method)):
