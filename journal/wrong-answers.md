@@ -70,8 +70,8 @@ so that the rest of the call looked frozen. Firefox gives two in a row after a s
 
 ## The second simulator again
 
-Reading its misses found four more causes: a sender's queue that loses nothing, which browsers with no freeze counter cannot witness; such
-browsers outvoting a collapsed encoder; stray loss on a still screen; and the last person in a call. They took the seeds that I had read from 99.41% to 99.49%.
+Reading its misses found three more causes: a sender's queue that loses nothing, which browsers with no freeze counter cannot witness;
+stray loss on a still screen; and the last person in a call. They took the seeds that I had read from 99.41% to 99.49%.
 
 | 100 fresh seeds, 16,274 tickets | right | wrong blame | `inconclusive` | false `none` | no exchanges | a sender whose reports stop |
 | --- | --- | --- | --- | --- | --- | --- |
