@@ -23,6 +23,9 @@ const DefaultLaneSize = 8192
 
 const largeRooms = 4096
 
+// urgentBytes is a registration of some 500 sessions, which is worth an fsync of its own.
+const urgentBytes = 32 << 10
+
 // Router is safe for concurrent use.
 type Router struct {
 	cluster  *route.Client
@@ -54,7 +57,11 @@ func laneName(room string, info command.Room, number int) command.LaneName {
 }
 
 func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
-	encoded, err := r.cluster.Propose(ctx, shard, command.Encode(kind, body))
+	entry, propose := command.Encode(kind, body), r.cluster.Propose
+	if len(entry) >= urgentBytes {
+		propose = r.cluster.ProposeNow
+	}
+	encoded, err := propose(ctx, shard, entry)
 	if err != nil {
 		return result, err
 	}
