@@ -3,11 +3,10 @@ package shard
 import (
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"example.com/freezeframe/internal/core/account"
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/core/recent"
 	"example.com/freezeframe/internal/refusal"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -19,8 +18,10 @@ const (
 	// reportTracks is what a report takes beside its tracks, in tracks.
 	reportTracks = 4
 
-	// keptSeries holds an hour of four senders, whom each ticket of a storm reads again.
-	keptSeries = 512
+	// keptBytes holds an hour of four senders, whom each ticket of a storm reads again.
+	keptBytes = 8 << 20
+	// usualRowBytes is what a kept row takes, with its share of its layout.
+	usualRowBytes = 400
 	// keptRows leaves out a backlog, and so bounds the cache's size.
 	keptRows = 64
 )
@@ -31,12 +32,9 @@ type seriesKey struct {
 	slot        uint32
 }
 
-type seriesCache = lru.Cache[seriesKey, account.Rows]
+type seriesCache = recent.Cache[seriesKey, account.Rows]
 
-func newSeriesCache() *seriesCache {
-	cache, _ := lru.New[seriesKey, account.Rows](keptSeries) // fails only for a size of zero
-	return cache
-}
+func newSeriesCache() *seriesCache { return recent.New[seriesKey, account.Rows](keptBytes) }
 
 func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err error) {
 	if ends = ends.Intersect(v.Ledger(slot).Extent()); ends.Empty() {
@@ -86,7 +84,7 @@ func (v *view) sealedSeries(b history.Block, slot uint32) account.Rows {
 		v.wanted = append(v.wanted, func() (err error) {
 			rows, err = v.shard.loadSeries(b, slot)
 			if err == nil && len(rows) <= keptRows && slices.ContainsFunc(rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 }) {
-				v.shard.series.Add(key, rows)
+				v.shard.series.Put(key, rows, len(rows)*usualRowBytes)
 			}
 			return err
 		})

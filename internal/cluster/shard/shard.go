@@ -169,6 +169,7 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	tide := s.counters.Gauge.Tide
 	s.advance(tide)
 	s.opt.Windows.age(tide.Now)
+	s.series.Age(tide.Now, unusedLife)
 	s.tide.Store(&tide)
 	// Checkpoints are cut only here, where no lane is waiting for its tick.
 	return s.checkpointIfDue(index)
