@@ -24,7 +24,8 @@ func checkText(field, text string, limit int) error {
 	return nil
 }
 
-func validTime(ms int64) bool { return ms >= 0 && ms < MaxTime }
+// validTime also tests several times at once, joined with |, as MaxTime is a power of two.
+func validTime(ms int64) bool { return uint64(ms) < MaxTime }
 
 // Validate says what is wrong with the session, if anything.
 func (s *Session) Validate() error {
@@ -71,7 +72,7 @@ func checkHead(seq, t int64, dur Num, clock []Exchange) error {
 		return fmt.Errorf("clock has %d exchanges; the limit is %d", len(clock), MaxExchanges)
 	}
 	for i, e := range clock {
-		if !validTime(e.Sent) || !validTime(e.Received) || !validTime(e.Server) || e.Server == 0 {
+		if !validTime(e.Sent|e.Received|e.Server) || e.Server == 0 {
 			return fmt.Errorf("clock[%d] needs sent, server and received, in Unix milliseconds", i)
 		}
 	}

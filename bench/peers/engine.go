@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/core/lane"
 	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/internal/core/window"
+	"example.com/freezeframe/internal/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -66,7 +67,7 @@ type engine struct {
 	saved   int64
 }
 
-const groupSize = 32
+const groupSize = 128
 
 func newEngine(in *input) *engine {
 	e := &engine{in: in, windows: make([][]*window.Set, len(in.lanes))}
@@ -99,38 +100,36 @@ func (e *engine) run() error {
 	return nil
 }
 
-// record is one report of the input.
+// record is one report of the input, with the hash that a part of the log would carry.
 type record struct {
-	lane         *lane.Lane
-	slot, layout uint32
-	row          []byte
+	layout uint32
+	hash   uint64
+	row    []byte
 }
 
-// save takes reports in groups, and fetches each group's memory ahead, as a replica does.
+// save takes reports in groups, and fetches their memory ahead, as a replica does.
 func (e *engine) save(records []byte) error {
+	const usualRecordBytes = 96
 	var row report.Row
-	group := make([]record, 0, groupSize)
+	var group [groupSize]record
+	var targets [groupSize]lane.Target
 	for len(records) > 0 {
-		for group = group[:0]; len(group) < groupSize && len(records) > 0; {
-			end := recordHead + int(binary.BigEndian.Uint16(records[12:]))
-			group = append(group, record{
-				lane: e.lanes[binary.BigEndian.Uint32(records)], slot: binary.BigEndian.Uint32(records[4:]),
-				layout: binary.BigEndian.Uint32(records[8:]), row: records[recordHead:end],
-			})
-			records = records[end:]
+		count := 0
+		for ; count < groupSize && len(records) > 0; count++ {
+			r, to, end := &group[count], &targets[count], recordHead+int(binary.BigEndian.Uint16(records[12:]))
+			to.Lane, to.Slot = e.lanes[binary.BigEndian.Uint32(records)], binary.BigEndian.Uint32(records[4:])
+			r.layout = binary.BigEndian.Uint32(records[8:])
+			r.hash, r.row, records = e.hashes[r.layout], records[recordHead:end], records[end:]
 		}
-		for depth := range lane.TouchDepth {
-			for i := range group {
-				group[i].lane.Touch(depth, group[i].slot)
-			}
-		}
-		for _, r := range group {
-			if !r.lane.Hear(r.slot, e.hashes[r.layout]) {
-				if err := r.lane.SetLayout(r.slot, e.layouts[r.layout]); err != nil {
+		for i := range lane.Fetching(targets[:count]) {
+			prefetch.After(records[:min(len(records), i*usualRecordBytes)], usualRecordBytes).Fetch()
+			r, to := &group[i], targets[i]
+			if !to.Lane.Hear(to.Slot, r.hash) {
+				if err := to.Lane.SetLayout(to.Slot, e.layouts[r.layout]); err != nil {
 					return err
 				}
 			}
-			outcome, err := r.lane.Save(r.slot, r.row, &row)
+			outcome, err := to.Lane.Save(to.Slot, r.row, &row)
 			if err != nil {
 				return err
 			}

@@ -10,8 +10,8 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// groupSize parts are looked up together. See lane.Touch.
-const groupSize = 32
+// groupSize parts are looked up together, and so are the lanes of a tick.
+const groupSize = 128
 
 const usualPartBytes = 96
 
@@ -20,10 +20,11 @@ const recentLanes = 4096
 
 // saver is the scratch space of saveReports.
 type saver struct {
-	parts [groupSize]command.Part
-	lanes [groupSize]*held
-	row   report.Row
-	late  int
+	parts   [groupSize]command.Part
+	lanes   [groupSize]*held
+	targets [groupSize]lane.Target
+	row     report.Row
+	late    int
 	// recent spares most parts the shard's lock and its map. It is emptied when lanes are evicted.
 	recent [recentLanes]*held
 }
@@ -39,14 +40,14 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 				return command.AppendOutcome(result, command.Outcome{Status: command.Malformed}), nil //nolint:nilerr // an error would mean a damaged disk
 			}
 		}
-		// The next group's parts arrive while this one is saved.
-		prefetch.After(body[:0], uintptr(min(len(body), groupSize*usualPartBytes))).Fetch()
 		parts, lanes := v.parts[:count], v.lanes[:count]
 		if err := s.find(parts, lanes); err != nil {
 			return nil, err
 		}
-		for i, h := range lanes {
-			outcome, err := s.savePart(h, &parts[i])
+		for i := range lane.Fetching(v.targets[:count]) {
+			// The next group's parts arrive while this one is saved.
+			prefetch.After(body[:min(len(body), i*usualPartBytes)], usualPartBytes).Fetch()
+			outcome, err := s.savePart(lanes[i], &parts[i])
 			if err != nil {
 				return nil, err
 			}
@@ -75,7 +76,7 @@ func (s *Shard) savePart(h *held, part *command.Part) (outcome command.Outcome, 
 	return outcome, err
 }
 
-// find looks up each part's lane, and starts to fetch the memory that saving it will need.
+// find looks up each part's lane.
 func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
 	recent := &s.saver.recent
 	for i := range parts {
@@ -92,11 +93,10 @@ func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
 			recent[id%recentLanes] = lanes[i]
 		}
 	}
-	for depth := range lane.TouchDepth {
-		for i, h := range lanes {
-			if h != nil {
-				h.lane.Touch(depth, parts[i].Address.Slot)
-			}
+	for i, h := range lanes {
+		target := &s.saver.targets[i]
+		if target.Lane, target.Slot = nil, parts[i].Address.Slot; h != nil {
+			target.Lane = h.lane
 		}
 	}
 	return nil

@@ -54,26 +54,32 @@ func (s *Stamp) Set(h *report.Head) {
 // The server read its clock between sent and received, however lopsided the path.
 func anchor(t int64, exchanges []report.Exchange) (Placement, bool) {
 	low, high := Always.From, Always.To
-	bestLow, bestHigh := low, high
-	for _, e := range exchanges {
-		if e.Received < e.Sent {
-			continue
+	for i := range exchanges {
+		if e := &exchanges[i]; e.Received >= e.Sent {
+			l, h := bounds(t, e)
+			low, high = max(low, l), min(high, h)
 		}
-		drift := 1 + abs(t-e.Sent)/(1_000_000/driftPerMillion)
-		l, h := e.Server-e.Received-drift, e.Server-e.Sent+drift
-		low, high = max(low, l), min(high, h)
-		if h-l < bestHigh-bestLow {
+	}
+	switch {
+	case low == Always.From:
+		return Placement{}, false
+	case low <= high:
+		return placed(t+(low+high)>>1, (high-low+1)/2), true
+	}
+	// The exchanges contradict each other. Believe the tightest, and count the gap as error.
+	bestLow, bestHigh := Always.From, Always.To
+	for i := range exchanges {
+		if l, h := bounds(t, &exchanges[i]); exchanges[i].Received >= exchanges[i].Sent && h-l < bestHigh-bestLow {
 			bestLow, bestHigh = l, h
 		}
 	}
-	if bestLow == Always.From {
-		return Placement{}, false
-	}
-	if low > high {
-		// The exchanges contradict each other. Believe the tightest, and count the gap as error.
-		return placed(t+(bestLow+bestHigh)>>1, (bestHigh-bestLow)/2+low-high), true
-	}
-	return placed(t+(low+high)>>1, (high-low+1)/2), true
+	return placed(t+(bestLow+bestHigh)>>1, (bestHigh-bestLow)/2+low-high), true
+}
+
+// bounds returns the least and the most that the clock's offset can be at t, by one exchange.
+func bounds(t int64, e *report.Exchange) (low, high int64) {
+	drift := 1 + int64(uint64(abs(t-e.Sent))/(1_000_000/driftPerMillion))
+	return e.Server - e.Received - drift, e.Server - e.Sent + drift
 }
 
 func placed(end, err int64) Placement { return Placement{End: end, Err: int32(min(err, 1<<30))} }

@@ -41,22 +41,30 @@ type arrivals struct {
 	seconds map[int64]*[]uint16
 	reports int
 
-	latest   *[]uint16
-	latestAt int64
+	// latest spares the map, as reports that arrive together end in a few neighbouring seconds.
+	latest [4]struct {
+		ends   *[]uint16
+		second int64
+	}
 }
 
 func (a *arrivals) add(end int64) {
 	second := secondOf(end)
-	if a.latest == nil || a.latestAt != second {
+	latest := &a.latest[uint64(second)%uint64(len(a.latest))]
+	if latest.ends == nil || latest.second != second {
 		if a.seconds == nil {
 			a.seconds = map[int64]*[]uint16{}
 		}
-		if a.latest, a.latestAt = a.seconds[second], second; a.latest == nil {
-			a.latest = new([]uint16)
-			a.seconds[second] = a.latest
+		if latest.ends, latest.second = a.seconds[second], second; latest.ends == nil {
+			latest.ends = new([]uint16)
+			// A second has about as many as the one before.
+			if before := a.seconds[second-1]; before != nil {
+				*latest.ends = make([]uint16, 0, len(*before))
+			}
+			a.seconds[second] = latest.ends
 		}
 	}
-	*a.latest = append(*a.latest, uint16(end-second*1000))
+	*latest.ends = append(*latest.ends, uint16(end-second*1000))
 	a.reports++
 }
 

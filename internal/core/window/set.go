@@ -125,7 +125,7 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 	interval, shape := intervalOf(at, dur), s.shapeOf(p, hidden)
 	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
 	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
-	b.spread(b.watched[shape], interval, amounts{watchedMs: 1000})
+	b.spread(b.watched[shape], interval, nil)
 }
 
 // read fills b.readings, and reports whether any track has a sign.

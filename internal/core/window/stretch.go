@@ -60,10 +60,9 @@ func (l *stretches) add(slot, id uint32, t traits, during clock.Span, end int64)
 	if missing := int(slot) + 1 - len(l.newest); missing > 0 {
 		l.newest = append(l.newest, make([]uint32, missing)...)
 	}
-	fresh := stretch{from: during.From, length: int32(during.Length()), traits: t, slot: slot, id: id}
+	var endsBefore int16
 	if end-during.From > Reach {
-		fresh.traits |= alone
-		fresh.endsBefore = int16(during.To - end)
+		t, endsBefore = t|alone, int16(during.To-end)
 	} else {
 		for at, depth := l.newest[slot], 0; at != 0 && depth < joinDepth; at, depth = l.previous[at-1], depth+1 {
 			s := &l.all[at-1]
@@ -74,6 +73,7 @@ func (l *stretches) add(slot, id uint32, t traits, during clock.Span, end int64)
 			}
 		}
 	}
+	fresh := stretch{from: during.From, length: int32(during.Length()), endsBefore: endsBefore, traits: t, slot: slot, id: id}
 	l.all, l.previous = append(l.all, fresh), append(l.previous, l.newest[slot])
 	l.newest[slot] = uint32(len(l.all))
 }

@@ -33,8 +33,8 @@ type tally struct {
 // line is a stream on a relay.
 type line struct{ stream, relay uint32 }
 
-// spread adds a report's interval to the seconds that it overlaps, at rates per 1000 ms.
-func (b *builder) spread(t *tally, interval clock.Span, rates amounts) {
+// spread adds a report's interval to the seconds that it overlaps, at rates per 1000 ms or, without them, as time watched.
+func (b *builder) spread(t *tally, interval clock.Span, rates *amounts) {
 	from := max(interval.From, interval.To-Reach)
 	for second := secondOf(from); from < interval.To; second++ {
 		if page := second >> pageShift; t.latest == nil || t.latestAt != page {
@@ -42,8 +42,10 @@ func (b *builder) spread(t *tally, interval clock.Span, rates amounts) {
 		}
 		to := min(interval.To, second*1000+1000)
 		cell := &t.latest[second&(pageSeconds-1)]
-		for i, rate := range &rates {
-			if rate != 0 {
+		if rates == nil {
+			cell[watchedMs] += to - from
+		} else {
+			for i, rate := range rates {
 				cell[i] += (to - from) * rate / 1000
 			}
 		}
@@ -74,7 +76,7 @@ func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, 
 	if r.sign == symptom.Quiet {
 		rates[hitMs], rates[quietMs] = 0, 1000
 	}
-	b.spread(t.trouble, interval, rates)
+	b.spread(t.trouble, interval, &rates)
 }
 
 // column writes the tally. It may leave out the seconds before first and from end on.
