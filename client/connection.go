@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/wire"
 )
 
@@ -68,12 +69,7 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 	if r.action == wire.Stop {
 		return false
 	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Duration(wait) * time.Millisecond):
-		return true
-	}
+	return sleep.For(ctx, time.Duration(wait)*time.Millisecond)
 }
 
 // connect uses one connection for as long as it works. It returns nil once the last report is saved.

@@ -18,6 +18,7 @@ import (
 	"example.com/freezeframe/internal/core/verdict"
 	"example.com/freezeframe/internal/launch"
 	"example.com/freezeframe/internal/sim/live"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // Nodes is the size of the demo's cluster.
@@ -115,18 +116,9 @@ func (d *Demo) settled(ctx context.Context, t *Ticket, deadline time.Time) (*ver
 		if err != nil || t.Early || v.Status != verdict.Provisional || time.Now().After(deadline) {
 			return v, err
 		}
-		if err := pause(ctx, askAgain); err != nil {
-			return nil, err
+		if !sleep.For(ctx, askAgain) {
+			return nil, ctx.Err()
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }
 
@@ -188,8 +180,8 @@ func (d *Demo) follow(ctx context.Context, out io.Writer, shown *verdict.Verdict
 	t := &d.Tickets[slices.IndexFunc(d.Tickets, func(t Ticket) bool { return t.Early })]
 	t.Story = "Pavel's own link lost half its packets for 10 s"
 	for shown.Status == verdict.Provisional {
-		if err := pause(ctx, followGap); err != nil {
-			return err
+		if !sleep.For(ctx, followGap) {
+			return ctx.Err()
 		}
 		if v, err := d.Ask(ctx, t); err == nil && (v.Side != shown.Side || v.Status != shown.Status) {
 			fmt.Fprint(out, "\nMore reports are in. The same ticket again:")

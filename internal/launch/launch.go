@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/sleep"
 )
 
 const readyPoll = 25 * time.Millisecond
@@ -134,10 +135,8 @@ func (c *Cluster) waitFor(ctx context.Context, client *apiclient.Client, i int) 
 		if why == nil || c.children[i].ended() {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, readyPoll) {
 			return fmt.Errorf("%s is not ready: %w (see %s)", name, errors.Join(why, ctx.Err()), p.Log)
-		case <-time.After(readyPoll):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/cluster/replica"
 	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // tickEvery is how often watermarks move.
@@ -19,9 +20,7 @@ const tickEvery = 250 * time.Millisecond
 func tick(ctx context.Context, host *replica.Host, serving func(shard uint32) bool, config Config) {
 	var inFlight sync.Map // a shard that is stuck gets no pile of ticks
 	for {
-		select {
-		case <-time.After(skew.UntilNext(tickEvery)):
-		case <-ctx.Done():
+		if !sleep.For(ctx, skew.UntilNext(tickEvery)) {
 			return
 		}
 		now := host.Route().TrustedNow()

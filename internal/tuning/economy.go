@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"syscall"
 	"time"
+
+	"example.com/freezeframe/internal/sleep"
 )
 
 const (
@@ -27,10 +29,8 @@ func Economize(ctx context.Context) {
 	var calm calmness
 	for at := time.Now(); ; {
 		// On the second, when the process wakes anyway.
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 			return
-		case <-time.After(time.Second - time.Duration(time.Now().Nanosecond())):
 		}
 		now, total := time.Now(), cpuTime()
 		spare := calm.note(float64(total-used) / float64(now.Sub(at)))

@@ -18,7 +18,7 @@ const module = "example.com/freezeframe/"
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
-	{"report", "wire", "internal/refusal", "internal/contain", "internal/varint", "internal/pack", "internal/prefetch", "internal/skim", "internal/tuning"},
+	{"report", "wire", "internal/refusal", "internal/contain", "internal/varint", "internal/pack", "internal/prefetch", "internal/skim", "internal/sleep", "internal/tuning"},
 	{"internal/core"},
 	{"internal/storage", "internal/recording", "internal/desk", "internal/offline"},
 	{"internal/cluster"},
@@ -110,7 +110,7 @@ func TestTheCoreHasNoDiskNetworkClockOrChance(t *testing.T) {
 			continue
 		}
 		for _, imported := range imports(files) {
-			if within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/tuning") {
+			if within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/sleep", module+"internal/tuning") {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

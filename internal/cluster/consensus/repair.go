@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/internal/storage/durable"
 )
 
@@ -41,10 +42,7 @@ func (p *repairPace) wait(ctx context.Context) bool {
 	if time.Since(p.last) > 4*lastRepairPause {
 		p.pause = 0
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(p.pause):
-	}
+	sleep.For(ctx, p.pause)
 	p.pause, p.last = min(max(2*p.pause, firstRepairPause), lastRepairPause), time.Now()
 	return ctx.Err() == nil
 }

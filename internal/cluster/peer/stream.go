@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/contain"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // streamSilence is how long a reader waits for a stream's next frame. The
@@ -114,10 +115,7 @@ func (s *Server) serveStream(ctx context.Context, c *conn, request frame) {
 	w := &chunkWriter{conn: c}
 	s.running.Go(func() {
 		for ctx.Err() == nil && w.send(kindAlive, nil) == nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Second):
-			}
+			sleep.For(ctx, time.Second)
 		}
 	})
 	buffered := bufio.NewWriterSize(w, writeBytes)

@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/internal/storage/durable"
 )
 
@@ -145,10 +146,8 @@ func (h *Host) direct(ctx context.Context) {
 	// watchedSince keeps a node from being given up for a silence that no one was listening to.
 	watchedSince := map[placement.NodeID]time.Time{}
 	for pause := directIdle; ; {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 		pause = directIdle
 		if g, err := h.group(placement.Directory); err != nil || !g.State().Leads {

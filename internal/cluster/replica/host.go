@@ -21,6 +21,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/route"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/internal/storage/durable"
 )
 
@@ -57,10 +58,8 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		if first {
 			slog.Error("cannot use the disk: this node starts when it can", "dir", config.Dir, "err", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, startAgainAfter) {
 			return nil, errors.Join(ctx.Err(), err)
-		case <-time.After(startAgainAfter):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/core/clock"
 	"example.com/freezeframe/internal/core/survey"
 	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // reachWithin bounds the wait for a room's lanes, and for the start of each stream. A stream itself may take any time.
@@ -65,7 +66,7 @@ func relay(w io.Writer, open func() (io.ReadCloser, error)) (err error) {
 // stream returns the stream of the first copy of a shard that starts one in time.
 func (r *Router) stream(ctx context.Context, shard uint32, within time.Duration, method string, request any) (stream io.ReadCloser, err error) {
 	for attempt := range 2 * max(1, len(r.cluster.Replicas(shard))) {
-		if stream, err = r.startStream(ctx, r.copyToTry(shard, nil, attempt), within, method, request); err == nil || settled(err) || !sleep(ctx, hedgeAfter) {
+		if stream, err = r.startStream(ctx, r.copyToTry(shard, nil, attempt), within, method, request); err == nil || settled(err) || !sleep.For(ctx, hedgeAfter) {
 			break
 		}
 	}

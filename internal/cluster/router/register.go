@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/report"
 )
 
@@ -63,7 +64,7 @@ func (r *Router) registrationTime(ctx context.Context, sessions []report.Session
 		if now := r.cluster.TrustedNow(); now != 0 || !needed {
 			return now, nil
 		}
-		if waited >= clockWait || !sleep(ctx, clockCheck) {
+		if waited >= clockWait || !sleep.For(ctx, clockCheck) {
 			return 0, refusal.New(refusal.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
 		}
 	}
@@ -73,7 +74,7 @@ func (r *Router) assign(ctx context.Context, room string, sessions []report.Sess
 	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
 	for {
 		result, err := r.propose(ctx, r.shardOf(room, 0), command.KindAssign, assign)
-		if frozen := result.Refusal != nil && result.Refusal.Code == refusal.Overloaded; !frozen || !sleep(ctx, thawCheck) {
+		if frozen := result.Refusal != nil && result.Refusal.Code == refusal.Overloaded; !frozen || !sleep.For(ctx, thawCheck) {
 			return result, err
 		}
 	}

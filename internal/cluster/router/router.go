@@ -70,13 +70,3 @@ func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, b
 	}
 	return result, result.Refusal
 }
-
-// sleep reports whether the whole time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

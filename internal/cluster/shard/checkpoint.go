@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -183,9 +184,7 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 		}
 		sealFailures.Inc()
 		s.log.Error("cannot write history; trying again", "error", err)
-		select {
-		case <-time.After(retryEvery):
-		case <-s.closing.Done():
+		if !sleep.For(s.closing, retryEvery) {
 			return errClosed
 		}
 	}

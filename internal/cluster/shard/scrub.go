@@ -3,6 +3,8 @@ package shard
 import (
 	"math/rand/v2"
 	"time"
+
+	"example.com/freezeframe/internal/sleep"
 )
 
 const scrubEvery = 24 * time.Hour
@@ -10,9 +12,7 @@ const scrubEvery = 24 * time.Hour
 // scrub reads all of history now and then, so that damage is repaired while the other copies are still whole.
 func (s *Shard) scrub() {
 	for wait := rand.N(scrubEvery); ; wait = scrubEvery {
-		select {
-		case <-time.After(wait):
-		case <-s.closing.Done():
+		if !sleep.For(s.closing, wait) {
 			return
 		}
 		if err := s.read(s.store.Verify); err != nil {

@@ -9,6 +9,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"example.com/freezeframe/internal/load/plan"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // The names under which every Prometheus process gives its own use.
@@ -78,10 +79,5 @@ func MeterSelf(ctx context.Context, load *plan.Load) *Result {
 
 // Sleep waits until a time. It returns false if ctx ends first.
 func Sleep(ctx context.Context, until time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(until)):
-		return ctx.Err() == nil
-	}
+	return sleep.For(ctx, time.Until(until)) && ctx.Err() == nil
 }

@@ -25,6 +25,7 @@ import (
 	"example.com/freezeframe/internal/refusal"
 	"example.com/freezeframe/internal/serve/ingest"
 	"example.com/freezeframe/internal/serve/presence"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/wire"
 )
 
@@ -121,9 +122,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.drain()
 	err := s.http.Shutdown(ctx)
 	for s.streams.Load() > 0 && err == nil {
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			err = ctx.Err()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 )
 
 // overloadPause is the mean wait before an entry is offered again to a shard that refused it.
@@ -63,9 +64,7 @@ func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes
 			return refusal.New(refusal.Unavailable, "shard %d is out of reach: %v", q.shard, err)
 		}
 		q.noteOverload()
-		select {
-		case <-time.After(rand.N(2 * overloadPause)): //nolint:gosec // jitter
-		case <-ctx.Done():
+		if !sleep.For(ctx, rand.N(2*overloadPause)) { //nolint:gosec // jitter
 			return err
 		}
 	}

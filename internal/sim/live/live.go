@@ -12,6 +12,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/report"
 )
 
@@ -156,10 +157,8 @@ func persist(ctx context.Context, what string, call func() error) error {
 		if !apiclient.Temporary(err) || time.Now().After(deadline) {
 			return fmt.Errorf("%s: %w", what, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return ctx.Err()
-		case <-time.After(pause):
 		}
 	}
 }
