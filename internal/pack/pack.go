@@ -1,4 +1,4 @@
-// Package pack is how nodes store and exchange everything but reports: CBOR, and plain fields for long lists.
+// Package pack is how nodes store and exchange everything but reports: CBOR.
 package pack
 
 import (

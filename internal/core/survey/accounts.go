@@ -1,12 +1,13 @@
 package survey
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"example.com/freezeframe/internal/core/account"
 	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/varint"
 	"example.com/freezeframe/report"
 )
 
@@ -63,15 +64,16 @@ func (as Accounts) MarshalBinary() (out []byte, _ error) {
 	for i := range as {
 		s := &as[i].Session
 		for _, text := range [...]string{s.ID, s.Participant, s.Name, string(s.Role)} {
-			out = pack.AppendText(out, text)
+			out = varint.AppendBytes(out, text)
 		}
-		out = pack.AppendNumbers(out, s.JoinedAt, int64(len(as[i].Rows)))
+		out = binary.AppendUvarint(binary.AppendVarint(out, s.JoinedAt), uint64(len(as[i].Rows)))
 		for _, r := range as[i].Rows {
 			changed := ""
 			if r.Layout.Encoded != previous {
 				changed, previous = r.Layout.Encoded, r.Layout.Encoded
 			}
-			out = pack.AppendNumbers(pack.AppendText(pack.AppendText(out, changed), r.Bytes), r.At.End, int64(r.At.Err))
+			out = varint.AppendBytes(varint.AppendBytes(out, changed), r.Bytes)
+			out = binary.AppendVarint(binary.AppendVarint(out, r.At.End), int64(r.At.Err))
 		}
 	}
 	return out, nil
@@ -80,14 +82,14 @@ func (as Accounts) MarshalBinary() (out []byte, _ error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 	*as = nil
-	in := pack.NewFields(slices.Clone(b))
+	in := varint.NewReader(slices.Clone(b))
 	var layout *report.Layout
 	var row report.Row
 	for in.More() {
 		a := Packed{Session: report.Session{
 			ID: string(in.Bytes()), Participant: string(in.Bytes()), Name: string(in.Bytes()), Role: report.Role(in.Bytes()), JoinedAt: in.Int(),
 		}}
-		count := in.Count()
+		count := int(in.UpTo(int64(len(in.Rest())))) // a row takes at least a byte
 		a.Rows = slices.Grow(a.Rows, count)
 		for range count {
 			if changed := in.Bytes(); len(changed) > 0 {
