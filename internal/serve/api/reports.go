@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -73,34 +72,6 @@ type ack struct {
 	Duplicate int `json:"duplicate"`
 	// Server is absent while this process's clock is in doubt: a client would correct its reports by it.
 	Server int64 `json:"server,omitzero"`
-}
-
-// senders counts each session's open posts. A refusal for overload pauses the
-// lateness allowance, so one session alone must not be able to fill its lane's queue.
-type senders struct {
-	mu   sync.Mutex
-	open map[command.Address]int
-}
-
-func (s *senders) add(at command.Address) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open == nil {
-		s.open = map[command.Address]int{}
-	}
-	if s.open[at] >= maxPostsOfASession {
-		return false
-	}
-	s.open[at]++
-	return true
-}
-
-func (s *senders) remove(at command.Address) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open[at]--; s.open[at] == 0 {
-		delete(s.open, at)
-	}
 }
 
 func laneKey(at command.Address) string {
