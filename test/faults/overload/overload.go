@@ -129,8 +129,9 @@ func (t *trial) require(kept bool, format string, args ...any) {
 
 // measure finds a capacity, with just enough clients to keep the cores busy.
 func (t *trial) measure(ctx context.Context, name string, do request, clients int) load {
+	cores := t.countCores()
 	got := flatOut(ctx, clients, measureFor, do)
-	fmt.Fprintf(t.out, "  capacity in %s: %v\n", name, got)
+	fmt.Fprintf(t.out, "  capacity in %s: %v, on %.1f cores\n", name, got, cores())
 	return load{name: name, do: do, capacity: max(1, got.rate())}
 }
 
@@ -157,7 +158,9 @@ func (t *trial) offer(ctx context.Context, multiple float64, length time.Duratio
 func (t *trial) flood(ctx context.Context, loads ...load) {
 	peaks := make(chan [3]int, 1)
 	go func() { peaks <- t.peakMemory() }()
+	cores := t.countCores()
 	got, bystanders := t.offer(ctx, overloadBy, floodFor, loads)
+	fmt.Fprintf(t.out, "  the nodes used %.1f cores\n", cores())
 	used := 0.0
 	for i, l := range loads {
 		fmt.Fprintf(t.out, "  %s: %v\n", l.name, got[i])
@@ -171,7 +174,7 @@ func (t *trial) flood(ctx context.Context, loads ...load) {
 	}
 	if loads[0].capacity > 0 {
 		fmt.Fprintf(t.out, "  accepted: %.0f%% of capacity\n", 100*used)
-		t.require(used >= nearCapacity, "only %.0f%% of the capacity in %s was accepted", 100*used, loads[0].name)
+		t.require(used >= nearCapacity, "only %.0f%% of capacity was accepted", 100*used)
 	}
 	for i, name := range []string{"tickets", "reports"} {
 		b := bystanders[i]
@@ -195,14 +198,33 @@ func (t *trial) flood(ctx context.Context, loads ...load) {
 func (t *trial) peakMemory() (mebibytes [3]int) {
 	for start := time.Now(); time.Since(start) < floodFor; time.Sleep(100 * time.Millisecond) {
 		third := min(2, 3*time.Since(start)/floodFor)
-		for _, node := range t.cluster.Nodes {
-			if process, err := procfs.NewProc(node.PID()); err == nil {
-				stat, _ := process.Stat() // zero if the node has died, which the requests show
-				mebibytes[third] = max(mebibytes[third], stat.ResidentMemory()>>20)
-			}
+		for _, stat := range t.stats() {
+			mebibytes[third] = max(mebibytes[third], stat.ResidentMemory()>>20)
 		}
 	}
 	return mebibytes
+}
+
+// countCores returns a function that gives the cores that the nodes have used since. That tells a busy machine from a slow service.
+func (t *trial) countCores() func() float64 {
+	seconds := func() (sum float64) {
+		for _, stat := range t.stats() {
+			sum += stat.CPUTime()
+		}
+		return sum
+	}
+	start, before := time.Now(), seconds()
+	return func() float64 { return (seconds() - before) / time.Since(start).Seconds() }
+}
+
+func (t *trial) stats() (stats []procfs.ProcStat) {
+	for _, node := range t.cluster.Nodes {
+		if process, err := procfs.NewProc(node.PID()); err == nil {
+			stat, _ := process.Stat() // zero if the node has died, which the requests show
+			stats = append(stats, stat)
+		}
+	}
+	return stats
 }
 
 // runaway has one client send full requests, of ever new reports, on many connections.
