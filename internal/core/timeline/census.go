@@ -39,22 +39,31 @@ func (c *Census) AddStay(g Grid, stay clock.Span) {
 	}
 }
 
-// AddOwed counts the reports that one session owes. Most owe none, and halving finds the steps of the others.
-func (c *Census) AddOwed(g Grid, owed func(ends clock.Span) int) {
-	c.spread(g, 0, g.Steps(), owed(g.Span), owed)
-}
-
-func (c *Census) spread(g Grid, first, end, total int, owed func(clock.Span) int) {
-	switch {
-	case total <= 0:
-	case end-first == 1:
-		c.Expected[first] += total
-	default:
-		middle := (first + end) / 2
-		early := owed(g.Between(first, middle))
-		c.spread(g, first, middle, early, owed)
-		c.spread(g, middle, end, total-early, owed)
+// AddOwed counts the reports that one session owes. Most owe few, and halving finds their steps.
+// Paced says that they end a second or more apart, so that steps which owe one for each second need no halving.
+func (c *Census) AddOwed(g Grid, paced bool, owed func(ends clock.Span) int) {
+	perStep := 0
+	if paced {
+		perStep = int(g.Step / second)
 	}
+	var spread func(first, end, total int)
+	spread = func(first, end, total int) {
+		switch {
+		case total <= 0:
+		case end-first == 1:
+			c.Expected[first] += total
+		case total == perStep*(end-first):
+			for step := first; step < end; step++ {
+				c.Expected[step] += perStep
+			}
+		default:
+			middle := (first + end) / 2
+			early := owed(g.Between(first, middle))
+			spread(first, middle, early)
+			spread(middle, end, total-early)
+		}
+	}
+	spread(0, g.Steps(), owed(g.Span))
 }
 
 // Finish works out the columns that follow from the others.
