@@ -126,6 +126,16 @@ func (l *lane) Watermark() int64                  { return clock.Always.To }
 func (l *lane) Expired() int64                    { return clock.Always.From }
 func (l *lane) Now() int64                        { return l.rooms.End().UnixMilli() }
 
+func (l *lane) Endings() iter.Seq2[uint32, ledger.Ending] {
+	return func(yield func(uint32, ledger.Ending) bool) {
+		for slot := range l.ledgers {
+			if !yield(uint32(slot), l.ledgers[slot].Ending()) {
+				return
+			}
+		}
+	}
+}
+
 func (l *lane) MayOwe(int64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for slot := range uint32(len(l.ledgers)) {

@@ -102,6 +102,8 @@ func (v *view) Watermark() int64                  { return v.held.lane.Watermark
 func (v *view) Late(ends clock.Span) (int, error) { return v.held.lane.Late(ends), nil }
 func (v *view) Expired() int64                    { return v.tide.Expired }
 
+func (v *view) Endings() iter.Seq2[uint32, ledger.Ending] { return v.held.lane.Endings() }
+
 func (v *view) MayOwe(before int64) iter.Seq[uint32] { return v.held.lane.MayOwe(before) }
 
 // Now does not wait for a tick. Before the first, or after an outage, coverage would otherwise show nothing owed.

@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -118,6 +119,12 @@ func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {
 	tide := watermark.Tide{Now: now, Overdue: now - 4000}
 	if diff := cmp.Diff(steady.sight(tide), shaky.sight(tide), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
+	}
+	endings := maps.Collect(shaky.Endings())
+	for slot := range uint32(steady.Len()) {
+		if want := steady.Ledger(slot).Ending(); endings[slot] != want || len(endings) != steady.Len() {
+			t.Fatalf("seed %d, second %d: slot %d of %d ends %+v, want %+v", seed, (now-start)/1000, slot, len(endings), endings[slot], want)
+		}
 	}
 }
 

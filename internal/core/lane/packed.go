@@ -25,12 +25,13 @@ type packed struct {
 	unpacked  atomic.Bool
 	reads     atomic.Int64
 	ledgers   []ledger.Ledger // by number, as far as they are unpacked
+	endings   []ledger.Ending // the same
 	seals     int             // since they were last needed
 }
 
 // restore takes stored records, and visits the head of each.
 func (p *packed) restore(records []byte, visit func(number uint32, h *recordHead) (ok bool)) (ok bool) {
-	p.records, p.offsets = records, p.offsets[:0]
+	p.records, p.offsets, p.endings = records, p.offsets[:0], nil
 	var h recordHead
 	for in := (coder{reading: true, data: records}); in.at < len(records); {
 		p.offsets = append(p.offsets, uint32(in.at))
@@ -48,7 +49,7 @@ func (p *packed) read(number uint32) (r record) {
 	return r
 }
 
-// ledger counts as a read. A ticket needs few ledgers, and a timeline all.
+// ledger counts as a read. A ticket needs few ledgers as a rule, and a list of names all.
 func (p *packed) ledger(number uint32) *ledger.Ledger {
 	if p.unpacked.Load() {
 		return &p.ledgers[number]

@@ -43,6 +43,17 @@ func (l *Ledger) Clone() Ledger {
 // Extent covers the corrected ends of the session's reports.
 func (l *Ledger) Extent() clock.Span { return l.Ends }
 
+// Ending is how far a session's reports go.
+type Ending struct {
+	// To is that of its Extent.
+	To int64
+	// Said is whether its last report is saved, and so says that it has ended.
+	Said bool
+}
+
+// Ending is all that a census needs of most ledgers.
+func (l *Ledger) Ending() Ending { return Ending{l.Ends.To, l.Total > 0} }
+
 // Next is one more than the highest saved seq.
 func (l *Ledger) Next() int64 { return l.Tip.Next }
 

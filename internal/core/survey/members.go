@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/ledger"
 	"example.com/freezeframe/internal/core/ticket"
 	"example.com/freezeframe/report"
 )
@@ -40,9 +41,12 @@ func memberAt(lane Lane, slot uint32) Member {
 }
 
 func stayAt(lane Lane, slot uint32) ticket.Stay {
-	s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
-	stay := ticket.Stay{Span: clock.Span{From: s.JoinedAt, To: max(s.JoinedAt+1, l.Extent().To)}, Open: l.Total == 0 && s.LeftAt == 0}
-	if l.Total == 0 {
+	return stayOf(lane.Roster().Stay(slot), lane.Ledger(slot).Ending())
+}
+
+func stayOf(s *report.Session, e ledger.Ending) ticket.Stay {
+	stay := ticket.Stay{Span: clock.Span{From: s.JoinedAt, To: max(s.JoinedAt+1, e.To)}, Open: !e.Said && s.LeftAt == 0}
+	if !e.Said {
 		stay.To = max(stay.To, s.LeftAt)
 	}
 	return stay

@@ -7,7 +7,6 @@ import (
 	"example.com/freezeframe/internal/core/ticket"
 	"example.com/freezeframe/internal/core/timeline"
 	"example.com/freezeframe/internal/core/window"
-	"example.com/freezeframe/internal/prefetch"
 )
 
 // UplinkQuestion asks what a few people's sessions said of their own sending, step by step.
@@ -17,17 +16,10 @@ type UplinkQuestion struct {
 	Grid         timeline.Grid
 }
 
-// ledgersAhead is how many sessions ahead a ledger is asked for. They lie in no order, and waiting for each was most of a census.
-const ledgersAhead = 16
-
 func eachStay(lane Lane, visit func(ticket.Stay)) {
-	sessions := uint32(lane.Roster().Len())
-	for slot := range sessions {
-		if slot+ledgersAhead < sessions {
-			l := lane.Ledger(slot + ledgersAhead)
-			prefetch.Span{From: prefetch.Of(&l.Total).From, To: prefetch.Of(&l.Ends).To}.Fetch()
-		}
-		visit(stayAt(lane, slot))
+	r := lane.Roster()
+	for slot, ending := range lane.Endings() {
+		visit(stayOf(r.Stay(slot), ending))
 	}
 }
 

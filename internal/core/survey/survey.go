@@ -29,6 +29,8 @@ type Lane interface {
 	// Counts returns the counts of the same sets, with that detail at least.
 	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
 	Ledger(slot uint32) *ledger.Ledger
+	// Endings yields that of every slot's ledger.
+	Endings() iter.Seq2[uint32, ledger.Ending]
 	// MayOwe yields, each once, at least the slots that have a gap, or that owe a report that ends before a time.
 	MayOwe(before int64) iter.Seq[uint32]
 	Watermark() int64
