@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/core/verdict"
 	"example.com/freezeframe/internal/desk"
 	"example.com/freezeframe/internal/node"
@@ -123,6 +126,38 @@ func TestBackupRestoresIntoAnotherCluster(t *testing.T) {
 	restored.play(s)
 	if !slices.Equal(must(restored.export(s.room)), must(source.export(s.room))) {
 		t.Error("resent reports were counted again")
+	}
+}
+
+// A backup cuts its shards one after another. An erasure in between would leave it with a part of the room.
+func TestErasingALargeRoomWaitsForABackupsCut(t *testing.T) {
+	t.Parallel()
+	s := simulate(11, 12, time.Minute, time.Minute)
+	c := start(t, 3, node.Config{LaneSize: 4})
+	c.play(s)
+	before, route, router := must(c.export(s.room)), c.nodes[0].Route, c.nodes[0].Router
+	freeze := func(until int64) {
+		for shard := range uint32(route.Shards()) {
+			must(route.Propose(c.ctx, shard, command.Encode(command.KindFreeze, &command.Freeze{Until: until})))
+		}
+	}
+
+	freeze(math.MaxInt64)
+	brief, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if err := router.EraseRoom(brief, s.room); err == nil {
+		t.Fatal("the room was erased between the cuts")
+	}
+	if !slices.Equal(must(c.export(s.room)), before) {
+		t.Error("the room changed between the cuts")
+	}
+
+	erased := make(chan error)
+	go func() { erased <- router.EraseRoom(c.ctx, s.room) }()
+	freeze(0)
+	check(t, <-erased)
+	if _, err := c.export(s.room); !refusal.Is(err, refusal.UnknownRoom) {
+		t.Errorf("after the erasure, the export gave %v", err)
 	}
 }
 

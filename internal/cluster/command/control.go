@@ -45,7 +45,7 @@ type Erase struct {
 	Begin bool
 }
 
-// Freeze stops a shard from giving out places in further lanes, so that a backup's shards agree on them.
+// Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
 type Freeze struct{ Until int64 }
 
 // Room is what the home lane knows of its room.

@@ -9,11 +9,15 @@ import (
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/sleep"
 	"example.com/freezeframe/internal/storage/backup"
 )
 
-// freezeFor bounds how long a backup may keep large rooms from taking new sessions, also if it dies.
-const freezeFor = 30 * time.Second
+const (
+	// freezeFor bounds how long a backup may keep large rooms from taking new sessions or being erased, also if it dies.
+	freezeFor = 30 * time.Second
+	thawCheck = 100 * time.Millisecond
+)
 
 // Backup writes an archive that holds all that was acknowledged before the call.
 func (r *Router) Backup(ctx context.Context, w io.Writer) error {
@@ -27,6 +31,7 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	}()
 	// Shards are cut at slightly different moments. Were a session given a lane in
 	// between, the lane could hold it while the room's directory does not.
+	// Were a room erased, it could be restored with some of its lanes.
 	began := r.now()
 	err := r.freeze(ctx, began.Add(freezeFor).UnixMilli())
 	if err == nil {
@@ -55,6 +60,16 @@ func (r *Router) freeze(ctx context.Context, until int64) error {
 		_, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Until: until})
 		return err
 	})
+}
+
+// proposeThawed is propose for a command that a shard refuses while a backup is being cut.
+func (r *Router) proposeThawed(ctx context.Context, shard uint32, kind command.Kind, body any) (command.Result, error) {
+	for {
+		result, err := r.propose(ctx, shard, kind, body)
+		if frozen := result.Refusal != nil && result.Refusal.Code == refusal.Overloaded; !frozen || !sleep.For(ctx, thawCheck) {
+			return result, err
+		}
+	}
 }
 
 func (r *Router) eachShard(do func(shard uint32) error) error {

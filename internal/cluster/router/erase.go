@@ -16,7 +16,7 @@ func (r *Router) EraseRoom(ctx context.Context, room string) error {
 		return err
 	}
 	home.Begin = false
-	_, err := r.propose(ctx, r.shardOf(room, 0), command.KindErase, home)
+	_, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindErase, home)
 	return err
 }
 
@@ -28,7 +28,7 @@ func (r *Router) EraseName(ctx context.Context, room, participant string) error 
 // eraseAll applies the command to the home lane, and then its like to every other.
 func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	room := home.Lane.Room
-	found, err := r.propose(ctx, r.shardOf(room, 0), command.KindErase, home)
+	found, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindErase, home)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	for number := 1; number < found.Room.Lanes; number++ {
 		group.Go(func() error {
 			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant}
-			_, err := r.propose(ctx, r.shardOf(room, number), command.KindErase, erase)
+			_, err := r.proposeThawed(ctx, r.shardOf(room, number), command.KindErase, erase)
 			return err
 		})
 	}

@@ -13,11 +13,8 @@ import (
 	"example.com/freezeframe/report"
 )
 
-const (
-	thawCheck = 100 * time.Millisecond
-	// clockWait outlasts the doubt that follows a start, or a jump of a clock that is right.
-	clockWait, clockCheck = 1500 * time.Millisecond, 20 * time.Millisecond
-)
+// clockWait outlasts the doubt that follows a start, or a jump of a clock that is right.
+const clockWait, clockCheck = 1500 * time.Millisecond, 20 * time.Millisecond
 
 // Register adds valid sessions to a room, and returns where each one's reports go. It is safe to repeat.
 func (r *Router) Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
@@ -28,7 +25,8 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if err != nil {
 		return nil, err
 	}
-	assigned, err := r.assign(ctx, room, sessions, now)
+	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
+	assigned, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindAssign, assign)
 	if err != nil {
 		return nil, err
 	}
@@ -66,16 +64,6 @@ func (r *Router) registrationTime(ctx context.Context, sessions []report.Session
 		}
 		if waited >= clockWait || !sleep.For(ctx, clockCheck) {
 			return 0, refusal.New(refusal.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
-		}
-	}
-}
-
-func (r *Router) assign(ctx context.Context, room string, sessions []report.Session, now int64) (command.Result, error) {
-	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
-	for {
-		result, err := r.propose(ctx, r.shardOf(room, 0), command.KindAssign, assign)
-		if frozen := result.Refusal != nil && result.Refusal.Code == refusal.Overloaded; !frozen || !sleep.For(ctx, thawCheck) {
-			return result, err
 		}
 	}
 }

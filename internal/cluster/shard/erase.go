@@ -4,6 +4,7 @@ import (
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/core/watermark"
 	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/refusal"
 )
 
 // Erased is the log index of the last erasure. Only the goroutine that applies may ask.
@@ -13,6 +14,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	h, err := s.byName(c.Lane)
 	if h == nil {
 		return result, err
+	}
+	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.counters.Gauge.Tide.Now < s.counters.FrozenUntil {
+		return command.Result{Refusal: refusal.New(refusal.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
 	}
 	if err := s.lockAndRecall(h); err != nil {
 		return result, err
