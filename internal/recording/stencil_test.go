@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -83,6 +84,33 @@ func TestARowIsWrittenAsItsReportIs(t *testing.T) {
 		got.Reset()
 		want.Reset()
 	}
+}
+
+// FuzzARowIsWrittenAsItWasSent follows a report from its JSON through a layout and a row to a recording.
+func FuzzARowIsWrittenAsItWasSent(f *testing.F) {
+	f.Add("s-1", []byte(`{"seq":0,"t":0}`))
+	f.Add(`7"\`, []byte(`{"seq":41,"t":1799093561873,"dur":1004.5,"clock":[{"sent":3,"server":2,"received":1}],"relay":"\\\"9\":","rtt_ms":-0.25,"last":false,
+		"sent":[{"track":"1","kind":"video","kbps":1e12,"limited":"none","muted":true}],
+		"received":[{"track":"\u0032","from":"u-1","kind":"audio","packets":50,"lost":-2,"concealed_ms":null}]}`))
+	f.Fuzz(func(t *testing.T, session string, text []byte) {
+		sent, err := report.ParseJSON(text)
+		if err != nil || report.CheckID("session", session) != nil {
+			return
+		}
+		layout, err := report.ParseLayout(report.AppendLayout(nil, &sent))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var row, stored report.Row
+		row.Set(&sent)
+		var got, want bytes.Buffer
+		fast, plain := recording.NewWriter(&got), recording.NewWriter(&want)
+		err = errors.Join(stored.Decode(row.Append(nil), layout.Columns),
+			fast.Row("r", session, layout, &stored, false), fast.Flush(), plain.Report("r", session, &sent, false), plain.Flush())
+		if err != nil || got.String() != want.String() {
+			t.Fatalf("%v: got\n%s\nwant\n%s", err, &got, &want)
+		}
+	})
 }
 
 func BenchmarkWrite(b *testing.B) {
