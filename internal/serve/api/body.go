@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 
@@ -61,7 +62,7 @@ func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error
 	case "", "identity":
 	case "gzip":
 		if m.from, err = gzip.NewReader(io.LimitReader(r.Body, limit)); err != nil {
-			return release, refusal.New(refusal.Invalid, "the body is not gzip: %v", err)
+			return release, invalid(fmt.Errorf("the body is not gzip: %w", err))
 		}
 	default:
 		return release, refusal.New(refusal.Invalid, "Content-Encoding must be gzip or absent")
@@ -74,13 +75,16 @@ func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error
 	return release, invalid(parse(text.bytes))
 }
 
-// invalid makes any error but a refusal the caller's fault.
+// invalid makes any error but a refusal or a stall the caller's fault. A client does not send again what was called invalid.
 func invalid(err error) error {
 	if err == nil {
 		return nil
 	}
 	if e, ok := errors.AsType[*refusal.Error](err); ok {
 		return e
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return refusal.New(refusal.Unavailable, "the body did not arrive within %v: send it again, or less at once", stallLimit)
 	}
 	return refusal.New(refusal.Invalid, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 }

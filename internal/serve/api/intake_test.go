@@ -3,10 +3,14 @@ package api
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/klauspost/compress/gzip"
@@ -81,6 +85,25 @@ func TestBodiesAreBoundedAlsoWhenCompressed(t *testing.T) {
 	if got := post(http.StatusTooManyRequests, huge[:2*smallBodyBytes]); got.Header().Get("Retry-After") == "" || !slices.Contains(b.cluster.changes, "overload") {
 		t.Error("a refusal for overload must say when to return, and pause the lateness allowance")
 	}
+}
+
+// A client gives up reports that are called invalid, and a freeze is just when its upload stalls.
+func TestABodyThatStallsMayBeSentAgain(t *testing.T) {
+	b := newRig(t)
+	token, body := b.register("7731", "u-1", "Anna"), `{"reports": [{"seq": 0, "t": 1}]}`
+	for coding, text := range map[string]string{"identity": body, "gzip": zipped(body)} {
+		for arrived := range len(text) {
+			stalled := io.MultiReader(strings.NewReader(text[:arrived]), iotest.ErrReader(os.ErrDeadlineExceeded))
+			r, w := httptest.NewRequest(http.MethodPost, "/v1/reports", stalled), httptest.NewRecorder()
+			r.Header.Set("Authorization", "Bearer "+token)
+			r.Header.Set("Content-Encoding", coding)
+			if b.ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable || w.Header().Get("Retry-After") == "" {
+				t.Fatalf("%s, stalled after %d bytes: got %d %s", coding, arrived, w.Code, w.Body)
+			}
+		}
+	}
+	cut := zipped(body)
+	b.want(http.StatusBadRequest, "POST /v1/reports", token, cut[:len(cut)/2], "Content-Encoding", "gzip")
 }
 
 func TestRegistrationChecksItsSessions(t *testing.T) {
