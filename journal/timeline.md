@@ -60,7 +60,8 @@ the first would stay slow, and it would hold ids that can be erased. Going by ro
 the senders that its own viewers name, and says who those were. The desk asks again only for a sender that some lane left out.
 
 **The test room was too young.** After an hour of churn a room of 60,000 has had 220,000 sessions in 27 lanes, and the census, which
-had been 7 ms, was 31. It waited for each session's ledger. Prefetching them gained little.
+had been 7 ms, was 31. It waited for each session's ledger. Prefetching them gained little. A list of 16 bytes for each departed session
+spares unpacking them: on a room 20 minutes old a first moment fell from 110 to 75, and a second stayed at 29.
 
 **Hours of trouble lost episodes.** Stretches were joined until there were eight, so two hours of a keynote were one search, and a search judges
 only its 64 costliest episodes. It showed as a hole in the console's row of episodes. A stretch now ends after 15 minutes, and an episode
@@ -83,6 +84,26 @@ With the bound halved an hour of 1,500 still did, and took 338, as the senders' 
 
 The aim was a tenth of the CPU, and it is missed: it is a half to a quarter when warm, and about two thirds when cold.
 At 250,000 viewers five minutes take 1,044 / 530 ms and 555 KB, as both lanes and relays grow with the room.
+
+On three nodes of a quiet 32-core machine, three runs of each in turn, with 100 timelines a run:
+
+```sh
+freezeframe bench --seed 9 --participants 70000 --keynote 60000 --pack 100 --backfill 5m --ramp 30s --warmup 10s \
+    --duration 20s --tickets 1000 --timelines 300 --check-reports 0 --drain 5s
+```
+
+| ms | 69eb5c0 | 65d776c |
+| --- | --- | --- |
+| p50 | 123, 121, 118 | 94, 98, 98 |
+| p99 | 176, 223, 191 | 148, 150, 145 |
+| slowest | 203, 338, 234 | 217, 281, 195 |
+
+That ramp was a mistake: the generator had sent only half of the past by the end, so this measured a room in which many sessions owed minutes of reports.
+With a ramp of 60 s and 35 s of warm-up, one run on the busy machine had a p50 of 45 and a p99 of 118.
+
+The mistake showed a real cost. The census found the steps of a session's owed reports by halving, which is 600 looks for one that is silent throughout,
+as thousands are when an edge is down. It now stops at steps that owe a report for each second: 3.7 µs a session became 0.34.
+The command above then gave a p50 of 41 against 91, in one pair on the busy machine, but more of the past had arrived in that run, so it overstates the gain.
 
 | not built | why |
 | --- | --- |
