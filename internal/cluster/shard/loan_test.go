@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -134,4 +136,39 @@ func TestOnlyTheReplicaThatCodedACheckpointLendsIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A loan passes its checksum here, so the fuzzer reaches what lies behind that.
+func FuzzNoLoanStopsASeal(f *testing.F) {
+	play := func(s *shard.Shard) {
+		r := &report.Report{T: start, RTT: report.N(40), Clock: []report.Exchange{{Sent: start - 40, Server: start - 20, Received: start}}}
+		for i, entry := range [][]byte{reports(places(s)[0].Address, r), tick(start), tick(start + 120_000)} {
+			must(s.Apply(uint64(i+2), entry))
+		}
+		s.WaitForSeal()
+	}
+	leader := open(vfs.NewMem(), time.Minute)
+	defer leader.Close()
+	play(leader)
+	want, sound := visible(leader), must(leader.Lend(f.Context(), 4))
+	sound = sound[:len(sound)-8]
+	f.Add(sound)
+	f.Fuzz(func(t *testing.T, loan []byte) {
+		follower := must(shard.Open(0, "/shard", shard.Options{
+			History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Windows: shard.NewWindowCache(1 << 20),
+			Lender: &way{carry: func(context.Context, uint64) ([]byte, error) {
+				return binary.LittleEndian.AppendUint64(slices.Clip(loan), xxhash.Sum64(loan)), nil
+			}},
+		}))
+		defer follower.Close()
+		if play(follower); follower.Durable() != 4 {
+			t.Fatalf("it sealed up to %d", follower.Durable())
+		}
+		// A block under the right sum is the lender's word, and is not decoded.
+		_, laneBytes := binary.Uvarint(sound)
+		sum, _ := binary.Uvarint(sound[laneBytes:])
+		if trusted := bytes.Contains(loan, binary.AppendUvarint(nil, sum)[:8]); (!trusted || bytes.Equal(loan, sound)) && !slices.Equal(visible(follower), want) {
+			t.Fatalf("it shows %v, want %v", visible(follower), want)
+		}
+	})
 }
