@@ -134,7 +134,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	server.Handle(presence.Method, n.Watch.Handle)
 	blocks := lender{n}
 	server.Handle(methodBlocks, blocks.lend)
-	router.Serve(server, n.replica, n.known)
+	router.Serve(server, n.admit, n.replica, n.known)
 
 	hosting := replica.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
@@ -158,11 +158,17 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (n *Node) replica(ctx context.Context, id uint32, after uint64) (*shard.Shard, error) {
+// admit lets a router's request through to replica or known.
+func (n *Node) admit(cluster uint64) error {
 	host := n.host.Load()
 	if host == nil {
-		return nil, refusal.New(refusal.Unavailable, "the node is starting")
+		return refusal.New(refusal.Unavailable, "the node is starting")
 	}
+	return host.Route().Admit(cluster)
+}
+
+func (n *Node) replica(ctx context.Context, id uint32, after uint64) (*shard.Shard, error) {
+	host := n.host.Load()
 	var machine replica.Machine
 	var err error
 	if after == 0 {
@@ -176,12 +182,7 @@ func (n *Node) replica(ctx context.Context, id uint32, after uint64) (*shard.Sha
 	return machine.(*shard.Shard), nil
 }
 
-func (n *Node) known(id uint32) (consensus.Known, bool) {
-	if host := n.host.Load(); host != nil {
-		return host.Known(id)
-	}
-	return consensus.Known{}, false
-}
+func (n *Node) known(id uint32) (consensus.Known, bool) { return n.host.Load().Known(id) }
 
 func (n *Node) damaged(id uint32, err error) {
 	if host := n.host.Load(); host != nil {

@@ -201,7 +201,7 @@ func (h *Host) Submit(shard uint32, command []byte, fsync consensus.Fsync, answe
 
 func (h *Host) serveProposals(fsync consensus.Fsync) peer.InlineHandler {
 	return func(body []byte, answer func([]byte, error)) {
-		if shard, command, err := route.SplitProposal(body); err != nil {
+		if shard, command, err := h.route.SplitProposal(body); err != nil {
 			answer(nil, err)
 		} else {
 			h.Submit(shard, command, fsync, answer)

@@ -160,6 +160,14 @@ func (c *Client) Shards() int {
 	return 0
 }
 
+// Cluster returns the cluster's id, or 0 before the map is known.
+func (c *Client) Cluster() uint64 {
+	if m, _ := c.Map(); m != nil {
+		return m.Cluster
+	}
+	return 0
+}
+
 // Nodes returns the members of the cluster. The caller must not change the slice.
 func (c *Client) Nodes() []Node {
 	if m, _ := c.Map(); m != nil {
@@ -257,9 +265,11 @@ func (c *Client) ProposeNow(ctx context.Context, shard uint32, command []byte) (
 func (c *Client) propose(ctx context.Context, class peer.Class, method string, shard uint32, command []byte) ([]byte, error) {
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
-	*body = append(binary.LittleEndian.AppendUint32((*body)[:0], shard), command...)
+	*body = binary.LittleEndian.AppendUint64((*body)[:0], 0)
+	*body = append(binary.LittleEndian.AppendUint32(*body, shard), command...)
 	var result []byte
 	err := c.atLeader(ctx, shard, func(ctx context.Context, addr string) (err error) {
+		binary.LittleEndian.PutUint64(*body, c.Cluster()) // the map may have come since the call began
 		result, err = c.config.Peers.CallAs(ctx, class, addr, method, *body)
 		return err
 	})

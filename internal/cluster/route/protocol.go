@@ -10,7 +10,7 @@ import (
 // The methods that every node serves for routing and for operators.
 const (
 	MethodPoll       = "cluster.poll"        // Poll gives Health
-	MethodPropose    = "cluster.propose"     // a shard number and a command give the command's result
+	MethodPropose    = "cluster.propose"     // a cluster, a shard and a command give the command's result
 	MethodProposeNow = "cluster.propose-now" // the same, with an fsync of its own
 	MethodChange     = "cluster.change"      // placement.Change gives placement.Map
 	MethodVouch      = "cluster.vouch"       // nothing gives the numbers of the groups that were waiting
@@ -65,9 +65,17 @@ type Copy struct {
 }
 
 // SplitProposal reads the body of MethodPropose.
-func SplitProposal(body []byte) (shard uint32, command []byte, err error) {
-	if len(body) < 4 {
+func (c *Client) SplitProposal(body []byte) (shard uint32, command []byte, err error) {
+	if len(body) < 8+4 {
 		return 0, nil, refusal.New(refusal.Invalid, "a proposal names no shard")
 	}
-	return binary.LittleEndian.Uint32(body), body[4:], nil
+	return binary.LittleEndian.Uint32(body[8:]), body[8+4:], c.Admit(binary.LittleEndian.Uint64(body))
+}
+
+// Admit refuses a call from another cluster, whose map may list this node's address for an earlier holder.
+func (c *Client) Admit(cluster uint64) error {
+	if cluster != c.Cluster() {
+		return refusal.New(refusal.Unavailable, "node %s belongs to another cluster", c.config.Self)
+	}
+	return nil
 }

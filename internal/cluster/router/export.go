@@ -76,7 +76,7 @@ func (r *Router) stream(ctx context.Context, shard uint32, within time.Duration,
 func (r *Router) startStream(ctx context.Context, addr string, within time.Duration, method string, request any) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(within, cancel).Stop()
-	stream, err := r.peers.Stream(ctx, addr, method, pack.Marshal(request))
+	stream, err := r.peers.Stream(ctx, addr, method, pack.Marshal(r.address(request)))
 	if err != nil {
 		cancel()
 		return nil, err

@@ -29,7 +29,7 @@ func (r *Router) Notes(ctx context.Context, room, prefix string) ([]Note, error)
 		return func(ctx context.Context) (*[]Note, error) {
 			return hedge(ctx, &r.hedges, attempt, func(ctx context.Context) (*[]Note, error) {
 				request := notesRequest{Shard: home, After: poll.index(home), Room: room, Prefix: prefix}
-				return peer.Ask[[]Note](ctx, r.peers, r.copyToTry(home, order, attempt), notesMethod, request)
+				return peer.Ask[[]Note](ctx, r.peers, r.copyToTry(home, order, attempt), notesMethod, r.address(request))
 			}, from(attempt+1))
 		}
 	}

@@ -62,7 +62,7 @@ func (r *Router) poll(ctx context.Context, shards []uint32) *poll {
 }
 
 func (p *poll) ask(ctx context.Context, addr string, shards []uint32) {
-	known, err := peer.Ask[map[uint32]consensus.Known](ctx, p.router.peers, addr, knownMethod, shards)
+	known, err := peer.Ask[map[uint32]consensus.Known](ctx, p.router.peers, addr, knownMethod, p.router.address(shards))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, shard := range shards {

@@ -79,7 +79,7 @@ func (r *round) call(ctx context.Context, addr string, lanes []laneRef) (*askRes
 		}
 		request.Lanes = append(request.Lanes, lane)
 	}
-	response, err := peer.Ask[askResponse](ctx, m.router.peers, addr, askMethod, request)
+	response, err := peer.Ask[askResponse](ctx, m.router.peers, addr, askMethod, m.router.address(request))
 	if err != nil {
 		return nil, err
 	}

@@ -92,22 +92,48 @@ func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]consensu
 	return known, nil
 }
 
-// Serve answers routers from a node's replicas.
-func Serve(on *peer.Server, replicas Replicas, logs Logs) {
-	on.Handle(knownMethod, peer.Answer(logs.known))
-	on.Handle(askMethod, peer.Answer(replicas.ask))
-	on.Handle(notesMethod, peer.Answer(replicas.notes))
-	on.HandleStream(exportMethod, streaming(replicas.export))
-	on.HandleStream(snapshotMethod, streaming(replicas.snapshot))
+// addressed is a request to the nodes of one cluster.
+type addressed[Request any] struct {
+	_       struct{} `cbor:",toarray"`
+	Cluster uint64
+	Request Request
 }
 
-func streaming[Request any](handle func(context.Context, *Request, io.Writer) error) peer.StreamHandler {
+func (r *Router) address(request any) addressed[any] {
+	return addressed[any]{Cluster: r.cluster.Cluster(), Request: request}
+}
+
+// Gate refuses the requests of other clusters.
+type Gate func(cluster uint64) error
+
+// Serve answers routers from a node's replicas.
+func Serve(on *peer.Server, gate Gate, replicas Replicas, logs Logs) {
+	on.Handle(knownMethod, answering(gate, logs.known))
+	on.Handle(askMethod, answering(gate, replicas.ask))
+	on.Handle(notesMethod, answering(gate, replicas.notes))
+	on.HandleStream(exportMethod, streaming(gate, replicas.export))
+	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
+}
+
+func answering[Request, Reply any](gate Gate, handle func(context.Context, *Request) (Reply, error)) peer.Handler {
+	return peer.Answer(func(ctx context.Context, a *addressed[Request]) (none Reply, _ error) {
+		if err := gate(a.Cluster); err != nil {
+			return none, err
+		}
+		return handle(ctx, &a.Request)
+	})
+}
+
+func streaming[Request any](gate Gate, handle func(context.Context, *Request, io.Writer) error) peer.StreamHandler {
 	return func(ctx context.Context, body []byte, w io.Writer) error {
-		var request Request
-		if err := pack.Unmarshal(body, &request); err != nil {
+		var a addressed[Request]
+		if err := pack.Unmarshal(body, &a); err != nil {
 			return err
 		}
-		return handle(ctx, &request, w)
+		if err := gate(a.Cluster); err != nil {
+			return err
+		}
+		return handle(ctx, &a.Request, w)
 	}
 }
 
