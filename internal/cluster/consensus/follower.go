@@ -43,7 +43,8 @@ func (g *Group) hearsLeader() bool {
 
 // mayLead is false while the log may lack committed entries or cannot be written, or the machine is still opening.
 func (g *Group) mayLead() bool {
-	return g.recovery == nil && g.members.votes(g.id) && g.apply.tried && g.apply.index <= g.last().index && !g.node.stuck.Load()
+	return g.recovery == nil && g.members.votes(g.id) && g.apply.tried && g.apply.index <= g.last().index &&
+		!g.node.stuck.Load() && !g.node.stopping.Load()
 }
 
 // patience is how many ticks of silence make this replica stand.

@@ -69,12 +69,13 @@ func (g *Group) firstVoter(among []placement.ReplicaID, suits func(*follower) bo
 	return 0
 }
 
-func (g *Group) canHandOver() bool {
+// mayHandOver reports whether a stopping leader should wait. A deaf one soon either hears a successor or steps down.
+func (g *Group) mayHandOver() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.lead == nil {
 		return false
 	}
 	to, _ := g.successor()
-	return to != 0
+	return to != 0 || g.lead.deaf
 }

@@ -29,6 +29,8 @@ const (
 	syncedTicks = 3
 	// A replica is not ready after leaderlessTicks without a leader, which is well over an election.
 	leaderlessTicks = 40
+	// handoverTicks is how long a stopping node waits for others to take over.
+	handoverTicks = 40
 	// retryTicks is the pause before a snapshot notice, a change of members or a handover is tried again.
 	retryTicks = 5
 	// pinTicks is how long the log is kept, after a snapshot has been sent, for its receiver to open it or take more entries.
@@ -63,8 +65,6 @@ const (
 	stallLimit = time.Second
 	// stuckLimit is when a disk that has not answered counts as one that has failed.
 	stuckLimit = 10 * time.Second
-	// handoverLimit is how long a stopping node waits for others to take over.
-	handoverLimit = 2 * time.Second
 	// maxErasures is how many erasures a group keeps the times of: over an hour's worth.
 	maxErasures = 4096
 	// maxPulls is how many snapshots a node fetches at once.

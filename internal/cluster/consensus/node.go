@@ -260,10 +260,10 @@ func (n *Node) addrOf(id placement.ReplicaID) string {
 // HandOver gives away the node's leaderships, where others can take them, and takes no more.
 func (n *Node) HandOver() {
 	n.stopping.Store(true)
-	for start, leads := time.Now(), true; leads && time.Since(start) < handoverLimit; {
+	for waited, leads := 0, true; leads && waited < handoverTicks; waited++ {
 		leads = false
 		for _, g := range n.Groups() {
-			leads = leads || g.canHandOver()
+			leads = leads || g.mayHandOver()
 		}
 		// Also after the last handover: the successor needs this node's vote.
 		time.Sleep(tick)
