@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/core/verdict"
 	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/launch/launchtest"
 	"example.com/freezeframe/internal/refusal"
 )
 
@@ -23,9 +22,9 @@ func testConfig(t *testing.T) Config {
 	if testing.Short() {
 		t.Skip("starts three node processes")
 	}
-	binary := filepath.Join(t.TempDir(), "freezeframe")
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/freezeframe").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	binary, err := launchtest.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
 	}
 	zone, err := time.LoadLocation("Asia/Kolkata")
 	if err != nil {

@@ -21,7 +21,7 @@ func TestBenchChecksEveryWayOfSending(t *testing.T) {
 			t.Parallel()
 			path := filepath.Join(t.TempDir(), "result.json")
 			small := strings.Fields("bench --participants=200 --tickets=120 --ramp=1s --warmup=5s --duration=5s --drain=2m")
-			out, err := exec.CommandContext(t.Context(), binary, slices.Concat(small, strings.Fields(way), []string{"--out", path})...).CombinedOutput()
+			out, err := exec.CommandContext(t.Context(), binary(), slices.Concat(small, strings.Fields(way), []string{"--out", path})...).CombinedOutput()
 			if err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}

@@ -5,21 +5,23 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/launch/launchtest"
 )
 
 // patience only keeps a broken build from hanging the tests. Nothing here measures speed.
 const patience = 2 * time.Minute
 
-var binary string
+// binary builds the program when the first test needs it.
+var binary func() string
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "freezeframe-test-")
@@ -27,10 +29,13 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "freezeframe")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/freezeframe").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
+	binary = sync.OnceValue(func() string {
+		path, err := launchtest.Build(context.Background(), dir)
+		if err != nil {
+			panic(err)
+		}
+		return path
+	})
 	m.Run()
 }
 
@@ -42,7 +47,7 @@ type cluster struct {
 
 func start(t *testing.T, config launch.Config) *cluster {
 	t.Parallel()
-	config.Binary, config.Dir = binary, t.TempDir()
+	config.Binary, config.Dir = binary(), t.TempDir()
 	return resume(t, config)
 }
 
@@ -127,7 +132,7 @@ func run(t testing.TB, env []string, args ...string) (stdout, stderr string, cod
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var out, errs bytes.Buffer
-	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd := exec.CommandContext(ctx, binary(), args...)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = t.TempDir(), append(os.Environ(), env...), &out, &errs
 	if err := cmd.Run(); !errors.As(err, new(*exec.ExitError)) {
 		check(t, err)

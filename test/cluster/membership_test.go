@@ -15,12 +15,12 @@ func TestANodeJoinsAndAnotherIsRemoved(t *testing.T) {
 	l.advance()
 
 	// A cluster of one, with its node killed, holds two free addresses for the newcomer.
-	spare, err := launch.Spawn(launch.Config{Binary: binary, Dir: t.TempDir(), Nodes: 1})
+	spare, err := launch.Spawn(launch.Config{Binary: binary(), Dir: t.TempDir(), Nodes: 1})
 	check(t, err)
 	t.Cleanup(spare.Stop)
 	spare.Kill(0)
 	newcomer := spare.Nodes[0]
-	background(t, t.TempDir(), []string{"FREEZEFRAME_KEYS=" + filepath.Join(c.Dir, "keys.json")}, binary, "node", "--data", "data",
+	background(t, t.TempDir(), []string{"FREEZEFRAME_KEYS=" + filepath.Join(c.Dir, "keys.json")}, binary(), "node", "--data", "data",
 		"--listen", strings.TrimPrefix(newcomer.URL, "http://"), "--peer-address", newcomer.Peer, "--peers", c.Nodes[1].Peer)
 	eventually(t, "the newcomer", func() error { return c.Ready(t.Context(), newcomer.URL) })
 

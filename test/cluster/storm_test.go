@@ -15,7 +15,7 @@ import (
 // and shows how many it still answers, and how long a small room's tickets wait meanwhile.
 func BenchmarkStorm(b *testing.B) {
 	const viewers, senders, length, smallRate = 20_000, 64, 5 * time.Second, 20
-	c := resume(b, launch.Config{Binary: binary, Dir: b.TempDir(), Nodes: 1, Env: []string{"GOMAXPROCS=2"}, NodeFlags: []string{"--lateness=1h"}})
+	c := resume(b, launch.Config{Binary: binary(), Dir: b.TempDir(), Nodes: 1, Env: []string{"GOMAXPROCS=2"}, NodeFlags: []string{"--lateness=1h"}})
 	keynote, small := c.openRoom("keynote", viewers), c.openRoom("small", 8)
 	small.sendAll(roomSeconds)
 	var sending sync.WaitGroup

@@ -33,7 +33,7 @@ func background(t *testing.T, dir string, env []string, argv ...string) *exec.Cm
 func up(t *testing.T, home string, env []string) (*exec.Cmd, *cluster) {
 	t.Helper()
 	dir := filepath.Join(home, "data")
-	cmd := background(t, home, env, binary, "up", "--nodes", "3", "--data", "data", "--port", "0")
+	cmd := background(t, home, env, binary(), "up", "--nodes", "3", "--data", "data", "--port", "0")
 	c := &cluster{Cluster: &launch.Cluster{Dir: dir}, t: t}
 	t.Cleanup(func() { showLogsOnFailure(t, dir) })
 	eventually(t, "the cluster", func() error {

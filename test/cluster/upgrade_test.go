@@ -150,8 +150,8 @@ func TestWriteAReleasesFixture(t *testing.T) {
 		return json.MarshalWrite(member, rooms, jsontext.Multiline(true))
 	})
 
-	defer func(built string) { binary = built }(binary)
-	binary = *releaseBinary
+	defer func(built func() string) { binary = built }(binary)
+	binary = func() string { return *releaseBinary }
 	dir := filepath.Join(releases, strings.Fields(mustRun(t, "version"))[2])
 	check(t, os.MkdirAll(dir, 0o755))
 	for name, content := range map[string][]byte{"node.zip": data, "backup.zip": c.backup(), "served.zip": answers} {
@@ -176,10 +176,10 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		dir, err := filepath.Abs(filepath.Join(releases, fixture.Name()))
 		check(t, err)
 		t.Run(fixture.Name()+"/directory", func(t *testing.T) {
-			fixtureNode(t, binary, func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) }).expectServed(dir)
+			fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) }).expectServed(dir)
 		})
 		t.Run(fixture.Name()+"/backup", func(t *testing.T) {
-			fixtureNode(t, binary, func(string) {}, "--restore="+filepath.Join(dir, "backup.zip")).expectServed(dir)
+			fixtureNode(t, binary(), func(string) {}, "--restore="+filepath.Join(dir, "backup.zip")).expectServed(dir)
 		})
 	}
 }

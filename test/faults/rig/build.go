@@ -5,9 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"example.com/freezeframe/internal/launch/launchtest"
 )
 
 // Patch replaces some text in a source file, for one build only. It adds Appendix at the file's end.
@@ -15,11 +16,11 @@ type Patch struct{ File, Old, New, Appendix string }
 
 // Build makes dir/freezeframe with the fault hooks and the patches, and returns its path. It must run inside the module.
 func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
-	module, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
+	root, err := launchtest.Root(ctx)
 	if err != nil {
-		return "", fmt.Errorf("find the module: %w", err)
+		return "", err
 	}
-	root, replaced := filepath.Dir(string(module)), map[string]string{}
+	replaced := map[string]string{}
 	for i, p := range patches {
 		source, patched := filepath.Join(root, p.File), filepath.Join(dir, fmt.Sprintf("patch-%d.go.txt", i))
 		text, err := os.ReadFile(source)
@@ -34,16 +35,11 @@ func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
 		}
 		replaced[source] = patched
 	}
-	binary, overlay := filepath.Join(dir, "freezeframe"), filepath.Join(dir, "overlay.json")
+	overlay := filepath.Join(dir, "overlay.json")
 	if err := writeJSON(overlay, map[string]any{"Replace": replaced}); err != nil {
 		return "", err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-tags", "faults", "-overlay", overlay, "-o", binary, "./cmd/freezeframe")
-	build.Dir = root
-	if out, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, out)
-	}
-	return binary, nil
+	return launchtest.Build(ctx, dir, "-tags", "faults", "-overlay", overlay)
 }
 
 // writeJSON replaces a file in one step, as a process may be reading it.
