@@ -50,7 +50,5 @@ A table in place of the bit-length instruction in column coding gained nothing (
 ## What is left, and why
 
 - **Engine.** It is now 1.9 to 2.6 times Flink, by the machine: see [applying a report](apply.md). What is left is spread evenly over the row's head, waiting for memory, and windows.
-- **Ticket.** A room-wide episode is compared with each of 60,000 witnesses, at about 0.6 µs each, which is already over half of the allowance.
-  Cold, it also reads, unpacks and decodes whole window sets. From history it hashes and indexes every roster too.
-  A set's counts are now stored apart from its stretches, for [timelines](timeline.md).
+- **Ticket.** Now at about the target on live lanes, and still missed from history. [polls.md](polls.md) has the figures, and where the rest goes.
 - **Bytes.** Met since, by [a coder that learns its odds](column-coding.md): 3.59 bytes, which is 0.62 of the tuned Parquet.

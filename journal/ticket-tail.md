@@ -46,4 +46,4 @@ What mattered was asking fewer nodes. See [lane-size.md](lane-size.md).
 
 ## Afterwards
 
-The stalls were not ours: see [reads-without-a-leader.md](reads-without-a-leader.md).
+The stalls were not ours: see [reads-without-a-leader.md](reads-without-a-leader.md). The crowd's cost is in [polls.md](polls.md).

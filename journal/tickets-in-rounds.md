@@ -13,7 +13,7 @@ different people and spans of it, while strugglers' batches keep changing the la
 | Work out the room's shared episodes once, and cache them | cheapest when it hits. But an answer must include every report acknowledged before the question, and 60,000 arrive each second, so on a live span it never hits without a scheme for invalidation that has to be right under failover | not built |
 | **The rules ask each lane for counts, and the counts add up** | 30 lanes by three or four rounds, each a scan of bitmaps | chosen |
 
-Nothing is cached but the windows of sealed blocks, which never change. The digest covers all witnesses as a sum of
+Only what is made of sealed blocks is cached, as they never change: their windows, and [polls](polls.md) of them. The digest covers all witnesses as a sum of
 their hashes, so 60,000 of them cost 16 bytes a lane.
 
 History is sealed by arrival and not by event time. A late report lands in a later block whose span is wider, and no

@@ -53,7 +53,6 @@ The benchmark hid one cost that a profile of the full peak showed: a third of a 
 the comparison took pointers to copies and so moved each to the heap. With that gone, and one histogram in place of one for each
 relay, a warm shared probe takes 0.77 ms and 143 allocations, down from 654.
 
-Over 20 lanes a cold ticket costs 14 to 41 ms, and a warm one 5 to 15. The aim for a warm one was a few ms, which the
-shared case misses. Remembering answers would need probes rounded until a storm's tickets ask the same thing, and a
-late batch reaches each lane about once a second for the first 90 s, just when the storm comes. At 5,000 tickets a
-minute the shared case is under two cores for the whole cluster, so I did not build it.
+Over 20 lanes a cold ticket then cost 14 to 41 ms, and a warm one 5 to 15. I left remembered answers unbuilt, as at 5,000 tickets a
+minute the shared case took under two cores. At four times the room and the rate it took sixteen times that: see [polls.md](polls.md),
+which also has today's layout of a shelf.
