@@ -63,7 +63,21 @@ where most sets are small and packed with zstd, history takes 3.59 bytes a repor
 
 ## Results
 
-RESULTS
+`--only storm,ticket --seed 2`, a seed that I had not tuned on, on 32 quiet cores. Three runs of each commit, in ms of CPU: the median and the range.
+The later commit has other work too, on the first round and on restoring lanes.
+
+| | before (`6598acc`) | after (`22e87b4`) |
+| --- | --- | --- |
+| a storm's ticket | 76 (72 to 85) | 28 (23 to 30) |
+| its crowd round | 62 (58 to 68) | 17 (15 to 18) |
+| the crowd round's p99 | 138 (127 to 143) | 66 (58 to 67) |
+| first ticket on live lanes | 140 (130 to 145) | 70 (65 to 79) |
+| to DuckDB, target 0.1 | 0.18 to 0.20 | 0.09 to 0.12: met in one run of three |
+| first ticket from history | 324 (293 to 343) | 120 (112 to 131) |
+| to DuckDB, target 0.1 | 0.41 to 0.48 | 0.16 to 0.20: missed |
+
+Seed 1, on four cores, is kinder: a storm's ticket went from 41 to 16 ms, and the ratios are 0.08 to 0.09 and 0.12. Its figures are those of the other sections.
+On twelve machines, a storm of 20,000 tickets a minute on 250,000 viewers had none refused, with a p99 of 126 ms in one run.
 
 ## What did not pay
 
@@ -82,7 +96,9 @@ The aim was ten times less for the crowd round, and the mean misses it. Of 3,380
 | a new poll that overlaps a room-wide fault | 574 | 1.5 |
 
 Nearly all new polls are stragglers'. They file a quarter of the tickets, each about three or four episodes that nobody else has, and take three quarters of the round's CPU.
-No cache helps them. Asking about fewer rival episodes would, or bit-sliced columns.
+A cache helps them little. Asking about fewer rival episodes would, or bit-sliced columns.
+
+A fault that is still in the open set, for up to 30 s, is polled anew for each ticket.
 
 From history the rest is spread thin: two such polls take 17 ms, the collector about 15 in a heap that starts at 21 MB, loading nine lanes 14,
 reading windows 5, the complainant's and senders' series 5, and sorting and indexing rosters 7.
