@@ -136,13 +136,15 @@ func TestErasingALargeRoomWaitsForABackupsCut(t *testing.T) {
 	c := start(t, 3, node.Config{LaneSize: 4})
 	c.play(s)
 	before, route, router := must(c.export(s.room)), c.nodes[0].Route, c.nodes[0].Router
-	freeze := func(until int64) {
+	freeze := func(backup uint64, until int64) {
 		for shard := range uint32(route.Shards()) {
-			must(route.Propose(c.ctx, shard, command.Encode(command.KindFreeze, &command.Freeze{Until: until})))
+			must(route.Propose(c.ctx, shard, command.Encode(command.KindFreeze, &command.Freeze{Backup: backup, Until: until})))
 		}
 	}
 
-	freeze(math.MaxInt64)
+	freeze(1, math.MaxInt64)
+	freeze(2, math.MaxInt64)
+	freeze(2, 0) // the end of one backup must not thaw another
 	brief, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
 	if err := router.EraseRoom(brief, s.room); err == nil {
@@ -154,7 +156,7 @@ func TestErasingALargeRoomWaitsForABackupsCut(t *testing.T) {
 
 	erased := make(chan error)
 	go func() { erased <- router.EraseRoom(c.ctx, s.room) }()
-	freeze(0)
+	freeze(1, 0)
 	check(t, <-erased)
 	if _, err := c.export(s.room); !refusal.Is(err, refusal.UnknownRoom) {
 		t.Errorf("after the erasure, the export gave %v", err)

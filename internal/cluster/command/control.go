@@ -46,7 +46,11 @@ type Erase struct {
 }
 
 // Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
-type Freeze struct{ Until int64 }
+// It replaces the same backup's earlier one, and no other's.
+type Freeze struct {
+	Backup uint64
+	Until  int64
+}
 
 // Room is what the home lane knows of its room.
 type Room struct {

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +33,8 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	// Shards are cut at slightly different moments. Were a session given a lane in
 	// between, the lane could hold it while the room's directory does not.
 	// Were a room erased, it could be restored with some of its lanes.
-	began := r.now()
-	err := r.freeze(ctx, began.Add(freezeFor).UnixMilli())
+	began, id := r.now(), rand.Uint64()
+	err := r.freeze(ctx, id, began.Add(freezeFor).UnixMilli())
 	if err == nil {
 		err = r.eachShard(func(shard uint32) error {
 			snapshot, err := r.stream(ctx, shard, freezeFor/3, snapshotMethod, laneRef{Shard: shard})
@@ -46,18 +47,18 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	if err == nil && (r.now().Sub(began) > freezeFor-time.Second || !r.cluster.ClockTrusted()) {
 		err = refusal.New(refusal.Unavailable, "the shards could not be cut together in time; try again")
 	}
-	_ = r.freeze(context.WithoutCancel(ctx), 0) // or else it lapses
+	_ = r.freeze(context.WithoutCancel(ctx), id, 0) // or else it lapses
 	if err != nil {
 		return err
 	}
 	return backup.Write(w, began, snapshots)
 }
 
-func (r *Router) freeze(ctx context.Context, until int64) error {
+func (r *Router) freeze(ctx context.Context, id uint64, until int64) error {
 	ctx, cancel := context.WithTimeout(ctx, reachWithin)
 	defer cancel()
 	return r.eachShard(func(shard uint32) error {
-		_, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Until: until})
+		_, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Backup: id, Until: until})
 		return err
 	})
 }

@@ -15,7 +15,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	if h == nil {
 		return result, err
 	}
-	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.counters.Gauge.Tide.Now < s.counters.FrozenUntil {
+	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
 		return command.Result{Refusal: refusal.New(refusal.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
 	}
 	if err := s.lockAndRecall(h); err != nil {

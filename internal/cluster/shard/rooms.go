@@ -75,7 +75,7 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error
 	switch {
 	case total > MaxRoomSessions:
 		return refusal.New(refusal.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
-	case total > max(before, home.head.LaneSize) && s.counters.Gauge.Tide.Now < s.counters.FrozenUntil:
+	case total > max(before, home.head.LaneSize) && s.frozen():
 		return refusal.New(refusal.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
@@ -126,11 +126,6 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
 	}
 	return result, nil
-}
-
-func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
-	s.counters.FrozenUntil = c.Until
-	return command.Result{}, nil
 }
 
 // home returns the home lane of a room that can be asked about.

@@ -41,11 +41,11 @@ type Options struct {
 
 // counters is the shard's own state.
 type counters struct {
-	Version     int
-	Gauge       watermark.Gauge
-	LastLane    uint64
-	FrozenUntil int64
-	SealAt      int64 // the tide at which the next checkpoint is due
+	Version  int
+	Gauge    watermark.Gauge
+	LastLane uint64
+	Freezes  []command.Freeze // replaced and never changed, as a checkpoint may share it
+	SealAt   int64            // the tide at which the next checkpoint is due
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
 	Purge bool
 	// Erased is the log index of the last erasure.

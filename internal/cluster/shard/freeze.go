@@ -1,0 +1,26 @@
+package shard
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/command"
+)
+
+func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
+	var kept []command.Freeze
+	for _, f := range s.counters.Freezes {
+		if f.Backup != c.Backup && s.holds(f) {
+			kept = append(kept, f)
+		}
+	}
+	if s.holds(*c) {
+		kept = append(kept, *c)
+	}
+	s.counters.Freezes = kept
+	return command.Result{}, nil
+}
+
+func (s *Shard) holds(f command.Freeze) bool { return s.counters.Gauge.Tide.Now < f.Until }
+
+// frozen reports whether any backup is cutting the shards.
+func (s *Shard) frozen() bool { return slices.ContainsFunc(s.counters.Freezes, s.holds) }
