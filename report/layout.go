@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"example.com/freezeframe/internal/varint"
 )
 
 // Layout is the part of a report that seldom changes: its relay, its tracks,
@@ -27,19 +29,19 @@ var errLayout = errors.New("the layout is malformed")
 // AppendLayout appends the binary form of the layout of a valid report.
 func AppendLayout(dst []byte, r *Report) []byte {
 	own := r.numbers()
-	dst = appendPresence(appendText(dst, r.Relay), own[:])
+	dst = appendPresence(varint.AppendBytes(dst, r.Relay), own[:])
 	dst = binary.AppendUvarint(dst, listCode(r.Sent))
 	for i := range r.Sent {
 		s := &r.Sent[i]
 		nums := s.numbers()
-		dst = append(appendText(dst, s.Track), byte(s.Kind)|byte(s.Muted)<<2|byte(s.Limited)<<4)
+		dst = append(varint.AppendBytes(dst, s.Track), byte(s.Kind)|byte(s.Muted)<<2|byte(s.Limited)<<4)
 		dst = appendPresence(dst, nums[:])
 	}
 	dst = binary.AppendUvarint(dst, listCode(r.Received))
 	for i := range r.Received {
 		t := &r.Received[i]
 		nums := t.numbers()
-		dst = append(appendText(appendText(dst, t.Track), t.From), byte(t.Kind)|byte(t.Paused)<<2)
+		dst = append(varint.AppendBytes(varint.AppendBytes(dst, t.Track), t.From), byte(t.Kind)|byte(t.Paused)<<2)
 		dst = appendPresence(dst, nums[:])
 	}
 	return dst
@@ -51,10 +53,6 @@ func listCode[T any](list []T) uint64 {
 		return 0
 	}
 	return uint64(len(list)) + 1
-}
-
-func appendText(dst []byte, text string) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
 func appendPresence(dst []byte, nums []*Num) []byte {

@@ -89,8 +89,6 @@ func (r *Row) Append(dst []byte) []byte {
 	return dst
 }
 
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-
 // digits joins the low seven bits of each byte of a word.
 func digits(word uint64) uint64 {
 	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
@@ -148,8 +146,8 @@ func (h *Head) Decode(b []byte) (values []byte, err error) {
 			ahead, at = varint.At(b, at)
 		}
 		e := &clock[i]
-		e.Sent = h.T - unzigzag(age)
-		e.Received, e.Server = e.Sent+unzigzag(trip), e.Sent+unzigzag(ahead)
+		e.Sent = h.T - varint.Signed(age)
+		e.Received, e.Server = e.Sent+varint.Signed(trip), e.Sent+varint.Signed(ahead)
 	}
 	if len(clock) < MaxExchanges {
 		clear(h.exchanges[len(clock):])

@@ -15,6 +15,9 @@ func AppendBytes[T ~string | ~[]byte](dst []byte, b T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
 }
 
+// Signed returns the signed varint whose bytes read as u.
+func Signed(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
 // Reader reads from a slice. The bytes that it returns are not copies.
 type Reader struct {
 	rest   []byte
@@ -63,10 +66,7 @@ func (r *Reader) UpTo(limit int64) int64 {
 }
 
 // Int reads a signed varint.
-func (r *Reader) Int() int64 {
-	u := r.Uint()
-	return int64(u>>1) ^ -int64(u&1)
-}
+func (r *Reader) Int() int64 { return Signed(r.Uint()) }
 
 // Take reads size bytes. It returns nil for none.
 func (r *Reader) Take(size int) []byte {

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard"
 )
 
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room stays hidden, and a repeat finishes the job.
@@ -33,7 +33,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 		return err
 	}
 	if found.Room.Lanes == 0 {
-		return refusal.New(refusal.UnknownRoom, "room %q is unknown, or has expired", room)
+		return shard.UnknownRoom(room)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for number := 1; number < found.Room.Lanes; number++ {

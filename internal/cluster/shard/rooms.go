@@ -13,7 +13,8 @@ func refused(code refusal.Code, format string, args ...any) (command.Result, err
 	return command.Result{Refusal: refusal.New(code, format, args...)}, nil
 }
 
-func unknownRoom(room string) *refusal.Error {
+// UnknownRoom is the refusal for a room that has no home lane.
+func UnknownRoom(room string) *refusal.Error {
 	return refusal.New(refusal.UnknownRoom, "room %q is unknown, or has expired", room)
 }
 
@@ -141,7 +142,7 @@ func (s *Shard) home(room string) (*held, error) {
 			return h, nil
 		}
 	}
-	return nil, unknownRoom(room)
+	return nil, UnknownRoom(room)
 }
 
 // Room describes a room whose home is this shard.

@@ -90,7 +90,7 @@ func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
 	}
 	defer v.held.mu.RUnlock()
 	if v.held.head.Erasing {
-		return nil, unknownRoom(v.held.head.Name.Room)
+		return nil, UnknownRoom(v.held.head.Name.Room)
 	}
 	v.tide = v.shard.Tide()
 	return survey.Ask(q, v)

@@ -44,7 +44,7 @@ func (c *coder) number(n *int64, near int64) {
 	}
 	zigzag, next := varint.At(c.data, c.at)
 	c.at, c.failed = min(next, len(c.data)), c.failed || next > len(c.data)
-	*n = near + (int64(zigzag>>1) ^ -int64(zigzag&1))
+	*n = near + varint.Signed(zigzag)
 }
 
 // bytes codes bytes after their length. It aliases what it reads.

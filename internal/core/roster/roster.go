@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/freezeframe/internal/varint"
 	"example.com/freezeframe/report"
 )
 
@@ -107,7 +108,7 @@ func (r *Roster) append(s *report.Session) (slot uint32) {
 // AppendRecord appends what Add appends to Records, given the joined_at of the session before.
 func AppendRecord(dst []byte, s *report.Session, joinedBefore int64) []byte {
 	for _, text := range [recordTexts]string{s.ID, s.Participant, s.Name, string(s.Role)} {
-		dst = append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+		dst = varint.AppendBytes(dst, text)
 	}
 	return binary.AppendVarint(dst, s.JoinedAt-joinedBefore)
 }

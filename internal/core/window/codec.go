@@ -55,7 +55,7 @@ func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 	} else {
 		seconds, ends = s.open.arrivals.encode()
 	}
-	dst = appendNumbers(appendBytes(dst, seconds), len(ends))
+	dst = appendNumbers(varint.AppendBytes(dst, seconds), len(ends))
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start+crc32.Size))
 	dst = appendChecksum(dst, start)
 	start = len(dst)
@@ -164,10 +164,6 @@ func appendSpan(dst []byte, span clock.Span) []byte {
 	return binary.AppendVarint(binary.AppendVarint(dst, span.From), span.To-span.From)
 }
 
-func appendBytes[T string | []byte](dst []byte, b T) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
-}
-
 // reader reads varints. After a failure it is empty, and gives zeros.
 // It moves an index and not a slice, as each store of a pointer costs a write barrier while the collector runs.
 type reader struct {
@@ -182,8 +178,6 @@ func (r *reader) more() bool { return r.at < len(r.data) }
 
 func (r *reader) fail() { r.at, r.failed = len(r.data), true }
 
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-
 func (r *reader) uvarint() (v uint64) {
 	if v, r.at = varint.At(r.data, r.at); r.at > len(r.data) {
 		r.fail()
@@ -191,7 +185,7 @@ func (r *reader) uvarint() (v uint64) {
 	return v
 }
 
-func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
+func (r *reader) varint() int64 { return varint.Signed(r.uvarint()) }
 
 func (r *reader) span() clock.Span {
 	from := r.varint()

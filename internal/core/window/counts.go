@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/varint"
 )
 
 // Counts is the part of a Set that is sums over its sessions, which is all that a Grid needs.
@@ -88,14 +89,14 @@ func (c *Counts) stored(s scale) (columns, scale) {
 func (b *builder) tallies(d Detail, first, end int64) (all columns) {
 	var w sparseWriter
 	for _, t := range b.watched {
-		all.watched = appendBytes(all.watched, t.column(&w, d, first, end))
+		all.watched = varint.AppendBytes(all.watched, t.column(&w, d, first, end))
 	}
 	lines := slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
 		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
 	})
 	for _, l := range lines {
 		all.trouble = binary.AppendUvarint(binary.AppendUvarint(all.trouble, uint64(l.stream)), uint64(l.relay))
-		all.trouble = appendBytes(all.trouble, b.lines[l].column(&w, d, first, end))
+		all.trouble = varint.AppendBytes(all.trouble, b.lines[l].column(&w, d, first, end))
 	}
 	return all
 }

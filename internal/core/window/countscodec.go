@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+
+	"example.com/freezeframe/internal/varint"
 )
 
 // HeadBytes is the start of a stored set: its version, and for each Detail the size of all that it needs.
@@ -57,7 +59,7 @@ func (c *Counts) appendCounts(dst []byte) []byte {
 
 func (c *columns) append(dst []byte) []byte {
 	for _, part := range c.list() {
-		dst = appendBytes(dst, *part)
+		dst = varint.AppendBytes(dst, *part)
 	}
 	return dst
 }
@@ -100,7 +102,7 @@ func (c *Counts) appendNames(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(c.relays)))
 	for _, relay := range c.relays {
-		dst = appendBytes(dst, relay)
+		dst = varint.AppendBytes(dst, relay)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(c.shapes)))
 	for i := range c.shapes {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/varint"
 )
 
 // MaxFoldMs bounds the time that a Fold covers, and with it the memory that making one takes.
@@ -29,7 +30,7 @@ func Fold(all []*Counts) *Counts {
 	b.addUp(func(p *pile, sum *total) {
 		// A shape's column may hold any amounts, so trouble needs no section of its own.
 		column = sum.appendMoved(column[:0], firstLeaf)
-		folded.shapes, tens.watched = append(folded.shapes, p.shape), appendBytes(tens.watched, column)
+		folded.shapes, tens.watched = append(folded.shapes, p.shape), varint.AppendBytes(tens.watched, column)
 	})
 	tens.watched = slices.Clone(tens.watched)
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/varint"
 	"example.com/freezeframe/report"
 )
 
@@ -20,7 +21,7 @@ type GridAnswer struct {
 type label string
 
 func labelOf(relay string, streams ...Stream) label {
-	b := appendBytes(make([]byte, 0, 128), relay)
+	b := varint.AppendBytes(make([]byte, 0, 128), relay)
 	for _, s := range streams {
 		b = s.append(b)
 	}
@@ -35,7 +36,7 @@ func (l label) each(visit func(relay string, s Stream)) {
 }
 
 func (s Stream) append(dst []byte) []byte {
-	return append(appendBytes(appendBytes(dst, s.From), s.Track), byte(s.Kind))
+	return append(varint.AppendBytes(varint.AppendBytes(dst, s.From), s.Track), byte(s.Kind))
 }
 
 func (r *reader) stream() Stream {
@@ -114,13 +115,13 @@ func (a GridAnswer) MarshalBinary() (out []byte, _ error) {
 	var column []byte
 	sum := spareTotals.Get().(*total)
 	for _, l := range slices.Sorted(maps.Keys(a.columns)) {
-		out = appendBytes(out, string(l))
+		out = varint.AppendBytes(out, string(l))
 		if columns := a.columns[l]; len(columns) == 1 {
-			out = appendBytes(out, columns[0])
+			out = varint.AppendBytes(out, columns[0])
 		} else {
 			sum.addAll(columns)
 			column = sum.appendColumn(column[:0])
-			out = appendBytes(out, column)
+			out = varint.AppendBytes(out, column)
 		}
 	}
 	spareTotals.Put(sum)

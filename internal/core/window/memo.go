@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/core/recent"
+	"example.com/freezeframe/internal/varint"
 )
 
 // Memo remembers the polls that were dear to make. In a storm thousands of tickets ask about the same few ticks.
@@ -62,7 +63,7 @@ func (m *Memo) key(p *Probe, sets []*Set) string {
 		key = binary.AppendUvarint(key, uint64(n))
 	}
 	for _, s := range p.Streams {
-		key = binary.AppendUvarint(appendBytes(appendBytes(key, s.From), s.Track), uint64(s.Idle))
+		key = binary.AppendUvarint(varint.AppendBytes(varint.AppendBytes(key, s.From), s.Track), uint64(s.Idle))
 		if key = append(key, byte(s.Kind), 0); s.Lost {
 			key[len(key)-1] = 1
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/freezeframe/internal/core/verdict"
+	"example.com/freezeframe/internal/varint"
 )
 
 var errProbeAnswer = errors.New("a probe's answer is malformed")
@@ -16,16 +17,16 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 	b = appendNumbers(b, len(a.Outcomes))
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
-		b = appendBytes(appendBytes(appendBytes(b, o.From), o.Relay), o.By)
+		b = varint.AppendBytes(varint.AppendBytes(varint.AppendBytes(b, o.From), o.Relay), o.By)
 		b = appendNumbers(appendNumbers(b, o.Fates[:]...), o.Starved, o.Silent)
 	}
 	b = appendNumbers(b, len(a.Turnouts))
 	for _, t := range a.Turnouts {
-		b = appendNumbers(appendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
+		b = appendNumbers(varint.AppendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
 	}
 	b = appendNumbers(b, len(a.Sources))
 	for _, s := range a.Sources {
-		b = appendBytes(appendBytes(b, s.Participant), s.Relay)
+		b = varint.AppendBytes(varint.AppendBytes(b, s.Participant), s.Relay)
 	}
 	for _, h := range [...]*Histogram{&a.Onsets, &a.All, &a.Near} {
 		for _, n := range h {
@@ -35,7 +36,7 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 	for _, list := range [...][]verdict.Witness{a.Witnesses, a.Named} {
 		b = appendNumbers(b, len(list))
 		for _, w := range list {
-			if b = append(appendBytes(appendBytes(b, w.Session), w.Participant), 0); w.Affected {
+			if b = append(varint.AppendBytes(varint.AppendBytes(b, w.Session), w.Participant), 0); w.Affected {
 				b[len(b)-1] = 1
 			}
 		}
