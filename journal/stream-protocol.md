@@ -37,7 +37,7 @@ No report was lost in either. A client still sends again the items of an entry t
 
 The edge alone, 15,000 connections, µs a report ([method](edge-event-loop.md#method)):
 
-| | a goroutine a connection | event loop, as it is now |
+| | a goroutine a connection | event loop, before [its second pass](edge-event-loop.md#the-second-pass) |
 | --- | --- | --- |
 | a report a message | 31 | 9.4 |
 | five a message | 18 | 4.2 |
