@@ -134,7 +134,7 @@ var mutants = map[string]mutant{
 	},
 	"departed-forgotten": {
 		patch("core/lane/departed.go", "seat = l.seat(&r.session)", "r.ledger = ledger.Ledger{}\nseat = l.seat(&r.session)"),
-		[]string{rig.Calm, rig.Calm}, check.Once,
+		slices.Repeat([]string{rig.Calm}, 5), check.Once, // until so many have left that each lies unvisited for an allowance
 	},
 	"shed-reports-acknowledged": {
 		patch("serve/ingest/stream.go", "err = q.admit(now, s.at.Lane, size)", "if q.admit(now, s.at.Lane, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
