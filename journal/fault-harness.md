@@ -98,7 +98,12 @@ Again the losers were not built.
 | --- | --- | --- |
 | A node panicked when its disk failed during an erasure | Seeds 400 and 501: "did not find manual compaction". Pebble keeps a compaction that our scheduler has put off, even after it is cancelled. It needed erasures and failing disks together | 8c809de: a purge stops the scheduler before it cancels |
 | An export that raced its room's erasure got 500 | Seeds 401, 402 and 502 | 644ede9: it gets 404 |
+| A node that started on a full disk exited | Seeds 406 and 505, in `overlap` | 51539a4: the start waits for space |
+| A rolling restart broke a keynote's export at another process | Seed 508. Its lane was past the 4 MiB that are held back, and came from the node that was stopping | 524ce88: a stopping node takes no new streams, and finishes those under way |
 | A flood of streams starved a small room on the same shard | At d14cb36, 9 of 240 tickets got 503, and posts had a p99 of 2.2 s | It went with the new lanes and reads: at 36bd032, 0 of 240 and 408 ms |
+
+Of 42 runs of 25 or 30 faults during the rewrite, 10 broke a check: by those bugs, or by the wrong check below. None lost a report or gave a wrong answer.
+The ten runs after the last fix broke nothing, and a run of 14 faults under the race detector found no race.
 
 Reads with no leader are wrong only while one copy alone knows of a commit, which lasts about one fsync. `mute` stretches that with slow disks, and a third of all
 deliveries are now followed at once by a ticket at another process. I expected power cuts to expose a restarted copy that is trusted too soon, and they did not.
@@ -108,6 +113,12 @@ One new check was wrong. It blamed a rolling restart for an export that broke of
 Now only an export that overlaps its own room's erasure may break off.
 
 The floods were three times the measured capacity, but batches grow under load, so they were only two to three times what was accepted. Their pace now follows what is accepted, and the trial fails below three times.
+The flood of tickets kept 61% of capacity in one run, and 81 to 97% in three later ones. That of JSON reports is at its limit of 70%, and fell to 35% on a crowded machine.
+It accepts more than before, but its capacity doubled. So the flood is now some 20,000 requests a second, and 60% of a node's time goes to HTTP.
+The nodes got only 2.0 to 2.4 of their 3 cores in those runs that counted them. The limit was left as it is.
+
+The mutant `departed-forgotten` once got past `once`, though three other checks caught it. Probably so few sessions had left that each was woken again before it could be packed.
+With a run of 80 s in place of 32, `once` caught it on that seed and on another.
 
 ## Not covered
 
