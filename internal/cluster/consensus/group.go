@@ -179,16 +179,20 @@ func (g *Group) pump() {
 		if ready.SoftState != nil {
 			g.changeRole(ready.RaftState == raft.StateLeader)
 		}
+		var held []*pb.Message
 		for _, m := range ready.Messages {
-			switch m.GetType() {
-			case pb.MsgStorageAppend:
+			switch kind := m.GetType(); {
+			case kind == pb.MsgStorageAppend:
 				g.store(m)
-			case pb.MsgStorageApply:
+			case kind == pb.MsgStorageApply:
 				g.commit(m)
-			default:
+			case kind != pb.MsgApp || !g.trails(placement.ReplicaID(m.GetTo())):
 				g.emit(fromRaft(m))
+			case !g.node.stuck.Load(): // or they would pile up
+				held = append(held, m)
 			}
 		}
+		g.keepAfterSync(held)
 		for _, read := range ready.ReadStates {
 			g.answerRead(read)
 		}
@@ -238,11 +242,21 @@ func (g *Group) store(m *pb.Message) {
 		g.step(promises[n-1])
 		promises = promises[:n-1]
 	}
-	if len(promises) == 0 {
-		return
-	}
 	for _, promise := range promises {
 		g.follow.note(promise)
+	}
+	g.keepAfterSync(promises)
+}
+
+// trails reports whether a copy gets only the entries that this one has synced. Beside few voters, a learner's
+// log sets the floor after a restart. It cannot lead, so were it ahead of them all, nobody could.
+func (g *Group) trails(id placement.ReplicaID) bool {
+	return len(g.members.voters) < placement.Copies && !g.members.votes(id)
+}
+
+func (g *Group) keepAfterSync(promises []*pb.Message) {
+	if len(promises) == 0 {
+		return
 	}
 	by := g.raft
 	if !g.log.AfterSync(func() { g.do(func() { g.keep(by, promises) }) }) {

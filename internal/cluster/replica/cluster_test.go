@@ -32,7 +32,7 @@ const (
 
 var (
 	secrets = []string{"a secret for the tests only"}
-	seeds   = flag.Int("seeds", 4, "how many seeds TestRandomFaults runs")
+	seeds   = flag.Int("seeds", 4, "how many seeds the tests of random faults run")
 )
 
 func TestMain(m *testing.M) {

@@ -133,3 +133,25 @@ func TestCopiesSpreadOverZones(t *testing.T) {
 	})
 	c.verify()
 }
+
+// With fewer than three voters a learner's log counts after a restart. It cannot lead, so it must not be ahead of them all.
+func TestPowerCutWhileASecondNodeJoins(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, nil)
+	founder := c.nodes[0]
+	founder.slow.Store(int64(aWhile / 3))
+	stop := c.load()
+	c.join()
+	c.eventually(func() error {
+		if s := c.status().Shards[0]; s.Current < 2 {
+			return fmt.Errorf("the learner is behind: %+v", s)
+		}
+		return nil
+	})
+	time.Sleep(aWhile / 3) // one fsync, after which the founder would remember the learner, but not its promotion
+	c.kill(founder)
+	founder.slow.Store(0)
+	c.mend()
+	stop()
+	c.verify()
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -193,5 +194,58 @@ func TestPollsWhileMembersChange(t *testing.T) {
 	stopWriting()
 	if stopPolling() == 0 {
 		t.Error("no poll had a majority")
+	}
+}
+
+func TestPollsWhileASmallClusterGrowsAndRestarts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			c := newCluster(t, 1+int(seed%2), 4, func(_ *node, config *replica.Config) { config.RetainBytes = int64(seed / 2 % 2) })
+			c.net.lag.Store(int64(seed/4%3) * int64(3*time.Millisecond))
+			stop, reads := c.load(), int64(0)
+			for step := range 9 {
+				n := c.nodes[random.IntN(len(c.nodes))]
+				n.slow.Store(int64(random.IntN(3)) * int64(20*time.Millisecond))
+				if step%2 == 1 && len(c.nodes) < 4 {
+					c.start(c.newNode())
+					<-c.nodes[len(c.nodes)-1].started
+				} else if len(c.nodes) == 4 {
+					action := []placement.Action{placement.Drain, placement.Resume}[step%2]
+					_ = c.route.Change(c.ctx(aWhile), placement.Change{Action: action, Addr: c.nodes[seed%4].name})
+				}
+				stopPolling := c.pollAll()
+				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+				if random.IntN(2) == 0 {
+					reads += stopPolling() // a killed host goes on for a moment, on the disk that is left behind
+					losses[random.IntN(len(losses))].lose(c, c.nodes[random.IntN(len(c.nodes))])
+					stopPolling = c.pollAll()
+					time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
+				}
+				reads += stopPolling()
+				if c.kill(n); random.IntN(4) == 0 {
+					c.kill(c.nodes...)
+				}
+				n.full.Store(false)
+				c.start(n)
+				time.Sleep(50 * time.Millisecond)
+				stopPolling = c.pollAll()
+				time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
+				stopPolling()
+				c.mend()
+				stopPolling = c.pollAll()
+				time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+				reads += stopPolling()
+			}
+			_ = c.route.Change(c.ctx(patience), placement.Change{Action: placement.Resume, Addr: c.nodes[seed%4].name})
+			c.even(c.nodes...)
+			stop()
+			c.verify()
+			if reads == 0 {
+				t.Error("no poll had a majority")
+			}
+		})
 	}
 }
