@@ -61,3 +61,16 @@ would nearly always be right, and would be silent when it was not.
 An empty founder must not take a wiped cluster for a new one. It writes a first state only when every founder says that it knows
 no cluster, and runs only when every founder has written one. With a single step, a founder that saw the cluster already running
 would start empty, and a shard whose three nodes all did so could not be told from one that had lost every disk.
+
+## A learner that was ahead of every voter
+
+Random power cuts on a cluster that was growing from one node left a shard with no leader for good, in one seed of 36. The founder had sent entries
+before its own fsync, and lost them. The learner had them, so they set the floor, and a learner cannot lead.
+
+| option | verdict |
+| --- | --- |
+| Count only what a learner knows to be committed | That index is not synced. With an old disk at the founder, an acknowledged write could be lost |
+| Let `vouch` end the wait | It needs an operator after a plain power cut |
+| **Send a learner only what is synced, while there are under three voters** | Chosen. The floor stays as strict, and clusters of three pay nothing |
+
+`TestPowerCutWhileASecondNodeJoins` failed six times of six without it.

@@ -69,3 +69,9 @@ And a snapshot can bring members that are newer than the log, so it counts as a 
 | paused | 321, 324 | 25, 52 |
 | cut off | 287, 413 | 16, 151 |
 | killed | 433, 299 | 128, 132 |
+
+## A majority of one
+
+A review asked what a poll makes of a node that has founded a second cluster at a member's address. It said that it was the only voter, so its
+answer was a majority, came first, and sent the read to it: rooms came back unknown. The test then showed that it also acknowledged writes for shards that the
+address had led. Dropping its answer from the poll would have left those, and the hedged reads, so every read and proposal now names its cluster.
