@@ -12,7 +12,6 @@ type odds uint32
 const (
 	weightBits = 10
 	maxWeight  = 1<<weightBits - 1
-	evenOdds   = odds(1 << 31)
 )
 
 // steps is how far an answer moves odds of each weight, of 1<<16. That keeps them at the mean of all answers.

@@ -9,6 +9,8 @@ import (
 // most priorWeight. So a room that is unlike the captures soon has odds of its own.
 const priorWeight = 16
 
+const evenOdds = odds(1 << 31)
+
 // Learn returns the priors that the blocks teach.
 func Learn(blocks []iter.Seq[Series]) ([]byte, error) {
 	all := make([]odds, binary.Size(new(model))/4)

@@ -45,15 +45,6 @@ func appendSummary(dst, summary []byte) []byte {
 	return append(append(dst, summaryPlain), summary...)
 }
 
-// Summary returns the summary that was stored with the block, and nil if it was empty.
-func (s *Store) Summary(b Block) (summary []byte, err error) {
-	err = s.ReadSummary(b, func(parts Source) error {
-		summary, err = parts.Slice(0, parts.Size())
-		return err
-	})
-	return summary, err
-}
-
 // ReadSummary lets read take parts of the block's summary, which is empty if it has none. Of a
 // large one, only the pages of those parts are read. The parts may be kept, but the Source may not.
 func (s *Store) ReadSummary(b Block, read func(Source) error) error {
