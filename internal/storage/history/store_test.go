@@ -201,7 +201,9 @@ func TestExpireFreesTheDiskDespiteWildClocks(t *testing.T) {
 		t.Errorf("an expired block gave %v", err)
 	}
 	must(t, s.Close())
-	expect(t, open(t, disk), want)
+	s = open(t, disk)
+	expect(t, s, want)
+	must(t, s.Close()) // or files come and go while they are read
 	left := 0
 	for _, b := range files(t, disk, dir) {
 		left += len(b)
