@@ -23,6 +23,7 @@ const idleSeals = 10
 type head struct {
 	Name    command.LaneName
 	Active  int64 // when the lane last changed
+	Weeded  int64 // when it was made, or last rid of expired names and notes
 	Erasing bool
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
@@ -111,7 +112,7 @@ func (s *Shard) load(id uint64) (*held, error) {
 
 func (s *Shard) create(name command.LaneName, floor, now int64) *held {
 	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now}, lane: lane.New(floor, now)}
+	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, Weeded: now}, lane: lane.New(floor, now)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lanes[h.id], s.ids[name] = h, h.id

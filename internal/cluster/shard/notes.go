@@ -3,13 +3,17 @@ package shard
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/pack"
 	"example.com/freezeframe/internal/refusal"
 )
 
-// Note is a small record of a room. It goes with the room, and when a name in the room is erased.
+// datePrefix starts no note's key. Dates are kept apart, so that finding the old notes reads no verdict.
+const datePrefix = "\x00"
+
+// Note is a small record of a room. It goes with the room, when a name in the room is erased, and when it is weeded.
 type Note struct {
 	Key   string
 	Value []byte
@@ -24,14 +28,38 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 		return command.Result{}, err
 	}
 	s.changed.bytes += len(c.Value)
-	key := laneKey(notePrefix, home.id) + c.Key
+	owner := laneKey(notePrefix, home.id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found, err := s.table.get(key, new([]byte))
+	found, err := s.table.get(owner+c.Key, new([]byte))
 	if !found {
-		s.table.put(key, c.Value)
+		s.table.put(owner+c.Key, c.Value)
+		s.table.put(owner+datePrefix+c.Key, max(s.counters.Gauge.Tide.Now, home.head.Active))
 	}
 	return command.Result{}, err
+}
+
+// expireNotes removes a lane's notes that were stored before a time, and reports whether there were any.
+func (s *Shard) expireNotes(id uint64, before int64) (removed bool, err error) {
+	owner := laneKey(notePrefix, id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dates, err := s.table.under(owner + datePrefix)
+	if err != nil {
+		return false, err
+	}
+	for key, value := range dates {
+		var date int64
+		if err := pack.Unmarshal(value, &date); err != nil {
+			return false, err
+		}
+		if date < before {
+			s.table.delete(key)
+			s.table.delete(owner + key[len(owner+datePrefix):])
+			removed = true
+		}
+	}
+	return removed, nil
 }
 
 // Notes returns the notes of a room whose keys start with prefix, in order of key.
@@ -47,6 +75,9 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 		s.mu.Unlock()
 		for _, key := range slices.Sorted(maps.Keys(found)) {
 			note := Note{Key: key[len(owner):]}
+			if strings.HasPrefix(note.Key, datePrefix) {
+				continue
+			}
 			if err := pack.Unmarshal(found[key], &note.Value); err != nil {
 				return err
 			}

@@ -43,6 +43,9 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	if err := s.loadOverflow(home); err != nil {
 		return result, err
 	}
+	if err := s.weed(home, c.Sessions); err != nil {
+		return result, err
+	}
 	s.change(home)
 	defer home.mu.Unlock()
 	if err := s.recallFor(home, c.Sessions); err != nil {
@@ -117,6 +120,9 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 	}
 	if h == nil {
 		h = s.create(c.Lane, c.Floor, now)
+	}
+	if err := s.weed(h, c.Sessions); err != nil {
+		return result, err
 	}
 	s.change(h)
 	defer h.mu.Unlock()

@@ -48,6 +48,8 @@ type counters struct {
 	SealAt   int64            // the tide at which the next checkpoint is due
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
 	Purge bool
+	// PurgeAt is the tide at which what has been weeded must leave the disk, or 0.
+	PurgeAt int64
 	// Erased is the log index of the last erasure.
 	Erased uint64
 }
@@ -171,6 +173,9 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.opt.Windows.age(tide.Now)
 	s.series.Age(tide.Now, unusedLife)
 	s.tide.Store(&tide)
+	if due := s.counters.PurgeAt; due != 0 && tide.Now >= due {
+		s.changed.purge, s.counters.PurgeAt = true, 0
+	}
 	// Checkpoints are cut only here, where no lane is waiting for its tick.
 	return s.checkpointIfDue(index)
 }

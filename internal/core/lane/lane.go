@@ -142,22 +142,6 @@ func (l *Lane) Admits(slot, check uint32) bool {
 	return check == s.check
 }
 
-// EraseName blanks a participant's name in a whole lane.
-func (l *Lane) EraseName(participant string) {
-	if len(l.roster.Of(participant)) == 0 {
-		return
-	}
-	sessions := l.Sessions()
-	l.roster = &roster.Roster{}
-	for _, s := range sessions {
-		if s.Participant == participant {
-			s.Name = ""
-		}
-		l.roster.Add(s)
-	}
-	l.enrolled.replace(l.roster.Records())
-}
-
 // Sessions returns a copy of the roster, by slot.
 func (l *Lane) Sessions() []report.Session {
 	sessions := make([]report.Session, l.roster.Len())

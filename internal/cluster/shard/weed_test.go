@@ -1,0 +1,187 @@
+package shard_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/report"
+)
+
+const day = 24 * 60 * 60 * 1000
+
+// weekly is a replica with a retention of a week.
+type weekly struct {
+	*shard.Shard
+	disk   vfs.FS
+	index  uint64
+	now    int64
+	settle func(*weekly) // follows each meeting
+}
+
+func (w *weekly) apply(entry []byte) []byte {
+	w.index++
+	return must(w.Apply(w.index, entry))
+}
+
+func (w *weekly) tick() {
+	w.now += 250
+	w.apply(command.Encode(command.KindTick, &watermark.Tick{Now: w.now, Serving: true, Lateness: 500, Retention: 7 * day}))
+}
+
+// seal cuts a checkpoint at a tick that moves no time, so that replicas may differ in how often they do.
+func (w *weekly) seal() {
+	for goal := w.index + 1; w.Durable() < goal; time.Sleep(time.Millisecond) {
+		w.apply(tick(0))
+	}
+}
+
+func (w *weekly) restart() {
+	w.seal()
+	if err := w.Close(); err != nil {
+		panic(err)
+	}
+	w.Shard = open(w.disk, time.Microsecond)
+}
+
+func (w *weekly) goTo(days int64) {
+	for range 8 {
+		w.tick()
+	}
+	w.settle(w)
+	w.now = start + days*day
+	w.tick()
+}
+
+func (w *weekly) join(in command.LaneName, sessions ...report.Session) []command.Place {
+	entry := command.Encode(command.KindAssign, &command.Assign{Room: in.Room, Now: w.now, LaneSize: 100, Sessions: sessions})
+	if in.Number > 0 {
+		entry = command.Encode(command.KindRegister, &command.Register{Lane: in, Now: w.now, Sessions: sessions})
+	}
+	var result command.Result
+	if err := pack.Unmarshal(w.apply(entry), &result); err != nil {
+		panic(err)
+	}
+	return result.Places
+}
+
+func (w *weekly) send(to command.Place, r report.Report) {
+	r.T, r.Clock = w.now, []report.Exchange{{Sent: w.now - 40, Server: w.now - 20, Received: w.now}}
+	w.apply(reports(to.Address, &r))
+}
+
+func (w *weekly) note(key string) {
+	w.apply(command.Encode(command.KindNote, &command.Note{Room: lane.Room, Key: key, Value: []byte(key)}))
+}
+
+func (w *weekly) export(t *testing.T, of command.LaneName) string {
+	var text bytes.Buffer
+	if err := w.Export(context.Background(), of, clock.Always, &text); err != nil {
+		t.Fatal(err)
+	}
+	return text.String()
+}
+
+func TestARoomThatIsUsedAgainLosesItsOldNamesAndNotes(t *testing.T) {
+	// The names share no four bytes, so the store's compression cannot hide them.
+	ended, left, mute := report.Session{ID: "a", Name: "Zq7#xW"}, report.Session{ID: "b", Name: "Kp3%vB"}, report.Session{ID: "c", Name: "Jm9=cY"}
+	owing, back, again := report.Session{ID: "d", Name: "Owing"}, report.Session{ID: "e", Name: "Back"}, report.Session{ID: "f", Name: "Again"}
+	recent := report.Session{ID: "g", Name: "Recent"}
+	for _, s := range []*report.Session{&ended, &left, &mute, &owing, &back, &again, &recent} {
+		s.Participant = "u-1"
+	}
+	left.LeftAt, mute.LeftAt, back.LeftAt, again.LeftAt = start+1000, start+1000, start+1000, start+1000
+	lanes := []command.LaneName{lane, {Room: lane.Room, Home: 1, Number: 1}}
+	const oldNote, newNote = "issued/Hx5!gT", "issued/new"
+
+	for how, settle := range map[string]func(*weekly){
+		"as it comes": func(*weekly) {},
+		"restarted":   (*weekly).restart,
+		"lean": func(w *weekly) {
+			for range 6 {
+				for _, in := range lanes {
+					w.join(in)
+				}
+				w.seal()
+			}
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			w := &weekly{disk: vfs.NewMem(), now: start, settle: settle}
+			w.Shard = open(w.disk, time.Microsecond)
+			check := func(when string, gone []report.Session, notes ...string) {
+				t.Helper()
+				for _, in := range lanes {
+					text := w.export(t, in)
+					for _, s := range []report.Session{ended, left, mute, owing, back, again, recent} {
+						if strings.Contains(text, s.Name) == slices.Contains(gone, s) {
+							t.Errorf("%s, lane %d is wrong about the name of session %s", when, in.Number, s.ID)
+						}
+					}
+				}
+				var keys []string
+				for _, note := range must(w.Notes(lane.Room, "")) {
+					keys = append(keys, note.Key)
+				}
+				if !slices.Equal(keys, notes) {
+					t.Errorf("%s, the notes are %q, want %q", when, keys, notes)
+				}
+			}
+			w.tick()
+			var places [2][]command.Place
+			for i, in := range lanes {
+				places[i] = w.join(in, ended, left, mute, owing, back, again)
+				w.send(places[i][0], report.Report{Last: report.True})
+				for _, place := range []int{1, 3, 4, 5} {
+					w.send(places[i][place], report.Report{})
+				}
+			}
+			w.note(oldNote)
+			w.goTo(6)
+			for i, in := range lanes {
+				w.send(w.join(in, recent)[0], report.Report{Last: report.True})
+				w.send(places[i][4], report.Report{Seq: 1})
+			}
+			w.note(newNote)
+			check("within the retention", nil, oldNote, newNote)
+
+			meet := func(days int64) {
+				w.goTo(days)
+				for _, in := range lanes {
+					w.join(in, again)
+				}
+				w.tick()
+				settle(w)
+			}
+			meet(8)
+			check("within the grace", nil, newNote)
+			meet(10)
+			gone := []report.Session{ended, left, mute}
+			check("after the grace", gone, newNote)
+
+			w.now += day
+			w.tick()
+			w.seal()
+			w.restart()
+			check("after a restart", gone, newNote)
+			if err := w.Close(); err != nil {
+				t.Fatal(err)
+			}
+			for _, text := range []string{ended.Name, left.Name, mute.Name, "Hx5!gT"} {
+				if holds(w.disk, "/shard", text) {
+					t.Errorf("%q is still on disk", text)
+				}
+			}
+		})
+	}
+}
