@@ -37,3 +37,26 @@ A free-text ticket queues under the word most likely to be its room, because fin
 
 Request bodies are charged to a memory budget as their bytes arrive, not by their announced length. Otherwise eight stalled uploads
 of 32 MiB would hold all of it.
+
+## When a post became nearly as cheap as its refusal
+
+After the speed work the overload trial's `both` scenario accepted 60% and 68% of capacity, against its limit of 70%. Tickets kept half of their capacity,
+and reports a sixth. A post holds its turn until it is committed, and with tickets filling the cores that takes 150 ms, so 64 turns a core were the cap.
+
+One run each, on a busy machine. The capacity that the trial measures moves with the machine's load, and what it offers moves with that.
+
+| turns a core | capacity, batches a second | batches accepted | tickets accepted | share of capacity |
+| --- | --- | --- | --- | --- |
+| 64 | 8,153 | 1,330 | 684 | 68% |
+| 128 | 11,328 | 2,127 | 590 | 64% |
+| **192** | 7,750 | 3,317 | 651 | 104% |
+| 256 | 11,654 | 3,578 | 511 | 69% |
+
+192 gives reports two and a half times as much beside a flood of tickets. The 104% flatters it, as that run measured a low capacity.
+
+**It does not mend the trial.** With 256 turns and the capacity at 11,654, `reports` alone accepted 50%. A batch of 50 now costs the three nodes about 215 µs,
+and a 429 about 55 µs, nearly all in `net/http` and the kernel. At three times the capacity, refusals take over half of the cores.
+70% would need a refusal of under 30 µs, which is what writing the answer costs on loopback. The limit was easy to meet while posts were slow.
+
+Not built: holding a 429 back, or not reading from its connection for a second, to slow a client that ignores `Retry-After`. A refusal should be quick,
+and behind a proxy a connection is shared. Our own clients back off, and WebSocket floods stay above capacity.
