@@ -72,3 +72,48 @@ and the exports and the keynote's coverage held each acknowledged report once.
 - Each commit ran its own benchmark, which changed in between. The baseline's rooms close as the measured time ends, so the rush of last reports may
   fall inside it. The later one closes them 2 s afterwards, and so sends 3% more in all (9.95 against 9.65 million). I did not measure what that alone is worth.
   The simulator changed too, so the tickets' outcomes are not on identical input.
+
+## The tag against `5413643`
+
+The same kind of machine and the same turns, with seeds that nothing was tuned on. The warm-up is longer, as acks are now put off for 30 s.
+
+```sh
+./ff bench --participants 150000 --keynote 60000 --ramp 20s --warmup 35s --duration 30s --check-reports 4000000 --seed 11    # then 12 and 13
+```
+
+| seed | `baseline` 11 | 12 | 13 | `5413643` 11 | 12 | 13 | change in the median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| reports offered a second | 148,566 | 148,451 | 148,476 | 148,569 | 148,454 | 148,557 | |
+| **server CPU, µs a report** | 111.70 | 101.92 | 101.12 | 24.80 | 25.11 | 23.83 | −76% |
+| of that, nodes | 86.79 | 76.29 | 76.02 | 15.04 | 14.78 | 14.19 | −81% |
+| of that, edges | 24.91 | 25.62 | 25.11 | 9.76 | 10.33 | 9.64 | −61% |
+| server cores | 16.56 | 14.98 | 15.01 | 3.68 | 3.73 | 3.54 | −75% |
+| server memory, GiB | 6.37 | 6.27 | 6.26 | 4.55 | 4.35 | 4.43 | −29% |
+| tickets p50, ms | 25.0 | 20.9 | 21.8 | 9.0 | 9.5 | 8.5 | −59% |
+| tickets p99, ms | 171.0 | 92.7 | 91.1 | 32.4 | 28.0 | 31.1 | −66% |
+| slowest answer, ms | 288.8 | 170.0 | 142.3 | 65.3 | 58.9 | 46.3 | −65% |
+| timelines p50, ms | 118.8 | 97.8 | 92.7 | 23.7 | 26.6 | 23.7 | −76% |
+| slowest of 30 timelines, ms | 423.9 | 194.6 | 163.8 | 63.0 | 58.6 | 40.2 | −70% |
+| of 2,500 tickets: right | 1,814 | 1,903 | 1,884 | 1,891 | 1,983 | 2,002 | |
+| undecided | 167 | 291 | 339 | 99 | 220 | 292 | |
+| ungraded | 511 | 297 | 268 | 510 | 297 | 197 | |
+| wrong | 8 | 9 | 9 | 0 | 0 | 9 | |
+| history, bytes a report | 8.6 | 7.9 | 7.9 | 6.3 | 5.2 | 5.5 | −30% |
+| log, MB | 3,348 | 3,338 | 3,330 | 1,434 | 1,421 | 1,348 | −57% |
+| acks p99, s | 9.4 | 9.4 | 9.4 | 28.3 | 28.4 | 28.4 | +201% |
+| prompt acks p50, ms | 64.5 | 63.0 | 63.5 | 217.1 | 225.3 | 224.3 | +253% |
+| registrations p50, ms | 12.5 | 10.2 | 10.9 | 38.1 | 38.1 | 36.6 | +250% |
+| registrations p99, ms | 958.5 | 391.2 | 847.9 | 92.2 | 91.6 | 90.1 | −89% |
+| time to final p50, ms | 228.4 | 116.2 | 77.3 | 268.3 | 266.2 | 266.2 | +129% |
+| waiting for the host, s | 51.7 | 27.3 | 66.0 | 7.5 | 3.0 | 1.6 | |
+
+In all six runs every report was acknowledged by the end, no ticket was refused or failed, every digest matched `diagnose` (181, 175 and 187 on each side),
+and the exports and the keynote's coverage held each acknowledged report once.
+
+- Four waits got longer: acks, prompt acks, the usual registration and the time to final. Edges and logs now gather more before they write, to save CPU; I did not trace each wait to its change.
+  See [the edge](edge-event-loop.md#the-second-pass) and [replication](replication-cost.md).
+- The nine wrong verdicts on seed 13 are provisional, and blame a sender's uplink where the truth is the viewer's own link. The baseline has three of that kind on that seed,
+  so this kind did not improve. Its other 23 said `none`, and are gone.
+- The baseline's cores waited for their host far longer than in the first comparison, and its CPU came out 7% higher and its p99 65% higher than there.
+  Against those earlier medians the changes are −74% and −45%.
+- Each commit still ran its own benchmark and simulator. The baseline's timed three times as many registrations, so those two rows are not on equal input.
