@@ -120,7 +120,29 @@ The nodes got only 2.0 to 2.4 of their 3 cores in those runs that counted them. 
 The mutant `departed-forgotten` once got past `once`, though three other checks caught it. Probably so few sessions had left that each was woken again before it could be packed.
 With a run of 80 s in place of 32, `once` caught it on that seed and on another.
 
+## The check of the rewritten code
+
+The promises were listed again from the contract and the docs, by a reader who had written neither the product nor the harness. Five were tested but not listed, and now are.
+Six new seeds of 35 faults, 801 to 806, broke nothing at 31fe0b8. All 24 mutants were caught on a new seed.
+
+The same seeds at 6dd5284 found a bug that is still open. In seed 804 a backup was tried 464 times in two minutes, and each time met a page that failed its checksum
+on the node that was asked. A ticket or an export that meets such a page has the shard fetched again. A backup's stream only returns the error, and the next attempt reads the same copy.
+It needs damage that no other read has found yet, which 15 other backups in these twelve runs did not trip on. The fix would be to report the damage from that stream too.
+
+The overload trial failed both times that it ran.
+
+| commit | the machine's load | capacity, batches a second | `tickets` | `reports` | `both` | batches a second in `both` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 31fe0b8 | 8 to 41 | 7,000 | 70% | 100% | 60% | 1,384 |
+| 6dd5284 | 5 to 14 | 11,600 | 85% | 50% | 62% | 3,088 |
+
+The first showed that a flood of tickets starved posts, which 6dd5284 [eases](admission.md). The second shows that a busy machine was the wrong explanation for `reports`.
+A busy machine can just as well hide the failure: it lowers the capacity that is measured, and the flood with it. The passing run accepted 7,026 batches a second
+of 25,000 offered, and the failing one 5,756 of 34,600. The two also differ in the turns for posts, and no run has separated that from the load.
+The limit stays at 70%, and the promise is listed as not kept.
+
 ## Not covered
 
 The cluster has three or four nodes, no zones and no TLS on its public port. Its rooms have one sender, and last under two minutes.
+The routes for a person, episodes, names and `witnesses.csv` are not called under faults. Of a revised verdict's `late`, only that it is above zero is checked.
 Damage to history stays on one node at a time. Whether a liar can outvote honest witnesses is a matter for the rules, and is not checked here.
