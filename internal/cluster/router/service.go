@@ -221,7 +221,7 @@ func (replicas Replicas) snapshot(ctx context.Context, request *laneRef, w io.Wr
 	if err := replica.Flush(ctx, replica.Begun()); err != nil {
 		return err
 	}
-	_, snapshot, err := replica.Snapshot()
+	snapshot, err := replica.Backup()
 	if err != nil {
 		return err
 	}

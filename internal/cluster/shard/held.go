@@ -139,7 +139,11 @@ func (s *Shard) read(reader func() error) error {
 	if s.closing.Err() != nil {
 		return errClosed
 	}
-	err := reader()
+	return s.explain(reader())
+}
+
+// explain words the error of a read for its caller, and has damage repaired.
+func (s *Shard) explain(err error) error {
 	switch {
 	case errors.Is(err, history.ErrDamaged):
 		go s.opt.Damaged(s.id, err)
