@@ -75,3 +75,9 @@ And a snapshot can bring members that are newer than the log, so it counts as a 
 A review asked what a poll makes of a node that has founded a second cluster at a member's address. It said that it was the only voter, so its
 answer was a majority, came first, and sent the read to it: rooms came back unknown. The test then showed that it also acknowledged writes for shards that the
 address had led. Dropping its answer from the poll would have left those, and the hedged reads, so every read and proposal now names its cluster.
+
+## The same copies for a storm
+
+Choosing by the order of replies alone spread a keynote's tickets over all three copies of each lane, and each had to count a storm's shared polls for itself:
+a third of the nodes' CPU on a room of 250,000. Since `0df064a` every process sends a large room's tickets to the same copies, and leaves one only while it is slow.
+I did not measure that change alone, and [stragglers' tickets](polls.md) turned out to cause most of the misses.
