@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
 
@@ -48,5 +50,7 @@ func TestABackupThatMeetsDamageHasItRepaired(t *testing.T) {
 	if err := backUp(); !refusal.Is(err, refusal.Unavailable) {
 		t.Fatalf("a damaged copy gave %v", err)
 	}
-	<-told
+	if cause := <-told; !errors.Is(cause, history.ErrDamaged) {
+		t.Errorf("the repair was told %v", cause)
+	}
 }
