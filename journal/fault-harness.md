@@ -125,9 +125,14 @@ With a run of 80 s in place of 32, `once` caught it on that seed and on another.
 The promises were listed again from the contract and the docs, by a reader who had written neither the product nor the harness. Five were tested but not listed, and now are.
 Six new seeds of 35 faults, 801 to 806, broke nothing at 31fe0b8. All 24 mutants were caught on a new seed.
 
-The same seeds at 6dd5284 found a bug that is still open. In seed 804 a backup was tried 464 times in two minutes, and each time met a page that failed its checksum
-on the node that was asked. A ticket or an export that meets such a page has the shard fetched again. A backup's stream only returns the error, and the next attempt reads the same copy.
-It needs damage that no other read has found yet, which 15 other backups in these twelve runs did not trip on. The fix would be to report the damage from that stream too.
+The same seeds at 6dd5284 found a bug. In seed 804 a backup was tried 464 times in two minutes, and each time met a page that failed its checksum
+on the node that was asked. A ticket or an export that meets such a page has the shard fetched again. A backup's stream only returned the error, and the next attempt read the same copy.
+It needs damage that no other read has found yet, which 15 other backups in these twelve runs did not trip on.
+
+Since 7bfacb3 that stream reports the damage too. The attempt that meets it still fails, and a later one works.
+The same six seeds, run once each at 8555b72, broke nothing in 210 faults, of which 8 were backups. In seed 804 the damaged node found a bad page in shard 0 during the backup, and began to fetch the shard.
+That fault took 4.7 s, where it had taken 122. The log does not say whether the backup or another read found the page, and these seeds also passed at 31fe0b8, with the bug.
+So the direct evidence is `TestABackupThatMeetsDamageHasItRepaired`, which fails if the stream only returns the error. It stops at the request for a repair, and takes no later backup.
 
 The overload trial failed both times that it ran.
 
