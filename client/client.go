@@ -13,7 +13,7 @@ import (
 	"net/url"
 	"sync"
 
-	"example.com/freezeframe/internal/outbox"
+	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )

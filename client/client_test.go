@@ -13,10 +13,10 @@ import (
 
 	"github.com/coder/websocket"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/serve/edge"
-	"example.com/freezeframe/internal/serve/ingest"
-	"example.com/freezeframe/internal/serve/ingest/ingesttest"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/ingesttest"
+	"example.com/freezeframe/internal/server/listener"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -44,7 +44,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 // serve starts a real edge in front of shards in memory. Stop closes all its connections at once.
 func serve(t *testing.T, shards *ingesttest.Shards, ready func() error) (url string, stop func()) {
 	batcher := ingest.New(shards, ingest.Options{})
-	server := edge.New(edge.Config{
+	server := listener.New(listener.Config{
 		Batcher: batcher, Handler: http.NotFoundHandler(), Ready: ready,
 		Now: func() (int64, bool) { return time.Now().UnixMilli() + 2000, true },
 		Session: func(shown string) (command.Address, time.Time, error) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"example.com/freezeframe/internal/sleep"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/wire"
 )
 

@@ -17,7 +17,7 @@ and an HTTP client for each participant, took 250 µs a report even at five a re
 Memory stays flat under any overload, the wait still counts from when the report was due, and backfilling five minutes needs no code of its own.
 
 **The oracle makes the reports again.** Exporting the 150 s that one keynote verdict reads is 9 million lines of JSON, and would check the cluster against its own copy.
-Regenerating them into `internal/offline` takes seconds, and also catches a report that was stored wrongly.
+Regenerating them into `internal/query/offline` takes seconds, and also catches a report that was stored wrongly.
 
 **Parts never talk.** Shares, room ids and due times follow from the seed and a start time. A part learns that the others have finished from the watermark.
 

@@ -19,7 +19,7 @@ EPYC cores that other work was using too (load average 40), so the CPU times are
 | reader | wall | lines a second | CPU a line | peak memory |
 | --- | --- | --- | --- | --- |
 | the JSON library alone (`recording/line.go` as of 64a534d) | 31.7 s | 412,000 | 15.5 µs | 2.0 GiB |
-| **`internal/skim`, with the library behind it** (81f926e) | 14.1 s | 925,000 | 6.7 µs | 2.0 GiB |
+| **`internal/lib/fastjson`, with the library behind it** (81f926e) | 14.1 s | 925,000 | 6.7 µs | 2.0 GiB |
 | the same, gzipped | 19.7 s | 661,000 | 6.9 µs | 2.0 GiB |
 
 On the captures' lines, parsing alone takes 7.4 µs with the library and 2.9 µs skimmed. With quiet cores the library reached 568,000 lines a second

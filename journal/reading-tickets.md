@@ -18,11 +18,11 @@ wrong person gives a confident verdict about someone else, which is worse than a
 A name fits if it claims a run of words, and no word that looks like more of a name touches that run. A fit that claims
 more words beats one that claims fewer. Presence in the room then settles two Annas, "8:14" against 20:14, 1/4 against 4/1,
 and the hour that the end of summer time repeats, all in the same way: if exactly one meaning finds the person, it is that one.
-The scripts in `internal/desk/testdata` hold each case with its answer.
+The scripts in `internal/query/testdata` hold each case with its answer.
 
 ## Costs
 
-`go test ./internal/offline -run xxx -bench Keynote`: 60,000 viewers on 15 lanes, CPU time on a busy 32-core EPYC.
+`go test ./internal/query/offline -run xxx -bench Keynote`: 60,000 viewers on 15 lanes, CPU time on a busy 32-core EPYC.
 
 | | |
 | --- | --- |

@@ -9,7 +9,7 @@ not against a cause that the simulator never makes. Such a cause is missing from
 
 I wrote another generator from the report format, the captures and the list of hard cases, before reading the rules or
 the first simulator. It is a throwaway of some 450 lines of Python and is not in the repository, so its figures cannot be
-rerun from here. What it found is kept as scripts: `edges`, `noise` and `few_fields` in `internal/core/rules/testdata/scripts`.
+rerun from here. What it found is kept as scripts: `edges`, `noise` and `few_fields` in `internal/diagnosis/rules/testdata/scripts`.
 
 It has 43 kinds of case, in rooms of 2 to 2,500. Each room draws its own physics: which fields exist, how loss becomes
 freezes, whether senders back off, how a cap shows, and whether sessions end with `last`. Spans are tight, a whole room,

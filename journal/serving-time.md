@@ -7,7 +7,7 @@ as its ticks stop. It cannot see that the edges are dead, or are refusing its cl
 
 ## Options
 
-These were weighed by their failure cases, which are now the table in `internal/serve/presence`'s tests.
+These were weighed by their failure cases, which are now the table in `internal/ingest/presence`'s tests.
 
 | option | fails when |
 | --- | --- |

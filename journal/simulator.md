@@ -15,7 +15,7 @@ under load would rest on physics that nobody had tested.
 | a closed form from the rates | 125 ns | cannot book a freeze |
 | the closed form until a fault or a spell is near, then ticks for that track | 810 ns on the standard mix, with six tracks | chosen |
 
-Figures are from `go test -bench . ./internal/sim/world ./internal/sim/mix` on a busy 32-core EPYC. Both paths count
+Figures are from `go test -bench . ./internal/tools/sim/world ./internal/tools/sim/mix` on a busy 32-core EPYC. Both paths count
 frames from the same grid, so nothing in the reports marks the change from one to the other.
 
 A packet-level model with real queues was not built. Its parameters would have been fitted to the same 16 captured

@@ -4,7 +4,7 @@
 
 A timeline should take 200 ms, for five minutes or an hour. The standard mix's keynote has 6 tracks on over 40 relays, and every lane has viewers on
 all of them: some 260 series from each lane. Its first version took 320 ms of CPU and allocated 300 MB for five minutes.
-Figures are from `go test ./internal/offline -run xxx -bench Keynote/timeline` on a busy 32-core EPYC, with 15 lanes that answer one after another.
+Figures are from `go test ./internal/query/offline -run xxx -bench Keynote/timeline` on a busy 32-core EPYC, with 15 lanes that answer one after another.
 
 ## Five minutes
 

@@ -33,7 +33,7 @@ across that instant. Summing milliseconds does not.
 
 ## Measurements
 
-One lane of 3,000 with six tracks, 2.5% in trouble and a minute late; `go test -bench . ./internal/core/window`. Single short runs on a
+One lane of 3,000 with six tracks, 2.5% in trouble and a minute late; `go test -bench . ./internal/lane/window`. Single short runs on a
 shared 32-core EPYC with a load of 17 to 88, so differences under a third mean little. "Shared" is a ticket on a fault that hit everybody.
 
 | layout | add, ns | stored, B | private, cold / warm, ms | shared, cold / warm, ms |

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // Layout is the part of a report that seldom changes: its relay, its tracks,

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // Head is the part of a row that says which report it is and when it ended.

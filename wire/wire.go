@@ -9,7 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/report"
 )
 

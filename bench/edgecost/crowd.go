@@ -13,8 +13,8 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/sim/mix"
-	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/serve/edge"
-	"example.com/freezeframe/internal/serve/ingest"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/server/listener"
 )
 
 // sink stands in for the cluster. It accepts every part after the time of a commit.
@@ -38,11 +38,11 @@ func serve() error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", *listen)
+	port, err := net.Listen("tcp", *listen)
 	if err != nil {
 		return err
 	}
-	return edge.New(edge.Config{
+	return listener.New(listener.Config{
 		Batcher: ingest.New(sink{}, ingest.Options{}),
 		Pace:    *pace,
 		Handler: http.DefaultServeMux,
@@ -52,5 +52,5 @@ func serve() error {
 			n, err := strconv.ParseUint(token, 10, 32)
 			return command.Address{Shard: uint32(n) % uint32(sink{}.Shards()), Lane: n / 50, Slot: uint32(n)}, time.Now().Add(time.Hour), err
 		},
-	}).Serve(listener)
+	}).Serve(port)
 }

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/core/window"
-	"example.com/freezeframe/internal/prefetch"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 

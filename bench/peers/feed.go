@@ -3,9 +3,9 @@ package main
 import (
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/sim/mix"
-	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/freezeframe/internal/core/symptom"
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/report"
 )
 

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/freezeframe/internal/cluster/router"
-	"example.com/freezeframe/internal/tuning"
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/lib/runtimetune"
 )
 
 var (
@@ -30,7 +30,7 @@ var (
 	sizeSeats   = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
 	viewers     = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
 	stormRate   = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
-	laneSize    = flag.Int("lane-size", router.DefaultLaneSize, "sessions in a lane")
+	laneSize    = flag.Int("lane-size", fanout.DefaultLaneSize, "sessions in a lane")
 )
 
 //go:embed flink/*.java sql/*.sql
@@ -66,7 +66,7 @@ func run(names []string) error {
 	defer os.RemoveAll(root)
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	go tuning.KeepHugePages(ctx) // as a node does
+	go runtimetune.KeepHugePages(ctx) // as a node does
 	var t table
 	var failures error
 	for _, name := range names {

@@ -13,10 +13,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 const (
@@ -215,7 +215,7 @@ func (s *replica) apply(entry []byte) ([]byte, error) {
 func (s *replica) control(kind command.Kind, body any) (result command.Result, err error) {
 	encoded, err := s.apply(command.Encode(kind, body))
 	if err == nil {
-		err = pack.Unmarshal(encoded, &result)
+		err = cborenc.Unmarshal(encoded, &result)
 	}
 	if err == nil && result.Refusal != nil {
 		err = result.Refusal

@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/desk"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/query"
 )
 
-func (r *replicas) desk() *desk.Desk {
-	return desk.New(r, func() time.Time { return time.UnixMilli(r.now) })
+func (r *replicas) desk() *query.Desk {
+	return query.New(r, func() time.Time { return time.UnixMilli(r.now) })
 }
 
 // room asks lanes as a router does: one encoded question to each node, and one encoded answer back.
@@ -24,27 +24,27 @@ type room struct {
 	lanes int
 }
 
-func (r *replicas) Open(_ context.Context, id string) (desk.Room, error) {
+func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
 	home, _ := r.lane(id, 0)
 	info, err := r.shards[home].Room(id)
 	return &room{r, id, info.Lanes}, err
 }
 
-func (m *room) Ask(_ context.Context, q *survey.Question) (*survey.Answer, error) {
+func (m *room) Ask(_ context.Context, q *scan.Question) (*scan.Answer, error) {
 	byNode := make([][]int, m.nodes)
 	for number := range m.lanes {
 		id, _ := m.lane(m.id, number)
 		byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
 	}
-	return gather(byNode, func(lanes []int) (*survey.Answer, error) {
+	return gather(byNode, func(lanes []int) (*scan.Answer, error) {
 		if len(lanes) == 0 {
-			return new(survey.Answer), nil
+			return new(scan.Answer), nil
 		}
 		asked, err := overTheWire(q)
 		if err != nil {
 			return nil, err
 		}
-		answer, err := gather(lanes, func(number int) (*survey.Answer, error) {
+		answer, err := gather(lanes, func(number int) (*scan.Answer, error) {
 			id, name := m.lane(m.id, number)
 			return m.shards[id].Ask(name, asked)
 		})
@@ -55,8 +55,8 @@ func (m *room) Ask(_ context.Context, q *survey.Question) (*survey.Answer, error
 	})
 }
 
-func gather[T any](whom []T, ask func(T) (*survey.Answer, error)) (*survey.Answer, error) {
-	var all survey.Answer
+func gather[T any](whom []T, ask func(T) (*scan.Answer, error)) (*scan.Answer, error) {
+	var all scan.Answer
 	var merging sync.Mutex
 	var group errgroup.Group
 	for _, one := range whom {
@@ -75,5 +75,5 @@ func gather[T any](whom []T, ask func(T) (*survey.Answer, error)) (*survey.Answe
 
 func overTheWire[T any](sent *T) (*T, error) {
 	received := new(T)
-	return received, pack.Unmarshal(pack.Marshal(sent), received)
+	return received, cborenc.Unmarshal(cborenc.Marshal(sent), received)
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // compareSizes sets every file of one replica against a Parquet file of the reports that the replica gives back.

@@ -11,13 +11,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/desk"
-	"example.com/freezeframe/internal/refusal"
-	"example.com/freezeframe/internal/sim/mix"
-	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 )
 
 const (
@@ -91,33 +91,33 @@ func (s *storm) askAll(tickets []mix.Ticket) error {
 }
 
 func (s *storm) ask(n int, t mix.Ticket) (*verdict.Verdict, error) {
-	ctx, d := context.Background(), desk.New(s, func() time.Time { return time.UnixMilli(s.now) })
+	ctx, d := context.Background(), query.New(s, func() time.Time { return time.UnixMilli(s.now) })
 	if now := s.now - liveLagMs; n%2 == 0 && t.Person.Leaves > now {
 		t.From, t.To = t.From+now-t.To, now
 	}
 	if n%3 != 0 {
-		return d.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, desk.Options{})
+		return d.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
 	}
 	minute := time.UnixMilli(max((t.From+t.To)/2, t.Person.JoinedAt)).UTC().Format("15:04")
 	text := fmt.Sprintf("%s, room %s, around %s", t.Person.Name, t.Room, minute)
-	v, err := d.Ask(ctx, text, "UTC", desk.Options{})
-	if refusal.Is(err, refusal.Ambiguous) {
-		return d.Ask(ctx, text, "UTC", desk.Options{Participant: t.Participant})
+	v, err := d.Ask(ctx, text, "UTC", query.Options{})
+	if apierr.Is(err, apierr.Ambiguous) {
+		return d.Ask(ctx, text, "UTC", query.Options{Participant: t.Participant})
 	}
 	return v, err
 }
 
-func (s *storm) Open(ctx context.Context, id string) (desk.Room, error) {
+func (s *storm) Open(ctx context.Context, id string) (query.Room, error) {
 	opened, err := s.replicas.Open(ctx, id)
 	return &timedRoom{opened, s}, err
 }
 
 type timedRoom struct {
-	desk.Room
+	query.Room
 	storm *storm
 }
 
-func (r *timedRoom) Ask(ctx context.Context, q *survey.Question) (*survey.Answer, error) {
+func (r *timedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
 	before, began := processCPU(), time.Now()
 	answer, err := r.Room.Ask(ctx, q)
 	kind := kindOf(q)
@@ -125,7 +125,7 @@ func (r *timedRoom) Ask(ctx context.Context, q *survey.Question) (*survey.Answer
 	return answer, err
 }
 
-func kindOf(q *survey.Question) string {
+func kindOf(q *scan.Question) string {
 	var parts []string
 	for part, asked := range map[string]bool{
 		"names": q.Find != nil, "coverage": q.Coverage != nil, "accounts": q.Accounts != nil,

@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/core/symptom"
-	"example.com/freezeframe/internal/core/window"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -86,7 +86,7 @@ func (k *keynote) hitMs() (lines []string, err error) {
 		return nil, err
 	}
 	grid := window.Grid{Span: k.last(ticketSeconds).Widen(window.Reach, window.Reach)}
-	answer, err := opened.Ask(context.Background(), &survey.Question{Windows: &window.Query{Grids: []window.Grid{grid}}})
+	answer, err := opened.Ask(context.Background(), &scan.Question{Windows: &window.Query{Grids: []window.Grid{grid}}})
 	if err != nil {
 		return nil, err
 	}

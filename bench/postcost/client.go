@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/sim/mix"
+	"example.com/freezeframe/internal/tools/launch"
+	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/report"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/load/tally"
+	"example.com/freezeframe/internal/tools/launch"
+	"example.com/freezeframe/internal/tools/load/tally"
 )
 
 var (

@@ -18,8 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 func init() { commands = append(commands, newAskCommand) }
@@ -55,7 +55,7 @@ func newAskCommand() *cobra.Command {
 func ask(ctx context.Context, client *apiclient.Client, query url.Values, asJSON bool, out io.Writer) error {
 	var text jsontext.Value
 	err := client.Get(ctx, "/v1/verdict", query, &text)
-	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+	if refused, ok := errors.AsType[*apierr.Error](err); ok {
 		if asJSON {
 			_ = json.MarshalEncode(jsontext.NewEncoder(out), map[string]any{"error": refused})
 		}
@@ -82,7 +82,7 @@ func ask(ctx context.Context, client *apiclient.Client, query url.Values, asJSON
 }
 
 // explain adds to a refusal the flag that would settle it.
-func explain(refused *refusal.Error) error {
+func explain(refused *apierr.Error) error {
 	lines := []string{printable(refused.Message)}
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
 		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s", person.Participant, person.Name)))

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/load"
-	"example.com/freezeframe/internal/load/plan"
-	"example.com/freezeframe/internal/load/tally"
-	"example.com/freezeframe/internal/serve/access"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/tools/launch"
+	"example.com/freezeframe/internal/tools/load"
+	"example.com/freezeframe/internal/tools/load/plan"
+	"example.com/freezeframe/internal/tools/load/tally"
 )
 
 func init() { commands = append(commands, newBenchCommand) }
@@ -177,11 +177,11 @@ func (b *benchFlags) findTarget() error {
 		*t = load.TargetOf(manifest)
 	}
 	if b.keys != "" {
-		keys, err := access.ReadFile(b.keys)
+		keys, err := auth.ReadFile(b.keys)
 		if err != nil {
 			return err
 		}
-		t.BackendKey, t.AgentKey, t.OperatorKey = keys.Secret(access.Backend), keys.Secret(access.Agent), keys.Secret(access.Operator)
+		t.BackendKey, t.AgentKey, t.OperatorKey = keys.Secret(auth.Backend), keys.Secret(auth.Agent), keys.Secret(auth.Operator)
 	}
 	return nil
 }

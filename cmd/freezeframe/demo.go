@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/demo"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/tools/demo"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 func init() { commands = append(commands, newDemoCommand) }

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"example.com/freezeframe/internal/desk"
-	"example.com/freezeframe/internal/offline"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
 )
 
 func init() { commands = append(commands, newDiagnoseCommand) }
@@ -38,7 +38,7 @@ A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
 			case witnesses != "" && witnesses != "all":
 				return usagef(`--witnesses can only be "all"`)
 			}
-			return diagnose(cmd, args[0], tickets, desk.Options{AllWitnesses: witnesses == "all"})
+			return diagnose(cmd, args[0], tickets, query.Options{AllWitnesses: witnesses == "all"})
 		},
 	}
 	cmd.Flags().StringVar(&tickets, "tickets", "", "the `file` of tickets")
@@ -49,7 +49,7 @@ A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
 // diagnoseGCPercent suits a heap that is nearly all rows, which stay to the end and hold no pointers.
 const diagnoseGCPercent = 30
 
-func diagnose(cmd *cobra.Command, recordingPath, ticketsPath string, opt desk.Options) error {
+func diagnose(cmd *cobra.Command, recordingPath, ticketsPath string, opt query.Options) error {
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(diagnoseGCPercent))
 	}

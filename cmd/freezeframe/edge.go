@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/node"
-	"example.com/freezeframe/internal/tuning"
+	"example.com/freezeframe/internal/lib/runtimetune"
+	"example.com/freezeframe/internal/server/node"
 )
 
 func init() { commands = append(commands, newEdgeCommand) }
@@ -29,7 +29,7 @@ Edges can be started and stopped at will.`,
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				member, err := node.Connect(ctx, config)
-				go tuning.Economize(ctx) // only now, as the front is about to size its queues by the number of threads
+				go runtimetune.Economize(ctx) // only now, as the front is about to size its queues by the number of threads
 				return member, err
 			})
 		},

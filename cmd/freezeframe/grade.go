@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/grade"
+	"example.com/freezeframe/internal/tools/grade"
 )
 
 func init() { commands = append(commands, newGradeCommand) }

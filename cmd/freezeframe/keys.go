@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/serve/access"
+	"example.com/freezeframe/internal/server/auth"
 )
 
 func init() { commands = append(commands, newKeysCommand) }
@@ -30,12 +30,12 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 		RunE: func(*cobra.Command, []string) error { return usagef("name a subcommand") },
 	}
 	cmd.PersistentFlags().StringVar(&path, "keys", "keys.json", "the keys `file`")
-	withFile := func(use, short string, args int, do func(*cobra.Command, *access.File, []string) error) *cobra.Command {
+	withFile := func(use, short string, args int, do func(*cobra.Command, *auth.File, []string) error) *cobra.Command {
 		return &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {
-			if strings.Contains(use, "ROLE") && !slices.Contains(access.Roles, access.Role(args[0])) {
-				return usagef("the role must be one of %v", access.Roles)
+			if strings.Contains(use, "ROLE") && !slices.Contains(auth.Roles, auth.Role(args[0])) {
+				return usagef("the role must be one of %v", auth.Roles)
 			}
-			file, err := access.ReadFile(path)
+			file, err := auth.ReadFile(path)
 			if err != nil {
 				return err
 			}
@@ -49,41 +49,41 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 				if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 					return fmt.Errorf("%s exists already, and a cluster may depend on it", path)
 				}
-				return access.NewFile(time.Now()).Write(path)
+				return auth.NewFile(time.Now()).Write(path)
 			},
 		},
 		withFile("list", "List the keys, without their secrets", 0, listKeys),
-		withFile("show ROLE", "Print the secret of the role's newest key", 1, func(cmd *cobra.Command, file *access.File, args []string) error {
-			secret := file.Secret(access.Role(args[0]))
+		withFile("show ROLE", "Print the secret of the role's newest key", 1, func(cmd *cobra.Command, file *auth.File, args []string) error {
+			secret := file.Secret(auth.Role(args[0]))
 			if secret == "" {
 				return fmt.Errorf("there is no %s key", args[0])
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), secret)
 			return err
 		}),
-		withFile("add ROLE NAME", "Add a random key and print its secret", 2, func(cmd *cobra.Command, file *access.File, args []string) error {
-			key := file.Add(access.Role(args[0]), args[1], time.Now())
+		withFile("add ROLE NAME", "Add a random key and print its secret", 2, func(cmd *cobra.Command, file *auth.File, args []string) error {
+			key := file.Add(auth.Role(args[0]), args[1], time.Now())
 			if err := file.Write(path); err != nil {
 				return err
 			}
 			switch key.Role {
-			case access.Signing:
-				cmd.PrintErrf("It starts to sign in %v. Copy the file to every node and edge before then.\n", access.SigningDelay)
-			case access.Cluster:
+			case auth.Signing:
+				cmd.PrintErrf("It starts to sign in %v. Copy the file to every node and edge before then.\n", auth.SigningDelay)
+			case auth.Cluster:
 				cmd.PrintErrln("Copy the file to every node and edge and restart them, before you promote it.")
 			default:
 				fmt.Fprintln(cmd.OutOrStdout(), key.Secret)
 			}
 			return nil
 		}),
-		withFile("promote NAME", "Make a cluster key the one that processes present to each other", 1, func(_ *cobra.Command, file *access.File, args []string) error {
+		withFile("promote NAME", "Make a cluster key the one that processes present to each other", 1, func(_ *cobra.Command, file *auth.File, args []string) error {
 			if err := file.Promote(args[0]); err != nil {
 				return err
 			}
 			return file.Write(path)
 		}),
-		withFile("remove ROLE NAME", "Remove a key", 2, func(_ *cobra.Command, file *access.File, args []string) error {
-			if err := file.Remove(access.Role(args[0]), args[1]); err != nil {
+		withFile("remove ROLE NAME", "Remove a key", 2, func(_ *cobra.Command, file *auth.File, args []string) error {
+			if err := file.Remove(auth.Role(args[0]), args[1]); err != nil {
 				return err
 			}
 			return file.Write(path)
@@ -92,7 +92,7 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 	return cmd
 }
 
-func listKeys(cmd *cobra.Command, file *access.File, _ []string) error {
+func listKeys(cmd *cobra.Command, file *auth.File, _ []string) error {
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ROLE\tNAME\tCREATED")
 	for _, key := range file.Keys {

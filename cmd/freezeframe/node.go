@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/node"
+	"example.com/freezeframe/internal/server/node"
 )
 
 func init() { commands = append(commands, newNodeCommand) }

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/freezeframe/internal/serve/access"
-	"example.com/freezeframe/internal/serve/api"
-	"example.com/freezeframe/internal/serve/front"
-	"example.com/freezeframe/internal/tuning"
+	"example.com/freezeframe/internal/lib/runtimetune"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/gateway"
+	"example.com/freezeframe/internal/server/httpapi"
 )
 
 // Only the fault harness's build replaces these.
@@ -25,13 +25,13 @@ var (
 
 func init() {
 	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "edge") {
-		tuning.RelaxTimers()
+		runtimetune.RelaxTimers()
 	}
 }
 
 // serving is the flags that a node and an edge share.
 type serving struct {
-	front               front.Config
+	front               gateway.Config
 	logLevel, logFormat string
 }
 
@@ -39,8 +39,8 @@ type serving struct {
 func (s *serving) tuningFlags() *pflag.FlagSet {
 	f, c := pflag.NewFlagSet("", pflag.ContinueOnError), &s.front
 	f.StringSliceVar(&c.Origins, "origins", nil, "the `origins` of web pages that may send reports, such as https://app.example.com, or *")
-	f.DurationVar(&c.TokenLife, "token-life", access.DefaultTokenLife, "how long a session's token lasts")
-	f.DurationVar(&c.TicketWait, "ticket-wait", api.DefaultTicketWait, "how long a ticket may take before it is refused")
+	f.DurationVar(&c.TokenLife, "token-life", auth.DefaultTokenLife, "how long a session's token lasts")
+	f.DurationVar(&c.TicketWait, "ticket-wait", httpapi.DefaultTicketWait, "how long a ticket may take before it is refused")
 	f.IntVar(&c.Pace, "pace", 1, "the `seconds` of healthy reports that a client may send in one message")
 	f.IntVar(&c.MaxConnections, "max-connections", 0, "the most report streams to hold (default: by the limit on open files)")
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -83,7 +83,7 @@ func (s *serving) logHandler() (slog.Handler, error) {
 	return nil, usagef("--log-format must be text or json")
 }
 
-func (s *serving) run(cmd *cobra.Command, join front.Join) error {
+func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
 	handler, err := s.logHandler()
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (s *serving) run(cmd *cobra.Command, join front.Join) error {
 	slog.SetDefault(slog.New(handler))
 	// Go does not see a container's memory limit. Where there is none, or GOMEMLIMIT is set, this does nothing.
 	_, _ = memlimit.Set()
-	go tuning.KeepHugePages(cmd.Context())
+	go runtimetune.KeepHugePages(cmd.Context())
 	s.front.Version, s.front.Now = version(), wallClock
-	return front.Run(cmd.Context(), s.front, join)
+	return gateway.Run(cmd.Context(), s.front, join)
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/grade"
-	"example.com/freezeframe/internal/sim/scenario"
+	"example.com/freezeframe/internal/tools/grade"
+	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
 func init() { commands = append(commands, newSimulateCommand) }

@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/cluster/route"
+	"example.com/freezeframe/internal/cluster/dispatch"
 )
 
 func init() { commands = append(commands, newStatusCommand) }
@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var status route.Status
+		var status dispatch.Status
 		if err := json.Unmarshal(text, &status); err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func printStatus(out io.Writer, status *route.Status) error {
+func printStatus(out io.Writer, status *dispatch.Status) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tCOPIES\tLEADS\tLOG\tCLOCK\tHEALTH")
 	for _, n := range status.Nodes {
@@ -76,11 +76,11 @@ func printStatus(out io.Writer, status *route.Status) error {
 	return table.Flush()
 }
 
-func unhealthy(status *route.Status) error {
-	if slices.ContainsFunc(status.Shards, func(s route.ShardStatus) bool { return s.Leader == "" }) {
+func unhealthy(status *dispatch.Status) error {
+	if slices.ContainsFunc(status.Shards, func(s dispatch.ShardStatus) bool { return s.Leader == "" }) {
 		return errors.New("some shards have no leader")
 	}
-	if slices.ContainsFunc(status.Nodes, func(n route.NodeStatus) bool { return !n.Ready }) {
+	if slices.ContainsFunc(status.Nodes, func(n dispatch.NodeStatus) bool { return !n.Ready }) {
 		return errors.New("some nodes are not ready")
 	}
 	return nil

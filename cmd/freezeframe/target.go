@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/serve/access"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 // target is the flags with which a command finds a running cluster.
@@ -59,11 +59,11 @@ func (t *target) remoteClient() (*apiclient.Client, error) {
 		return nil, usagef("--url needs a key: set FREEZEFRAME_KEY, or give --keys")
 	}
 	if t.keys != "" {
-		file, err := access.ReadFile(t.keys)
+		file, err := auth.ReadFile(t.keys)
 		if err != nil {
 			return nil, err
 		}
-		config.BackendKey, config.AgentKey, config.OperatorKey = file.Secret(access.Backend), file.Secret(access.Agent), file.Secret(access.Operator)
+		config.BackendKey, config.AgentKey, config.OperatorKey = file.Secret(auth.Backend), file.Secret(auth.Agent), file.Secret(auth.Operator)
 	}
 	var err error
 	config.TLS, err = apiclient.Trust(t.ca)

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/node"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 func init() { commands = append(commands, newUpCommand) }

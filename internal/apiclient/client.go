@@ -21,7 +21,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 const (
@@ -81,7 +81,7 @@ func Trust(caFile string) (*tls.Config, error) {
 type Error struct {
 	Status     int
 	RetryAfter time.Duration
-	Refusal    *refusal.Error `json:"error"`
+	Refusal    *apierr.Error `json:"error"`
 }
 
 func (e *Error) Error() string { return e.Refusal.Message }
@@ -96,7 +96,7 @@ func Temporary(err error) bool {
 func readError(response *http.Response) error {
 	e := &Error{}
 	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), e) != nil || e.Refusal == nil {
-		e.Refusal = refusal.New(refusal.Internal, "%s answered %s", response.Request.URL.Host, response.Status)
+		e.Refusal = apierr.New(apierr.Internal, "%s answered %s", response.Request.URL.Host, response.Status)
 	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	e.Status, e.RetryAfter = response.StatusCode, time.Duration(seconds)*time.Second

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
-func refusing(status int, code refusal.Code) http.HandlerFunc {
+func refusing(status int, code apierr.Code) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Retry-After", "2")
 		w.WriteHeader(status)
@@ -23,15 +23,15 @@ func TestCallsOutliveAnyNodeThatDoesNotAnswer(t *testing.T) {
 	answers := func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"server": 7}`) }
 	hangs := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 	dies := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
-	busy, unknown := refusing(http.StatusTooManyRequests, refusal.Overloaded), refusing(http.StatusNotFound, refusal.UnknownRoom)
+	busy, unknown := refusing(http.StatusTooManyRequests, apierr.Overloaded), refusing(http.StatusNotFound, apierr.UnknownRoom)
 	for name, test := range map[string]struct {
 		nodes []http.HandlerFunc
-		want  refusal.Code
+		want  apierr.Code
 	}{
 		"one hangs":                     {nodes: []http.HandlerFunc{hangs, answers}},
 		"one is dead and one is busy":   {nodes: []http.HandlerFunc{dies, busy, answers}},
-		"a lasting refusal is final":    {nodes: []http.HandlerFunc{unknown, hangs}, want: refusal.UnknownRoom},
-		"a reason beats a dead silence": {nodes: []http.HandlerFunc{busy, dies}, want: refusal.Overloaded},
+		"a lasting refusal is final":    {nodes: []http.HandlerFunc{unknown, hangs}, want: apierr.UnknownRoom},
+		"a reason beats a dead silence": {nodes: []http.HandlerFunc{busy, dies}, want: apierr.Overloaded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var config Config
@@ -48,7 +48,7 @@ func TestCallsOutliveAnyNodeThatDoesNotAnswer(t *testing.T) {
 				return
 			}
 			e, _ := errors.AsType[*Error](err)
-			if !refusal.Is(err, test.want) || e.RetryAfter != 2*time.Second || Temporary(err) != (test.want == refusal.Overloaded) {
+			if !apierr.Is(err, test.want) || e.RetryAfter != 2*time.Second || Temporary(err) != (test.want == apierr.Overloaded) {
 				t.Errorf("got %#v", err)
 			}
 		})

@@ -8,8 +8,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/verdict"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // Options are the choices that come with a ticket.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/freezeframe/internal/load/tally"
+	"example.com/freezeframe/internal/tools/load/tally"
 )
 
 // The benchmark fails by itself if a report is lost or a verdict differs from diagnose. Here it must also have looked.

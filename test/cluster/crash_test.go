@@ -11,7 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/report"
 )
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/launch/launchtest"
+	"example.com/freezeframe/internal/tools/launch"
+	"example.com/freezeframe/internal/tools/launch/launchtest"
 )
 
 // patience only keeps a broken build from hanging the tests. Nothing here measures speed.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 func TestANodeJoinsAndAnotherIsRemoved(t *testing.T) {

@@ -11,15 +11,15 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/launch"
-	"example.com/freezeframe/internal/refusal"
-	"example.com/freezeframe/internal/serve/access"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/report"
 )
 
-func refusedAs(code refusal.Code, err error) error {
-	if !refusal.Is(err, code) {
+func refusedAs(code apierr.Code, err error) error {
+	if !apierr.Is(err, code) {
 		return fmt.Errorf("got %w, want %s", err, code)
 	}
 	return nil
@@ -45,22 +45,22 @@ func TestAccess(t *testing.T) {
 		"an agent erases":    holding(c.AgentKey).EraseRoom(ctx, r.id),
 		"an agent profiles":  errorOf(holding(c.AgentKey).Operate(ctx, http.MethodGet, "/debug/pprof/heap", nil)),
 	} {
-		if err := refusedAs(refusal.Forbidden, err); err != nil {
+		if err := refusedAs(apierr.Forbidden, err); err != nil {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
-	check(t, refusedAs(refusal.Unauthorized, errorOf(holding("").Metrics(ctx, c.Nodes[0].URL))))
+	check(t, refusedAs(apierr.Unauthorized, errorOf(holding("").Metrics(ctx, c.Nodes[0].URL))))
 	r.send(anna, 0, 1)
 	if saved := r.saved(); len(saved) != 1 || saved[identity{"s-1", 0}] == nil {
 		t.Errorf("Anna's token saved %v", saved)
 	}
 
-	keys, err := access.ReadFile(keysFile)
+	keys, err := auth.ReadFile(keysFile)
 	check(t, err)
 	next := strings.TrimSpace(mustRun(t, "keys", "add", "agent", "second", "--keys", keysFile))
 	eventually(t, "the new key to work beside the old", func() error { return errors.Join(read(next), read(c.AgentKey)) })
 	mustRun(t, "keys", "remove", "agent", "first", "--keys", keysFile)
-	eventually(t, "the old key to stop", func() error { return refusedAs(refusal.Unauthorized, read(c.AgentKey)) })
+	eventually(t, "the old key to stop", func() error { return refusedAs(apierr.Unauthorized, read(c.AgentKey)) })
 
 	c.Stop()
 	written := fmt.Sprint(c.Nodes, c.Edges)
@@ -73,7 +73,7 @@ func TestAccess(t *testing.T) {
 	if !strings.Contains(written, `"who":"key:second"`) {
 		t.Error("the audit log does not show the new key's look-up")
 	}
-	for _, key := range append(keys.Keys, access.Key{Secret: next}, access.Key{Secret: r.tokens[anna]}) {
+	for _, key := range append(keys.Keys, auth.Key{Secret: next}, auth.Key{Secret: r.tokens[anna]}) {
 		if strings.Contains(written, key.Secret) {
 			t.Errorf("a secret (%s) is in a log or a command line", key.Role)
 		}
@@ -92,7 +92,7 @@ func TestBackupRestoreAndErase(t *testing.T) {
 		t.Error("erasing a name must remove it, and keep the reports")
 	}
 	mustRun(t, "erase", "room", r.id, "--url", c.Nodes[2].URL, "--keys", filepath.Join(c.Dir, "keys.json"))
-	check(t, refusedAs(refusal.UnknownRoom, errorOf(c.Export(context.Background(), r.id, clock.Always))))
+	check(t, refusedAs(apierr.UnknownRoom, errorOf(c.Export(context.Background(), r.id, clock.Always))))
 	c.Stop()
 
 	r.cluster = resume(t, launch.Config{Binary: binary(), Dir: t.TempDir(), Nodes: 1, NodeFlags: []string{"--restore=" + backup}})
@@ -105,9 +105,9 @@ func TestAnEdgeWithoutNodesRefusesWithTheReason(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 1, Edges: 1})
 	r, edge := c.openRoom("7731", 2), c.at(c.Edges[0].URL)
 	c.Kill(0)
-	check(t, refusedAs(refusal.Unavailable, errorOf(edge.Verdict(t.Context(), r.id, person(anna), r.span(), apiclient.Options{}))))
-	check(t, refusedAs(refusal.Unavailable, errorOf(edge.Export(t.Context(), r.id, clock.Always))))
-	eventually(t, "the edge to say so", func() error { return refusedAs(refusal.Unavailable, edge.Ready(t.Context(), c.Edges[0].URL)) })
+	check(t, refusedAs(apierr.Unavailable, errorOf(edge.Verdict(t.Context(), r.id, person(anna), r.span(), apiclient.Options{}))))
+	check(t, refusedAs(apierr.Unavailable, errorOf(edge.Export(t.Context(), r.id, clock.Always))))
+	eventually(t, "the edge to say so", func() error { return refusedAs(apierr.Unavailable, edge.Ready(t.Context(), c.Edges[0].URL)) })
 	c.restart(0)
 	r.verdictAt(edge)
 }

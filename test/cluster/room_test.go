@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/recording"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
 )
 

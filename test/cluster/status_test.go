@@ -11,8 +11,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 func TestVerdictWaitsForTheStruggler(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 // BenchmarkStorm puts more tickets on a keynote than a node of two cores can answer,

@@ -13,8 +13,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 func background(t *testing.T, dir string, env []string, argv ...string) *exec.Cmd {

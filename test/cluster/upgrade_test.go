@@ -18,8 +18,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/apiclient"
-	"example.com/freezeframe/internal/core/verdict"
-	"example.com/freezeframe/internal/launch"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/report"
 )
 

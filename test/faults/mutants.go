@@ -55,27 +55,27 @@ var mutants = map[string]mutant{
 		[]string{"fsync-fails-all"}, check.Durable,
 	},
 	"stale-disk-votes": {
-		patch("cluster/consensus/recovery.go", "case g.recovery.vouched, ", "case true, g.recovery.vouched, "),
+		patch("cluster/multiraft/recovery.go", "case g.recovery.vouched, ", "case true, g.recovery.vouched, "),
 		[]string{"stale-majority"}, check.Durable,
 	},
 	"no-dedup": {
-		patch("core/lane/save.go", "if s.ledger.Has(row.Seq) {", "if false {"),
+		patch("lane/save.go", "if s.ledger.Has(row.Seq) {", "if false {"),
 		[]string{"kill"}, check.Once,
 	},
 	"lane-skipped": {
-		patch("cluster/router/round.go", "byNode[addr] = append(byNode[addr], lane)", "if lane.Name.Number != 1 { byNode[addr] = append(byNode[addr], lane) }"),
+		patch("cluster/fanout/round.go", "byNode[addr] = append(byNode[addr], lane)", "if lane.Name.Number != 1 { byNode[addr] = append(byNode[addr], lane) }"),
 		[]string{"kill"}, check.Whole,
 	},
 	"no-read-barrier": {
-		patch("cluster/consensus/known.go", "len(covered) > highest.Voters/2", "len(covered) > 0"),
+		patch("cluster/multiraft/known.go", "len(covered) > highest.Voters/2", "len(covered) > 0"),
 		[]string{"isolate", "isolate"}, check.Whole,
 	},
 	"commit-known-to-one": {
-		patch("cluster/consensus/known.go", "(with != g.id || len(m.voters) == 1)", "true"),
+		patch("cluster/multiraft/known.go", "(with != g.id || len(m.voters) == 1)", "true"),
 		[]string{"mute", "mute", "mute"}, check.Whole,
 	},
 	"restarted-copy-trusted": {
-		patch("cluster/consensus/known.go", "refreshed := ", "refreshed := true || "),
+		patch("cluster/multiraft/known.go", "refreshed := ", "refreshed := true || "),
 		[]string{"stale-majority"}, check.Whole,
 	},
 	"any-block-borrowed": {
@@ -83,65 +83,65 @@ var mutants = map[string]mutant{
 		[]string{"disk-full", "wipe", "fsync-fails", "relapse"}, check.Once,
 	},
 	"early-watermark": {
-		patch("core/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
+		patch("lane/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
 		[]string{rig.Calm}, check.NotEarly,
 	},
 	"allowance-runs-in-outage": {
-		patch("core/watermark/tide.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:"),
+		patch("lane/watermark/tide.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:"),
 		[]string{"outage-paused"}, check.NotEarly,
 	},
 	"watermark-goes-back": {
-		patch("core/lane/lane.go", "return max(l.watermark, l.limit(tide))", "return l.limit(tide) - tide.Now%3*1000"),
+		patch("lane/lane.go", "return max(l.watermark, l.limit(tide))", "return l.limit(tide) - tide.Now%3*1000"),
 		[]string{"kill"}, check.Monotonic,
 	},
 	"late-not-revised": {
-		patch("core/lane/lane.go", "func (l *Lane) Late(ends clock.Span) (count int) {", "func (l *Lane) Late(ends clock.Span) (count int) {\ndefer func() { count = 0 }()"),
+		patch("lane/lane.go", "func (l *Lane) Late(ends clock.Span) (count int) {", "func (l *Lane) Late(ends clock.Span) (count int) {\ndefer func() { count = 0 }()"),
 		[]string{rig.Calm, rig.Calm, rig.Calm}, check.FinalStands,
 	},
 	"any-clock-trusted": {
-		patch("cluster/route/client.go", "func (c *Client) ClockTrusted() bool {", "func (c *Client) ClockTrusted() bool { return true }\nfunc (c *Client) _() bool {"),
+		patch("cluster/dispatch/client.go", "func (c *Client) ClockTrusted() bool {", "func (c *Client) ClockTrusted() bool { return true }\nfunc (c *Client) _() bool {"),
 		[]string{"clock"}, check.RightTime,
 	},
 	// Its coverage is fresh, and it spares finals, so only the replay can tell.
 	"keynote-verdict-kept": {
-		withCache(patch("desk/status.go", "func (h *hearing) setStatus(v *verdict.Verdict) {", `func (h *hearing) setStatus(v *verdict.Verdict) {
+		withCache(patch("query/status.go", "func (h *hearing) setStatus(v *verdict.Verdict) {", `func (h *hearing) setStatus(v *verdict.Verdict) {
 			if !h.closed() && v.Compared > 500 { v.Digest = kept(fmt.Sprint(h.id, h.participant, h.span), v.Digest) }`)),
 		[]string{rig.Calm}, check.UpToDate,
 	},
 	"wrong-witness-listed": {
-		patch("serve/api/respond.go", "b.WriteByte('\\n')", `b = bytes.NewBuffer(bytes.Replace(b.Bytes(), []byte("\"session\":\"s-1000\""), []byte("\"session\":\"s-1001\""), 1))`),
+		patch("server/httpapi/respond.go", "b.WriteByte('\\n')", `b = bytes.NewBuffer(bytes.Replace(b.Bytes(), []byte("\"session\":\"s-1000\""), []byte("\"session\":\"s-1001\""), 1))`),
 		[]string{rig.Calm}, check.UpToDate,
 	},
 	"timeline-kept": {
-		withCache(patch("serve/api/views.go", "return writeLarge(w, c, view)", "return writeLarge(w, c, kept(c.URL.String(), view))")),
+		withCache(patch("server/httpapi/views.go", "return writeLarge(w, c, view)", "return writeLarge(w, c, kept(c.URL.String(), view))")),
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"free-text-misread": {
-		patch("desk/ask.go", "person.Participant, span\n", "person.Participant, span.Widen(0, 60_000)\n"),
+		patch("query/ask.go", "person.Participant, span\n", "person.Participant, span.Widen(0, 60_000)\n"),
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {
-		patch("cluster/router/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && home.Participant == "";`),
+		patch("cluster/fanout/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && home.Participant == "";`),
 		[]string{rig.Calm}, check.Erased,
 	},
 	"expired-span-answered": {
-		patch("desk/desk.go", "if answer.Expired > max(reads.From, 0) {", "if answer.Expired > reads.To {"),
+		patch("query/query.go", "if answer.Expired > max(reads.From, 0) {", "if answer.Expired > reads.To {"),
 		[]string{rig.Calm}, check.Expires,
 	},
 	"early-expiry": {
-		patch("core/watermark/tide.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
+		patch("lane/watermark/tide.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
 		[]string{rig.Calm}, check.Expires,
 	},
 	"departed-forgotten": {
-		patch("core/lane/departed.go", "seat = l.seat(&r.session)", "r.ledger = ledger.Ledger{}\nseat = l.seat(&r.session)"),
+		patch("lane/departed.go", "seat = l.seat(&r.session)", "r.ledger = ledger.Ledger{}\nseat = l.seat(&r.session)"),
 		slices.Repeat([]string{rig.Calm}, 5), check.Once, // until so many have left that each lies unvisited for an allowance
 	},
 	"shed-reports-acknowledged": {
-		patch("serve/ingest/stream.go", "err = q.admit(now, s.at.Lane, size)", "if q.admit(now, s.at.Lane, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
+		patch("ingest/stream.go", "err = q.admit(now, s.at.Lane, size)", "if q.admit(now, s.at.Lane, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
 		[]string{flooded}, check.Durable,
 	},
 	"backup-of-last-seal": {
-		patch("cluster/router/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
+		patch("cluster/fanout/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
 		[]string{"backup"}, check.Restores,
 	},
 }

@@ -18,15 +18,18 @@ const module = "example.com/freezeframe/"
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
-	{"report", "wire", "internal/refusal", "internal/contain", "internal/varint", "internal/pack", "internal/prefetch", "internal/skim", "internal/sleep", "internal/tuning"},
-	{"internal/core"},
-	{"internal/storage", "internal/recording", "internal/desk", "internal/offline"},
+	{"report", "wire", "internal/lib"},
+	{"internal/lane", "internal/diagnosis", "internal/query/ticketparse"},
+	{"internal/storage", "internal/query"},
 	{"internal/cluster"},
-	{"internal/serve", "internal/node"},
-	{"client", "internal/outbox", "internal/apiclient", "internal/launch", "internal/sim"},
-	{"internal/demo", "internal/grade", "internal/load"},
+	{"internal/ingest", "internal/server"},
+	{"client", "internal/apiclient", "internal/tools/launch", "internal/tools/sim"},
+	{"internal/tools"},
 	{"cmd"},
 }
+
+// pure lists the folders whose results depend on their arguments alone.
+var pure = []string{"internal/lane", "internal/diagnosis", "internal/query/ticketparse", "internal/lib/ttlcache"}
 
 func within(pkg string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })
@@ -87,7 +90,7 @@ func TestTheSimulatorDoesNotReachTheRules(t *testing.T) {
 	packages := sources(t)
 	var follow func(from, pkg string)
 	follow = func(from, pkg string) {
-		if within(pkg, "internal/core/rules", "internal/core/symptom", "internal/core/window") {
+		if within(pkg, "internal/diagnosis/rules", "internal/diagnosis/symptom", "internal/lane/window") {
 			t.Errorf("%s depends on %s", from, pkg)
 		}
 		for _, imported := range imports(packages[pkg]) {
@@ -97,7 +100,7 @@ func TestTheSimulatorDoesNotReachTheRules(t *testing.T) {
 		}
 	}
 	for pkg := range packages {
-		if within(pkg, "internal/sim") {
+		if within(pkg, "internal/tools/sim") {
 			follow(pkg, pkg)
 		}
 	}
@@ -106,11 +109,11 @@ func TestTheSimulatorDoesNotReachTheRules(t *testing.T) {
 func TestTheCoreHasNoDiskNetworkClockOrChance(t *testing.T) {
 	wallClock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick", "Local"}
 	for pkg, files := range sources(t) {
-		if !within(pkg, "internal/core") {
+		if !within(pkg, pure...) {
 			continue
 		}
 		for _, imported := range imports(files) {
-			if within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/sleep", module+"internal/tuning") {
+			if within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/lib/sleep", module+"internal/lib/runtimetune") {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

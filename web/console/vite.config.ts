@@ -4,7 +4,7 @@ const node = process.env.FREEZEFRAME_URL ?? "http://127.0.0.1:7400";
 
 export default defineConfig({
   build: {
-    outDir: "../../internal/serve/console/assets",
+    outDir: "../../internal/server/console/assets",
     emptyOutDir: true,
     modulePreload: false,
     license: { fileName: "licenses.txt" },

@@ -14,7 +14,7 @@ select track::track_id as track, relay::relay_id as relay, end_ms, (end_ms // 10
   (coalesce(concealed_ms, 0) + coalesce(silent_ms, 0))::smallint as invented_ms
 from raw order by track, second, relay;
 
--- The test of internal/core/symptom, for reports that have every number. As four scans, each with a
+-- The test of internal/diagnosis/symptom, for reports that have every number. As four scans, each with a
 -- filter that DuckDB pushes down, it takes half the CPU of one scan with the cases joined by "or".
 create macro hiccup_ms(dur) as 120 + greatest(0, dur - 1000) // 50;
 create view hit as

@@ -1,6 +1,6 @@
 package placement
 
-import "example.com/freezeframe/internal/refusal"
+import "example.com/freezeframe/internal/lib/apierr"
 
 // Action is something that an operator, or a new node, asks of the cluster.
 type Action string
@@ -28,7 +28,7 @@ func (m *Map) Apply(c Change) (*Map, error) {
 	next := m.Next()
 	node := next.NodeAt(c.Addr)
 	if node == nil && c.Action != Join {
-		return nil, refusal.New(refusal.NotFound, "the cluster has no node %s", c.Addr)
+		return nil, apierr.New(apierr.NotFound, "the cluster has no node %s", c.Addr)
 	}
 	switch c.Action {
 	case Join, Rezone:
@@ -47,14 +47,14 @@ func (m *Map) Apply(c Change) (*Map, error) {
 	case Replace:
 		heir := next.NodeAt(c.Heir)
 		if heir == nil || heir == node || heir.State != Active {
-			return nil, refusal.New(refusal.Invalid, "%s is not another active node: start it and let it join first", c.Heir)
+			return nil, apierr.New(apierr.Invalid, "%s is not another active node: start it and let it join first", c.Heir)
 		}
 		node.State, node.Heir = Removing, heir.ID
 	default:
-		return nil, refusal.New(refusal.Invalid, "unknown action %q", c.Action)
+		return nil, apierr.New(apierr.Invalid, "unknown action %q", c.Action)
 	}
 	if left, copies := next.active(), len(m.Directory.Members); left < m.active() && left < copies {
-		return nil, refusal.New(refusal.Invalid, "that would leave %d active nodes for %d copies: add a node first", left, copies)
+		return nil, apierr.New(apierr.Invalid, "that would leave %d active nodes for %d copies: add a node first", left, copies)
 	}
 	return next, nil
 }

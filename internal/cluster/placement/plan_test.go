@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 func founders(count, zones int) (nodes []Node) {
@@ -164,15 +164,15 @@ func TestAMoveToANodeThatDiesIsTurnedBack(t *testing.T) {
 
 func TestRefusedChanges(t *testing.T) {
 	m := Genesis(founders(3, 1), 12)
-	for change, want := range map[Change]refusal.Code{
-		{Action: Drain, Addr: "n000"}:                  refusal.Invalid,
-		{Action: Remove, Addr: "nobody"}:               refusal.NotFound,
-		{Action: Replace, Addr: "n000", Heir: "n000"}:  refusal.Invalid,
-		{Action: Replace, Addr: "n000", Heir: "n001"}:  refusal.Invalid,
-		{Action: Replace, Addr: "n000", Heir: "later"}: refusal.Invalid,
-		{Action: "explode", Addr: "n000"}:              refusal.Invalid,
+	for change, want := range map[Change]apierr.Code{
+		{Action: Drain, Addr: "n000"}:                  apierr.Invalid,
+		{Action: Remove, Addr: "nobody"}:               apierr.NotFound,
+		{Action: Replace, Addr: "n000", Heir: "n000"}:  apierr.Invalid,
+		{Action: Replace, Addr: "n000", Heir: "n001"}:  apierr.Invalid,
+		{Action: Replace, Addr: "n000", Heir: "later"}: apierr.Invalid,
+		{Action: "explode", Addr: "n000"}:              apierr.Invalid,
 	} {
-		if _, err := m.Apply(change); !refusal.Is(err, want) {
+		if _, err := m.Apply(change); !apierr.Is(err, want) {
 			t.Errorf("%+v gave %v", change, err)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
@@ -47,7 +47,7 @@ func TestABackupThatMeetsDamageHasItRepaired(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := backUp(); !refusal.Is(err, refusal.Unavailable) {
+	if err := backUp(); !apierr.Is(err, apierr.Unavailable) {
 		t.Fatalf("a damaged copy gave %v", err)
 	}
 	if cause := <-told; !errors.Is(cause, history.ErrDamaged) {

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/internal/sim/mix"
-	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
 
@@ -158,7 +158,7 @@ func enrol(shards []*benchShard) {
 				Lane: command.LaneName{Room: room.ID, Number: first / laneSize}, Sessions: sessions, Now: start,
 			})
 			var result command.Result
-			_ = pack.Unmarshal(s.apply(entry), &result)
+			_ = cborenc.Unmarshal(s.apply(entry), &result)
 			for j, place := range result.Places {
 				s.clients[lane+j].at = place.Address
 			}

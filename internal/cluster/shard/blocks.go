@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"slices"
 
-	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/storage/history"
 )
 

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/sleep"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/history"
 )
 

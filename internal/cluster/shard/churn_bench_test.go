@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/sim/mix"
-	"example.com/freezeframe/internal/sim/world"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/window"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/storage/history"
 )
 

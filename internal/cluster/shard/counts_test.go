@@ -9,12 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/go-cmp/cmp"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/core/timeline"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -27,7 +27,7 @@ func fillCrowd(s *shard.Shard, seal bool) {
 		assign.Sessions = append(assign.Sessions, report.Session{ID: fmt.Sprint(i), Participant: fmt.Sprint("u-", i), JoinedAt: start})
 	}
 	var result command.Result
-	if err := pack.Unmarshal(must(s.Apply(1, command.Encode(command.KindAssign, &assign))), &result); err != nil {
+	if err := cborenc.Unmarshal(must(s.Apply(1, command.Encode(command.KindAssign, &assign))), &result); err != nil {
 		panic(err)
 	}
 	index, dice := uint64(1), rand.New(rand.NewPCG(1, 0))
@@ -59,7 +59,7 @@ func TestCountsFromHistoryAreRightWhateverWasAskedBefore(t *testing.T) {
 
 	ask := func(s *shard.Shard, step, length int64) []any {
 		grid := must(timeline.NewGrid(clock.Span{From: start, To: start + length}, step))
-		answer := must(s.Ask(lane, &survey.Question{Crowd: &survey.CrowdQuestion{Grid: grid, Cells: grid.Cells(false), Census: true}}))
+		answer := must(s.Ask(lane, &scan.Question{Crowd: &scan.CrowdQuestion{Grid: grid, Cells: grid.Cells(false), Census: true}}))
 		return []any{answer.Crowd.Cells.Series(), answer.Census.Reports}
 	}
 	for _, steps := range [][]int64{{10_000, 1000, 30_000}, {1000, 10_000}, {5000, 10_000, 10_000}} {

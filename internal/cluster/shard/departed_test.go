@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/report"
 )
 

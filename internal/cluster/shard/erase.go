@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // Erased is the log index of the last erasure. Only the goroutine that applies may ask.
@@ -16,7 +16,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		return result, err
 	}
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
-		return command.Result{Refusal: refusal.New(refusal.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
+		return command.Result{Refusal: apierr.New(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
 	}
 	if err := s.lockAndRecall(h); err != nil {
 		return result, err
@@ -62,7 +62,7 @@ func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []u
 	names := map[uint64]string{}
 	err = s.store.Scan([]byte(headPrefix), func(key, value []byte) error {
 		var h head
-		err := pack.Unmarshal(value, &h)
+		err := cborenc.Unmarshal(value, &h)
 		if id := laneOfKey(key); err == nil && h.expired(tide) && !rewritten[id] {
 			names[id] = nameKey(h.Name)
 		}

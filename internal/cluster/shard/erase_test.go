@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/report"
 )
 

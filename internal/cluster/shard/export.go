@@ -6,11 +6,11 @@ import (
 	"io"
 	"slices"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/recording"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
 )
 

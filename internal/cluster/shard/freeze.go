@@ -3,7 +3,7 @@ package shard
 import (
 	"slices"
 
-	"example.com/freezeframe/internal/cluster/command"
+	"example.com/freezeframe/internal/cluster/shard/command"
 )
 
 func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {

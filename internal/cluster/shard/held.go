@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/watermark"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/storage/history"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/internal/storage/history"
-	"example.com/freezeframe/internal/varint"
 )
 
 // Coding blocks is nearly all of a seal's work, and replicas that cut at the same index have the
@@ -49,7 +49,7 @@ func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
 			return l.bytes, nil
 		}
 	}
-	return nil, refusal.New(refusal.Unavailable, "this copy of shard %d is not coding a checkpoint at index %d", s.id, index)
+	return nil, apierr.New(apierr.Unavailable, "this copy of shard %d is not coding a checkpoint at index %d", s.id, index)
 }
 
 // promise decides, at the cut, whether this replica codes the checkpoint for others.

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -23,7 +23,7 @@ func (l *testLog) apply(entry []byte) []byte {
 
 func (l *testLog) assign(room string, now int64, sessions ...report.Session) []command.Place {
 	var result command.Result
-	must(0, pack.Unmarshal(l.apply(command.Encode(command.KindAssign, &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: 8192})), &result))
+	must(0, cborenc.Unmarshal(l.apply(command.Encode(command.KindAssign, &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: 8192})), &result))
 	return result.Places
 }
 

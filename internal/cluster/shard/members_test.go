@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/go-cmp/cmp"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -60,7 +60,7 @@ func TestReplicasAgreeWhomeverTheyHoldInMemory(t *testing.T) {
 	for seed := range uint64(6) {
 		c, disk := &crowd{Rand: rand.New(rand.NewPCG(seed, 5)), now: start}, vfs.NewMem()
 		steady, lean := &testLog{shard: open(vfs.NewMem(), 1000*time.Hour)}, &testLog{shard: open(disk, 1000*time.Hour)}
-		everything := &survey.Question{Everyone: true, Extent: true, Coverage: &survey.CoverageQuestion{Ends: clock.Span{From: start, To: start + 200_000}}}
+		everything := &scan.Question{Everyone: true, Extent: true, Coverage: &scan.CoverageQuestion{Ends: clock.Span{From: start, To: start + 200_000}}}
 		for step := range 1500 {
 			entry := c.draw()
 			got, want := lean.apply(entry), steady.apply(entry)
@@ -68,7 +68,7 @@ func TestReplicasAgreeWhomeverTheyHoldInMemory(t *testing.T) {
 				t.Fatalf("seed %d, step %d: the results differ", seed, step)
 			}
 			var result command.Result
-			if pack.Unmarshal(got, &result) == nil && len(result.Places) > 0 && int(result.Places[0].Address.Slot) == len(c.at) {
+			if cborenc.Unmarshal(got, &result) == nil && len(result.Places) > 0 && int(result.Places[0].Address.Slot) == len(c.at) {
 				c.at, c.next = append(c.at, result.Places[0].Address), append(c.next, 0)
 			}
 			if step%15 == 14 {
@@ -82,7 +82,7 @@ func TestReplicasAgreeWhomeverTheyHoldInMemory(t *testing.T) {
 			if step%250 != 249 {
 				continue
 			}
-			if diff := cmp.Diff(pack.Marshal(must(steady.shard.Ask(lane, everything))), pack.Marshal(must(lean.shard.Ask(lane, everything)))); diff != "" {
+			if diff := cmp.Diff(cborenc.Marshal(must(steady.shard.Ask(lane, everything))), cborenc.Marshal(must(lean.shard.Ask(lane, everything)))); diff != "" {
 				t.Fatalf("seed %d, step %d: %s", seed, step, diff)
 			}
 			if !slices.Equal(visible(steady.shard), visible(lean.shard)) {

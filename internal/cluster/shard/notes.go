@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // datePrefix starts no note's key. Dates are kept apart, so that finding the old notes reads no verdict.
@@ -21,8 +21,8 @@ type Note struct {
 
 func (s *Shard) note(c *command.Note) (command.Result, error) {
 	home, err := s.home(c.Room)
-	if refusal.Is(err, refusal.UnknownRoom) {
-		return command.Result{Refusal: refusal.From(err)}, nil
+	if apierr.Is(err, apierr.UnknownRoom) {
+		return command.Result{Refusal: apierr.From(err)}, nil
 	}
 	if err != nil {
 		return command.Result{}, err
@@ -50,7 +50,7 @@ func (s *Shard) expireNotes(id uint64, before int64) (removed bool, err error) {
 	}
 	for key, value := range dates {
 		var date int64
-		if err := pack.Unmarshal(value, &date); err != nil {
+		if err := cborenc.Unmarshal(value, &date); err != nil {
 			return false, err
 		}
 		if date < before {
@@ -78,7 +78,7 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 			if strings.HasPrefix(note.Key, datePrefix) {
 				continue
 			}
-			if err := pack.Unmarshal(found[key], &note.Value); err != nil {
+			if err := cborenc.Unmarshal(found[key], &note.Value); err != nil {
 				return err
 			}
 			notes = append(notes, note)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -23,7 +23,7 @@ func TestASessionKeepsItsFurtherLaneOverRestarts(t *testing.T) {
 		}
 		var result command.Result
 		entry := command.Encode(command.KindAssign, &command.Assign{Room: lane.Room, Sessions: sessions, Now: start, LaneSize: laneSize})
-		must(0, pack.Unmarshal(log.apply(entry), &result))
+		must(0, cborenc.Unmarshal(log.apply(entry), &result))
 		for n := range sessions {
 			if got := result.Places[n].Number; got != n/laneSize {
 				t.Fatalf("round %d: session %d is in lane %d", round, n, got)

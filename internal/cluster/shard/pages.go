@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/freezeframe/internal/core/lane"
+	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/storage/history"
 )
 

@@ -3,10 +3,10 @@ package shard
 import (
 	"slices"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/prefetch"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 

@@ -1,21 +1,21 @@
 package shard
 
 import (
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
 )
 
 // MaxRoomSessions bounds the sessions that one room can have had before it expires, and so what a ticket on it costs.
 const MaxRoomSessions = 2_000_000
 
-func refused(code refusal.Code, format string, args ...any) (command.Result, error) {
-	return command.Result{Refusal: refusal.New(code, format, args...)}, nil
+func refused(code apierr.Code, format string, args ...any) (command.Result, error) {
+	return command.Result{Refusal: apierr.New(code, format, args...)}, nil
 }
 
 // UnknownRoom is the refusal for a room that has no home lane.
-func UnknownRoom(room string) *refusal.Error {
-	return refusal.New(refusal.UnknownRoom, "room %q is unknown, or has expired", room)
+func UnknownRoom(room string) *apierr.Error {
+	return apierr.New(apierr.UnknownRoom, "room %q is unknown, or has expired", room)
 }
 
 // room describes the room of a home lane, under the lane's lock.
@@ -34,11 +34,11 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	case err != nil:
 		return result, err
 	case now == 0:
-		return refused(refusal.Unavailable, "no node trusts its clock yet")
+		return refused(apierr.Unavailable, "no node trusts its clock yet")
 	case home == nil:
 		home = s.create(name, 0, now)
 	case home.head.Erasing:
-		return refused(refusal.Unavailable, "room %q is being erased", c.Room)
+		return refused(apierr.Unavailable, "room %q is being erased", c.Room)
 	}
 	if err := s.loadOverflow(home); err != nil {
 		return result, err
@@ -68,7 +68,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	return result, nil
 }
 
-func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error {
+func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error {
 	total := home.lane.Len() + home.head.Overflow
 	before := total
 	for _, session := range sessions {
@@ -78,9 +78,9 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *refusal.Error
 	}
 	switch {
 	case total > MaxRoomSessions:
-		return refusal.New(refusal.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
+		return apierr.New(apierr.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
 	case total > max(before, home.head.LaneSize) && s.frozen():
-		return refusal.New(refusal.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
+		return apierr.New(apierr.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
 }

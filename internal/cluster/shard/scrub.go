@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/freezeframe/internal/sleep"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const scrubEvery = 24 * time.Hour

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -34,7 +34,7 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			commit.Put([]byte(key), value)
 		}
 	}
-	put := func(key string, v any) { commit.Put([]byte(key), pack.Marshal(v)) }
+	put := func(key string, v any) { commit.Put([]byte(key), cborenc.Marshal(v)) }
 	put(countersKey, &c.counters)
 	for _, l := range c.lanes {
 		id := l.held.id

@@ -3,11 +3,11 @@ package shard
 import (
 	"slices"
 
-	"example.com/freezeframe/internal/core/account"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/recent"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -32,9 +32,9 @@ type seriesKey struct {
 	slot        uint32
 }
 
-type seriesCache = recent.Cache[seriesKey, account.Rows]
+type seriesCache = ttlcache.Cache[seriesKey, account.Rows]
 
-func newSeriesCache() *seriesCache { return recent.New[seriesKey, account.Rows](keptBytes) }
+func newSeriesCache() *seriesCache { return ttlcache.New[seriesKey, account.Rows](keptBytes) }
 
 func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err error) {
 	if ends = ends.Intersect(v.Ledger(slot).Extent()); ends.Empty() {
@@ -67,7 +67,7 @@ func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err err
 		stretch.Each(slot, unsealed)
 	}
 	if v.held.lane.Waiting(slot, unsealed); tracks > maxAccountTracks {
-		return nil, refusal.New(refusal.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording",
+		return nil, apierr.New(apierr.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording",
 			v.Roster().Session(slot).ID)
 	}
 	return rows, nil

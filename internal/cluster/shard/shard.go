@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -131,7 +131,7 @@ func (s *Shard) Begun() uint64 { return s.begun.Load() }
 func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 	s.begun.Store(index)
 	if len(entry) < 2 || entry[0] != command.Version {
-		return refuse(refusal.New(refusal.Internal, "the command has an unknown version"))
+		return refuse(apierr.New(apierr.Internal, "the command has an unknown version"))
 	}
 	body := entry[2:]
 	switch command.Kind(entry[1]) {
@@ -150,20 +150,20 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 	case command.KindFreeze:
 		return control(body, s.freeze)
 	}
-	return refuse(refusal.New(refusal.Internal, "the command has an unknown kind"))
+	return refuse(apierr.New(apierr.Internal, "the command has an unknown kind"))
 }
 
 func control[C any](body []byte, apply func(*C) (command.Result, error)) ([]byte, error) {
 	var c C
-	if err := pack.Unmarshal(body, &c); err != nil {
-		return refuse(refusal.New(refusal.Internal, "the command is malformed: %v", err))
+	if err := cborenc.Unmarshal(body, &c); err != nil {
+		return refuse(apierr.New(apierr.Internal, "the command is malformed: %v", err))
 	}
 	result, err := apply(&c)
-	return pack.Marshal(&result), err
+	return cborenc.Marshal(&result), err
 }
 
-func refuse(why *refusal.Error) ([]byte, error) {
-	return pack.Marshal(&command.Result{Refusal: why}), nil
+func refuse(why *apierr.Error) ([]byte, error) {
+	return cborenc.Marshal(&command.Result{Refusal: why}), nil
 }
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {

@@ -12,13 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/pack"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
@@ -74,7 +74,7 @@ var assign = command.Encode(command.KindAssign, &command.Assign{Room: lane.Room,
 
 func places(s *shard.Shard) []command.Place {
 	var result command.Result
-	if err := pack.Unmarshal(must(s.Apply(1, assign)), &result); err != nil {
+	if err := cborenc.Unmarshal(must(s.Apply(1, assign)), &result); err != nil {
 		panic(err)
 	}
 	return result.Places
@@ -86,7 +86,7 @@ func visible(s *shard.Shard) []any {
 	if err := s.Export(context.Background(), lane, clock.Always, &text); err != nil {
 		panic(err)
 	}
-	answer := must(s.Ask(lane, &survey.Question{Late: &clock.Always}))
+	answer := must(s.Ask(lane, &scan.Question{Late: &clock.Always}))
 	return []any{strings.Join(slices.Sorted(strings.Lines(text.String())), ""), answer.Watermark, answer.Late}
 }
 
@@ -171,10 +171,10 @@ func TestAFloodOfLargeReportsIsNotReadWhole(t *testing.T) {
 		part.Rows = command.AppendRow(part.Rows, row.Append(nil))
 	}
 	must(s.Apply(2, command.AppendPart(command.NewReports(nil), &part)))
-	ask := func(ms int64) (*survey.Answer, error) {
-		return s.Ask(lane, &survey.Question{Accounts: &survey.AccountsQuestion{Participants: []string{"u-1"}, Ends: clock.Span{From: start, To: start + 1000 + ms}}})
+	ask := func(ms int64) (*scan.Answer, error) {
+		return s.Ask(lane, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: []string{"u-1"}, Ends: clock.Span{From: start, To: start + 1000 + ms}}})
 	}
-	if _, err := ask(50_000); !refusal.Is(err, refusal.TooLarge) {
+	if _, err := ask(50_000); !apierr.Is(err, apierr.TooLarge) {
 		t.Errorf("reading it all gave %v", err)
 	}
 	if got := len(must(ask(100)).Accounts[0].Rows); got != 100 {

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"strings"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -41,7 +41,7 @@ type table struct {
 	fresh, sealing edits
 }
 
-func (t *table) put(key string, v any) { t.set(key, pack.Marshal(v)) }
+func (t *table) put(key string, v any) { t.set(key, cborenc.Marshal(v)) }
 
 func (t *table) delete(key string) { t.set(key, nil) }
 
@@ -63,7 +63,7 @@ func (t *table) get(key string, into any) (found bool, err error) {
 	if err != nil || value == nil {
 		return false, err
 	}
-	if err := pack.Unmarshal(value, into); err != nil {
+	if err := cborenc.Unmarshal(value, into); err != nil {
 		return false, fmt.Errorf("%w: key %q: %w", history.ErrDamaged, key, err)
 	}
 	return true, nil

@@ -8,17 +8,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/cluster/command"
-	"example.com/freezeframe/internal/contain"
-	"example.com/freezeframe/internal/core/account"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/lane"
-	"example.com/freezeframe/internal/core/ledger"
-	"example.com/freezeframe/internal/core/roster"
-	"example.com/freezeframe/internal/core/survey"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/core/window"
-	"example.com/freezeframe/internal/refusal"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -26,9 +26,9 @@ var (
 	// ErrNoLane says that the shard has no lane of that name.
 	ErrNoLane = errors.New("no such lane")
 
-	errClosed  = refusal.New(refusal.Unavailable, "this copy of the data is closing")
-	errDamaged = refusal.New(refusal.Unavailable, "this copy of the data is damaged, and is being rebuilt")
-	errGone    = refusal.New(refusal.Expired, "the reports expired or were erased while they were being read")
+	errClosed  = apierr.New(apierr.Unavailable, "this copy of the data is closing")
+	errDamaged = apierr.New(apierr.Unavailable, "this copy of the data is damaged, and is being rebuilt")
+	errGone    = apierr.New(apierr.Expired, "the reports expired or were erased while they were being read")
 )
 
 // Ask puts a question to a lane.
@@ -36,7 +36,7 @@ var (
 // Apply waits for the lane's readers, so no block is read under the lock. A pass
 // that meets a block that is not in memory notes it and goes on without; that
 // pass's answer is thrown away, the blocks are read, and the question is put again.
-func (s *Shard) Ask(name command.LaneName, q *survey.Question) (answer *survey.Answer, err error) {
+func (s *Shard) Ask(name command.LaneName, q *scan.Question) (answer *scan.Answer, err error) {
 	err = s.read(func() error {
 		h, err := s.byName(name)
 		if h == nil {
@@ -63,7 +63,7 @@ func (v *view) load() error {
 	group.SetLimit(loaders)
 	for _, load := range v.wanted {
 		group.Go(func() (err error) {
-			defer contain.Panic("reading a block", &err)
+			defer panics.Panic("reading a block", &err)
 			return load()
 		})
 	}
@@ -84,7 +84,7 @@ type view struct {
 	wanted  []func() error
 }
 
-func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
+func (v *view) ask(q *scan.Question) (*scan.Answer, error) {
 	if err := v.shard.readWhole(v.held); err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (v *view) ask(q *survey.Question) (*survey.Answer, error) {
 		return nil, UnknownRoom(v.held.head.Name.Room)
 	}
 	v.tide = v.shard.Tide()
-	return survey.Ask(q, v)
+	return scan.Ask(q, v)
 }
 
 func (v *view) Roster() *roster.Roster            { return v.held.lane.Roster() }

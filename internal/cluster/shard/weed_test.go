@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/cluster/command"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/core/watermark"
-	"example.com/freezeframe/internal/pack"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -69,7 +69,7 @@ func (w *weekly) join(in command.LaneName, sessions ...report.Session) []command
 		entry = command.Encode(command.KindRegister, &command.Register{Lane: in, Now: w.now, Sessions: sessions})
 	}
 	var result command.Result
-	if err := pack.Unmarshal(w.apply(entry), &result); err != nil {
+	if err := cborenc.Unmarshal(w.apply(entry), &result); err != nil {
 		panic(err)
 	}
 	return result.Places

@@ -3,14 +3,14 @@ package shard
 import (
 	"errors"
 
-	"example.com/freezeframe/internal/core/recent"
-	"example.com/freezeframe/internal/core/window"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/storage/history"
 )
 
 // WindowCache holds the windows of sealed blocks, which never change, for all the replicas of a node.
 type WindowCache struct {
-	sets *recent.Cache[cacheKey, cachedSet]
+	sets *ttlcache.Cache[cacheKey, cachedSet]
 	// polls holds what probes made of those sets.
 	polls *window.Memo
 }
@@ -37,7 +37,7 @@ type cachedSet struct {
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
 	const pollsShare = 2
-	return &WindowCache{sets: recent.New[cacheKey, cachedSet](limit - limit/pollsShare), polls: window.NewMemo(limit / pollsShare)}
+	return &WindowCache{sets: ttlcache.New[cacheKey, cachedSet](limit - limit/pollsShare), polls: window.NewMemo(limit / pollsShare)}
 }
 
 // unusedLife, in ms, outlasts an agent's pause between two looks at a room. What a storm reads is used every second.

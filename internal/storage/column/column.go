@@ -10,7 +10,7 @@ package column
 import (
 	"errors"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 

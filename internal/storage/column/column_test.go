@@ -12,7 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/column/columntest"
 	"example.com/freezeframe/report"

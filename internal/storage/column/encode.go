@@ -9,7 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/report"
 )
 

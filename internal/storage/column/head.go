@@ -3,7 +3,7 @@ package column
 import (
 	"slices"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 var errCommitOver = errors.New("the commit was already finished or aborted")

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // The first byte of a catalog key says what it holds.

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // strayTime is how far, in ms, a block may end after the median of its segment

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // So much of a snapshot's blocks, and of its values and records, is held in memory before it is written.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // A snapshot is its magic and version, then frames of items, then an empty frame.

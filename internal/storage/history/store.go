@@ -22,9 +22,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/internal/storage/column"
-	"example.com/freezeframe/internal/varint"
 )
 
 // formatVersion covers the directory, the catalog's records, segments and snapshots.

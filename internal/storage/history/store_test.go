@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/freezeframe/internal/core/clock"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/column/columntest"
 	"example.com/freezeframe/internal/storage/history"
 )

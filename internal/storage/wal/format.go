@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/freezeframe/internal/varint"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // The layout is in docs/formats/log.md.

@@ -11,9 +11,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/desk"
-	"example.com/freezeframe/internal/offline"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 )
@@ -101,7 +101,7 @@ func (h *history) replay(r *room, found func(e *record.Event, fault string)) err
 // oracle is the offline desk on what had been acknowledged before a moment.
 type oracle struct {
 	at      int64
-	desk    *desk.Desk
+	desk    *query.Desk
 	answers map[asked]record.View
 }
 
@@ -174,9 +174,9 @@ func (o *oracle) answer(a asked) (any, error) {
 	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
 	switch a.kind {
 	case record.Timeline:
-		return o.desk.Timeline(ctx, a.Room, desk.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
+		return o.desk.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
 	case record.Moment:
 		return o.desk.Moment(ctx, a.Room, a.From)
 	}
-	return o.desk.Verdict(ctx, a.Room, a.Participant, span, desk.Options{AllWitnesses: a.all})
+	return o.desk.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all})
 }

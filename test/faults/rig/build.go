@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/freezeframe/internal/launch/launchtest"
+	"example.com/freezeframe/internal/tools/launch/launchtest"
 )
 
 // Patch replaces some text in a source file, for one build only. It adds Appendix at the file's end.

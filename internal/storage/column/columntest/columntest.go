@@ -9,10 +9,10 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/freezeframe/internal/core/clock"
-	"example.com/freezeframe/internal/recording"
-	"example.com/freezeframe/internal/sim/mix"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/column"
+	"example.com/freezeframe/internal/storage/recording"
+	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/report"
 )
 

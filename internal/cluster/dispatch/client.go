@@ -1,0 +1,348 @@
+// Package dispatch lets any process, a node or a stateless edge, reach the shards.
+// It learns the map, the leaders and the nodes' health by polling the nodes
+// that it is using. All of that is only a hint: Raft decides who may answer.
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// A failed proposal is tried again after a pause that doubles from firstRetry to lastRetry, or when a new leader is seen.
+const (
+	firstRetry = 5 * time.Millisecond
+	lastRetry  = 80 * time.Millisecond
+)
+
+// slowCall is when a call to a leader starts the polling of its group, as a failed call does. It is well
+// before an election can end. While calls succeed there is nothing to learn, and polls would outnumber an edge's entries.
+const slowCall = 150 * time.Millisecond
+
+// patientBytes tells an edge's round of reports, which goes to all shards at once, from a command that one caller waits for.
+const patientBytes = 2 << 10
+
+// Node is a member of the cluster.
+type Node = placement.Node
+
+// Config says how a Client finds the cluster.
+type Config struct {
+	Peers *rpc.Client
+	// Seeds are the peer addresses of some nodes. One that answers is enough.
+	Seeds []string
+	// Now is the wall clock. The default is time.Now.
+	Now func() time.Time
+	// Self is the process's own peer address, if it is a node, and Map the last map that it knew.
+	Self string
+	Map  *placement.Map
+}
+
+// Client routes to shards.
+type Client struct {
+	config  Config
+	clock   *skew.Monitor
+	spread  int           // gives edges different witnesses
+	stirred chan struct{} // wakes watch when a group comes into use
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	layout   *placement.Map // nil until a node has answered
+	changed  chan struct{}  // closed when layout is replaced
+	contacts map[string]*contact
+	leaders  map[uint32]*leader
+	reached  bool
+	lastErr  error
+}
+
+// leader is the latest claim to lead a group, or failing that a guess.
+type leader struct {
+	addr   string
+	term   uint64
+	usedAt time.Time
+	// reign ends when another node is seen to lead, so that calls to a paused leader are abandoned.
+	reign context.Context
+	end   context.CancelFunc
+}
+
+// New starts a client. It knows no shards until Wait would return.
+func New(config Config) *Client {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	start := time.Now()
+	c := &Client{
+		config:   config,
+		clock:    skew.NewMonitor(config.Now, func() time.Duration { return time.Since(start) }),
+		changed:  make(chan struct{}),
+		stirred:  make(chan struct{}, 1),
+		contacts: map[string]*contact{},
+		leaders:  map[uint32]*leader{},
+		spread:   rand.IntN(math.MaxInt32),
+		lastErr:  apierr.New(apierr.Unavailable, "no node has answered"),
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.Learn(config.Map)
+	c.running.Go(c.watch)
+	return c
+}
+
+// Close stops the polling.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.stop()
+	c.mu.Unlock()
+	c.running.Wait()
+	return nil
+}
+
+// Wait returns once the client has the cluster's map.
+func (c *Client) Wait(ctx context.Context) error {
+	for {
+		m, changed := c.Map()
+		if m != nil {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return apierr.New(apierr.Unavailable, "cannot find the cluster: %v", c.lastErr)
+		}
+	}
+}
+
+// Map returns the latest map, or nil, and a channel that closes when there is a newer one.
+func (c *Client) Map() (*placement.Map, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.layout, c.changed
+}
+
+// Learn takes m as the map, if it is a newer one of the same cluster.
+func (c *Client) Learn(m *placement.Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.learn(m)
+}
+
+func (c *Client) learn(m *placement.Map) {
+	if m == nil || c.layout != nil && (m.Cluster != c.layout.Cluster || m.Version <= c.layout.Version) {
+		return
+	}
+	c.layout = m
+	close(c.changed)
+	c.changed = make(chan struct{})
+	for addr := range c.contacts {
+		if m.NodeAt(addr) == nil {
+			delete(c.contacts, addr)
+		}
+	}
+}
+
+// Shards returns the number of shards, which never changes, or 0 before the map is known.
+func (c *Client) Shards() int {
+	if m, _ := c.Map(); m != nil {
+		return len(m.Shards)
+	}
+	return 0
+}
+
+// Cluster returns the cluster's id, or 0 before the map is known.
+func (c *Client) Cluster() uint64 {
+	if m, _ := c.Map(); m != nil {
+		return m.Cluster
+	}
+	return 0
+}
+
+// Nodes returns the members of the cluster. The caller must not change the slice.
+func (c *Client) Nodes() []Node {
+	if m, _ := c.Map(); m != nil {
+		return m.Nodes
+	}
+	return nil
+}
+
+// ClockTrusted reports whether this process's wall clock agrees with most nodes' and has not just jumped.
+func (c *Client) ClockTrusted() bool { return c.clock.Trusted() }
+
+// TrustedNow returns the time in Unix ms, or 0 if the clock is not trusted.
+func (c *Client) TrustedNow() int64 {
+	// The clock is read before it is judged, so that a jump in between is noticed.
+	if now := c.config.Now().UnixMilli(); c.ClockTrusted() {
+		return now
+	}
+	return 0
+}
+
+// ClockSteadyFor returns for how long this process's wall clock has not jumped.
+func (c *Client) ClockSteadyFor() time.Duration { return c.clock.SteadyFor() }
+
+// Replicas returns the peer addresses of a shard's copies, best first: the
+// live leader, followers that are current, those catching up, and suspects.
+func (c *Client) Replicas(shard uint32) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	addrs := c.rank(shard)
+	if len(addrs) > 0 {
+		c.use(shard)
+	}
+	return addrs
+}
+
+func (c *Client) follow(group uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.use(group)
+}
+
+func (c *Client) rank(shard uint32) []string {
+	if c.layout == nil || c.layout.Group(shard) == nil {
+		return nil
+	}
+	now, group, lead := time.Now(), c.layout.Group(shard), c.leader(shard)
+	var addrs []string
+	ranks := make(map[string]int, placement.Copies+1)
+	for _, r := range group.Replicas() {
+		addr := c.layout.Node(r.Node()).Addr
+		addrs = append(addrs, addr)
+		contact := c.contact(addr)
+		switch {
+		case contact.suspect(now):
+			ranks[addr] = 3
+		case contact.health == nil && r == group.Joining, contact.health != nil && !contact.health.copyOf(shard).Current:
+			ranks[addr] = 2
+		case addr != lead.addr:
+			ranks[addr] = 1
+		}
+	}
+	slices.SortStableFunc(addrs, func(a, b string) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return addrs
+}
+
+func (c *Client) leader(group uint32) *leader {
+	l := c.leaders[group]
+	if l == nil {
+		l = new(leader)
+		l.reign, l.end = context.WithCancel(c.ctx)
+		c.leaders[group] = l
+	}
+	return l
+}
+
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// Propose has a shard apply the command, and returns the result once a majority
+// has it on disk. It does not keep command. When a leader fails, the command is
+// sent to the next and may be applied twice. The error is refusal.Overloaded at
+// once, or refusal.Unavailable when ctx ends.
+func (c *Client) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+	if len(command) >= patientBytes {
+		return c.propose(ctx, rpc.Patient, MethodPropose, shard, command)
+	}
+	return c.propose(ctx, rpc.Bulk, MethodPropose, shard, command)
+}
+
+// ProposeNow is Propose for a caller who can do nothing until it returns. The command
+// does not wait for others to share its packets and fsyncs, so it costs several times the CPU.
+func (c *Client) ProposeNow(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+	return c.propose(ctx, rpc.Bulk, MethodProposeNow, shard, command)
+}
+
+func (c *Client) propose(ctx context.Context, class rpc.Class, method string, shard uint32, command []byte) ([]byte, error) {
+	body := bodies.Get().(*[]byte)
+	defer bodies.Put(body)
+	*body = binary.LittleEndian.AppendUint64((*body)[:0], 0)
+	*body = append(binary.LittleEndian.AppendUint32(*body, shard), command...)
+	var result []byte
+	err := c.atLeader(ctx, shard, func(ctx context.Context, addr string) (err error) {
+		binary.LittleEndian.PutUint64(*body, c.Cluster()) // the map may have come since the call began
+		result, err = c.config.Peers.CallAs(ctx, class, addr, method, *body)
+		return err
+	})
+	return result, err
+}
+
+// atLeader repeats try on the group's likely leader for as long as it is unavailable.
+func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx context.Context, addr string) error) error {
+	var last error = apierr.New(apierr.Unavailable, "its leader did not answer")
+	for pause := firstRetry; ctx.Err() == nil && c.ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+		addrs, likely, reign := c.aim(group)
+		if len(addrs) == 0 && c.Shards() > 0 {
+			return apierr.New(apierr.Invalid, "the cluster has no shard %d", group)
+		}
+		if len(addrs) > 0 {
+			attempt, cancel := context.WithCancel(ctx)
+			release := context.AfterFunc(reign, func() { time.AfterFunc(c.grace(likely), cancel) })
+			slow := time.AfterFunc(slowCall, func() { c.follow(group) })
+			err := try(attempt, likely)
+			slow.Stop()
+			abandoned := attempt.Err() != nil
+			release()
+			cancel()
+			if err == nil || !abandoned && !apierr.Is(err, apierr.Unavailable) {
+				return err
+			} else if !abandoned {
+				last = err
+				c.follow(group)
+				c.Refresh(addrs...)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-reign.Done():
+		case <-time.After(pause):
+		}
+	}
+	return apierr.New(apierr.Unavailable, "%s is out of reach: %v", placement.GroupName(group), last)
+}
+
+// grace is how long a call goes on after its node has lost the leadership: until that node would be a suspect.
+// A live one still answers for what it took. Sent again, a first report would count as a duplicate.
+func (c *Client) grace(addr string) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch n := c.contacts[addr]; {
+	case n == nil || n.failed:
+		return 0
+	case n.waiting:
+		return suspectAfter - time.Since(n.askedAt)
+	}
+	return suspectAfter
+}
+
+// aim returns the group's nodes, the one to propose to, and the reign of that choice.
+// A leader that is slow or behind is still the only node that can take a proposal.
+func (c *Client) aim(group uint32) (addrs []string, likely string, reign context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if addrs = c.rank(group); len(addrs) == 0 {
+		return nil, "", c.ctx
+	}
+	lead := c.leader(group)
+	if !slices.Contains(addrs, lead.addr) || c.contact(lead.addr).failed {
+		c.crown(lead, addrs[0])
+	}
+	return addrs, lead.addr, lead.reign
+}
+
+func (c *Client) crown(lead *leader, addr string) {
+	if lead.addr != addr {
+		lead.end()
+		lead.addr = addr
+		lead.reign, lead.end = context.WithCancel(c.ctx)
+	}
+}

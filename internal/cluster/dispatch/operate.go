@@ -1,0 +1,122 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+)
+
+// statusPatience is how long Status waits for a node.
+const statusPatience = time.Second
+
+// Status is the cluster as one process sees it.
+type Status struct {
+	Cluster string        `json:"cluster"`
+	Version uint64        `json:"map_version"`
+	Nodes   []NodeStatus  `json:"nodes"`
+	Shards  []ShardStatus `json:"shards"`
+}
+
+// NodeStatus is one node's line in a Status.
+type NodeStatus struct {
+	Node
+	Reachable bool `json:"reachable"`
+	Ready     bool `json:"ready"`
+	// Problem is why it is not reachable or not ready.
+	Problem      string `json:"problem,omitzero"`
+	ClockTrusted bool   `json:"clock_trusted"`
+	// ClockOffsetMs is how far its clock is ahead of the asking process's.
+	ClockOffsetMs int64 `json:"clock_offset_ms"`
+	Copies        int   `json:"copies"`
+	Leads         int   `json:"leads"`
+	LogBytes      int64 `json:"log_bytes"`
+}
+
+// ShardStatus is one shard's line in a Status.
+type ShardStatus struct {
+	Shard uint32 `json:"shard"`
+	// Leader is empty if no node that answered leads the shard.
+	Leader   string   `json:"leader,omitzero"`
+	Term     uint64   `json:"term"`
+	Applied  uint64   `json:"applied"`
+	Replicas []string `json:"replicas"`
+	// Current counts the copies that follow the leader closely.
+	Current int  `json:"current"`
+	Moving  bool `json:"moving,omitzero"`
+}
+
+// Status asks every node how it is.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	if err := c.Wait(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	m, _ := c.Map()
+	status := &Status{Cluster: fmt.Sprintf("%016x", m.Cluster), Version: m.Version, Nodes: make([]NodeStatus, len(m.Nodes))}
+	answers := make([]*Health, len(m.Nodes))
+	var polls sync.WaitGroup
+	for i, node := range m.Nodes {
+		polls.Go(func() {
+			health, err := c.poll(ctx, node.Addr)
+			if err != nil {
+				status.Nodes[i] = NodeStatus{Node: node, Problem: "no answer: " + err.Error()}
+				return
+			}
+			answers[i] = health
+			status.Nodes[i] = NodeStatus{
+				Node: node, Reachable: true, Ready: health.Problem == "", Problem: health.Problem, LogBytes: health.LogBytes,
+				ClockTrusted: health.ClockTrusted, ClockOffsetMs: c.clock.Offset(node.Addr).Milliseconds(),
+			}
+		})
+	}
+	polls.Wait()
+	for number := range m.Shards {
+		shard := ShardStatus{Shard: uint32(number), Moving: m.Shards[number].Moving()}
+		var leading *NodeStatus
+		for i, node := range m.Nodes {
+			if m.Shards[number].On(node.ID) == 0 {
+				continue
+			}
+			shard.Replicas = append(shard.Replicas, node.Addr)
+			status.Nodes[i].Copies++
+			state := answers[i].copyOf(shard.Shard)
+			if state.Current {
+				shard.Current++
+			}
+			if state.Leads && state.Term > shard.Term {
+				leading, shard.Leader, shard.Term, shard.Applied = &status.Nodes[i], node.Addr, state.Term, state.Applied
+			}
+		}
+		if leading != nil {
+			leading.Leads++
+		}
+		status.Shards = append(status.Shards, shard)
+	}
+	return status, nil
+}
+
+// Change records a change of membership. The copies move afterwards.
+func (c *Client) Change(ctx context.Context, change placement.Change) error {
+	return c.atLeader(ctx, placement.Directory, func(ctx context.Context, addr string) error {
+		m, err := rpc.Ask[placement.Map](ctx, c.config.Peers, addr, MethodChange, change)
+		if err == nil {
+			c.Learn(m)
+		}
+		return err
+	})
+}
+
+// Vouch tells the node at addr that its disk is not an old copy, so that it
+// stops waiting for absent peers. It returns the groups that were waiting.
+func (c *Client) Vouch(ctx context.Context, addr string) ([]uint32, error) {
+	groups, err := rpc.Ask[[]uint32](ctx, c.config.Peers, addr, MethodVouch, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return *groups, nil
+}

@@ -1,0 +1,204 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	// A node is polled this often: while a shard in use on it has no live leader, while it has a shard in use, and as a witness.
+	pollUrgent  = 50 * time.Millisecond
+	pollInUse   = 250 * time.Millisecond
+	pollWitness = time.Second
+	// pollGap keeps a crowd of failing proposals from making a crowd of polls.
+	pollGap = 10 * time.Millisecond
+	// inUseFor is how long a shard counts as in use after it was last read, or a call to its leader was slow or failed.
+	inUseFor = 10 * time.Second
+	// suspectAfter is how long a poll may go unanswered before its node is ranked last.
+	suspectAfter = 200 * time.Millisecond
+	// witnesses is how many live nodes a process compares clocks and maps with, even when idle.
+	witnesses = 4
+)
+
+// contact is what is known of one node.
+type contact struct {
+	health  *Health // the last answer, or nil
+	askedAt time.Time
+	heardAt time.Time
+	waiting bool
+	failed  bool
+}
+
+func (n *contact) suspect(now time.Time) bool {
+	return n.failed || n.waiting && now.Sub(n.askedAt) > suspectAfter
+}
+
+func (c *Client) contact(addr string) *contact {
+	if c.contacts[addr] == nil {
+		c.contacts[addr] = new(contact)
+	}
+	return c.contacts[addr]
+}
+
+// Heard returns a node's last answer and its time, or nil.
+func (c *Client) Heard(addr string) (*Health, time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.contact(addr).health, c.contact(addr).heardAt
+}
+
+// Reached reports whether any other node has answered yet.
+func (c *Client) Reached() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reached
+}
+
+// Refresh polls the nodes in the background.
+func (c *Client) Refresh(addrs ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, addr := range addrs {
+		c.pollIfDue(addr, time.Now(), pollGap)
+	}
+}
+
+func (c *Client) watch() {
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-next.C:
+		case <-c.stirred:
+		}
+		every := pollWitness
+		if c.pollRound(time.Now()) {
+			every = pollUrgent
+		}
+		next.Reset(skew.UntilNext(every))
+	}
+}
+
+// use has a group's nodes polled for a while. It needs mu.
+func (c *Client) use(group uint32) {
+	lead, now := c.leader(group), time.Now()
+	if now.Sub(lead.usedAt) > inUseFor {
+		select {
+		case c.stirred <- struct{}{}:
+		default:
+		}
+	}
+	lead.usedAt = now
+}
+
+// pollRound reports whether there is more to watch than the witnesses.
+func (c *Client) pollRound(now time.Time) (busy bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.layout == nil {
+		for _, addr := range c.config.Seeds {
+			c.pollIfDue(addr, now, pollUrgent)
+		}
+		return true
+	}
+	for number, lead := range c.leaders {
+		group := c.layout.Group(number)
+		if group == nil || now.Sub(lead.usedAt) > inUseFor {
+			continue
+		}
+		busy = true
+		every := pollUrgent
+		if n := c.contacts[lead.addr]; n != nil && !n.suspect(now) && n.health.copyOf(number).Leads {
+			every = pollInUse
+		}
+		for _, r := range group.Replicas() {
+			c.pollIfDue(c.layout.Node(r.Node()).Addr, now, every)
+		}
+	}
+	c.pollWitnesses(now)
+	return busy || !c.clock.Trusted()
+}
+
+// pollWitnesses polls the next few live nodes around the ring, and judges the clock by them.
+func (c *Client) pollWitnesses(now time.Time) {
+	nodes, every := c.layout.Nodes, pollWitness
+	if !c.clock.Trusted() {
+		every = pollInUse
+	}
+	self := slices.IndexFunc(nodes, func(n Node) bool { return n.Addr == c.config.Self })
+	start, live, peers := self, 0, len(nodes)-1
+	if self < 0 {
+		start, peers = c.spread%len(nodes), len(nodes)
+	}
+	for i := 1; i <= peers && live < witnesses; i++ {
+		addr := nodes[(start+i)%len(nodes)].Addr
+		c.pollIfDue(addr, now, every)
+		if !c.contact(addr).suspect(now) {
+			live++
+		}
+	}
+	if live == 0 { // every node in the map may have been replaced
+		for _, addr := range c.config.Seeds {
+			c.pollIfDue(addr, now, pollWitness)
+		}
+	}
+	c.clock.Judge(self >= 0, peers)
+}
+
+func (c *Client) pollIfDue(addr string, now time.Time, every time.Duration) {
+	n := c.contact(addr)
+	// The slack keeps a poll that is due on this round from slipping to the next.
+	if n.waiting || now.Sub(n.askedAt) < every-every/10 || c.ctx.Err() != nil {
+		return
+	}
+	n.waiting, n.askedAt = true, now
+	c.running.Go(func() {
+		_, err := c.poll(c.ctx, addr)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		n.waiting, n.failed = false, err != nil
+		if err != nil {
+			c.lastErr = err
+		}
+	})
+}
+
+// poll asks one node how it is, and learns from the answer.
+func (c *Client) poll(ctx context.Context, addr string) (*Health, error) {
+	request := Poll{From: c.config.Self}
+	if m, _ := c.Map(); m != nil {
+		request.Cluster, request.Version = m.Cluster, m.Version
+	}
+	start := time.Now()
+	health, err := rpc.Ask[Health](ctx, c.config.Peers, addr, MethodPoll, request)
+	if err != nil {
+		return nil, err
+	}
+	roundTrip := time.Since(start)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.learn(health.Map)
+	if c.layout == nil || health.Cluster != c.layout.Cluster {
+		return nil, apierr.New(apierr.Unavailable, "node %s belongs to another cluster", addr)
+	}
+	if addr != c.config.Self && c.layout.NodeAt(addr) != nil {
+		c.reached = true
+		c.clock.Compare(addr, time.UnixMicro(health.WallMicros), roundTrip)
+	}
+	n := c.contact(addr)
+	n.health, n.heardAt = health, time.Now()
+	for _, state := range health.Copies {
+		if lead := c.leader(state.Group); state.Leads && state.Term >= lead.term {
+			c.crown(lead, addr)
+			lead.term = state.Term
+		}
+	}
+	return health, nil
+}

@@ -1,0 +1,138 @@
+package fanout
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+)
+
+// room is a room as one ticket sees it.
+type room struct {
+	router *Router
+	id     string
+
+	mu sync.Mutex
+	// info is a guess until the first answer, which saves a round to look the room up.
+	info     command.Room
+	answered bool
+	// seen is, by lane, the log index that earlier rounds have read up to. A later
+	// round may go to another copy, and must not see less than an earlier one promised.
+	seen map[int]uint64
+	// order is, by shard, the copies in the order in which to ask them. The one that answered last comes first.
+	order map[uint32][]string
+}
+
+// Open returns a room, whose every answer includes all that was acknowledged before the call. If it is unknown, Ask says so.
+func (r *Router) Open(_ context.Context, id string) (query.Room, error) { return r.open(id), nil }
+
+func (r *Router) open(id string) *room {
+	guess, _ := r.large.Get(id)
+	guess.Lanes = max(1, guess.Lanes)
+	return &room{router: r, id: id, info: guess, seen: map[int]uint64{}, order: map[uint32][]string{}}
+}
+
+// lanes lists a room's lanes, from one number on.
+func (m *room) lanes(info command.Room, from int) (lanes []laneRef) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for number := from; number < info.Lanes; number++ {
+		lanes = append(lanes, laneRef{Shard: m.router.shardOf(m.id, number), Name: laneName(m.id, info, number), After: m.seen[number]})
+	}
+	return lanes
+}
+
+func (m *room) known() command.Room {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.info
+}
+
+// Ask puts a question to every lane, and merges the answers.
+func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	asked := m.known()
+	all, err := m.read(ctx, q, m.lanes(asked, 0))
+	if err != nil {
+		return nil, err
+	}
+	if all.Room == nil {
+		return nil, erased(m.id)
+	}
+	info := *all.Room
+	if stale := asked.Lanes > 1 && (asked.Home != info.Home || asked.Lanes > info.Lanes); stale {
+		if err := m.learn(info, nil); err != nil {
+			return nil, err
+		}
+		return m.Ask(ctx, q)
+	}
+	for rest := m.lanes(info, asked.Lanes); len(rest)+len(all.Absent) > 0; rest = nil {
+		created, err := m.create(ctx, info, all.Absent)
+		if err != nil {
+			return nil, err
+		}
+		more, err := m.read(ctx, q, append(rest, created...))
+		if err != nil {
+			return nil, err
+		}
+		all.Absent = nil
+		all.merge(more)
+	}
+	// A lane that the room gains from now on starts from the home lane's watermark, so no more than that is promised.
+	all.Answer.Watermark = min(all.Answer.Watermark, info.Watermark)
+	return &all.Answer, m.learn(info, all.Seen)
+}
+
+// learn takes in what the home lane says of the room, and how far each lane has been read.
+func (m *room) learn(info command.Room, seen map[int]uint64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.answered && info.Home != m.info.Home {
+		return erased(m.id)
+	}
+	if !m.answered || info.Lanes > m.info.Lanes {
+		m.info = info
+	}
+	for number, index := range seen {
+		m.answered, m.seen[number] = true, max(m.seen[number], index)
+	}
+	if info.Lanes > 1 {
+		m.router.large.Add(m.id, info)
+	} else {
+		m.router.large.Remove(m.id)
+	}
+	return nil
+}
+
+func erased(room string) error {
+	return apierr.New(apierr.UnknownRoom, "room %q has been erased", room)
+}
+
+// create makes lanes that the room lists and their shards lack, because a registration
+// is still on its way, or failed, or all that the lane held has expired.
+func (m *room) create(ctx context.Context, info command.Room, absent []int) (lanes []laneRef, err error) {
+	if len(absent) == 0 {
+		return nil, nil
+	}
+	// An erased room's lanes are absent too, and what is left of it must not be judged.
+	home, err := m.read(ctx, &scan.Question{}, []laneRef{{Shard: m.router.shardOf(m.id, 0), Name: laneName(m.id, info, 0)}})
+	if err != nil {
+		return nil, err
+	}
+	if home.Room == nil || home.Room.Home != info.Home {
+		return nil, erased(m.id)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, number := range absent {
+		lanes = append(lanes, laneRef{Shard: m.router.shardOf(m.id, number), Name: laneName(m.id, info, number)})
+		group.Go(func() error {
+			_, err := m.router.register(ctx, m.id, *home.Room, number, nil, m.router.cluster.TrustedNow())
+			return err
+		})
+	}
+	return lanes, group.Wait()
+}

@@ -1,0 +1,100 @@
+package fanout
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+// reachWithin bounds the wait for a room's lanes, and for the start of each stream. A stream itself may take any time.
+const reachWithin = 2 * time.Second
+
+const (
+	// heldBackBytes is all of a usual small room's lane. A failure after it breaks the export.
+	heldBackBytes = 4 << 20
+	relayAttempts = 3
+)
+
+// Export writes a room's sessions, and its reports that end in a span, as a recording.
+// If a lane is out of reach at the start, it writes nothing.
+func (r *Router) Export(ctx context.Context, id string, ends clock.Span, w io.Writer) error {
+	reach, cancel := context.WithTimeout(ctx, reachWithin)
+	defer cancel()
+	room := r.open(id)
+	if _, err := room.Ask(reach, &scan.Question{}); err != nil {
+		return err
+	}
+	for _, lane := range room.lanes(room.known(), 0) {
+		err := relay(w, func() (io.ReadCloser, error) {
+			return r.stream(ctx, lane.Shard, reachWithin, exportMethod, exportRequest{Lane: lane, Ends: ends})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relay copies a stream to w. It holds back the start, so that it can begin again if a copy stops or finds damage there.
+func relay(w io.Writer, open func() (io.ReadCloser, error)) (err error) {
+	var start bytes.Buffer
+	for range relayAttempts {
+		var stream io.ReadCloser
+		if stream, err = open(); err != nil {
+			return err
+		}
+		start.Reset()
+		if _, err = start.ReadFrom(io.LimitReader(stream, heldBackBytes)); err != nil {
+			_ = stream.Close()
+			continue
+		}
+		if _, err = w.Write(start.Bytes()); err == nil && start.Len() == heldBackBytes {
+			_, err = io.Copy(w, stream)
+		}
+		_ = stream.Close()
+		break
+	}
+	return err
+}
+
+// stream returns the stream of the first copy of a shard that starts one in time.
+func (r *Router) stream(ctx context.Context, shard uint32, within time.Duration, method string, request any) (stream io.ReadCloser, err error) {
+	for attempt := range 2 * max(1, len(r.cluster.Replicas(shard))) {
+		if stream, err = r.startStream(ctx, r.copyToTry(shard, nil, attempt), within, method, request); err == nil || settled(err) || !sleep.For(ctx, hedgeAfter) {
+			break
+		}
+	}
+	return stream, outOfReach(err, shard)
+}
+
+func (r *Router) startStream(ctx context.Context, addr string, within time.Duration, method string, request any) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(within, cancel).Stop()
+	stream, err := r.peers.Stream(ctx, addr, method, cborenc.Marshal(r.address(request)))
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	started := &cancelling{stream, cancel}
+	if _, err := io.ReadFull(stream, make([]byte, len(streamStarted))); err != nil {
+		_ = started.Close()
+		return nil, err
+	}
+	return started, nil
+}
+
+type cancelling struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (c *cancelling) Close() error {
+	defer c.cancel()
+	return c.ReadCloser.Close()
+}

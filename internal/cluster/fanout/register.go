@@ -1,0 +1,76 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/report"
+)
+
+// clockWait outlasts the doubt that follows a start, or a jump of a clock that is right.
+const clockWait, clockCheck = 1500 * time.Millisecond, 20 * time.Millisecond
+
+// Register adds valid sessions to a room, and returns where each one's reports go. It is safe to repeat.
+func (r *Router) Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
+	if len(sessions) == 0 {
+		return nil, nil
+	}
+	now, err := r.registrationTime(ctx, sessions)
+	if err != nil {
+		return nil, err
+	}
+	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
+	assigned, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindAssign, assign)
+	if err != nil {
+		return nil, err
+	}
+	addresses := make([]command.Address, len(sessions))
+	byLane := map[int][]int{}
+	for i, place := range assigned.Places {
+		if addresses[i] = place.Address; place.Number > 0 {
+			byLane[place.Number] = append(byLane[place.Number], i)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for number, indexes := range byLane {
+		group.Go(func() error {
+			share := make([]report.Session, len(indexes))
+			for j, i := range indexes {
+				share[j] = sessions[i]
+			}
+			places, err := r.register(ctx, room, assigned.Room, number, share, now)
+			for j, place := range places {
+				addresses[indexes[j]] = place.Address
+			}
+			return err
+		})
+	}
+	return addresses, group.Wait()
+}
+
+// registrationTime insists on a trusted clock if a session joins "now". A shard's
+// own time would not do: after an outage it is that of the last tick before it.
+func (r *Router) registrationTime(ctx context.Context, sessions []report.Session) (int64, error) {
+	needed := slices.ContainsFunc(sessions, func(s report.Session) bool { return s.JoinedAt == 0 })
+	for waited := time.Duration(0); ; waited += clockCheck {
+		if now := r.cluster.TrustedNow(); now != 0 || !needed {
+			return now, nil
+		}
+		if waited >= clockWait || !sleep.For(ctx, clockCheck) {
+			return 0, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
+		}
+	}
+}
+
+func (r *Router) register(ctx context.Context, room string, info command.Room, number int, sessions []report.Session, now int64) ([]command.Place, error) {
+	result, err := r.propose(ctx, r.shardOf(room, number), command.KindRegister, &command.Register{
+		Lane: laneName(room, info, number), Sessions: sessions, Now: now, Floor: info.Watermark,
+	})
+	return result.Places, err
+}

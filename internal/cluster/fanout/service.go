@@ -1,0 +1,234 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/panics"
+)
+
+const (
+	knownMethod    = "known.v1"
+	askMethod      = "ask.v1"
+	notesMethod    = "notes.v1"
+	exportMethod   = "export.v1"
+	snapshotMethod = "backup.v1"
+)
+
+// streamStarted opens a stream, once nothing but its reader can hold it up.
+const streamStarted = "\n"
+
+type notesRequest struct {
+	Shard        uint32
+	After        uint64 // as in laneRef
+	Room, Prefix string
+}
+
+type laneRef struct {
+	_     struct{} `cbor:",toarray"`
+	Shard uint32
+	Name  command.LaneName
+	// After is a log index that the answer must include. With 0, it must include all that is committed.
+	After uint64
+}
+
+type askRequest struct {
+	Question *scan.Question
+	Lanes    []laneRef
+}
+
+type askResponse struct {
+	Answer scan.Answer
+	Seen   map[int]uint64 // by lane
+	Absent []int
+	// Room comes with the home lane's answer, and is no newer than it.
+	Room *command.Room
+}
+
+func (a *askResponse) merge(b *askResponse) {
+	a.Answer.Merge(&b.Answer)
+	a.Room = cmp.Or(a.Room, b.Room)
+	a.Absent = append(a.Absent, b.Absent...)
+	if a.Seen == nil {
+		a.Seen = map[int]uint64{}
+	}
+	maps.Copy(a.Seen, b.Seen)
+}
+
+type exportRequest struct {
+	Lane laneRef
+	Ends clock.Span
+}
+
+// Replicas gives a node's copy of a shard once it has applied the log up to an index or, with 0, all that is committed.
+type Replicas func(ctx context.Context, shard uint32, after uint64) (*shard.Shard, error)
+
+// Logs says how far a node's copy of a shard is committed, if that copy may count in a poll.
+type Logs func(shard uint32) (multiraft.Known, bool)
+
+func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]multiraft.Known, error) {
+	known := make(map[uint32]multiraft.Known, len(*shards))
+	for _, shard := range *shards {
+		if k, ok := logs(shard); ok {
+			known[shard] = k
+		}
+	}
+	return known, nil
+}
+
+// addressed is a request to the nodes of one cluster.
+type addressed[Request any] struct {
+	_       struct{} `cbor:",toarray"`
+	Cluster uint64
+	Request Request
+}
+
+func (r *Router) address(request any) addressed[any] {
+	return addressed[any]{Cluster: r.cluster.Cluster(), Request: request}
+}
+
+// Gate refuses the requests of other clusters.
+type Gate func(cluster uint64) error
+
+// Serve answers routers from a node's replicas.
+func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
+	on.Handle(knownMethod, answering(gate, logs.known))
+	on.Handle(askMethod, answering(gate, replicas.ask))
+	on.Handle(notesMethod, answering(gate, replicas.notes))
+	on.HandleStream(exportMethod, streaming(gate, replicas.export))
+	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
+}
+
+func answering[Request, Reply any](gate Gate, handle func(context.Context, *Request) (Reply, error)) rpc.Handler {
+	return rpc.Answer(func(ctx context.Context, a *addressed[Request]) (none Reply, _ error) {
+		if err := gate(a.Cluster); err != nil {
+			return none, err
+		}
+		return handle(ctx, &a.Request)
+	})
+}
+
+func streaming[Request any](gate Gate, handle func(context.Context, *Request, io.Writer) error) rpc.StreamHandler {
+	return func(ctx context.Context, body []byte, w io.Writer) error {
+		var a addressed[Request]
+		if err := cborenc.Unmarshal(body, &a); err != nil {
+			return err
+		}
+		if err := gate(a.Cluster); err != nil {
+			return err
+		}
+		return handle(ctx, &a.Request, w)
+	}
+}
+
+func (replicas Replicas) notes(ctx context.Context, request *notesRequest) ([]Note, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return nil, err
+	}
+	return replica.Notes(request.Room, request.Prefix)
+}
+
+func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResponse, error) {
+	var all askResponse
+	var merging sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for _, lane := range request.Lanes {
+		group.Go(func() (err error) {
+			defer panics.Panic(askMethod, &err)
+			replica, err := replicas(ctx, lane.Shard, lane.After)
+			if err != nil {
+				return err
+			}
+			one, err := askLane(ctx, replica, lane.Name, request.Question)
+			if err != nil {
+				return err
+			}
+			merging.Lock()
+			defer merging.Unlock()
+			all.merge(one)
+			return nil
+		})
+	}
+	return &all, group.Wait()
+}
+
+// crowdWork has a place for each core that may go through the windows of large rooms, which is most of what tickets cost.
+// The rest stay free for reports and small rooms, and a question that another copy has answered meanwhile is never started.
+var crowdWork = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
+
+func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (*askResponse, error) {
+	if lane.Number > 0 && (q.Windows != nil || q.Crowd != nil) {
+		if crowdWork.Acquire(ctx, 1) != nil {
+			return nil, apierr.New(apierr.Overloaded, "questions on large rooms come faster than this node can answer them")
+		}
+		defer crowdWork.Release(1)
+	}
+	var one askResponse
+	if lane.Number == 0 {
+		room, err := replica.Room(lane.Room)
+		if err != nil {
+			return nil, err
+		}
+		one.Room = &room
+	}
+	answer, err := replica.Ask(lane, q)
+	if errors.Is(err, shard.ErrNoLane) {
+		return &askResponse{Absent: []int{lane.Number}}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	one.Answer, one.Seen = *answer, map[int]uint64{lane.Number: replica.Begun()}
+	return &one, nil
+}
+
+func (replicas Replicas) export(ctx context.Context, request *exportRequest, w io.Writer) error {
+	replica, err := replicas(ctx, request.Lane.Shard, request.Lane.After)
+	if err != nil {
+		return err
+	}
+	if _, err := io.WriteString(w, streamStarted); err != nil {
+		return err
+	}
+	if err = replica.Export(ctx, request.Lane.Name, request.Ends, w); errors.Is(err, shard.ErrNoLane) {
+		return erased(request.Lane.Name.Room)
+	}
+	return err
+}
+
+func (replicas Replicas) snapshot(ctx context.Context, request *laneRef, w io.Writer) error {
+	replica, err := replicas(ctx, request.Shard, 0)
+	if err != nil {
+		return err
+	}
+	if err := replica.Flush(ctx, replica.Begun()); err != nil {
+		return err
+	}
+	snapshot, err := replica.Backup()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if _, err := io.WriteString(w, streamStarted); err != nil {
+		return err
+	}
+	_, err = io.Copy(w, snapshot)
+	return err
+}

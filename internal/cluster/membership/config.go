@@ -1,0 +1,54 @@
+// Package membership runs all the Raft groups of one node. It founds or joins the
+// cluster, keeps the copies that the map gives the node, and, while it leads the
+// directory, plans the map.
+package membership
+
+import (
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/rpc"
+)
+
+// DefaultDeadAfter outlasts a reboot, which is much cheaper than copying a node's history.
+const DefaultDeadAfter = 5 * time.Minute
+
+// Machine is the state that a shard's log builds.
+type Machine = multiraft.Machine
+
+// Machines opens and restores the shards' machines.
+type Machines = multiraft.Machines
+
+// Config describes a node.
+type Config struct {
+	// Dir holds all of the node's state.
+	Dir string
+	// Server's advertised address is the node's identity. Peers should have it as its Local. The caller closes both after the Host.
+	Server   *rpc.Server
+	Peers    *rpc.Client
+	Machines Machines
+	// Seeds are peer addresses. If the node's own is among them, they are the
+	// founders, which must all be given the same list and all be up for the
+	// first start. If not, the node joins the cluster that they belong to.
+	// With none, the node founds a cluster alone.
+	Seeds []string
+	// Shards is read only at founding. The default is placement.DefaultShards.
+	Shards int
+	// Zone names the node's failure domain. A shard's copies spread over zones.
+	Zone string
+	// DeadAfter is how long a node may be silent before its copies are rebuilt elsewhere.
+	// Until then the log is kept for it even if it holds what has been erased.
+	DeadAfter time.Duration
+	// Seed, if set, gives the snapshot that a shard starts from when the
+	// cluster is founded. It must give the same bytes on every founder.
+	Seed func(shard uint32) (io.ReadCloser, error)
+	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.
+	RetainBytes int64
+	// Now is the wall clock. The default is time.Now.
+	Now func() time.Time
+	// FS holds the log and the directories. The default is the operating system's.
+	FS vfs.FS
+}

@@ -1,0 +1,194 @@
+package multiraft
+
+import (
+	"errors"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/freezeframe/internal/storage/wal"
+)
+
+// applying is the machine's side of a group. Only the machine's goroutine changes machine, index and durable.
+type applying struct {
+	machine Machine // nil while it is being opened or rebuilt
+	tried   bool    // the first attempt to open it is over
+	index   uint64
+	durable uint64
+	// needs is the index that the machine must be brought to with a snapshot, and damage why it must be replaced.
+	needs    uint64
+	damage   error
+	pin      pin
+	erasures erasures
+
+	proposals map[uint64]proposal
+	ledAt     int
+	// reached is closed when index gets to reachAt, or the machine changes.
+	reached chan struct{}
+	reachAt uint64
+
+	// goal is the leader's commit index as of the tick goalAt.
+	goal   uint64
+	goalAt int
+	// current is whether the last goal was met in time, and caughtUp whether any was.
+	current, caughtUp bool
+}
+
+func (a *applying) restart() { a.goal, a.current, a.caughtUp = 0, false, false }
+
+func (a *applying) expect(index uint64, p proposal, lost func() error) {
+	if overwritten, ok := a.proposals[index]; ok {
+		overwritten.answer(nil, lost())
+	}
+	a.proposals[index] = p
+}
+
+func (a *applying) abandon(why func() error) {
+	for index, p := range a.proposals {
+		p.answer(nil, why())
+		delete(a.proposals, index)
+	}
+}
+
+func (a *applying) notifyAt(index uint64) <-chan struct{} {
+	if a.reached == nil {
+		a.reached, a.reachAt = make(chan struct{}), index
+	}
+	a.reachAt = min(a.reachAt, index)
+	return a.reached
+}
+
+func (a *applying) notify() {
+	if a.reached != nil {
+		close(a.reached)
+		a.reached = nil
+	}
+}
+
+func (g *Group) wakeMachine() {
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Group) current() bool {
+	return g.raft != nil && g.apply.current && g.hearsLeader() && !g.node.paused()
+}
+
+func (g *Group) tickLag(paused bool) {
+	a := &g.apply
+	switch late := g.ticks-a.goalAt > lagTicks; {
+	case a.machine == nil || !g.hearsLeader() || paused:
+		a.goal, a.current = 0, false
+	case a.index >= a.goal:
+		if a.goal != 0 {
+			a.current, a.caughtUp = !late, true
+		}
+		a.goal, a.goalAt = g.follow.commit, g.ticks
+	case late:
+		a.current = false
+	}
+}
+
+// runMachine opens the machine, and keeps it fed and whole until the group stops.
+func (g *Group) runMachine() {
+	defer close(g.done)
+	defer g.closeMachine()
+	ticker := time.NewTicker(cutEvery)
+	defer ticker.Stop()
+	var pace repairPace
+	for err := g.openMachine(); g.ctx.Err() == nil; {
+		if err == nil {
+			err = g.applyCommitted(ticker.C)
+		} else if pace.wait(g.ctx) {
+			err = g.repair(err)
+		}
+	}
+}
+
+// applyCommitted applies some entries, or waits for some. An error means that the machine needs repair.
+func (g *Group) applyCommitted(cut <-chan time.Time) error {
+	g.mu.Lock()
+	a, commit := g.apply, g.knowledge.shared
+	behind := a.index < g.state.Base || a.durable < a.needs
+	g.mu.Unlock()
+	switch {
+	case a.damage != nil:
+		return a.damage
+	case behind:
+		return g.stillBehind()
+	case a.index >= commit:
+		select {
+		case <-g.ctx.Done():
+		case <-g.wake:
+		case <-cut:
+			g.cut()
+		}
+		return nil
+	}
+	entries, err := g.log.Entries(a.index+1, commit+1, appendBytes)
+	if errors.Is(err, wal.ErrDamaged) {
+		g.cut()
+		g.do(func() {}) // salvages the log
+	}
+	for _, e := range entries {
+		if err := g.applyOne(a.machine, e); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-cut:
+		g.cut()
+	default:
+	}
+	return nil
+}
+
+// stillBehind checks for a checkpoint since the last cut, which may spare a snapshot.
+func (g *Group) stillBehind() error {
+	g.cut()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.apply.durable < max(g.state.Base, g.apply.needs) {
+		return errBehind
+	}
+	return nil
+}
+
+func (g *Group) applyOne(machine Machine, e *pb.Entry) (err error) {
+	var result []byte
+	if e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 {
+		if result, err = machine.Apply(e.GetIndex(), e.GetData()); err != nil {
+			return err
+		}
+	}
+	switch p, awaited := g.applied(e.GetIndex()); {
+	case !awaited:
+	case p.term == e.GetTerm():
+		p.answer(result, nil)
+	default:
+		p.answer(nil, g.notLeader())
+	}
+	return nil
+}
+
+// applied notes the machine's progress, and returns the proposal that was made at that index.
+func (g *Group) applied(index uint64) (p proposal, awaited bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a := &g.apply
+	a.index = index
+	p, awaited = a.proposals[index]
+	delete(a.proposals, index)
+	if a.index >= a.reachAt {
+		a.notify()
+	}
+	// Only a leader reads an entry again, for a follower that is a little behind.
+	if g.lead != nil {
+		g.log.Release(min(a.index, g.follow.keep))
+	} else {
+		g.log.Release(a.index)
+	}
+	return p, awaited
+}

@@ -1,0 +1,92 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+// Reads that need no leader rest on one invariant: no copy applies an entry until two voters know that
+// it is committed. Of three voters, any majority thus has one that knows of all that was acknowledged or read.
+
+// knowledge is a copy's part in that.
+type knowledge struct {
+	// shared is the most that both this copy and another voter know to be committed. The machine stops there.
+	shared uint64
+	// refresher is a round of heartbeats that began after this copy last may have forgotten a commit.
+	refresher *read
+	// changeAt is the index of the last change of members that has been in the log.
+	changeAt uint64
+}
+
+// Known is what one copy knows of its group.
+type Known struct {
+	_ struct{} `cbor:",toarray"`
+	// Index is how far it knows the log to be committed, and Applied how far its machine has got.
+	Index, Applied uint64
+	Self           placement.ReplicaID
+	// Members tells one set of members from another, and Voters is its size.
+	Members uint64
+	Voters  int
+}
+
+// Known answers at once, whether or not there is a leader. It is false while the copy has not made up
+// for a restart, and while members change: two copies that know need not then meet every majority.
+func (g *Group) Known() (Known, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	k, m, commit := &g.knowledge, &g.members, g.state.Commit
+	refreshed := g.recovery == nil && k.refresher.index != 0 && commit >= k.refresher.index
+	// A change is in a majority's logs before it takes effect, so no majority can vouch for members that are out of date.
+	settled := commit >= k.changeAt && len(m.learners) == 0 && len(m.voters) <= 3 && m.votes(g.id)
+	known := Known{Index: commit, Self: g.id, Members: m.seq, Voters: len(m.voters)}
+	if g.apply.machine != nil {
+		known.Applied = g.apply.index
+	}
+	return known, refreshed && settled && g.ctx.Err() == nil
+}
+
+// ReadIndex returns the least index that is sure to cover all that was acknowledged, or read from
+// any copy, before the copies were asked. It is false unless a majority with the same members has answered.
+func ReadIndex(answers []Known) (uint64, bool) {
+	var least uint64
+	for _, highest := range answers {
+		var covered []placement.ReplicaID
+		for _, k := range answers {
+			if k.Members == highest.Members && k.Index <= highest.Index && !slices.Contains(covered, k.Self) {
+				covered = append(covered, k.Self)
+			}
+		}
+		if len(covered) > highest.Voters/2 && (least == 0 || highest.Index < least) {
+			least = highest.Index
+		}
+	}
+	return least, least != 0
+}
+
+// share notes that a copy knows of commit. It judges by the members as of this copy's own commit index.
+func (g *Group) share(with placement.ReplicaID, commit uint64) {
+	m, commit := &g.members, min(commit, g.state.Commit)
+	enough := m.votes(with) && (with != g.id || len(m.voters) == 1)
+	if commit > g.knowledge.shared && enough && (m.votes(g.id) || slices.Contains(m.learners, g.id)) {
+		g.knowledge.shared = commit
+		g.wakeMachine()
+	}
+}
+
+// announce tells the followers of a commit at once, in a heartbeat. Acks wait for their answer.
+func (g *Group) announce() {
+	if g.lead == nil || g.state.Commit <= g.lead.announced {
+		return
+	}
+	g.lead.announced = g.state.Commit
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != uint64(g.id) && p.State == tracker.StateReplicate {
+			g.emit(message{kind: pb.MsgHeartbeat, to: placement.ReplicaID(id), term: g.state.Term})
+		}
+	})
+}

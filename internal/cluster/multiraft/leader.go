@@ -1,0 +1,230 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+// leading is a leader's state for one term.
+type leading struct {
+	since int
+	// start is the index of the term's first entry.
+	start     uint64
+	followers map[placement.ReplicaID]*follower
+	deaf      bool
+	// announced is the last commit index that was sent at once.
+	announced uint64
+	// due and overdue are the commit index at the last two multiples of syncedTicks.
+	due, overdue uint64
+	// deputy is the most that any live follower has applied, or 0.
+	deputy uint64
+	// quiet is set while appends with no entries are of no use.
+	quiet bool
+	// Nothing that may take a while is tried again before these ticks.
+	changeAt, handoverAt int
+}
+
+// standing is how well a follower could lead.
+type standing uint64
+
+const (
+	absent  standing = iota // silent, stopping, or unable to write
+	behind                  // catching up
+	current                 // up to date, on a node with a doubtful clock or disk
+	fit
+)
+
+type follower struct {
+	// heardAt is the tick of its last answer, and ackedAt that of the last in which it took entries.
+	heardAt, ackedAt int
+	// unfitAt is the last tick at which it was not fit to lead.
+	unfitAt  int
+	standing standing
+	// applied is 0 until it has caught up.
+	applied uint64
+}
+
+func (g *Group) changeRole(leads bool) {
+	if leads == (g.lead != nil) {
+		return
+	}
+	if !leads {
+		g.lead, g.follow.leader, g.follow.elections = nil, g.id, 0
+		g.follow.heardAt = g.ticks - doubtTicks
+		g.follow.campaignAt = g.ticks + g.patience()
+		return
+	}
+	g.lead = &leading{since: g.ticks, followers: map[placement.ReplicaID]*follower{}}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(g.id) {
+			g.lead.start = p.Match + 1
+		}
+	})
+	g.askReadAgain()
+	elections.Inc()
+	g.logger.Debug("leading", "term", g.raft.BasicStatus().GetTerm())
+}
+
+func (g *Group) follower(id placement.ReplicaID) *follower {
+	if g.lead.followers[id] == nil {
+		g.lead.followers[id] = &follower{heardAt: g.lead.since, unfitAt: g.ticks, standing: behind}
+	}
+	return g.lead.followers[id]
+}
+
+func (g *Group) progress(of placement.ReplicaID) (found tracker.Progress) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(of) {
+			found = p
+		}
+	})
+	return found
+}
+
+// dispatch adds to a leader's message, and reports whether it is worth sending.
+func (g *Group) dispatch(m *message) bool {
+	if m.kind != pb.MsgApp && m.kind != pb.MsgHeartbeat {
+		return true
+	}
+	// Raft announces each commit in an empty append, which would queue behind entries and be acked only after an fsync.
+	if l := g.lead; l.deaf || l.quiet && m.kind == pb.MsgApp && len(m.entries) == 0 {
+		return false
+	}
+	if m.kind == pb.MsgHeartbeat {
+		m.index, m.hint, m.logTerm = g.follow.commit, g.follow.keep, g.state.Commit
+	}
+	return true
+}
+
+func (g *Group) toLeader(m *message) {
+	l := g.lead
+	// Raft lets a lone voter answer before it has committed in its term, when its commit index may be stale.
+	if m.kind == pb.MsgReadIndex && g.state.Commit < l.start && len(g.members.voters) == 1 {
+		return
+	}
+	quiet := false
+	if m.term == g.state.Term && m.from != g.id && (m.kind == pb.MsgHeartbeatResp || m.kind == pb.MsgAppResp) {
+		f := g.follower(m.from)
+		f.heardAt = g.ticks
+		switch {
+		case m.kind == pb.MsgHeartbeatResp:
+			f.standing, f.applied = standing(m.index), m.commit
+			g.share(m.from, m.logTerm)
+			if m.hint != 0 {
+				g.raft.ReportUnreachable(uint64(m.from)) // makes Raft probe its log
+			}
+			// Raft follows this with an empty append, in case entries were lost. They are not, while acks keep coming.
+			quiet = g.ticks-f.ackedAt < retryTicks && g.progress(m.from).State == tracker.StateReplicate
+		case m.reject && m.index <= g.progress(m.from).Match:
+			g.renewTerm(m.from)
+			return
+		case !m.reject:
+			f.ackedAt = g.ticks
+		}
+	}
+	g.step(m.raft())
+	if quiet || m.kind == pb.MsgAppResp && !m.reject {
+		l.quiet = true
+		g.pump()
+		l.quiet = false
+	}
+}
+
+// renewTerm has the leader elected again, because a follower has lost entries that it
+// acknowledged. Raft never lowers what it believes a follower has, except in a new term.
+func (g *Group) renewTerm(forgetful placement.ReplicaID) {
+	g.logger.Warn("a follower has lost entries that it acknowledged", "node", g.node.addrOf(forgetful))
+	g.step((&message{kind: pb.MsgAppResp, from: forgetful, term: g.state.Term + 1}).raft())
+	g.pump()
+	g.step((&message{kind: pb.MsgTimeoutNow, from: g.id}).raft())
+}
+
+func (g *Group) tickLeader(beat bool) {
+	l := g.lead
+	g.apply.ledAt, g.follow.heardAt = g.ticks, g.ticks
+	g.follow.commit, g.follow.keep = max(g.state.Commit, l.start), g.state.Commit
+	if g.ticks%syncedTicks == 0 {
+		l.overdue, l.due = l.due, g.state.Commit
+	}
+	hears := 0
+	l.deputy = 0
+	var stuck []uint64
+	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
+		f := g.follower(placement.ReplicaID(id))
+		if id == uint64(g.id) {
+			f.heardAt = g.ticks
+		}
+		heard := g.ticks-f.heardAt < deafTicks
+		if heard && kind == raft.ProgressTypePeer {
+			hears++
+			l.deputy = max(l.deputy, f.applied)
+		}
+		if !heard {
+			f.standing = absent
+		} else if p.State != tracker.StateReplicate {
+			f.standing = min(f.standing, behind)
+		}
+		// A handover stops writes until the successor has synced them all, so one whose disk lags is not fit either.
+		if id != uint64(g.id) && p.Match < l.overdue && f.standing == fit {
+			f.standing = current
+		}
+		if f.standing != fit {
+			f.unfitAt = g.ticks
+		}
+		if p.State == tracker.StateSnapshot && g.ticks%retryTicks == 0 {
+			stuck = append(stuck, id)
+		}
+		g.follow.keep = min(g.follow.keep, p.Match)
+	})
+	l.deaf = hears < g.members.majority()
+	for _, id := range stuck {
+		g.raft.ReportSnapshot(id, raft.SnapshotFailure) // makes Raft send the notice again
+	}
+	if g.state.Commit >= l.start {
+		g.steerMembers()
+	}
+	g.steerLeadership()
+	if beat {
+		g.raft.Tick()
+	}
+}
+
+// steerMembers takes the next step toward the members that the map wants. A copy
+// joins as a learner and votes once it is current, and only then does another leave.
+func (g *Group) steerMembers() {
+	want, have := g.want, &g.members
+	if g.ticks < g.lead.changeAt || want.Epoch < have.epoch || want.Epoch == have.epoch && have.match(want) {
+		return
+	}
+	propose := func(kind pb.ConfChangeType, id placement.ReplicaID) {
+		g.lead.changeAt = g.ticks + retryTicks
+		_ = g.raft.ProposeConfChange(have.change(kind, id, want.Epoch)) // tried again if it is dropped
+	}
+	unwanted := func(id placement.ReplicaID) bool { return !slices.Contains(want.Members, id) }
+	if i := slices.IndexFunc(have.learners, unwanted); i >= 0 {
+		propose(pb.ConfChangeRemoveNode, have.learners[i])
+		return
+	}
+	for _, id := range want.Members {
+		switch {
+		case have.votes(id):
+			continue
+		case !slices.Contains(have.learners, id):
+			propose(pb.ConfChangeAddLearnerNode, id)
+		case g.follower(id).standing >= current:
+			propose(pb.ConfChangeAddNode, id)
+		}
+		return
+	}
+	switch i := slices.IndexFunc(have.voters, unwanted); {
+	case i < 0:
+		propose(pb.ConfChangeUpdateNode, 0)
+	case have.voters[i] != g.id: // else the next leader removes this one
+		propose(pb.ConfChangeRemoveNode, have.voters[i])
+	}
+}

@@ -1,0 +1,29 @@
+package multiraft
+
+import "io"
+
+// Machine is the state that a group's log builds.
+type Machine interface {
+	// Apply is called in the log's order, from one goroutine. Indexes have
+	// gaps. It may keep command but not change it. An error means that the
+	// machine's own disk has failed it: the machine is closed and rebuilt from a peer.
+	Apply(index uint64, command []byte) (result []byte, err error)
+	// Durable returns the index up to which all is on the machine's own disk.
+	// Replay starts after it, and the log may be cut to it. It is called often, beside Apply.
+	Durable() uint64
+	// Erased returns the index of the last command that erased something, or 0. The log
+	// before it is then not kept for long, even for a copy that is away. It is called between commands.
+	Erased() uint64
+	// Snapshot returns the state as of a durable index. It runs beside Apply.
+	Snapshot() (index uint64, stream io.ReadCloser, err error)
+	// Close may be called while readers still hold the machine. They must then get an error or a right answer.
+	Close() error
+}
+
+// Machines opens and restores machines.
+type Machines interface {
+	// Open opens the machine in dir, which exists and may be empty.
+	Open(shard uint32, dir string) (Machine, error)
+	// Restore fills dir, which exists and is empty, from a snapshot, and syncs it. The directory is renamed before it is opened.
+	Restore(dir string, stream io.Reader) error
+}

@@ -1,0 +1,284 @@
+// Package multiraft runs a node's replicas of many Raft groups over one log and shared connections.
+//
+// It adds to Raft what a fleet needs: a start that is safe on an empty or
+// rolled-back disk (recovery.go), quick elections (follower.go), members and
+// leadership that follow the map (leader.go), reads that need no leader (known.go),
+// and machines that are repaired from peers (repair.go).
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/storage/durable"
+	"example.com/freezeframe/internal/storage/wal"
+)
+
+var (
+	elections = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_elections_won_total", Help: "Times that this node became a group's leader."})
+	snapshots = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_snapshots_fetched_total", Help: "Copies of a shard fetched from a peer."})
+	overloads = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_overloads_total", Help: "Commands refused because a shard's backlog was full."})
+)
+
+// Config describes a Node.
+type Config struct {
+	FS     vfs.FS
+	Dir    string
+	Server *rpc.Server
+	Peers  *rpc.Client
+	// Machines returns the kind of machine that a group has.
+	Machines func(group uint32) Machines
+	// RetainBytes of each group's log are kept for a follower that is away.
+	RetainBytes int64
+	// RetainErased is how long after an erasure the log before it may be kept for one.
+	RetainErased time.Duration
+}
+
+// Node is one node's replicas.
+type Node struct {
+	config Config
+	wal    *wal.WAL
+	mesh   mesh
+	view   atomic.Pointer[view]
+	pulls  chan struct{}
+	// fit means that nothing about the node speaks against its leading.
+	fit, stopping atomic.Bool
+	// stuck means that the log cannot be written. Nothing more is taken for it, so that its queue stays bounded.
+	stuck atomic.Bool
+	// syncing means that a change has waited for its fsync for all of the last tick.
+	syncing atomic.Bool
+
+	born     time.Time
+	tickedAt atomic.Int64 // since born
+
+	stop    context.CancelFunc
+	ticking sync.WaitGroup
+}
+
+// view is the map that the node follows, and its replicas under that map. It is replaced, never changed.
+type view struct {
+	layout *placement.Map
+	groups map[uint32]*Group
+}
+
+// Open recovers the node's log. No replica runs until Follow.
+func Open(config Config) (*Node, error) {
+	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
+	n.view.Store(&view{})
+	var err error
+	hooks := wal.Options{Syncing: func() { n.flush(withSync) }, Synced: func() { n.flush(prompt) }}
+	if n.wal, err = wal.Open(config.FS, config.FS.PathJoin(config.Dir, "log"), hooks); err != nil {
+		return nil, err
+	}
+	config.Server.HandleMessage(methodMessages, n.receive)
+	config.Server.HandleStream(methodSnapshot, n.serveSnapshot)
+	return n, nil
+}
+
+// Used reports whether any replica here has ever taken part in a group.
+func (n *Node) Used() bool {
+	for _, log := range n.wal.Logs() {
+		if log.State().Vote != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Found writes the first state of this node's replicas in a new cluster. seed, if not nil, gives each shard's first snapshot.
+func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shard uint32) (io.ReadCloser, error)) error {
+	for _, log := range n.wal.Logs() {
+		log.Drop()
+	}
+	self := genesis.NodeAt(n.config.Server.Addr()).ID
+	for number, want := range genesis.Groups {
+		if want.On(self) == 0 {
+			continue
+		}
+		first := members{seq: 1, epoch: want.Epoch, voters: want.Members}
+		state := wal.State{Owner: uint64(want.On(self)), Term: 1, Members: string(first.encode())}
+		if seed != nil && number != placement.Directory {
+			index, err := n.plant(number, seed)
+			if err != nil {
+				return fmt.Errorf("restore %s: %w", placement.GroupName(number), err)
+			}
+			state.Base, state.Commit, state.BaseTerm = index, index, min(index, 1)
+		}
+		n.wal.Create(number, state)
+	}
+	return n.wal.Sync(ctx)
+}
+
+// plant restores a shard's machine, and returns the index that its log starts after.
+func (n *Node) plant(shard uint32, seed func(uint32) (io.ReadCloser, error)) (uint64, error) {
+	stream, err := seed(shard)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(n.restoreMachine(shard, stream, func() {}), stream.Close()); err != nil {
+		return 0, err
+	}
+	machine, err := n.openMachine(shard)
+	if err != nil {
+		return 0, err
+	}
+	return machine.Durable(), machine.Close()
+}
+
+// Follow starts the replicas that the map gives this node, and deletes those that it has retired.
+// The map must be on disk already. Calls must not overlap.
+func (n *Node) Follow(layout *placement.Map) error {
+	var self placement.NodeID
+	if node := layout.NodeAt(n.config.Server.Addr()); node != nil {
+		self = node.ID
+	}
+	groups := map[uint32]*Group{}
+	maps.Copy(groups, n.view.Load().groups)
+	logs := n.wal.Logs()
+	var failed error
+	for number, log := range logs {
+		if want := layout.Group(number); want != nil && want.Retired(placement.ReplicaID(log.State().Owner)) {
+			if g := groups[number]; g != nil {
+				g.close()
+				delete(groups, number)
+			}
+			if err := durable.RemoveDir(n.config.FS, n.machineDir(number)); err != nil {
+				failed = errors.Join(failed, err)
+				continue
+			}
+			log.Drop()
+			delete(logs, number)
+		}
+	}
+	var started []*Group
+	for number, want := range layout.Groups {
+		id, log := want.On(self), logs[number]
+		if g := groups[number]; g != nil {
+			g.do(func() { g.want = want })
+		} else if id != 0 && (log == nil || log.State().Owner == uint64(id)) {
+			if log == nil {
+				log = n.wal.Create(number, wal.State{Owner: uint64(id), Lossy: true})
+			}
+			groups[number] = n.newGroup(number, log, want)
+			started = append(started, groups[number])
+		}
+	}
+	n.view.Store(&view{layout, groups})
+	for _, g := range started {
+		go g.runMachine()
+	}
+	return failed
+}
+
+func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Group {
+	state := log.State()
+	g := &Group{
+		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
+		logger: slog.With("node", n.config.Server.Addr(), "group", placement.GroupName(number)),
+		wake:   make(chan struct{}, 1), done: make(chan struct{}),
+		state: state, members: decodeMembers([]byte(state.Members)), apply: applying{proposals: map[uint64]proposal{}},
+	}
+	g.ctx, g.stop = context.WithCancel(context.Background())
+	g.quarantine()
+	return g
+}
+
+func (g *Group) close() {
+	g.stop()
+	<-g.done
+}
+
+// Run starts the replicas' time. The node gives up leading while clockTrusted is false.
+func (n *Node) Run(clockTrusted func() bool) {
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	n.ticking.Go(func() {
+		next := time.NewTimer(0)
+		defer next.Stop()
+		for beat := false; ctx.Err() == nil; {
+			// Every other tick has all groups' heartbeats. An extra one gets the node into step with its peers.
+			beat = !beat || skew.UntilNext(heartbeatTicks*tick) > tick
+			stall, err := n.wal.Stall()
+			n.syncing.Store(stall > tick)
+			n.stuck.Store(err != nil || stall > stuckLimit)
+			n.fit.Store(err == nil && stall < stallLimit && !n.stopping.Load() && clockTrusted())
+			paused := n.paused()
+			for _, g := range n.Groups() {
+				g.do(func() { g.tick(paused, beat) })
+			}
+			n.tickedAt.Store(int64(time.Since(n.born)))
+			n.flush(prompt)
+			if n.syncing.Load() {
+				n.flush(withSync) // the followers can commit without this disk
+			}
+			next.Reset(skew.UntilNext(tick))
+			select {
+			case <-ctx.Done():
+			case <-next.C:
+			}
+		}
+	})
+}
+
+// paused reports whether the process has been stopped for so long that its replicas must be behind.
+func (n *Node) paused() bool {
+	return time.Since(n.born)-time.Duration(n.tickedAt.Load()) > lagTicks*tick
+}
+
+// Groups returns the node's replicas. The caller must not change the map.
+func (n *Node) Groups() map[uint32]*Group { return n.view.Load().groups }
+
+// Disk returns the size of the log, and its error if it cannot be written.
+func (n *Node) Disk() (bytes int64, err error) {
+	_, err = n.wal.Stall()
+	return n.wal.DiskBytes(), err
+}
+
+func (n *Node) addrOf(id placement.ReplicaID) string {
+	if node := n.view.Load().layout.Node(id.Node()); node != nil {
+		return node.Addr
+	}
+	return fmt.Sprintf("number %d", id.Node())
+}
+
+// HandOver gives away the node's leaderships, where others can take them, and takes no more.
+func (n *Node) HandOver() {
+	n.stopping.Store(true)
+	for waited, leads := 0, true; leads && waited < handoverTicks; waited++ {
+		leads = false
+		for _, g := range n.Groups() {
+			leads = leads || g.mayHandOver()
+		}
+		// Also after the last handover: the successor needs this node's vote.
+		time.Sleep(tick)
+	}
+}
+
+// Close stops the replicas.
+func (n *Node) Close() error {
+	n.stop()
+	n.ticking.Wait()
+	for _, g := range n.Groups() {
+		g.stop()
+	}
+	for _, g := range n.Groups() {
+		g.close()
+	}
+	return n.wal.Close()
+}

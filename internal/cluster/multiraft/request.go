@@ -1,0 +1,172 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// proposal is a command in the log whose proposer waits.
+type proposal struct {
+	term   uint64
+	answer func(result []byte, err error)
+}
+
+func (g *Group) unavailable(why string) error {
+	return apierr.New(apierr.Unavailable, "the copy of %s on node %s %s", placement.GroupName(g.number), g.node.addrOf(g.id), why)
+}
+
+func (g *Group) notLeader() error { return g.unavailable("is not the leader") }
+
+// request runs an event for a caller, who gets an error if it did not run.
+func (g *Group) request(event func() error) error {
+	err := errStopped
+	g.do(func() { err = event() })
+	g.node.flush(prompt)
+	if errors.Is(err, errStopped) {
+		return g.unavailable("has stopped")
+	}
+	return err
+}
+
+var errStopped = errors.New("stopped")
+
+func (g *Group) wait(ctx context.Context, done <-chan struct{}, why string) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return g.unavailable(why)
+	case <-g.ctx.Done():
+		return g.unavailable("has stopped")
+	}
+}
+
+// Fsync says how soon the copies write a command.
+type Fsync uint64
+
+// A command waits for the log's next fsync, or has one of its own.
+const (
+	Shared Fsync = iota
+	Own
+)
+
+// Submit calls answer with the command's result, once a majority has it on disk and this replica has applied it.
+// It does not wait, and does not keep command. answer must not block, nor call the group.
+// After refusal.Unavailable, the command may or may not be applied.
+func (g *Group) Submit(command []byte, fsync Fsync, answer func(result []byte, err error)) {
+	err := g.request(func() error {
+		if err := g.admit(len(command)); err != nil {
+			return err
+		}
+		if g.raft.Propose(command) != nil {
+			return g.unavailable("is handing over its leadership")
+		}
+		if g.haste = withSync; fsync == Own {
+			g.haste = rushed
+			defer g.node.wal.Rush()
+		}
+		g.pump()
+		g.haste = prompt
+		last := g.last()
+		g.apply.expect(last.index, proposal{last.term, answer}, g.notLeader)
+		return nil
+	})
+	if err != nil {
+		answer(nil, err)
+	}
+}
+
+// Propose waits for Submit's answer.
+func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
+	var result []byte
+	var failed error
+	done := make(chan struct{})
+	g.Submit(command, Shared, func(r []byte, err error) {
+		result, failed = r, err
+		close(done)
+	})
+	if err := g.wait(ctx, done, "did not commit a command in time"); err != nil {
+		return nil, err
+	}
+	return result, failed
+}
+
+func (g *Group) admit(bytes int) error {
+	limit := int64(backlogBytes)
+	if bytes <= smallBytes {
+		limit *= 2
+	}
+	switch {
+	case bytes == 0:
+		return apierr.New(apierr.Invalid, "an empty command")
+	case bytes > MaxCommandBytes:
+		return apierr.New(apierr.TooLarge, "a command of %d bytes is over the limit of %d", bytes, MaxCommandBytes)
+	case g.lead == nil:
+		return g.notLeader()
+	case g.lead.deaf:
+		return g.unavailable("cannot reach a majority")
+	case g.node.stuck.Load():
+		return g.unavailable("cannot write its log")
+	case g.apply.machine == nil:
+		return g.unavailable("is being rebuilt")
+	case g.log.BytesAfter(g.apply.index) > limit, g.node.wal.Backlog() > diskBacklogBytes,
+		g.lead.deputy != 0 && g.log.BytesAfter(g.lead.deputy) > deputyFactor*limit:
+		overloads.Inc()
+		return apierr.New(apierr.Overloaded, "%s is taking in more than it can save", placement.GroupName(g.number))
+	}
+	return nil
+}
+
+// State is a replica's account of itself.
+type State struct {
+	Term  uint64
+	Leads bool
+	// Current means that it follows a leader closely.
+	Current bool
+	Applied uint64
+	// Settled is the last epoch of placement that the members have reached, or 0 during a move.
+	Settled uint64
+}
+
+// State returns the replica's state.
+func (g *Group) State() State {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := State{Term: g.state.Term, Leads: g.lead != nil && !g.lead.deaf, Current: g.current(), Applied: g.apply.index}
+	if g.members.epoch == g.want.Epoch && g.members.match(g.want) {
+		s.Settled = g.want.Epoch
+	}
+	return s
+}
+
+// Leader returns the address of the other node that the replica follows, or "" if it leads or knows of none.
+func (g *Group) Leader() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lead != nil || g.follow.leader == 0 || g.follow.leader == g.id {
+		return ""
+	}
+	return g.node.addrOf(g.follow.leader)
+}
+
+// Ready returns nil if the replica votes, has caught up since it started, and has a leader.
+// A copy that is only arriving or leaving is no part of the node's readiness.
+func (g *Group) Ready() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.want.Joining == g.id && !g.members.votes(g.id), !slices.Contains(g.want.Members, g.id) && g.members.epoch >= g.want.Epoch:
+		return nil
+	case g.raft == nil:
+		return g.unavailable(g.recovery.waiting)
+	case g.ticks-g.follow.heardAt >= leaderlessTicks:
+		return g.unavailable("has no leader")
+	case g.recovery != nil || !g.apply.caughtUp:
+		return g.unavailable("is catching up")
+	}
+	return nil
+}

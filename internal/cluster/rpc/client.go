@@ -1,0 +1,304 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
+)
+
+const (
+	// smallBytes is the largest request that Call sends as Small.
+	smallBytes = 32 << 10
+	// callPatience is how long a Patient call waits for others.
+	callPatience = time.Millisecond
+	// redialAfter is how long calls to an address fail at once after its connection has failed.
+	redialAfter = 50 * time.Millisecond
+	// silentSeconds without a byte in answer end a connection. After a
+	// partition a new one works at once, while TCP's retries may sleep for minutes.
+	silentSeconds = 4
+)
+
+var errSilent = errors.New("it has stopped answering")
+
+// Class chooses one of the two connections to a server. Each keeps the order of its frames.
+type Class uint8
+
+// The classes.
+const (
+	Small Class = iota
+	Bulk
+	// Patient is Bulk for a call that is in no hurry. Those made together share a packet, and so do their answers.
+	Patient
+)
+
+// ClientConfig says how a Client connects.
+type ClientConfig struct {
+	// Secrets are the cluster secrets. The first is presented, and all are accepted.
+	Secrets []string
+	// Local is this process's own server, if it has one. Calls to it skip the network.
+	Local *Server
+	// Dial replaces the plain TCP dialler.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Client calls other processes. A peer that cannot be reached gives refusal.Unavailable.
+type Client struct {
+	config ClientConfig
+	tls    *tls.Config
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	mu    sync.RWMutex
+	links map[linkKey]*link
+}
+
+type linkKey struct {
+	addr  string
+	class Class
+}
+
+// NewClient returns a client, which connects on first use.
+func NewClient(config ClientConfig) (*Client, error) {
+	secure, err := tlsConfig(config.Secrets)
+	if err != nil {
+		return nil, err
+	}
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	c := &Client{config: config, tls: secure, links: map[linkKey]*link{}}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close ends all connections, and fails the calls on them.
+func (c *Client) Close() error {
+	c.stop()
+	return nil
+}
+
+// Call runs a method at addr, and returns its reply or its error. It does not
+// retry, and does not keep body. If ctx ends first, the error is ctx's.
+func (c *Client) Call(ctx context.Context, addr, method string, body []byte) ([]byte, error) {
+	if len(body) > smallBytes {
+		return c.CallAs(ctx, Bulk, addr, method, body)
+	}
+	return c.CallAs(ctx, Small, addr, method, body)
+}
+
+// CallAs is Call on a chosen connection. Use Bulk when the reply is large.
+func (c *Client) CallAs(ctx context.Context, class Class, addr, method string, body []byte) ([]byte, error) {
+	if err := checkSize(body); err != nil {
+		return nil, err
+	}
+	if local := c.config.Local; local != nil && local.addr == addr {
+		return local.call(ctx, method, bytes.Clone(body))
+	}
+	if class == Patient {
+		return c.link(addr, Bulk).call(ctx, kindPatient, method, body)
+	}
+	return c.link(addr, class).call(ctx, kindCall, method, body)
+}
+
+// Send queues a one-way message, whose body is what fill appends to its
+// argument. It never blocks, and the message is lost if the connection fails.
+func (c *Client) Send(class Class, addr, method string, fill func(dst []byte) []byte) error {
+	return c.link(addr, class).send(kindMessage, 0, method, fill)
+}
+
+// Ask is Call with a request and a reply in CBOR.
+func Ask[Reply any](ctx context.Context, c *Client, addr, method string, request any) (*Reply, error) {
+	body, err := c.Call(ctx, addr, method, cborenc.Marshal(request))
+	if err != nil {
+		return nil, err
+	}
+	reply := new(Reply)
+	return reply, cborenc.Unmarshal(body, reply)
+}
+
+// Answer makes a Handler for Ask.
+func Answer[Request, Reply any](h func(context.Context, *Request) (Reply, error)) Handler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		request := new(Request)
+		if err := cborenc.Unmarshal(body, request); err != nil {
+			return nil, apierr.New(apierr.Invalid, "unreadable request from a peer: %v", err)
+		}
+		reply, err := h(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return cborenc.Marshal(reply), nil
+	}
+}
+
+func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := c.config.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return handshake(ctx, raw, tls.Client, c.tls)
+}
+
+func unreachable(addr string, cause error) error {
+	return apierr.New(apierr.Unavailable, "node %s is out of reach: %v", addr, cause)
+}
+
+func (c *Client) link(addr string, class Class) *link {
+	key := linkKey{addr, class}
+	c.mu.RLock()
+	l := c.links[key]
+	c.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l = c.links[key]; l != nil {
+		return l
+	}
+	l = &link{addr: addr, out: newQueue(), used: make(chan struct{}, 1), calls: map[uint32]chan frame{}}
+	l.ctx, l.fail = context.WithCancelCause(c.ctx)
+	c.links[key] = l
+	go func() {
+		l.fail(l.run(c))
+		time.Sleep(redialAfter)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.links, key)
+	}()
+	return l
+}
+
+// link is the life of one connection. Frames queue while it is being dialled.
+type link struct {
+	addr string
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	out  *queue
+
+	sent, heard atomic.Bool   // since the watchdog last looked
+	used        chan struct{} // wakes the watchdog
+
+	mu     sync.Mutex
+	lastID uint32
+	calls  map[uint32]chan frame
+}
+
+func (l *link) run(client *Client) error {
+	c, err := client.connect(l.ctx, l.addr)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(l.ctx, c.close)
+	c.socket.onRead = func() { l.heard.Store(true) }
+	go func() { l.fail(l.out.drain(l.ctx, c)) }()
+	go l.watch()
+	for {
+		f, err := readFrame(c.tls)
+		if err != nil {
+			return err
+		}
+		if f.kind == kindReply || f.kind == kindFailure {
+			if waiter := l.forget(f.id); waiter != nil {
+				waiter <- f
+			}
+		}
+	}
+}
+
+// watch ends a connection that is in use but silent. An idle one costs no traffic and no wake-ups.
+func (l *link) watch() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for silent := 0; silent < silentSeconds; {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		l.mu.Lock()
+		inUse := l.sent.Swap(false) || len(l.calls) > 0 || silent > 0
+		l.mu.Unlock()
+		if l.heard.Swap(false) {
+			silent = 0
+		} else if inUse {
+			silent++
+			l.out.signal(kindAlive, 0)
+		}
+		if !inUse {
+			select {
+			case <-l.ctx.Done():
+			case <-l.used:
+			}
+			ticker.Reset(time.Second)
+		}
+	}
+	l.fail(errSilent)
+}
+
+func (l *link) send(k kind, id uint32, method string, fill func([]byte) []byte) error {
+	err := context.Cause(l.ctx)
+	if err == nil {
+		if !l.sent.Swap(true) {
+			select {
+			case l.used <- struct{}{}:
+			default:
+			}
+		}
+		var patience time.Duration
+		if k == kindPatient {
+			patience = callPatience
+		}
+		err = l.out.add(patience, k, id, method, fill)
+	}
+	if err != nil {
+		return unreachable(l.addr, err)
+	}
+	return nil
+}
+
+func (l *link) call(ctx context.Context, k kind, method string, body []byte) ([]byte, error) {
+	answer := make(chan frame, 1)
+	l.mu.Lock()
+	l.lastID++
+	id := l.lastID
+	l.calls[id] = answer
+	l.mu.Unlock()
+	if err := l.send(k, id, method, bytesOf(body)); err != nil {
+		l.forget(id)
+		return nil, err
+	}
+	select {
+	case f := <-answer:
+		if f.kind == kindFailure {
+			return nil, decodeFailure(f.body)
+		}
+		return f.body, nil
+	case <-l.ctx.Done():
+		return nil, unreachable(l.addr, context.Cause(l.ctx))
+	case <-ctx.Done():
+		l.forget(id)
+		l.out.signal(kindCancel, id)
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) forget(id uint32) chan frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiter := l.calls[id]
+	delete(l.calls, id)
+	return waiter
+}

@@ -1,0 +1,79 @@
+package command
+
+import (
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
+)
+
+// LaneName names one lane of a room. Lane 0, the home lane, has Home 0 and also keeps the room's directory.
+type LaneName struct {
+	Room string
+	// Home is the home lane's id. It tells a room from an erased one of the same name.
+	Home   uint64
+	Number int
+}
+
+// Assign, on a room's home shard, gives each session a lane. It registers those that get the home lane.
+type Assign struct {
+	Room     string
+	Sessions []report.Session
+	Now      int64
+	LaneSize int // used if the room is new
+}
+
+// Register adds sessions to the lane that Assign gave them, and makes the lane if it is new.
+type Register struct {
+	Lane     LaneName
+	Sessions []report.Session
+	Now      int64
+	// Floor is a watermark of the home lane, and so at least any that the room has served.
+	Floor int64
+}
+
+// Note stores a small record of a room on its home shard. The first value of a key stands.
+type Note struct {
+	Room, Key string
+	Value     []byte
+}
+
+// Erase removes a participant's name from a lane or, without Participant, the lane.
+type Erase struct {
+	Lane        LaneName
+	Participant string
+	// Begin only hides a room, so that nobody is answered from what is left of it while its lanes go.
+	Begin bool
+}
+
+// Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
+// It replaces the same backup's earlier one, and no other's.
+type Freeze struct {
+	Backup uint64
+	Until  int64
+}
+
+// Room is what the home lane knows of its room.
+type Room struct {
+	Home      uint64
+	Lanes     int
+	Watermark int64 // the home lane's
+}
+
+// Place is where a session is registered. Address is set once the lane has taken it.
+type Place struct {
+	_       struct{} `cbor:",toarray"`
+	Number  int
+	Address Address
+}
+
+// Result is the result of every command but Reports.
+type Result struct {
+	Refusal *apierr.Error `cbor:",omitempty"`
+	Room    Room
+	Places  []Place `cbor:",omitempty"`
+}
+
+// Encode returns the command of a kind other than Reports.
+func Encode(kind Kind, body any) []byte {
+	return append([]byte{Version, byte(kind)}, cborenc.Marshal(body)...)
+}

@@ -1,0 +1,100 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"example.com/freezeframe/internal/lib/varint"
+	"example.com/freezeframe/report"
+)
+
+// Part is reports of one session that share a layout. A Reports command is a list of parts.
+type Part struct {
+	Address Address // Shard is not stored: the log is the shard's
+	// LayoutHash names the rows' layout. Layout, its binary form, may be left out
+	// once a part that held it was accepted as the session's latest.
+	LayoutHash uint64
+	Layout     []byte
+	// Rows holds validated rows, each after its length as a uvarint. See AppendRow.
+	Rows    []byte
+	Dropped []report.SeqRange
+}
+
+// Status is what became of a part.
+type Status byte
+
+// The statuses. With any but Accepted, none of the part is acknowledged.
+const (
+	Accepted       Status = iota
+	NeedLayout            // the session's latest layout is another: send the part again with Layout
+	UnknownSession        // the room was erased or has expired
+	Scattered             // the session has too many gaps in seq: the client must fill some
+	Malformed
+)
+
+// Outcome is the result of one part.
+type Outcome struct {
+	Status           Status
+	Saved, Duplicate int
+}
+
+// NewReports starts a Reports command in buf, for AppendPart.
+func NewReports(buf []byte) []byte { return append(buf[:0], Version, byte(KindReports)) }
+
+// AppendRow adds one row's binary form to a part's Rows.
+func AppendRow(rows, row []byte) []byte { return varint.AppendBytes(rows, row) }
+
+// NextRow splits the first row off a part's Rows.
+func NextRow(rows []byte) (row, rest []byte, err error) {
+	row, at := varint.BytesAt(rows, 0)
+	if at > len(rows) {
+		return nil, nil, varint.ErrMalformed
+	}
+	return row, rows[at:], nil
+}
+
+// AppendPart adds a part to a Reports command.
+func AppendPart(dst []byte, p *Part) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, p.Address.Lane), uint64(p.Address.Slot))
+	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(dst, p.Address.Check), p.LayoutHash)
+	dst = binary.AppendUvarint(varint.AppendBytes(varint.AppendBytes(dst, p.Layout), p.Rows), uint64(len(p.Dropped)))
+	for _, d := range p.Dropped {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.First())), uint64(d.Last()))
+	}
+	return dst
+}
+
+// Decode reads the first part of a Reports command's body, which p then aliases.
+func (p *Part) Decode(body []byte) (rest []byte, err error) {
+	lane, at := varint.At(body, 0)
+	slot, at := varint.At(body, at)
+	if at+4+8 > len(body) {
+		return nil, varint.ErrMalformed
+	}
+	p.Address.Lane, p.Address.Slot, p.Address.Check = lane, uint32(slot), binary.LittleEndian.Uint32(body[at:])
+	p.LayoutHash = binary.LittleEndian.Uint64(body[at+4:])
+	p.Layout, at = varint.BytesAt(body, at+4+8)
+	p.Rows, at = varint.BytesAt(body, at)
+	dropped, at := varint.At(body, at)
+	for p.Dropped = p.Dropped[:0]; dropped > 0 && at <= len(body); dropped-- {
+		var first, last uint64
+		first, at = varint.At(body, at)
+		last, at = varint.At(body, at)
+		p.Dropped = append(p.Dropped, report.SeqRange{int64(first), int64(last)})
+	}
+	if at > len(body) {
+		return nil, varint.ErrMalformed
+	}
+	return body[at:], nil
+}
+
+// AppendOutcome adds to a Reports command's result, which has an outcome for each part, in order.
+func AppendOutcome(dst []byte, o Outcome) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(dst, byte(o.Status)), uint64(o.Saved)), uint64(o.Duplicate))
+}
+
+// NextOutcome splits the first outcome off a Reports command's result.
+func NextOutcome(result []byte) (o Outcome, rest []byte, err error) {
+	r := varint.NewReader(result)
+	o = Outcome{Status: Status(r.Uint()), Saved: int(r.Uint()), Duplicate: int(r.Uint())}
+	return o, r.Rest(), r.Err()
+}

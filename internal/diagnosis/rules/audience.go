@@ -1,0 +1,186 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// surge is a run of seconds in which many of a stream's viewers on one relay were hit.
+type surge struct {
+	Loss
+	relay string
+	// quiet says that it began with silence alone, which is no loss if the track was off.
+	quiet bool
+	// ended says that the viewers were seen to get the stream again.
+	ended bool
+	// harmPercent is the share of its time that the average viewer lost.
+	harmPercent int64
+}
+
+// surgesOf finds the surges in a grid of one-second steps, leaving out what the senders excuse.
+func surgesOf(grid *window.Grid, all []window.Series, sources map[string]*source) (surges []surge) {
+	var off, sparse spans
+	for i := range all {
+		series := &all[i]
+		if i == 0 || series.Stream != all[i-1].Stream {
+			off, sparse = sources[series.From].idle(series.Stream)
+			// Reports straddle the seconds, and a picture takes a key frame to come back.
+			if series.Kind != report.Audio {
+				off = append(off, sparse...)
+			}
+			off = unite(off).widen(report.DefaultDur)
+		}
+		if sources[series.From].disowns(series.Stream) && !slices.ContainsFunc(series.Cells, flowing) {
+			continue
+		}
+		var run []window.Cell
+		flush := func() {
+			if len(run) > 0 {
+				surges = append(surges, newSurge(series, run, grid))
+			}
+			run = nil
+		}
+		resuming := int64(-1 << 62)
+		for _, c := range connected(series.Cells) {
+			second := secondOf(grid, c)
+			if sparse.overlap(second) > 0 {
+				c.LostMs, c.QuietMs = max(0, c.LostMs-c.QuietMs), 0
+			}
+			hit := c.WatchedMs >= noticeMs && percent(c.HitMs+c.QuietMs, c.WatchedMs) >= surgePercent
+			switch {
+			case off.overlap(second) > 0:
+				resuming = second.To + keyFrameMs
+				continue
+			case !hit:
+				if resuming = -1 << 62; len(run) > 0 && c.Step == run[len(run)-1].Step+1 && sparse.overlap(second) == 0 {
+					flush()
+					surges[len(surges)-1].ended = true
+				}
+				continue
+			case second.To <= resuming && series.Kind != report.Audio:
+				continue
+			case len(run) > 0 && c.Step > run[len(run)-1].Step+1:
+				flush()
+			}
+			run = append(run, c)
+		}
+		flush()
+	}
+	return surges
+}
+
+// connected leaves out the silence with which a series begins, while its first viewers are setting up.
+func connected(cells []window.Cell) []window.Cell {
+	for i, c := range cells {
+		if cells[0].Step == 0 || (c.Step-cells[0].Step)*1000 > 2*connectMs {
+			break
+		}
+		if c.HitMs > c.QuietMs || percent(c.QuietMs, c.WatchedMs) < surgePercent {
+			return cells[i:]
+		}
+	}
+	return cells
+}
+
+func flowing(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) < c.WatchedMs }
+
+// MayHoldSurge reports whether a step of so many seconds may hold one in which a shared episode shows.
+// It allows for an audience that grows or shrinks by a third within the step.
+func MayHoldSurge(c window.Cell, seconds int64) bool {
+	return 3*100*seconds*(c.HitMs+c.QuietMs) >= 2*surgePercent*max(1, c.WatchedMs)
+}
+
+func newSurge(series *window.Series, run []window.Cell, grid *window.Grid) surge {
+	lost := func(c window.Cell) int64 { return min(1000, c.LostMs*1000/c.WatchedMs) }
+	s := surge{Loss: Loss{Stream: series.Stream}, relay: series.Relay}
+	for _, c := range run {
+		s.LostMs += lost(c)
+	}
+	s.quiet = slices.ContainsFunc(run[:min(len(run), 3)], func(c window.Cell) bool { return c.QuietMs > c.HitMs })
+	first, last := run[0], run[len(run)-1]
+	s.Span = secondOf(grid, first).Cover(secondOf(grid, last))
+	// The first and last second are hit only in part. A report's loss is smeared over its interval, so they seem fuller.
+	edge := func(c, inner window.Cell) int64 { return 1000 - min(1000, lost(c)*1000/max(1, lost(inner))) }
+	if len(run) > 1 {
+		s.Span = s.Span.Widen(-min(900, edge(first, run[1])), -min(900, edge(last, run[len(run)-2])))
+	}
+	s.harmPercent = percent(s.LostMs, s.Span.Length())
+	return s
+}
+
+// audienceStrands joins the surges of each sender on each relay into strands.
+func audienceStrands(surges []surge, sources map[string]*source) []*strand {
+	slices.SortStableFunc(surges, func(a, b surge) int { return cmp.Compare(a.Span.From, b.Span.From) })
+	type key struct {
+		from, relay string
+		doubtful    bool
+	}
+	var strands []*strand
+	latest := map[key]*strand{}
+	for _, g := range surges {
+		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
+		k := key{g.From, g.relay, g.quiet && !sources[g.From].hears(opening)}
+		s := latest[k]
+		if s == nil || g.Span.From-s.span.To > lullMs {
+			s = &strand{from: g.From, link: link{relay: g.relay}, doubtful: k.doubtful, errMs: vagueErrMs / 2}
+			latest[k] = s
+			strands = append(strands, s)
+		}
+		if g.Span.To >= s.span.To {
+			s.cut = !g.ended
+		}
+		s.add(g.Loss)
+		if g.Kind == report.Audio {
+			// Speech comes back with the network, so it dates the fault best.
+			if !s.speech {
+				s.core = nil
+			}
+			s.speech = true
+			s.harmPercent = max(s.harmPercent, g.harmPercent)
+			s.outage = s.outage || g.harmPercent >= 100-deficitPercent
+		}
+		s.dark[g.Kind] = s.dark[g.Kind] || g.quiet
+		if g.Kind == report.Audio || !s.speech {
+			s.core = unite(append(s.core, g.Span))
+		}
+	}
+	for _, s := range strands {
+		// Speech may have paused while the fault went on.
+		if s.span.Length() > 2*s.coreSpan().Length()+keyFrameMs {
+			s.core = spans{s.span}
+		}
+	}
+	return slices.DeleteFunc(strands, func(s *strand) bool { return !s.weigh() })
+}
+
+// lostUnwitnessed reports whether the source lost many packets in the span, at a time on which its audience has no report.
+func (s *source) lostUnwitnessed(grid *window.Grid, audience []window.Series, span clock.Span) bool {
+	if s == nil || len(audience) == 0 {
+		return false
+	}
+	var seconds []clock.Span
+	for i := range audience {
+		for _, c := range audience[i].Cells {
+			seconds = append(seconds, secondOf(grid, c))
+		}
+	}
+	watched := unite(seconds)
+	heavy := func(t report.Sent) bool {
+		return count(t.Lost) >= leastExplainPackets && percent(count(t.Lost), count(t.Packets)) >= severePercent
+	}
+	return slices.ContainsFunc(s.accounts, func(a *account.Account) bool {
+		return slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
+			return span.Contains(r.At.End) && slices.ContainsFunc(r.Sent, heavy) && watched.overlap(r.Interval()) == 0
+		})
+	})
+}
+
+func secondOf(grid *window.Grid, c window.Cell) clock.Span {
+	from := grid.Origin() + c.Step*1000
+	return clock.Span{From: from, To: from + 1000}
+}

@@ -1,0 +1,120 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// gaps is the parts of the span for which a person's reports are missing.
+type gaps struct {
+	// own may hide an episode.
+	own spans
+	// beyond lies before or after all the room's reports: the meeting was over, or the time has not come, or a recording was cut there.
+	beyond spans
+}
+
+// findGaps tells a person's own silence from the whole room's. Others' reports go on when one person's are held up.
+func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
+	missing := missingFrom(q.accounts, q.span, q.reads)
+	// A fault can hold up everybody's reports, so a glimpse of the span is not enough, unless the person has said that it was all.
+	if len(missing) == 0 || reportedMs < enoughReportedMs && (reportedMs == 0 || !q.signedOff()) {
+		return gaps{own: missing}, nil
+	}
+	var reported clock.Span
+	var errMs int64
+	// idle says that the person's reports stop after all streams have, or all but their own,
+	// so that no other report on a stream can stop with them.
+	idle := true
+	for i := range q.accounts {
+		if reports := q.accounts[i].Reports; len(reports) > 0 {
+			first, last := &reports[0], &reports[len(reports)-1]
+			reported = reported.Cover(first.Interval()).Cover(last.Interval())
+			errMs = max(errMs, min(int64(last.At.Err), window.Blur))
+			leftAlone := slices.ContainsFunc(reports, func(r account.Placed) bool { return len(r.Received) > 0 })
+			idle = idle && len(last.Received) == 0 && (len(last.Sent) == 0 || leftAlone)
+		}
+	}
+	outer := missing.minus(spans{reported})
+	if len(outer) == 0 {
+		return gaps{own: missing}, nil
+	}
+	others, err := q.othersReported(outer)
+	if err != nil {
+		return gaps{}, err
+	}
+	var found gaps
+	for _, gap := range outer {
+		// Clocks with no exchanges stop apart. That is allowed for only if the span outlasts them all: one that ends now cannot show it.
+		slack := int64(togetherMs)
+		if gap.Length() > togetherMs+2*window.Blur {
+			slack += errMs + window.Blur
+		}
+		edge, past := clock.Instant(reported.To), clock.Span{From: reported.To + slack, To: clock.Always.To}
+		if gap.To <= reported.From {
+			// No fault holds up only the oldest reports, so clocks get the benefit of the doubt here.
+			slack = togetherMs + errMs + window.Blur
+			edge, past = clock.Instant(reported.From), clock.Span{From: clock.Always.From, To: reported.From - slack}
+		}
+		if (idle || others.overlap(edge.Widen(slack, slack)) > 0) && others.overlap(past) == 0 {
+			found.beyond = append(found.beyond, gap)
+		}
+	}
+	found.own = missing.minus(found.beyond)
+	return found, nil
+}
+
+// signedOff reports whether every session of the person's has sent its last report.
+func (q *inquiry) signedOff() bool {
+	return !slices.ContainsFunc(q.accounts, func(a account.Account) bool {
+		return len(a.Reports) == 0 || !a.Reports[len(a.Reports)-1].Last.On()
+	})
+}
+
+// othersReported returns when, in or near the gaps, somebody else reported on a stream.
+func (q *inquiry) othersReported(outer spans) (spans, error) {
+	var query window.Query
+	for _, gap := range outer {
+		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs).Intersect(q.reads.Widen(-1000, -window.Reach-1000))})
+	}
+	answer, err := ask(q.room, &query)
+	if err != nil {
+		return nil, err
+	}
+	own := reportedBy(q.accounts)
+	var times []clock.Span
+	var senders []string
+	for i := range query.Grids {
+		for _, series := range answer.Grids[i].Series() {
+			senders = append(senders, series.From)
+			for _, c := range series.Cells {
+				second := secondOf(&query.Grids[i], c)
+				if series.From == q.person || c.WatchedMs > own.overlap(second)+noticeMs {
+					times = append(times, second)
+				}
+			}
+		}
+	}
+	// The grid knows only those who watch, and a sender may watch nobody.
+	seen := unite(times)
+	if !slices.ContainsFunc(outer, func(gap clock.Span) bool { return seen.overlap(gap) <= togetherMs }) {
+		return seen, nil
+	}
+	slices.Sort(senders)
+	senders = slices.DeleteFunc(slices.Compact(senders), func(from string) bool { return from == q.person })
+	around := query.Grids[0].Span.Cover(query.Grids[len(outer)-1].Span)
+	accounts, err := q.read(senders[:min(len(senders), mostSenders)], around)
+	return unite(append(times, reportedBy(accounts)...)), err
+}
+
+func reportedBy(accounts []account.Account) spans {
+	var all []clock.Span
+	for i := range accounts {
+		for j := range accounts[i].Reports {
+			all = append(all, accounts[i].Reports[j].Interval())
+		}
+	}
+	return unite(all)
+}

@@ -1,0 +1,94 @@
+package rules
+
+import (
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// missingFrom returns the parts of the span for which a person's reports are missing.
+// It sees only the reports that end in reads, and never when the backend says that they left.
+func missingFrom(accounts []account.Account, span, reads clock.Span) spans {
+	var gaps []clock.Span
+	reported := false
+	for i := range accounts {
+		reported = reported || len(accounts[i].Reports) > 0
+	}
+	for i := range accounts {
+		a := &accounts[i]
+		if len(a.Reports) == 0 {
+			// An older session with nothing here has most likely ended, if the person is here in another.
+			if joined := a.Session.JoinedAt; !reported {
+				gaps = append(gaps, clock.Span{From: joined, To: span.To})
+			} else if joined >= reads.From {
+				gaps = append(gaps, silence(accounts, i, joined, 0, span))
+			}
+			continue
+		}
+		if first := &a.Reports[0]; first.Seq > 0 {
+			gaps = append(gaps, clock.Span{From: a.Session.JoinedAt, To: first.Interval().From - int64(first.At.Err)})
+		}
+		for j := 1; j < len(a.Reports); j++ {
+			if before, r := &a.Reports[j-1], &a.Reports[j]; r.Seq != before.Seq+1 {
+				gaps = append(gaps, clock.Span{From: before.At.End, To: r.Interval().From})
+			}
+		}
+		last := &a.Reports[len(a.Reports)-1]
+		next := last.Interval().Length()
+		if last.Hidden.On() {
+			next = max(next, backgroundMs)
+		}
+		// A report so long that it ends after what may be read is not missing.
+		if !last.Last.On() && last.At.End+next < reads.To {
+			gaps = append(gaps, silence(accounts, i, last.At.End, min(int64(last.At.Err), window.Blur), span))
+		}
+	}
+	for i := range gaps {
+		gaps[i] = gaps[i].Intersect(span)
+	}
+	return unite(gaps)
+}
+
+// silence is the time from a session's falling silent until the person's next session, unless that is too short to matter.
+// The clock that dates it may be off by errMs.
+func silence(accounts []account.Account, session int, since, errMs int64, span clock.Span) clock.Span {
+	gap := clock.Span{From: since, To: span.To}
+	for i := range accounts {
+		if joined := accounts[i].Session.JoinedAt; i != session && joined > since-gapMs {
+			gap.To = min(gap.To, joined)
+		}
+	}
+	if gap.From > span.From && (gap.Length() < tailMs+errMs || gap.To < span.To && gap.Length() < gapMs) {
+		return clock.Span{}
+	}
+	return gap
+}
+
+// sharpen places each report by the best of its neighbours on the same clock. A path that is
+// congested makes exchanges lopsided just when the person's trouble must be dated.
+func sharpen(a *account.Account) {
+	const stepMs, driftShare = 250, 5000
+	borrow := func(r, from *account.Placed) {
+		earlier, later := r, from
+		if r.Seq > from.Seq {
+			earlier, later = from, r
+		}
+		elapsed := later.T - earlier.T
+		if later.Seq != earlier.Seq+1 || distance(elapsed, later.Interval().Length()) > stepMs {
+			return
+		}
+		err := int64(from.At.Err) + 1 + elapsed/driftShare
+		end := from.At.End + r.T - from.T
+		// A report with no exchanges was placed by a guess, which takes a long step for a sleep.
+		fits := len(r.Clock) == 0 && r.Seq < from.Seq || distance(end, r.At.End) <= err+int64(r.At.Err)
+		if r.At.Err > vagueErrMs/2 && err < int64(r.At.Err) && fits {
+			r.At = clock.Placement{End: end, Err: int32(err)}
+		}
+	}
+	for i := 1; i < len(a.Reports); i++ {
+		borrow(&a.Reports[i], &a.Reports[i-1])
+	}
+	for i := len(a.Reports) - 2; i >= 0; i-- {
+		borrow(&a.Reports[i], &a.Reports[i+1])
+	}
+}

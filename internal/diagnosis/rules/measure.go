@@ -1,0 +1,237 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// measure works out what each beat lost, given what the sender says.
+// Before the sender's account is read, suspect counts all that it might confirm. With hints, those count too.
+func (v *viewing) measure(from *source, suspect, hints bool) {
+	var slowed, thinned spans
+	if v.has(func(b *beat) bool { return b.slowed }) {
+		slowed = spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
+	}
+	if v.has(func(b *beat) bool { return b.halved }) {
+		thinned = from.shortOfFrames(v.Stream).widen(switchMs)
+	}
+	off, sparse := from.idle(v.Stream)
+	if from.disowns(v.Stream) && !v.has(func(b *beat) bool { return !b.Dark() }) {
+		// The app still lists a track that ended long ago.
+		off = spans{clock.Always}
+	}
+	var worstErr int64
+	for i := range v.beats {
+		if b := &v.beats[i]; b.sign != symptom.Fine {
+			worstErr = max(worstErr, min(int64(b.report.At.Err), window.Blur))
+		}
+	}
+	excuses := v.withKeyFrames(unite(slices.Concat(off.widen(worstErr), v.away, v.starts(hints))))
+	for i := range v.beats {
+		b := &v.beats[i]
+		free := excuses.overlap(b.span)
+		b.excused, b.lostMs = 2*free > b.Dur, 0
+		// What is sent only now and then pauses without any fault. Only loss, or a long stall, counts there.
+		stray := b.Loss() == symptom.Fine || b.Kind == report.Screen && count(b.Lost) < leastExplainPackets
+		b.sparse = stray && sparse.overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
+		if b.Kind == report.Audio && !b.sparse && !b.booksOldLoss() || b.Kind != report.Audio && b.blank() {
+			b.lostMs = max(0, b.booked-free)
+		}
+	}
+	for i := range v.beats {
+		switch b := &v.beats[i]; {
+		case b.blank(), b.sparse:
+		case b.Kind == report.Screen && b.booked > 0 && b.booked < stillFreezeMs && !v.lossNear(i):
+		case b.Kind == report.Audio && b.booked == 0 && !b.excused && v.amidLoss(i):
+			b.lostMs = min(b.Dur, max(0, count(b.Concealed))+max(0, count(b.Silent)))
+		case b.Kind != report.Audio && b.booked > 0:
+			v.dateFreeze(i, excuses)
+		case b.excused:
+		case v.lostUnbooked(i), hints && b.dipped, b.slowed && (suspect || slowed.overlap(b.span) > 0),
+			b.halved && (suspect || thinned.overlap(b.span) > 0):
+			b.lostMs = max(b.lostMs, b.deficit())
+		}
+	}
+	v.countLag()
+	v.eachRun(func(run []beat) {
+		if lostIn(run) < sparseFreezeMs && !slices.ContainsFunc(run, func(b beat) bool { return !b.sparse }) {
+			for i := range run {
+				run[i].lostMs = 0
+			}
+		}
+	})
+}
+
+// withKeyFrames stretches each excuse over the stall that follows it while the decoder waits for a key frame.
+func (v *viewing) withKeyFrames(excuses spans) spans {
+	if v.Kind == report.Audio {
+		return excuses
+	}
+	all := slices.Clone(excuses)
+	until := clock.Always.From
+	for i := range v.beats {
+		switch b := &v.beats[i]; {
+		case excuses.overlap(b.span) > 0 && b.Stalled():
+			until = b.span.To + keyFrameMs
+			all = append(all, b.span.Widen(0, report.DefaultDur))
+		case b.Stalled() && b.span.To <= until && b.Loss() == symptom.Fine:
+			all = append(all, b.span.Widen(0, report.DefaultDur))
+		default:
+			until = clock.Always.From
+		}
+	}
+	return unite(all)
+}
+
+// dateFreeze spreads a freeze, which beat i booked as it ended, over the beats in which it went on.
+func (v *viewing) dateFreeze(i int, excuses spans) {
+	b := &v.beats[i]
+	frozen := min(b.booked, report.MaxDur)
+	rest := frozen - excuses.overlap(b.span.Widen(frozen, 0))
+	for ; v.beats[i].follows && v.beats[i-1].blank(); i-- {
+		rest -= v.beats[i-1].lostMs
+	}
+	if rest <= 0 {
+		return
+	}
+	var head int64
+	if v.beats[i].follows {
+		before := &v.beats[i-1]
+		// Frames were shown all through both reports, so the freeze lies between them: in a sleep that stopped the clock too.
+		if rest > b.Dur+before.Dur && b.full() && before.full() {
+			return
+		}
+		if deficit := before.deficit(); percent(deficit, before.Dur) >= deficitPercent && before.booked == 0 {
+			head = min(rest, deficit)
+		}
+		head = min(max(head, rest-b.Dur), before.Dur)
+		before.lostMs = max(before.lostMs, head)
+	}
+	b.lostMs = max(b.lostMs, min(rest-head, b.Dur))
+}
+
+// lostUnbooked reports whether the frames that beat i lacks were a loss, though no counter says so.
+// Frames also fall, harmlessly, when the relay switches layers or the sender backs off.
+func (v *viewing) lostUnbooked(i int) bool {
+	b := &v.beats[i]
+	deficit := percent(b.deficit(), b.Dur)
+	if b.Kind == report.Screen || deficit < lossyDeficitPercent {
+		return false
+	}
+	blankAt := func(j int) bool { return v.beats[j].blank() && v.beats[j].lostMs > 0 }
+	beforeBlank := i+1 < len(v.beats) && v.beats[i+1].follows && blankAt(i+1)
+	afterBlank := b.follows && blankAt(i-1)
+	switch {
+	case b.Kind == report.Audio:
+		// Pauses in speech send few packets too, so it takes the decoder's word.
+		return !b.Silent.Known() && count(b.Concealed) > 0 && (beforeBlank || afterBlank)
+	case b.slowed && !b.Arrived.Known() && b.Packets.Known() && percent(rate(b.Packets, b.Dur), b.usual.packets) >= shortAudioPercent:
+		// A smaller layer would have brought fewer packets.
+		return true
+	case beforeBlank && deficit >= deficitPercent || b.Slideshow() && b.usual.frames >= 3*rate(b.Frames(), b.Dur):
+		return true
+	case b.Frozen.Known():
+		return false
+	}
+	// A smaller layer has so few packets that stray losses are a share of them.
+	telling := func(lossy *beat) bool { return count(lossy.Lost) >= leastExplainPackets || !lossy.thinned() }
+	lossNext := i+1 < len(v.beats) && v.beats[i+1].Loss() == symptom.Lossy && telling(&v.beats[i+1])
+	speech := speechSign(b.report, v.From)
+	return afterBlank || lossNext || b.delayed || b.Loss() != symptom.Fine && telling(b) ||
+		speech > symptom.Light || speech == symptom.Light && !b.thinned()
+}
+
+// lossNear reports whether packets were lost in beat i or next to it.
+func (v *viewing) lossNear(i int) bool {
+	return slices.ContainsFunc(v.beats[max(0, i-1):min(len(v.beats), i+2)], func(b beat) bool { return b.Loss() != symptom.Fine })
+}
+
+// amidLoss reports whether beat i lost packets near a beat that lost speech. Its hiccups are then part of the same.
+func (v *viewing) amidLoss(i int) bool {
+	return v.beats[i].Loss() != symptom.Fine && slices.ContainsFunc(v.beats[max(0, i-nearReports):min(len(v.beats), i+nearReports+1)], func(b beat) bool {
+		return b.sign == symptom.Hurt
+	})
+}
+
+// countLag counts the frames that a decoder drops for two reports running. It can do so evenly, and book no freeze.
+func (v *viewing) countLag() {
+	for i := 1; i < len(v.beats); i++ {
+		pair := v.beats[i-1 : i+1]
+		if !pair[1].follows || slices.ContainsFunc(pair, func(b beat) bool { return b.excused || !b.lagging() }) {
+			continue
+		}
+		for j := range pair {
+			b := &pair[j]
+			b.lostMs = max(b.lostMs, b.Dur*(100-percent(max(0, count(b.Decoded)), count(b.Arrived)))/100)
+		}
+	}
+}
+
+// eachRun visits each unbroken run of beats that lost something.
+func (v *viewing) eachRun(visit func(run []beat)) {
+	for i := 0; i < len(v.beats); {
+		j := i + 1
+		if v.beats[i].lostMs > 0 {
+			for j < len(v.beats) && v.beats[j].follows && v.beats[j].lostMs > 0 {
+				j++
+			}
+			visit(v.beats[i:j])
+		}
+		i = j
+	}
+}
+
+// excusedDuring is how long the stream stood still in the span, for no fault.
+func (v *viewing) excusedDuring(span clock.Span) (ms int64) {
+	starting := unite(v.starting)
+	for i := range v.beats {
+		if b := &v.beats[i]; b.Kind != report.Audio && b.Dark() && b.lostMs == 0 && b.follows && starting.overlap(b.span) == 0 {
+			ms += b.span.Intersect(span).Length()
+		}
+	}
+	return ms
+}
+
+func lostIn(run []beat) (ms int64) {
+	for i := range run {
+		ms += run[i].lostMs
+	}
+	return ms
+}
+
+// speechSign is the worst sign of a sender's audio in the report.
+func speechSign(r *account.Placed, from string) (worst symptom.Sign) {
+	for i := range r.Received {
+		if t := &r.Received[i]; t.Kind == report.Audio && t.From == from && !t.Paused.On() {
+			sample := symptom.Of(t, r.Interval().Length())
+			sign, _ := sample.Read()
+			worst = max(worst, sign)
+		}
+	}
+	return worst
+}
+
+// findDoubt marks the silences that would be no fault if the sender, who is not heard from, had switched the track off.
+func (v *viewing) findDoubt(from *source) {
+	var doubtful []clock.Span
+	v.eachRun(func(run []beat) {
+		span := run[0].span.Cover(run[len(run)-1].span)
+		opening := run[:min(len(run), 2)]
+		quiet := slices.ContainsFunc(run, func(b beat) bool { return b.sign == symptom.Quiet })
+		proven := slices.ContainsFunc(opening, func(b beat) bool {
+			if b.Kind == report.Audio {
+				return b.sign == symptom.Hurt
+			}
+			return b.Loss() != symptom.Fine || speechSign(b.report, v.From) >= symptom.Lossy
+		})
+		if quiet && !proven && !from.hears(opening[len(opening)-1].span) {
+			doubtful = append(doubtful, span)
+		}
+	})
+	v.doubtful = unite(doubtful)
+}

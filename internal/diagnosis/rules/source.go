@@ -1,0 +1,220 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// source is one participant as a sender: their sessions, less those that only watch while another sends.
+// A nil source is a sender of whom nothing is known.
+type source struct {
+	accounts []*account.Account
+	// heard is when their reports say what they sent.
+	heard spans
+}
+
+func sends(a *account.Account) bool {
+	return slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Sent) > 0 })
+}
+
+func sourcesOf(accounts []account.Account) map[string]*source {
+	sources := map[string]*source{}
+	for i := range accounts {
+		a := &accounts[i]
+		if sources[a.Session.Participant] == nil {
+			sources[a.Session.Participant] = &source{}
+		}
+		s := sources[a.Session.Participant]
+		s.accounts = append(s.accounts, a)
+	}
+	for _, s := range sources {
+		if slices.ContainsFunc(s.accounts, sends) {
+			s.accounts = slices.DeleteFunc(s.accounts, func(a *account.Account) bool { return len(a.Reports) > 0 && !sends(a) })
+		}
+		var heard []clock.Span
+		for _, a := range s.accounts {
+			for i := range a.Reports {
+				if r := &a.Reports[i]; len(r.Sent) > 0 {
+					blur := min(int64(r.At.Err), window.Blur)
+					heard = append(heard, r.Interval().Widen(vagueErrMs+blur, blur))
+				}
+			}
+		}
+		s.heard = unite(heard)
+	}
+	return sources
+}
+
+func (s *source) hears(span clock.Span) bool {
+	return s != nil && 4*s.heard.overlap(span) >= 3*span.Length()
+}
+
+// streams lists what the source was sending during the span.
+func (s *source) streams(span clock.Span) (streams []window.Stream) {
+	if !s.hears(span) {
+		return nil
+	}
+	a := s.sessionAt(span)
+	for i := range a.Reports {
+		if r := &a.Reports[i]; r.Interval().Overlaps(span) && len(r.Sent) > len(streams) {
+			streams = streams[:0]
+			for _, t := range r.Sent {
+				streams = append(streams, window.Stream{From: a.Session.Participant, Track: t.Track, Kind: t.Kind})
+			}
+		}
+	}
+	return streams
+}
+
+func sentIn(r *account.Placed, track string) *report.Sent {
+	for i := range r.Sent {
+		if r.Sent[i].Track == track {
+			return &r.Sent[i]
+		}
+	}
+	return nil
+}
+
+// Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
+func Off(sender []account.Account, stream window.Stream) []clock.Span {
+	off, sparse := sourcesOf(sender)[stream.From].idle(stream)
+	return unite(append(off, sparse...))
+}
+
+// idle returns when the stream was off, and when it sent only now and then.
+func (s *source) idle(stream window.Stream) (off, sparse spans) {
+	if s == nil {
+		return nil, nil
+	}
+	find := s.finder(stream)
+	var senders []*account.Account
+	var offs, sparses, live []clock.Span
+	for _, a := range s.accounts {
+		if len(s.heard) == 0 && len(a.Reports) > 0 {
+			// Reports that do not say what was sent still say when the sender came and went.
+			senders, live = append(senders, a), append(live, reportedBy([]account.Account{*a})...)
+		}
+		if !carries(a, find) {
+			continue
+		}
+		senders = append(senders, a)
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			interval, t := r.Interval(), find(r)
+			slack := switchMs + min(int64(r.At.Err), window.Blur)
+			// Flags are as at a report's end, so the state may have lasted through most of the next.
+			wide := interval.Widen(slack, slack+nextDur(a, i))
+			switch {
+			case t == nil || t.Muted.On():
+				offs = append(offs, wide)
+			case hasNothing(t, r):
+				offs = append(offs, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
+			case isSparse(t, interval.Length()):
+				sparses = append(sparses, interval.Widen(slack, slack))
+			}
+			if r.Seq == 0 {
+				// Viewers may list a track some time before its first frame.
+				offs = append(offs, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
+			}
+			if len(s.accounts) > 1 { // only another session can end an absence
+				live = append(live, interval)
+			}
+		}
+	}
+	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses)
+}
+
+// absences returns the times after the sessions that sent a stream had ended, and before another sent it.
+// A session has ended once it says so, or once its participant sends from a later one.
+func (s *source) absences(senders []*account.Account, live spans) (gone []clock.Span) {
+	for _, a := range senders {
+		last := &a.Reports[len(a.Reports)-1]
+		absence := clock.Span{From: clock.Always.To, To: clock.Always.To}
+		if last.Last.On() {
+			absence.From = last.At.End - min(int64(last.At.Err), window.Blur)
+		}
+		if later := live.since(last.At.End); len(later) > 0 {
+			absence.To = later[0].From
+		}
+		for _, later := range s.accounts {
+			switch joined := later.Session.JoinedAt; {
+			case later == a || joined <= last.At.End-gapMs:
+			case len(later.Reports) > 0:
+				absence.From = min(absence.From, joined)
+			default:
+				// It may be sending the stream, and has not reported yet.
+				absence.To = min(absence.To, joined+keyFrameMs)
+			}
+		}
+		if !absence.Empty() {
+			gone = append(gone, absence.Widen(switchMs, switchMs))
+		}
+	}
+	return gone
+}
+
+// finder finds a stream in a report.
+type finder func(*account.Placed) *report.Sent
+
+func byID(stream window.Stream) finder {
+	return func(r *account.Placed) *report.Sent { return sentIn(r, stream.Track) }
+}
+
+func carries(a *account.Account, find finder) bool {
+	for i := range a.Reports {
+		if find(&a.Reports[i]) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// knows reports whether any of the source's reports lists the stream's id.
+func (s *source) knows(stream window.Stream) bool {
+	return s != nil && slices.ContainsFunc(s.accounts, func(a *account.Account) bool { return carries(a, byID(stream)) })
+}
+
+// disowns reports whether the source is heard from, and sends nothing by that id.
+func (s *source) disowns(stream window.Stream) bool {
+	return s != nil && len(s.heard) > 0 && !s.knows(stream)
+}
+
+// finder goes by the stream's id or, if the sender has other names for its tracks, by its kind.
+func (s *source) finder(stream window.Stream) finder {
+	if s.knows(stream) {
+		return byID(stream)
+	}
+	return func(r *account.Placed) *report.Sent {
+		if i := slices.IndexFunc(r.Sent, func(t report.Sent) bool { return t.Kind == stream.Kind }); i >= 0 {
+			return &r.Sent[i]
+		}
+		return nil
+	}
+}
+
+func nextDur(a *account.Account, i int) int64 {
+	if i+1 < len(a.Reports) {
+		i++
+	}
+	return a.Reports[i].Interval().Length()
+}
+
+// hasNothing reports whether a track that is on had nothing to send. A camera always has, unless its app is hidden.
+func hasNothing(t *report.Sent, r *account.Placed) bool {
+	still := t.Frames.Known() && t.Frames.Int() <= 0 ||
+		!t.Frames.Known() && t.Packets.Known() && rate(t.Packets, r.Interval().Length()) < silentPackets*1000
+	return t.Kind != report.Audio && still && (t.Kind == report.Screen && t.Limited != report.LimitCPU || r.Hidden.On())
+}
+
+// isSparse reports whether the track may be a screen that seldom changes, or a microphone in a pause.
+func isSparse(t *report.Sent, dur int64) bool {
+	if t.Kind == report.Audio {
+		return !t.Packets.Known() || rate(t.Packets, dur) < silentPackets*1000
+	}
+	return t.Kind == report.Screen && t.Limited != report.LimitCPU && (!t.Frames.Known() || rate(t.Frames, dur) < symptom.SlideshowFPS*1000)
+}

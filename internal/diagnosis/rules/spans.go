@@ -1,0 +1,111 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// spans is a set of times, as disjoint spans in order.
+type spans []clock.Span
+
+func unite(all []clock.Span) spans {
+	all = slices.Clone(all)
+	slices.SortFunc(all, func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) })
+	var set spans
+	for _, s := range all {
+		switch last := len(set) - 1; {
+		case s.Empty():
+		case last >= 0 && s.From <= set[last].To:
+			set[last].To = max(set[last].To, s.To)
+		default:
+			set = append(set, s)
+		}
+	}
+	return set
+}
+
+// since returns the spans that end after t.
+func (set spans) since(t int64) spans {
+	return set[sort.Search(len(set), func(i int) bool { return set[i].To > t }):]
+}
+
+// at returns the span that holds t, or an empty one.
+func (set spans) at(t int64) clock.Span {
+	if later := set.since(t); len(later) > 0 && later[0].Contains(t) {
+		return later[0]
+	}
+	return clock.Span{}
+}
+
+// overlap is how many ms of the span are in the set.
+func (set spans) overlap(span clock.Span) (ms int64) {
+	for _, s := range set.since(span.From) {
+		if s.From >= span.To {
+			break
+		}
+		ms += s.Intersect(span).Length()
+	}
+	return ms
+}
+
+func (set spans) widen(ms int64) spans {
+	wide := make([]clock.Span, len(set))
+	for i, s := range set {
+		wide[i] = s.Widen(ms, ms)
+	}
+	return unite(wide)
+}
+
+// alike reports whether two spans share at least half of the time that they cover.
+func alike(a, b clock.Span) bool { return 2*a.Intersect(b).Length() >= a.Cover(b).Length() }
+
+// share is the part of an amount, spread evenly over whole, that falls in part.
+func share(amount int64, whole, part clock.Span) int64 {
+	return amount * whole.Intersect(part).Length() / max(1, whole.Length())
+}
+
+// median is 0 for no values.
+func median(values []int64) int64 {
+	if len(values) == 0 {
+		return 0
+	}
+	values = append(make([]int64, 0, usualReports), values...)
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func percent[T int | int64](part, whole T) T { return part * 100 / max(1, whole) }
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }
+
+// bridge fills the gaps of at most the given length.
+func (set spans) bridge(ms int64) spans {
+	joined := set.widen(ms / 2)
+	for i := range joined {
+		joined[i] = joined[i].Widen(-ms/2, -ms/2)
+	}
+	return joined
+}
+
+func (set spans) within(other spans) (both spans) {
+	for _, a := range set {
+		for _, b := range other {
+			if a.Overlaps(b) {
+				both = append(both, a.Intersect(b))
+			}
+		}
+	}
+	return both
+}
+
+func (set spans) minus(other spans) spans {
+	gaps := spans{clock.Always}
+	for _, s := range other {
+		gaps[len(gaps)-1].To = s.From
+		gaps = append(gaps, clock.Span{From: s.To, To: clock.Always.To})
+	}
+	return set.within(gaps)
+}

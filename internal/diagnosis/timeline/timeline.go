@@ -1,0 +1,154 @@
+// Package timeline shows a room step by step. Its types are the API's JSON: each
+// column is an array with one value for each step of the grid.
+//
+// Missing is never shown as healthy: a count has its total beside it, and an unknown number is null.
+package timeline
+
+import (
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// Timeline is a room over a span.
+type Timeline struct {
+	Room string `json:"room"`
+	Grid
+	// Extent is the time from the room's first join to its latest report.
+	Extent    clock.Span `json:"extent"`
+	Watermark int64      `json:"watermark"`
+	Census
+	Media
+	Episodes []verdict.Shared `json:"episodes"`
+	// EpisodesOmitted says that finding them would have held up the rest. They can be asked for alone.
+	EpisodesOmitted bool `json:"episodes_omitted,omitzero"`
+	// Person is set if the request named one.
+	Person *Person `json:"person,omitzero"`
+}
+
+// Media is how a room's tracks fared, at both their ends.
+type Media struct {
+	// Tracks has the most watched first. MoreTracks counts those left out.
+	Tracks     []Track `json:"tracks"`
+	MoreTracks int     `json:"more_tracks,omitzero"`
+	// MoreRelays counts those that are not listed. Their viewers are in the tracks' own columns.
+	MoreRelays int `json:"more_relays,omitzero"`
+	// Relays has, in each step, the audience of the track that fared worst on that relay.
+	Relays []Relay `json:"relays"`
+	// Senders has each session of the people whose tracks are listed.
+	Senders []Uplink `json:"senders"`
+}
+
+// Audience counts viewers, on average over each step. Where Watching is 0, nothing is known.
+type Audience struct {
+	Watching []int `json:"watching"`
+	Hit      []int `json:"hit"`
+	// Quiet counts those who got nothing while the sender had the track off, or gave no report to say.
+	Quiet []int `json:"quiet"`
+}
+
+// Track is one stream and its audience, in all and, if that was asked for, on each relay.
+type Track struct {
+	Track string      `json:"track"`
+	From  string      `json:"from"`
+	Name  string      `json:"name,omitzero"` // the sender's
+	Kind  report.Kind `json:"kind"`
+	Audience
+	Relays []Relay `json:"relays,omitzero"`
+}
+
+// Relay is the audience that is attached to one relay.
+type Relay struct {
+	Relay string `json:"relay"`
+	Audience
+}
+
+// Uplink is one session's own account of its connection and of what it sent.
+type Uplink struct {
+	Session     string      `json:"session"`
+	Participant string      `json:"participant"`
+	Name        string      `json:"name,omitzero"`
+	Role        report.Role `json:"role,omitzero"`
+	// Relays are those that it was attached to, in order.
+	Relays []string `json:"relays"`
+	// Reports counts those that end in the step.
+	Reports []int `json:"reports"`
+	// Kbps is the step's lowest and RTT its highest. Packets and Lost are sums over the tracks sent.
+	Kbps    []report.Num `json:"uplink_kbps"`
+	RTT     []report.Num `json:"rtt_ms"`
+	Packets []report.Num `json:"packets"`
+	Lost    []report.Num `json:"lost"`
+	// These count the step's reports with an encoder held back, a track muted, and the app in the background.
+	Limited []int `json:"limited"`
+	Muted   []int `json:"muted"`
+	Hidden  []int `json:"hidden"`
+	// Off says when each track that it sent was switched off, or had nothing to send.
+	Off map[string][]clock.Span `json:"off"`
+}
+
+// Person is one participant over a span: the complainant, or any witness.
+type Person struct {
+	Room        string      `json:"room"`
+	Participant string      `json:"participant"`
+	Name        string      `json:"name,omitzero"`
+	Role        report.Role `json:"role,omitzero"`
+	Grid
+	// Stays has all their sessions in the room.
+	Stays []Stay `json:"stays"`
+	// Reports counts those that end in the step, from all their sessions.
+	Reports []int `json:"reports"`
+	// LostMs is the picture or speech lost in the step on their worst stream.
+	LostMs   []report.Num      `json:"lost_ms"`
+	Streams  []Stream          `json:"streams"`
+	Sessions []Uplink          `json:"sessions"`
+	Episodes []verdict.Episode `json:"episodes"`
+}
+
+// Stay is one session's time in the room. Left is absent while nothing says that it has.
+type Stay struct {
+	Session string `json:"session"`
+	Joined  int64  `json:"joined_at"`
+	Left    int64  `json:"left_at,omitzero"`
+}
+
+// Stream is what a person received of one track.
+type Stream struct {
+	Track string      `json:"track"`
+	From  string      `json:"from"`
+	Kind  report.Kind `json:"kind"`
+	// LostMs is picture or speech lost, as the rules see it. Jitter is the step's highest, and the others are sums.
+	LostMs  []report.Num `json:"lost_ms"`
+	Packets []report.Num `json:"packets"`
+	Lost    []report.Num `json:"lost"`
+	Frames  []report.Num `json:"frames_decoded"`
+	Jitter  []report.Num `json:"jitter_ms"`
+}
+
+// Moment is a room in one second. Its columns have one value each.
+type Moment struct {
+	Room string `json:"room"`
+	Grid
+	Watermark int64 `json:"watermark"`
+	Census
+	Media
+	// HitCount counts the sessions that were hit, and Hit lists the first of them by session id.
+	HitCount int       `json:"hit_count"`
+	Hit      []Witness `json:"hit"`
+}
+
+// Witness is a session that was hit in a Moment, and the tracks that it lost.
+type Witness struct {
+	Session     string   `json:"session"`
+	Participant string   `json:"participant"`
+	Name        string   `json:"name,omitzero"`
+	Relay       string   `json:"relay,omitzero"`
+	Tracks      []string `json:"tracks"`
+}
+
+// Episodes is a room's shared episodes in a span.
+type Episodes struct {
+	Room string `json:"room"`
+	clock.Span
+	Watermark int64            `json:"watermark"`
+	Episodes  []verdict.Shared `json:"episodes"`
+}

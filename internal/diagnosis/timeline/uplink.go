@@ -1,0 +1,76 @@
+package timeline
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// maxListed bounds a session's relays, and its tracks. Each track costs a pass over
+// its reports while the lane waits, and a client may use new ids in every report.
+const maxListed = report.MaxTracks
+
+// UplinkOf lays a session's reports on the grid.
+func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
+	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Off: map[string][]clock.Span{}}
+	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
+	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
+	own := []account.Account{{Session: *s, Reports: reports}}
+	for i := range reports {
+		r := &reports[i]
+		if !g.Contains(r.At.End) {
+			continue
+		}
+		step := g.Index(r.At.End)
+		if r.Relay != "" && len(u.Relays) < maxListed && !slices.Contains(u.Relays, r.Relay) {
+			u.Relays = append(u.Relays, r.Relay)
+		}
+		u.Reports[step]++
+		fold(&u.Kbps[step], r.UplinkKbps, lowest)
+		fold(&u.RTT[step], r.RTT, highest)
+		var limited, muted bool
+		for _, sent := range r.Sent {
+			if _, seen := u.Off[sent.Track]; !seen && len(u.Off) < maxListed {
+				u.Off[sent.Track] = g.clip(rules.Off(own, window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}))
+			}
+			fold(&u.Packets[step], sent.Packets, sum)
+			fold(&u.Lost[step], sent.Lost, sum)
+			limited, muted = limited || sent.Limited > report.LimitNone, muted || sent.Muted.On()
+		}
+		tally(&u.Limited[step], limited)
+		tally(&u.Muted[step], muted)
+		tally(&u.Hidden[step], r.Hidden.On())
+	}
+	return u
+}
+
+func columns[T any](g Grid, all ...*[]T) {
+	for _, column := range all {
+		*column = make([]T, g.Steps())
+	}
+}
+
+// fold joins n to a cell, which stays unknown until a known number comes.
+func fold(cell *report.Num, n report.Num, join func(a, b int64) int64) {
+	switch {
+	case !n.Known():
+	case cell.Known():
+		*cell = report.N(join(cell.Int(), n.Int()))
+	default:
+		*cell = report.N(n.Int())
+	}
+}
+
+func lowest(a, b int64) int64  { return min(a, b) }
+func highest(a, b int64) int64 { return max(a, b) }
+func sum(a, b int64) int64     { return a + b }
+
+func tally(count *int, on bool) {
+	if on {
+		*count++
+	}
+}

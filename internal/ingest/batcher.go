@@ -1,0 +1,167 @@
+// Package ingest batches sessions' reports into log entries, one queue a shard.
+//
+// Invariants:
+//   - An item counts as saved only once its shard has accepted it.
+//   - A queue has one entry in flight, so a stream's items reach the log, and settle, in order.
+//   - All that waits or is in flight is bounded, and what does not fit is refused at once.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	defaultMaxBytes   = 128 << 20
+	defaultShardBytes = 8 << 20
+	// defaultTimeout outlasts an election, so that a leader's death moves no client.
+	defaultTimeout = 5 * time.Second
+	// entryBytes is the size at which an entry goes without waiting for more.
+	entryBytes = 512 << 10
+
+	// An entry costs the cluster as much as dozens of reports. So a process aims at
+	// lingeredPerSecond entries over all shards, however many shards there are.
+	lingeredPerSecond    = 64
+	minLinger, maxLinger = 250 * time.Millisecond, time.Second
+	// hurriedPerSecond bounds the extra entries for callers who wait. An idle
+	// process sends theirs at once, and a busy one makes them share.
+	hurriedPerSecond, hurriedBurst = 2000, 100
+	// awaitedPerSecond is the same for streams that would like an ack soon. No person waits for
+	// one, so beyond this rate they go with the next round, and a busy process makes no more entries than a quiet one.
+	awaitedPerSecond, awaitedBurst = 2, 200
+	// backlogItems on their way are worth an entry of their own: the client may have more, and no room to send them.
+	backlogItems = 128
+
+	// troubleMemory is how long a refusal for overload is remembered: clients retry sooner.
+	troubleMemory = 3 * time.Second
+	// outageMemory is how long a shard counts as out of reach with no further attempt on it.
+	outageMemory = 30 * time.Second
+	// slowEntry is how long an entry may be in flight before its shard counts as out of reach.
+	slowEntry = time.Second
+)
+
+// Proposer appends a command to a shard's log, and returns its result. It does not keep the command.
+type Proposer interface {
+	Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error)
+	// ProposeNow is Propose for a caller who is held up. It shares less with other commands, so it costs more.
+	ProposeNow(ctx context.Context, shard uint32, command []byte) ([]byte, error)
+	Shards() int
+}
+
+// Options are a Batcher's limits. The zero value is the defaults.
+type Options struct {
+	// MaxBytes and ShardBytes bound what waits or is in flight, in all and for one shard.
+	MaxBytes, ShardBytes int
+	// Linger is the longest that reports wait for others when no caller waits for them.
+	// By default it grows with the number of shards.
+	Linger time.Duration
+	// Timeout is how long an entry is tried before its reports are refused.
+	Timeout time.Duration
+}
+
+// Batcher is one process's way into the shards.
+type Batcher struct {
+	proposer  Proposer
+	options   Options
+	started   time.Time
+	held      atomic.Int64 // bytes in all queues
+	hurried   *rate.Limiter
+	awaited   *rate.Limiter
+	sessions  sessions
+	gathering gathering
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	queues map[uint32]*queue
+}
+
+// New starts a Batcher.
+func New(p Proposer, opt Options) *Batcher {
+	opt.MaxBytes = cmp.Or(opt.MaxBytes, defaultMaxBytes)
+	opt.ShardBytes = cmp.Or(opt.ShardBytes, defaultShardBytes)
+	opt.Timeout = cmp.Or(opt.Timeout, defaultTimeout)
+	b := &Batcher{
+		proposer: p, options: opt,
+		// Edges that start together would otherwise send their rounds together, in a burst that tickets wait behind.
+		started: time.Now().Add(-rand.N(time.Minute)),
+		hurried: rate.NewLimiter(hurriedPerSecond, hurriedBurst), awaited: rate.NewLimiter(awaitedPerSecond, awaitedBurst),
+		queues: map[uint32]*queue{},
+	}
+	b.ctx, b.stop = context.WithCancel(context.Background())
+	b.running.Go(func() { b.sessions.sweep(b.ctx, b.started) })
+	return b
+}
+
+// Close refuses all that is not yet saved, and all that comes later.
+func (b *Batcher) Close() {
+	b.mu.Lock()
+	b.stop()
+	b.mu.Unlock()
+	b.running.Wait()
+}
+
+var errClosed = apierr.New(apierr.Unavailable, "this server is shutting down")
+
+func (b *Batcher) queue(shard uint32) (*queue, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	q := b.queues[shard]
+	if q == nil {
+		q = newQueue(b, shard)
+		b.queues[shard] = q
+		b.running.Go(q.run)
+	}
+	return q, nil
+}
+
+// untilNextRound is the time until lingering entries go. All shards share the
+// moment, so that their entries can share packets and fsyncs.
+func (b *Batcher) untilNextRound() time.Duration {
+	linger := b.options.Linger
+	if linger == 0 {
+		linger = min(max(time.Duration(b.proposer.Shards())*time.Second/lingeredPerSecond, minLinger), maxLinger)
+	}
+	return linger - time.Since(b.started)%linger
+}
+
+// NoteOverload records that the caller itself refused reports for the shard for overload.
+func (b *Batcher) NoteOverload(shard uint32) {
+	if q, err := b.queue(shard); err == nil {
+		q.noteOverload()
+	}
+}
+
+// Trouble lists the shards for which reports were lately refused for overload,
+// and those that are out of reach. One session's rate limit is no trouble.
+func (b *Batcher) Trouble() (overloaded, unreachable []uint32) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for shard, q := range b.queues {
+		q.mu.Lock()
+		if time.Since(q.overloadedAt) < troubleMemory {
+			overloaded = append(overloaded, shard)
+		}
+		if time.Since(q.failedAt) < outageMemory || !q.sentAt.IsZero() && time.Since(q.sentAt) > slowEntry {
+			unreachable = append(unreachable, shard)
+		}
+		q.mu.Unlock()
+	}
+	slices.Sort(overloaded)
+	slices.Sort(unreachable)
+	return overloaded, unreachable
+}

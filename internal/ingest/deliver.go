@@ -1,0 +1,121 @@
+package ingest
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+// overloadPause is the mean wait before an entry is offered again to a shard that refused it.
+const overloadPause = 50 * time.Millisecond
+
+// deliver gets an outcome for each part of the entry.
+func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
+	ctx, cancel := context.WithTimeout(q.batcher.ctx, q.batcher.options.Timeout)
+	defer cancel()
+	e.outcomes = slices.Grow(e.outcomes[:0], len(e.parts))[:len(e.parts)]
+	outcomes := e.outcomes
+	if err := q.propose(ctx, e.command, e.urgent, outcomes); err != nil {
+		return nil, err
+	}
+	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
+	var again []int
+	resent := command.NewReports(nil)
+	for i, p := range e.parts {
+		if outcomes[i].Status != command.NeedLayout || p.layout == nil {
+			continue
+		}
+		var decoded command.Part
+		if _, err := decoded.Decode(e.command[p.start:]); err != nil {
+			return nil, err
+		}
+		decoded.Layout = p.layout.encoded
+		again, resent = append(again, i), command.AppendPart(resent, &decoded)
+	}
+	if len(again) == 0 {
+		return outcomes, nil
+	}
+	second := make([]command.Outcome, len(again))
+	if err := q.propose(ctx, resent, e.urgent, second); err != nil {
+		return nil, err
+	}
+	for j, outcome := range second {
+		outcomes[again[j]] = outcome
+	}
+	return outcomes, nil
+}
+
+// propose holds on to an entry that meets overload. The queue behind it then fills,
+// and admit refuses the heavy lanes, where giving up would refuse all alike.
+func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes []command.Outcome) error {
+	for {
+		result, err := q.try(ctx, entry, urgent)
+		switch {
+		case err == nil:
+			return readOutcomes(result, outcomes)
+		case apierr.Is(err, apierr.Unavailable):
+			return err
+		case !apierr.Is(err, apierr.Overloaded):
+			return apierr.New(apierr.Unavailable, "shard %d is out of reach: %v", q.shard, err)
+		}
+		q.noteOverload()
+		if !sleep.For(ctx, rand.N(2*overloadPause)) { //nolint:gosec // jitter
+			return err
+		}
+	}
+}
+
+func (q *queue) try(ctx context.Context, entry []byte, urgent bool) ([]byte, error) {
+	start := time.Now()
+	q.setSentAt(start)
+	defer q.setSentAt(time.Time{})
+	propose := q.batcher.proposer.Propose
+	if urgent {
+		propose = q.batcher.proposer.ProposeNow
+	}
+	result, err := propose(ctx, q.shard, entry)
+	if err == nil {
+		entrySeconds.Observe(time.Since(start).Seconds())
+		sentBytes.Add(float64(len(entry)))
+	}
+	return result, err
+}
+
+func (q *queue) setSentAt(t time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.sentAt = t
+}
+
+var errResult = apierr.New(apierr.Internal, "the shard's answer does not fit the reports that it was sent")
+
+func readOutcomes(result []byte, outcomes []command.Outcome) error {
+	for i := range outcomes {
+		var err error
+		if outcomes[i], result, err = command.NextOutcome(result); err != nil {
+			return errResult
+		}
+	}
+	if len(result) != 0 {
+		return errResult
+	}
+	return nil
+}
+
+func explain(status command.Status) error {
+	switch status {
+	case command.Accepted:
+		return nil
+	case command.UnknownSession:
+		return apierr.New(apierr.UnknownRoom, "this session's room was erased or has expired")
+	case command.Scattered:
+		return apierr.New(apierr.Invalid, "this session has too many gaps in seq: send the missing reports, or register a new session")
+	default:
+		return apierr.New(apierr.Internal, "the shard could not read reports that this server had checked (status %d)", status)
+	}
+}

@@ -1,0 +1,133 @@
+// Package presence tells a shard's leader whether clients can deliver their reports.
+//
+// The lateness allowance runs only while they can: a session that is silent
+// because the service is down or refusing has done nothing to be given up on.
+// Every front, which is a node or an edge, runs a Beacon. Every node keeps a Watch.
+package presence
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/lib/cborenc"
+)
+
+// Method is the peer method that a node gives to Watch.Handle.
+const Method = "presence.v1"
+
+const beaconEvery = time.Second
+
+// Trouble is what a front could not do for its clients in the last few seconds.
+type Trouble struct {
+	// Overloaded lists the shards whose clients were told to wait.
+	Overloaded []uint32 `cbor:"1,keyasint,omitempty"`
+	// Unreachable lists the shards whose clients were sent elsewhere.
+	Unreachable []uint32 `cbor:"2,keyasint,omitempty"`
+	// TurningAway says that clients of any shard were sent elsewhere.
+	TurningAway bool `cbor:"3,keyasint,omitempty"`
+	// Hushed says that no client at all has sent anything for longer than their pace explains.
+	// Waiting is then how many sessions still have a stream open.
+	Hushed  bool `cbor:"4,keyasint,omitempty"`
+	Waiting int  `cbor:"5,keyasint,omitempty"`
+}
+
+type signal struct {
+	Front     string  `cbor:"1,keyasint"`
+	Stateless bool    `cbor:"2,keyasint,omitempty"`
+	Goodbye   bool    `cbor:"3,keyasint,omitempty"`
+	Trouble   Trouble `cbor:"4,keyasint,omitempty"`
+	Edges     int     `cbor:"5,keyasint,omitempty"` // how many the sending node expects
+}
+
+// Caller reaches a node. It is the peer client.
+type Caller interface {
+	Call(ctx context.Context, addr, method string, body []byte) ([]byte, error)
+}
+
+// Beacon tells every node how this front is doing.
+type Beacon struct {
+	// Front names this process, and is the same after a restart: its host and port will do.
+	Front string
+	// Watch is this node's own, and nil in a stateless edge.
+	Watch  *Watch
+	Caller Caller
+	// Nodes returns the peer addresses of all nodes, this one included.
+	Nodes   func() []string
+	Trouble func() Trouble
+	// Contact, if set, learns whether any node answers.
+	Contact *Contact
+}
+
+// Contact is whether a front can reach the cluster at all. The zero value has not lost it.
+type Contact struct {
+	// The signals in a row that no node answered, and that at most half did.
+	unanswered, outvoted atomic.Int32
+}
+
+// lostAfter is how many signals in a row may go unanswered.
+const lostAfter = 3
+
+var errLost = errors.New("no node answers")
+
+// Err is nil unless the cluster is out of reach. Clients are then better off at another front.
+func (c *Contact) Err() error {
+	if c.unanswered.Load() >= lostAfter {
+		return errLost
+	}
+	return nil
+}
+
+// CutOff reports whether most nodes are out of reach. A node always reaches itself, so only this shows that it is alone.
+func (c *Contact) CutOff() bool { return c.outvoted.Load() >= lostAfter }
+
+func count(inARow *atomic.Int32, again bool) {
+	if again {
+		inARow.Add(1)
+	} else {
+		inARow.Store(0)
+	}
+}
+
+// Run signals until ctx ends, and then says goodbye. Start it once the front
+// takes reports, and end it when the front starts to send its clients away.
+func (b Beacon) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		// All fronts signal on the second, so that a node wakes once for many of them.
+		tick := time.After(beaconEvery - time.Duration(time.Now().UnixNano())%beaconEvery)
+		b.tellAll(context.WithoutCancel(ctx), false)
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+	b.tellAll(context.WithoutCancel(ctx), true)
+}
+
+func (b Beacon) tellAll(ctx context.Context, goodbye bool) {
+	s := signal{Front: b.Front, Stateless: b.Watch == nil, Goodbye: goodbye, Trouble: b.Trouble()}
+	if b.Watch != nil {
+		s.Edges = b.Watch.expectedEdges()
+	}
+	body := cborenc.Marshal(s)
+	// A node that does not answer must not delay the next signal to the others.
+	ctx, cancel := context.WithTimeout(ctx, beaconEvery)
+	defer cancel()
+	var calls sync.WaitGroup
+	var answered atomic.Int32
+	nodes := b.Nodes()
+	for _, node := range nodes {
+		calls.Go(func() {
+			if _, err := b.Caller.Call(ctx, node, Method, body); err == nil {
+				answered.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	if b.Contact != nil {
+		count(&b.Contact.unanswered, answered.Load() == 0)
+		count(&b.Contact.outvoted, 2*int(answered.Load()) <= len(nodes))
+	}
+}

@@ -1,0 +1,231 @@
+package presence_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/freezeframe/internal/ingest/presence"
+)
+
+// world is node n0, whose watch is under test, and the fronts that signal to it.
+type world struct {
+	*testing.T
+	path    string
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	watch  *presence.Watch
+	fronts map[string]*front
+}
+
+type front struct {
+	world   *world
+	leave   context.CancelFunc
+	cut     bool
+	trouble presence.Trouble
+	contact presence.Contact
+}
+
+func (f *front) Call(ctx context.Context, _, method string, body []byte) ([]byte, error) {
+	f.world.mu.Lock()
+	defer f.world.mu.Unlock()
+	if f.cut || method != presence.Method {
+		return nil, errors.New("unreachable")
+	}
+	return f.world.watch.Handle(ctx, body)
+}
+
+// start starts fronts: nodes if their names begin with n, and otherwise edges.
+func (w *world) start(names ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range names {
+		ctx, leave := context.WithCancel(w.Context())
+		f := &front{world: w, leave: leave}
+		beacon := presence.Beacon{Front: name, Caller: f, Contact: &f.contact, Nodes: func() []string { return []string{"n0"} }}
+		beacon.Trouble = func() presence.Trouble {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			return f.trouble
+		}
+		if name[0] == 'n' {
+			beacon.Watch = w.watch // so the other nodes know what n0 knew when they started
+		}
+		w.fronts[name] = f
+		w.running.Go(func() { beacon.Run(ctx) })
+	}
+}
+
+func (w *world) change(edit func(*front), names ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range names {
+		edit(w.fronts[name])
+	}
+}
+
+func (w *world) kill(names ...string) { w.change(func(f *front) { f.cut = true; f.leave() }, names...) }
+
+func (w *world) drain(names ...string) { w.change(func(f *front) { f.leave() }, names...) }
+
+func (w *world) say(t presence.Trouble, names ...string) {
+	w.change(func(f *front) { f.trouble = t }, names...)
+}
+
+func (w *world) restart(path string) {
+	w.kill("n0")
+	w.mu.Lock()
+	w.watch = presence.NewWatch(path, time.Now)
+	w.mu.Unlock()
+	w.start("n0")
+}
+
+// after waits, and checks shard 1.
+func (w *world) after(seconds int, want presence.Reason) {
+	w.Helper()
+	time.Sleep(time.Duration(seconds) * time.Second)
+	synctest.Wait()
+	if got := w.watch.Paused(1); got != want || w.watch.Serving(1, false) != (want == "") || w.watch.Serving(1, true) != (want == "" || want == presence.Starting) {
+		w.Fatalf("paused for %q, want %q", got, want)
+	}
+}
+
+func TestWhenTheAllowanceRuns(t *testing.T) {
+	const runs, minute = "", 60
+	cutOff := presence.Trouble{Unreachable: []uint32{1}}
+	for name, situation := range map[string]func(w *world){
+		"overload pauses its shard for as long as it lasts": func(w *world) {
+			w.say(presence.Trouble{Overloaded: []uint32{2}}, "e0")
+			w.after(2, runs)
+			w.say(presence.Trouble{Overloaded: []uint32{1}}, "e0")
+			w.after(5*minute, presence.Overload)
+			w.say(presence.Trouble{}, "e0")
+			w.after(2, runs)
+		},
+		"a dead node and a dead edge pause it briefly": func(w *world) {
+			w.kill("n1", "e0")
+			w.after(2, presence.Reconnecting)
+			w.after(2, presence.Reconnecting)
+			w.after(5, runs)
+		},
+		"a front that is cut off knows it, and pauses it briefly": func(w *world) {
+			w.change(func(f *front) { f.cut = true }, "e0")
+			w.after(9, runs)
+			cut, other := w.fronts["e0"].contact.Err(), w.fronts["e1"].contact.Err()
+			w.change(func(f *front) { f.cut = false }, "e0")
+			w.after(2, runs)
+			if healed := w.fronts["e0"].contact.Err(); cut == nil || other != nil || healed != nil {
+				w.Errorf("contact when cut off: %v; of another edge: %v; when healed: %v", cut, other, healed)
+			}
+		},
+		"open streams that all fall silent pause it, until any front hears a client": func(w *world) {
+			w.say(presence.Trouble{Hushed: true}, "n0", "n1", "n2")
+			w.say(presence.Trouble{Hushed: true, Waiting: 2}, "e0", "e1", "e2")
+			w.after(2, runs)
+			w.say(presence.Trouble{Hushed: true, Waiting: 4}, "e0")
+			w.after(2*minute, presence.Unheard)
+			w.say(presence.Trouble{}, "n2")
+			w.after(2, runs)
+		},
+		"a goodbye does not pause it": func(w *world) {
+			w.drain("n1", "e0", "e1")
+			w.after(1, runs)
+			w.after(3, runs)
+		},
+		"one edge that lost the shard pauses it briefly": func(w *world) {
+			w.say(cutOff, "e0")
+			w.after(2, presence.Reconnecting)
+			w.after(5, runs)
+		},
+		"most edges that send clients away pause it for good": func(w *world) {
+			w.say(cutOff, "e0")
+			w.say(presence.Trouble{TurningAway: true}, "e1")
+			w.after(30*minute, presence.NoWayIn)
+		},
+		"most nodes that lost the shard pause it for good": func(w *world) {
+			w.say(cutOff, "n1", "n2")
+			w.after(30*minute, presence.NoWayIn)
+		},
+		"dead edges are awaited, and any may replace them": func(w *world) {
+			w.kill("e0", "e1", "e2")
+			w.after(60*minute, presence.NoWayIn)
+			w.start("e3")
+			w.after(minute, presence.NoWayIn)
+			w.start("e4")
+			w.after(1, runs)
+		},
+		"a lone survivor becomes the whole fleet": func(w *world) {
+			w.kill("e0", "e1")
+			w.after(9*minute, presence.NoWayIn)
+			w.after(2*minute, runs)
+		},
+		"the last edge's goodbye leaves no way in": func(w *world) {
+			w.drain("e0", "e1", "e2")
+			w.after(60*minute, presence.NoWayIn)
+			w.start("e0")
+			w.after(1, runs)
+		},
+		"a restart of everything remembers the edges": func(w *world) {
+			w.kill("n1", "n2", "e0", "e1", "e2")
+			w.restart(w.path)
+			w.after(1, presence.Starting)
+			w.after(30*minute, presence.NoWayIn)
+		},
+		"a node with a new disk learns of the edges from the others": func(w *world) {
+			w.kill("e0", "e1", "e2")
+			w.restart("")
+			w.after(30*minute, presence.NoWayIn)
+		},
+		"a cluster without edges waits for none": func(w *world) {
+			w.kill("n1", "n2", "e0", "e1", "e2")
+			w.restart("")
+			w.after(6, runs)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "edges")
+			synctest.Test(t, func(t *testing.T) {
+				w := &world{T: t, path: path, watch: presence.NewWatch(path, time.Now), fronts: map[string]*front{}}
+				t.Cleanup(w.running.Wait)
+				w.start("n0", "n1", "n2", "e0", "e1", "e2")
+				w.after(1, presence.Starting)
+				w.after(5, runs)
+				situation(w)
+			})
+		})
+	}
+}
+
+// reaching answers only for the nodes that it lists.
+type reaching []string
+
+func (r reaching) Call(_ context.Context, addr, _ string, _ []byte) ([]byte, error) {
+	if !slices.Contains(r, addr) {
+		return nil, errors.New("unreachable")
+	}
+	return nil, nil
+}
+
+func TestAFrontIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
+	nodes := []string{"n0", "n1", "n2"}
+	for reached, want := range []bool{true, true, false, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var contact presence.Contact
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			presence.Beacon{
+				Caller: reaching(nodes[:reached]), Contact: &contact,
+				Nodes: func() []string { return nodes }, Trouble: func() presence.Trouble { return presence.Trouble{} },
+			}.Run(ctx)
+			if contact.CutOff() != want || (contact.Err() != nil) != (reached == 0) {
+				t.Errorf("with %d nodes of 3: cut off %v, %v", reached, contact.CutOff(), contact.Err())
+			}
+		})
+	}
+}

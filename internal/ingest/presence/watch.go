@@ -1,0 +1,234 @@
+package presence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/lib/cborenc"
+)
+
+const (
+	// overdueAfter pauses the allowance before a front is known to be dead: a needless pause costs only a moment.
+	overdueAfter = beaconEvery * 3 / 2
+	// silentAfter allows for two lost signals.
+	silentAfter = 3 * beaconEvery
+	// reconnectTime is how long clients take to move to another front. It is all
+	// the pause that one front's death, or its loss of a shard, can cause.
+	reconnectTime = 5 * time.Second
+	// shortfallMemory is how long missing edges are expected back while others serve.
+	shortfallMemory = 10 * time.Minute
+	// outageMemory is the same when none serves. After it, the cluster is taken to have no edges any more.
+	outageMemory = 24 * time.Hour
+	// hushedCrowd is how many open streams must fall silent together before the network is the likelier cause.
+	// A front closes a silent stream in the end, which bounds the pause.
+	hushedCrowd = 8
+)
+
+type front struct {
+	signal
+	heard time.Time
+	// awaySince is when it began to send away the clients of each shard, and of allShards.
+	awaySince map[int64]time.Time
+}
+
+const allShards = -1
+
+// Watch is what one node knows of the fronts.
+type Watch struct {
+	now     func() time.Time
+	started time.Time
+	memo    memo
+
+	mu     sync.Mutex
+	fronts map[string]*front
+	// edges is how many stateless edges should be serving: the most seen at once, less
+	// those that left. It is a count, not names, so that any edge can replace a dead one.
+	edges      int
+	shortSince time.Time
+}
+
+// NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
+// a restart of everything no window closes before they are back. An empty path keeps nothing.
+func NewWatch(path string, now func() time.Time) *Watch {
+	w := &Watch{now: now, started: now(), memo: memo(path), fronts: map[string]*front{}}
+	w.edges = w.memo.load()
+	return w
+}
+
+// Handle takes a Beacon's signal. Register it for Method.
+func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
+	var s signal
+	if err := cborenc.Unmarshal(body, &s); err != nil {
+		return nil, fmt.Errorf("reading a presence signal: %w", err)
+	}
+	w.hear(s)
+	return nil, nil
+}
+
+func (w *Watch) hear(s signal) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, before := w.now(), w.fronts[s.Front]
+	f := &front{signal: s, heard: now}
+	if before != nil {
+		f.awaySince = before.awaySince
+	}
+	f.noteAway(now)
+	w.fronts[s.Front] = f
+
+	edges := w.edges
+	switch {
+	case !s.Stateless && now.Sub(w.started) < reconnectTime:
+		edges = max(edges, s.Edges) // this node's disk may be new
+	case s.Stateless && s.Goodbye && before != nil && !before.Goodbye:
+		edges = max(edges-1, 1) // when the last has left, clients have nowhere to go
+	case s.Stateless && (before == nil || !before.live(now)):
+		live := w.liveEdges(now)
+		if edges = max(edges, live); live == 1 {
+			w.shortSince = time.Time{} // the first one back from an outage: give the others their time
+		}
+	}
+	w.expect(edges)
+}
+
+func (f *front) noteAway(now time.Time) {
+	before := f.awaySince
+	f.awaySince = nil
+	note := func(shard int64) {
+		if f.awaySince == nil {
+			f.awaySince = map[int64]time.Time{}
+		}
+		since, known := before[shard]
+		if !known {
+			since = now
+		}
+		f.awaySince[shard] = since
+	}
+	for _, shard := range f.Trouble.Unreachable {
+		note(int64(shard))
+	}
+	if f.Trouble.TurningAway {
+		note(allShards)
+	}
+}
+
+func (f *front) live(now time.Time) bool { return !f.Goodbye && now.Sub(f.heard) < silentAfter }
+
+// away says whether the front sends the shard's clients elsewhere, and whether they may still be on their way.
+func (f *front) away(shard uint32, now time.Time) (away, moving bool) {
+	for _, key := range [...]int64{int64(shard), allShards} {
+		if since, ok := f.awaySince[key]; ok {
+			away, moving = true, moving || now.Sub(since) < reconnectTime
+		}
+	}
+	return away, moving
+}
+
+func (w *Watch) liveEdges(now time.Time) (n int) {
+	for _, f := range w.fronts {
+		if f.Stateless && f.live(now) {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *Watch) expect(edges int) {
+	if edges != w.edges {
+		w.edges = edges
+		w.memo.store(edges)
+	}
+}
+
+// expectedEdges also forgets what is long gone. The node's own Beacon calls it every second.
+func (w *Watch) expectedEdges() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.now()
+	for name, f := range w.fronts {
+		if now.Sub(f.heard) > silentAfter+reconnectTime {
+			delete(w.fronts, name)
+		}
+	}
+	live, memory := w.liveEdges(now), shortfallMemory
+	if live == 0 {
+		memory = outageMemory
+	}
+	switch {
+	case live >= w.edges:
+		w.shortSince = time.Time{}
+	case w.shortSince.IsZero():
+		w.shortSince = now
+	case now.Sub(w.shortSince) > memory:
+		w.expect(live)
+	}
+	return w.edges
+}
+
+// Serving reports whether the shard's lateness allowance may run, and counts the tick if not.
+// A node on its first run need not wait, since it has no clients on their way back.
+func (w *Watch) Serving(shard uint32, firstRun bool) bool {
+	reason := w.Paused(shard)
+	if reason == Starting && firstRun {
+		return true
+	}
+	if reason != "" {
+		pauses.WithLabelValues(string(reason)).Inc()
+	}
+	return reason == ""
+}
+
+// Reason is why an allowance is paused.
+type Reason string
+
+// The reasons.
+const (
+	Starting     Reason = "starting"     // this node has not heard from the fronts yet
+	Overload     Reason = "overload"     // a front tells the shard's clients to wait
+	Reconnecting Reason = "reconnecting" // a front's clients are moving to another
+	NoWayIn      Reason = "no_way_in"    // most edges, or most nodes, take no reports for the shard
+	Unheard      Reason = "unheard"      // the fronts hold open streams, and nothing reaches any of them
+)
+
+// Paused says why the shard's allowance is paused, and is empty if it runs.
+func (w *Watch) Paused(shard uint32) Reason {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.now()
+	var overloaded, moving, heard bool
+	var usableEdges, usableNodes, nodes, waiting int
+	for _, f := range w.fronts {
+		silence := now.Sub(f.heard)
+		moving = moving || !f.Goodbye && silence > overdueAfter && silence < silentAfter+reconnectTime
+		if !f.live(now) {
+			continue
+		}
+		heard, waiting = heard || !f.Trouble.Hushed, waiting+f.Trouble.Waiting
+		away, recently := f.away(shard, now)
+		overloaded, moving = overloaded || slices.Contains(f.Trouble.Overloaded, shard), moving || recently
+		switch {
+		case f.Stateless && !away:
+			usableEdges++
+		case !f.Stateless && !away:
+			usableNodes, nodes = usableNodes+1, nodes+1
+		case !f.Stateless:
+			nodes++
+		}
+	}
+	switch {
+	case now.Sub(w.started) < reconnectTime:
+		return Starting
+	case overloaded:
+		return Overload
+	case 2*usableEdges < w.edges || 2*usableNodes < nodes:
+		return NoWayIn
+	case !heard && waiting >= hushedCrowd:
+		return Unheard
+	case moving:
+		return Reconnecting
+	}
+	return ""
+}

@@ -1,0 +1,183 @@
+package ingest
+
+import (
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/prefetch"
+	"example.com/freezeframe/report"
+)
+
+// Layout is what forwarding needs of a report.Layout, at a tenth of the memory.
+type Layout struct {
+	Columns int
+	encoded []byte
+	hash    uint64
+	rowCost int // against a session's rate limit, beside the row's bytes
+}
+
+// ParseLayout validates a layout's binary form. It keeps no reference to b.
+func ParseLayout(b []byte) (*Layout, error) {
+	l, err := report.ParseLayout(b)
+	if err != nil {
+		return nil, err
+	}
+	return &Layout{Columns: l.Columns, encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
+}
+
+// Run is valid items of one session: rows of one layout, and dropped ranges.
+type Run struct {
+	Layout  *Layout // nil if there are no rows
+	Rows    []byte  // built by command.AppendRow
+	Count   int     // of rows
+	Dropped []report.SeqRange
+}
+
+// Items is the number of rows and ranges.
+func (r *Run) Items() int { return r.Count + len(r.Dropped) }
+
+// Stream is one session's items on their way to its shard. Its first refusal ends it.
+type Stream struct {
+	queue     *queue
+	at        command.Address
+	allowance *allowance
+	wake      func()
+
+	// The queue's lock guards the rest.
+	added, settled   int  // items taken, and those whose fate is known
+	accepted         int  // the unbroken run of saved items
+	awaited          int  // wake as each of the first so many settles
+	saved, duplicate int  // reports
+	broken           bool // an item failed, so later ones do not extend accepted
+	err              error
+}
+
+// Open starts a stream. Wake, which must not block, is called from another
+// goroutine when Progress has a refusal, or has what Await asked for.
+func (b *Batcher) Open(at command.Address, wake func()) (*Stream, error) {
+	q, err := b.queue(at.Shard)
+	if err != nil {
+		return nil, countRefusal(err)
+	}
+	allowance, err := b.sessions.enter(at)
+	if err != nil {
+		return nil, countRefusal(err)
+	}
+	return &Stream{queue: q, at: at, allowance: allowance, wake: wake}, nil
+}
+
+// Close must be called once. Items that were added still go to the shard.
+func (s *Stream) Close() { s.queue.batcher.sessions.leave(s.at) }
+
+// Footprint is the session's memory that Add reads, for a caller that fetches it ahead.
+func (s *Stream) Footprint() (stream, allowance prefetch.Span) {
+	return prefetch.Of(s), prefetch.Of(s.allowance)
+}
+
+// NoteOverload is the Batcher's, for this stream's shard.
+func (s *Stream) NoteOverload() { s.queue.noteOverload() }
+
+// Add copies the runs into one entry, or takes none, and then Progress tells why.
+// It does not wait, and seldom allocates.
+func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
+	size, surcharge := 0, 0
+	for i := range runs {
+		size += partBytes + len(runs[i].Rows) + rangeBytes*len(runs[i].Dropped)
+		if surcharge += itemCost * len(runs[i].Dropped); runs[i].Layout != nil {
+			surcharge += runs[i].Layout.rowCost * runs[i].Count
+		}
+	}
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if s.err != nil {
+		return false
+	}
+	latest := s.allowance.layout
+	for i := range runs {
+		if l := runs[i].Layout; l != nil && l.hash != latest {
+			size, latest = size+len(l.encoded), l.hash
+		}
+	}
+	// The rate limit comes first, so that a runaway's excess never counts as the service's overload.
+	err := q.checkSize(size)
+	if err == nil {
+		err = s.allowance.take(now.Sub(q.batcher.started), size, surcharge)
+	}
+	if err == nil {
+		err = q.admit(now, s.at.Lane, size)
+	}
+	if err != nil {
+		s.err = countRefusal(err)
+		return false
+	}
+	q.append(s, runs, size)
+	return true
+}
+
+// Await asks for a wake as the items so far settle. Unless many streams do so, the items go without lingering.
+func (s *Stream) Await() { s.await(ifFew) }
+
+// haste is when awaited items go, if that is before the next round.
+type haste int
+
+const (
+	ifFew      haste = iota // at once if few streams ask
+	withOthers              // with the next gathering
+	atOnce
+)
+
+func (s *Stream) await(how haste) {
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s.awaited = s.added
+	switch pending := s.added - s.settled; {
+	case pending == 0:
+	case how == withOthers:
+		q.batcher.gathering.join(q)
+	case how == atOnce:
+		if n := len(q.waiting); n > 0 {
+			q.waiting[n-1].urgent = true
+		}
+		signal(q.hurry)
+	case pending >= backlogItems, q.batcher.awaited.Allow():
+		signal(q.hurry)
+	}
+}
+
+// Progress is the state of a stream.
+type Progress struct {
+	// Accepted is how many items are saved, counted from the first with no gap.
+	Accepted int
+	// Pending is how many are on their way.
+	Pending int
+	// Refusal is why the stream has ended. It is given only once nothing is
+	// pending, so that the client need not send again what was saved.
+	Refusal error
+}
+
+// Progress returns the state of the stream.
+func (s *Stream) Progress() Progress {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	p := Progress{Accepted: s.accepted, Pending: s.added - s.settled}
+	if p.Pending == 0 {
+		p.Refusal = s.err
+	}
+	return p
+}
+
+// settle records the fate of the oldest pending part, and says whether to wake the owner.
+func (s *Stream) settle(items int, outcome command.Outcome, err error) (wake bool) {
+	s.settled += items
+	s.saved, s.duplicate = s.saved+outcome.Saved, s.duplicate+outcome.Duplicate
+	switch {
+	case s.broken:
+	case err != nil:
+		s.broken, s.err = true, countRefusal(err)
+	default:
+		s.accepted += items
+	}
+	return s.settled <= s.awaited || s.err != nil && s.settled == s.added
+}

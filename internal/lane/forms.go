@@ -1,0 +1,76 @@
+package lane
+
+import (
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// form is a layout, with what each of its rows needs beside it in memory. It fills three cache lines.
+type form struct {
+	layout *report.Layout
+	hash   uint64
+	sieve  report.Sieve
+	// number is the layout's index in the stretch with this serial.
+	stretch, number uint32
+	used            bool // while forms are pruned
+	space           [143]byte
+}
+
+// usualFormBytes is as much of a form as a layout of ten tracks fills.
+const usualFormBytes = 128
+
+// forms is the layouts that a lane's sessions use, by their bytes.
+type forms map[string]*form
+
+func (f *forms) intern(encoded []byte) (*form, error) {
+	if known := (*f)[string(encoded)]; known != nil {
+		return known, nil
+	}
+	layout, err := report.ParseLayout(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if *f == nil {
+		*f = forms{}
+	}
+	fresh := &form{layout: layout, hash: layout.Hash}
+	fresh.sieve, (*f)[layout.Encoded] = window.PlainSieve(layout, fresh.space[:]), fresh
+	return fresh, nil
+}
+
+// prune forgets the layouts that none of the sessions has now.
+func (f forms) prune(sessions []session) {
+	for i := range sessions {
+		if current := sessions[i].form; current != nil {
+			current.used = true
+		}
+	}
+	for encoded, known := range f {
+		if !known.used {
+			delete(f, encoded)
+		}
+		known.used = false
+	}
+}
+
+// Hear says that a session is sending rows, and reports whether their layout is known as its latest.
+//
+// The layout of one that was silent for the lateness allowance is forgotten. Every replica
+// goes by that rule, and so need not keep the layouts of those that have departed.
+func (l *Lane) Hear(slot uint32, layoutHash uint64) (known bool) {
+	s := &l.sessions[l.seatOf(slot)]
+	if s.heard < l.overdue {
+		s.form = nil
+	}
+	s.heard = l.tide
+	return s.form != nil && s.form.hash == layoutHash
+}
+
+// SetLayout names the layout of the rows that the session saves next.
+func (l *Lane) SetLayout(slot uint32, encoded []byte) error {
+	current, err := l.forms.intern(encoded)
+	if err == nil {
+		l.sessions[l.seatOf(slot)].form = current
+	}
+	return err
+}

@@ -1,0 +1,237 @@
+// Package lane is the live state of up to a few thousand sessions of one room:
+// dedup, corrected time, windows and the watermark.
+//
+// Invariants:
+//   - A saved report is in exactly one place: waiting for its neighbours, in
+//     the open Stretch, or in a Stretch that Seal has handed over.
+//   - A report enters a Stretch only when no other can change its placement.
+//   - The watermark never falls. Whatever changes the past behind it is counted as late.
+//   - A session is either seated or departed. Which, depends on when the lane was sealed, and changes no outcome.
+//
+// Reads may run together, but not with a change.
+package lane
+
+import (
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/report"
+)
+
+// Lane is the sessions of one lane and their recent reports.
+type Lane struct {
+	seats    seating
+	sessions []session // by seat
+	// frontiers is apart from sessions so that each tick scans little memory.
+	frontiers []int64
+	// irregular marks the sessions that are neither steady nor finished, whose frontier does not tell what they owe.
+	irregular []bool
+	open      *Stretch
+
+	overdue   int64 // Tide.Overdue, as of the latest Advance
+	watermark int64
+	// silent counts the departed that never said that they had ended. They keep the watermark at the overdue time.
+	silent int
+	tide   int64 // Tide.Now when the watermark last advanced
+	// opening is when the lane was made, until its first report; then 0. Meanwhile the
+	// watermark stands still, so a backend may register a past room in several calls.
+	opening int64
+	// registered is when the latest session was.
+	registered int64
+	dormant    *dormant // while it is not nil, sessions is
+
+	lateReports  lateReports
+	lateSessions []lateSession
+
+	roster   *roster.Roster
+	enrolled Trail    // of the whole roster's records
+	joined   int64    // the joined_at in the last of those
+	marks    []uint32 // sorted hashes of the ids that a lean lane has shed; nil if it is whole
+	departed *departed
+	forms    forms
+	waiting  int // reports, over all sessions
+}
+
+type lateSession struct {
+	Slot   uint32
+	Missed clock.Span // from joining to the watermark at registration
+}
+
+// New returns an empty lane, made at now, whose watermark starts at floor.
+func New(floor, now int64) *Lane {
+	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{serial: 1}, departed: &departed{}}
+}
+
+// Len is how many sessions the lane has ever had.
+func (l *Lane) Len() int { return len(l.seats) }
+
+// Has reports whether a session is registered. A lean lane does not know those that it MayHaveShed.
+func (l *Lane) Has(session string) bool {
+	_, known := l.roster.Slot(session)
+	return known
+}
+
+// Roster returns a whole lane's sessions.
+func (l *Lane) Roster() *roster.Roster { return l.roster }
+
+// Ledger returns what a session has delivered.
+func (l *Lane) Ledger(slot uint32) *ledger.Ledger {
+	seat, seated := l.seats.of(slot)
+	switch {
+	case !seated:
+		return l.departed.ledger(seat)
+	case l.dormant != nil:
+		return l.dormant.ledger(seat)
+	}
+	return &l.sessions[seat].ledger
+}
+
+// Open returns the reports saved since the last Seal, but for those that Waiting gives.
+func (l *Lane) Open() *Stretch { return l.open }
+
+// Register adds a session at now, or updates its left_at. It returns the slot and check that admit its reports.
+func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
+	if s.JoinedAt == 0 {
+		s.JoinedAt = max(now, l.watermark)
+	}
+	l.wake()
+	number, added := l.roster.Add(s)
+	switch slot = number; {
+	case added:
+		slot = l.enrol(&s, now)
+	case l.Lean():
+		slot = l.sessions[number].slot
+	}
+	seat := l.seatOf(slot)
+	l.hold(seat)
+	l.sessions[seat].check = l.checkOf(number)
+	return slot, l.sessions[seat].check
+}
+
+// enrol gives a slot and a seat to the session that the roster has just taken.
+func (l *Lane) enrol(s *report.Session, now int64) (slot uint32) {
+	l.enrolled.Append(roster.AppendRecord(nil, s, l.joined))
+	slot, l.joined, l.registered = uint32(len(l.seats)), s.JoinedAt, max(l.registered, now)
+	l.seats = append(l.seats, 0)
+	l.seat(&session{slot: slot, registered: now})
+	if s.JoinedAt < l.watermark {
+		l.lateSessions = append(l.lateSessions, lateSession{slot, clock.Span{From: s.JoinedAt, To: l.watermark}})
+	}
+	return slot
+}
+
+// checkOf returns the check of the session that the roster has under a number. It is never 0.
+func (l *Lane) checkOf(number uint32) uint32 {
+	return max(1, uint32(l.roster.Hash(number)[0])^uint32(l.roster.Stay(number).JoinedAt))
+}
+
+// Admits reports whether a slot and check are those of a registered session. Only whoever changes the lane may call it.
+func (l *Lane) Admits(slot, check uint32) bool {
+	if int(slot) >= len(l.seats) {
+		return false
+	}
+	seat := l.seats[slot]
+	if int(seat) >= len(l.sessions) {
+		return check == l.checkOf(slot)
+	}
+	s := &l.sessions[seat]
+	if s.check == 0 {
+		s.check = l.checkOf(slot)
+	}
+	return check == s.check
+}
+
+// Sessions returns a copy of the roster, by slot.
+func (l *Lane) Sessions() []report.Session {
+	sessions := make([]report.Session, l.roster.Len())
+	for slot := range sessions {
+		sessions[slot] = l.roster.Session(uint32(slot))
+	}
+	return sessions
+}
+
+// hold works out a seated session's claim on the watermark.
+func (l *Lane) hold(seat uint32) {
+	s := &l.sessions[seat]
+	registered := l.roster.Stay(l.numberOf(seat))
+	s.leftAt = registered.LeftAt
+	s.steady = s.isSteady()
+	l.setFrontier(seat, s.ledger.Frontier(registered))
+}
+
+// setFrontier must follow every change of a seat but a steady session's next report.
+func (l *Lane) setFrontier(seat uint32, frontier int64) {
+	s := &l.sessions[seat]
+	l.frontiers[seat], l.irregular[seat] = frontier, !s.steady && !s.ledger.Finished()
+}
+
+// Advance brings the watermark up to the tide. It must be called before any
+// change to the lane, and at the first tick after one. Other ticks can be
+// skipped, so an idle lane costs nothing.
+func (l *Lane) Advance(tide watermark.Tide) {
+	l.wake()
+	if l.overdue = tide.Overdue; tide.Now == l.tide {
+		return
+	}
+	for seat, frontier := range l.frontiers {
+		// No report accounts for time after it was saved, whatever its timestamp says.
+		if frontier > tide.Now && frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].ledger.Next() > 0) {
+			l.frontiers[seat] = tide.Now
+		}
+	}
+	l.watermark, l.tide = l.Watermark(tide), tide.Now
+}
+
+// Watermark returns the time before which the lane's windows are closed.
+func (l *Lane) Watermark(tide watermark.Tide) int64 {
+	if tide.Now <= l.tide || l.opening > tide.Overdue {
+		return l.watermark
+	}
+	return max(l.watermark, l.limit(tide))
+}
+
+// limit is how far the sessions' holds let the watermark go.
+func (l *Lane) limit(tide watermark.Tide) int64 {
+	least := tide.Horizon()
+	if l.silent > 0 {
+		least = min(least, tide.Overdue)
+	}
+	for seat, frontier := range l.frontiers {
+		switch {
+		case frontier >= least:
+		case frontier >= tide.Overdue && !l.irregular[seat]:
+			least = frontier // as its hold would say, without a wait for the session's memory
+		case least <= tide.Overdue && l.registered <= tide.Overdue:
+			return least // as no hold goes lower
+		default:
+			least = min(least, l.holdAt(seat).Limit(tide))
+		}
+	}
+	return least
+}
+
+// Late counts the reports that end in the span, and the sessions present in it, that were saved behind the watermark.
+func (l *Lane) Late(ends clock.Span) (count int) {
+	count = l.lateReports.count(ends)
+	for _, late := range l.lateSessions {
+		if ends.Overlaps(late.Missed) {
+			count++
+		}
+	}
+	return count
+}
+
+// LateSessions returns the slots that were registered behind the watermark.
+func (l *Lane) LateSessions() map[uint32]bool {
+	slots := map[uint32]bool{}
+	for _, late := range l.lateSessions {
+		slots[late.Slot] = true
+	}
+	return slots
+}
+
+// Forget drops the record of what was late before a time that no question can reach any more.
+func (l *Lane) Forget(before int64) {
+	l.lateReports.forget(before)
+}

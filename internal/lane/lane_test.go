@@ -1,0 +1,162 @@
+package lane_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
+)
+
+const start = 1_799_000_000_000
+
+func save(t testing.TB, l *lane.Lane, slot uint32, r *report.Report) lane.Outcome {
+	t.Helper()
+	var row report.Row
+	row.Set(r)
+	if err := l.SetLayout(slot, report.AppendLayout(nil, r)); err != nil {
+		t.Fatal(err)
+	}
+	outcome, err := l.Save(slot, row.Append(nil), &row)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome
+}
+
+func anchored(seq, end int64) *report.Report {
+	return &report.Report{Seq: seq, T: end, Clock: []report.Exchange{{Sent: end - 20, Server: end - 10, Received: end}}}
+}
+
+// history is a session whose clock steps and sleeps, with runs of reports that have no exchanges.
+func history(rng *rand.Rand) []*report.Report {
+	var reports []*report.Report
+	now, offset, synced := int64(start), rng.Int64N(6000)-3000, true
+	flip, dur := []int{2, 10, 200}[rng.IntN(3)], []int64{1000, 1000, 40}[rng.IntN(3)]
+	for seq := range 1 + rng.Int64N(700) {
+		now += dur
+		switch rng.IntN(100) {
+		case 0:
+			offset += rng.Int64N(8000) - 4000
+		case 1:
+			now += rng.Int64N(30_000)
+		}
+		r := &report.Report{Seq: seq, T: now + offset, Dur: report.N(dur)}
+		if synced = synced != (rng.IntN(flip) == 0); synced {
+			r.Clock = []report.Exchange{{Sent: r.T - 80, Server: now - rng.Int64N(80), Received: r.T}}
+		}
+		reports = append(reports, r)
+	}
+	reports[len(reports)-1].Last = report.FlagIf(rng.IntN(2) == 0)
+	return slices.DeleteFunc(reports, func(*report.Report) bool { return rng.IntN(150) == 0 })
+}
+
+func TestPlacementIgnoresArrivalOrder(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		reports := history(rng)
+		var row report.Row
+		var stamps []clock.Stamp
+		for _, r := range reports {
+			row.Set(r)
+			stamps = append(stamps, clock.StampOf(&row.Head))
+		}
+		arrivals := append(slices.Clone(reports), reports[:len(reports)/5]...)
+		for i := range arrivals {
+			j := min(len(arrivals)-1, i+rng.IntN([]int{1, 5, 1000}[seed%3]))
+			arrivals[i], arrivals[j] = arrivals[j], arrivals[i]
+		}
+
+		l := lane.New(0, start)
+		l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+		var d disk
+		got := map[int64][]clock.Placement{}
+		collect := func(s *lane.Saved) {
+			seq := s.Decode(&row).Seq
+			got[seq] = append(got[seq], s.At)
+		}
+		for _, r := range arrivals {
+			if save(t, l, 0, r); rng.IntN(60) == 0 {
+				d.seal(l).Each(0, collect)
+				l = d.restart(t)
+			}
+		}
+		l.Open().Each(0, collect)
+		l.Waiting(0, collect)
+		for i, s := range stamps {
+			if want, _ := clock.Place(stamps, i); !slices.Equal(got[s.Seq], []clock.Placement{want}) {
+				t.Fatalf("seed %d: seq %d is at %v, want once at %v", seed, s.Seq, got[s.Seq], want)
+			}
+		}
+	}
+}
+
+func TestASessionWithoutExchangesTakesBoundedMemory(t *testing.T) {
+	l := lane.New(0, start)
+	l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+	for seq := range int64(3000) {
+		save(t, l, 0, &report.Report{Seq: seq, T: start + seq*1000})
+	}
+	l.Seal()
+	if size := len(cborenc.Marshal(l.Snapshot().State())); size > 8000 {
+		t.Errorf("state takes %d bytes", size)
+	}
+}
+
+func TestWatermarkAndLateness(t *testing.T) {
+	at := func(seconds int64) watermark.Tide {
+		return watermark.Tide{Now: start + seconds*1000, Overdue: start + (seconds-120)*1000}
+	}
+	l := lane.New(0, start)
+	host, _ := l.Register(report.Session{ID: "host", Participant: "u-1", JoinedAt: start}, start)
+	anna, _ := l.Register(report.Session{ID: "anna", Participant: "u-2", JoinedAt: start}, start)
+	expect := func(why string, tide watermark.Tide, low, high int64) {
+		t.Helper()
+		if l.Advance(tide); l.Watermark(tide) < low || l.Watermark(tide) > high {
+			t.Fatalf("%s: the watermark is at %+d", why, l.Watermark(tide)-start)
+		}
+	}
+	expect("it waits for the first report", at(5), 0, 0)
+	for seq := range int64(200) {
+		save(t, l, host, anchored(seq, start+(seq+1)*1000))
+	}
+	expect("a struggler holds it", at(100), start, start)
+	save(t, l, anna, anchored(0, start+3_600_000))
+	expect("a future timestamp does not free it", at(101), start, start+3000)
+	expect("the allowance frees it", at(150), start+30_000, start+30_000)
+
+	if save(t, l, anna, anchored(1, start+2000)) != lane.Late || save(t, l, anna, anchored(1, start+2000)) != lane.Duplicate {
+		t.Error("a report behind the watermark is late, once")
+	}
+	if save(t, l, anna, anchored(40, start+41_000)) != lane.OnTime {
+		t.Error("a report ahead of the watermark is on time")
+	}
+	l.Register(report.Session{ID: "ben", Participant: "u-3", JoinedAt: start + 20_000}, start+150_000)
+	expect("a session registered for the past does not pull it back", at(151), start+30_000, start+30_000)
+	var d disk
+	d.seal(l)
+	for span, want := range map[clock.Span]int{
+		{From: start, To: start + 10_000}:          1,
+		{From: start, To: start + 25_000}:          2,
+		{From: start + 30_000, To: start + 90_000}: 0,
+	} {
+		if got := d.restart(t).Late(span); got != want {
+			t.Errorf("%d late in %+v, want %d", got, span, want)
+		}
+	}
+}
+
+func TestANewcomerWithASlowClockAndNoExchangeIsNotLate(t *testing.T) {
+	l := lane.New(start-1500, start)
+	slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+	const slow = 3000
+	first := save(t, l, slot, &report.Report{Seq: 0, T: start + 1000 - slow})
+	second := save(t, l, slot, &report.Report{Seq: 1, T: start + 2000 - slow, Clock: []report.Exchange{{Sent: start + 1500 - slow, Server: start + 1520, Received: start + 1540 - slow}}})
+	if first != lane.OnTime || second != lane.OnTime || l.Late(clock.Always) != 0 {
+		t.Errorf("outcomes %v and %v, with %d late", first, second, l.Late(clock.Always))
+	}
+}

@@ -1,0 +1,218 @@
+// Package ledger records which of a session's reports are saved, and so which are still owed.
+package ledger
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// maxLeap is how far, in ms, one report may move the frontier beyond its own
+// dur. A longer leap is a sleep or a wrong timestamp, and the next report tells which.
+const maxLeap = 2000
+
+// Run is saved reports with consecutive seqs, from First up to but not including Next.
+type Run struct {
+	_           struct{} `cbor:",toarray"`
+	First, Next int64
+	Start, End  int64 // corrected: the start of the first interval and the end of the last
+	Reach       int64 // the time up to which the run surely accounts for the session
+}
+
+// Ledger is one session's saved seqs. The zero value has none. Its fields are exported for storage only.
+type Ledger struct {
+	_       struct{} `cbor:",toarray"`
+	Tip     Run      // the highest run, which nearly every report extends
+	Total   int64    // how many reports the session has in all, once its last is saved
+	Dur     int64    // of the highest report
+	Ends    clock.Span
+	Earlier []Run
+	Dropped []report.SeqRange // sorted and disjoint
+}
+
+// Clone returns a copy that shares nothing.
+func (l *Ledger) Clone() Ledger {
+	c := *l
+	c.Earlier, c.Dropped = slices.Clone(l.Earlier), slices.Clone(l.Dropped)
+	return c
+}
+
+// Extent covers the corrected ends of the session's reports.
+func (l *Ledger) Extent() clock.Span { return l.Ends }
+
+// Ending is how far a session's reports go.
+type Ending struct {
+	// To is that of its Extent.
+	To int64
+	// Said is whether its last report is saved, and so says that it has ended.
+	Said bool
+}
+
+// Ending is all that a census needs of most ledgers.
+func (l *Ledger) Ending() Ending { return Ending{l.Ends.To, l.Total > 0} }
+
+// Next is one more than the highest saved seq.
+func (l *Ledger) Next() int64 { return l.Tip.Next }
+
+// Unbroken reports whether every seq below Next is saved.
+func (l *Ledger) Unbroken() bool { return l.Tip.First == 0 }
+
+// Finished reports whether every report is saved, up to the session's last.
+func (l *Ledger) Finished() bool { return l.Unbroken() && l.Total > 0 }
+
+// Gaps bounds the memory that the session's holes take.
+func (l *Ledger) Gaps() int { return len(l.Earlier) + len(l.Dropped) }
+
+// Has reports whether the report with this seq is saved.
+func (l *Ledger) Has(seq int64) bool {
+	if seq >= l.Tip.First {
+		return seq < l.Tip.Next
+	}
+	i := l.after(seq)
+	return i > 0 && seq < l.Earlier[i-1].Next
+}
+
+// after returns the index of the first earlier run that starts above seq.
+func (l *Ledger) after(seq int64) int {
+	return sort.Search(len(l.Earlier), func(i int) bool { return l.Earlier[i].First > seq })
+}
+
+// Add records a report that the ledger does not have.
+func (l *Ledger) Add(s clock.Stamp, at clock.Placement) {
+	if s.Seq == l.Tip.Next && s.Seq > 0 && !s.Last {
+		l.Extend(s.Dur, at)
+		return
+	}
+	l.Ends = l.Ends.Cover(clock.Instant(at.End))
+	if s.Last && (l.Total == 0 || s.Seq < l.Total) {
+		l.Total = s.Seq + 1
+	}
+	run := Run{First: s.Seq, Next: s.Seq + 1, Start: at.End - s.Dur, End: at.End, Reach: at.End - int64(at.Err)}
+	switch {
+	case l.Tip.Next == 0:
+		l.Tip, l.Dur = run, s.Dur
+	case s.Seq == l.Tip.Next:
+		l.Tip, l.Dur = join(l.Tip, run), s.Dur
+	case s.Seq > l.Tip.Next:
+		l.Earlier, l.Tip, l.Dur = append(l.Earlier, l.Tip), run, s.Dur
+	default:
+		l.fill(run)
+	}
+}
+
+// Extend is Add for the report after the highest saved one, if it is not the session's last.
+func (l *Ledger) Extend(dur int64, at clock.Placement) {
+	tip := &l.Tip
+	tip.Reach = reachAfter(tip.End, dur, at.End-int64(at.Err))
+	tip.Next, tip.End, l.Dur = tip.Next+1, at.End, dur
+	l.Ends.From, l.Ends.To = min(l.Ends.From, at.End), max(l.Ends.To, at.End+1)
+}
+
+// reachAfter bounds the reach of a report by the end of the one before.
+func reachAfter(end, dur, reach int64) int64 { return min(reach, end+dur+maxLeap) }
+
+func (l *Ledger) fill(run Run) {
+	i := l.after(run.First)
+	runs := slices.Insert(append(l.Earlier, l.Tip), i, run)
+	for _, j := range [...]int{i, i - 1} {
+		if j >= 0 && runs[j].Next == runs[j+1].First {
+			runs = slices.Replace(runs, j, j+2, join(runs[j], runs[j+1]))
+		}
+	}
+	l.Earlier, l.Tip = runs[:len(runs)-1], runs[len(runs)-1]
+}
+
+func join(low, high Run) Run {
+	if high.Next-high.First == 1 {
+		high.Reach = reachAfter(low.End, high.End-high.Start, high.Reach)
+	}
+	high.First, high.Start = low.First, low.Start
+	return high
+}
+
+// Drop records seqs that the client has given up on.
+func (l *Ledger) Drop(gone report.SeqRange) {
+	from := sort.Search(len(l.Dropped), func(i int) bool { return l.Dropped[i].Last()+1 >= gone.First() })
+	to := from
+	for ; to < len(l.Dropped) && l.Dropped[to].First() <= gone.Last()+1; to++ {
+		gone = report.SeqRange{min(gone.First(), l.Dropped[to].First()), max(gone.Last(), l.Dropped[to].Last())}
+	}
+	l.Dropped = slices.Replace(l.Dropped, from, to, gone)
+}
+
+// run returns the i'th run, for i from 0 to len(l.Earlier).
+func (l *Ledger) run(i int) *Run {
+	if i < len(l.Earlier) {
+		return &l.Earlier[i]
+	}
+	return &l.Tip
+}
+
+// Settled is the frontier of a session that owes nothing.
+const Settled = math.MaxInt64
+
+// Frontier is the corrected time up to which the session has delivered, or given up on, every report.
+func (l *Ledger) Frontier(s *report.Session) int64 {
+	next, reach, end := int64(0), s.JoinedAt, s.JoinedAt
+	dropped := l.Dropped
+	var run *Run
+	for i := 0; ; i++ {
+		for ; len(dropped) > 0 && dropped[0].First() <= next; dropped = dropped[1:] {
+			next = max(next, dropped[0].Last()+1)
+		}
+		if i > len(l.Earlier) || l.Tip.Next == 0 || l.run(i).First > next {
+			break
+		}
+		run = l.run(i)
+		next, reach, end = max(next, run.Next), run.Reach, run.End
+		if run.Next == 1 {
+			reach = reachAfter(s.JoinedAt, run.End-run.Start, reach)
+		}
+	}
+	if run != nil && next > run.Next {
+		// No later report dates these dropped seqs, so the run's own pace does, with a tenth to spare.
+		gone := (next - run.Next) * min(max(0, run.End-run.Start)/(run.Next-run.First), report.DefaultDur)
+		reach, end = reach+gone-gone/10, end+gone
+	}
+	if l.Total > 0 && next >= l.Total || s.LeftAt != 0 && next >= l.Tip.Next && s.LeftAt < end+leftSlack {
+		return Settled
+	}
+	return reach
+}
+
+// leftSlack is the time, in ms, between a session's newest report and its left_at that is too short to owe another.
+const leftSlack = 900
+
+// Owed estimates how many of the session's reports that end in span, and before now, are not saved.
+func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
+	var owed int64
+	next, end := int64(0), s.JoinedAt
+	if l.Finished() || l.Unbroken() && l.Tip.Next > 0 && l.Tip.End >= span.To {
+		return 0
+	}
+	for i := 0; i <= len(l.Earlier) && l.Tip.Next > 0; i++ {
+		run := l.run(i)
+		if missing := run.First - next; missing > 0 {
+			step := max(1, (run.Start-end+missing/2)/missing)
+			owed += countSteps(run.Start-missing*step, step, span.Intersect(clock.Span{From: span.From, To: run.Start + 1}))
+		}
+		next, end = run.Next, run.End
+	}
+	if l.Total == 0 {
+		span.To = min(span.To, now)
+		if s.LeftAt != 0 {
+			span.To = min(span.To, s.LeftAt+1)
+		}
+		owed += countSteps(end, max(l.Dur, report.DefaultDur), span)
+	}
+	return int(owed)
+}
+
+// countSteps counts the times origin+step, origin+2*step, ... that lie in span.
+func countSteps(origin, step int64, span clock.Span) int64 {
+	below := func(t int64) int64 { return max(0, (t-origin-1)/step) }
+	return max(0, below(span.To)-below(span.From))
+}

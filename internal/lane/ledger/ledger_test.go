@@ -1,0 +1,104 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/report"
+)
+
+const joined = 1_799_000_000_000
+
+func end(seq int64) int64 { return joined + (seq+1)*1000 }
+
+func add(l *ledger.Ledger, seq int64, last bool) {
+	l.Add(clock.Stamp{Seq: seq, Dur: 1000, Last: last}, clock.Placement{End: end(seq)})
+}
+
+func TestLedgerAgreesWithASet(t *testing.T) {
+	const count = 40
+	rapid.Check(t, func(t *rapid.T) {
+		var l ledger.Ledger
+		session := &report.Session{JoinedAt: joined}
+		var saved, dropped [count + 1]bool
+		for _, seq := range rapid.SliceOf(rapid.Int64Range(0, count-1)).Draw(t, "seqs") {
+			if l.Has(seq) != saved[seq] {
+				t.Fatalf("Has(%d) = %v", seq, !saved[seq])
+			}
+			if seq%7 == 3 && !dropped[seq] {
+				l.Drop(report.SeqRange{seq, seq + 1})
+				dropped[seq], dropped[seq+1] = true, true
+			} else if !saved[seq] {
+				add(&l, seq, false)
+				saved[seq] = true
+			}
+		}
+		frontier, owed, unbroken := int64(joined), 0, true
+		span := clock.Span{From: joined + 5500, To: joined + 30_000}
+		for seq := range int64(count + 1) {
+			if unbroken = unbroken && (saved[seq] || dropped[seq]); unbroken && saved[seq] {
+				frontier = end(seq)
+			} else if unbroken && frontier > joined {
+				frontier += 900
+			}
+			if !saved[seq] && span.Contains(end(seq)) {
+				owed++
+			}
+		}
+		if got := l.Frontier(session); got != frontier {
+			t.Fatalf("frontier %+d, want %+d", got-joined, frontier-joined)
+		}
+		if got := l.Owed(session, span, end(count)); got != owed {
+			t.Fatalf("owed %d, want %d", got, owed)
+		}
+	})
+}
+
+func TestWhenASessionOwesNothing(t *testing.T) {
+	var l ledger.Ledger
+	add(&l, 0, false)
+	add(&l, 2, true)
+	session := report.Session{JoinedAt: joined}
+	if l.Frontier(&session) != end(0) {
+		t.Error("a last report does not excuse the ones before it")
+	}
+	add(&l, 1, false)
+	if l.Frontier(&session) != ledger.Settled || l.Owed(&session, clock.Always, end(99)) != 0 {
+		t.Error("a complete session still owes")
+	}
+
+	l = ledger.Ledger{}
+	add(&l, 0, false)
+	if session.LeftAt = end(0) + 400; l.Frontier(&session) != ledger.Settled {
+		t.Error("a session that left just after its newest report still owes")
+	}
+	if session.LeftAt = end(5); l.Frontier(&session) != end(0) || l.Owed(&session, clock.Always, end(99)) != 5 {
+		t.Error("a session owes its reports up to left_at")
+	}
+}
+
+func TestDroppedSeqsAtTheEndAreNotWaitedFor(t *testing.T) {
+	var l ledger.Ledger
+	for seq := range int64(10) {
+		add(&l, seq, false)
+	}
+	l.Drop(report.SeqRange{10, 109})
+	if got := l.Frontier(&report.Session{JoinedAt: joined}); got != end(99) {
+		t.Errorf("frontier %+d, want nine tenths of the dropped time", got-joined)
+	}
+	if got := l.Frontier(&report.Session{JoinedAt: joined, LeftAt: end(109)}); got != ledger.Settled {
+		t.Errorf("frontier %+d, though all up to left_at is saved or dropped", got-joined)
+	}
+}
+
+func TestOneWildTimestampDoesNotMoveTheFrontierFar(t *testing.T) {
+	var l ledger.Ledger
+	add(&l, 0, false)
+	l.Add(clock.Stamp{Seq: 1, Dur: 1000}, clock.Placement{End: end(3600)})
+	if got := l.Frontier(&report.Session{JoinedAt: joined}); got > end(4) {
+		t.Errorf("frontier %+d", got-joined)
+	}
+}

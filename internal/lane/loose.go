@@ -1,0 +1,160 @@
+package lane
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/report"
+)
+
+// MoveGuard is how much of the time behind the watermark, in ms, no final
+// verdict has read. A waiting report can move there without revising anything.
+const MoveGuard = 10_000
+
+// reach is how many seqs away a stamp can matter to a report that is still to
+// come: it may place a waiting neighbour, which looks as far again the other way.
+const reach = 2*clock.MaxNeighbours + 1
+
+// loose is what a session needs while it has holes in its seqs, or reports without exchanges.
+type loose struct {
+	// Stamps holds, by seq, the stamps that can still take part in placing a report.
+	Stamps []clock.Stamp
+	// Waiting holds, by seq, the reports that a missing neighbour could move.
+	Waiting []waiting
+}
+
+type waiting struct {
+	Seq  int64
+	form *form
+	Saved
+}
+
+// Waiting visits the session's reports that are not yet in a stretch, at their present placement.
+func (l *Lane) Waiting(slot uint32, visit func(*Saved)) {
+	if seat, seated := l.seats.of(slot); seated && l.waiting > 0 {
+		l.sessions[seat].loose.each(visit)
+	}
+}
+
+func (o *loose) each(visit func(*Saved)) {
+	for i := range o.waiting() {
+		visit(&o.Waiting[i].Saved)
+	}
+}
+
+// waiting counts the waiting reports of a session, which may have no loose.
+func (o *loose) waiting() int {
+	if o == nil {
+		return 0
+	}
+	return len(o.Waiting)
+}
+
+// saveAmongNeighbours gives the same placements, one report at a time, as clock.Place does on the whole session.
+func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved) {
+	s := &l.sessions[seat]
+	if s.loose == nil {
+		s.loose = &loose{}
+		if s.ledger.Next() > 0 {
+			s.loose.Stamps = append(s.loose.Stamps, s.tip())
+		}
+	}
+	o := s.loose
+	at := o.stampIndex(stamp.Seq)
+	o.Stamps = slices.Insert(o.Stamps, at, stamp)
+	var settled bool
+	saved.At, settled = clock.Place(o.Stamps, at)
+	s.ledger.Add(stamp, saved.At)
+	l.admit(saved)
+	l.placeAgain(seat, stamp.Seq)
+	if settled {
+		l.open.add(s.slot, seat, s.form, saved)
+	} else {
+		saved.Row = bytes.Clone(saved.Row)
+		l.waiting++
+		o.Waiting = slices.Insert(o.Waiting, o.waitingIndex(stamp.Seq), waiting{stamp.Seq, s.form, *saved})
+	}
+	o.prune(at, &s.ledger)
+	if len(o.Waiting) == 0 && len(o.Stamps) == 1 && o.Stamps[0].Anchored && s.ledger.Unbroken() {
+		s.setTip(&o.Stamps[0])
+		s.loose = nil
+	}
+}
+
+// placeAgain places the waiting reports near a new one, and settles those that can no longer move.
+func (l *Lane) placeAgain(seat uint32, near int64) {
+	s := &l.sessions[seat]
+	o := s.loose
+	from, to := o.waitingIndex(near-clock.MaxNeighbours), o.waitingIndex(near+clock.MaxNeighbours+1)
+	kept := from
+	for _, w := range o.Waiting[from:to] {
+		at, settled := clock.Place(o.Stamps, o.stampIndex(w.Seq))
+		if at != w.At {
+			l.noteMove(w.At.End, at.End)
+			s.ledger.Ends = s.ledger.Ends.Cover(clock.Instant(at.End))
+			w.At = at
+		}
+		if settled {
+			l.open.add(s.slot, seat, w.form, &w.Saved)
+			l.waiting--
+			continue
+		}
+		o.Waiting[kept] = w
+		kept++
+	}
+	o.Waiting = slices.Delete(o.Waiting, kept, to)
+}
+
+// noteMove counts a report as late where its move changes what a final verdict may have read.
+func (l *Lane) noteMove(from, to int64) {
+	for _, end := range slices.Compact([]int64{from, to}) {
+		if end < l.watermark-MoveGuard {
+			l.lateReports.add(end)
+		}
+	}
+}
+
+func (o *loose) stampIndex(seq int64) int {
+	return sort.Search(len(o.Stamps), func(i int) bool { return o.Stamps[i].Seq >= seq })
+}
+
+func (o *loose) waitingIndex(seq int64) int {
+	return sort.Search(len(o.Waiting), func(i int) bool { return o.Waiting[i].Seq >= seq })
+}
+
+// prune drops the stamps around a new one that are out of reach of every missing seq.
+// A walk stops at an anchored stamp, so one hides all that lie behind it.
+func (o *loose) prune(at int, saved *ledger.Ledger) {
+	from, to := max(0, at-2*reach), min(len(o.Stamps), at+2*reach+1)
+	var needed [4*reach + 1]bool
+	mark := func(first, step int) {
+		// Beyond a cut in the slice anything may lie, so what is near the cut stays.
+		distance := 0
+		for i := first; from <= i && i < to; i += step {
+			s, behind := &o.Stamps[i], i-step
+			if behind < 0 || behind == len(o.Stamps) || o.Stamps[behind].Seq != s.Seq-int64(step) {
+				distance = reach
+				if hole := s.Seq - int64(step); hole >= 0 && hole <= report.MaxSeq && !saved.Has(hole) {
+					distance = 0
+				}
+			}
+			needed[i-from] = needed[i-from] || distance < reach
+			if distance++; s.Anchored {
+				distance = reach
+			}
+		}
+	}
+	mark(from, +1)
+	mark(to-1, -1)
+	kept := from
+	for i := from; i < to; i++ {
+		if needed[i-from] {
+			o.Stamps[kept] = o.Stamps[i]
+			kept++
+		}
+	}
+	o.Stamps = slices.Delete(o.Stamps, kept, to)
+}

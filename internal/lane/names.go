@@ -1,0 +1,42 @@
+package lane
+
+import (
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/report"
+)
+
+// EraseName blanks a participant's name in a whole lane.
+func (l *Lane) EraseName(participant string) { l.blankNames(l.roster.Of(participant)) }
+
+// ExpireNames blanks, in a whole lane, the names of the sessions that were over before a time, but for those
+// that are joining again. It reports whether there were any. A session that never ended still owes reports, so it is not over.
+func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
+	back := map[string]bool{}
+	for i := range joining {
+		back[joining[i].ID] = true
+	}
+	var over []uint32
+	for slot, ending := range l.Endings() {
+		s := l.roster.Session(slot)
+		if ended := ending.Said || s.LeftAt != 0; ended && max(s.JoinedAt, s.LeftAt, ending.To) < before && s.Name != "" && !back[s.ID] {
+			over = append(over, slot)
+		}
+	}
+	l.blankNames(over)
+	return len(over) > 0
+}
+
+func (l *Lane) blankNames(slots []uint32) {
+	if len(slots) == 0 {
+		return
+	}
+	sessions := l.Sessions()
+	for _, slot := range slots {
+		sessions[slot].Name = ""
+	}
+	l.roster = &roster.Roster{}
+	for _, s := range sessions {
+		l.roster.Add(s)
+	}
+	l.enrolled.replace(l.roster.Records())
+}

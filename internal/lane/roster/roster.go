@@ -1,0 +1,180 @@
+// Package roster numbers the sessions of one lane.
+package roster
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/lib/varint"
+	"example.com/freezeframe/report"
+)
+
+// Roster gives each session of a lane a slot: 0, 1, 2, ... in order of registration.
+// Slots differ between the cluster and a recording, so no finding may depend on them.
+// Reads may run together, but not with a change.
+//
+// It is held as it is stored, so the first ticket on an old keynote decodes next to nothing, and the
+// garbage collector has no pointers to follow.
+type Roster struct {
+	// records has each session's id, participant, name and role, and its joined_at less the one before.
+	// Its bytes never change, so the texts that a roster returns are parts of it.
+	records []byte
+	offsets []uint32 // by slot
+	stays   []stay
+	index
+}
+
+type stay struct{ joined, left int64 }
+
+// recordTexts is how many texts a record has.
+const recordTexts = 4
+
+var errMalformed = errors.New("a roster is malformed")
+
+// Restore returns the roster of so many sessions, none of which has left, of which these were the Records. It keeps them.
+func Restore(records []byte, sessions int) (*Roster, error) {
+	if sessions < 0 || sessions > len(records) {
+		return nil, errMalformed
+	}
+	r, joined := &Roster{records: records, offsets: make([]uint32, 0, sessions), stays: make([]stay, 0, sessions)}, int64(0)
+	for at := 0; at < len(records); {
+		r.offsets = append(r.offsets, uint32(at))
+		for range recordTexts {
+			length, size := binary.Uvarint(records[at:])
+			if size <= 0 || length > uint64(len(records)-at-size) {
+				return nil, errMalformed
+			}
+			at += size + int(length)
+		}
+		later, size := binary.Varint(records[at:])
+		if size <= 0 {
+			return nil, errMalformed
+		}
+		at, joined = at+size, joined+later
+		r.stays = append(r.stays, stay{joined: joined})
+	}
+	if r.Len() != sessions {
+		return nil, errMalformed
+	}
+	return r, nil
+}
+
+// Records returns all of the roster but left_at. Add only appends to it.
+func (r *Roster) Records() []byte { return slices.Clip(r.records) }
+
+// Only returns a roster of the sessions in some slots, in that order.
+func (r *Roster) Only(slots []uint32) *Roster {
+	only := &Roster{offsets: make([]uint32, 0, len(slots)), stays: make([]stay, 0, len(slots))}
+	only.records = make([]byte, 0, len(r.records)/max(1, r.Len())*(len(slots)+len(slots)/8+1))
+	for _, slot := range slots {
+		s := r.Session(slot)
+		only.Leave(only.append(&s), s.LeftAt)
+	}
+	return only
+}
+
+// Add returns the session's slot. A known session keeps its first registration, but for left_at,
+// which is never before joined_at.
+func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
+	slot, known := r.Slot(s.ID)
+	if !known {
+		slot = r.append(&s)
+	}
+	r.Leave(slot, s.LeftAt)
+	return slot, !known
+}
+
+// Leave sets a session's left_at, unless at is 0.
+func (r *Roster) Leave(slot uint32, at int64) {
+	if at != 0 {
+		r.stays[slot].left = max(at, r.stays[slot].joined)
+	}
+}
+
+func (r *Roster) append(s *report.Session) (slot uint32) {
+	var before int64
+	if r.Len() > 0 {
+		before = r.stays[r.Len()-1].joined
+	}
+	r.offsets, r.stays = append(r.offsets, uint32(len(r.records))), append(r.stays, stay{joined: s.JoinedAt})
+	r.records = AppendRecord(r.records, s, before)
+	return uint32(r.Len() - 1)
+}
+
+// AppendRecord appends what Add appends to Records, given the joined_at of the session before.
+func AppendRecord(dst []byte, s *report.Session, joinedBefore int64) []byte {
+	for _, text := range [recordTexts]string{s.ID, s.Participant, s.Name, string(s.Role)} {
+		dst = varint.AppendBytes(dst, text)
+	}
+	return binary.AppendVarint(dst, s.JoinedAt-joinedBefore)
+}
+
+// Len is the number of sessions.
+func (r *Roster) Len() int { return len(r.offsets) }
+
+// cut splits the first text off some records.
+func cut(records string) (text, rest string) {
+	length, size := int(records[0]), 1
+	if length >= 0x80 {
+		long, longSize := binary.Uvarint([]byte(records[:min(len(records), binary.MaxVarintLen64)]))
+		length, size = int(long), longSize
+	}
+	return records[size : size+length], records[size+length:]
+}
+
+func (r *Roster) record(slot uint32) string {
+	return unsafe.String(unsafe.SliceData(r.records), len(r.records))[r.offsets[slot]:]
+}
+
+// ID returns the id of the session in a slot.
+func (r *Roster) ID(slot uint32) string {
+	id, _ := cut(r.record(slot))
+	return id
+}
+
+// Participant returns whose session is in a slot.
+func (r *Roster) Participant(slot uint32) string {
+	_, rest := cut(r.record(slot))
+	participant, _ := cut(rest)
+	return participant
+}
+
+// Stay returns the session in a slot with nothing but its times, which is several times quicker than Session.
+func (r *Roster) Stay(slot uint32) *report.Session {
+	return &report.Session{JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left}
+}
+
+// Session returns the session in a slot.
+func (r *Roster) Session(slot uint32) report.Session {
+	id, rest := cut(r.record(slot))
+	participant, rest := cut(rest)
+	name, rest := cut(rest)
+	role, _ := cut(rest)
+	return report.Session{ID: id, Participant: participant, Name: name, Role: report.Role(role), JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left}
+}
+
+// Hash identifies a session by values that do not depend on its slot, for sums over sets of sessions.
+// Such sums are no defence against forgery whatever is summed, so it need only be quick and well mixed.
+func Hash(session, participant string) [2]uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	id, person := xxhash.Sum64String(session), xxhash.Sum64String(participant)
+	return [2]uint64{mix(id ^ mix(person)), mix(person*odd + mix(id+odd))}
+}
+
+// mix is the finisher of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// Hash returns Hash of the session in a slot.
+func (r *Roster) Hash(slot uint32) [2]uint64 {
+	id, rest := cut(r.record(slot))
+	participant, _ := cut(rest)
+	return Hash(id, participant)
+}

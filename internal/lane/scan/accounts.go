@@ -1,0 +1,107 @@
+package scan
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/varint"
+	"example.com/freezeframe/report"
+)
+
+// AccountsQuestion asks for the reports of a few people: those of each of their
+// sessions that joined before the span's end or has a report that ends in it.
+type AccountsQuestion struct {
+	_            struct{} `cbor:",toarray"`
+	Participants []string
+	Ends         clock.Span
+}
+
+func (a *Answer) accounts(q *Question, lane Lane) error {
+	if q.Accounts == nil {
+		return nil
+	}
+	for _, slot := range slotsOf(lane.Roster(), q.Accounts.Participants) {
+		reports, err := lane.Reports(slot, q.Accounts.Ends)
+		if err != nil {
+			return err
+		}
+		session := lane.Roster().Session(slot)
+		session.LeftAt = 0 // it can change after a verdict is final, so the rules must not see it
+		if len(reports) > 0 || session.JoinedAt < q.Accounts.Ends.To {
+			a.Accounts = append(a.Accounts, Packed{Session: session, Rows: reports})
+		}
+	}
+	return nil
+}
+
+// Packed is an account as lanes hold it. Only the desk unpacks it.
+type Packed struct {
+	Session report.Session
+	Rows    account.Rows
+}
+
+func byAccount(a, b Packed) int { return byID(&a.Session, &b.Session) }
+
+// Accounts travel as layouts and rows. They are the bulk of a ticket's bytes, and CBOR would spell out each field of each report.
+type Accounts []Packed
+
+// Unpack returns the accounts as the rules read them.
+func (as Accounts) Unpack() (accounts []account.Account) {
+	for i := range as {
+		accounts = append(accounts, account.Account{Session: as[i].Session, Reports: as[i].Rows.Unpack()})
+	}
+	return accounts
+}
+
+var errAccounts = errors.New("the accounts are malformed")
+
+// MarshalBinary writes each session and its reports. A layout is written only when it changes.
+func (as Accounts) MarshalBinary() (out []byte, _ error) {
+	previous := ""
+	for i := range as {
+		s := &as[i].Session
+		for _, text := range [...]string{s.ID, s.Participant, s.Name, string(s.Role)} {
+			out = varint.AppendBytes(out, text)
+		}
+		out = binary.AppendUvarint(binary.AppendVarint(out, s.JoinedAt), uint64(len(as[i].Rows)))
+		for _, r := range as[i].Rows {
+			changed := ""
+			if r.Layout.Encoded != previous {
+				changed, previous = r.Layout.Encoded, r.Layout.Encoded
+			}
+			out = varint.AppendBytes(varint.AppendBytes(out, changed), r.Bytes)
+			out = binary.AppendVarint(binary.AppendVarint(out, r.At.End), int64(r.At.Err))
+		}
+	}
+	return out, nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
+	*as = nil
+	in := varint.NewReader(slices.Clone(b))
+	var layout *report.Layout
+	var row report.Row
+	for in.More() {
+		a := Packed{Session: report.Session{
+			ID: string(in.Bytes()), Participant: string(in.Bytes()), Name: string(in.Bytes()), Role: report.Role(in.Bytes()), JoinedAt: in.Int(),
+		}}
+		count := int(in.UpTo(int64(len(in.Rest())))) // a row takes at least a byte
+		a.Rows = slices.Grow(a.Rows, count)
+		for range count {
+			if changed := in.Bytes(); len(changed) > 0 {
+				layout, err = report.ParseLayout(changed)
+			}
+			bytes := in.Bytes()
+			if err != nil || layout == nil || row.Decode(bytes, layout.Columns) != nil {
+				return errAccounts
+			}
+			a.Rows = append(a.Rows, account.Row{Layout: layout, Bytes: bytes, At: clock.Placement{End: in.Int(), Err: int32(in.Int())}})
+		}
+		*as = append(*as, a)
+	}
+	return in.Err()
+}

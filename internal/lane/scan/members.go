@@ -1,0 +1,118 @@
+package scan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/query/ticketparse"
+	"example.com/freezeframe/report"
+)
+
+const (
+	// maxFound bounds the sessions that one lane lists for a name. One person's rejoins stay far below it.
+	maxFound = 512
+	// maxNamed is how many people a verdict or a refusal names, of those it could.
+	maxNamed = 5
+)
+
+// Member is a session, and when it was in the room.
+type Member struct {
+	_                 struct{} `cbor:",toarray"`
+	Session           string
+	Participant, Name string
+	Role              report.Role
+	From, To          int64
+	Open              bool
+	Fit               ticketparse.Fit
+	Rank              int // higher comes first, in the lists that are cut short
+}
+
+// Stay returns when the session is known to have been in the room.
+func (m *Member) Stay() ticketparse.Stay {
+	return ticketparse.Stay{Span: clock.Span{From: m.From, To: m.To}, Open: m.Open}
+}
+
+func memberAt(lane Lane, slot uint32) Member {
+	s, stay := lane.Roster().Session(slot), stayAt(lane, slot)
+	return Member{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, From: stay.From, To: stay.To, Open: stay.Open}
+}
+
+func stayAt(lane Lane, slot uint32) ticketparse.Stay {
+	return stayOf(lane.Roster().Stay(slot), lane.Ledger(slot).Ending())
+}
+
+func stayOf(s *report.Session, e ledger.Ending) ticketparse.Stay {
+	stay := ticketparse.Stay{Span: clock.Span{From: s.JoinedAt, To: max(s.JoinedAt+1, e.To)}, Open: !e.Said && s.LeftAt == 0}
+	if !e.Said {
+		stay.To = max(stay.To, s.LeftAt)
+	}
+	return stay
+}
+
+func bySession(a, b Member) int { return strings.Compare(a.Session, b.Session) }
+
+func byRank(a, b Member) int { return cmp.Or(b.Rank-a.Rank, bySession(a, b)) }
+
+// foremost returns the first few members by rank, one for each person.
+func foremost(members []Member) (first []Member) {
+	slices.SortFunc(members, byRank)
+	for _, m := range members {
+		if len(first) < maxNamed && !slices.ContainsFunc(first, func(f Member) bool { return f.Participant == m.Participant }) {
+			first = append(first, m)
+		}
+	}
+	return first
+}
+
+// admit is foremost of the list and one more session, which is cheap when it has no chance.
+func admit(first []Member, lane Lane, slot uint32, rank int) []Member {
+	if len(first) == maxNamed && byRank(Member{Rank: rank, Session: lane.Roster().ID(slot)}, first[maxNamed-1]) > 0 {
+		return first
+	}
+	m := memberAt(lane, slot)
+	m.Rank = rank
+	return foremost(append(first, m))
+}
+
+func (a *Answer) find(q *Question, lane Lane) error {
+	if q.Find == nil {
+		return nil
+	}
+	q.Find.Find(lane.Roster(), func(slot uint32, fit ticketparse.Fit) {
+		m := memberAt(lane, slot)
+		m.Fit, m.Rank = fit, fit.Rank()
+		a.Found = append(a.Found, m)
+	})
+	if len(a.Found) > maxFound {
+		slices.SortFunc(a.Found, byRank)
+		a.Found, a.UnlistedRank = a.Found[:maxFound], a.Found[maxFound].Rank
+	}
+	slices.SortFunc(a.Found, bySession)
+	return nil
+}
+
+// Crowded reports whether sessions that were too many to list fit as well as all of these people.
+func (a *Answer) Crowded(best []ticketparse.Person) bool {
+	return !slices.ContainsFunc(best, func(p ticketparse.Person) bool { return p.Fit.Rank() > a.UnlistedRank })
+}
+
+func (a *Answer) suggest(q *Question, lane Lane) error {
+	if q.Suggest != nil {
+		q.Suggest.Suggest(lane.Roster(), func(slot uint32, score int) { a.Suggested = admit(a.Suggested, lane, slot, score) })
+	}
+	return nil
+}
+
+func (a *Answer) people(q *Question, lane Lane) error {
+	slots := slotsOf(lane.Roster(), q.People)
+	if q.Everyone {
+		slots = lane.Roster().ByID()
+	}
+	for _, slot := range slots {
+		a.People = append(a.People, memberAt(lane, slot))
+	}
+	return nil
+}

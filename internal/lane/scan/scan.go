@@ -1,0 +1,188 @@
+// Package scan is one round of questions to one lane of a room.
+//
+// Every part of an Answer adds up over lanes, in any order, so a room's answer
+// does not depend on how its sessions were split. Questions and answers encode as CBOR.
+package scan
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/query/ticketparse"
+	"example.com/freezeframe/report"
+)
+
+// Lane is one lane's saved state. It must not change during an Ask.
+type Lane interface {
+	Roster() *roster.Roster
+	// Reports returns a session's reports that end in the span. The caller keeps them.
+	Reports(slot uint32, ends clock.Span) (account.Rows, error)
+	// Windows returns the sets that hold the reports that end in need.Ends, lacking nothing. They may hold others too.
+	Windows(need *window.Need) ([]*window.Set, error)
+	// Counts returns the counts of the same sets, with that detail at least.
+	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
+	Ledger(slot uint32) *ledger.Ledger
+	// Endings yields that of every slot's ledger.
+	Endings() iter.Seq2[uint32, ledger.Ending]
+	// MayOwe yields, each once, at least the slots that have a gap, or that owe a report that ends before a time.
+	MayOwe(before int64) iter.Seq[uint32]
+	Watermark() int64
+	// Late counts the reports and sessions for that time that were saved behind the watermark.
+	Late(ends clock.Span) (int, error)
+	// Now is the time after which nothing is owed yet.
+	Now() int64
+	// Expired is the time before which data is gone.
+	Expired() int64
+}
+
+// Question is all that one round asks. Any part may be left out.
+type Question struct {
+	// Find asks whom a ticket's words fit, and Suggest whom they come near.
+	Find    ticketparse.Mention `cbor:"1,keyasint,omitempty"`
+	Suggest ticketparse.Mention `cbor:"2,keyasint,omitempty"`
+	// People asks for the sessions of these participants.
+	People   []string          `cbor:"3,keyasint,omitempty"`
+	Accounts *AccountsQuestion `cbor:"4,keyasint,omitempty"`
+	Windows  *window.Query     `cbor:"5,keyasint,omitempty"`
+	Coverage *CoverageQuestion `cbor:"6,keyasint,omitempty"`
+	// Late asks how much of this time's data was saved behind the watermark.
+	Late *clock.Span `cbor:"7,keyasint,omitempty"`
+	// Extent asks when the room was in use.
+	Extent bool            `cbor:"8,keyasint,omitempty"`
+	Crowd  *CrowdQuestion  `cbor:"9,keyasint,omitempty"`
+	Uplink *UplinkQuestion `cbor:"10,keyasint,omitempty"`
+	// Everyone asks for all sessions, in place of those of People.
+	Everyone bool `cbor:"11,keyasint,omitempty"`
+}
+
+// Answer is what some lanes say to a Question. The zero value is that of no lanes.
+type Answer struct {
+	Lanes int `cbor:"1,keyasint,omitempty"`
+	// Watermark is the least of the lanes' and Expired the greatest. They come with every answer.
+	Watermark int64 `cbor:"2,keyasint,omitempty"`
+	Expired   int64 `cbor:"3,keyasint,omitempty"`
+
+	// Found is sorted by session id. If there were too many, UnlistedRank is that of the best fit left out.
+	Found        []Member `cbor:"4,keyasint,omitempty"`
+	UnlistedRank int      `cbor:"5,keyasint,omitempty"`
+	// Suggested has the nearest few, nearest first.
+	Suggested []Member `cbor:"6,keyasint,omitempty"`
+	// People and Accounts are sorted by session id.
+	People   []Member          `cbor:"7,keyasint,omitempty"`
+	Accounts Accounts          `cbor:"8,keyasint,omitzero"` // omitempty would marshal them twice
+	Windows  *window.Answer    `cbor:"9,keyasint,omitempty"`
+	Coverage Coverage          `cbor:"10,keyasint,omitzero"`
+	Late     int               `cbor:"11,keyasint,omitempty"`
+	Extent   clock.Span        `cbor:"12,keyasint,omitzero"`
+	Census   *timeline.Census  `cbor:"13,keyasint,omitempty"`
+	Uplinks  []timeline.Uplink `cbor:"14,keyasint,omitempty"`
+	Crowd    *Crowd            `cbor:"20,keyasint,omitempty"`
+}
+
+// Ask puts a question to a lane.
+func Ask(q *Question, lane Lane) (*Answer, error) {
+	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
+	for _, part := range [...]func(*Question, Lane) error{
+		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.crowd, a.uplinks,
+	} {
+		if err := part(q, lane); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+func (a *Answer) windows(q *Question, lane Lane) error {
+	if q.Windows == nil {
+		return nil
+	}
+	sessions := window.Query{Probes: q.Windows.Probes, Moments: q.Windows.Moments}
+	sets, err := lane.Windows(sessions.Need())
+	if err != nil {
+		return err
+	}
+	a.Windows = window.Ask(&sessions, lane.Roster(), sets)
+	for i := range q.Windows.Grids {
+		grid := &q.Windows.Grids[i]
+		counts, err := lane.Counts(grid.Reads(), window.Seconds)
+		if err != nil {
+			return err
+		}
+		a.Windows.Grids = append(a.Windows.Grids, grid.Ask(counts))
+	}
+	return nil
+}
+
+func (a *Answer) late(q *Question, lane Lane) (err error) {
+	if q.Late != nil {
+		a.Late, err = lane.Late(*q.Late)
+	}
+	return err
+}
+
+// Merge adds the answer of other lanes to the same question. It may keep parts of b, so b must not be used again.
+func (a *Answer) Merge(b *Answer) {
+	if a.Lanes == 0 {
+		*a = *b
+		return
+	}
+	if b.Lanes == 0 {
+		return
+	}
+	a.Lanes += b.Lanes
+	a.Watermark, a.Expired = min(a.Watermark, b.Watermark), max(a.Expired, b.Expired)
+	a.Found, a.UnlistedRank = merged(a.Found, b.Found, bySession), max(a.UnlistedRank, b.UnlistedRank)
+	a.Suggested = foremost(append(a.Suggested, b.Suggested...))
+	a.People = merged(a.People, b.People, bySession)
+	a.Accounts = merged(a.Accounts, b.Accounts, byAccount)
+	a.Uplinks = merged(a.Uplinks, b.Uplinks, byUplink)
+	a.Coverage.merge(&b.Coverage)
+	a.Late += b.Late
+	a.Extent = a.Extent.Cover(b.Extent)
+	if a.Windows == nil {
+		a.Windows = b.Windows
+	} else if b.Windows != nil {
+		a.Windows.Merge(b.Windows)
+	}
+	if a.Crowd == nil {
+		a.Crowd = b.Crowd
+	} else if b.Crowd != nil {
+		a.Crowd.merge(b.Crowd)
+	}
+	if a.Census == nil {
+		a.Census = b.Census
+	} else if b.Census != nil {
+		a.Census.Merge(b.Census)
+	}
+}
+
+// merged joins two sorted lists, from the back, so that a's memory can be reused.
+func merged[T any](a, b []T, order func(T, T) int) []T {
+	left := len(a)
+	for a = append(a, b...); len(b) > 0; {
+		if to := left + len(b) - 1; left > 0 && order(a[left-1], b[len(b)-1]) > 0 {
+			a[to], left = a[left-1], left-1
+		} else {
+			a[to], b = b[len(b)-1], b[:len(b)-1]
+		}
+	}
+	return a
+}
+
+func byID(a, b *report.Session) int { return strings.Compare(a.ID, b.ID) }
+
+// slotsOf returns the slots of the participants' sessions, each once, by session id.
+func slotsOf(r *roster.Roster, participants []string) (slots []uint32) {
+	for _, p := range participants {
+		slots = append(slots, r.Of(p)...)
+	}
+	slices.SortFunc(slots, func(a, b uint32) int { return strings.Compare(r.ID(a), r.ID(b)) })
+	return slices.Compact(slots)
+}

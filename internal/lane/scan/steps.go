@@ -1,0 +1,68 @@
+package scan
+
+import (
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// UplinkQuestion asks what a few people's sessions said of their own sending, step by step.
+type UplinkQuestion struct {
+	_            struct{} `cbor:",toarray"`
+	Participants []string
+	Grid         timeline.Grid
+}
+
+func eachStay(lane Lane, visit func(ticketparse.Stay)) {
+	r := lane.Roster()
+	for slot, ending := range lane.Endings() {
+		visit(stayOf(r.Stay(slot), ending))
+	}
+}
+
+func (a *Answer) extent(q *Question, lane Lane) error {
+	if q.Extent {
+		eachStay(lane, func(stay ticketparse.Stay) { a.Extent = a.Extent.Cover(stay.Span) })
+	}
+	return nil
+}
+
+// takeCensus sets the Census and the Extent.
+func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*window.Counts) {
+	a.Census = timeline.NewCensus(grid)
+	window.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
+	eachStay(lane, func(stay ticketparse.Stay) {
+		if a.Extent = a.Extent.Cover(stay.Span); stay.Open {
+			stay.To = clock.Always.To
+		}
+		a.Census.AddStay(grid, stay.Span)
+	})
+	now := lane.Now()
+	for slot := range lane.MayOwe(min(grid.To, now)) {
+		s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
+		a.Census.AddOwed(grid, l.Unbroken(), func(ends clock.Span) int { return l.Owed(s, ends, now) })
+	}
+	a.Census.Finish()
+}
+
+func (a *Answer) uplinks(q *Question, lane Lane) error {
+	if q.Uplink == nil {
+		return nil
+	}
+	for _, slot := range slotsOf(lane.Roster(), q.Uplink.Participants) {
+		reports, err := lane.Reports(slot, q.Uplink.Grid.Widen(timeline.Context, timeline.Context))
+		if err != nil {
+			return err
+		}
+		if len(reports) > 0 {
+			session := lane.Roster().Session(slot)
+			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, &session, reports.Unpack()))
+		}
+	}
+	return nil
+}
+
+func byUplink(a, b timeline.Uplink) int { return strings.Compare(a.Session, b.Session) }

@@ -1,0 +1,92 @@
+// Package watermark says how far a lane's windows are closed.
+//
+// Time enters only as ticks in a shard's log, so every replica computes the same watermarks.
+package watermark
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// All in ms.
+const (
+	// joinMargin keeps every watermark behind the clock, so that a registration on its way is not late.
+	joinMargin = 1500
+	// maxTickGap is the longest time between two ticks that can count as serving. A longer gap was an outage.
+	maxTickGap = 1500
+	// maxComeback bounds the wait, after an outage, for clients to come out of their back-off.
+	maxComeback = 10_000
+)
+
+// Tick is a shard leader's reading of the clock and of the service's health.
+type Tick struct {
+	_ struct{} `cbor:",toarray"`
+	// Now is 0 if the leader does not trust its clock. Such a tick moves nothing.
+	Now int64
+	// Serving says that clients could deliver reports since the last tick.
+	Serving             bool
+	Lateness, Retention int64
+}
+
+// Tide is the times that a shard's ticks have reached. None of them goes back.
+type Tide struct {
+	_   struct{} `cbor:",toarray"`
+	Now int64
+	// Overdue is the time since which the service has served for the whole lateness allowance.
+	Overdue int64
+	// Expired is the time before which history is gone.
+	Expired int64
+}
+
+// Horizon is the watermark of a lane in which nobody owes a report.
+func (t Tide) Horizon() int64 { return max(0, t.Now-joinMargin) }
+
+// Gauge turns ticks into the tide. Its fields are exported for storage only.
+type Gauge struct {
+	Tide Tide
+	// Served is the serving time since Tide.Overdue.
+	Served []clock.Span
+	// Comeback is how much more serving time passes before the allowance runs again.
+	Comeback int64
+}
+
+// Clone returns a copy that shares nothing.
+func (g *Gauge) Clone() Gauge { return Gauge{g.Tide, slices.Clone(g.Served), g.Comeback} }
+
+// Apply takes the next tick.
+func (g *Gauge) Apply(t Tick) {
+	since := clock.Span{From: g.Tide.Now, To: t.Now}
+	if since.Empty() {
+		return
+	}
+	g.Tide.Now, g.Tide.Expired = t.Now, max(g.Tide.Expired, t.Now-t.Retention)
+	switch {
+	case !t.Serving || since.Length() > maxTickGap:
+		// Clients back off for about as long as they have been failing. A shard that has never served has none.
+		if len(g.Served) > 0 {
+			g.Comeback = min(g.Comeback+since.Length(), maxComeback)
+		}
+	case g.Comeback > 0:
+		g.Comeback = max(0, g.Comeback-since.Length())
+	default:
+		g.serve(since, t.Lateness)
+	}
+}
+
+func (g *Gauge) serve(since clock.Span, lateness int64) {
+	if last := len(g.Served) - 1; last >= 0 && g.Served[last].To == since.From {
+		g.Served[last].To = since.To
+	} else {
+		g.Served = append(g.Served, since)
+	}
+	for i, span := range slices.Backward(g.Served) {
+		if span.Length() >= lateness {
+			g.Tide.Overdue = span.To - lateness
+			g.Served = slices.Delete(g.Served, 0, i)
+			g.Served[0].From = g.Tide.Overdue
+			return
+		}
+		lateness -= span.Length()
+	}
+}

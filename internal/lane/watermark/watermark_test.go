@@ -1,0 +1,81 @@
+package watermark_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+const (
+	start    = 1_799_000_000_000
+	lateness = 120_000
+)
+
+type shard struct {
+	watermark.Gauge
+	now int64
+}
+
+func (s *shard) run(seconds int64, serving bool) {
+	for range seconds * 4 {
+		s.now += 250
+		s.Apply(watermark.Tick{Now: start + s.now, Serving: serving, Lateness: lateness, Retention: 1 << 32})
+	}
+}
+
+func TestASilentSessionHoldsForTheAllowanceInServingTime(t *testing.T) {
+	silent := watermark.Hold{Frontier: start + 10_000, Registered: start}
+	for _, c := range []struct {
+		name string
+		run  func(*shard)
+		held bool
+	}{
+		{"within the allowance", func(s *shard) { s.run(129, true) }, true},
+		{"past the allowance", func(s *shard) { s.run(131, true) }, false},
+		{"overload pauses it", func(s *shard) { s.run(20, true); s.run(600, false); s.run(115, true) }, true},
+		{"an outage pauses it", func(s *shard) { s.run(20, true); s.now += 600_000; s.run(115, true) }, true},
+		{"it runs on after an outage", func(s *shard) { s.run(20, true); s.now += 600_000; s.run(125, true) }, false},
+	} {
+		var s shard
+		c.run(&s)
+		if held := silent.Limit(s.Tide) == silent.Frontier; held != c.held {
+			t.Errorf("%s: held is %v", c.name, held)
+		}
+	}
+}
+
+func TestHolds(t *testing.T) {
+	tide := watermark.Tide{Now: start + 300_000, Overdue: start + 180_000}
+	for _, c := range []struct {
+		name string
+		hold watermark.Hold
+		want int64
+	}{
+		{"a struggler", watermark.Hold{Frontier: start + 250_000, Registered: start}, start + 250_000},
+		{"a crashed client", watermark.Hold{Frontier: start, Registered: start}, tide.Overdue},
+		{"one that crashed and has left", watermark.Hold{Frontier: start, Registered: start, LeftAt: start + 100_000}, tide.Horizon()},
+		{"one just registered for the past", watermark.Hold{Frontier: start, Registered: start + 290_000}, start},
+		{"one that joins later", watermark.Hold{Frontier: start + 900_000, Registered: start}, tide.Horizon()},
+	} {
+		if got := c.hold.Limit(tide); got != c.want {
+			t.Errorf("%s: %+d, want %+d", c.name, got-start, c.want-start)
+		}
+	}
+}
+
+func TestTheTideNeverFalls(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var g watermark.Gauge
+		now := int64(start)
+		for range 100 {
+			before := g.Tide
+			now += rapid.Int64Range(-500, 2000).Draw(t, "step")
+			g.Apply(watermark.Tick{Now: now, Serving: rapid.IntRange(0, 9).Draw(t, "health") > 0, Lateness: rapid.Int64Range(0, 5000).Draw(t, "lateness"), Retention: 9000})
+			if g.Tide.Now < before.Now || g.Tide.Overdue < before.Overdue || g.Tide.Expired < before.Expired || g.Tide.Overdue > g.Tide.Now {
+				t.Fatalf("%+v after %+v", g.Tide, before)
+			}
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package window
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+// HeadBytes is the start of a stored set: its version, and for each Detail the size of all that it needs.
+const HeadBytes = 1 + 4*(int(Tens)+1)
+
+func sizeAt(d Detail) int { return 1 + 4*int(d) }
+
+// CountsSize returns how many of a stored set's first bytes DecodeCounts needs, given the first HeadBytes.
+func CountsSize(head []byte, d Detail) int {
+	if len(head) < HeadBytes || head[0] != formatVersion {
+		return len(head)
+	}
+	return int(binary.LittleEndian.Uint32(head[sizeAt(d):]))
+}
+
+// sealed returns the tallies as they are stored.
+func (b *builder) sealed() (byDetail [Tens + 1]columns) {
+	for d := Seconds; d == Seconds || d == Tens && byDetail[Seconds].size() >= tensFrom; d++ {
+		byDetail[d] = b.tallies(d, math.MinInt64, math.MaxInt64)
+		byDetail[d].reports = b.reports(d)
+	}
+	return byDetail
+}
+
+func (c *Counts) appendCounts(dst []byte) []byte {
+	byDetail := c.byDetail
+	if c.open != nil {
+		byDetail = c.open.sealed()
+	}
+	start := len(dst)
+	dst = append(append(dst, formatVersion), make([]byte, HeadBytes-1)...)
+	dst = byDetail[Tens].append(c.appendNames(dst))
+	middle := len(dst)
+	if byDetail[Tens].size() > 0 {
+		dst = append(dst, make([]byte, crc32.Size)...)
+	}
+	dst = append(byDetail[Seconds].append(dst), make([]byte, crc32.Size)...)
+	ends := [...]int{Seconds: len(dst) - crc32.Size, Tens: middle}
+	if byDetail[Tens].size() == 0 {
+		ends[Tens] = ends[Seconds]
+	}
+	for d, end := range ends {
+		binary.LittleEndian.PutUint32(dst[start+sizeAt(Detail(d)):], uint32(end-start+crc32.Size))
+	}
+	for _, end := range [...]int{ends[Tens], ends[Seconds]} {
+		binary.LittleEndian.PutUint32(dst[end:], crc32.Checksum(dst[start:end], castagnoli))
+	}
+	return dst
+}
+
+func (c *columns) append(dst []byte) []byte {
+	for _, part := range c.list() {
+		dst = varint.AppendBytes(dst, *part)
+	}
+	return dst
+}
+
+func (c *columns) read(r *reader) {
+	for _, part := range c.list() {
+		*part = r.bytes()
+	}
+}
+
+// DecodeCounts reads from the front of a stored set the counts that serve grids of some detail. It keeps b.
+func DecodeCounts(b []byte, d Detail) (*Counts, error) {
+	if len(b) > 0 && b[0] != formatVersion {
+		return nil, ErrVersion
+	}
+	end := CountsSize(b, d) - crc32.Size
+	if end < HeadBytes || end > len(b)-crc32.Size || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
+		return nil, ErrDamaged
+	}
+	c, r := new(Counts), reader{data: b[HeadBytes:end]}
+	c.readNames(&r)
+	c.byDetail[Tens].read(&r)
+	hasTens := c.byDetail[Tens].size() > 0
+	if hasTens && d == Seconds {
+		r.at = min(r.at+crc32.Size, len(r.data))
+	}
+	if !hasTens || d == Seconds {
+		c.byDetail[Seconds].read(&r)
+	}
+	if r.failed || r.more() {
+		return nil, ErrDamaged
+	}
+	return c, nil
+}
+
+func (c *Counts) appendNames(dst []byte) []byte {
+	dst = binary.AppendUvarint(appendSpan(dst, c.ends), uint64(len(c.streams)))
+	for _, stream := range c.streams {
+		dst = stream.append(dst)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(c.relays)))
+	for _, relay := range c.relays {
+		dst = varint.AppendBytes(dst, relay)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(c.shapes)))
+	for i := range c.shapes {
+		dst = c.shapes[i].append(dst)
+	}
+	return dst
+}
+
+func (c *Counts) readNames(r *reader) {
+	c.ends = r.span()
+	c.streams = make([]Stream, r.count())
+	for i := range c.streams {
+		c.streams[i] = r.stream()
+	}
+	// Each probe of a keynote goes through hundreds of relays and shapes, so they share what memory they can.
+	c.relays = r.texts()
+	c.shapes = make([]shape, r.count())
+	var streams, before []uint32
+	for i := range c.shapes {
+		head := r.below(2 * len(c.relays))
+		streams = streams[:0]
+		for range r.count() {
+			streams = append(streams, r.below(len(c.streams)))
+		}
+		if !slices.Equal(streams, before) {
+			before = slices.Clone(streams)
+		}
+		c.shapes[i] = shape{relay: head >> 1, sends: head&1 != 0, streams: before}
+	}
+}

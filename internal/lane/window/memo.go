@@ -1,0 +1,77 @@
+package window
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"example.com/freezeframe/internal/lib/ttlcache"
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+// Memo remembers the polls that were dear to make. In a storm thousands of tickets ask about the same few ticks.
+//
+// A poll is of stored sets only, which never change, and its key names them. So none is ever out of date,
+// and nothing has to be dropped when reports arrive.
+type Memo struct {
+	serials atomic.Uint64
+
+	polls *ttlcache.Cache[string, *poll]
+	// leastJudged is how many sessions a poll must have judged one by one to be worth its memory.
+	leastJudged int
+}
+
+// NewMemo returns a memo of about limit bytes.
+func NewMemo(limit int) *Memo {
+	return &Memo{polls: ttlcache.New[string, *poll](limit), leastJudged: 512}
+}
+
+// Age drops the polls that have not been used for life.
+func (m *Memo) Age(now, life int64) { m.polls.Age(now, life) }
+
+// Adopt has the memo remember polls of a set. The set must take no more reports, and must not be in use yet.
+func (m *Memo) Adopt(s *Set) { s.memo, s.serial = m, m.serials.Add(1) }
+
+func memoOf(sets []*Set) *Memo {
+	for _, s := range sets {
+		if s.memo != nil {
+			return s.memo
+		}
+	}
+	return nil
+}
+
+// poll returns a probe's poll of those of the sets that the memo has adopted. A nil memo remembers nothing.
+func (m *Memo) poll(p *Probe, sets []*Set, take func() *poll) *poll {
+	if m == nil {
+		return take()
+	}
+	key := m.key(p, sets)
+	if known, found := m.polls.Get(key); found {
+		return known
+	}
+	taken := take()
+	if taken.judged >= m.leastJudged {
+		m.polls.Put(key, taken, len(key)+taken.bytes())
+	}
+	return taken
+}
+
+// key is all that a poll depends on.
+func (m *Memo) key(p *Probe, sets []*Set) string {
+	key := append(appendSpan(make([]byte, 0, 256), p.Ruler.Span), p.Ruler.Shift)
+	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, Ticks(p.Need), Ticks(p.Slack), Ticks(len(p.Streams))} {
+		key = binary.AppendUvarint(key, uint64(n))
+	}
+	for _, s := range p.Streams {
+		key = binary.AppendUvarint(varint.AppendBytes(varint.AppendBytes(key, s.From), s.Track), uint64(s.Idle))
+		if key = append(key, byte(s.Kind), 0); s.Lost {
+			key[len(key)-1] = 1
+		}
+	}
+	for _, s := range sets {
+		if s.memo == m {
+			key = binary.AppendUvarint(key, s.serial)
+		}
+	}
+	return string(key)
+}

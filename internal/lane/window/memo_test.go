@@ -1,0 +1,99 @@
+package window
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// Reports arrive a few sessions at a time, sets are sealed now and then, and people ask about the same few episodes.
+func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
+	// Lanes share a memo, and the same episodes.
+	hits, limits := 0, [...]int{8 << 10, 4 << 20}
+	memos := [...]*Memo{NewMemo(limits[0]), NewMemo(limits[1])}
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		memo, limit := memos[seed%2], limits[seed%2]
+		memo.leastJudged = 0
+		var live, whole testLane
+		for idle := range dice.IntN(250) {
+			live.roster.Add(report.Session{ID: fmt.Sprint("idle", idle), Participant: fmt.Sprint("p", idle)})
+		}
+		shared := rand.New(rand.NewPCG(seed/4, 2))
+		episodes := []Probe{randomQuery(shared).Probes[0], randomQuery(shared).Probes[0]}
+		entries := randomEntries(dice)
+		batches := slices.Collect(slices.Chunk(entries, 15))
+		dice.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+		open := 0
+		for _, batch := range batches {
+			for i := range batch {
+				live.add(t, open, &batch[i])
+				whole.add(t, 0, &batch[i])
+			}
+			if dice.IntN(6) == 0 {
+				live.sets[open] = sealed(t, live.sets[open])
+				memo.Adopt(live.sets[open])
+				open++
+			}
+			for range 4 {
+				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
+				if _, found := memo.polls.Get(memo.key(&p, p.setsOf(live.sets))); found {
+					hits++
+				}
+				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {
+					t.Fatalf("seed %d (-fresh +remembered):\n%s", seed, diff)
+				}
+			}
+		}
+		if memo.polls.Bytes() > limit {
+			t.Errorf("seed %d: a memo of %d bytes holds %d", seed, limit, memo.polls.Bytes())
+		}
+	}
+	if hits < 500 {
+		t.Errorf("only %d probes found their poll remembered", hits)
+	}
+}
+
+// variantOf is another person's probe. Now and then it differs in one of the things that a poll depends on.
+func variantOf(p Probe, dice *rand.Rand) Probe {
+	p.Skip, p.Named = fmt.Sprint(dice.IntN(12)), []string{fmt.Sprint("p", dice.IntN(12)), fmt.Sprint("p", dice.IntN(12))}
+	p.Near, p.Witnesses, p.Until = []string{"a", "b", ""}[dice.IntN(3)], dice.IntN(5), p.Until+int64(dice.IntN(2)*dice.IntN(20_000))
+	p.Streams = slices.Clone(p.Streams)
+	changes := []func(){
+		func() { p.Ruler.Span = clock.Span{From: p.Ruler.Time(-1), To: p.Ruler.Span.To - 1<<p.Ruler.Shift} },
+		func() { p.Core >>= 2 },
+		func() { p.Opening <<= 4 },
+		func() { p.Lead = 0 },
+		func() { p.Need = 1 },
+		func() { p.Slack += 3 },
+		func() { p.Streams[0].Idle = p.Core },
+		func() { p.Streams[1].Lost = false },
+		func() { p.Streams[1].Stream = samCam },
+	}
+	if i := dice.IntN(3 * len(changes)); i < len(changes) {
+		changes[i]()
+	}
+	return p
+}
+
+func FuzzProbeAnswer(f *testing.F) {
+	dice := rand.New(rand.NewPCG(5, 0))
+	lane := laneOf(f, randomEntries(dice))
+	b, _ := randomQuery(dice).Probes[0].ask(&lane.roster, lane.sets).MarshalBinary()
+	f.Add(b)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var a ProbeAnswer
+		if a.UnmarshalBinary(b) != nil {
+			return
+		}
+		if diff := cmp.Diff(&a, overTheWire(t, &a), equalAnswers); diff != "" {
+			t.Errorf("written again, the answer differs:\n%s", diff)
+		}
+	})
+}

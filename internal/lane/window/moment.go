@@ -1,0 +1,95 @@
+package window
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/roster"
+)
+
+// Moment asks who was hit at one instant.
+type Moment struct {
+	At int64
+	// Limit is how many of them to list.
+	Limit int
+	// Sending lists the streams whose silence is a loss, because their senders were sending.
+	Sending []Stream `cbor:",omitempty"`
+	// Off lists the streams that nobody can have lost, because their senders had them off.
+	Off []Stream `cbor:",omitempty"`
+}
+
+// MomentAnswer is the room at one instant.
+type MomentAnswer struct {
+	// Reporting is the sessions with a report on that instant, and Hit is those that lost picture or speech.
+	Reporting, Hit int
+	// Sufferers is the first Limit of them, by session.
+	Sufferers []Sufferer
+	Limit     int
+}
+
+// Sufferer is a session that was hit, and the streams that it lost.
+type Sufferer struct {
+	Session, Participant, Name, Relay string
+	Streams                           []Stream
+}
+
+func (m *Moment) reads() clock.Span { return clock.Instant(m.At).Widen(Blur, longestMs+seamMs) }
+
+func compareSufferers(a, b *Sufferer) int { return cmp.Compare(a.Session, b.Session) }
+
+func (a *MomentAnswer) merge(b *MomentAnswer) {
+	a.Reporting += b.Reporting
+	a.Hit += b.Hit
+	a.Limit = max(a.Limit, b.Limit)
+	a.Sufferers = firstOf(a.Sufferers, b.Sufferers, a.Limit, compareSufferers)
+}
+
+func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
+	relays := make([]*string, r.Len())
+	lost := map[uint32][]Stream{}
+	for _, s := range within(sets, m.reads()) {
+		m.each(&s.watching, r, func(run *stretch) {
+			// Reports meet, so a session that moved is on two relays for an instant.
+			if relay := &s.relays[s.shapes[run.id].relay]; relays[run.slot] == nil || *relay > *relays[run.slot] {
+				relays[run.slot] = relay
+			}
+		})
+		note := func(mark *stretch) {
+			stream, sign := s.streams[mark.id], mark.traits.sign()
+			if sign == symptom.Hurt && !slices.Contains(m.Off, stream) || sign == symptom.Quiet && slices.Contains(m.Sending, stream) {
+				lost[mark.slot] = append(lost[mark.slot], stream)
+			}
+		}
+		m.each(&s.marks, r, note)
+		m.each(&s.hurts, r, note)
+	}
+	a := MomentAnswer{Limit: max(0, m.Limit)}
+	for _, slot := range r.ByID() {
+		if relays[slot] == nil {
+			continue
+		}
+		a.Reporting++
+		streams := lost[slot]
+		if len(streams) == 0 {
+			continue
+		}
+		if a.Hit++; len(a.Sufferers) < a.Limit {
+			s := r.Session(slot)
+			slices.SortFunc(streams, Stream.Compare)
+			a.Sufferers = append(a.Sufferers, Sufferer{s.ID, s.Participant, s.Name, *relays[slot], slices.Compact(streams)})
+		}
+	}
+	return a
+}
+
+// each visits the stretches that hold the instant.
+func (m *Moment) each(list *stretches, r *roster.Roster, visit func(*stretch)) {
+	list.near(clock.Instant(m.At), func(s *stretch) bool {
+		if s.counts(m.reads()) && int(s.slot) < r.Len() {
+			visit(s)
+		}
+		return true
+	})
+}

@@ -1,0 +1,161 @@
+package window
+
+import (
+	"cmp"
+	"sort"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/report"
+)
+
+// Stream is one sender's track.
+type Stream struct {
+	From  string
+	Track string
+	Kind  report.Kind
+}
+
+// Compare orders streams by sender, track and kind.
+func (s Stream) Compare(o Stream) int {
+	return cmp.Or(cmp.Compare(s.From, o.From), cmp.Compare(s.Track, o.Track), cmp.Compare(s.Kind, o.Kind))
+}
+
+// Query is a batch of questions to one lane.
+type Query struct {
+	Grids   []Grid   `cbor:",omitempty"`
+	Probes  []Probe  `cbor:",omitempty"`
+	Moments []Moment `cbor:",omitempty"`
+}
+
+// Answer answers each question of a Query, at the same index. Answers of
+// disjoint lanes merge into the answer of their union, in any order.
+type Answer struct {
+	Grids   []GridAnswer   `cbor:",omitempty"`
+	Probes  []ProbeAnswer  `cbor:",omitempty"`
+	Moments []MomentAnswer `cbor:",omitempty"`
+}
+
+// Reads returns the span of report ends that the answer depends on.
+func (q *Query) Reads() clock.Span {
+	var ends clock.Span
+	for i := range q.Grids {
+		ends = ends.Cover(q.Grids[i].Reads())
+	}
+	for i := range q.Probes {
+		ends = ends.Cover(q.Probes[i].reads())
+	}
+	for i := range q.Moments {
+		ends = ends.Cover(q.Moments[i].reads())
+	}
+	return ends
+}
+
+// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads().
+func Ask(q *Query, r *roster.Roster, sets []*Set) *Answer {
+	a := &Answer{}
+	for i := range q.Grids {
+		a.Grids = append(a.Grids, q.Grids[i].Ask(CountsOf(sets)))
+	}
+	for i := range q.Probes {
+		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets))
+	}
+	for i := range q.Moments {
+		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
+	}
+	return a
+}
+
+func within(sets []*Set, ends clock.Span) []*Set {
+	var found []*Set
+	for _, s := range sets {
+		if s.ends.Overlaps(ends) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// Merge adds another lane's answer to the same query. It neither changes b nor keeps a part of it that it will change.
+func (a *Answer) Merge(b *Answer) {
+	a.Grids = mergeEach(a.Grids, b.Grids, (*GridAnswer).Merge)
+	a.Probes = mergeEach(a.Probes, b.Probes, (*ProbeAnswer).merge)
+	a.Moments = mergeEach(a.Moments, b.Moments, (*MomentAnswer).merge)
+}
+
+func mergeEach[T any](into, from []T, merge func(a, b *T)) []T {
+	for i := range from {
+		if i == len(into) {
+			into = append(into, *new(T))
+		}
+		merge(&into[i], &from[i])
+	}
+	return into
+}
+
+// mergeSorted joins two sorted lists into a new one, combining equal items.
+func mergeSorted[T any](a, b []T, compare func(a, b *T) int, combine func(a, b T) T) []T {
+	if len(b) == 0 {
+		return a
+	}
+	out := make([]T, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		switch order := compare(&a[0], &b[0]); {
+		case order < 0:
+			out, a = append(out, a[0]), a[1:]
+		case order > 0:
+			out, b = append(out, b[0]), b[1:]
+		default:
+			out, a, b = append(out, combine(a[0], b[0])), a[1:], b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
+}
+
+// addSorted adds sorted b to sorted a, in place.
+func addSorted[T any](a, b []T, compare func(a, b *T) int, add func(to, from *T)) []T {
+	if len(a) == 0 {
+		const spare = 8 // for the few that a named session or a later lane adds
+		return append(make([]T, 0, len(b)+spare), b...)
+	}
+	var missing []T
+	for i, j := 0, 0; j < len(b); {
+		order := 1
+		if i < len(a) {
+			order = compare(&a[i], &b[j])
+		}
+		switch {
+		case order < 0:
+			i++
+		case order > 0:
+			missing, j = append(missing, b[j]), j+1
+		default:
+			add(&a[i], &b[j])
+			i, j = i+1, j+1
+		}
+	}
+	// Merge from the back, so that a's own room serves.
+	kept := len(a)
+	a = append(a, missing...)
+	for j, to := len(missing)-1, len(a)-1; j >= 0; to-- {
+		if kept > 0 && compare(&a[kept-1], &missing[j]) > 0 {
+			kept--
+			a[to] = a[kept]
+		} else {
+			a[to] = missing[j]
+			j--
+		}
+	}
+	return a
+}
+
+// firstOf merges two sorted lists with no item in common, and keeps the first limit items.
+func firstOf[T any](a, b []T, limit int, compare func(a, b *T) int) []T {
+	all := mergeSorted(a, b, compare, func(a, _ T) T { return a })
+	return all[:min(len(all), limit)]
+}
+
+func sortBy[T any](list []T, compare func(a, b *T) int) {
+	// Pointers to copies would move each one to the heap.
+	sort.Slice(list, func(i, j int) bool { return compare(&list[i], &list[j]) < 0 })
+}

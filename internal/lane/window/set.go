@@ -1,0 +1,291 @@
+// Package window keeps what a lane's reports show of each track and relay,
+// second by second, and answers questions about it with counts that add up.
+//
+// A Set holds any share of a lane's reports. Everything in it is either a sum
+// over reports or a union of their intervals, so an answer depends on the
+// reports alone: not on their order, nor on how they are split over sets and lanes.
+package window
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+const (
+	// Reach is how far, in ms, before its end a report counts in a grid. It is also how far
+	// a report may reach back and still be joined with its neighbours, which forgets its end.
+	Reach = 12_000
+	// longestMs is the most of one report that counts at all: a background tab's minute.
+	longestMs = 64_000
+	// seamMs closes the cracks that jitter in placement leaves between a session's reports.
+	seamMs = 128
+	// freezeReachMs bounds how far a booked freeze is dated back. A longer one shows as stalls.
+	freezeReachMs = 3000
+	// A report is vague if it is placed worse than sharpErrMs or is longer than sharpDurMs.
+	sharpErrMs = 250
+	sharpDurMs = 2200
+	// Blur bounds, in ms, how far a vague report's trouble is spread to either side.
+	Blur = 3500
+)
+
+// Set is the windows of some of a lane's reports. Reads may run together, but not with Add.
+type Set struct {
+	Counts
+	// told covers all the time that the reports tell of.
+	told clock.Span
+
+	// watching says when each session reported, and in which shape; marks, when a stream of its had a sign.
+	// Under heavy loss a stream is Hurt and Lossy by turns. Probes do not care which, so marks has both as
+	// Lossy, which joins them into one stretch, and hurts has the Hurt ones again.
+	watching, marks, hurts stretches
+
+	// sealed is set if the set was decoded. It reads its sections when they are needed.
+	sealed *sections
+	// memo, if it is set, knows the set by its serial number.
+	memo   *Memo
+	serial uint64
+}
+
+// shape is where a session is and what it takes in.
+type shape struct {
+	relay   uint32
+	sends   bool
+	streams []uint32
+}
+
+// builder is what only a set that still takes reports needs.
+type builder struct {
+	plans    map[*report.Layout]*Plan
+	streamID map[Stream]uint32
+	relayID  map[string]uint32
+	shapeID  map[string]uint32
+	lines    map[line]*tally
+	watched  []*tally // by shape
+	arrivals arrivals
+	pages    int
+	planned  int
+	readings []reading
+}
+
+// Plan is how to read the rows of one layout.
+type Plan struct {
+	sends  bool
+	relay  uint32
+	tracks []plannedTrack
+	// shape is indexed by hidden, and holds the shape's index plus one once it has been needed.
+	shape [2]uint32
+}
+
+type plannedTrack struct {
+	columns *report.Received
+	stream  uint32
+	// voice is the index in Plan.tracks of the same sender's audio, or -1.
+	voice   int
+	trouble *tally
+}
+
+type reading struct {
+	sign   symptom.Sign
+	flags  traits
+	dark   bool
+	lostMs int64
+}
+
+// NewSet returns an empty set.
+func NewSet() *Set {
+	return &Set{Counts: Counts{open: &builder{
+		plans: map[*report.Layout]*Plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
+		shapeID: map[string]uint32{}, lines: map[line]*tally{},
+	}}}
+}
+
+// Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
+func (s *Set) Add(slot uint32, at clock.Placement, layout *report.Layout, row *report.Row) {
+	dur, hidden := row.Duration(), row.Hidden.On()
+	p := s.Plan(layout)
+	if s.AddPlain(slot, at, p, dur, hidden); s.open.read(p, row, dur, hidden) {
+		s.mark(slot, p, intervalOf(at, dur), at)
+	}
+}
+
+func intervalOf(at clock.Placement, dur int64) clock.Span {
+	return clock.Span{From: at.End - min(dur, longestMs), To: at.End}
+}
+
+// AddPlain is Add for a report in which no track has a sign. See PlainSieve.
+func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidden bool) {
+	b := s.open
+	s.ends = s.ends.Cover(clock.Instant(at.End))
+	b.arrivals.add(at.End)
+
+	interval, shape := intervalOf(at, dur), s.shapeOf(p, hidden)
+	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
+	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
+	b.spread(b.watched[shape], interval, nil)
+}
+
+// read fills b.readings, and reports whether any track has a sign.
+func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubled bool) {
+	b.readings = slices.Grow(b.readings[:0], len(p.tracks))[:len(p.tracks)]
+	for i := range p.tracks {
+		c, r := p.tracks[i].columns, &b.readings[i]
+		if !symptom.Watched(c, hidden) {
+			*r = reading{}
+			continue
+		}
+		sample := symptom.Sample{Kind: c.Kind, Dur: dur, Packets: row.At(c.Packets), Lost: row.At(c.Lost)}
+		if c.Kind == report.Audio {
+			sample.Concealed, sample.Silent = row.At(c.ConcealedMs), row.At(c.SilentConcealedMs)
+		} else {
+			sample.Arrived, sample.Decoded, sample.Frozen = row.At(c.FramesReceived), row.At(c.FramesDecoded), row.At(c.FreezeMs)
+		}
+		if sample.Plain() {
+			*r = reading{}
+			continue
+		}
+		r.sign, r.lostMs = sample.Read()
+		if r.sign != symptom.Fine {
+			troubled, r.dark, r.flags = true, sample.Dark(), 0
+			if r.dark || sample.Loss() != symptom.Fine {
+				r.flags = starved
+			}
+		}
+	}
+	return troubled
+}
+
+func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement) {
+	b, dur := s.open, interval.Length()
+	var flags traits
+	var blur int64
+	if at.Err > sharpErrMs || dur > sharpDurMs {
+		flags, blur = vague, min(max(0, int64(at.Err)), Blur)
+	}
+	for i, r := range b.readings {
+		if r.sign == symptom.Fine {
+			continue
+		}
+		t := &p.tracks[i]
+		if r.sign == symptom.Quiet && t.columns.Kind == report.Video && t.voice >= 0 && b.readings[t.voice].sign == symptom.Hurt {
+			r.sign = symptom.Hurt // A camera that is switched off does not take the voice with it.
+		}
+		during := interval.Widen(blur, blur)
+		if t.columns.Kind != report.Audio && r.lostMs != dur {
+			during.From -= min(r.lostMs, freezeReachMs)
+		}
+		sign := r.sign
+		if sign == symptom.Hurt {
+			s.hurts.add(slot, t.stream, traits(sign), during, at.End)
+			sign = symptom.Lossy
+		}
+		if r.dark {
+			// The outage began in the report before, which may have no sign of it.
+			during.From -= report.DefaultDur
+		}
+		s.marks.add(slot, t.stream, traits(sign)|r.flags|flags, during, at.End)
+		if r.lostMs > 0 && dur > 0 {
+			b.countLoss(t, p.relay, interval, r)
+		}
+	}
+}
+
+// Plan returns the set's plan for a layout.
+func (s *Set) Plan(layout *report.Layout) *Plan {
+	b := s.open
+	if p := b.plans[layout]; p != nil {
+		return p
+	}
+	p := &Plan{sends: len(layout.Shape.Sent) > 0, relay: intern(b.relayID, &s.relays, layout.Shape.Relay)}
+	voices := map[string]int{}
+	seen := map[uint32]bool{}
+	for i := range layout.Shape.Received {
+		t := &layout.Shape.Received[i]
+		if !symptom.Watched(t, false) || !symptom.Legible(t) {
+			continue
+		}
+		stream := intern(b.streamID, &s.streams, Stream{From: t.From, Track: t.Track, Kind: t.Kind})
+		if seen[stream] {
+			continue
+		}
+		seen[stream] = true
+		if t.Kind == report.Audio {
+			voices[t.From] = len(p.tracks) + 1
+		}
+		p.tracks = append(p.tracks, plannedTrack{columns: t, stream: stream})
+	}
+	for i := range p.tracks {
+		p.tracks[i].voice = voices[p.tracks[i].columns.From] - 1
+	}
+	b.plans[layout] = p
+	b.planned += len(p.tracks) + 1
+	return p
+}
+
+func intern[T comparable](ids map[T]uint32, list *[]T, value T) uint32 {
+	id, known := ids[value]
+	if !known {
+		id = uint32(len(*list))
+		ids[value] = id
+		*list = append(*list, value)
+	}
+	return id
+}
+
+func (s *Set) shapeOf(p *Plan, hidden bool) uint32 {
+	known := &p.shape[0]
+	if hidden {
+		known = &p.shape[1]
+	}
+	if *known == 0 {
+		*known = s.internShape(p, hidden) + 1
+	}
+	return *known - 1
+}
+
+// internShape gives one shape to all layouts that differ only in what does not matter here.
+func (s *Set) internShape(p *Plan, hidden bool) uint32 {
+	sh := shape{relay: p.relay, sends: p.sends}
+	for _, t := range p.tracks {
+		if symptom.Watched(t.columns, hidden) {
+			sh.streams = append(sh.streams, t.stream)
+		}
+	}
+	slices.Sort(sh.streams)
+	key := string(sh.append(nil))
+	id, known := s.open.shapeID[key]
+	if !known {
+		id = uint32(len(s.shapes))
+		s.open.shapeID[key] = id
+		s.shapes = append(s.shapes, sh)
+		s.open.watched = append(s.open.watched, &tally{})
+	}
+	return id
+}
+
+func (sh *shape) append(dst []byte) []byte {
+	head := uint64(sh.relay) << 1
+	if sh.sends {
+		head |= 1
+	}
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, head), uint64(len(sh.streams)))
+	for _, stream := range sh.streams {
+		dst = binary.AppendUvarint(dst, uint64(stream))
+	}
+	return dst
+}
+
+// These are about what a name and a page of a tally take in memory.
+const nameBytes, pageBytes = 96, 320
+
+// Bytes estimates the set's memory, with every section decoded.
+func (s *Set) Bytes() int {
+	n := nameBytes*(len(s.streams)+len(s.relays)+len(s.shapes)) + s.watching.bytes() + s.marks.bytes() + s.hurts.bytes()
+	if s.sealed != nil {
+		return n + int(s.sealed.size.Load())
+	}
+	return n + nameBytes*s.open.planned + pageBytes*s.open.pages + s.open.arrivals.bytes()
+}

@@ -1,0 +1,85 @@
+package lane
+
+import (
+	"sync"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Windows are made from many of a stretch's reports at once, which is several
+// times cheaper than making them as each report arrives. How soon depends on the lane's size.
+const (
+	// From currentFrom sessions, they are brought up to date at each tick, so that no ticket waits for them.
+	currentFrom = 1024
+	// From storedFrom sessions, they are made when the stretch is sealed and stored with it. Below, only for a ticket.
+	storedFrom = 128
+)
+
+// windows is the windows of as much of a stretch as has been asked for.
+type windows struct {
+	// catchingUp lets readers catch up. The stretch does not change while there are any,
+	// so the first does it all before the set is read, and the others find nothing to do.
+	catchingUp sync.Mutex
+	set        *window.Set
+	read       cursor
+	plans      []*window.Plan // by layout
+}
+
+// Windows returns the windows of the stretch's reports. It counts as a read.
+func (s *Stretch) Windows() *window.Set {
+	w := &s.windows
+	w.catchingUp.Lock()
+	defer w.catchingUp.Unlock()
+	if w.set == nil {
+		w.set = window.NewSet()
+	}
+	for _, layout := range s.layouts[len(w.plans):] {
+		w.plans = append(w.plans, w.set.Plan(layout))
+	}
+	var saved Saved
+	var row report.Row
+	for rest := s.arena.unread(&w.read); len(rest) > 0; rest = s.arena.unread(&w.read) {
+		for len(rest) > 0 {
+			slot, plan := rest.slot(), w.plans[rest.layout()]
+			if rest = rest.read(&saved, s.layouts); saved.plain {
+				w.set.AddPlain(slot, saved.At, plan, int64(saved.dur), saved.hidden)
+			} else {
+				w.set.Add(slot, saved.At, saved.Layout, saved.Decode(&row))
+			}
+		}
+	}
+	return w.set
+}
+
+// WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
+func (s *Stretch) WorthStoring() bool { return len(s.newest) >= storedFrom }
+
+// KeepUp brings a large lane's windows up to date. It counts as a read.
+func (l *Lane) KeepUp() {
+	if len(l.sessions) >= currentFrom {
+		l.open.Windows()
+	}
+}
+
+// WaitingWindows returns the windows of the waiting reports that end in the span, or nil if there are none.
+func (l *Lane) WaitingWindows(ends clock.Span) (set *window.Set) {
+	if l.waiting == 0 {
+		return nil
+	}
+	var row report.Row
+	for seat := range l.sessions {
+		s := &l.sessions[seat]
+		s.loose.each(func(saved *Saved) {
+			if !ends.Contains(saved.At.End) {
+				return
+			}
+			if set == nil {
+				set = window.NewSet()
+			}
+			set.Add(s.slot, saved.At, saved.Layout, saved.Decode(&row))
+		})
+	}
+	return set
+}

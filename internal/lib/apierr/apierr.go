@@ -1,0 +1,62 @@
+// Package apierr holds the errors that a caller of Freezeframe can act on.
+// They keep their code and message between nodes, and out to the API.
+package apierr
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code says what kind of refusal an Error is. It is the API's error code.
+type Code string
+
+// The codes, with the HTTP status of each.
+const (
+	Invalid            Code = "invalid"             // 400
+	Unauthorized       Code = "unauthorized"        // 401
+	Forbidden          Code = "forbidden"           // 403
+	UnknownRoom        Code = "unknown_room"        // 404
+	UnknownParticipant Code = "unknown_participant" // 404
+	NotFound           Code = "not_found"           // 404
+	Expired            Code = "expired"             // 404
+	Ambiguous          Code = "ambiguous"           // 409
+	TooLarge           Code = "too_large"           // 413
+	Overloaded         Code = "overloaded"          // 429
+	RateLimited        Code = "rate_limited"        // 429
+	Unavailable        Code = "unavailable"         // 503
+	Internal           Code = "internal"            // 500
+)
+
+// Candidate is a person whom a ticket may mean.
+type Candidate struct {
+	Participant string `json:"participant"`
+	Name        string `json:"name,omitzero"`
+	Role        string `json:"role,omitzero"`
+}
+
+// Error is a refusal with its reason, in words fit for the caller.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// Candidates are the people that an ambiguous name fits, and Suggestions the near misses of an unknown one.
+	Candidates  []Candidate `json:"candidates,omitzero"`
+	Suggestions []Candidate `json:"suggestions,omitzero"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// New returns a refusal.
+func New(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// From returns the refusal that err is or wraps. Any other error becomes Internal.
+func From(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	return &Error{Code: Internal, Message: err.Error()}
+}
+
+// Is reports whether err is a refusal with the code.
+func Is(err error, code Code) bool { return err != nil && From(err).Code == code }

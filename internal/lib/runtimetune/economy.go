@@ -1,0 +1,68 @@
+package runtimetune
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+const (
+	// A process that has used under calmShare of a core for calmSeconds gets one thread, until a second in which it uses busyShare.
+	calmShare, busyShare = 0.3, 0.5
+	calmSeconds          = 5
+	// calmGrowth is GOGC meanwhile. An edge's heap is nearly all its connections' lasting state.
+	calmGrowth = 50
+)
+
+// Economize runs a process on one thread and in a tighter heap for as long as it is mostly idle, until ctx ends.
+// With more threads, each goroutine that wakes also wakes one to look for work.
+// It suits a process that does nothing in parallel for a caller who waits, and makes little garbage.
+func Economize(ctx context.Context) {
+	threads, growth := runtime.GOMAXPROCS(0), debug.SetGCPercent(calmGrowth)
+	debug.SetGCPercent(growth)
+	sparing, used := false, cpuTime()
+	var calm calmness
+	for at := time.Now(); ; {
+		// On the second, when the process wakes anyway.
+		if !sleep.For(ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
+			return
+		}
+		now, total := time.Now(), cpuTime()
+		spare := calm.note(float64(total-used) / float64(now.Sub(at)))
+		if spare && !sparing {
+			runtime.GOMAXPROCS(1)
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(calmGrowth)
+			}
+		} else if sparing && !spare {
+			runtime.GOMAXPROCS(threads)
+			debug.SetGCPercent(growth)
+		}
+		at, used, sparing = now, total, spare
+	}
+}
+
+// calmness counts calm seconds in a row.
+type calmness int
+
+// note takes the share of a core that a second used, and says whether one thread will do.
+func (c *calmness) note(share float64) bool {
+	switch {
+	case share >= busyShare, share >= calmShare && *c < calmSeconds:
+		*c = 0
+	case *c < calmSeconds:
+		*c++
+	}
+	return *c == calmSeconds
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,104 @@
+package offline
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/ticketparse"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/report"
+)
+
+var (
+	keynoteViewers = flag.Int("viewers", 60_000, "the size of BenchmarkKeynote's room")
+	keynoteLength  = flag.Duration("length", 5*time.Minute, "how long it is open")
+)
+
+const keynoteStart = 1_799_093_520_000
+
+func keynote(b *testing.B) (*Rooms, *mix.Room) {
+	b.Helper()
+	m, err := mix.New(mix.Config{Seed: 1, Start: keynoteStart, Length: *keynoteLength, Seats: *keynoteViewers, Keynote: *keynoteViewers})
+	if err != nil {
+		b.Fatal(err)
+	}
+	rooms := New(Options{LaneSize: 4096})
+	var seats errgroup.Group
+	seats.SetLimit(runtime.GOMAXPROCS(0))
+	for seat := range m.Seats() {
+		seats.Go(func() (err error) {
+			var r report.Report
+			for nth, s := 1, m.Stream(seat, 0); s != nil && err == nil; nth, s = nth+1, m.Stream(seat, nth) {
+				err = rooms.AddSession(s.Room.ID, &s.Person.Session)
+				for _, more := s.Next(&r); more && err == nil; _, more = s.Next(&r) {
+					err = rooms.AddReport(s.Room.ID, s.Person.ID, &r)
+				}
+			}
+			return err
+		})
+	}
+	if err := seats.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	return rooms, m.Room(0)
+}
+
+// BenchmarkKeynote times questions to a keynote whose lanes answer one after another, so the times are CPU times.
+func BenchmarkKeynote(b *testing.B) {
+	rooms, room := keynote(b)
+	opened, err := rooms.Open(b.Context(), room.ID)
+	if err != nil {
+		b.Fatal(err)
+	}
+	d, whole := rooms.Desk(), clock.Span{From: room.Open.From, To: room.Open.To}
+	span := clock.Span{From: max(whole.From, whole.To-300_000), To: whole.To}
+	person := func(i int) *report.Session { return &room.Person(100+i*7919%(room.Size-100), 0).Session }
+	text := func(who string) string {
+		return fmt.Sprintf("%s, room %s, around %s", who, room.ID, time.UnixMilli(span.From+120_000).UTC().Format("15:04"))
+	}
+	ask := func(q scan.Question) error { _, err := opened.Ask(b.Context(), &q); return err }
+	mention := func(who string) ticketparse.Mention {
+		t, err := ticketparse.Parse(text(who))
+		if err != nil {
+			b.Fatal(err)
+		}
+		return t.Readings[0].Mention
+	}
+	for _, c := range []struct {
+		name string
+		run  func(i int) error
+	}{
+		{"parse", func(i int) error { _, err := ticketparse.Parse(text(person(i).Name)); return err }},
+		{"find", func(i int) error { return ask(scan.Question{Find: mention(person(i).Name)}) }},
+		{"suggest", func(int) error { return ask(scan.Question{Suggest: mention("Ana Kovalska")}) }},
+		{"coverage", func(int) error {
+			return ask(scan.Question{Coverage: &scan.CoverageQuestion{Ends: span, Reads: span}})
+		}},
+		{"verdict", func(i int) error {
+			_, err := d.Verdict(b.Context(), room.ID, person(i).Participant, span, query.Options{})
+			return err
+		}},
+		{"timeline", func(i int) error {
+			_, err := d.Timeline(b.Context(), room.ID, query.View{Span: whole, Participant: person(i).Participant})
+			return err
+		}},
+		{"moment", func(i int) error { _, err := d.Moment(b.Context(), room.ID, span.From+int64(i%60)*1000); return err }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if err := c.run(i); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

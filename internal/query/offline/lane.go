@@ -1,0 +1,175 @@
+package offline
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// lanes is a desk.Room.
+type lanes []*lane
+
+func (ls lanes) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	all := new(scan.Answer)
+	for _, l := range ls {
+		answer, err := scan.Ask(q, l)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		all.Merge(answer)
+	}
+	return all, nil
+}
+
+// lane is a survey.Lane on which nothing more will be saved.
+type lane struct {
+	rooms    *Rooms
+	roster   roster.Roster
+	sessions []*session
+	ledgers  []ledger.Ledger
+	windows  *window.Set
+	// The ends of the late reports, sorted, and the stays of the late sessions.
+	lateEnds  []int64
+	lateStays []clock.Span
+}
+
+func (rs *Rooms) build(sessions []*session) (built lanes) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range slices.Chunk(sessions, rs.options.LaneSize) {
+		l := &lane{rooms: rs, sessions: part, ledgers: make([]ledger.Ledger, len(part)), windows: window.NewSet()}
+		built = append(built, l)
+		group.Go(func() error {
+			var stamps []clock.Stamp
+			for slot, s := range part {
+				s.deduplicate()
+				stamps = l.place(uint32(slot), stamps[:0])
+				l.enrol(s, stamps)
+			}
+			slices.Sort(l.lateEnds)
+			return nil
+		})
+	}
+	_ = group.Wait() // no step can fail
+	return built
+}
+
+// deduplicate keeps the first copy of each report. It was late only if every copy was.
+func (s *session) deduplicate() {
+	slices.SortStableFunc(s.reports, func(a, b entry) int { return cmp.Compare(a.seq, b.seq) })
+	kept := s.reports[:0]
+	for _, e := range s.reports {
+		if last := len(kept) - 1; last >= 0 && kept[last].seq == e.seq {
+			kept[last].late = kept[last].late && e.late
+		} else {
+			kept = append(kept, e)
+		}
+	}
+	s.reports = kept
+}
+
+// place puts a session's reports in corrected time and into the windows, and returns their stamps.
+func (l *lane) place(slot uint32, stamps []clock.Stamp) []clock.Stamp {
+	rows, reports := &l.rooms.rows, l.sessions[slot].reports
+	var row report.Row
+	for i := range reports {
+		_, err := row.Head.Decode(rows.bytes(&reports[i]))
+		mustHold(err)
+		stamps = append(stamps, clock.StampOf(&row.Head))
+	}
+	for i := range reports {
+		at := clock.Placement{End: stamps[i].T}
+		if !l.rooms.options.RawClocks {
+			at, _ = clock.Place(stamps, i)
+		}
+		e := &reports[i]
+		e.end, e.err = at.End, at.Err
+		l.ledgers[slot].Add(stamps[i], at)
+		l.windows.Add(slot, at, rows.decode(e, &row), &row)
+		if e.late {
+			l.lateEnds = append(l.lateEnds, at.End)
+		}
+	}
+	return stamps
+}
+
+// enrol adds the next session to the roster. Without joined_at, it joined when its reports say.
+func (l *lane) enrol(s *session, stamps []clock.Stamp) {
+	registered := s.Session
+	if registered.JoinedAt == 0 {
+		registered.JoinedAt = l.Now()
+		if len(stamps) > 0 {
+			registered.JoinedAt = s.reports[0].end - stamps[0].Dur - stamps[0].Seq*report.DefaultDur
+		}
+	}
+	l.roster.Add(registered)
+	if s.late {
+		l.lateStays = append(l.lateStays, clock.Span{From: registered.JoinedAt, To: cmp.Or(registered.LeftAt, clock.Always.To)})
+	}
+}
+
+func (l *lane) Roster() *roster.Roster            { return &l.roster }
+func (l *lane) Ledger(slot uint32) *ledger.Ledger { return &l.ledgers[slot] }
+func (l *lane) Watermark() int64                  { return clock.Always.To }
+func (l *lane) Expired() int64                    { return clock.Always.From }
+func (l *lane) Now() int64                        { return l.rooms.End().UnixMilli() }
+
+func (l *lane) Endings() iter.Seq2[uint32, ledger.Ending] {
+	return func(yield func(uint32, ledger.Ending) bool) {
+		for slot := range l.ledgers {
+			if !yield(uint32(slot), l.ledgers[slot].Ending()) {
+				return
+			}
+		}
+	}
+}
+
+func (l *lane) MayOwe(int64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for slot := range uint32(len(l.ledgers)) {
+			if !yield(slot) {
+				return
+			}
+		}
+	}
+}
+
+func (l *lane) Counts(clock.Span, window.Detail) ([]*window.Counts, error) {
+	return []*window.Counts{&l.windows.Counts}, nil
+}
+
+func (l *lane) Windows(*window.Need) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
+
+func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {
+	reports, store := l.sessions[slot].reports, &l.rooms.rows
+	for i := range reports {
+		if e := &reports[i]; ends.Contains(e.end) {
+			rows = append(rows, account.Row{Layout: store.layouts[e.layout], Bytes: store.bytes(e), At: clock.Placement{End: e.end, Err: e.err}})
+		}
+	}
+	return rows, nil
+}
+
+func (l *lane) Late(ends clock.Span) (int, error) {
+	first, _ := slices.BinarySearch(l.lateEnds, ends.From)
+	end, _ := slices.BinarySearch(l.lateEnds, ends.To)
+	count := max(0, end-first)
+	for _, stay := range l.lateStays {
+		if stay.Overlaps(ends) {
+			count++
+		}
+	}
+	return count, nil
+}

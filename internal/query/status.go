@@ -1,0 +1,85 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+// namedInSentence is how many of the awaited a sentence names.
+const namedInSentence = 2
+
+// setStatus fills in all that depends on when one asks.
+func (h *hearing) setStatus(v *verdict.Verdict) {
+	c := &h.first.Coverage
+	v.Coverage = verdict.Coverage{Reports: c.Reports, Expected: c.Reports + c.Owed, MissingSessions: c.Missing}
+	v.Late = h.first.Late
+	var clause string
+	switch {
+	case !h.closed():
+		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
+		clause = "provisional: " + waitingClause(v.Waiting)
+	case v.Late > 0:
+		v.Status = verdict.Revised
+		clause = "revised: " + plural(v.Late, "report") + " came late"
+	default:
+		v.Status = verdict.Final
+		return
+	}
+	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
+}
+
+func (h *hearing) waiting(culprit string) *verdict.Waiting {
+	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited}
+	for _, m := range h.first.Coverage.Named {
+		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
+	}
+	order := map[string]int{culprit: -1, h.participant: -2}
+	slices.SortStableFunc(w.People, func(a, b verdict.Awaited) int { return order[a.Participant] - order[b.Participant] })
+	return w
+}
+
+func waitingClause(w *verdict.Waiting) string {
+	var names []string
+	for _, p := range w.People[:min(len(w.People), namedInSentence)] {
+		names = append(names, cmp.Or(p.Name, p.Participant))
+	}
+	switch others := w.Sessions - len(names); {
+	case len(names) == 0:
+		return "reports on that time can still come"
+	case others > 0:
+		return fmt.Sprintf("waiting for reports from %s and %s", strings.Join(names, ", "), plural(others, "other session"))
+	}
+	return "waiting for reports from " + strings.Join(names, " and ")
+}
+
+func plural(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+func (h *hearing) reading() *verdict.Reading {
+	r := &verdict.Reading{Room: h.id, Participant: h.participant, Name: latest(h.first.People).Name, From: h.span.From, To: h.span.To, Zone: h.zone.String()}
+	who, layout := r.Participant, "15:04"
+	if r.Name != "" {
+		who = fmt.Sprintf("%s (%s)", r.Name, r.Participant)
+	}
+	if r.From%60_000 != 0 || r.To%60_000 != 0 {
+		layout = time.TimeOnly
+	}
+	r.Text = fmt.Sprintf("%s, room %s, %s to %s %s", who, r.Room,
+		time.UnixMilli(r.From).In(h.zone).Format("Mon 2 Jan 2006 "+layout), time.UnixMilli(r.To).In(h.zone).Format(layout), r.Zone)
+	return r
+}
+
+// latest returns the session that joined last, which has the name that the person goes by now.
+func latest(sessions []scan.Member) scan.Member {
+	return slices.MaxFunc(sessions, func(a, b scan.Member) int { return cmp.Compare(a.From, b.From) })
+}

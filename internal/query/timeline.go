@@ -1,0 +1,239 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/panics"
+)
+
+// View is the part of a room to show step by step.
+type View struct {
+	// Span is five minutes long if an end is 0, and the room's last five minutes if both are.
+	Span clock.Span
+	// Step is in ms, and whole seconds. With 0 it is a second, or more for a long span.
+	Step int64
+	// Participant is the person to show. A timeline needs none.
+	Participant string
+	// ByRelay adds each track's audience on each relay.
+	ByRelay bool
+}
+
+// visit is an opened room and a grid on it.
+type visit struct {
+	id   string
+	grid timeline.Grid
+	ask  rounds
+}
+
+func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error) {
+	opened, err := d.open(ctx, room)
+	if err != nil {
+		return nil, err
+	}
+	v, span := &visit{id: room}, view.Span
+	switch {
+	case span.From == 0 && span.To == 0:
+		overview, err := opened.Ask(ctx, &scan.Question{Extent: true})
+		if err != nil {
+			return nil, err
+		}
+		// One wild timestamp must not move the view away from the room.
+		extent := overview.Extent
+		span.To = max(extent.From+1, min(extent.To, d.now().UnixMilli()+1))
+		span.From = max(extent.From, span.To-timeline.DefaultLength, min(overview.Expired+timeline.DefaultLength, span.To-1))
+	case span.From == 0:
+		span.From = max(0, span.To-timeline.DefaultLength)
+	case span.To == 0:
+		span.To = span.From + timeline.DefaultLength
+	}
+	if err := checkSpan(span, timeline.MaxLength); err != nil {
+		return nil, err
+	}
+	if v.grid, err = timeline.NewGrid(span, view.Step); err != nil {
+		return nil, err
+	}
+	v.ask = func(q *scan.Question) (*scan.Answer, error) {
+		answer, err := opened.Ask(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		answer.Watermark = d.shownWatermark(answer.Watermark, v.grid.To)
+		return answer, checkKept(answer, v.grid.Span)
+	}
+	return v, nil
+}
+
+// Timeline shows a room step by step.
+func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.Timeline, error) {
+	v, err := d.visit(ctx, room, view)
+	if err != nil {
+		return nil, err
+	}
+	t := &timeline.Timeline{Room: room, Grid: v.grid}
+	var parts errgroup.Group
+	parts.Go(func() (err error) {
+		defer panics.Panic("the timeline", &err)
+		s, err := v.look(withCensus | withSearch)
+		if err != nil {
+			return err
+		}
+		t.Census, t.Extent, t.Watermark = s.census, s.extent, s.watermark
+		parts.Go(func() (err error) {
+			defer panics.Panic("the timeline", &err)
+			t.Media = s.Media(s.senders, view.ByRelay)
+			return nil
+		})
+		stretches := s.Stretches(s.senders)
+		if t.EpisodesOmitted = !s.Affords(stretches); !t.EpisodesOmitted {
+			t.Episodes, err = s.episodes(stretches)
+		}
+		return err
+	})
+	if view.Participant != "" {
+		parts.Go(func() (err error) {
+			defer panics.Panic("the timeline", &err)
+			t.Person, err = v.person(view.Participant)
+			return err
+		})
+	}
+	if err := parts.Wait(); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// sight is what the lanes say of a visit's grid.
+type sight struct {
+	*timeline.Crowd
+	senders   []timeline.Uplink
+	census    timeline.Census
+	extent    clock.Span
+	watermark int64
+	// room is for a search for shared episodes.
+	room foreseen
+}
+
+// needs is what a sight must serve besides its crowd.
+type needs uint8
+
+const (
+	withCensus needs = 1 << iota
+	withSearch
+)
+
+// look takes one round. It takes a second if the lanes do not all watch the same few senders.
+func (v *visit) look(need needs) (*sight, error) {
+	q := &scan.CrowdQuestion{Grid: v.grid, Cells: v.grid.Cells(need&withSearch != 0), Census: need&withCensus != 0}
+	if q.Cells.Span != v.grid.Span {
+		q.Accounts = rules.Reads(v.grid.Span)
+	}
+	answer, err := v.ask(&scan.Question{Crowd: q})
+	if err != nil {
+		return nil, err
+	}
+	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
+	series := crowd.Cells.Series()
+	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask}}
+	if answer.Census != nil {
+		s.census = *answer.Census
+	}
+	if !q.Accounts.Empty() {
+		s.room = foreseen{v.ask, crowd.Stage, q.Accounts, answer.Accounts, timeline.NewSeconds(&q.Cells, series)}
+	}
+	shown := s.Senders()
+	if !crowd.Has(shown) {
+		if answer, err = v.ask(&scan.Question{Uplink: &scan.UplinkQuestion{Participants: shown, Grid: v.grid}}); err != nil {
+			return nil, err
+		}
+	}
+	s.senders = slices.DeleteFunc(answer.Uplinks, func(u timeline.Uplink) bool { return !slices.Contains(shown, u.Participant) })
+	return s, nil
+}
+
+// Moment shows a room in the second that holds a time.
+func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Moment, error) {
+	v, err := d.visit(ctx, room, View{Span: clock.Instant(max(at, 1))})
+	if err != nil {
+		return nil, err
+	}
+	s, err := v.look(withCensus)
+	if err != nil {
+		return nil, err
+	}
+	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: s.watermark, Census: s.census, Media: s.Media(s.senders, true)}
+	answer, err := v.ask.Ask(s.MomentQuery(s.senders))
+	if err != nil {
+		return nil, err
+	}
+	m.SetHit(answer)
+	return m, nil
+}
+
+// Episodes lists a room's shared episodes. The span has the defaults of a View's.
+func (d *Desk) Episodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
+	v, err := d.visit(ctx, room, View{Span: span})
+	if err != nil {
+		return nil, err
+	}
+	s, err := v.look(withSearch)
+	if err != nil {
+		return nil, err
+	}
+	episodes, err := s.episodes(s.Stretches(s.senders))
+	if err != nil {
+		return nil, err
+	}
+	return &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes}, nil
+}
+
+// Person shows one participant step by step.
+func (d *Desk) Person(ctx context.Context, room string, view View) (*timeline.Person, error) {
+	v, err := d.visit(ctx, room, view)
+	if err != nil {
+		return nil, err
+	}
+	return v.person(view.Participant)
+}
+
+func (v *visit) person(participant string) (*timeline.Person, error) {
+	if err := checkID("participant", participant); err != nil {
+		return nil, err
+	}
+	// The rules read more than the grid shows, and the same round serves both.
+	room := foreseen{rounds: v.ask, people: []string{participant}, ends: rules.Reads(v.grid.Span)}
+	answer, err := v.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.People) == 0 {
+		return nil, unknownParticipant(v.id, participant)
+	}
+	room.accounts = answer.Accounts
+	shown, err := room.Accounts(room.people, v.grid.Widen(0, timeline.Context))
+	if err != nil {
+		return nil, err
+	}
+	episodes, losses, err := rules.Episodes(room, participant, v.grid.Span)
+	if err != nil {
+		return nil, err
+	}
+	newest := latest(answer.People)
+	p := &timeline.Person{Room: v.id, Participant: participant, Name: newest.Name, Role: newest.Role, Grid: v.grid, Episodes: episodes}
+	for _, m := range answer.People {
+		stay := timeline.Stay{Session: m.Session, Joined: m.From}
+		if !m.Open {
+			stay.Left = m.To
+		}
+		p.Stays = append(p.Stays, stay)
+	}
+	p.SetReports(shown, losses)
+	return p, nil
+}

@@ -1,0 +1,144 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/panics"
+)
+
+// A verdict depends only on the reports that end within these margins of its span, in ms.
+const (
+	readsBefore = 120_000
+	readsAfter  = 30_000
+)
+
+// strictHearings is how often one ticket starts again because late reports came meanwhile. After that it is
+// judged on the reports as they come, like a provisional one: a steady trickle must not keep it from an answer.
+const strictHearings = 2
+
+var errLateReports = errors.New("late reports came between two rounds")
+
+// Verdict judges a participant's worst episode in a span.
+func (d *Desk) Verdict(ctx context.Context, room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
+	if err := checkID("participant", participant); err != nil {
+		return nil, err
+	}
+	if err := checkSpan(span, MaxSpan); err != nil {
+		return nil, err
+	}
+	opened, err := d.open(ctx, room)
+	if err != nil {
+		return nil, err
+	}
+	return d.judge(ctx, &subject{room: opened, id: room, participant: participant, span: span, zone: time.UTC}, opt)
+}
+
+// subject is what a verdict is asked about.
+type subject struct {
+	room            Room
+	id, participant string
+	span            clock.Span
+	zone            *time.Location
+	// guessed is a first round that was asked before the span was certain.
+	guessed *opening
+}
+
+func (s *subject) reads() clock.Span { return s.span.Widen(readsBefore, readsAfter) }
+
+func (d *Desk) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.Verdict, err error) {
+	defer panics.Panic("the verdict", &err)
+	first := s.guessed
+	for earlier := 0; ; earlier++ {
+		if first == nil || first.span != s.span || earlier > 0 {
+			if first, err = d.begin(ctx, s); err != nil {
+				return nil, err
+			}
+		}
+		v, err := d.hear(ctx, &hearing{subject: s, first: first, lenient: earlier >= strictHearings}, opt)
+		if !errors.Is(err, errLateReports) {
+			return v, err
+		}
+	}
+}
+
+func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verdict, error) {
+	if err := checkKept(h.first.Answer, h.reads()); err != nil {
+		return nil, err
+	}
+	if len(h.first.People) == 0 {
+		return nil, unknownParticipant(h.id, h.participant)
+	}
+	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
+		if q.Accounts != nil && h.first.Lanes > 1 {
+			d.noteStage(h.id, q.Accounts.Participants)
+		}
+		return h.ask(ctx, q)
+	}}
+	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses})
+	if err != nil {
+		return nil, err
+	}
+	v.Watermark, v.Reading = d.shownWatermark(h.first.Watermark, h.reads().To), h.reading()
+	h.setStatus(v)
+	return v, nil
+}
+
+// hearing is the rounds of one verdict. The room goes on saving reports between them.
+//
+// If the watermark had passed all that the verdict reads in the first round, whatever changes
+// it afterwards is late. So if every round also counts the same late reports, all saw the same data.
+type hearing struct {
+	*subject
+	first *opening
+	// lenient lets late reports come between the rounds of a verdict that is revised already.
+	lenient bool
+}
+
+// ask puts a later question to the room, and checks that the first round's status still holds.
+func (h *hearing) ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	reads := h.reads()
+	q.Late = &reads
+	answer, err := h.room.Ask(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkKept(answer, reads); err != nil {
+		return nil, err
+	}
+	if h.closed() && answer.Late != h.first.Late && (!h.lenient || h.first.Late == 0) {
+		return nil, errLateReports
+	}
+	return answer, nil
+}
+
+func (h *hearing) closed() bool { return h.first.Watermark >= h.reads().To }
+
+// rounds is a rules.Room that asks each thing in one round.
+type rounds func(*scan.Question) (*scan.Answer, error)
+
+func (ask rounds) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
+	answer, err := ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: participants, Ends: ends}})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Accounts.Unpack(), nil
+}
+
+func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
+	answer, err := ask(&scan.Question{Windows: q})
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Windows == nil:
+		return new(window.Answer), nil
+	}
+	return answer.Windows, nil
+}

@@ -1,0 +1,100 @@
+package auth
+
+import (
+	"crypto/rand"
+	"net/http"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	cookieName = "freezeframe_console"
+	// SignInLife covers an agent's shift.
+	SignInLife = 12 * time.Hour
+	// ProviderLife replaces it after OpenID Connect. Only a new sign-in shows that the provider has removed someone, and it takes one click.
+	ProviderLife = time.Hour
+	// CodeLife is how long a sign-in link may wait to be clicked.
+	CodeLife = 15 * time.Minute
+	maxCodes = 256
+)
+
+// Console keeps agents signed in. The signed cookie is its only record of that, so every process honours it.
+type Console struct {
+	keys   *Keys
+	secure bool
+	codes  *lru.Cache[string, code]
+	// policy stands for whom OpenID Connect lets in, and is zero without it. Its sign-ins carry this in place of a key.
+	policy [8]byte
+}
+
+type code struct {
+	who     Caller
+	expires time.Time
+}
+
+// NewConsole returns the sign-in of a console. secure says that browsers reach it by HTTPS.
+func NewConsole(keys *Keys, secure bool) *Console {
+	codes, _ := lru.New[string, code](maxCodes) // fails only for a size of zero
+	return &Console{keys: keys, secure: secure, codes: codes}
+}
+
+// setCookie removes the cookie if life is negative.
+func (c *Console) setCookie(w http.ResponseWriter, name, value string, life time.Duration, site http.SameSite) {
+	http.SetCookie(w, &http.Cookie{
+		Name: name, Value: value, Path: "/", MaxAge: int(life / time.Second),
+		HttpOnly: true, Secure: c.secure, SameSite: site,
+	})
+}
+
+func (c *Console) readCookie(r *http.Request, name string, kind purpose, now time.Time) ([]byte, bool) {
+	cookie, err := r.Cookie(name)
+	if err != nil {
+		return nil, false
+	}
+	payload, _, err := c.keys.unseal(kind, cookie.Value, now)
+	return payload, err == nil
+}
+
+// SignIn gives the browser an agent's rights, in the caller's name.
+func (c *Console) SignIn(w http.ResponseWriter, who Caller, now time.Time) {
+	life := SignInLife
+	if c.byProvider(who) {
+		life = ProviderLife
+	}
+	value := c.keys.seal(consoleCookie, append(who.key[:], who.Name...), now, now.Add(life))
+	c.setCookie(w, cookieName, value, life, http.SameSiteStrictMode)
+}
+
+func (c *Console) byProvider(who Caller) bool { return c.policy != [8]byte{} && who.key == c.policy }
+
+// SignOut makes the browser forget its sign-in.
+func (c *Console) SignOut(w http.ResponseWriter) {
+	c.setCookie(w, cookieName, "", -time.Second, http.SameSiteStrictMode)
+}
+
+// Caller returns the agent who is signed in. A sign-in by key ends when that key is removed,
+// and one by OpenID Connect when the provider or the lists of who is let in change.
+func (c *Console) Caller(r *http.Request, now time.Time) (Caller, bool) {
+	who := Caller{Role: Agent}
+	payload, ok := c.readCookie(r, cookieName, consoleCookie, now)
+	if !ok {
+		return Caller{}, false
+	}
+	who.Name = string(payload[copy(who.key[:], payload):])
+	return who, c.byProvider(who) || c.keys.holds(who)
+}
+
+// NewCode returns a code that signs the caller in once, at this process.
+// It stands in a link in place of a key, since links end up in histories.
+func (c *Console) NewCode(who Caller, now time.Time) string {
+	text := rand.Text()
+	c.codes.Add(text, code{who, now.Add(CodeLife)})
+	return text
+}
+
+// Redeem uses a code up, and returns whom it signs in.
+func (c *Console) Redeem(text string, now time.Time) (Caller, bool) {
+	found, ok := c.codes.Peek(text)
+	return found.who, ok && c.codes.Remove(text) && now.Before(found.expires)
+}

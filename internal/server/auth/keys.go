@@ -1,0 +1,104 @@
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// reloadEvery is how soon a change to the keys file takes effect.
+const reloadEvery = time.Second
+
+// Keys checks credentials against the current contents of a keys file.
+type Keys struct {
+	// TokenLife is how long a session's token lasts at least. Set it before first use.
+	TokenLife time.Duration
+
+	ring atomic.Pointer[ring]
+}
+
+// ring is one version of the keys file, made ready for checking.
+type ring struct {
+	file    *File
+	bearers []bearer
+	signers []*signer
+}
+
+type bearer struct {
+	hash [sha256.Size]byte
+	who  Caller
+}
+
+// Caller is who made a request.
+type Caller struct {
+	Role Role
+	// Name is "key:" and a key's name, or "oidc:" and a person's address.
+	Name string
+	// key tells a key from a later one of the same name. It is zero for a person.
+	key [8]byte
+}
+
+// NewKeys returns the keys of a valid file.
+func NewKeys(f *File) *Keys {
+	k := &Keys{TokenLife: DefaultTokenLife}
+	k.use(f)
+	return k
+}
+
+func (k *Keys) use(f *File) {
+	r := &ring{file: f}
+	for _, key := range f.Keys {
+		switch hash := sha256.Sum256([]byte(key.Secret)); key.Role {
+		case Cluster:
+		case Signing:
+			r.signers = append(r.signers, newSigner(key))
+		default:
+			r.bearers = append(r.bearers, bearer{hash, Caller{key.Role, "key:" + key.Name, [8]byte(hash[:])}})
+		}
+	}
+	k.ring.Store(r)
+}
+
+// Follow takes up changes to the file at path until ctx ends.
+// A file that is missing or invalid leaves the last good keys in force.
+func (k *Keys) Follow(ctx context.Context, path string) {
+	tick := time.NewTicker(reloadEvery)
+	defer tick.Stop()
+	for broken := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		f, err := ReadFile(path)
+		switch {
+		case err != nil && !broken:
+			slog.Error("cannot reload the keys; the last good ones stay in force", "error", err)
+		case err == nil && !reflect.DeepEqual(f, k.ring.Load().file):
+			k.use(f)
+			slog.Info("reloaded the keys", "keys", len(f.Keys))
+		}
+		broken = err != nil
+	}
+}
+
+// Identify returns whose key the secret is. Its time depends on no stored key's value.
+func (k *Keys) Identify(secret string) (who Caller, ok bool) {
+	hash := sha256.Sum256([]byte(secret))
+	for _, b := range k.ring.Load().bearers {
+		if subtle.ConstantTimeCompare(hash[:], b.hash[:]) == 1 {
+			who, ok = b.who, true
+		}
+	}
+	return who, ok
+}
+
+// holds reports whether the caller's key is still in the file.
+func (k *Keys) holds(who Caller) bool {
+	return slices.ContainsFunc(k.ring.Load().bearers, func(b bearer) bool { return b.who == who })
+}

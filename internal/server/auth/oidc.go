@@ -1,0 +1,201 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-json-experiment/json"
+	"golang.org/x/oauth2"
+
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	// CallbackPath is where the provider sends the browser back to.
+	CallbackPath = "/auth/callback"
+
+	attemptCookie   = "freezeframe_sign_in"
+	attemptLife     = 10 * time.Minute
+	providerTimeout = 10 * time.Second
+	maxNextBytes    = 2048
+)
+
+// OIDCConfig names an OpenID Connect provider, and who among its users is an agent.
+type OIDCConfig struct {
+	Issuer, ClientID, ClientSecret string
+	// PublicURL is where browsers reach the console.
+	PublicURL string
+	// Scopes are asked for besides openid, email and profile.
+	Scopes []string
+	// A person is let in who matches any of these.
+	Emails, Domains, Groups []string
+}
+
+// OIDC signs agents in by the authorization code flow, with PKCE.
+type OIDC struct {
+	config  OIDCConfig
+	console *Console
+	client  *http.Client
+	// provider is discovered at the first sign-in, so that its outage cannot keep a node from starting.
+	provider atomic.Pointer[oidc.Provider]
+}
+
+// NewOIDC checks the configuration. It does not call the provider.
+func NewOIDC(config OIDCConfig, console *Console) (*OIDC, error) {
+	switch {
+	case !protectedURL(config.Issuer):
+		return nil, errors.New("the OpenID Connect issuer must be an https URL")
+	case !protectedURL(config.PublicURL):
+		return nil, errors.New("OpenID Connect needs the console's public https URL")
+	case config.ClientID == "":
+		return nil, errors.New("OpenID Connect needs a client id")
+	case len(config.Emails)+len(config.Domains)+len(config.Groups) == 0:
+		return nil, errors.New("OpenID Connect needs the emails, domains or groups to let in; else anyone with an account could read verdicts")
+	}
+	console.policy = config.policy()
+	return &OIDC{config: config, console: console, client: &http.Client{Timeout: providerTimeout}}, nil
+}
+
+// Loopback reports whether traffic to the host stays on this machine.
+func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func protectedURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && u.Host != "" && (u.Scheme == "https" || u.Scheme == "http" && Loopback(u.Hostname()))
+}
+
+func (o *OIDC) discover(ctx context.Context) (*oidc.Provider, *oauth2.Config, error) {
+	provider := o.provider.Load()
+	if provider == nil {
+		var err error
+		if provider, err = oidc.NewProvider(ctx, o.config.Issuer); err != nil {
+			slog.Warn("cannot reach the sign-in provider", "error", err)
+			return nil, nil, apierr.New(apierr.Unavailable, "the sign-in provider cannot be reached")
+		}
+		o.provider.Store(provider)
+	}
+	return provider, &oauth2.Config{
+		ClientID: o.config.ClientID, ClientSecret: o.config.ClientSecret, Endpoint: provider.Endpoint(),
+		RedirectURL: strings.TrimSuffix(o.config.PublicURL, "/") + CallbackPath,
+		Scopes:      append([]string{oidc.ScopeOpenID, "email", "profile"}, o.config.Scopes...),
+	}, nil
+}
+
+// attempt ties the provider's answer to the browser that asked. It travels in a cookie, so any process can finish it.
+type attempt struct{ State, Nonce, Verifier, Next string }
+
+// Begin returns the provider's page to send the browser to. next is the console's path to come back to.
+func (o *OIDC) Begin(w http.ResponseWriter, r *http.Request, next string, now time.Time) (string, error) {
+	_, flow, err := o.discover(oidc.ClientContext(r.Context(), o.client))
+	if err != nil {
+		return "", err
+	}
+	a := attempt{State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(), Next: localPath(next)}
+	payload, err := json.Marshal(a)
+	if err != nil {
+		return "", apierr.New(apierr.Invalid, "next is not UTF-8")
+	}
+	// Lax, because the browser comes back from the provider's site.
+	o.console.setCookie(w, attemptCookie, o.console.keys.seal(signInState, payload, now, now.Add(attemptLife)), attemptLife, http.SameSiteLaxMode)
+	return flow.AuthCodeURL(a.State, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier)), nil
+}
+
+// localPath returns next if a browser would take it for a path on this site, and else the front page.
+func localPath(next string) string {
+	odd := func(r rune) bool { return r < ' ' || r == '\\' }
+	if !strings.HasPrefix(next, "/") || strings.HasPrefix(next, "//") || strings.ContainsFunc(next, odd) || len(next) > maxNextBytes {
+		return "/"
+	}
+	return next
+}
+
+// Finish checks the provider's answer. It returns the agent, and the path to send the browser to.
+func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (who Caller, next string, err error) {
+	var a attempt
+	payload, ok := o.console.readCookie(r, attemptCookie, signInState, now)
+	if !ok || json.Unmarshal(payload, &a) != nil || a.State != r.FormValue("state") {
+		return who, "", apierr.New(apierr.Unauthorized, "this sign-in was not begun in this browser, or took too long; try again")
+	}
+	o.console.setCookie(w, attemptCookie, "", -time.Second, http.SameSiteLaxMode)
+	ctx := oidc.ClientContext(r.Context(), o.client)
+	provider, flow, err := o.discover(ctx)
+	if err != nil {
+		return who, "", err
+	}
+	p, err := o.identify(ctx, provider, flow, r.FormValue("code"), a)
+	if err != nil {
+		slog.Warn("a sign-in failed", "error", err)
+		return who, "", apierr.New(apierr.Unauthorized, "the provider did not confirm the sign-in")
+	}
+	name := p.Subject
+	if p.Verified {
+		name = cmp.Or(p.Email, name)
+	}
+	if !o.config.allows(p) {
+		return who, "", apierr.New(apierr.Forbidden, "%s is not among the agents who may use this console", name)
+	}
+	return Caller{Role: Agent, Name: "oidc:" + name, key: o.console.policy}, a.Next, nil
+}
+
+type person struct {
+	Subject  string   `json:"sub"`
+	Email    string   `json:"email"`
+	Verified bool     `json:"email_verified"`
+	Groups   []string `json:"groups"`
+}
+
+func (o *OIDC) identify(ctx context.Context, provider *oidc.Provider, flow *oauth2.Config, code string, a attempt) (p person, err error) {
+	token, err := flow.Exchange(ctx, code, oauth2.VerifierOption(a.Verifier))
+	if refused, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		// Its full text holds the provider's body, which may repeat the code.
+		return p, fmt.Errorf("the provider answered %s %s", refused.Response.Status, refused.ErrorCode)
+	} else if err != nil {
+		return p, err
+	}
+	raw, _ := token.Extra("id_token").(string)
+	id, err := provider.Verifier(&oidc.Config{ClientID: o.config.ClientID}).Verify(ctx, raw)
+	if err != nil {
+		return p, err
+	}
+	if id.Nonce != a.Nonce {
+		return p, errors.New("the ID token belongs to another sign-in")
+	}
+	err = id.Claims(&p)
+	return p, err
+}
+
+func (c *OIDCConfig) policy() [8]byte {
+	text := fmt.Appendf(nil, "%q", c.Issuer)
+	for _, list := range [][]string{c.Emails, c.Domains, c.Groups} {
+		text = fmt.Appendf(text, "%q", slices.Sorted(slices.Values(list)))
+	}
+	sum := sha256.Sum256(text)
+	return [8]byte(sum[:])
+}
+
+func (c *OIDCConfig) allows(p person) bool {
+	if slices.ContainsFunc(p.Groups, func(group string) bool { return slices.Contains(c.Groups, group) }) {
+		return true
+	}
+	// Some providers let a user claim any address until it is verified.
+	at := strings.LastIndexByte(p.Email, '@')
+	return p.Verified && at > 0 && (listed(c.Emails, p.Email) || listed(c.Domains, p.Email[at+1:]))
+}
+
+// listed ignores ASCII case only: the Kelvin sign must not pass for a k.
+func listed(list []string, text string) bool {
+	return slices.ContainsFunc(list, func(item string) bool { return len(item) == len(text) && strings.EqualFold(item, text) })
+}

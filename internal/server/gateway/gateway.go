@@ -1,0 +1,166 @@
+// Package gateway runs the public side of a process: one port with the report
+// stream, the HTTP API and the console. A node and an edge have the same front.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/server/audit"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/console"
+	"example.com/freezeframe/internal/server/httpapi"
+	"example.com/freezeframe/internal/server/listener"
+	"example.com/freezeframe/internal/server/node"
+)
+
+// drainLimit is how long requests may take to finish at shutdown. Only exports need more.
+const drainLimit = 5 * time.Second
+
+// Join brings the process into the cluster, as a node or an edge. It may wait for other nodes.
+type Join func(ctx context.Context, secrets []string) (*node.Node, error)
+
+// front is what can be prepared, and so found wrong, before the cluster is joined.
+type front struct {
+	Config
+	api     httpapi.Config
+	tls     *tls.Config
+	secrets []string
+}
+
+// Run serves until ctx ends, and then shuts down in an order that fails no client.
+func Run(ctx context.Context, config Config, join Join) error {
+	f, err := prepare(config)
+	if err != nil {
+		return err
+	}
+	// Until it has joined, the process answers on its port only to say so.
+	socket, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	address := socket.Addr().String()
+	stopWaiting := f.serveWaiting(socket)
+	member, err := join(ctx, f.secrets)
+	stopWaiting()
+	switch {
+	case err != nil && errors.Is(ctx.Err(), context.Canceled):
+		slog.Info("stopped before joining the cluster", "error", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	if socket, err = net.Listen("tcp", address); err == nil {
+		err = f.serve(ctx, socket, member)
+	}
+	return errors.Join(err, member.Close())
+}
+
+func prepare(config Config) (*front, error) {
+	file, err := auth.ReadFile(config.KeysFile)
+	if err != nil {
+		return nil, err
+	}
+	keys := auth.NewKeys(file)
+	keys.TokenLife = config.TokenLife
+	f := &front{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{
+		Keys: keys, SignIn: auth.NewConsole(keys, config.CertFile != "" || config.BehindProxy), Page: console.Handler(),
+		Origins: config.Origins, TicketWait: config.TicketWait, Version: config.Version, Now: config.Now,
+	}}
+	if f.tls, err = config.tls(); err != nil {
+		return nil, err
+	}
+	if f.api.OIDC, err = config.oidc(f.api.SignIn); err != nil {
+		return nil, err
+	}
+	if f.api.Examples, err = config.examples(); err != nil {
+		return nil, err
+	}
+	f.api.Audit, err = audit.Open(config.AuditLog)
+	return f, err
+}
+
+func (f *front) serveWaiting(socket net.Listener) (stop func()) {
+	server := &http.Server{
+		Handler: httpapi.Unavailable("this process is starting, or waiting for the cluster's other nodes"), ReadHeaderTimeout: drainLimit,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	server.SetKeepAlivesEnabled(false)
+	if f.tls != nil {
+		socket = tls.NewListener(socket, f.tls)
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(socket) })
+	return func() {
+		_ = server.Close()
+		serving.Wait()
+	}
+}
+
+func (f *front) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
+	batcher := ingest.New(member.Route, ingest.Options{})
+	defer batcher.Close()
+	state := &health{member: member, joined: time.Now()}
+	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
+	f.api.Patient = listener.Rested
+	routes := httpapi.New(f.api)
+	defer routes.Close()
+	port := listener.New(listener.Config{
+		Batcher: batcher, Handler: routes, Ready: state.contact.Err, CutOff: state.contact.CutOff,
+		TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
+		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
+		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
+		Origins: f.Origins, Pace: f.Pace, MaxConnections: f.MaxConnections,
+	})
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	open, leave := context.WithCancel(context.WithoutCancel(ctx))
+	defer leave()
+	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
+	beacon := presence.Beacon{
+		Front: host + "/" + socket.Addr().String(), Watch: member.Watch, Caller: member.Peers, Trouble: port.Trouble, Contact: &state.contact,
+		Nodes: func() []string { return addresses(member.Route.Nodes()) },
+	}
+	background.Go(func() { beacon.Run(open) })
+	background.Go(func() { f.api.Keys.Follow(open, f.KeysFile) })
+	background.Go(func() { state.watch(open) })
+	failed := make(chan error, 1)
+	background.Go(func() { failed <- port.Serve(socket) })
+	slog.Info("serving", "address", socket.Addr().String(), "tls", f.tls != nil, "version", f.Version)
+
+	var err error
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+		slog.Info("shutting down")
+		state.stopping.Store(true)
+		time.Sleep(f.ShutdownDelay)
+	}
+	leave()
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
+	defer cancel()
+	if cut := port.Shutdown(drain); cut != nil {
+		slog.Warn("some requests were cut short by the shutdown", "error", cut)
+	}
+	return err
+}
+
+func addresses(nodes []dispatch.Node) []string {
+	all := make([]string, len(nodes))
+	for i, n := range nodes {
+		all[i] = n.Addr
+	}
+	return all
+}

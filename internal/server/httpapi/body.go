@@ -1,0 +1,122 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/klauspost/compress/gzip"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
+)
+
+// bodyBudget bounds the bytes of all request bodies that are being worked on.
+type bodyBudget struct{ used atomic.Int64 }
+
+// meter charges a body to the budget as it arrives. Charging what it
+// announces would let a few stalled uploads hold all of it.
+type meter struct {
+	from           io.Reader
+	budget         *bodyBudget
+	limit, charged int64
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.from.Read(p[:min(len(p), readStep)])
+	m.charged += int64(n)
+	used := m.budget.used.Add(int64(n))
+	switch {
+	case m.charged > m.limit:
+		return 0, tooLarge(m.limit)
+	// Backlogs must leave room for the small bodies of clients that are up to date.
+	case used > bodyBudgetBytes, used > bodyBudgetBytes/2 && m.charged > smallBodyBytes:
+		return 0, apierr.New(apierr.Overloaded, "this node is taking in too many requests at once; try again, or at another node")
+	}
+	return n, err
+}
+
+func tooLarge(limit int64) error {
+	return apierr.New(apierr.TooLarge, "the body has more than %d bytes", limit)
+}
+
+// decode reads the request's JSON into v, as read does.
+func (b *bodyBudget) decode(r *http.Request, limit int64, v any) (release func(), err error) {
+	return b.read(r, limit, func(text []byte) error { return report.Unmarshal(text, v) })
+}
+
+// read gives the request's body to parse, which must not keep it. The body
+// stays charged until release is called, which must happen even after an error.
+func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error) (release func(), err error) {
+	m := &meter{from: r.Body, budget: b, limit: limit}
+	release = func() { b.used.Add(-m.charged) }
+	if r.ContentLength > limit {
+		return release, tooLarge(limit)
+	}
+	switch coding := strings.ToLower(r.Header.Get("Content-Encoding")); coding {
+	case "", "identity":
+	case "gzip":
+		if m.from, err = gzip.NewReader(io.LimitReader(r.Body, limit)); err != nil {
+			return release, invalid(fmt.Errorf("the body is not gzip: %w", err))
+		}
+	default:
+		return release, apierr.New(apierr.Invalid, "Content-Encoding must be gzip or absent")
+	}
+	text, err := readAll(m)
+	defer text.recycle()
+	if err != nil {
+		return release, invalid(fmt.Errorf("the body could not be read: %w", err))
+	}
+	return release, invalid(parse(text.bytes))
+}
+
+// invalid makes any error but a refusal or a stall the caller's fault. A client does not send again what was called invalid.
+func invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*apierr.Error](err); ok {
+		return e
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return apierr.New(apierr.Unavailable, "the body did not arrive within %v: send it again, or less at once", stallLimit)
+	}
+	return apierr.New(apierr.Invalid, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+}
+
+// decodeList reads a JSON array one checked item at a time, so that a body of
+// millions of empty objects is refused before it becomes gigabytes of structs.
+func decodeList[T any](dec *jsontext.Decoder, field string, most int, parse func([]byte) (T, error)) ([]T, error) {
+	switch open, err := dec.ReadToken(); {
+	case err != nil:
+		return nil, err
+	case open.Kind() == 'n':
+		return nil, nil
+	case open.Kind() != '[':
+		return nil, apierr.New(apierr.Invalid, "%s must be an array", field)
+	}
+	items := []T{}
+	for dec.PeekKind() != ']' {
+		text, err := dec.ReadValue()
+		switch {
+		case err != nil:
+			return nil, apierr.New(apierr.Invalid, "%s[%d] is not valid JSON: %s", field, len(items), strings.TrimPrefix(err.Error(), "jsontext: "))
+		case len(items) == most:
+			return nil, apierr.New(apierr.Invalid, "%s has more than %d entries; send them in several requests", field, most)
+		case len(text) > maxItemBytes:
+			return nil, apierr.New(apierr.TooLarge, "%s[%d] has more than %d bytes", field, len(items), maxItemBytes)
+		}
+		item, err := parse(text)
+		if err != nil {
+			return nil, invalid(fmt.Errorf("%s[%d]: %w", field, len(items), err))
+		}
+		items = append(items, item)
+	}
+	_, err := dec.ReadToken()
+	return items, err
+}

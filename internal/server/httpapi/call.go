@@ -1,0 +1,166 @@
+package httpapi
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/audit"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/report"
+)
+
+// call is one request, with what is known of its caller and its subject.
+// Reading a parameter notes it for the audit log.
+type call struct {
+	*http.Request
+	who     auth.Caller
+	subject audit.Entry
+	query   url.Values
+}
+
+// handler answers a call, or returns the error to answer with.
+type handler func(http.ResponseWriter, *call) error
+
+// serve wraps a route in what all of them share: access, errors, metrics and the audit log.
+func (s *Server) serve(rt endpoint) http.Handler {
+	seconds := requestSeconds.WithLabelValues(rt.name)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		start, c := time.Now(), &call{Request: r}
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(start.Add(2 * stallLimit))
+		if r.ContentLength != 0 {
+			_ = control.SetReadDeadline(start.Add(stallLimit))
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		err := s.admit(c, rt.who)
+		if err == nil {
+			err = rt.handle(w, c)
+		}
+		c.subject.Outcome = "ok"
+		if err != nil {
+			e := reason(err)
+			c.subject.Outcome = string(e.Code)
+			refusals.WithLabelValues(rt.name, string(e.Code)).Inc()
+			switch {
+			case rt.visited && strings.Contains(r.Header.Get("Accept"), "text/html"):
+				_ = redirect(w, "/#refused="+string(e.Code))
+			case !errors.Is(err, errCutShort):
+				writeRefusal(w, e)
+			}
+		}
+		seconds.Observe(time.Since(start).Seconds())
+		if rt.audited && c.who.Name != "" {
+			s.record(rt.name, c)
+		}
+		if errors.Is(err, errCutShort) {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
+func (s *Server) record(action string, c *call) {
+	e := c.subject
+	e.Time, e.Action, e.Who, e.Role, e.Address = s.Now().UTC(), action, c.who.Name, string(c.who.Role), c.RemoteAddr
+	if err := s.Audit.Record(e); err != nil {
+		auditFailures.Inc()
+		slog.Error("cannot write the audit log", "error", err, "who", e.Who, "action", action, "room", e.Room, "participant", e.Participant)
+	}
+}
+
+func (c *call) about(r *verdict.Reading) {
+	c.subject.Room, c.subject.Participant, c.subject.From, c.subject.To = r.Room, r.Participant, r.From, r.To
+}
+
+func (c *call) param(name string) string {
+	if c.query == nil {
+		// Go drops a parameter with a semicolon in it, and a typed ticket may well have one.
+		c.query, _ = url.ParseQuery(strings.ReplaceAll(c.URL.RawQuery, ";", "%3B"))
+	}
+	return c.query.Get(name)
+}
+
+// slash stands in for the id "/" while a path is matched, since ServeMux takes
+// that segment for the path's end. It is not UTF-8, so it is no other id.
+const slash = "\xff/"
+
+func hideSlashIDs(u *url.URL) {
+	if u.RawPath == "" {
+		return
+	}
+	segments := strings.Split(u.RawPath, "/")
+	for i, segment := range segments {
+		if strings.EqualFold(segment, "%2F") {
+			segments[i] = url.PathEscape(slash)
+		}
+	}
+	u.RawPath = strings.Join(segments, "/")
+	u.Path, _ = url.PathUnescape(u.RawPath) // it was valid before
+}
+
+// id returns the named id from the path, or else from the query.
+func (c *call) id(name string, note *string) (string, error) {
+	id := c.PathValue(name)
+	switch id {
+	case slash:
+		id = "/"
+	case "":
+		id = c.param(name)
+	}
+	if err := report.CheckID(name, id); err != nil {
+		return "", invalid(err)
+	}
+	*note = id
+	return id, nil
+}
+
+func (c *call) room() (string, error) { return c.id("room", &c.subject.Room) }
+
+func (c *call) participant() (string, error) { return c.id("participant", &c.subject.Participant) }
+
+// millis returns a time or duration. If it is absent, that is otherwise, or an error if otherwise is nil.
+func (c *call) millis(name string, otherwise *int64) (int64, error) {
+	text := c.param(name)
+	if text == "" && otherwise != nil {
+		return *otherwise, nil
+	}
+	ms, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || ms < 0 {
+		return 0, apierr.New(apierr.Invalid, "%s must be given as a whole number of milliseconds, and not negative", name)
+	}
+	// No report lies beyond, and sums of times must not overflow.
+	return min(ms, 2*report.MaxTime), nil
+}
+
+// span returns from and to, both of which are required.
+func (c *call) span() (clock.Span, error) { return c.spanWithin(nil, nil) }
+
+// openSpan returns from and to, where one that is absent sets no bound.
+func (c *call) openSpan() (clock.Span, error) {
+	all := clock.Always
+	return c.spanWithin(&all.From, &all.To)
+}
+
+func (c *call) spanWithin(from, to *int64) (span clock.Span, err error) {
+	if span.From, err = c.millis("from", from); err != nil {
+		return span, err
+	}
+	if span.To, err = c.millis("to", to); err != nil {
+		return span, err
+	}
+	if span.Empty() {
+		return span, apierr.New(apierr.Invalid, "from must be before to")
+	}
+	c.subject.From = max(0, span.From)
+	if span.To != clock.Always.To {
+		c.subject.To = span.To
+	}
+	return span, nil
+}

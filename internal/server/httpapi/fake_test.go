@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/ingesttest"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+)
+
+// fake is a cluster in memory, with the real desk's data behind it. The hooks are set before a request.
+type fake struct {
+	*offline.Rooms
+	onOpen     func(context.Context) error
+	onExport   func(io.Writer) error
+	distrusted bool
+
+	mu       sync.Mutex
+	sessions [][2]string // room and session, by slot
+	saved    int
+	patient  []bool // of each post
+	notes    map[question][]byte
+	changes  []string
+}
+
+func newFake() *fake {
+	return &fake{
+		Rooms: offline.New(offline.Options{}), notes: map[question][]byte{},
+		onOpen: func(context.Context) error { return nil }, onExport: func(io.Writer) error { return nil },
+	}
+}
+
+func (f *fake) Open(ctx context.Context, room string) (query.Room, error) {
+	if err := f.onOpen(ctx); err != nil {
+		return nil, err
+	}
+	return f.Rooms.Open(ctx, room)
+}
+
+func (f *fake) Register(_ context.Context, room string, sessions []report.Session) (addresses []command.Address, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range sessions {
+		addresses = append(addresses, command.Address{Slot: uint32(len(f.sessions))})
+		f.sessions = append(f.sessions, [2]string{room, sessions[i].ID})
+		if err := f.AddSession(room, &sessions[i]); err != nil {
+			return nil, err
+		}
+	}
+	return addresses, nil
+}
+
+func (f *fake) Save(ctx context.Context, at command.Address, post *ingest.Post) (saved, duplicate int, err error) {
+	var shards ingesttest.Shards
+	batcher := ingest.New(&shards, ingest.Options{})
+	defer batcher.Close()
+	if _, _, err := batcher.Save(ctx, at, post); err != nil {
+		return 0, 0, err
+	}
+	reports, _ := shards.Saved(at)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.patient = append(f.patient, post.Patient)
+	for i := range reports {
+		if err := f.AddReport(f.sessions[at.Slot][0], f.sessions[at.Slot][1], &reports[i]); err != nil {
+			return 0, 0, err
+		}
+	}
+	f.saved += len(reports)
+	return len(reports), 0, nil
+}
+
+func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.notes[question{room, key}] == nil {
+		f.notes[question{room, key}] = value
+	}
+	return nil
+}
+
+func (f *fake) Notes(_ context.Context, room, key string) ([]fanout.Note, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return []fanout.Note{{Key: key, Value: f.notes[question{room, key}]}}, nil
+}
+
+func (f *fake) note(change string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.changes = append(f.changes, change)
+	return nil
+}
+
+func (f *fake) NoteOverload(uint32)                            { _ = f.note("overload") }
+func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
+func (f *fake) EraseName(_ context.Context, room, participant string) error {
+	return f.note("erase " + room + " " + participant)
+}
+
+func (f *fake) Change(_ context.Context, c placement.Change) error {
+	return f.note(string(c.Action) + " " + c.Addr + c.Heir)
+}
+
+func (f *fake) Vouch(_ context.Context, addr string) ([]uint32, error) {
+	return nil, f.note("vouch " + addr)
+}
+
+func (f *fake) Export(_ context.Context, _ string, _ clock.Span, w io.Writer) error {
+	return f.onExport(w)
+}
+func (f *fake) Backup(_ context.Context, w io.Writer) error { return f.onExport(w) }
+func (f *fake) ClockTrusted() bool                          { return !f.distrusted }
+func (f *fake) Nodes() []dispatch.Node {
+	return []dispatch.Node{{ID: 1, Addr: "a:7700", State: placement.Active}}
+}
+
+func (f *fake) Status(context.Context) (*dispatch.Status, error) {
+	return &dispatch.Status{Nodes: []dispatch.NodeStatus{{Node: f.Nodes()[0]}}, Shards: []dispatch.ShardStatus{{}}}, nil
+}

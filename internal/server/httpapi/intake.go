@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
+)
+
+func (s *Server) serverTime(w http.ResponseWriter, _ *call) error {
+	if !s.Cluster.ClockTrusted() {
+		return apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
+	}
+	return writeJSON(w, struct {
+		Server int64 `json:"server"`
+	}{s.Now().UnixMilli()})
+}
+
+type sessionList []report.Session
+
+func (l *sessionList) UnmarshalJSONFrom(dec *jsontext.Decoder) (err error) {
+	*l, err = decodeList(dec, "sessions", maxSessions, func(text []byte) (session report.Session, err error) {
+		if err := report.Unmarshal(text, &session); err != nil {
+			return session, err
+		}
+		return session, session.Validate()
+	})
+	return err
+}
+
+type grant struct {
+	Session string `json:"session"`
+	Token   string `json:"token"`
+}
+
+func (s *Server) register(w http.ResponseWriter, c *call) error {
+	room, err := c.room()
+	if err != nil {
+		return err
+	}
+	var body struct {
+		Sessions sessionList `json:"sessions"`
+	}
+	release, err := s.bodies.decode(c.Request, maxBodyBytes, &body)
+	defer release()
+	if err != nil {
+		return err
+	}
+	if body.Sessions == nil {
+		return apierr.New(apierr.Invalid, "sessions is required")
+	}
+	return s.gates.registrations.pass(c.Context(), room, func() error {
+		grants, err := s.grants(c.Context(), room, body.Sessions)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, map[string][]grant{"sessions": grants})
+	})
+}
+
+func (s *Server) grants(ctx context.Context, room string, sessions []report.Session) ([]grant, error) {
+	if len(sessions) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeWait)
+	defer cancel()
+	addresses, err := s.Rooms.Register(ctx, room, sessions)
+	if err != nil {
+		return nil, err
+	}
+	now, grants := s.Now(), make([]grant, len(addresses))
+	for i, at := range addresses {
+		grants[i] = grant{sessions[i].ID, s.Keys.Token(at, now)}
+	}
+	return grants, nil
+}

@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"runtime"
+	"time"
+)
+
+// Sizes of requests. docs/api.md states them to callers.
+const (
+	maxSessions = 10_000 // in one registration
+	maxReports  = 1_000  // in one request
+	maxDropped  = 1_000  // ranges in one request
+	// maxBodyBytes is counted after decompression. It fits 1,000 reports of 150 tracks.
+	maxBodyBytes = 32 << 20
+	// maxItemBytes fits a report with the most tracks and the longest ids.
+	maxItemBytes = 512 << 10
+	maxFormBytes = 4 << 10 // the bodies of sign-in
+	// maxPostsOfASession at once is well under a lane's turns and queue on one core.
+	maxPostsOfASession = 64
+)
+
+// Memory for requests.
+const (
+	bodyBudgetBytes = 256 << 20
+	smallBodyBytes  = 64 << 10
+	firstPieceBytes = 4 << 10
+	readStep        = 64 << 10
+	maxPooledBytes  = 256 << 10
+)
+
+// Waits.
+const (
+	// DefaultTicketWait leaves time for the refusal to reach an agent who was promised an answer in two seconds.
+	DefaultTicketWait = 1800 * time.Millisecond
+	// longWait is for questions whose size is the caller's choice: timelines, every witness, a long span.
+	longWait = 5 * time.Second
+	// longSpan is twice the span of a free-text ticket.
+	longSpan = 10 * time.Minute
+	// writeWait outlasts an election with room to spare. Nobody is watching, and a refusal means sending it all again.
+	writeWait = 5 * time.Second
+	// stallLimit is how long a caller may take to send a body, or to take a part of an answer.
+	stallLimit        = 30 * time.Second
+	retryAfterSeconds = "1"
+	// preflightLifeSeconds is the longest that Chromium remembers a CORS answer.
+	preflightLifeSeconds = 7200
+)
+
+// gates admit each kind of work apart, so that none can use up another's turns.
+type gates struct{ tickets, timelines, registrations, posts, exports, upkeep *gate }
+
+func newGates() gates {
+	cores := runtime.GOMAXPROCS(0)
+	return gates{
+		// Tickets wait for other nodes, so there are many turns to a core, but each more slows all that have one.
+		// The wait outlasts an election, and still leaves a ticket half a second to be judged in.
+		tickets:   newGate("tickets", admission{turns: max(32, 16*cores), queue: 1024, wait: 1300 * time.Millisecond}),
+		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
+		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
+		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),
+		// A post holds its turn until it is committed, which takes 150 ms when tickets fill the cores. With fewer
+		// turns, a flood of tickets would starve reports. They queue by lane, as a token names no room.
+		posts: newGate("posts of reports", admission{turns: 192 * cores, queue: 128 * cores, wait: 1300 * time.Millisecond}),
+		// An export keeps a core busy, so they get at most half of them.
+		exports: newGate("exports", admission{turns: max(2, cores/2), queue: 32, wait: 5 * time.Second}),
+		// One backup at a time, and beside it one other change.
+		upkeep: newGate("operator's requests", admission{turns: 2, queue: 64, wait: 2 * time.Second}),
+	}
+}

@@ -1,0 +1,99 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+func (s *Server) ready(w http.ResponseWriter, _ *call) error {
+	if err := s.Ready(); err != nil {
+		return apierr.New(apierr.Unavailable, "not ready: %v", err)
+	}
+	return writeJSON(w, map[string]bool{"ready": true})
+}
+
+func (s *Server) backup(w http.ResponseWriter, c *call) error {
+	return s.gates.upkeep.pass(c.Context(), "backup", func() error {
+		return stream(w, "application/octet-stream", func(out io.Writer) error { return s.Rooms.Backup(c.Context(), out) })
+	})
+}
+
+// change makes one of an operator's changes.
+func (s *Server) change(w http.ResponseWriter, c *call, do func(context.Context) error) error {
+	return s.gates.upkeep.pass(c.Context(), "change", func() error {
+		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
+		defer cancel()
+		if err := do(ctx); err != nil {
+			return err
+		}
+		return writeJSON(w, map[string]bool{"done": true})
+	})
+}
+
+func (s *Server) eraseRoom(w http.ResponseWriter, c *call) error {
+	room, err := c.room()
+	if err != nil {
+		return err
+	}
+	return s.change(w, c, func(ctx context.Context) error { return s.Rooms.EraseRoom(ctx, room) })
+}
+
+func (s *Server) eraseName(w http.ResponseWriter, c *call) error {
+	room, badRoom := c.room()
+	participant, badParticipant := c.participant()
+	if err := cmp.Or(badRoom, badParticipant); err != nil {
+		return err
+	}
+	return s.change(w, c, func(ctx context.Context) error { return s.Rooms.EraseName(ctx, room, participant) })
+}
+
+func (s *Server) status(w http.ResponseWriter, c *call) error {
+	ctx, cancel := context.WithTimeout(c.Context(), longWait)
+	defer cancel()
+	status, err := s.Cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, struct {
+		Release string `json:"release"`
+		*dispatch.Status
+	}{s.Version, status})
+}
+
+// vouch is an action beside placement's: it concerns a node's disk, not the map.
+const vouch = "vouch"
+
+func (s *Server) changeNode(w http.ResponseWriter, c *call) error {
+	change := placement.Change{Action: placement.Action(c.PathValue("action")), Addr: c.PathValue("node"), Heir: c.param("heir")}
+	switch change.Action {
+	case placement.Drain, placement.Resume, placement.Remove, placement.Replace, vouch:
+	default:
+		return apierr.New(apierr.NotFound, "the actions are drain, resume, remove, replace and vouch")
+	}
+	c.subject.Detail = string(change.Action) + " " + change.Addr
+	// Vouching dials the address, so it must be one that the cluster knows.
+	if !slices.ContainsFunc(s.Cluster.Nodes(), func(n dispatch.Node) bool { return n.Addr == change.Addr }) {
+		return apierr.New(apierr.NotFound, "no node of the cluster has the peer address %.128q", change.Addr)
+	}
+	return s.change(w, c, func(ctx context.Context) error {
+		if change.Action != vouch {
+			return s.Cluster.Change(ctx, change)
+		}
+		_, err := s.Cluster.Vouch(ctx, change.Addr)
+		return err
+	})
+}
+
+// Unavailable returns a handler that refuses every request, for a process that cannot serve yet.
+func Unavailable(why string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		writeRefusal(w, apierr.New(apierr.Unavailable, "%s", why))
+	})
+}

@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"io"
+	"sync"
+)
+
+// piece is memory for a body. Its sizes double, so a stalled upload holds at most twice what it was charged.
+type piece struct {
+	bytes []byte
+	class int
+}
+
+// sparePieces go up to 4 MiB. Clearing and collecting fresh memory would cost a large post a quarter of its CPU.
+var sparePieces [11]sync.Pool
+
+func newPiece(class int) *piece {
+	if class < len(sparePieces) {
+		if p, ok := sparePieces[class].Get().(*piece); ok {
+			return p
+		}
+	}
+	return &piece{make([]byte, 0, firstPieceBytes<<class), class}
+}
+
+func (p *piece) recycle() {
+	if p.bytes = p.bytes[:0]; p.class < len(sparePieces) {
+		sparePieces[p.class].Put(p)
+	}
+}
+
+func readAll(from io.Reader) (*piece, error) {
+	for p := newPiece(0); ; {
+		n, err := from.Read(p.bytes[len(p.bytes):cap(p.bytes)])
+		switch p.bytes = p.bytes[:len(p.bytes)+n]; {
+		case err == io.EOF:
+			return p, nil
+		case err != nil:
+			return p, err
+		case len(p.bytes) == cap(p.bytes):
+			full := p
+			p = newPiece(full.class + 1)
+			p.bytes = append(p.bytes, full.bytes...)
+			full.recycle()
+		}
+	}
+}

@@ -1,0 +1,107 @@
+// Package httpapi serves Freezeframe's HTTP routes. It checks callers and their
+// input, admits as much work as the process can do, and leaves the rest to the
+// desk and the cluster. openapi.yaml describes every route.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/server/audit"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/report"
+)
+
+// Rooms is the cluster's data, wherever it lies.
+type Rooms interface {
+	query.Rooms
+	Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error)
+	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
+	EraseRoom(ctx context.Context, room string) error
+	EraseName(ctx context.Context, room, participant string) error
+	// PutNote keeps a small record with a room. The first write of a key stands.
+	PutNote(ctx context.Context, room, key string, value []byte) error
+	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// Reports saves sessions' reports.
+type Reports interface {
+	Save(ctx context.Context, at command.Address, post *ingest.Post) (saved, duplicate int, err error)
+	// NoteOverload keeps a refusal here from being held against the shard's silent sessions.
+	NoteOverload(shard uint32)
+}
+
+// Cluster is the state of this process and of the others.
+type Cluster interface {
+	ClockTrusted() bool
+	Nodes() []dispatch.Node
+	Status(ctx context.Context) (*dispatch.Status, error)
+	Change(ctx context.Context, change placement.Change) error
+	Vouch(ctx context.Context, addr string) ([]uint32, error)
+}
+
+// Config is what a Server is made of.
+type Config struct {
+	Rooms   Rooms
+	Reports Reports
+	Cluster Cluster
+	// Ready says why this process should not be sent work, if it should not.
+	Ready func() error
+	// Patient, if set, says whether the post with this context may wait for others.
+	Patient func(context.Context) bool
+
+	Keys   *auth.Keys
+	SignIn *auth.Console
+	OIDC   *auth.OIDC // nil if agents sign in by key only
+	Audit  *audit.Log
+
+	// Origins are the sites whose pages may send reports and ask the time.
+	Origins []string
+	// TicketWait is the longest that a ticket takes before it is refused. Zero is DefaultTicketWait.
+	TicketWait time.Duration
+	// Page serves every path outside the API: the console.
+	Page http.Handler
+	// Examples are tickets that the console offers an agent to try.
+	Examples []string
+	Version  string
+	Now      func() time.Time
+}
+
+// Server is an http.Handler for all routes.
+type Server struct {
+	Config
+	desk    *query.Desk
+	mux     *http.ServeMux
+	gates   gates
+	senders senders
+	bodies  bodyBudget
+	finals  *finals
+}
+
+// New returns a Server, which must be closed.
+func New(config Config) *Server {
+	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
+	s := &Server{Config: config, desk: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
+	s.mux = s.newMux()
+	return s
+}
+
+// Close ends the work that outlives requests. Call it after the last one.
+func (s *Server) Close() { s.finals.close() }
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	hideSlashIDs(r.URL)
+	s.mux.ServeHTTP(w, r)
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/auth"
+)
+
+// signInState is what the console needs to show its first screen.
+type signInState struct {
+	SignedIn bool     `json:"signed_in"`
+	Name     string   `json:"name,omitzero"`
+	OIDC     bool     `json:"oidc"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+func (s *Server) writeSignInState(w http.ResponseWriter, who auth.Caller) error {
+	state := signInState{SignedIn: who.Name != "", Name: who.Name, OIDC: s.OIDC != nil}
+	if state.SignedIn {
+		state.Examples = s.Examples
+	}
+	return writeJSON(w, state)
+}
+
+func (s *Server) whoAmI(w http.ResponseWriter, c *call) error {
+	who, ok := s.SignIn.Caller(c.Request, s.Now())
+	if !ok {
+		who = auth.Caller{}
+	}
+	return s.writeSignInState(w, who)
+}
+
+// signIn trades an agent key or a one-time code for the cookie, so that the page never has to keep a secret.
+func (s *Server) signIn(w http.ResponseWriter, c *call) error {
+	if err := sameOrigin(c.Request); err != nil {
+		return err
+	}
+	var form struct {
+		Key  string `json:"key"`
+		Code string `json:"code"`
+	}
+	release, err := s.bodies.decode(c.Request, maxFormBytes, &form)
+	release()
+	if err != nil {
+		return err
+	}
+	if c.who, err = s.identifyAgent(form.Key, form.Code); err != nil {
+		return err
+	}
+	s.SignIn.SignIn(w, c.who, s.Now())
+	return s.writeSignInState(w, c.who)
+}
+
+func (s *Server) identifyAgent(key, code string) (auth.Caller, error) {
+	if code != "" {
+		if who, ok := s.SignIn.Redeem(code, s.Now()); ok {
+			return who, nil
+		}
+		return auth.Caller{}, apierr.New(apierr.Unauthorized, "this sign-in link was used already, or has expired")
+	}
+	switch who, ok := s.Keys.Identify(key); {
+	case !ok:
+		return who, apierr.New(apierr.Unauthorized, "this is not a key of this cluster")
+	case who.Role != auth.Agent:
+		return who, apierr.New(apierr.Forbidden, "the console needs an agent key")
+	default:
+		return who, nil
+	}
+}
+
+func (s *Server) signOut(w http.ResponseWriter, c *call) error {
+	if err := sameOrigin(c.Request); err != nil {
+		return err
+	}
+	s.SignIn.SignOut(w)
+	return s.writeSignInState(w, auth.Caller{})
+}
+
+func (s *Server) newSignInCode(w http.ResponseWriter, c *call) error {
+	now := s.Now()
+	return writeJSON(w, struct {
+		Code    string `json:"code"`
+		Expires int64  `json:"expires"`
+	}{s.SignIn.NewCode(c.who, now), now.Add(auth.CodeLife).UnixMilli()})
+}
+
+var errNoOIDC = apierr.New(apierr.NotFound, "this cluster has no sign-in provider; use an agent key")
+
+func (s *Server) beginOIDC(w http.ResponseWriter, c *call) error {
+	if s.OIDC == nil {
+		return errNoOIDC
+	}
+	page, err := s.OIDC.Begin(w, c.Request, c.param("next"), s.Now())
+	if err != nil {
+		return err
+	}
+	return redirect(w, page)
+}
+
+func (s *Server) finishOIDC(w http.ResponseWriter, c *call) (err error) {
+	if s.OIDC == nil {
+		return errNoOIDC
+	}
+	var next string
+	if c.who, next, err = s.OIDC.Finish(w, c.Request, s.Now()); err != nil {
+		return err
+	}
+	s.SignIn.SignIn(w, c.who, s.Now())
+	return redirect(w, next)
+}
+
+// redirect sends the target as it is. http.Redirect would clean the slashes out of a fragment.
+func redirect(w http.ResponseWriter, to string) error {
+	w.Header().Set("Location", to)
+	w.WriteHeader(http.StatusSeeOther)
+	return nil
+}

@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// answer is a verdict as the API gives it.
+type answer struct {
+	*verdict.Verdict
+	// Earlier is the final verdict that a revised one overturns.
+	Earlier *finding `json:"earlier,omitzero"`
+}
+
+// deliver sends a ticket's answer in some form.
+type deliver func(context.Context, answer) error
+
+func asJSON(w http.ResponseWriter, c *call) deliver {
+	return func(_ context.Context, a answer) error { return writeLarge(w, c, a) }
+}
+
+func (c *call) ticketOptions() (query.Options, error) {
+	switch c.param("witnesses") {
+	case "":
+		return query.Options{}, nil
+	case "all":
+		return query.Options{AllWitnesses: true}, nil
+	}
+	return query.Options{}, apierr.New(apierr.Invalid, "witnesses must be all, or absent")
+}
+
+func (s *Server) verdict(w http.ResponseWriter, c *call) error {
+	opt, err := c.ticketOptions()
+	if err != nil {
+		return err
+	}
+	return s.judgeSpan(c, opt, asJSON(w, c))
+}
+
+func (s *Server) judgeSpan(c *call, opt query.Options, send deliver) error {
+	room, badRoom := c.room()
+	participant, badParticipant := c.participant()
+	span, badSpan := c.span()
+	if err := cmp.Or(badRoom, badParticipant, badSpan); err != nil {
+		return err
+	}
+	return s.judge(c, room, s.patience(opt, span), send, func(ctx context.Context) (*verdict.Verdict, error) {
+		return s.desk.Verdict(ctx, room, participant, span, opt)
+	})
+}
+
+func (s *Server) ask(w http.ResponseWriter, c *call) error {
+	opt, err := c.ticketOptions()
+	if err != nil {
+		return err
+	}
+	opt.Participant = c.param("participant")
+	text := c.param("q")
+	if text == "" {
+		return apierr.New(apierr.Invalid, `q is required, as in "Anna, room 7731, around 20:14"`)
+	}
+	// The ticket queues with the room that it most likely means. The desk settles which it is.
+	parsed, err := ticketparse.Parse(text)
+	if err != nil {
+		return err
+	}
+	c.subject.Room = parsed.Readings[0].Room
+	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
+		return s.desk.Ask(ctx, text, c.param("tz"), opt)
+	})
+}
+
+func (s *Server) patience(opt query.Options, span clock.Span) time.Duration {
+	if opt.AllWitnesses || span.Length() > longSpan.Milliseconds() {
+		return max(longWait, s.TicketWait)
+	}
+	return s.TicketWait
+}
+
+// judge gives a ticket its turn. Its patience runs from its arrival, since that is what the agent waits.
+func (s *Server) judge(c *call, room string, patience time.Duration, send deliver, hear func(context.Context) (*verdict.Verdict, error)) error {
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	return s.gates.tickets.pass(ctx, room, func() error {
+		v, err := hear(ctx)
+		if err != nil {
+			return err
+		}
+		c.about(v.Reading)
+		verdicts.WithLabelValues(string(v.Side), string(v.Status)).Inc()
+		a := answer{Verdict: v}
+		switch v.Status {
+		case verdict.Final:
+			s.finals.keep(v, s.Now())
+		case verdict.Revised:
+			a.Earlier = s.finals.overturnedBy(ctx, v)
+		case verdict.Provisional:
+		}
+		return send(ctx, a)
+	})
+}
+
+func (s *Server) witnesses(w http.ResponseWriter, c *call) error {
+	return s.judgeSpan(c, query.Options{AllWitnesses: true}, func(_ context.Context, a answer) error {
+		w.Header().Set("Content-Disposition", `attachment; filename="witnesses.csv"`)
+		w.Header().Set("Freezeframe-Digest", a.Digest)
+		return stream(w, "text/csv; charset=utf-8", func(out io.Writer) error { return writeWitnesses(out, a.Witnesses) })
+	})
+}
+
+func writeWitnesses(out io.Writer, witnesses []verdict.Witness) error {
+	table := csv.NewWriter(out)
+	// The writer keeps its first error for Error.
+	_ = table.Write([]string{"session", "participant", "affected"})
+	for _, witness := range witnesses {
+		_ = table.Write([]string{inert(witness.Session), inert(witness.Participant), strconv.FormatBool(witness.Affected)})
+	}
+	table.Flush()
+	return table.Error()
+}
+
+// inert keeps a spreadsheet from running an id as a formula.
+func inert(cell string) string {
+	if trimmed := strings.TrimLeft(cell, " "); strings.IndexAny(trimmed, "=+-@\t\r\n＝＋－＠") == 0 {
+		return "'" + cell
+	}
+	return cell
+}

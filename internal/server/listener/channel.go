@@ -1,0 +1,138 @@
+package listener
+
+import (
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
+	"example.com/freezeframe/wire"
+)
+
+// channel is one session on a link, from its Hello to its refusal.
+type channel struct {
+	link         *link
+	stream       *ingest.Stream
+	layout       *ingest.Layout
+	number       uint64
+	expires      time.Time
+	added, acked int
+	pace         uint64
+	hurry        bool // the run in the workspace has a last report
+	// ending is why the channel takes no more items. The client is told once those that it took have settled.
+	ending error
+}
+
+var (
+	errExpired  = apierr.New(apierr.Unauthorized, "the token has expired")
+	errNoLayout = apierr.New(apierr.Invalid, "a Row came before any Layout")
+)
+
+// stay marks a refusal after which the client should try again here, whatever its code.
+type stay struct{ error }
+
+func (s stay) Unwrap() error { return s.error }
+
+// addRow checks a row and adds it to the workspace's run. A closed channel, which is nil, ignores it.
+func (c *channel) addRow(w *workspace, row []byte) {
+	if c == nil || c.ending != nil {
+		return
+	}
+	if c.layout == nil {
+		c.end(w, errNoLayout)
+		return
+	}
+	if err := w.row.Decode(row, c.layout.Columns); err != nil {
+		c.submit(w)
+		c.end(w, apierr.New(apierr.Invalid, "item %d: %v", c.added, err))
+		return
+	}
+	w.run.Rows, w.run.Count = command.AppendRow(w.run.Rows, row), w.run.Count+1
+	w.run.Layout, c.hurry = c.layout, c.hurry || w.row.Last.On()
+}
+
+// submit hands the workspace's run, which can only be this channel's, to ingest.
+func (c *channel) submit(w *workspace) {
+	items := w.run.Items()
+	if items == 0 {
+		return
+	}
+	run := w.run
+	w.run = ingest.Run{Rows: run.Rows[:0]}
+	switch {
+	case w.now.After(c.expires):
+		c.end(w, errExpired)
+	case !c.stream.Add(w.now, run):
+		c.tend(w)
+	default:
+		if c.added += items; c.hurry || c.added-c.acked >= ackItems {
+			c.flush(w)
+		}
+	}
+}
+
+func (c *channel) handle(w *workspace, f *wire.Frame) {
+	var err error
+	switch {
+	case f.Kind == wire.Bye:
+		c.link.remove(c)
+		c.link.helloBy = w.now.Add(c.link.server.config.timeouts.idle)
+	case c.ending != nil:
+	case f.Kind == wire.Flush:
+		c.flush(w)
+	case f.Kind == wire.Layout:
+		if c.layout, err = ingest.ParseLayout(f.Bytes); err != nil {
+			c.end(w, apierr.New(apierr.Invalid, "the layout before item %d: %v", c.added, err))
+		}
+	case f.Kind == wire.Dropped:
+		if err = f.Range.Validate(); err != nil {
+			c.end(w, apierr.New(apierr.Invalid, "item %d: a dropped range %v", c.added, err))
+			return
+		}
+		w.run.Dropped = []report.SeqRange{f.Range}
+		c.submit(w)
+	}
+}
+
+// flush has the items so far acknowledged as soon as they are saved.
+func (c *channel) flush(w *workspace) {
+	c.hurry = false
+	c.stream.Await()
+	c.tend(w)
+}
+
+func (c *channel) end(w *workspace, why error) {
+	if c.ending == nil {
+		c.ending = why
+		c.flush(w)
+	}
+}
+
+func (c *channel) tend(w *workspace) {
+	if c.ending == nil && w.now.After(c.expires) {
+		c.end(w, errExpired)
+		return
+	}
+	p := c.stream.Progress()
+	if p.Accepted > c.acked {
+		c.acked = p.Accepted
+		w.say(c.number, &wire.Frame{Kind: wire.Ack, Number: uint64(c.acked)})
+	}
+	// The stream's refusal comes first: it is about an earlier item.
+	why := p.Refusal
+	if apierr.Is(why, apierr.Unavailable) && c.link.ending == nil && !c.link.server.sendsAway(w.now) {
+		c.stream.NoteOverload() // so that the lateness allowance does not run against a client that is kept waiting
+		why = stay{why}
+	}
+	if why == nil && p.Pending == 0 {
+		why = c.ending
+	}
+	if why != nil {
+		c.link.remove(c)
+		c.link.refuse(w, c.number, why)
+	} else if pace := c.link.server.pace(); pace != c.pace {
+		c.pace = pace
+		w.say(c.number, &wire.Frame{Kind: wire.SetPace, Pace: pace})
+	}
+}

@@ -1,0 +1,68 @@
+package listener
+
+import (
+	"syscall"
+	"time"
+)
+
+type timeouts struct {
+	hello      time.Duration // for a handshake, a request's header, and a connection with no open channel
+	idle       time.Duration
+	ack        time.Duration // the longest that an ack is put off
+	crowdedAck time.Duration // the same for a connection that joins a crowd
+	close      time.Duration // for the client to read a refusal, which closing first could lose to a reset
+}
+
+var defaultTimeouts = timeouts{
+	hello: 10 * time.Second,
+	idle:  150 * time.Second, // a background tab reports once a minute, and may miss once
+	ack:   10 * time.Second,
+	// A write costs as much as five reads, and no person waits for it. This outlasts the 30 s between a client's time
+	// exchanges, so acks ride on those. The price is that a client takes this much longer to notice a server that hangs.
+	crowdedAck: 35 * time.Second,
+	close:      2 * time.Second,
+}
+
+const (
+	// crowd is the number of streams from which their cost is more than an idle process has anyway.
+	crowd = 200
+	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.
+	ackItems = 64
+	// retryAfter is the least wait after a refusal that keeps the connection.
+	retryAfter = time.Second
+
+	// leaversPerSecond about doubles a full front's usual handshakes. It moves the clients
+	// of one node in twelve within a minute, which is well inside the lateness allowance.
+	leaversPerSecond, leaversBurst = 20, 100
+
+	// busyPace more than halves the CPU per report. It holds for busyPaceFor after an overload.
+	busyPace    = 5
+	busyPaceFor = time.Minute
+	// turnedAwayMemory outlasts the back-off of the clients that were turned away.
+	turnedAwayMemory = 10 * time.Second
+
+	// A connection may send this much, for each open channel, whether or not it holds
+	// reports. It is twice a session's limit, so that only a flood of other frames meets it.
+	linkBurst, linkPerSecond = 32 << 20, 128 << 10
+	// messageCost is about what reading a message costs, in bytes of rows.
+	messageCost = 256
+
+	// maxBuffered bounds the bytes of unfinished messages, but for short ones, in all.
+	maxBuffered, alwaysBuffered = 128 << 20, 4 << 10
+	// maxChannels bounds the memory of sessions that share connections, at about 1 KiB each.
+	maxChannels    = 500_000
+	maxHeaderBytes = 32 << 10
+)
+
+// defaultMaxConnections leaves a tenth of the open files, or more of a small
+// limit, to the disk, the peers and plain HTTP. Go has raised the limit as far as it can.
+func defaultMaxConnections() int {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // on failure, the usual limit stands
+	limit := int(min(files.Cur, 1<<20))
+	return limit - max(limit/10, min(limit/2, 2000))
+}
+
+// spareConnections is how many connections beyond the streams are served, so that a
+// full server still answers tickets and health checks. As many again are let in to be refused.
+func spareConnections(streams int) int { return max(streams/64, 128) }

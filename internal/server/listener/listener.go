@@ -1,0 +1,108 @@
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// listener keeps the process below its open-file limit. Connections past `served`
+// are let in to be told 503, and past the capacity of `places` they wait in the kernel.
+type listener struct {
+	net.Listener
+	dozer   *dozer
+	places  chan struct{}
+	served  int64
+	serving atomic.Int64
+	closed  chan struct{}
+	closing sync.Once
+}
+
+func limitListener(tcp net.Listener, streams int, z *dozer) net.Listener {
+	spare := spareConnections(streams)
+	return &listener{Listener: tcp, dozer: z, places: make(chan struct{}, streams+2*spare), served: int64(streams + spare), closed: make(chan struct{})}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case l.places <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		<-l.places
+		return nil, err
+	}
+	s := &socket{Conn: l.dozer.wrap(conn), listener: l, excess: l.serving.Load() >= l.served}
+	if !s.excess {
+		l.serving.Add(1)
+	}
+	openConnections.Inc()
+	return s, nil
+}
+
+func (l *listener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
+	return l.Listener.Close()
+}
+
+// socket is a connection below TLS.
+type socket struct {
+	net.Conn
+	rhythm
+	listener *listener
+	excess   bool
+	closed   atomic.Bool
+	// turn is set while this connection's handshake may use the CPU.
+	turn atomic.Pointer[turns]
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	s.endTurn()
+	return s.Conn.Read(b)
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.endTurn()
+	return s.Conn.Write(b)
+}
+
+// CloseWrite ends an answer before what the client still sends is dropped.
+func (s *socket) CloseWrite() error {
+	if tcp, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+func (s *socket) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	s.endTurn()
+	err := s.Conn.Close()
+	if !s.excess {
+		s.listener.serving.Add(-1)
+	}
+	<-s.listener.places
+	openConnections.Dec()
+	return err
+}
+
+type socketKey struct{}
+
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, socketUnder(conn))
+}
+
+func socketOf(ctx context.Context) *socket { return ctx.Value(socketKey{}).(*socket) }
+
+func socketUnder(conn net.Conn) *socket {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*socket)
+}

@@ -1,0 +1,229 @@
+package listener
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/freezeframe/internal/lib/prefetch"
+)
+
+const (
+	// pollEvery is the loop's rest after a round of work. Most of a message's cost would be waking
+	// a thread for it, and this shares one wake among all that come meanwhile. It can add as much to a time exchange.
+	pollEvery = 25 * time.Millisecond
+	// With a crowd the loop rests for crowdedRest times the pace, up to longestRest. A round costs as much as 30 messages.
+	crowdedRest, longestRest = 50 * time.Millisecond, 100 * time.Millisecond
+	// readBytes is the most that one connection gets in a round.
+	readBytes = 64 << 10
+	// movedBytes in one read may have made TLS take a larger buffer.
+	movedBytes = 1 << 10
+)
+
+// loop is the carrier on Linux: one goroutine and one epoll set for all connections.
+type loop struct {
+	epoll
+	server     *Server
+	conns      []*conn         // by descriptor
+	footprints []footprint     // likewise
+	dues       []time.Duration // likewise, since epoch, so that a sweep need not touch each connection
+	work       workspace
+	raw, plain [readBytes]byte
+	done       chan struct{}
+
+	mu      sync.Mutex
+	mail    mail
+	rung    bool
+	stopped bool
+}
+
+// mail is what other goroutines ask of the loop.
+type mail struct {
+	arrivals []arrival
+	woken    []*conn
+	drain    bool
+}
+
+type arrival struct {
+	conn  *conn
+	early []byte
+}
+
+func newCarrier(s *Server) carrier {
+	set, err := newEpoll()
+	if err != nil {
+		slog.Warn("no epoll, so each stream gets a goroutine, which costs more CPU", "error", err)
+		return newGoroutines()
+	}
+	l := &loop{epoll: set, server: s, done: make(chan struct{})}
+	context.AfterFunc(s.draining, func() { l.post(func(m *mail) { m.drain = true }) })
+	go l.run()
+	return l
+}
+
+// post reports whether the loop will read the mail.
+func (l *loop) post(write func(*mail)) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return false
+	}
+	write(&l.mail)
+	if !l.rung {
+		l.rung = true
+		l.ring()
+	}
+	return true
+}
+
+func (l *loop) adopt(c *conn, early []byte) {
+	c.wake = func() {
+		if !c.woken.Swap(true) {
+			l.post(func(m *mail) { m.woken = append(m.woken, c) })
+		}
+	}
+	if c.socket.detach() != nil || !l.post(func(m *mail) { m.arrivals = append(m.arrivals, arrival{c, early}) }) {
+		c.close()
+	}
+}
+
+func (l *loop) close() {
+	l.post(func(*mail) { l.stopped = true })
+	<-l.done
+}
+
+func (l *loop) run() {
+	defer close(l.done)
+	sweepEvery := l.server.config.timeouts.ack / 12
+	events := make([]unix.EpollEvent, 2048)
+	for swept, stopped := time.Now(), false; !stopped; {
+		ready := l.wait(events, sweepEvery)
+		l.work.now = time.Now()
+		behind := len(ready) == len(events)
+		for i, event := range ready {
+			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
+				prefetch.Of(&l.footprints[ready[i+1].Fd]).Fetch()
+			}
+			if int(event.Fd) == l.bell {
+				stopped = l.readMail()
+			} else if c := l.conns[event.Fd]; c != nil {
+				behind = l.read(c, int(event.Fd), event.Events != unix.EPOLLIN) || behind
+			}
+		}
+		if l.work.now.Sub(swept) >= sweepEvery {
+			swept = l.work.now
+			l.sweep(false)
+		}
+		if len(ready) > 0 && !behind {
+			time.Sleep(l.rest())
+		}
+	}
+	for _, c := range l.conns {
+		if c != nil {
+			c.close()
+		}
+	}
+	l.release()
+}
+
+func (l *loop) rest() time.Duration {
+	if l.server.streams.Load() <= crowd {
+		return pollEvery
+	}
+	return min(crowdedRest*time.Duration(l.server.config.Pace), longestRest)
+}
+
+func (l *loop) readMail() (stopped bool) {
+	l.mu.Lock()
+	_, _ = unix.Read(l.bell, l.raw[:8])
+	m := l.mail
+	l.mail, l.rung, stopped = mail{}, false, l.stopped
+	l.mu.Unlock()
+
+	for _, a := range m.arrivals {
+		c, fd := a.conn, detachedOf(a.conn).fd
+		if fd >= len(l.conns) {
+			l.conns = append(l.conns, make([]*conn, fd+1-len(l.conns))...)
+			l.footprints = append(l.footprints, make([]footprint, fd+1-len(l.footprints))...)
+			l.dues = append(l.dues, make([]time.Duration, fd+1-len(l.dues))...)
+		}
+		l.conns[fd] = c
+		c.gone = l.watch(unix.EPOLL_CTL_ADD, fd) != nil
+		c.feed(&l.work, a.early)
+		l.decrypt(c) // TLS may hold a record that it read with the request
+		l.footprints[fd].traceTLS(c)
+		if l.server.draining.Err() != nil {
+			c.attend(&l.work)
+		}
+		l.reap(c)
+	}
+	for _, c := range m.woken {
+		if !c.gone {
+			c.attend(&l.work)
+			l.reap(c)
+		}
+	}
+	if m.drain {
+		l.sweep(true)
+	}
+	return stopped
+}
+
+func (l *loop) sweep(all bool) {
+	now := l.work.now.Sub(epoch)
+	for fd, c := range l.conns {
+		if c != nil && (all || l.dues[fd] <= now) {
+			c.attend(&l.work)
+			l.reap(c)
+		}
+	}
+}
+
+// read makes one system call, and reports whether more may be waiting.
+func (l *loop) read(c *conn, fd int, hungUp bool) (more bool) {
+	l.footprints[fd].fetch()
+	n, err := call(unix.SYS_RECVFROM, fd, l.raw[:], 0)
+	if err == nil && n > 0 {
+		d := detachedOf(c)
+		d.unread = l.raw[:n]
+		l.decrypt(c)
+		d.unread = nil
+		if l.footprints[fd].traceOwn(c); n > movedBytes {
+			l.footprints[fd].traceTLS(c)
+		}
+	} else if !errors.Is(err, unix.EAGAIN) { // a call that does not wait is never interrupted
+		c.gone = true
+	}
+	// What is left unread, be it only the end of the stream, brings no event by itself.
+	if !c.gone && (hungUp || n == readBytes) {
+		c.gone = l.watch(unix.EPOLL_CTL_MOD, fd) != nil
+	}
+	l.reap(c)
+	return n == readBytes
+}
+
+func (l *loop) decrypt(c *conn) {
+	for !c.gone {
+		n, err := c.stream.Read(l.plain[:])
+		if n > 0 {
+			c.feed(&l.work, l.plain[:n])
+		}
+		if err != nil {
+			c.gone = c.gone || err != errDrained //nolint:errorlint // TLS passes it on as it is
+			return
+		}
+	}
+}
+
+// reap follows each use of a connection. It needs no epoll call: closing a descriptor removes it.
+func (l *loop) reap(c *conn) {
+	fd := detachedOf(c).fd
+	if l.dues[fd] = c.due.Sub(epoch); c.gone {
+		l.conns[fd] = nil
+		c.close()
+	}
+}

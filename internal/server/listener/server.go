@@ -1,0 +1,254 @@
+// Package listener is the public port. It holds clients' WebSockets, checks what they
+// send and hands it to ingest, and passes every other request to an http.Handler.
+//
+// A link is the protocol of one connection, with no I/O. A carrier moves its bytes.
+package listener
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/time/rate"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/wire"
+)
+
+// Config is what a Server needs. Batcher, Handler, Session and Now are required.
+type Config struct {
+	Batcher *ingest.Batcher
+	// Handler serves all but the report stream.
+	Handler http.Handler
+	// Session checks a token. Its error is shown to the client.
+	Session func(token string) (at command.Address, expires time.Time, err error)
+	// Now is the time to give to clients, in Unix ms. None is given unless it is trusted.
+	Now func() (ms int64, trusted bool)
+	// Ready says why this process cannot reach the cluster. New streams are then sent elsewhere.
+	Ready func() error
+	// CutOff says that most nodes do not answer this process, so that a shard out of reach is likely its own fault.
+	CutOff func() bool
+
+	// TLS is nil for plain HTTP.
+	TLS *tls.Config
+	// TicketSecret, if all fronts share it, lets a client resume its TLS session at any of them.
+	TicketSecret []byte
+	// Origins are the pages, beside this server's own, that may open a stream. "*" allows all.
+	Origins []string
+	// Pace is how many seconds of healthy reports a client may put in one message. The default is 1.
+	Pace int
+	// MaxConnections bounds the streams. By default it follows from the open-file limit.
+	MaxConnections int
+
+	// Tests set these.
+	timeouts timeouts
+	carrier  func(*Server) carrier
+}
+
+// Server serves the public port.
+type Server struct {
+	config  Config
+	http    *http.Server
+	carrier carrier
+	dozer   *dozer
+
+	streams  atomic.Int64 // WebSocket connections
+	channels atomic.Int64
+	buffered atomic.Int64 // bytes of unfinished messages
+	// turnedAway and overloaded are when a client was last refused so.
+	turnedAway, overloaded moment
+	leavers                *rate.Limiter
+	// heard is when a client last sent a frame or a post.
+	heard moment
+
+	draining context.Context // ends when Shutdown starts
+	drain    context.CancelFunc
+}
+
+// New returns a Server.
+func New(config Config) *Server {
+	config.Pace = max(config.Pace, 1)
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections())
+	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
+	s := &Server{config: config, leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
+	s.draining, s.drain = context.WithCancel(context.Background())
+	if config.carrier == nil {
+		config.carrier = newCarrier
+	}
+	s.carrier, s.dozer = config.carrier(s), newDozer(config.timeouts.hello/4)
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.serveHTTP),
+		ConnContext:       withSocket,
+		ReadHeaderTimeout: config.timeouts.hello,
+		IdleTimeout:       config.timeouts.idle,
+		MaxHeaderBytes:    maxHeaderBytes,
+		// What net/http logs is failed handshakes, which any stranger can cause.
+		ErrorLog:  slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		Protocols: new(http.Protocols),
+	}
+	s.http.Protocols.SetHTTP1(true)
+	return s
+}
+
+// Serve takes connections from a plain TCP listener until Shutdown, and then returns nil.
+func (s *Server) Serve(tcp net.Listener) error {
+	listener := limitListener(tcp, s.config.MaxConnections, s.dozer)
+	if s.config.TLS != nil {
+		listener = tls.NewListener(listener, s.tlsConfig())
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown acknowledges what each client has sent, sends it elsewhere, and lets
+// HTTP requests finish. When ctx ends it closes what is left. Close the Batcher after it.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.drain()
+	err := s.http.Shutdown(ctx)
+	for s.streams.Load() > 0 && err == nil {
+		if !sleep.For(ctx, 10*time.Millisecond) {
+			err = ctx.Err()
+		}
+	}
+	s.carrier.close()
+	defer s.dozer.close()
+	return errors.Join(err, s.http.Close())
+}
+
+// Trouble is what this front's presence.Beacon tells the nodes.
+func (s *Server) Trouble() presence.Trouble {
+	overloaded, unreachable := s.config.Batcher.Trouble()
+	trouble := presence.Trouble{Overloaded: overloaded, Unreachable: unreachable, TurningAway: s.turnedAway.within(turnedAwayMemory)}
+	if !s.heard.within(time.Duration(s.pace()+1) * time.Second) {
+		trouble.Hushed, trouble.Waiting = true, int(s.channels.Load())
+	}
+	return trouble
+}
+
+// sendsAway decides for one client whose shard is out of reach. Most often no other front could do better, and
+// the handshakes of all who moved would drown the healthy. But the fault may lie on the way from here, so a few do move.
+func (s *Server) sendsAway(now time.Time) bool {
+	return s.config.CutOff != nil && s.config.CutOff() || s.leavers.AllowN(now, 1)
+}
+
+func (s *Server) pace() uint64 {
+	if s.overloaded.within(busyPaceFor) {
+		return uint64(max(s.config.Pace, busyPace))
+	}
+	return uint64(s.config.Pace)
+}
+
+var (
+	errDraining = apierr.New(apierr.Unavailable, "this server is shutting down")
+	errFull     = apierr.New(apierr.Unavailable, "this server has all the connections that it can hold")
+	errOrigin   = apierr.New(apierr.Forbidden, "this page's origin may not send reports: the operator must list it")
+	errUpgrade  = apierr.New(apierr.Invalid, "%s is a WebSocket: send GET with Upgrade: websocket", wire.Path)
+)
+
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	from := socketOf(r.Context())
+	if from.arrive(r) {
+		defer func() { from.answered = time.Now() }()
+	}
+	switch {
+	case from.excess:
+		s.turnAway(w, errFull)
+	case r.URL.Path != wire.Path:
+		if r.Method == http.MethodPost {
+			s.heard.markOften(time.Now())
+		}
+		s.config.Handler.ServeHTTP(w, r)
+	case r.Method != http.MethodGet || !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		refuseRequest(w, http.StatusBadRequest, errUpgrade)
+	case !s.originAllowed(r):
+		refuseRequest(w, http.StatusForbidden, errOrigin)
+	default:
+		if err := s.admit(); err != nil {
+			s.turnAway(w, err)
+			return
+		}
+		s.upgrade(w, r)
+	}
+}
+
+// admit takes a place for a stream, which the carrier gives back with release.
+func (s *Server) admit() *apierr.Error {
+	if s.config.Ready != nil {
+		if err := s.config.Ready(); err != nil {
+			return apierr.New(apierr.Unavailable, "this server cannot reach the cluster: %v", err)
+		}
+	}
+	openStreams.Inc()
+	switch n := s.streams.Add(1); {
+	case n > int64(s.config.MaxConnections):
+		s.release()
+		return errFull
+	case s.draining.Err() != nil:
+		s.release()
+		return errDraining
+	}
+	return nil
+}
+
+func (s *Server) release() {
+	s.streams.Add(-1)
+	openStreams.Dec()
+}
+
+func (s *Server) originAllowed(r *http.Request) bool {
+	origin := r.Header.Get("Origin")
+	if origin == "" {
+		return true // not a browser
+	}
+	if page, err := url.Parse(origin); err == nil && strings.EqualFold(page.Host, r.Host) {
+		return true
+	}
+	return slices.ContainsFunc(s.config.Origins, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, origin) })
+}
+
+func (s *Server) turnAway(w http.ResponseWriter, why *apierr.Error) {
+	s.turnedAway.mark()
+	w.Header().Set("Retry-After", "1")
+	w.Header().Set("Connection", "close")
+	refuseRequest(w, http.StatusServiceUnavailable, why)
+}
+
+func refuseRequest(w http.ResponseWriter, status int, why *apierr.Error) {
+	refusedConnections.WithLabelValues(string(why.Code)).Inc()
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.MarshalWrite(w, map[string]any{"error": why}) // the client may have left
+}
+
+// moment is when something last happened.
+type moment struct{ at atomic.Pointer[time.Time] }
+
+func (m *moment) mark() { m.at.Store(new(time.Now())) }
+
+// markOften is mark for a hot path. It writes at most ten times a second.
+func (m *moment) markOften(now time.Time) {
+	if at := m.at.Load(); at == nil || now.Sub(*at) > time.Second/10 {
+		m.at.Store(new(now))
+	}
+}
+
+func (m *moment) within(d time.Duration) bool {
+	at := m.at.Load()
+	return at != nil && time.Since(*at) < d
+}

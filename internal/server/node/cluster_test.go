@@ -1,0 +1,183 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/ingesttest"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/report"
+)
+
+// patience bounds waits that only a bug makes long.
+const patience = 2 * time.Minute
+
+// cluster is real nodes in this process.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	configs []node.Config
+	nodes   []*node.Node
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, size int, config node.Config) *cluster {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
+	t.Cleanup(cancel)
+	c := &cluster{t: t, ctx: ctx}
+	var reserved []net.Listener
+	for range size {
+		reserved = append(reserved, must(net.Listen("tcp", "127.0.0.1:0")))
+		config.Peers = append(config.Peers, reserved[len(reserved)-1].Addr().String())
+	}
+	config.Secrets, config.Shards = []string{"a secret for tests only"}, 4
+	dir := t.TempDir()
+	for i, listener := range reserved {
+		config.Dir, config.Address = filepath.Join(dir, fmt.Sprint(i)), config.Peers[i]
+		c.configs = append(c.configs, config)
+		check(t, listener.Close())
+	}
+	c.up()
+	t.Cleanup(c.down)
+	return c
+}
+
+func (c *cluster) up() {
+	c.nodes = make([]*node.Node, len(c.configs))
+	var group errgroup.Group
+	for i, config := range c.configs {
+		group.Go(func() (err error) {
+			c.nodes[i], err = node.Start(c.ctx, config)
+			return err
+		})
+	}
+	check(c.t, group.Wait())
+	for _, n := range c.nodes {
+		c.eventually("the nodes are ready", func() bool { return n.Ready() == nil && n.ClockTrusted() })
+	}
+}
+
+func (c *cluster) down() {
+	var group errgroup.Group
+	for _, n := range c.nodes {
+		group.Go(n.Close)
+	}
+	c.nodes = nil
+	check(c.t, group.Wait())
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > patience {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (c *cluster) desk(i int) *query.Desk { return query.New(c.nodes[i].Router, time.Now) }
+
+// export returns a room's recording as sorted lines.
+func (c *cluster) export(room string) ([]string, error) {
+	var recording bytes.Buffer
+	err := c.nodes[0].Router.Export(c.ctx, room, clock.Always, &recording)
+	return slices.Sorted(strings.Lines(recording.String())), err
+}
+
+// show is a simulated room that ended a while ago.
+type show struct {
+	mix      *mix.Mix
+	room     string
+	span     clock.Span
+	sessions []report.Session
+	reports  [][]report.Report // by session
+}
+
+func simulate(seed uint64, seats int, length, ago time.Duration) *show {
+	from := time.Now().Add(-ago - length).UnixMilli()
+	m := must(mix.New(mix.Config{Seed: seed, Start: from, Length: length, Seats: seats, Keynote: seats, Prefix: fmt.Sprint(seed, "-")}))
+	s := &show{mix: m, room: m.Room(0).ID, span: clock.Span{From: from, To: from + length.Milliseconds()}}
+	for seat := range seats {
+		for nth := 0; m.Stream(seat, nth) != nil; nth++ {
+			stream := m.Stream(seat, nth)
+			var reports []report.Report
+			for _, more := stream.Peek(); more; _, more = stream.Peek() {
+				reports = append(reports, report.Report{})
+				stream.Next(&reports[len(reports)-1])
+			}
+			session := stream.Person.Session
+			session.LeftAt = stream.Person.Leaves
+			s.sessions, s.reports = append(s.sessions, session), append(s.reports, reports)
+		}
+	}
+	return s
+}
+
+type batch struct {
+	session int
+	reports []report.Report
+}
+
+// batches cuts the show's reports up at random, repeats some, and shuffles them all.
+func (s *show) batches(rng *rand.Rand) (all []batch) {
+	for session, reports := range s.reports {
+		for len(reports) > 0 {
+			size := min(len(reports), 1+rng.IntN(40))
+			all = append(all, batch{session, reports[:size]})
+			if rng.IntN(10) == 0 {
+				all = append(all, batch{session, reports[:min(len(reports), size+3)]})
+			}
+			reports = reports[size:]
+		}
+	}
+	rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+func (c *cluster) register(s *show) []command.Address {
+	return must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions))
+}
+
+func (c *cluster) post(addresses []command.Address, batches []batch) {
+	batcher := ingest.New(c.nodes[len(c.nodes)-1].Route, ingest.Options{})
+	defer batcher.Close()
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, b := range batches {
+		group.Go(func() error {
+			_, _, err := ingesttest.Save(c.ctx, batcher, addresses[b.session], b.reports)
+			return err
+		})
+	}
+	check(c.t, group.Wait())
+}
+
+func (c *cluster) play(s *show) { c.post(c.register(s), s.batches(rand.New(rand.NewPCG(1, 1)))) }

@@ -1,0 +1,228 @@
+// Package node puts together the cluster side of a process: a node, which holds replicas, or an edge's link to the nodes.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/storage/backup"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+// Defaults.
+const (
+	DefaultLateness  = 120 * time.Second
+	DefaultRetention = 7 * 24 * time.Hour
+	DefaultLaneSize  = fanout.DefaultLaneSize
+	DefaultSealEvery = 30 * time.Second
+	DefaultDeadAfter = membership.DefaultDeadAfter
+
+	// streamsWithin leaves a stop well inside the 30 s that service managers allow.
+	streamsWithin = 10 * time.Second
+
+	windowCacheBytes = 192 << 20
+)
+
+// Config describes a node. An edge uses only Peers, Secrets, LaneSize, Now and Dial. Zero values take the defaults.
+type Config struct {
+	Dir string
+	// Address is the peer address by which others reach the node, and Listen the one that it binds, if that differs.
+	Address, Listen string
+	// Peers are peer addresses: the founders', if Address is among them, or else any of the cluster to join.
+	Peers []string
+	// Secrets are the cluster secrets. The first is presented, and all are accepted.
+	Secrets []string
+	Zone    string
+	// Shards, or else the backup at the path Restore, is read only when the cluster is founded.
+	Shards  int
+	Restore string
+
+	Lateness, Retention  time.Duration
+	SealEvery, DeadAfter time.Duration
+	LaneSize             int
+
+	Now  func() time.Time
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+func (c *Config) setDefaults() {
+	c.Lateness, c.Retention = cmp.Or(c.Lateness, DefaultLateness), cmp.Or(c.Retention, DefaultRetention)
+	c.SealEvery, c.LaneSize = cmp.Or(c.SealEvery, DefaultSealEvery), cmp.Or(c.LaneSize, DefaultLaneSize)
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+}
+
+// Node is a process's way into the cluster.
+type Node struct {
+	Router *fanout.Router
+	Route  *dispatch.Client
+	Peers  *rpc.Client
+	// Watch is nil in an edge.
+	Watch *presence.Watch
+
+	host    atomic.Pointer[membership.Host] // nil in an edge
+	server  *rpc.Server                     // nil in an edge
+	closers []io.Closer                     // closed last to first
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Connect returns an edge's link, once it has reached a node or ctx ends.
+func Connect(ctx context.Context, config Config) (*Node, error) {
+	config.setDefaults()
+	peers, err := rpc.NewClient(rpc.ClientConfig{Secrets: config.Secrets, Dial: config.Dial})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Peers: peers, Route: dispatch.New(dispatch.Config{Peers: peers, Seeds: config.Peers, Now: config.Now}), stop: func() {}}
+	n.Router, n.closers = fanout.New(n.Route, peers, config.LaneSize, config.Now), []io.Closer{peers, n.Route}
+	if err := n.Route.Wait(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Start returns a node, once it is a member of a cluster or ctx ends.
+func Start(ctx context.Context, config Config) (*Node, error) {
+	config.setDefaults()
+	background, stop := context.WithCancel(context.Background())
+	n := &Node{stop: stop}
+	earlier, _ := os.ReadDir(config.Dir)
+	if err := n.join(ctx, config); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	host := n.host.Load()
+	n.Route = host.Route()
+	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
+	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
+	n.running.Go(func() { watchDisk(background, config.Dir) })
+	n.running.Go(func() { tick(background, host, serving, config) })
+	return n, nil
+}
+
+func (n *Node) join(ctx context.Context, config Config) error {
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return err
+	}
+	server, err := rpc.Listen(rpc.ServerConfig{Listen: cmp.Or(config.Listen, config.Address), Advertise: config.Address, Secrets: config.Secrets})
+	if err != nil {
+		return err
+	}
+	n.server, n.closers = server, append(n.closers, server)
+	if n.Peers, err = rpc.NewClient(rpc.ClientConfig{Secrets: config.Secrets, Local: server, Dial: config.Dial}); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Peers)
+	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
+	server.Handle(presence.Method, n.Watch.Handle)
+	blocks := lender{n}
+	server.Handle(methodBlocks, blocks.lend)
+	fanout.Serve(server, n.admit, n.replica, n.known)
+
+	hosting := membership.Config{
+		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now,
+		Machines: machines{SealEvery: config.SealEvery, Lender: blocks, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
+	}
+	if config.Restore != "" {
+		archive, err := backup.Open(config.Restore)
+		if err != nil {
+			return err
+		}
+		n.closers = append(n.closers, archive)
+		hosting.Shards, hosting.Seed = archive.Shards, archive.Snapshot
+	}
+	host, err := membership.Start(ctx, hosting)
+	if err != nil {
+		return err
+	}
+	n.host.Store(host)
+	n.closers = append(n.closers, host)
+	return nil
+}
+
+// admit lets a router's request through to replica or known.
+func (n *Node) admit(cluster uint64) error {
+	host := n.host.Load()
+	if host == nil {
+		return apierr.New(apierr.Unavailable, "the node is starting")
+	}
+	return host.Route().Admit(cluster)
+}
+
+func (n *Node) replica(ctx context.Context, id uint32, after uint64) (*shard.Shard, error) {
+	host := n.host.Load()
+	var machine membership.Machine
+	var err error
+	if after == 0 {
+		machine, _, err = host.Barrier(ctx, id)
+	} else {
+		machine, err = host.Reach(ctx, id, after)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return machine.(*shard.Shard), nil
+}
+
+func (n *Node) known(id uint32) (multiraft.Known, bool) { return n.host.Load().Known(id) }
+
+func (n *Node) damaged(id uint32, err error) {
+	if host := n.host.Load(); host != nil {
+		host.Damaged(id, err)
+	}
+}
+
+// Ready says why the process cannot serve yet, if it cannot. A node must vote in all its groups, so that rolling restarts are safe.
+func (n *Node) Ready() error {
+	if host := n.host.Load(); host != nil {
+		return host.Ready()
+	}
+	return nil
+}
+
+// ClockTrusted reports whether the process's clock agrees with the cluster's.
+func (n *Node) ClockTrusted() bool { return n.Route.ClockTrusted() }
+
+// Close finishes the exports that other processes are reading from a node, hands its leaderships over, and stops.
+func (n *Node) Close() (err error) {
+	if n.server != nil {
+		n.server.FinishStreams(streamsWithin)
+	}
+	n.stop()
+	n.running.Wait()
+	for i := len(n.closers) - 1; i >= 0; i-- {
+		err = errors.Join(err, n.closers[i].Close())
+	}
+	return err
+}
+
+// machines opens shards for the Raft host.
+type machines shard.Options
+
+func (m machines) Open(id uint32, dir string) (membership.Machine, error) {
+	opened, err := shard.Open(id, dir, shard.Options(m))
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (machines) Restore(dir string, stream io.Reader) error { return history.Restore(dir, stream) }

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+// tickEvery is how often watermarks move.
+const tickEvery = 250 * time.Millisecond
+
+// tick puts the time in the log of each shard that this node leads.
+func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, config Config) {
+	var inFlight sync.Map // a shard that is stuck gets no pile of ticks
+	for {
+		if !sleep.For(ctx, skew.UntilNext(tickEvery)) {
+			return
+		}
+		now := host.Route().TrustedNow()
+		for _, shard := range host.Leading() {
+			if _, busy := inFlight.LoadOrStore(shard, true); busy {
+				continue
+			}
+			entry := command.Encode(command.KindTick, &watermark.Tick{
+				Now: now, Serving: serving(shard),
+				Lateness: config.Lateness.Milliseconds(), Retention: config.Retention.Milliseconds(),
+			})
+			// A lost tick is made up for by the next.
+			host.Submit(shard, entry, multiraft.Shared, func([]byte, error) { inFlight.Delete(shard) })
+		}
+	}
+}

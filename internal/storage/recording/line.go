@@ -1,0 +1,70 @@
+// Package recording reads and writes recordings: the sessions and reports of
+// rooms as JSON Lines. The format is in docs/formats/recording.md.
+package recording
+
+import (
+	"errors"
+
+	"example.com/freezeframe/internal/lib/fastjson"
+	"example.com/freezeframe/report"
+)
+
+// The values of a line's "type".
+const (
+	typeSession = "session"
+	typeReport  = "report"
+)
+
+// Line is one line of a recording: a session's registration, or one of its reports.
+type Line struct {
+	Room string
+	// IsReport says that Report is set, and of Session only the ID.
+	IsReport bool
+	Session  report.Session
+	Report   report.Report
+	// Late says that it was saved behind the room's watermark.
+	Late bool
+}
+
+// Parse reads and validates one line. Unknown fields are ignored.
+func (l *Line) Parse(text []byte) error {
+	var e fastjson.Envelope
+	if fastjson.Line(text, &e, &l.Report) && e.Type == typeReport {
+		l.Room, l.IsReport, l.Session, l.Late = e.Room, true, report.Session{ID: e.Session}, e.Late
+		return l.Validate()
+	}
+	both := struct {
+		Type string `json:"type"`
+		Room string `json:"room"`
+		Late bool   `json:"late"`
+		report.Session
+		report.Report
+	}{Report: report.Blank()}
+	if err := report.Unmarshal(text, &both); err != nil {
+		return err
+	}
+	*l = Line{Room: both.Room, Late: both.Late}
+	switch both.Type {
+	case typeSession:
+		l.Session = both.Session
+	case typeReport:
+		l.IsReport, l.Session.ID, l.Report = true, both.ID, both.Report
+	default:
+		return errors.New(`type must be "session" or "report"`)
+	}
+	return l.Validate()
+}
+
+// Validate says what is wrong with the line, if anything.
+func (l *Line) Validate() error {
+	if err := report.CheckID("room", l.Room); err != nil {
+		return err
+	}
+	if !l.IsReport {
+		return l.Session.Validate()
+	}
+	if err := report.CheckID("session", l.Session.ID); err != nil {
+		return err
+	}
+	return l.Report.Validate()
+}

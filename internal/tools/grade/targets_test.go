@@ -1,0 +1,56 @@
+package grade
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+// A few seeds give a kind too few tickets for a share of its own, so the floor is put on each
+// group. "freezeframe grade --strict" with more seeds puts it on each kind.
+func TestRulesMeetTheTargets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("judges a few thousand tickets")
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: scenario.Kinds, FirstSeed: 1, Seeds: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var groups Sheet
+	for _, kind := range scenario.Kinds {
+		groups.kind(kind.Group).add(sheet.kind(kind.Name))
+	}
+	total := groups.Total()
+	if total.Right.Of < 500 || total.Start.Of == 0 || total.Changed.Of == 0 || total.Prompt.Of == 0 {
+		t.Errorf("too little was graded: %#v", total)
+	}
+	if total.RawClocks.Count >= total.Right.Count || total.NoLate.Count >= total.Right.Count {
+		t.Errorf("clock correction and late reports should each be worth something: %#v", total)
+	}
+	for _, missed := range groups.Shortfalls() {
+		t.Error(missed)
+	}
+	if t.Failed() {
+		for _, m := range sheet.Misses {
+			t.Log(&m)
+		}
+	}
+}
+
+func TestEveryDecidableCapturedTicketIsRight(t *testing.T) {
+	for dir, want := range map[string]struct{ decidable, undecidable int }{
+		"../../../testdata/captures":         {45, 1},
+		"../../../testdata/captures/firefox": {35, 0},
+	} {
+		sheet, err := gradeDir(t, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if total := sheet.Total(); total.Right != (Share{want.decidable, want.decidable}) || total.Misled != (Share{0, want.undecidable}) {
+			t.Errorf("%s: %#v", dir, total)
+		}
+		for _, m := range sheet.Misses {
+			t.Error(&m)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+// Package mix is the standard load: heavy-tailed rooms and a keynote, with churn,
+// stragglers, retries and a shared fault now and then.
+//
+// The load is a row of seats. A seat holds one session after another, and each is a
+// pure function of the Config, so processes can share the seats without talking.
+package mix
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/internal/tools/sim/dice"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+// Config names one mix.
+type Config struct {
+	Seed uint64
+	// Start is when the rooms open, in Unix ms. The first sessions join in the second after it.
+	Start int64
+	// Length is how long the rooms stay open. The default is an hour.
+	Length time.Duration
+	// Seats is how many sessions are connected at a time, the keynote's included.
+	Seats int
+	// Keynote is the size of room 0. With zero, there is no keynote.
+	Keynote int
+	// Ramp spreads the opening of all rooms but the keynote over this time. They all close together.
+	Ramp time.Duration
+	// KeynoteStart is when the keynote opens, if not at Start.
+	KeynoteStart int64
+	// KeynoteJoin is the time over which its first viewers join. The default is a second.
+	KeynoteJoin time.Duration
+	// Prefix goes before every room's id, to keep runs on one cluster apart.
+	Prefix string
+}
+
+// Room sizes are log-normal with a median of 13 and a mean of about 50.
+const (
+	medianSize  = 13
+	sizeSigma   = 1.65
+	largestRoom = 5000 // but for the keynote
+)
+
+const shortestOpen = 5 * time.Second
+
+// Mix is safe for concurrent use.
+type Mix struct {
+	config Config
+	open   world.Span
+	firsts []int // each room's first seat, and then the number of seats
+	rooms  []func() *Room
+}
+
+// New lays out the rooms. It takes a few ms for a million seats.
+func New(c Config) (*Mix, error) {
+	if c.Length == 0 {
+		c.Length = time.Hour
+	}
+	switch {
+	case c.Seats < 2 || c.Keynote < 0 || c.Keynote == 1 || c.Keynote > c.Seats:
+		return nil, errors.New("a mix needs at least 2 sessions, and its keynote none, or from 2 to all of them")
+	case c.Start <= 0 || c.Length < shortestOpen:
+		return nil, errors.New("a mix needs a start time and a length of at least 5s")
+	case c.Ramp < 0 || c.Ramp > c.Length-shortestOpen || c.KeynoteJoin < 0 || c.KeynoteStart < 0,
+		cmp.Or(c.KeynoteStart, c.Start)+c.KeynoteJoin.Milliseconds() > c.Start+(c.Length-shortestOpen).Milliseconds():
+		return nil, errors.New("every room must have filled at least 5s before the end")
+	}
+	m := &Mix{config: c, open: world.Span{From: c.Start, To: c.Start + c.Length.Milliseconds()}}
+	random := rand.New(rand.NewPCG(c.Seed, 0)) //nolint:gosec // a simulation must repeat
+	for seat := 0; seat < c.Seats; {
+		size := c.Keynote
+		if seat > 0 || size == 0 {
+			size = min(max(2, int(medianSize*math.Exp(sizeSigma*random.NormFloat64()))), largestRoom, max(2, c.Seats/10))
+		}
+		if c.Seats-seat-size < 2 {
+			size = c.Seats - seat
+		}
+		index, first := len(m.firsts), seat
+		m.firsts = append(m.firsts, seat)
+		m.rooms = append(m.rooms, sync.OnceValue(func() *Room { return m.build(index, first, size) }))
+		seat += size
+	}
+	m.firsts = append(m.firsts, c.Seats)
+	return m, nil
+}
+
+// Seats is the number of seats.
+func (m *Mix) Seats() int { return m.config.Seats }
+
+// Rooms is the number of rooms.
+func (m *Mix) Rooms() int { return len(m.rooms) }
+
+// Room returns the room with this index. The keynote is room 0.
+func (m *Mix) Room(index int) *Room { return m.rooms[index]() }
+
+// RoomOf returns the room that a seat is in. A room's seats are neighbours.
+func (m *Mix) RoomOf(seat int) *Room { return m.Room(sort.SearchInts(m.firsts, seat+1) - 1) }
+
+// Stream returns the reports of a seat's nth session, from 0, or nil if the rooms close before it.
+// Each session joins within 3 s after the one before has left, whose late reports may still be on their way.
+func (m *Mix) Stream(seat, nth int) *world.Stream {
+	room := m.RoomOf(seat)
+	if p := room.Person(seat-room.First, nth); p != nil {
+		return room.Stream(p)
+	}
+	return nil
+}
+
+func (m *Mix) roomID(index int) string { return m.config.Prefix + strconv.Itoa(10_000+index) }
+
+func (m *Mix) key() dice.Key { return dice.Key(m.config.Seed).With(0) }

@@ -1,0 +1,145 @@
+package mix
+
+import (
+	"cmp"
+	"iter"
+	"strconv"
+
+	"example.com/freezeframe/internal/tools/sim/dice"
+	"example.com/freezeframe/internal/tools/sim/names"
+	"example.com/freezeframe/internal/tools/sim/world"
+	"example.com/freezeframe/report"
+)
+
+const (
+	stragglerPermille = 20
+	// A viewer stays for 5 to 35 minutes. The stage stays throughout.
+	shortestStay = 300_000
+	longestStay  = 2_100_000
+	// Mean ms between shared faults.
+	keynoteFaultGap = 75_000
+	roomFaultGap    = 900_000
+	stageJoins      = 200 // ms
+	seatsPerRelay   = 1500
+)
+
+// Room is one room of the mix. It holds the seats from First to First+Size-1.
+type Room struct {
+	world.Room
+	First, Size int
+	// Open is the room's time.
+	Open world.Span
+
+	key     dice.Key
+	filling int64 // ms over which the first viewers join
+	relays  []string
+	stage   int
+}
+
+func (m *Mix) build(index, first, size int) *Room {
+	r := &Room{First: first, Size: size, key: m.key().With(int64(index)), Open: m.open, filling: 1000}
+	d, keynote := r.key.Roll(), index == 0 && m.config.Keynote > 0
+	if keynote {
+		r.Open.From, r.filling = cmp.Or(m.config.KeynoteStart, r.Open.From), max(r.filling, m.config.KeynoteJoin.Milliseconds())
+	} else {
+		r.Open.From += r.key.Named("ramp").Between(0, m.config.Ramp.Milliseconds())
+	}
+	r.Room = world.Room{ID: m.roomID(index), Software: world.AnySoftware(d), Present: r.present}
+	region := d.Int(0, 500)
+	for i := range min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay) {
+		r.relays = append(r.relays, dice.Pick(d, "fra", "iad", "sin", "gru", "lhr")+"-"+strconv.Itoa(region+i))
+	}
+	// Three senders give the mean of six received tracks.
+	senders, gap := min(size, dice.Pick(d, 1, 2, 3, 3, 3, 4, 4, 5)), int64(roomFaultGap)
+	if keynote {
+		senders, gap = min(size, 3), keynoteFaultGap
+	}
+	r.stage = senders
+	for seat := range senders {
+		p := r.newPerson(seat, 0, world.Span{From: r.Open.From + d.Between(0, stageJoins), To: r.Open.To})
+		p.Role = report.Speaker
+		p.Publish(report.Audio, 50, 33).DTX = d.Chance(250)
+		p.Publish(report.Video, dice.Pick[int64](d, 15, 24, 30, 30), dice.Pick[int64](d, 600, 600, 600, 1700))
+		r.Stage = append(r.Stage, p)
+	}
+	r.Stage[0].Role = report.Host
+	atSender := index%2 == 0
+	for t := r.Open.From + d.Between(10_000, gap/2); t < r.Open.To-20_000; t += d.Between(gap/2, gap*3/2) {
+		r.Inject(r.sharedFault(d, atSender, world.Span{From: t, To: t + d.Between(2000, 14_000)}))
+		atSender = !atSender
+	}
+	return r
+}
+
+func (r *Room) sharedFault(d *dice.Dice, atSender bool, span world.Span) *world.Fault {
+	if atSender {
+		f := world.AnyFault(d, world.Uplink, dice.Pick(d, world.Cap, world.Cap, world.Loss, world.Blackout), span)
+		f.Who = []*world.Person{dice.Pick(d, r.Stage...)}
+		return f
+	}
+	f := world.AnyFault(d, world.RelayOut, dice.Pick(d, world.Loss, world.Loss, world.Blackout), span)
+	f.Relay = dice.Pick(d, r.relays...)
+	return f
+}
+
+func (r *Room) newPerson(seat, nth int, stay world.Span) *world.Person {
+	n := seat + nth*r.Size
+	key, id := r.key.With(int64(n)), strconv.Itoa(n+1)
+	session := report.Session{ID: "s-" + id, Participant: "u-" + id, Name: names.Nth(r.key, n), Role: report.Viewer, JoinedAt: stay.From}
+	return world.NewPerson(key, session, r.relays[key.Named("relay").Between(0, int64(len(r.relays)-1))], stay.To)
+}
+
+// turnover returns how long a seat's sessions stay, and when its first one would have joined for such a stay.
+func (r *Room) turnover(seat int) (stay, origin int64) {
+	key := r.key.Named("seat").With(int64(seat))
+	stay = key.Between(shortestStay, longestStay)
+	return stay, r.Open.From + r.filling - key.With(0).Between(0, stay-5000)
+}
+
+// Person returns the nth session in one of the room's seats, both from 0, or nil if there is none.
+func (r *Room) Person(seat, nth int) *world.Person {
+	if seat < r.stage {
+		if nth > 0 {
+			return nil
+		}
+		return r.Stage[seat]
+	}
+	length, origin := r.turnover(seat)
+	d := r.key.Named("stay").With(int64(seat + nth*r.Size)).Roll()
+	stay := world.Span{From: origin + int64(nth)*length + d.Between(0, 3000), To: min(origin+int64(nth+1)*length, r.Open.To)}
+	if nth == 0 {
+		stay.From = r.Open.From + d.Between(0, r.filling-1)
+	}
+	if stay.Length() == 0 {
+		return nil
+	}
+	p := r.newPerson(seat, nth, stay)
+	if p.Straggles = d.Chance(stragglerPermille); p.Straggles {
+		effect, who := dice.Pick(d, world.Loss, world.Loss, world.Cap, world.Blackout), []*world.Person{p}
+		for t := stay.From + d.Between(2000, 25_000); t < stay.To; t += d.Between(10_000, 30_000) {
+			f := world.AnyFault(d, world.Downlink, effect, world.Span{From: t, To: t + d.Between(4000, 25_000)})
+			f.Who, t = who, f.To
+			r.Inject(f)
+		}
+	}
+	return p
+}
+
+// At returns the session that has a seat at time t, or is about to. It is nil if there is none.
+func (r *Room) At(seat int, t int64) *world.Person {
+	if seat < r.stage {
+		return r.Stage[seat]
+	}
+	length, origin := r.turnover(seat)
+	return r.Person(seat, int(max(0, t-origin)/length))
+}
+
+func (r *Room) present(t int64) iter.Seq[*world.Person] {
+	return func(yield func(*world.Person) bool) {
+		for seat := range r.Size {
+			if p := r.At(seat, t); p != nil && p.Stay().Contains(t) && !yield(p) {
+				return
+			}
+		}
+	}
+}

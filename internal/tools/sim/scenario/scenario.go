@@ -1,0 +1,114 @@
+// Package scenario builds single rooms in which one kind of thing happens, with
+// tickets on them and the true answers.
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/tools/sim/dice"
+	"example.com/freezeframe/internal/tools/sim/truth"
+	"example.com/freezeframe/internal/tools/sim/world"
+	"example.com/freezeframe/report"
+)
+
+// Kind is one family of scenarios.
+type Kind struct {
+	Name  string
+	Group string
+	// Shapes are the rooms that it can happen in.
+	Shapes []Shape
+	play   func(*script)
+}
+
+// Kinds lists every kind, by group.
+var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds)
+
+// Select returns the kinds with these names, or in groups with these names. No names select all.
+func Select(names ...string) ([]Kind, error) {
+	var known []string
+	for _, k := range Kinds {
+		known = append(known, k.Name, k.Group)
+	}
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			slices.Sort(known)
+			return nil, fmt.Errorf("no kind or group is called %q; there are %s", name, strings.Join(slices.Compact(known), ", "))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool {
+		return len(names) > 0 && !slices.Contains(names, k.Name) && !slices.Contains(names, k.Group)
+	}), nil
+}
+
+// DefaultStart is when a room opens unless told otherwise, so that a seed always gives the same bytes.
+const DefaultStart = 1_799_093_520_000
+
+// Limits on what a user may ask for. MinSize is the smallest room in which every kind can happen.
+const (
+	MinSize  = 30
+	MaxSize  = 1_000_000
+	MaxSeeds = 100_000
+)
+
+// Options changes what a seed would otherwise decide.
+type Options struct {
+	// Prefix goes before the room's id, which is its kind and seed.
+	Prefix string
+	// Start is when the room opens, in Unix ms.
+	Start int64
+	// Size, if set, makes the room a keynote of so many people.
+	Size int
+}
+
+// Scenario is a room with its whole history.
+type Scenario struct {
+	Room *world.Room
+	// Open is the room's time.
+	Open world.Span
+	// Event is when the main event starts.
+	Event  int64
+	People []*world.Person
+	// Faults are the ones that the kind is about. Large rooms have private trouble besides.
+	Faults []*world.Fault
+	Cases  []truth.Case
+}
+
+// Build plays the kind with a seed.
+func (k Kind) Build(seed uint64, opt Options) *Scenario {
+	d := dice.Key(seed).Named(k.Name).Roll()
+	shape := dice.Pick(d, k.Shapes...)
+	if opt.Size > 0 {
+		shape = Keynote(opt.Size)
+	}
+	s := newScript(d, shape, fmt.Sprintf("%s%s-%d", opt.Prefix, k.Name, seed), cmp.Or(opt.Start, DefaultStart))
+	k.play(s)
+	s.addBackground()
+	s.writeTickets(k.Name + "/" + shape.Name)
+	return &s.Scenario
+}
+
+// Reports yields p's reports and their deliveries. The report is reused.
+func (s *Scenario) Reports(p *world.Person) iter.Seq2[*report.Report, world.Delivery] {
+	return func(yield func(*report.Report, world.Delivery) bool) {
+		var r report.Report
+		for stream := s.Room.Stream(p); ; {
+			if d, ok := stream.Next(&r); !ok || !yield(&r, d) {
+				return
+			}
+		}
+	}
+}
+
+// SessionsOf returns a participant's sessions.
+func (s *Scenario) SessionsOf(participant string) (sessions []*world.Person) {
+	for _, p := range s.People {
+		if p.Participant == participant {
+			sessions = append(sessions, p)
+		}
+	}
+	return sessions
+}

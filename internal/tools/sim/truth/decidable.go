@@ -1,0 +1,106 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+// decidable reports whether one answer is right for every fault that would leave the same marks in the reports.
+func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
+	if f.Effect == world.Stall {
+		return true // no network fault lowers frames sent, or frames decoded, and loses no packet
+	}
+	people := witnesses(room, f)
+	if !slices.ContainsFunc(people, func(o *world.Person) bool { return o.ID == p.ID }) {
+		people = append(people, p)
+	}
+	var honest []*world.Person
+	for _, o := range people {
+		if o.ID == p.ID {
+			honest = append(honest, p)
+		} else if tells(room, o, f) {
+			honest = append(honest, o)
+		}
+	}
+	seen, answers := marks(room, f, honest), blamesFor(f, p)
+	for _, rival := range rivals(room, f, p) {
+		if !farFetched(rival, f, honest) && slices.Equal(seen, marks(room, rival, honest)) {
+			others := Truth{Also: blamesFor(rival, p)}
+			answers = slices.DeleteFunc(answers, func(b Blame) bool { return !others.Accepts(b.Side, b.Culprit) })
+		}
+	}
+	return len(answers) > 0
+}
+
+// farFetched reports whether the rival blames a whole relay for one sender's link, though others on that
+// relay still reach it. Their round trips stay fresh, and the captures count such a case as decidable.
+func farFetched(rival, f *world.Fault, people []*world.Person) bool {
+	return rival.Site == world.RelayDown && (f.Site == world.Uplink || f.Site == world.Access) &&
+		slices.ContainsFunc(people, func(p *world.Person) bool { return rival.HitsUplink(p) && !f.HitsUplink(p) })
+}
+
+// testified reports whether p wrote reports on the fault's time, at a fine enough grain.
+func testified(p *world.Person, f *world.Fault) bool {
+	return p.Leaves >= f.From+surelyNoticed+margin && !slices.ContainsFunc(p.Spells, func(s world.Spell) bool {
+		return (s.Kind == world.Asleep || s.Kind == world.Throttled || s.Kind == world.Dropping) && s.Overlaps(f.Span)
+	})
+}
+
+// tells reports whether a witness's reports show if the fault reached them, and are not drowned in other trouble.
+func tells(room *world.Room, p *world.Person, f *world.Fault) bool {
+	return testified(p, f) && !slices.ContainsFunc(slices.Concat(p.Faults, room.Faults), func(o *world.Fault) bool {
+		return o != f && o.HitsDownlink(p) && 2*o.Intersect(f.Span).Length() > f.Length()
+	})
+}
+
+// marks lists, for each sender, whether its own account shows the fault, and which viewers lose it.
+func marks(room *world.Room, f *world.Fault, people []*world.Person) (seen []bool) {
+	for _, sender := range room.Stage {
+		if !sender.Stay().Contains(f.From-1) || drowned(sender, f) {
+			continue
+		}
+		tellsLoss := sender.Lacks&world.SenderLost == 0 && sender.Move == nil && testified(sender, f) && sender.Leaves > f.To+margin
+		tellsQueue := sender.Lacks&world.RoundTrip == 0 && f.Effect == world.Cap && f.Length() > 2*margin
+		seen = append(seen, f.HitsUplink(sender) && (tellsLoss || tellsQueue))
+		for _, viewer := range people {
+			seen = append(seen, viewer != sender && f.Leg(sender, viewer) != world.Missed)
+		}
+	}
+	return seen
+}
+
+// rivals lists the same fault at every other site that could hurt p.
+func rivals(room *world.Room, f *world.Fault, p *world.Person) (list []*world.Fault) {
+	add := func(site world.Site, who *world.Person, relay, peer string) {
+		rival := *f
+		rival.Site, rival.Who, rival.Relay, rival.Peer = site, []*world.Person{who}, relay, peer
+		list = append(list, &rival)
+	}
+	own := p.RelayAt(f.From)
+	add(world.Downlink, p, "", "")
+	add(world.RelayOut, nil, own, "")
+	for _, o := range append(slices.Clone(room.Stage), p) {
+		relay := o.RelayAt(f.From)
+		add(world.Uplink, o, "", "")
+		add(world.Access, o, "", "")
+		add(world.RelayForward, nil, relay, "")
+		add(world.RelayDown, nil, relay, "")
+		if relay != own {
+			add(world.Link, nil, own, relay)
+			add(world.LinkBoth, nil, own, relay)
+		}
+		// A relay that fails on one stream to one viewer is that viewer's downlink by another name.
+		if relay != own || f.Site != world.Downlink {
+			add(world.Feed, o, own, "")
+		}
+	}
+	return list
+}
+
+// drowned reports whether a sender's tracks say nothing about the fault, as its own uplink spoils them for everyone then.
+func drowned(sender *world.Person, f *world.Fault) bool {
+	return slices.ContainsFunc(sender.Faults, func(o *world.Fault) bool {
+		return o.Key != f.Key && o.HitsUplink(sender) && 2*o.Intersect(f.Span).Length() > f.Length()
+	})
+}

@@ -1,2 +1,0 @@
-// Package tuning adapts the Go runtime to a server's load. None of it changes an answer.
-package tuning
