@@ -85,6 +85,37 @@ func (l Limit) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 // UnmarshalText reads a limit's name.
 func (l *Limit) UnmarshalText(text []byte) error { return parseName(l, limitNames, text) }
 
+// Connection is the state of a connection to the relay. Greater is worse, and the zero value is absent.
+type Connection uint8
+
+// The states of a connection.
+const (
+	Connected Connection = iota + 1
+	Connecting
+	Disconnected
+	Failed
+)
+
+var connectionNames = []string{"", "connected", "connecting", "disconnected", "failed"}
+
+func (c Connection) String() string { return connectionNames[c] }
+
+// MarshalText writes the state's name.
+func (c Connection) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText reads a state's name. It takes the W3C's two other states for their nearest.
+func (c *Connection) UnmarshalText(text []byte) error {
+	switch string(text) {
+	case "new":
+		*c = Connecting
+	case "closed":
+		*c = 0
+	default:
+		return parseName(c, connectionNames, text)
+	}
+	return nil
+}
+
 func parseName[T ~uint8](value *T, names []string, text []byte) error {
 	for i, name := range names {
 		if name == string(text) {

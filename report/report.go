@@ -26,10 +26,18 @@ type Report struct {
 	Relay      string     `json:"relay,omitzero"`
 	RTT        Num        `json:"rtt_ms,omitzero"`
 	UplinkKbps Num        `json:"uplink_kbps,omitzero"`
-	Hidden     Flag       `json:"hidden,omitzero"`
-	Last       Flag       `json:"last,omitzero"`
-	Sent       []Sent     `json:"sent,omitzero"`
-	Received   []Received `json:"received,omitzero"`
+	// Connection is the worst state that a connection to the relay had in the interval.
+	Connection Connection `json:"connection,omitzero"`
+	// Responses counts the relay's answers to connectivity checks. Each proves that both directions worked.
+	// Browsers check every 2.5 to 5 s while all is well, so a 0 alone says nothing.
+	Responses Num `json:"responses,omitzero"`
+	// UnheardMs is 0 if anything came from the relay in the interval: media, feedback or a response.
+	// Otherwise it is the length of the unbroken run of intervals in which nothing did.
+	UnheardMs Num        `json:"unheard_ms,omitzero"`
+	Hidden    Flag       `json:"hidden,omitzero"`
+	Last      Flag       `json:"last,omitzero"`
+	Sent      []Sent     `json:"sent,omitzero"`
+	Received  []Received `json:"received,omitzero"`
 }
 
 // Exchange is one request for the server's time. Sent and Received are on the client's clock.
@@ -49,6 +57,10 @@ type Sent struct {
 	Kbps    Num    `json:"kbps,omitzero"`
 	Limited Limit  `json:"limited,omitzero"`
 	Muted   Flag   `json:"muted,omitzero"`
+	// WasMuted says that the track was muted for some of the interval, though not at its end.
+	WasMuted Flag `json:"was_muted,omitzero"`
+	// SourceFailed says that the device was lost, or taken by the system, while the user had the track on.
+	SourceFailed Flag `json:"source_failed,omitzero"`
 }
 
 // Received is a viewer's account of one track.
@@ -66,7 +78,15 @@ type Received struct {
 	ConcealedMs       Num    `json:"concealed_ms,omitzero"`
 	SilentConcealedMs Num    `json:"silent_concealed_ms,omitzero"`
 	Paused            Flag   `json:"paused,omitzero"`
+	// WasPaused says that the track was paused for some of the interval, though not at its end.
+	WasPaused Flag `json:"was_paused,omitzero"`
 }
+
+// EverMuted reports whether the user had the track off at any time in the interval.
+func (s *Sent) EverMuted() bool { return s.Muted.On() || s.WasMuted.On() }
+
+// EverPaused reports whether the app chose not to receive the track at any time in the interval.
+func (r *Received) EverPaused() bool { return r.Paused.On() || r.WasPaused.On() }
 
 // The numbers of each part, in the order in which the binary form stores them.
 
