@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // find returns what the pattern's group matches in the files under root whose names end in suffix.
@@ -56,6 +57,27 @@ func TestEverySettingIsAFlag(t *testing.T) {
 	for name := range find(t, "deploy/systemd", ".env", `(?m)^FREEZEFRAME_(\w+)=`) {
 		if flag := strings.ToLower(strings.ReplaceAll(name, "_", "-")); !flags[flag] {
 			t.Errorf("there is no flag --%s", flag)
+		}
+	}
+}
+
+// A rate needs two samples. Four to a window is Prometheus's advice, so that a failed scrape does not reset an alert.
+func TestAlertsHaveEnoughSamplesToFire(t *testing.T) {
+	for interval := range find(t, "deploy/prometheus/scrape.yaml", ".yaml", `scrape_interval: (\w+)`) {
+		for window := range find(t, "deploy/prometheus/alerts.yaml", ".yaml", `\[(\d+[smh])\]`) {
+			every, _ := time.ParseDuration(interval)
+			if width, _ := time.ParseDuration(window); every == 0 || width < 4*every {
+				t.Errorf("a window of %s is too short for a scrape every %s", window, interval)
+			}
+		}
+	}
+}
+
+func TestUnitsRestartAfterAnyExit(t *testing.T) {
+	for _, unit := range []string{"deploy/systemd/freezeframe-node.service", "deploy/systemd/freezeframe-edge.service"} {
+		got := find(t, unit, unit, `(?m)^((?:Restart|RestartPreventExitStatus|StartLimitIntervalSec)=.*)`)
+		if len(got) != 2 || !got["Restart=always"] || !got["StartLimitIntervalSec=0"] {
+			t.Errorf("%s has %v", unit, got)
 		}
 	}
 }

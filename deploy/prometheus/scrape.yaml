@@ -2,6 +2,8 @@
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: freezeframe
+    # The alerts take rates over a minute, which needs several samples in it.
+    scrape_interval: 15s
     scheme: https
     authorization:
       credentials_file: /etc/prometheus/freezeframe-monitor-key
