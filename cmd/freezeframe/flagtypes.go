@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/csv"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -46,3 +47,25 @@ func (p *absolutePath) Set(text string) (err error) {
 	*p = absolutePath(text)
 	return err
 }
+
+// groupNames is a list of groups, whose names may hold commas. An LDAP name, which has an equals sign, is one group.
+type groupNames []string
+
+func (g *groupNames) Set(text string) error {
+	quoted := strings.Contains(text, `"`)
+	switch {
+	case strings.Contains(text, "=") && !quoted:
+		*g = append(*g, text)
+		return nil
+	case strings.Contains(text, ", ") && !quoted:
+		return fmt.Errorf(`this may be one group or several: write %s for several, or '"%s"' for one`, strings.ReplaceAll(text, ", ", ","), text)
+	}
+	list := csv.NewReader(strings.NewReader(text))
+	list.TrimLeadingSpace = true
+	names, err := list.Read()
+	*g = append(*g, names...)
+	return err
+}
+
+func (g *groupNames) String() string { return strings.Join(*g, ",") }
+func (*groupNames) Type() string     { return "groups" }

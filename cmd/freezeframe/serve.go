@@ -2,15 +2,19 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/freezeframe/internal/lib/outlet"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/gateway"
@@ -60,31 +64,35 @@ func (s *serving) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&c.OIDC.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider that signs agents in")
 	f.StringVar(&c.OIDC.ClientID, "oidc-client-id", "", "the console's client `id` at the provider")
 	f.StringVar(&c.OIDCSecretFile, "oidc-client-secret-file", "", "a `file` with the client's secret")
-	f.StringVar(&c.OIDC.PublicURL, "public-url", "", "the `URL` at which browsers reach the console, for OpenID Connect")
+	f.StringVar(&c.OIDC.PublicURL, "public-url", "", "the `URL` at which browsers reach the console; OpenID Connect needs it")
 	f.StringSliceVar(&c.OIDC.Scopes, "oidc-scopes", nil, "`scopes` to ask for besides openid, email and profile")
 	f.StringSliceVar(&c.OIDC.Emails, "oidc-emails", nil, "let in these verified `addresses`")
 	f.StringSliceVar(&c.OIDC.Domains, "oidc-domains", nil, "let in verified addresses at these `domains`")
-	f.StringSliceVar(&c.OIDC.Groups, "oidc-groups", nil, "let in the members of these `groups`")
+	f.Var((*groupNames)(&c.OIDC.Groups), "oidc-groups", "let in the members of these `groups`")
 	f.StringVar(&c.ExamplesFile, "examples", "", "a `file` with a JSON array of tickets that the console offers to try")
 	f.AddFlagSet(s.tuningFlags())
 }
 
-func (s *serving) logHandler() (slog.Handler, error) {
+func (s *serving) logHandler(out io.Writer) (slog.Handler, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(s.logLevel)) != nil {
 		return nil, usagef("--log-level must be debug, info, warn or error")
 	}
 	switch options := (&slog.HandlerOptions{Level: level}); s.logFormat {
 	case "text":
-		return slog.NewTextHandler(os.Stderr, options), nil
+		return slog.NewTextHandler(out, options), nil
 	case "json":
-		return slog.NewJSONHandler(os.Stderr, options), nil
+		return slog.NewJSONHandler(out, options), nil
 	}
 	return nil, usagef("--log-format must be text or json")
 }
 
 func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
-	handler, err := s.logHandler()
+	// Whoever reads the logs may go away or stall, and the process must go on serving.
+	signal.Ignore(syscall.SIGPIPE)
+	log := outlet.New(os.Stderr, func([]byte, error) {})
+	defer log.Drain(time.Second)
+	handler, err := s.logHandler(log)
 	if err != nil {
 		return err
 	}

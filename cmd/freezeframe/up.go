@@ -32,7 +32,7 @@ and the nodes keep the peer ports of the first run, whatever --port is now.`,
 		Example: "  freezeframe up --nodes 3 --data ./data --port 7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, badLog := shared.logHandler()
+			_, badLog := shared.logHandler(cmd.ErrOrStderr())
 			if err := cmp.Or(config.Validate(), shared.front.ValidateTuning(), validateStorage(&storage), badLog); err != nil {
 				return usageError{err}
 			}

@@ -2,15 +2,20 @@
 package audit
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"gopkg.in/natefinch/lumberjack.v2"
+
+	"example.com/freezeframe/internal/lib/outlet"
 )
 
 // Version is the v field of every entry.
@@ -40,13 +45,19 @@ type Entry struct {
 }
 
 // Log is safe for concurrent use.
-type Log struct {
-	mu  sync.Mutex
-	out io.Writer
-}
+type Log struct{ out *outlet.Writer }
 
-// New returns a log that writes to out.
-func New(out io.Writer) *Log { return &Log{out: out} }
+var failures = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "freezeframe_audit_failures_total", Help: "Audit entries that could not be written.",
+})
+
+// New returns a log that writes to out. An entry that out refuses, or is too slow for, goes to the process's log.
+func New(out io.Writer) *Log {
+	return &Log{outlet.New(out, func(line []byte, why error) {
+		failures.Inc()
+		slog.Error("cannot write the audit log", "error", why, "entry", string(bytes.TrimSpace(line)))
+	})}
+}
 
 // Open returns a log in a rotated file, or on standard output if path is "-".
 func Open(path string) (*Log, error) {
@@ -61,15 +72,12 @@ func Open(path string) (*Log, error) {
 	return New(file), nil
 }
 
-// Record appends an entry.
-func (l *Log) Record(e Entry) error {
+// Record appends an entry. It does not wait for a destination that has stalled.
+func (l *Log) Record(e Entry) {
 	e.Version = Version
-	line, err := json.Marshal(e, jsontext.AllowInvalidUTF8(true))
-	if err != nil {
-		return err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	_, err = l.out.Write(append(line, '\n'))
-	return err
+	line, _ := json.Marshal(e, jsontext.AllowInvalidUTF8(true)) // every Entry has a JSON form
+	_, _ = l.out.Write(append(line, '\n'))
 }
+
+// Drain waits for the entries that are not yet written, for the limit at most.
+func (l *Log) Drain(limit time.Duration) { l.out.Drain(limit) }

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/rand"
 	"net/http"
+	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -40,10 +41,12 @@ func NewConsole(keys *Keys, secure bool) *Console {
 }
 
 // setCookie removes the cookie if life is negative.
-func (c *Console) setCookie(w http.ResponseWriter, name, value string, life time.Duration, site http.SameSite) {
+func (c *Console) setCookie(w http.ResponseWriter, r *http.Request, name, value string, life time.Duration, site http.SameSite) {
+	// A proxy on this machine may end TLS unknown to the settings.
+	secure := c.secure || strings.HasPrefix(r.Header.Get("Origin"), "https:") || r.Header.Get("X-Forwarded-Proto") == "https"
 	http.SetCookie(w, &http.Cookie{
 		Name: name, Value: value, Path: "/", MaxAge: int(life / time.Second),
-		HttpOnly: true, Secure: c.secure, SameSite: site,
+		HttpOnly: true, Secure: secure, SameSite: site,
 	})
 }
 
@@ -57,20 +60,20 @@ func (c *Console) readCookie(r *http.Request, name string, kind purpose, now tim
 }
 
 // SignIn gives the browser an agent's rights, in the caller's name.
-func (c *Console) SignIn(w http.ResponseWriter, who Caller, now time.Time) {
+func (c *Console) SignIn(w http.ResponseWriter, r *http.Request, who Caller, now time.Time) {
 	life := SignInLife
 	if c.byProvider(who) {
 		life = ProviderLife
 	}
 	value := c.keys.seal(consoleCookie, append(who.key[:], who.Name...), now, now.Add(life))
-	c.setCookie(w, cookieName, value, life, http.SameSiteStrictMode)
+	c.setCookie(w, r, cookieName, value, life, http.SameSiteStrictMode)
 }
 
 func (c *Console) byProvider(who Caller) bool { return c.policy != [8]byte{} && who.key == c.policy }
 
 // SignOut makes the browser forget its sign-in.
-func (c *Console) SignOut(w http.ResponseWriter) {
-	c.setCookie(w, cookieName, "", -time.Second, http.SameSiteStrictMode)
+func (c *Console) SignOut(w http.ResponseWriter, r *http.Request) {
+	c.setCookie(w, r, cookieName, "", -time.Second, http.SameSiteStrictMode)
 }
 
 // Caller returns the agent who is signed in. A sign-in by key ends when that key is removed,

@@ -175,7 +175,7 @@ func TestSignInHoldsOnEveryProcessUntilItsKeyGoes(t *testing.T) {
 	file := NewFile(noon)
 	who, _ := NewKeys(file).Identify(file.Secret(Agent))
 	w := httptest.NewRecorder()
-	NewConsole(NewKeys(file), true).SignIn(w, who, noon)
+	NewConsole(NewKeys(file), true).SignIn(w, httptest.NewRequest(http.MethodPost, "/", nil), who, noon)
 	if c := w.Result().Cookies()[0]; !c.HttpOnly || !c.Secure || c.SameSite != http.SameSiteStrictMode {
 		t.Errorf("the cookie is %+v", c)
 	}

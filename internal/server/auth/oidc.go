@@ -27,6 +27,9 @@ const (
 	// CallbackPath is where the provider sends the browser back to.
 	CallbackPath = "/auth/callback"
 
+	// FrontPage is the console's address as seen from a route under /auth. It is relative, as a proxy may add a path prefix.
+	FrontPage = "../"
+
 	attemptCookie   = "freezeframe_sign_in"
 	attemptLife     = 10 * time.Minute
 	providerTimeout = 10 * time.Second
@@ -109,7 +112,7 @@ func (o *OIDC) Begin(w http.ResponseWriter, r *http.Request, next string, now ti
 		return "", apierr.New(apierr.Invalid, "next is not UTF-8")
 	}
 	// Lax, because the browser comes back from the provider's site.
-	o.console.setCookie(w, attemptCookie, o.console.keys.seal(signInState, payload, now, now.Add(attemptLife)), attemptLife, http.SameSiteLaxMode)
+	o.console.setCookie(w, r, attemptCookie, o.console.keys.seal(signInState, payload, now, now.Add(attemptLife)), attemptLife, http.SameSiteLaxMode)
 	return flow.AuthCodeURL(a.State, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier)), nil
 }
 
@@ -117,7 +120,7 @@ func (o *OIDC) Begin(w http.ResponseWriter, r *http.Request, next string, now ti
 func localPath(next string) string {
 	odd := func(r rune) bool { return r < ' ' || r == '\\' }
 	if !strings.HasPrefix(next, "/") || strings.HasPrefix(next, "//") || strings.ContainsFunc(next, odd) || len(next) > maxNextBytes {
-		return "/"
+		return FrontPage
 	}
 	return next
 }
@@ -129,7 +132,7 @@ func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (wh
 	if !ok || json.Unmarshal(payload, &a) != nil || a.State != r.FormValue("state") {
 		return who, "", apierr.New(apierr.Unauthorized, "this sign-in was not begun in this browser, or took too long; try again")
 	}
-	o.console.setCookie(w, attemptCookie, "", -time.Second, http.SameSiteLaxMode)
+	o.console.setCookie(w, r, attemptCookie, "", -time.Second, http.SameSiteLaxMode)
 	ctx := oidc.ClientContext(r.Context(), o.client)
 	provider, flow, err := o.discover(ctx)
 	if err != nil {
@@ -151,10 +154,28 @@ func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (wh
 }
 
 type person struct {
-	Subject  string   `json:"sub"`
-	Email    string   `json:"email"`
-	Verified bool     `json:"email_verified"`
-	Groups   []string `json:"groups"`
+	Subject  string `json:"sub"`
+	Email    string `json:"email"`
+	Verified truth  `json:"email_verified"`
+	Groups   names  `json:"groups"`
+}
+
+// truth is a claim that some providers, such as Amazon Cognito, write as a string.
+type truth bool
+
+func (t *truth) UnmarshalJSON(text []byte) error {
+	*t = truth(strings.EqualFold(strings.Trim(string(text), `"`), "true"))
+	return nil
+}
+
+// names is a list that some providers, such as AD FS, write as a string when it has one member.
+type names []string
+
+func (n *names) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		text = slices.Concat([]byte("["), text, []byte("]"))
+	}
+	return json.Unmarshal(text, (*[]string)(n))
 }
 
 func (o *OIDC) identify(ctx context.Context, provider *oidc.Provider, flow *oauth2.Config, code string, a attempt) (p person, err error) {
@@ -192,7 +213,7 @@ func (c *OIDCConfig) allows(p person) bool {
 	}
 	// Some providers let a user claim any address until it is verified.
 	at := strings.LastIndexByte(p.Email, '@')
-	return p.Verified && at > 0 && (listed(c.Emails, p.Email) || listed(c.Domains, p.Email[at+1:]))
+	return bool(p.Verified) && at > 0 && (listed(c.Emails, p.Email) || listed(c.Domains, p.Email[at+1:]))
 }
 
 // listed ignores ASCII case only: the Kelvin sign must not pass for a k.

@@ -79,6 +79,10 @@ func TestOIDCLetsInOnlyListedPeople(t *testing.T) {
 		"a listed domain":            {want: "oidc:ann@brightwell.example"},
 		"a listed address":           {claims: claims{"email": "Kim@partner.example"}, want: "oidc:Kim@partner.example"},
 		"a listed group":             {claims: claims{"email_verified": false, "groups": []string{"all", "support"}}, want: "oidc:u-1"},
+		"verified, as a string":      {claims: claims{"email_verified": "true"}, want: "oidc:ann@brightwell.example"},
+		"unverified, as a string":    {claims: claims{"email_verified": "false"}, refused: apierr.Forbidden},
+		"one group, as a string":     {claims: claims{"email_verified": nil, "groups": "support"}, want: "oidc:u-1"},
+		"a group with a comma":       {claims: claims{"email_verified": nil, "groups": "support,former"}, refused: apierr.Forbidden},
 		"another address":            {claims: claims{"email": "lee@partner.example"}, refused: apierr.Forbidden},
 		"an address that looks same": {claims: claims{"email": "\u212aim@partner.example"}, refused: apierr.Forbidden},
 		"a longer domain":            {claims: claims{"email": "ann@notbrightwell.example"}, refused: apierr.Forbidden},
@@ -129,7 +133,7 @@ func TestTakingSomeoneOffTheListsEndsTheirSignIn(t *testing.T) {
 		return console
 	}
 	before, w := listing("kim@partner.example", "lee@partner.example"), httptest.NewRecorder()
-	before.SignIn(w, Caller{Role: Agent, Name: "oidc:kim@partner.example", key: before.policy}, noon)
+	before.SignIn(w, httptest.NewRequest(http.MethodPost, "/", nil), Caller{Role: Agent, Name: "oidc:kim@partner.example", key: before.policy}, noon)
 	if _, ok := before.Caller(withCookies(w, "/"), noon.Add(ProviderLife)); ok {
 		t.Error("the provider was not asked again after an hour")
 	}
@@ -164,7 +168,7 @@ func TestOIDCRefusesUnsafeSettings(t *testing.T) {
 
 func TestSignInReturnsOnlyToThisSite(t *testing.T) {
 	for _, next := range []string{"", "https://other.example", "//other.example", `/\other.example`, "/\t/other.example"} {
-		if got := localPath(next); got != "/" {
+		if got := localPath(next); got != FrontPage {
 			t.Errorf("%q became %q", next, got)
 		}
 	}

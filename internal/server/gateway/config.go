@@ -81,6 +81,11 @@ func (c *Config) ValidateTuning() error {
 	return nil
 }
 
+// https reports whether the settings show that browsers come by HTTPS.
+func (c *Config) https() bool {
+	return c.CertFile != "" || c.BehindProxy || strings.HasPrefix(strings.ToLower(c.OIDC.PublicURL), "https:")
+}
+
 func (c *Config) oidc(console *auth.Console) (*auth.OIDC, error) {
 	if c.OIDC.Issuer == "" {
 		return nil, nil

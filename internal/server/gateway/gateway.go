@@ -45,6 +45,7 @@ func Run(ctx context.Context, config Config, join Join) error {
 	if err != nil {
 		return err
 	}
+	defer f.api.Audit.Drain(time.Second)
 	// Until it has joined, the process answers on its port only to say so.
 	socket, err := net.Listen("tcp", config.Listen)
 	if err != nil {
@@ -75,7 +76,7 @@ func prepare(config Config) (*front, error) {
 	keys := auth.NewKeys(file)
 	keys.TokenLife = config.TokenLife
 	f := &front{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{
-		Keys: keys, SignIn: auth.NewConsole(keys, config.CertFile != "" || config.BehindProxy), Page: console.Handler(),
+		Keys: keys, SignIn: auth.NewConsole(keys, config.https()), Page: console.Handler(),
 		Origins: config.Origins, TicketWait: config.TicketWait, Version: config.Version, Now: config.Now,
 	}}
 	if f.tls, err = config.tls(); err != nil {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -130,7 +131,28 @@ func TestAuditLogSaysWhoLookedUpWhom(t *testing.T) {
 	want := head + `"action":"ask","room":"7731","participant":"u-1","from":1799093400000,"to":1799093700000,"outcome":"ok"}` + "\n" +
 		head + `"action":"verdict","room":"7731","participant":"a\nb","from":1799093520000,"to":1799093580000,"outcome":"unknown_participant"}` + "\n" +
 		head + `"action":"erase_room","outcome":"forbidden"}` + "\n"
+	b.Audit.Drain(time.Minute)
 	if diff := cmp.Diff(want, b.log.String()); diff != "" {
 		t.Error(diff)
+	}
+}
+
+func TestTheCookieIsSecureBehindAProxyThatEndsTLS(t *testing.T) {
+	b := newRig(t)
+	for _, header := range [][]string{{"Origin", "https://support.example"}, {"X-Forwarded-Proto", "https"}, {"Origin", "http://127.0.0.1:7400"}} {
+		got := b.want(http.StatusOK, "POST /auth/session", "", `{"key": "`+b.as(auth.Agent)+`"}`, append(header, "Sec-Fetch-Site", "same-origin")...)
+		if cookie := got.Result().Cookies()[0]; cookie.Secure != strings.HasPrefix(header[1], "https") {
+			t.Errorf("with %v, Secure is %v", header, cookie.Secure)
+		}
+	}
+}
+
+func TestABodyMayStartWithAByteOrderMark(t *testing.T) {
+	b := newRig(t)
+	r := httptest.NewRequest(http.MethodPost, "/v1/rooms/1/sessions", strings.NewReader("\ufeff"+`{"sessions": [{"session": "s", "participant": "u"}]}`))
+	r.Header.Set("Authorization", "Bearer "+b.as(auth.Backend))
+	got := httptest.NewRecorder()
+	if b.ServeHTTP(got, r); got.Code != http.StatusOK {
+		t.Errorf("got %d %s", got.Code, got.Body)
 	}
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,9 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
 )
+
+// byteOrderMark is what Windows tools put before UTF-8 text.
+var byteOrderMark = []byte("\ufeff")
 
 // bodyBudget bounds the bytes of all request bodies that are being worked on.
 type bodyBudget struct{ used atomic.Int64 }
@@ -72,7 +76,7 @@ func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error
 	if err != nil {
 		return release, invalid(fmt.Errorf("the body could not be read: %w", err))
 	}
-	return release, invalid(parse(text.bytes))
+	return release, invalid(parse(bytes.TrimPrefix(text.bytes, byteOrderMark)))
 }
 
 // invalid makes any error but a refusal or a stall the caller's fault. A client does not send again what was called invalid.

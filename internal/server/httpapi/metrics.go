@@ -23,10 +23,6 @@ var (
 		Name: "freezeframe_http_admitted",
 		Help: "Requests that are running or waiting for their turn.",
 	}, []string{"work"})
-	auditFailures = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "freezeframe_audit_failures_total",
-		Help: "Entries that could not be written to the audit log.",
-	})
 	finalsUnrecorded = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "freezeframe_finals_unrecorded_total",
 		Help: "Final verdicts that were given but not kept, so that a revision could not show them.",

@@ -351,6 +351,16 @@ paths:
           description: It can.
           content: {application/json: {schema: {type: object, properties: {ready: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
+    options:
+      tags: [operations]
+      operationId: ready_options
+      summary: The same, for load balancers that check with OPTIONS
+      security: []
+      responses:
+        "200":
+          description: It can.
+          content: {application/json: {schema: {type: object, properties: {ready: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
       tags: [operations]

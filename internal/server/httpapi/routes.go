@@ -31,6 +31,7 @@ func (s *Server) endpoints() []endpoint {
 	const get, post, remove, room = http.MethodGet, http.MethodPost, http.MethodDelete, "/v1/rooms/{room}"
 	return []endpoint{
 		{method: get, path: "/readyz", name: "ready", who: anyone, handle: s.ready},
+		{method: http.MethodOptions, path: "/readyz", name: "ready_options", who: anyone, handle: s.ready}, // HAProxy's default check
 		{method: get, path: "/openapi.yaml", name: "openapi", who: anyone, handle: describe},
 		{method: get, path: "/v1/time", name: "time", who: anyone, handle: s.serverTime, crossSite: true},
 		{method: post, path: "/v1/reports", name: "reports", who: anyone, handle: s.saveReports, crossSite: true},

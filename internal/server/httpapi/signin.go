@@ -48,7 +48,7 @@ func (s *Server) signIn(w http.ResponseWriter, c *call) error {
 	if c.who, err = s.identifyAgent(form.Key, form.Code); err != nil {
 		return err
 	}
-	s.SignIn.SignIn(w, c.who, s.Now())
+	s.SignIn.SignIn(w, c.Request, c.who, s.Now())
 	return s.writeSignInState(w, c.who)
 }
 
@@ -73,7 +73,7 @@ func (s *Server) signOut(w http.ResponseWriter, c *call) error {
 	if err := sameOrigin(c.Request); err != nil {
 		return err
 	}
-	s.SignIn.SignOut(w)
+	s.SignIn.SignOut(w, c.Request)
 	return s.writeSignInState(w, auth.Caller{})
 }
 
@@ -106,7 +106,7 @@ func (s *Server) finishOIDC(w http.ResponseWriter, c *call) (err error) {
 	if c.who, next, err = s.OIDC.Finish(w, c.Request, s.Now()); err != nil {
 		return err
 	}
-	s.SignIn.SignIn(w, c.who, s.Now())
+	s.SignIn.SignIn(w, c.Request, c.who, s.Now())
 	return redirect(w, next)
 }
 
