@@ -44,6 +44,9 @@ func AppendLayout(dst []byte, r *Report) []byte {
 		dst = append(varint.AppendBytes(varint.AppendBytes(dst, t.Track), t.From), byte(t.Kind)|byte(t.Paused)<<2)
 		dst = appendPresence(dst, nums[:])
 	}
+	if r.Extended() {
+		dst = appendExtension(dst, r)
+	}
 	return dst
 }
 
@@ -94,6 +97,9 @@ func ParseLayout(b []byte) (*Layout, error) {
 		t.Kind, t.Paused = Kind(bits&3), Flag(bits>>2)
 		nums := t.numbers()
 		p.presence(nums[:])
+	}
+	if !p.failed && p.at < len(b) {
+		p.extension(shape)
 	}
 	if p.failed || p.at != len(b) {
 		return nil, errLayout
@@ -163,5 +169,8 @@ func (r *Report) eachNumber(visit func(*Num)) {
 		for _, n := range r.Received[i].numbers() {
 			visit(n)
 		}
+	}
+	for _, n := range r.extraNumbers() {
+		visit(n)
 	}
 }

@@ -19,6 +19,10 @@ const full = `{"seq":41,"t":1799093561873,"dur":1004,"clock":[{"sent":1799093540
 	`"received":[{"track":"host-cam","from":"u-1","kind":"screen","packets":208,"lost":-2,"jitter_ms":7,"frames_received":30,"frames_decoded":30,"freezes":0,"freeze_ms":0,"paused":true},` +
 	`{"track":"host-mic","from":"u-1","kind":"audio","concealed_ms":0,"silent_concealed_ms":-0.5}]}`
 
+const extended = `{"seq":41,"t":1799093561873,"rtt_ms":38,"connection":"disconnected","responses":0,"unheard_ms":6012,` +
+	`"sent":[{"track":"cam","kind":"video","packets":210,"was_muted":false,"source_failed":true}],` +
+	`"received":[{"track":"host-cam","from":"u-1","kind":"screen","packets":208,"was_paused":true}]}`
+
 func throughBinary(t testing.TB, r *report.Report) report.Report {
 	layout, err := report.ParseLayout(report.AppendLayout(nil, r))
 	if err != nil {
@@ -33,7 +37,7 @@ func throughBinary(t testing.TB, r *report.Report) report.Report {
 }
 
 func TestReportsComeBackAsSent(t *testing.T) {
-	for _, text := range []string{full, `{"seq":0,"t":5}`, `{"seq":0,"t":5,"clock":[],"sent":[],"received":[]}`} {
+	for _, text := range []string{full, extended, `{"seq":0,"t":5}`, `{"seq":0,"t":5,"clock":[],"sent":[],"received":[]}`} {
 		r, err := report.ParseJSON([]byte(text))
 		if err != nil {
 			t.Fatal(err)
@@ -52,6 +56,11 @@ func TestBadReportsNameTheField(t *testing.T) {
 		` null`:                             "must be a JSON object",
 		`{"seq":1}`:                         "t is required",
 		`{"seq":1,"t":"5"}`:                 "t must be a whole number",
+		`{"seq":1,"t":5.5}`:                 "t must be a whole number",
+		`{"seq":1,"t":1e300}`:               "t must be a whole number",
+		`{"seq":1,"t":[5]}`:                 "t must be a whole number",
+		`{"seq":1,"t":5,"connection":"up"}`: "connection: must be one of connected,",
+		"{\"relay\":\"Z\xfcrich\"}":         "invalid UTF-8",
 		`{"seq":1,"t":5,"dur":-1}`:          "dur must be",
 		`{"seq":1,"t":5,"rtt_ms":"fast"}`:   "rtt_ms: must be a number",
 		`{"seq":1,"t":5,"hidden":1}`:        "hidden: must be true or false",
@@ -69,8 +78,37 @@ func TestBadReportsNameTheField(t *testing.T) {
 	}
 }
 
+func TestWholeNumbersMayBeWrittenAsFloats(t *testing.T) {
+	for _, n := range []string{"1799093561873", "1799093561873.0", "1.799093561873e12", "1.799093561873E+12"} {
+		const want = 1799093561873
+		r, err := report.ParseJSON([]byte(strings.ReplaceAll(`{"seq":4.0,"t":N,"clock":[{"sent":N,"server":N,"received":N}]}`, "N", n)))
+		if err != nil || r.Seq != 4 || r.T != want || r.Clock[0] != (report.Exchange{Sent: want, Server: want, Received: want}) {
+			t.Errorf("%s: got %+v, %v", n, r, err)
+		}
+		var s report.Session
+		if err := report.Unmarshal([]byte(`{"joined_at":`+n+`,"left_at":`+n+`}`), &s); err != nil || s.JoinedAt != want || s.LeftAt != want {
+			t.Errorf("%s: got %+v, %v", n, s, err)
+		}
+	}
+}
+
+func TestHalfAnEmojiIsReplaced(t *testing.T) {
+	for name, want := range map[string]string{
+		`Anna \ud83d`:        "Anna \ufffd",
+		`\uDE00 Anna`:        "\ufffd Anna",
+		`\ud83d\ud83d\ude00`: "\ufffd😀",
+		`\\ud83d \ud7a3`:     `\ud83d 힣`,
+	} {
+		var s report.Session
+		if err := report.Unmarshal([]byte(`{"name":"`+name+`"}`), &s); err != nil || s.Name != want {
+			t.Errorf("%s: got %q, %v", name, s.Name, err)
+		}
+	}
+}
+
 func FuzzJSON(f *testing.F) {
 	f.Add([]byte(full))
+	f.Add([]byte(extended))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r, err := report.ParseJSON(text)
 		if err == nil && !reflect.DeepEqual(r, throughBinary(t, &r)) {
@@ -80,10 +118,13 @@ func FuzzJSON(f *testing.F) {
 }
 
 func FuzzBinary(f *testing.F) {
-	r, _ := report.ParseJSON([]byte(full))
-	var row report.Row
-	row.Set(&r)
-	f.Add(report.AppendLayout(nil, &r), row.Append(nil))
+	for _, text := range []string{full, extended} {
+		r, _ := report.ParseJSON([]byte(text))
+		var row report.Row
+		row.Set(&r)
+		f.Add(report.AppendLayout(nil, &r), row.Append(nil))
+	}
+	f.Add([]byte{0, 0, 0, 0, 0, 0}, []byte{0, 0, 0}) // an extension that holds nothing
 	f.Fuzz(func(t *testing.T, layoutBytes, rowBytes []byte) {
 		var row report.Row
 		layout, err := report.ParseLayout(layoutBytes)

@@ -83,18 +83,21 @@ func (r *Report) checkShape() error {
 	if err := checkText("relay", r.Relay, MaxIDBytes); err != nil {
 		return err
 	}
+	if r.Connection > Failed {
+		return errors.New("connection has an unknown value")
+	}
 	if len(r.Sent) > MaxTracks || len(r.Received) > MaxTracks {
 		return fmt.Errorf("sent and received may each list up to %d tracks", MaxTracks)
 	}
 	for i := range r.Sent {
 		s := &r.Sent[i]
-		if err := checkTrack(s.Track, s.Kind, s.Muted, s.Limited); err != nil {
+		if err := checkTrack(s.Track, s.Kind, max(s.Muted, s.WasMuted, s.SourceFailed), s.Limited); err != nil {
 			return fmt.Errorf("sent[%d]: %w", i, err)
 		}
 	}
 	for i := range r.Received {
 		t := &r.Received[i]
-		if err := errors.Join(checkTrack(t.Track, t.Kind, t.Paused, 0), CheckID("from", t.From)); err != nil {
+		if err := errors.Join(checkTrack(t.Track, t.Kind, max(t.Paused, t.WasPaused), 0), CheckID("from", t.From)); err != nil {
 			return fmt.Errorf("received[%d]: %w", i, err)
 		}
 	}

@@ -49,7 +49,7 @@ const (
 
 // The frames that a server sends.
 const (
-	Welcome Kind = iota + 32 // Number: Version. Pace. Millis: the longest that an Ack is put off
+	Welcome Kind = iota + 32 // Number: Version. Pace. Millis: the longest that an Ack is put off. Layouts
 	Ack                      // Number: how many items since Hello are saved, counted from the first
 	Time                     // Number: as in AskTime. Millis: the server's clock
 	SetPace                  // Pace
@@ -72,11 +72,13 @@ type Frame struct {
 	Number uint64
 	Millis uint64
 	// Pace is how many seconds of healthy reports the client may put in one message. 1 holds nothing back.
-	Pace   uint64
-	Range  report.SeqRange
-	Action Action
-	Code   string // one of the HTTP API's error codes
-	Bytes  []byte
+	Pace uint64
+	// Layouts is the newest version of a layout that the server takes. Unless that is above 1, it may be left 0.
+	Layouts uint64
+	Range   report.SeqRange
+	Action  Action
+	Code    string // one of the HTTP API's error codes
+	Bytes   []byte
 }
 
 // ErrMalformed says that a frame is cut short, or holds a number out of range.
@@ -95,6 +97,9 @@ func (f *Frame) Append(message []byte) []byte {
 		head = appendNumbers(head, uint64(f.Range.First()), uint64(f.Range.Last()))
 	case Welcome:
 		head = appendNumbers(head, f.Number, f.Pace, f.Millis)
+		if f.Layouts != 0 {
+			head = appendNumbers(head, f.Layouts)
+		}
 	case Time:
 		head = appendNumbers(head, f.Number, f.Millis)
 	case SetPace:
@@ -136,6 +141,9 @@ func (f *Frame) Decode(message []byte) (rest []byte, err error) {
 		f.Range = report.SeqRange{int64(number(body)), int64(number(body))}
 	case Welcome:
 		f.Number, f.Pace, f.Millis = number(body), number(body), number(body)
+		if body.More() {
+			f.Layouts = number(body)
+		}
 	case Time:
 		f.Number, f.Millis = number(body), number(body)
 	case SetPace:

@@ -21,14 +21,15 @@ var rewrite = flag.Bool("rewrite", false, "write the hex of each test vector")
 const vectorsPath = "../testdata/wire/vectors.json"
 
 type vectorFrame struct {
-	Kind   wire.Kind       `json:"kind"`
-	Number uint64          `json:"number,omitzero"`
-	Pace   uint64          `json:"pace,omitzero"`
-	Millis uint64          `json:"millis,omitzero"`
-	Range  report.SeqRange `json:"range,omitzero"`
-	Action wire.Action     `json:"action,omitzero"`
-	Code   string          `json:"code,omitzero"`
-	Text   string          `json:"text,omitzero"`
+	Kind    wire.Kind       `json:"kind"`
+	Number  uint64          `json:"number,omitzero"`
+	Pace    uint64          `json:"pace,omitzero"`
+	Millis  uint64          `json:"millis,omitzero"`
+	Layouts uint64          `json:"layouts,omitzero"`
+	Range   report.SeqRange `json:"range,omitzero"`
+	Action  wire.Action     `json:"action,omitzero"`
+	Code    string          `json:"code,omitzero"`
+	Text    string          `json:"text,omitzero"`
 }
 
 type vector struct {
@@ -59,14 +60,14 @@ func (v *vector) bytes() []byte { return must(hex.DecodeString(v.Hex)) }
 
 func (v *vector) frame() *wire.Frame {
 	f := v.Frame
-	return &wire.Frame{Kind: f.Kind, Number: f.Number, Pace: f.Pace, Millis: f.Millis, Range: f.Range, Action: f.Action, Code: f.Code, Bytes: []byte(f.Text)}
+	return &wire.Frame{Kind: f.Kind, Number: f.Number, Pace: f.Pace, Millis: f.Millis, Layouts: f.Layouts, Range: f.Range, Action: f.Action, Code: f.Code, Bytes: []byte(f.Text)}
 }
 
 func (v *vector) encode() (message []byte) {
 	if v.Reports == nil {
 		return v.frame().Append(nil)
 	}
-	var encoder wire.Encoder
+	encoder := wire.Encoder{Layouts: report.LayoutVersion}
 	for i := range v.Reports {
 		message = encoder.Append(message, &v.Reports[i])
 	}
@@ -115,6 +116,16 @@ func TestMessagesDecodeToTheirReports(t *testing.T) {
 		if diff := cmp.Diff(v.Reports, got); diff != "" {
 			t.Errorf("%s:\n%s", v.Name, diff)
 		}
+	}
+}
+
+func TestAServerOfLayoutVersion1GetsTheRestOfAReport(t *testing.T) {
+	whole := must(report.ParseJSON([]byte(`{"seq":1,"t":5,"rtt_ms":30,"connection":"failed","responses":-1,"unheard_ms":7000.5,
+		"sent":[{"track":"a","kind":"audio","packets":0,"source_failed":true}],"received":[{"track":"b","from":"u","kind":"video","was_paused":true}]}`)))
+	rest := must(report.ParseJSON([]byte(`{"seq":1,"t":5,"rtt_ms":30,
+		"sent":[{"track":"a","kind":"audio","packets":0}],"received":[{"track":"b","from":"u","kind":"video"}]}`)))
+	if diff := cmp.Diff(new(wire.Encoder).Append(nil, &rest), new(wire.Encoder).Append(nil, &whole)); diff != "" {
+		t.Error(diff)
 	}
 }
 

@@ -15,15 +15,15 @@ type Envelope struct {
 // The keys of each object. The readers below know them by their place.
 var (
 	lineKeys = []string{
-		"type", "room", "session", "seq", "t", "dur", "clock", "relay", "rtt_ms", "uplink_kbps", "hidden", "last", "sent", "received", "late",
-		"participant", "name", "role", "joined_at", "left_at",
+		"type", "room", "session", "seq", "t", "dur", "clock", "relay", "rtt_ms", "uplink_kbps", "connection", "responses", "unheard_ms",
+		"hidden", "last", "sent", "received", "late", "participant", "name", "role", "joined_at", "left_at",
 	}
 	bodyKeys     = []string{"reports", "dropped"}
 	exchangeKeys = []string{"sent", "server", "received"}
-	sentKeys     = []string{"track", "kind", "packets", "lost", "frames", "kbps", "limited", "muted"}
+	sentKeys     = []string{"track", "kind", "packets", "lost", "frames", "kbps", "limited", "muted", "was_muted", "source_failed"}
 	receivedKeys = []string{
 		"track", "from", "kind", "packets", "lost", "jitter_ms", "frames_received", "frames_decoded",
-		"freezes", "freeze_ms", "concealed_ms", "silent_concealed_ms", "paused",
+		"freezes", "freeze_ms", "concealed_ms", "silent_concealed_ms", "paused", "was_paused",
 	}
 )
 
@@ -85,14 +85,22 @@ func (s *scanner) report(e *Envelope) {
 		case 9:
 			s.numInto(&r.UplinkKbps)
 		case 10:
-			r.Hidden = s.flag()
+			if r.Connection.UnmarshalText(s.quoted()) != nil {
+				s.decline()
+			}
 		case 11:
-			r.Last = s.flag()
+			s.numInto(&r.Responses)
 		case 12:
-			r.Sent = list(s, s.sent[:], (*scanner).sentTrack)
+			s.numInto(&r.UnheardMs)
 		case 13:
-			r.Received = list(s, s.received[:], (*scanner).receivedTrack)
+			r.Hidden = s.flag()
 		case 14:
+			r.Last = s.flag()
+		case 15:
+			r.Sent = list(s, s.sent[:], (*scanner).sentTrack)
+		case 16:
+			r.Received = list(s, s.received[:], (*scanner).receivedTrack)
+		case 17:
 			e.Late = s.flag().On()
 		default:
 			s.decline()
@@ -142,6 +150,10 @@ func (s *scanner) sentTrack(t *report.Sent) {
 			}
 		case 7:
 			t.Muted = s.flag()
+		case 8:
+			t.WasMuted = s.flag()
+		case 9:
+			t.SourceFailed = s.flag()
 		default:
 			s.numInto(numbers[m.key])
 		}
@@ -162,6 +174,8 @@ func (s *scanner) receivedTrack(t *report.Received) {
 			t.Kind = s.kind()
 		case 12:
 			t.Paused = s.flag()
+		case 13:
+			t.WasPaused = s.flag()
 		default:
 			s.numInto(numbers[m.key])
 		}

@@ -222,8 +222,12 @@ func (s *scanner) digits() (n int64, ok bool) {
 }
 
 func (s *scanner) whole() int64 {
-	n, ok := s.digits()
-	if !ok {
+	if n, ok := s.digits(); ok {
+		return n
+	}
+	text := s.literal()
+	n, err := report.ParseWhole(text)
+	if err != nil || !jsontext.Value(text).IsValid() {
 		s.decline()
 	}
 	return n

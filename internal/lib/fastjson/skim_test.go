@@ -121,7 +121,7 @@ func FuzzAgainstTheLibrary(f *testing.F) {
 		f.Add([]byte(`{"reports":[` + usual + `,` + strings.Replace(usual, change[0], change[1], 1) + `,` + usual + `]}`))
 	}
 	for _, odd := range []string{
-		`"seq":1,"seq":2`, `"x":1,"x":2`, `"seq":01`, `"seq":1.0`, `"dur":1e13`, `"dur":+1`, `"dur":"1"`, `"x":tru`, `"x":{]`, `"s\u0065q":1`,
+		`"seq":1,"seq":2`, `"x":1,"x":2`, `"seq":01`, `"seq":1.0`, `"t":1.5e3`, `"t":1.5`, `"t":0x1p4`, `"t":+1`, `"connection":"new"`, `"dur":1e13`, `"dur":+1`, `"dur":"1"`, `"x":tru`, `"x":{]`, `"s\u0065q":1`,
 		`"relay":"` + "\xff" + `"`, `"seq":1,`, `"sent":[{},]`, `"sent":null`, `"type":"report","late":true`, `"seq":99999999999999999999`,
 	} {
 		f.Add([]byte("{" + odd + "}"))

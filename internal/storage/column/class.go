@@ -32,6 +32,9 @@ const (
 	decoded
 	freezes
 	freezeMs
+	// Version 2 adds these.
+	responses
+	unheard
 	classes
 
 	headColumns = rtt
@@ -85,4 +88,6 @@ var habits = [classes]habit{
 	decoded:      {kin: frames, troubled: true},
 	freezes:      {way: byPeers, kin: freezes},
 	freezeMs:     {way: byPeers, kin: freezes},
+	responses:    {kin: responses},
+	unheard:      {kin: audioPackets},
 }

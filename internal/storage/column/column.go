@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	version = 1
+	// A block has the highest version of its layouts, so a release that knows only version 1 reads all that it can.
+	firstVersion = 1
 
 	// pieceRows lets one word hold a bit for each row. A longer series is cut into pieces.
 	pieceRows = 64

@@ -129,7 +129,7 @@ func TestVersion1StaysReadable(t *testing.T) {
 		t.Fatal(err)
 	}
 	check(t, column.Bytes(block), series, nil)
-	block[0]++
+	block[0] = report.LayoutVersion + 1
 	if err := column.Read(column.Bytes(block), nil, nil); !errors.Is(err, column.ErrMalformed) {
 		t.Errorf("another version gave %v", err)
 	}
@@ -178,7 +178,7 @@ func mutate(t *rapid.T, r *report.Report) {
 	anyTime := rapid.Int64Range(1, report.MaxTime-1)
 	r.Seq, r.T = min(r.Seq+1, report.MaxSeq), min(r.T+1000, report.MaxTime-1)
 	for range rapid.IntRange(0, 3).Draw(t, "changes") {
-		nums := []*report.Num{&r.RTT, &r.UplinkKbps}
+		nums := []*report.Num{&r.RTT, &r.UplinkKbps, &r.Responses, &r.UnheardMs}
 		for i := range r.Sent {
 			nums = append(nums, &r.Sent[i].Packets, &r.Sent[i].Frames)
 		}

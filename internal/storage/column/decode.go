@@ -119,7 +119,7 @@ func (d *decoder) open(source Source) error {
 		return err
 	}
 	c := varint.NewReader(front)
-	known := c.UpTo(version) == version
+	known := c.UpTo(report.LayoutVersion) >= firstVersion
 	length := int(c.UpTo(int64(size)))
 	at := len(front) - len(c.Rest()) + length
 	if !known || c.Err() != nil || at > size {

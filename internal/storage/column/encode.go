@@ -67,6 +67,10 @@ func (e *encoder) block(dst []byte, series iter.Seq[Series], from *model) ([]byt
 	if pages > 0 {
 		e.closePage()
 	}
+	version := byte(firstVersion)
+	if slices.ContainsFunc(e.shapes, func(s *shape) bool { return s.layout.Shape.Extended() }) {
+		version = report.LayoutVersion
+	}
 	for page := range slices.Chunk(e.shapes, layoutsPerPage) {
 		e.plain = e.plain[:0]
 		for _, s := range page {

@@ -3,6 +3,7 @@ package column
 import (
 	_ "embed"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"example.com/freezeframe/report"
@@ -52,9 +53,14 @@ type clockOdds struct {
 //go:embed priors.bin
 var priorBytes []byte
 
+// extensionPriors goes on where priorBytes ends, with the odds of the classes that version 2 adds.
+//
+//go:embed priors2.bin
+var extensionPriors []byte
+
 var priors = sync.OnceValue(func() *model {
 	m := new(model)
-	if _, err := binary.Decode(priorBytes, binary.LittleEndian, m); err != nil {
+	if _, err := binary.Decode(slices.Concat(priorBytes, extensionPriors), binary.LittleEndian, m); err != nil {
 		panic("column: the priors do not fit the model: " + err.Error())
 	}
 	return m

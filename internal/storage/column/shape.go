@@ -68,5 +68,7 @@ func newShape(layout *report.Layout, id int, all channels) *shape {
 	first = 0
 	note(layout.Shape.RTT, rtt, rtt)
 	note(layout.Shape.UplinkKbps, uplink, uplink)
+	note(layout.Shape.Responses, responses, responses)
+	note(layout.Shape.UnheardMs, unheard, unheard)
 	return s
 }

@@ -1,0 +1,66 @@
+package report
+
+// The fields that a layout of version 1 lacks are its extension. Their part of the layout follows all the rest, and so
+// do their values in a row. So a report without them has its bytes of version 1, and one with them is cut back by cutting off its ends.
+
+// LayoutVersion is the newest version of a layout: one with an extension.
+const LayoutVersion = 2
+
+// extraNumbers is the extension's numbers, in the order of the binary form.
+func (r *Report) extraNumbers() [2]*Num { return [...]*Num{&r.Responses, &r.UnheardMs} }
+
+// Extended reports whether the report has a field that needs a layout of version 2.
+func (r *Report) Extended() bool {
+	if r.Connection != 0 || r.Responses.Known() || r.UnheardMs.Known() {
+		return true
+	}
+	var flags Flag
+	for i := range r.Sent {
+		flags |= r.Sent[i].WasMuted | r.Sent[i].SourceFailed
+	}
+	for i := range r.Received {
+		flags |= r.Received[i].WasPaused
+	}
+	return flags != 0
+}
+
+// ExtensionSize is how many bytes at the end of the report's layout, and of its row, version 1 lacks.
+func (r *Report) ExtensionSize() (layout, row int) {
+	if !r.Extended() {
+		return 0, 0
+	}
+	var space [16]byte
+	for _, n := range r.extraNumbers() {
+		if n.Known() {
+			row += len(appendNum(space[:0], *n))
+		}
+	}
+	return 2 + len(r.Sent) + len(r.Received), row
+}
+
+func appendExtension(dst []byte, r *Report) []byte {
+	extra := r.extraNumbers()
+	dst = appendPresence(append(dst, byte(r.Connection)), extra[:])
+	for i := range r.Sent {
+		dst = append(dst, byte(r.Sent[i].WasMuted)|byte(r.Sent[i].SourceFailed)<<2)
+	}
+	for i := range r.Received {
+		dst = append(dst, byte(r.Received[i].WasPaused))
+	}
+	return dst
+}
+
+// extension refuses one that holds nothing, so that a layout has one binary form.
+func (p *layoutParser) extension(shape *Report) {
+	shape.Connection = Connection(p.uvarint(uint64(Failed)))
+	extra := shape.extraNumbers()
+	p.presence(extra[:])
+	for i := range shape.Sent {
+		bits := p.uvarint(1<<4 - 1)
+		shape.Sent[i].WasMuted, shape.Sent[i].SourceFailed = Flag(bits&3), Flag(bits>>2)
+	}
+	for i := range shape.Received {
+		shape.Received[i].WasPaused = Flag(p.uvarint(1<<2 - 1))
+	}
+	p.failed = p.failed || !shape.Extended()
+}
