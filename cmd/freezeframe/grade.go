@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/tools/grade"
+	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
 func init() { commands = append(commands, newGradeCommand) }
@@ -67,10 +68,10 @@ right verdicts with clock correction off and with late reports left out. "prov."
 		}
 		out := cmd.OutOrStdout()
 		if asJSON {
-			err = json.MarshalWrite(out, map[string]any{"kinds": sheet.Kinds, "all": sheet.Total()}, json.Deterministic(true))
+			err = json.MarshalWrite(out, map[string]any{"kinds": sheet.Kinds, "sides": sheet.Sides, "all": sheet.Total()}, json.Deterministic(true))
 			fmt.Fprintln(out)
 		} else {
-			printMisses(out, sheet, misses, len(args) == 0, rooms.options.Size)
+			printMisses(out, sheet, misses, len(args) == 0, rooms.options)
 			err = sheet.Print(out)
 		}
 		if missed := sheet.Shortfalls(); err == nil && strict && len(missed) > 0 {
@@ -81,7 +82,7 @@ right verdicts with clock correction off and with late reports left out. "prov."
 	return cmd
 }
 
-func printMisses(out io.Writer, sheet *grade.Sheet, flaws []string, simulated bool, size int) {
+func printMisses(out io.Writer, sheet *grade.Sheet, flaws []string, simulated bool, options scenario.Options) {
 	slices.SortStableFunc(sheet.Misses, func(a, b grade.Miss) int {
 		return cmp.Compare(slices.Index(grade.Flaws, a.Flaw), slices.Index(grade.Flaws, b.Flaw))
 	})
@@ -94,8 +95,11 @@ func printMisses(out io.Writer, sheet *grade.Sheet, flaws []string, simulated bo
 			continue
 		}
 		fmt.Fprintf(out, "  freezeframe simulate --kinds %s --seed %d --show %s", m.Kind(), m.Seed, m.Ticket.Participant)
-		if size != 0 {
-			fmt.Fprintf(out, " --size %d", size)
+		if options.Size != 0 {
+			fmt.Fprintf(out, " --size %d", options.Size)
+		}
+		if options.Rooms != 0 {
+			fmt.Fprintf(out, " --rooms %d", options.Rooms)
 		}
 		if m.AskedAt != 0 {
 			fmt.Fprintf(out, " --until %d", m.AskedAt)

@@ -28,6 +28,7 @@ func (f *roomFlags) add(cmd *cobra.Command, seeds int) {
 	flags.Uint64Var(&f.seed, "seed", 1, "the first seed")
 	flags.IntVar(&f.seeds, "seeds", seeds, "how many rooms of each kind")
 	flags.IntVar(&f.options.Size, "size", 0, "make each room a keynote of so many people")
+	flags.IntVar(&f.options.Rooms, "rooms", 0, "how many rooms share relays in each kind of the group \"shared\" (default 18 to 99)")
 }
 
 func (f *roomFlags) selected() ([]scenario.Kind, error) {
@@ -39,6 +40,8 @@ func (f *roomFlags) selected() ([]scenario.Kind, error) {
 		return nil, usagef("--seeds must be from 1 to %d", scenario.MaxSeeds)
 	case f.options.Size != 0 && (f.options.Size < scenario.MinSize || f.options.Size > scenario.MaxSize):
 		return nil, usagef("--size must be from %d to %d", scenario.MinSize, scenario.MaxSize)
+	case f.options.Rooms != 0 && (f.options.Rooms < scenario.MinRooms || f.options.Rooms > scenario.MaxRooms):
+		return nil, usagef("--rooms must be from %d to %d", scenario.MinRooms, scenario.MaxRooms)
 	}
 	return kinds, nil
 }
@@ -65,6 +68,7 @@ func newSimulateCommand() *cobra.Command {
 		Use:   "simulate (--out DIR | --live | --show PARTICIPANT | --list)",
 		Short: "Simulate rooms with known faults",
 		Long: `Simulate makes one room of 110 s for each kind of case and seed, with tickets and their true answers.
+A kind of the group "shared" is many rooms on the same relays.
 It writes them to files, or plays them to a cluster with a backend key and grades what that answers.`,
 		Example: `  freezeframe simulate --out sim
   freezeframe simulate --out keynote --kinds uplink-cap --size 60000
@@ -90,7 +94,7 @@ It writes them to files, or plays them to a cluster with a backend key and grade
 		switch {
 		case list:
 			for _, kind := range kinds {
-				fmt.Fprintf(out, "%-9s %s\n", kind.Group, kind.Name)
+				fmt.Fprintf(out, "%-10s %s\n", kind.Group, kind.Name)
 			}
 		case show != "":
 			for room := range rooms.build(kinds) {
@@ -125,7 +129,7 @@ func simulateLive(cmd *cobra.Command, cluster *target, rooms *roomFlags, kinds [
 	// A room id of an earlier run would make this run's reports duplicates.
 	rooms.options.Start, rooms.options.Prefix = start.UnixMilli(), fmt.Sprintf("sim-%d-", time.Now().UnixMilli())
 	built := slices.Collect(rooms.build(kinds))
-	fmt.Fprintf(cmd.ErrOrStderr(), "Playing %d rooms, such as %s. They close at %s, and late reports follow for 90 s.\n",
+	fmt.Fprintf(cmd.ErrOrStderr(), "Playing %d scenarios, such as room %s. They close at %s, and late reports follow for 90 s.\n",
 		len(built), built[0].Room.ID, time.UnixMilli(built[0].Open.To).Format(time.TimeOnly))
 	sheet, err := grade.Live(cmd.Context(), api, built)
 	if err != nil {

@@ -80,7 +80,7 @@ func TestFilesScoreLikeTheirSeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, want := fromFiles.Total(), fromSeeds.Total()
-	want.NoLate, want.Changed, want.Prompt = Share{}, Share{}, Share{}
+	want.NoLate, want.Changed, want.Innocent, want.Prompt = Share{}, Share{}, Share{}, Share{}
 	if got != want || got.Right.Of == 0 {
 		t.Errorf("files: %#v\nseeds: %#v", got, want)
 	}

@@ -11,7 +11,11 @@ import (
 )
 
 // Live plays the rooms to a cluster until all their reports are saved, and grades its verdicts.
-func Live(ctx context.Context, api *apiclient.Client, rooms []*scenario.Scenario) (*Sheet, error) {
+func Live(ctx context.Context, api *apiclient.Client, scenarios []*scenario.Scenario) (*Sheet, error) {
+	var rooms []*scenario.Scenario
+	for _, s := range scenarios {
+		rooms = append(rooms, s.Rooms()...)
+	}
 	player := live.New(api)
 	for _, room := range rooms {
 		player.Add(room.Room, room.People)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -14,7 +16,8 @@ const (
 	mostWrongBlame   = 0.2
 	leastRightOfKind = 95
 	leastStart       = 95
-	mostChanged      = 1
+	mostInnocent     = 0.01
+	mostUndecided    = 2
 	leastPrompt      = 95
 )
 
@@ -33,8 +36,9 @@ func (s *Sheet) Shortfalls() (missed []string) {
 	total := s.Total()
 	least("right side and culprit", total.Right, leastRight)
 	most("wrong blame", total.WrongBlame, mostWrongBlame)
+	most("inconclusive", total.Inconclusive, mostUndecided)
 	least("start within 1 s", total.Start, leastStart)
-	most("provisional sides that changed", total.Changed, mostChanged)
+	most("provisional verdicts that blame someone innocent", total.Innocent, mostInnocent)
 	least("provisional sides right once the episode is over", total.Prompt, leastPrompt)
 	for _, kind := range s.order {
 		least("right in "+kind, s.Kinds[kind].Right, leastRightOfKind)
@@ -53,20 +57,28 @@ func (s Share) String() string {
 func (s *Sheet) Print(out io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "kind\ttickets\tright\twrong blame\tstart ±1 s\traw clocks\tno late\tprov. changed\tprov. right\tundecidable\tmisled")
+	fmt.Fprintln(table, "kind\ttickets\tright\twrong blame\tinconclusive\tstart ±1 s\traw clocks\tno late\tprov. innocent\tprov. right\tundecidable\tmisled")
 	line := func(name string, t *Tally) {
-		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d\t%v\n",
-			name, t.Right.Of, t.Right, t.WrongBlame, t.Start, t.RawClocks, t.NoLate, t.Changed, t.Prompt, t.Misled.Of, t.Misled)
+		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d\t%v\n",
+			name, t.Right.Of, t.Right, t.WrongBlame, t.Inconclusive, t.Start, t.RawClocks, t.NoLate, t.Innocent, t.Prompt, t.Misled.Of, t.Misled)
 	}
 	for _, kind := range s.order {
 		line(kind, s.Kinds[kind])
 	}
 	total := s.Total()
 	line("all", &total)
+	for _, side := range slices.Sorted(maps.Keys(s.Sides)) {
+		line("  truly "+side, s.Sides[side])
+	}
 	if err := table.Flush(); err != nil {
 		return err
 	}
 	fmt.Fprintf(&text, "\nRight cause, of the right verdicts that blame someone: %v\n", total.Cause)
+	fmt.Fprintf(&text, "Inconclusive, of all tickets, the undecidable too: %v\n", total.Undecided)
+	if total.Innocent.Of > 0 {
+		fmt.Fprintf(&text, "Provisional verdicts: %d of %d blame someone innocent; %v of those that name a side name another in the end\n",
+			total.Innocent.Count, total.Innocent.Of, total.Changed)
+	}
 	missed := s.Shortfalls()
 	for _, target := range missed {
 		fmt.Fprintln(&text, "Missed:", target)

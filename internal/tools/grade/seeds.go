@@ -75,19 +75,20 @@ func Seeds(ctx context.Context, plan Plan) (*Sheet, error) {
 	return all, nil
 }
 
-// replay feeds a room's reports to a desk in the order of their delivery.
+// replay feeds a scenario's reports to a desk in the order of their delivery.
 type replay struct {
 	*offline.Rooms
-	room    string
 	streams []*world.Stream
 	// dropLate leaves out the reports that come late.
 	dropLate bool
 }
 
 func newReplay(s *scenario.Scenario, options offline.Options) *replay {
-	r := &replay{Rooms: offline.New(options), room: s.Room.ID}
-	for _, p := range s.People {
-		r.streams = append(r.streams, s.Room.Stream(p))
+	r := &replay{Rooms: offline.New(options)}
+	for _, room := range s.Rooms() {
+		for _, p := range room.People {
+			r.streams = append(r.streams, room.Room.Stream(p))
+		}
 	}
 	return r
 }
@@ -98,14 +99,14 @@ func (r *replay) until(now int64) error {
 		if s.Person.JoinedAt > now {
 			continue
 		}
-		if err := r.AddSession(r.room, &s.Person.Session); err != nil {
+		if err := r.AddSession(s.Room.ID, &s.Person.Session); err != nil {
 			return err
 		}
 		for d, ok := s.Peek(); ok && d.At <= now; d, ok = s.Peek() {
 			if s.Next(&next); r.dropLate && d.At-d.End > lateAfter {
 				continue
 			}
-			if err := r.AddReport(r.room, s.Person.ID, &next); err != nil {
+			if err := r.AddReport(s.Room.ID, s.Person.ID, &next); err != nil {
 				return err
 			}
 		}
@@ -140,16 +141,23 @@ func (r *replay) each(ctx context.Context, cases []truth.Case, visit func(truth.
 	return nil
 }
 
+func casesOf(s *scenario.Scenario) (cases []truth.Case) {
+	for _, room := range s.Rooms() {
+		cases = append(cases, room.Cases...)
+	}
+	return cases
+}
+
 func (s *Sheet) room(ctx context.Context, room *scenario.Scenario, finalOnly bool) error {
 	r := newReplay(room, offline.Options{})
 	if finalOnly {
-		return r.each(ctx, room.Cases, s.Mark)
+		return r.each(ctx, casesOf(room), s.Mark)
 	}
 	early, err := s.askEarly(ctx, r, room)
 	if err != nil {
 		return err
 	}
-	if err := r.each(ctx, room.Cases, s.Mark); err != nil {
+	if err := r.each(ctx, casesOf(room), s.Mark); err != nil {
 		return err
 	}
 	for _, m := range early {
@@ -166,7 +174,7 @@ func (s *Sheet) room(ctx context.Context, room *scenario.Scenario, finalOnly boo
 
 // handicap scores the decidable tickets without clock correction, and without late reports.
 func (s *Sheet) handicap(ctx context.Context, room *scenario.Scenario) error {
-	decidable := slices.DeleteFunc(slices.Clone(room.Cases), func(c truth.Case) bool { return !c.Truth.Decidable })
+	decidable := slices.DeleteFunc(casesOf(room), func(c truth.Case) bool { return !c.Truth.Decidable })
 	err := newReplay(room, offline.Options{RawClocks: true}).each(ctx, decidable, func(c truth.Case, v *verdict.Verdict) {
 		s.kind(kindOf(&c.Truth)).RawClocks.note(right(&c.Truth, v))
 	})
@@ -183,6 +191,7 @@ func (s *Sheet) handicap(ctx context.Context, room *scenario.Scenario) error {
 // question is a case asked before all reports are in.
 type question struct {
 	truth.Case
+	room *scenario.Scenario
 	// ripe says that the episode is over and the complainant's reports on it are saved.
 	ripe bool
 }
@@ -190,14 +199,18 @@ type question struct {
 // askEarly asks while reports are still coming, each time about the part of the span that has
 // passed. It scores the ripe questions, and returns the verdicts that name a side.
 func (s *Sheet) askEarly(ctx context.Context, r *replay, room *scenario.Scenario) (named []Miss, err error) {
-	questions := schedule(room)
+	questions := map[int64][]question{}
+	for _, each := range room.Rooms() {
+		schedule(each, questions)
+	}
 	for _, now := range slices.Sorted(maps.Keys(questions)) {
 		if err := r.until(now); err != nil {
 			return nil, err
 		}
 		for _, q := range questions[now] {
 			q.Ticket.To = min(q.Ticket.To, now)
-			if q.Ticket.To-max(q.Ticket.From, room.SessionsOf(q.Ticket.Participant)[0].JoinedAt) < leastSpan || !r.owed(q.Ticket.To+readsAfter) {
+			sessions := q.room.SessionsOf(q.Ticket.Participant)
+			if q.Ticket.To-max(q.Ticket.From, sessions[0].JoinedAt) < leastSpan || !r.owed(q.Ticket.To+readsAfter) {
 				continue
 			}
 			v, err := r.judge(ctx, q.Ticket)
@@ -207,6 +220,9 @@ func (s *Sheet) askEarly(ctx context.Context, r *replay, room *scenario.Scenario
 			if q.ripe && !s.kind(kindOf(&q.Truth)).Prompt.note(rightSide(&q.Truth, v)) {
 				s.Misses = append(s.Misses, Miss{Flaw: NotPrompt, Case: q.Case, Verdict: v, AskedAt: now})
 			}
+			if q.Truth.Decidable && s.kind(kindOf(&q.Truth)).Innocent.note(q.blamesInnocent(v, sessions)) {
+				s.Misses = append(s.Misses, Miss{Flaw: Innocent, Case: q.Case, Verdict: v, AskedAt: now})
+			}
 			if v.Side != verdict.Inconclusive {
 				named = append(named, Miss{Flaw: Changed, Case: q.Case, Verdict: v, AskedAt: now})
 			}
@@ -215,22 +231,31 @@ func (s *Sheet) askEarly(ctx context.Context, r *replay, room *scenario.Scenario
 	return named, nil
 }
 
-func schedule(room *scenario.Scenario) map[int64][]question {
-	questions := map[int64][]question{}
+func (q *question) blamesInnocent(v *verdict.Verdict, sessions []*world.Person) bool {
+	if v.Culprit == "" {
+		return false
+	}
+	guilty := truth.Truth{Also: truth.Guilty(q.room.Room, sessions, world.Span{From: q.Ticket.From, To: q.Ticket.To})}
+	return !right(&guilty, v)
+}
+
+func schedule(room *scenario.Scenario, questions map[int64][]question) {
 	for _, c := range room.Cases {
 		if c.Ticket.To < room.Event {
 			continue
 		}
 		for _, after := range askedAfter {
-			questions[room.Event+after] = append(questions[room.Event+after], question{Case: c})
+			questions[room.Event+after] = append(questions[room.Event+after], question{Case: c, room: room})
+		}
+		for _, now := range room.AskAt {
+			questions[now] = append(questions[now], question{Case: c, room: room})
 		}
 		if c.Truth.Decidable && c.Truth.End != 0 {
 			// Whole seconds, so that questions share a state of the replay.
 			now := (savedBy(room, c.Ticket.Participant, c.Truth.End+overAfter)/1000 + 1) * 1000
-			questions[now] = append(questions[now], question{Case: c, ripe: true})
+			questions[now] = append(questions[now], question{Case: c, room: room, ripe: true})
 		}
 	}
-	return questions
 }
 
 // savedBy is when a participant's reports on all time up to t have been delivered.

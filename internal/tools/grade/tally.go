@@ -31,9 +31,12 @@ func (s Share) Percent() float64 { return 100 * float64(s.Count) / float64(max(1
 
 // Tally is the score on some tickets.
 type Tally struct {
-	// Right and WrongBlame are of the decidable tickets. The rest were inconclusive, or missed the episode.
-	Right      Share `json:"right"`
-	WrongBlame Share `json:"wrong_blame"`
+	// Right, WrongBlame and Inconclusive are of the decidable tickets. The rest missed the episode, or were refused.
+	Right        Share `json:"right"`
+	WrongBlame   Share `json:"wrong_blame"`
+	Inconclusive Share `json:"inconclusive"`
+	// Undecided is the inconclusive verdicts among all tickets, decidable or not.
+	Undecided Share `json:"inconclusive_of_all"`
 	// Cause and Start are of the right verdicts that blame someone.
 	Cause Share `json:"right_cause"`
 	Start Share `json:"start_within_1s"`
@@ -44,12 +47,14 @@ type Tally struct {
 	NoLate    Share `json:"right_without_late_reports"`
 	// Changed is the provisional verdicts that name a side, and name another once all reports are in.
 	Changed Share `json:"provisional_changed"`
+	// Innocent is the provisional verdicts on decidable tickets that blame someone who cost the person nothing in the span.
+	Innocent Share `json:"provisional_innocent"`
 	// Prompt is the provisional verdicts with the right side, once the episode is over and the complainant's reports on it are saved.
 	Prompt Share `json:"provisional_right"`
 }
 
 func (t *Tally) shares() []*Share {
-	return []*Share{&t.Right, &t.WrongBlame, &t.Cause, &t.Start, &t.Misled, &t.RawClocks, &t.NoLate, &t.Changed, &t.Prompt}
+	return []*Share{&t.Right, &t.WrongBlame, &t.Inconclusive, &t.Undecided, &t.Innocent, &t.Cause, &t.Start, &t.Misled, &t.RawClocks, &t.NoLate, &t.Changed, &t.Prompt}
 }
 
 func (t *Tally) add(o *Tally) {
@@ -70,12 +75,13 @@ const (
 	WrongCause Flaw = "cause"
 	WrongStart Flaw = "start"
 	Misled     Flaw = "misled"
+	Innocent   Flaw = "innocent"
 	Changed    Flaw = "changed"
 	NotPrompt  Flaw = "not-prompt"
 )
 
 // Flaws lists them all, the worst first.
-var Flaws = []Flaw{WrongBlame, NotRight, Changed, NotPrompt, WrongStart, WrongCause, Misled}
+var Flaws = []Flaw{WrongBlame, NotRight, Innocent, NotPrompt, Changed, WrongStart, WrongCause, Misled}
 
 // Miss is one verdict that fell short.
 type Miss struct {
@@ -98,7 +104,9 @@ func kindOf(t *truth.Truth) string {
 
 // Sheet is the score of a run, by kind.
 type Sheet struct {
-	Kinds  map[string]*Tally `json:"kinds"`
+	Kinds map[string]*Tally `json:"kinds"`
+	// Sides holds the verdicts on all reports once more, by the true side.
+	Sides  map[string]*Tally `json:"sides"`
 	Misses []Miss            `json:"-"`
 	order  []string
 }
@@ -113,7 +121,20 @@ func (s *Sheet) kind(name string) *Tally {
 	return s.Kinds[name]
 }
 
+func (s *Sheet) side(name string) *Tally {
+	if s.Sides[name] == nil {
+		if s.Sides == nil {
+			s.Sides = map[string]*Tally{}
+		}
+		s.Sides[name] = new(Tally)
+	}
+	return s.Sides[name]
+}
+
 func (s *Sheet) add(o *Sheet) {
+	for name, tally := range o.Sides {
+		s.side(name).add(tally)
+	}
 	for _, name := range o.order {
 		s.kind(name).add(o.Kinds[name])
 	}
@@ -136,27 +157,35 @@ func rightSide(t *truth.Truth, v *verdict.Verdict) bool {
 
 // Mark scores a verdict that was given with all reports in.
 func (s *Sheet) Mark(c truth.Case, v *verdict.Verdict) {
-	t, tally := &c.Truth, s.kind(kindOf(&c.Truth))
-	miss := func(flaw Flaw) { s.Misses = append(s.Misses, Miss{Flaw: flaw, Case: c, Verdict: v}) }
-	if !t.Decidable {
-		if tally.Misled.note(!right(t, v) && v.Side != verdict.Inconclusive) {
-			miss(Misled)
-		}
-		return
+	s.side(c.Truth.Side).mark(&c.Truth, v)
+	for _, flaw := range s.kind(kindOf(&c.Truth)).mark(&c.Truth, v) {
+		s.Misses = append(s.Misses, Miss{Flaw: flaw, Case: c, Verdict: v})
 	}
-	isRight := tally.Right.note(right(t, v))
+}
+
+func (t *Tally) mark(want *truth.Truth, v *verdict.Verdict) (flaws []Flaw) {
+	undecided := t.Undecided.note(v.Side == verdict.Inconclusive)
+	if !want.Decidable {
+		if t.Misled.note(!right(want, v) && !undecided) {
+			return []Flaw{Misled}
+		}
+		return nil
+	}
+	isRight := t.Right.note(right(want, v))
+	t.Inconclusive.note(undecided && !isRight)
 	switch {
-	case tally.WrongBlame.note(!isRight && v.Culprit != ""):
-		miss(WrongBlame)
+	case t.WrongBlame.note(!isRight && v.Culprit != ""):
+		return []Flaw{WrongBlame}
 	case !isRight:
-		miss(NotRight)
+		return []Flaw{NotRight}
 	case v.Culprit != "":
 		blame := truth.Blame{Side: string(v.Side), Cause: string(v.Cause), Culprit: v.Culprit}
-		if !tally.Cause.note(blame == t.Blame || slices.Contains(t.Also, blame)) {
-			miss(WrongCause)
+		if !t.Cause.note(blame == want.Blame || slices.Contains(want.Also, blame)) {
+			flaws = append(flaws, WrongCause)
 		}
-		if t.Start != 0 && !tally.Start.note(max(v.Start-t.Start, t.Start-v.Start) <= startTolerance) {
-			miss(WrongStart)
+		if want.Start != 0 && !t.Start.note(max(v.Start-want.Start, want.Start-v.Start) <= startTolerance) {
+			flaws = append(flaws, WrongStart)
 		}
 	}
+	return flaws
 }

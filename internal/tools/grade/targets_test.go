@@ -12,12 +12,16 @@ func TestRulesMeetTheTargets(t *testing.T) {
 	if testing.Short() {
 		t.Skip("judges a few thousand tickets")
 	}
-	sheet, err := Seeds(t.Context(), Plan{Kinds: scenario.Kinds, FirstSeed: 1, Seeds: 3})
+	kinds, err := scenario.Select("basic", "clocks", "paths", "devices", "harmless", "gaps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kinds, FirstSeed: 1, Seeds: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var groups Sheet
-	for _, kind := range scenario.Kinds {
+	for _, kind := range kinds {
 		groups.kind(kind.Group).add(sheet.kind(kind.Name))
 	}
 	total := groups.Total()

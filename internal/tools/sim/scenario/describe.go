@@ -12,6 +12,11 @@ import (
 // Describe tells what was injected, and lists a participant's reports around the main event.
 // Times are true seconds from that event. With until, the list ends at what was delivered by then.
 func (s *Scenario) Describe(participant string, until int64) string {
+	for _, other := range s.Others {
+		if len(other.SessionsOf(participant)) > 0 {
+			return other.Describe(participant, until)
+		}
+	}
 	var out strings.Builder
 	relays := map[string]int{}
 	for _, p := range s.People {

@@ -1,5 +1,5 @@
-// Package scenario builds single rooms in which one kind of thing happens, with
-// tickets on them and the true answers.
+// Package scenario builds a room, or a fleet of rooms on the same relays, in which
+// one kind of thing happens, with tickets and their true answers.
 package scenario
 
 import (
@@ -19,13 +19,13 @@ import (
 type Kind struct {
 	Name  string
 	Group string
-	// Shapes are the rooms that it can happen in.
+	// Shapes are the rooms that it can happen in. In a fleet, they are its first room's.
 	Shapes []Shape
 	play   func(*script)
 }
 
 // Kinds lists every kind, by group.
-var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds)
+var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sharedKinds)
 
 // Select returns the kinds with these names, or in groups with these names. No names select all.
 func Select(names ...string) ([]Kind, error) {
@@ -52,6 +52,8 @@ const (
 	MinSize  = 30
 	MaxSize  = 1_000_000
 	MaxSeeds = 100_000
+	MinRooms = fewestRelays * fewestRooms
+	MaxRooms = 5000
 )
 
 // Options changes what a seed would otherwise decide.
@@ -62,6 +64,8 @@ type Options struct {
 	Start int64
 	// Size, if set, makes the room a keynote of so many people.
 	Size int
+	// Rooms, if set, is how many rooms a kind of the shared group has. There is a relay for every 33.
+	Rooms int
 }
 
 // Scenario is a room with its whole history.
@@ -75,16 +79,28 @@ type Scenario struct {
 	// Faults are the ones that the kind is about. Large rooms have private trouble besides.
 	Faults []*world.Fault
 	Cases  []truth.Case
+	// AskAt holds times at which provisional verdicts are especially worth asking for.
+	AskAt []int64
+	// Others are the rooms that share its relays.
+	Others []*Scenario
 }
+
+// Rooms lists the scenario's own room and the others.
+func (s *Scenario) Rooms() []*Scenario { return append([]*Scenario{s}, s.Others...) }
 
 // Build plays the kind with a seed.
 func (k Kind) Build(seed uint64, opt Options) *Scenario {
 	d := dice.Key(seed).Named(k.Name).Roll()
-	shape := dice.Pick(d, k.Shapes...)
+	id, shape := fmt.Sprintf("%s%s-%d", opt.Prefix, k.Name, seed), dice.Pick(d, k.Shapes...)
 	if opt.Size > 0 {
 		shape = Keynote(opt.Size)
 	}
-	s := newScript(d, shape, fmt.Sprintf("%s%s-%d", opt.Prefix, k.Name, seed), cmp.Or(opt.Start, DefaultStart))
+	if k.Group == SharedGroup {
+		f := newFleet(d, shape, id, opt)
+		k.play(f.rooms[0])
+		return f.finish(k.Name)
+	}
+	s := newScript(d, shape, id, cmp.Or(opt.Start, DefaultStart))
 	k.play(s)
 	s.addBackground()
 	s.writeTickets(k.Name + "/" + shape.Name)

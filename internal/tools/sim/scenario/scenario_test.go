@@ -13,15 +13,17 @@ func TestEveryKindGivesValidReportsAndTickets(t *testing.T) {
 			t.Parallel()
 			sides := map[string]int{}
 			for seed := range uint64(8) {
-				s := kind.Build(seed, Options{})
-				if again := kind.Build(seed, Options{}); !reflect.DeepEqual(s.Cases, again.Cases) {
+				s := kind.Build(seed, Options{Rooms: MinRooms})
+				if again := kind.Build(seed, Options{Rooms: MinRooms}); !reflect.DeepEqual(s.Cases, again.Cases) {
 					t.Fatalf("seed %d does not repeat", seed)
 				}
-				for _, c := range s.Cases {
-					if c.Truth.Decidable {
-						sides[c.Truth.Side]++
-					} else {
-						sides["undecidable"]++
+				for _, room := range s.Rooms() {
+					for _, c := range room.Cases {
+						if c.Truth.Decidable {
+							sides[c.Truth.Side]++
+						} else {
+							sides["undecidable"]++
+						}
 					}
 				}
 				for _, p := range s.People[:min(12, len(s.People))] {
@@ -54,7 +56,7 @@ func checkReports(t *testing.T, s *Scenario, p *world.Person) {
 func TestEveryKindFitsTheSmallestChosenSize(t *testing.T) {
 	for _, kind := range Kinds {
 		for seed := range uint64(5) {
-			if s := kind.Build(seed, Options{Size: MinSize}); len(s.People) < MinSize {
+			if s := kind.Build(seed, Options{Size: MinSize, Rooms: MinRooms}); len(s.People) < MinSize {
 				t.Errorf("%s has %d people", s.Room.ID, len(s.People))
 			}
 		}

@@ -25,25 +25,51 @@ const (
 type script struct {
 	Scenario
 	*dice.Dice
+	shape  Shape
 	relays []string
+	// fleet is set if the room shares its relays.
+	fleet *fleet
 	// subjects get a ticket whatever happened to them, and the background leaves them alone.
 	subjects []*world.Person
 	// asked, if set, replaces the span of the tickets.
 	asked world.Span
 }
 
-func newScript(d *dice.Dice, shape Shape, room string, start int64) *script {
-	s := &script{Dice: d}
-	s.Open = world.Span{From: start, To: start + Length}
-	s.Event = start + d.Between(earliestFault, latestFault)
-	s.Room = &world.Room{ID: room, Software: world.AnySoftware(d), Present: s.present}
-	for i := range d.Int(shape.Relays[0], shape.Relays[1]) {
-		s.relays = append(s.relays, dice.Pick(d, "fra", "iad", "sin", "gru")+"-"+strconv.Itoa(i+1))
+// setting is what is settled about a room before its people are drawn.
+type setting struct {
+	id       string
+	shape    Shape
+	software world.Software
+	relays   []string
+	// start is when the room opens, and event how long after that its main event starts.
+	start, event int64
+	firstID      int
+}
+
+// newScript opens a room that has its relays to itself.
+func newScript(d *dice.Dice, shape Shape, id string, start int64) *script {
+	room := setting{id: id, shape: shape, start: start, event: d.Between(earliestFault, latestFault), software: world.AnySoftware(d), firstID: 1000}
+	room.relays = nameRelays(d, d.Int(shape.Relays[0], shape.Relays[1]), id)
+	return room.open(d)
+}
+
+// nameRelays puts the scenario's id in the names, as one id is one server in every room of a recording.
+func nameRelays(d *dice.Dice, n int, scenario string) (relays []string) {
+	for i := range n {
+		relays = append(relays, dice.Pick(d, "fra", "iad", "sin", "gru")+"-"+strconv.Itoa(i+1)+"."+scenario)
 	}
-	size, key := d.Int(shape.People[0], shape.People[1]), d.Key()
-	senders := min(size, d.Int(shape.Senders[0], shape.Senders[1]))
+	return relays
+}
+
+func (room setting) open(d *dice.Dice) *script {
+	s := &script{Dice: d, shape: room.shape, relays: room.relays}
+	s.Open = world.Span{From: room.start, To: room.start + Length}
+	s.Event = room.start + room.event
+	s.Room = &world.Room{ID: room.id, Software: room.software, Present: s.present}
+	size, key := d.Int(s.shape.People[0], s.shape.People[1]), d.Key()
+	senders := min(size, d.Int(s.shape.Senders[0], s.shape.Senders[1]))
 	for i := range size {
-		p := s.join("u-"+strconv.Itoa(1000+i), names.Nth(key, i), dice.Pick(d, s.relays...), start+d.Between(0, 4000))
+		p := s.join("u-"+strconv.Itoa(room.firstID+i), names.Nth(key, i), dice.Pick(d, s.relays...), room.start+d.Between(0, 4000))
 		if i < senders {
 			p.Role = report.Speaker
 			s.publish(p)

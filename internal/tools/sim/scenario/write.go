@@ -52,14 +52,16 @@ func Write(ctx context.Context, dir string, rooms iter.Seq[*Scenario], until int
 			}
 		}()
 	}
-	for s := range rooms {
-		n.Rooms, n.Sessions, n.Tickets = n.Rooms+1, n.Sessions+len(s.People), n.Tickets+len(s.Cases)
-		if err := s.record(ctx, out[0], until); err != nil {
-			return n, err
-		}
-		for _, c := range s.Cases {
-			if err := errors.Join(writeLine(out[1], c.Ticket), writeLine(out[2], c.Truth)); err != nil {
+	for first := range rooms {
+		for _, s := range first.Rooms() {
+			n.Rooms, n.Sessions, n.Tickets = n.Rooms+1, n.Sessions+len(s.People), n.Tickets+len(s.Cases)
+			if err := s.record(ctx, out[0], until); err != nil {
 				return n, err
+			}
+			for _, c := range s.Cases {
+				if err := errors.Join(writeLine(out[1], c.Ticket), writeLine(out[2], c.Truth)); err != nil {
+					return n, err
+				}
 			}
 		}
 	}

@@ -25,12 +25,43 @@ func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
 	}
 	seen, answers := marks(room, f, honest), blamesFor(f, p)
 	for _, rival := range rivals(room, f, p) {
-		if !farFetched(rival, f, honest) && slices.Equal(seen, marks(room, rival, honest)) {
+		if !farFetched(rival, f, honest) && slices.Equal(seen, marks(room, rival, honest)) && !neighboursTell(room, f, rival) {
 			others := Truth{Also: blamesFor(rival, p)}
 			answers = slices.DeleteFunc(answers, func(b Blame) bool { return !others.Accepts(b.Side, b.Culprit) })
 		}
 	}
 	return len(answers) > 0
+}
+
+// tellingRooms is how many other rooms must tell two faults apart. One might have trouble of its own.
+const tellingRooms = 3
+
+// neighboursTell reports whether other rooms on the relays would look different under the rival.
+// A rival at a relay is in all its rooms, unless it is one sender's feed.
+func neighboursTell(room *world.Room, f, rival *world.Fault) bool {
+	if room.Neighbours == nil {
+		return false
+	}
+	// A relay that serves many rooms may lose track of one stream, but does not drop or queue just its packets.
+	if rival.Site == world.Feed && f.Effect != world.Blackout {
+		return true
+	}
+	telling := map[*world.Room]bool{}
+	for _, relay := range []string{f.Relay, rival.Relay} {
+		for other := range room.Neighbours(relay) {
+			there := f
+			if !slices.Contains(other.Faults, f) {
+				there = &world.Fault{Span: f.Span, Key: f.Key} // on nobody's uplink
+			}
+			honest := slices.DeleteFunc(witnesses(other, there), func(p *world.Person) bool { return !tells(other, p, f) })
+			if !slices.Equal(marks(other, there, honest), marks(other, rival, honest)) {
+				if telling[other] = true; len(telling) == tellingRooms {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // farFetched reports whether the rival blames a whole relay for one sender's link, though others on that
@@ -54,20 +85,28 @@ func tells(room *world.Room, p *world.Person, f *world.Fault) bool {
 	})
 }
 
-// marks lists, for each sender, whether its own account shows the fault, and which viewers lose it.
+// marks lists whose round trip rises, and for each sender, whether its own account shows the fault and which viewers lose it.
 func marks(room *world.Room, f *world.Fault, people []*world.Person) (seen []bool) {
+	for _, p := range people {
+		seen = append(seen, tellsQueue(p, f) && (f.HitsUplink(p) || f.HitsDownlink(p)))
+	}
 	for _, sender := range room.Stage {
 		if !sender.Stay().Contains(f.From-1) || drowned(sender, f) {
 			continue
 		}
-		tellsLoss := sender.Lacks&world.SenderLost == 0 && sender.Move == nil && testified(sender, f) && sender.Leaves > f.To+margin
-		tellsQueue := sender.Lacks&world.RoundTrip == 0 && f.Effect == world.Cap && f.Length() > 2*margin
-		seen = append(seen, f.HitsUplink(sender) && (tellsLoss || tellsQueue))
+		tellsLoss := sender.Lacks&world.SenderLost == 0 && sender.Move == nil && testified(sender, f) &&
+			(f.Effect != world.Blackout || sender.Leaves > f.To+margin) // a blackout's loss is told once it is over
+		seen = append(seen, f.HitsUplink(sender) && (tellsLoss || tellsQueue(sender, f)))
 		for _, viewer := range people {
 			seen = append(seen, viewer != sender && f.Leg(sender, viewer) != world.Missed)
 		}
 	}
 	return seen
+}
+
+// tellsQueue reports whether p's round trip would show the fault's queue, which takes a few measurements.
+func tellsQueue(p *world.Person, f *world.Fault) bool {
+	return p.Lacks&world.RoundTrip == 0 && f.Effect == world.Cap && f.Length() > 2*margin && (f.Adapts == 0 || f.Adapts > 2*margin)
 }
 
 // rivals lists the same fault at every other site that could hurt p.

@@ -112,6 +112,20 @@ func Of(room *world.Room, sessions []*world.Person, span world.Span) (t Truth, c
 	return t, clear
 }
 
+// Guilty lists all who cost the participant, or their audience, any picture or speech in or near the span.
+// A verdict that names one of them may have picked a lesser episode, but it blames nobody innocent.
+func Guilty(room *world.Room, sessions []*world.Person, span world.Span) (blames []Blame) {
+	near := span.Widen(margin, margin)
+	for _, p := range sessions {
+		for _, f := range faultsNear(room, p, near) {
+			if weigh(room, f, p, near).inside.sum > 0 {
+				blames = append(blames, blamesFor(f, p)...)
+			}
+		}
+	}
+	return blames
+}
+
 // unheard reports whether some of p's reports on the span never come, so that nothing shows that p was well.
 func unheard(p *world.Person, span world.Span) bool {
 	return p.Crashes && p.Leaves < span.To || slices.ContainsFunc(p.Spells, func(s world.Spell) bool { return s.Kind == world.Dropping && s.Overlaps(span) })

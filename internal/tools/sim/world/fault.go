@@ -113,7 +113,7 @@ func (f *Fault) Leg(from, to *Person) Leg {
 	near, far := from.RelayAt(f.From), to.RelayAt(f.From)
 	inward := near == f.Peer && far == f.Relay
 	switch {
-	case f.Site == RelayForward && near == f.Relay,
+	case f.Site == RelayForward && f.serves(from) && (far != f.Relay || f.Spares == 0),
 		f.Site == Link && inward,
 		f.Site == LinkBoth && (inward || near == f.Relay && far == f.Peer),
 		f.Site == Feed && far == f.Relay && slices.Contains(f.Who, from):
@@ -125,7 +125,7 @@ func (f *Fault) Leg(from, to *Person) Leg {
 // HitsUplink reports whether the fault lies between p and their relay.
 func (f *Fault) HitsUplink(p *Person) bool {
 	if f.Site == RelayDown {
-		return p.RelayAt(f.From) == f.Relay
+		return f.serves(p)
 	}
 	return (f.Site == Uplink || f.Site == Access) && slices.Contains(f.Who, p)
 }
@@ -133,9 +133,14 @@ func (f *Fault) HitsUplink(p *Person) bool {
 // HitsDownlink reports whether the fault lies between p's relay and p.
 func (f *Fault) HitsDownlink(p *Person) bool {
 	if f.Site == RelayOut || f.Site == RelayForward || f.Site == RelayDown {
-		return p.RelayAt(f.From) == f.Relay && (f.Spares == 0 || !(f.Key ^ p.Key).Chance(f.Spares))
+		return f.serves(p)
 	}
 	return (f.Site == Downlink || f.Site == Access) && slices.Contains(f.Who, p)
+}
+
+// serves reports whether p is on the part of the relay that fails.
+func (f *Fault) serves(p *Person) bool {
+	return p.RelayAt(f.From) == f.Relay && (f.Spares == 0 || !(f.Key ^ p.Key).Chance(f.Spares))
 }
 
 // felt is the time for which p suffers the fault: moving to another relay ends it.

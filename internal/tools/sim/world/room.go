@@ -41,6 +41,8 @@ type Room struct {
 	Present func(t int64) iter.Seq[*Person]
 	// Faults holds the faults of relays. People hold their own.
 	Faults []*Fault
+	// Neighbours, if set, yields the other rooms on a relay. They hold the same Fault where one reaches them too.
+	Neighbours func(relay string) iter.Seq[*Room]
 }
 
 // Software is what differs between makes of relay.

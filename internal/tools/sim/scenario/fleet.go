@@ -1,0 +1,213 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"example.com/freezeframe/internal/tools/sim/dice"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+var sharedKinds = []Kind{
+	fleetKind("shared-stop", smallShape, (*fleet).stop),
+	fleetKind("shared-loss", smallShape, (*fleet).loss),
+	fleetKind("shared-overload", smallShape, (*fleet).overload),
+	fleetKind("shared-blip", smallShape, (*fleet).blip),
+	fleetKind("shared-partial", smallShape, (*fleet).partial),
+	fleetKind("shared-link", smallShape, (*fleet).link),
+	fleetKind("shared-own-faults", smallShape, (*fleet).ownFaults),
+	fleetKind("shared-host-lost", []Shape{Hundreds}, (*fleet).hostLost),
+	fleetKind("shared-mixed", smallShape, (*fleet).mixed),
+}
+
+// SharedGroup is the group of the kinds that play many rooms on the same relays.
+const SharedGroup = "shared"
+
+const (
+	// A fleet has at least fewestRelays relays, and unless its size is given, from fewestRooms to mostRooms rooms on each.
+	fewestRelays, fewestRooms, mostRooms = 3, 6, 33
+	// spreadPermille is how many rooms are on two relays.
+	spreadPermille = 350
+	// ownFaultPermille is how many rooms have a fault of one person's, whatever the relays do.
+	ownFaultPermille = 100
+	// quietTicketPermille is how many of the rooms with no fault get tickets.
+	quietTicketPermille = 150
+	// idsPerRoom keeps the participants of different rooms apart.
+	idsPerRoom = 10 * MaxSize
+)
+
+var smallShape = []Shape{Call, Call, Call, Call, Tiny, Tiny, Tiny, Tiny, Panel, Host}
+
+// fleet is a scenario being written for many small rooms that share relays.
+type fleet struct {
+	*dice.Dice
+	relays []string
+	rooms  []*script
+}
+
+func fleetKind(name string, first []Shape, play func(f *fleet, relay string)) Kind {
+	return Kind{Name: name, Group: SharedGroup, Shapes: first, play: func(s *script) { play(s.fleet, s.relays[0]) }}
+}
+
+// newFleet opens the rooms. The first is on the first two relays, and has the given shape.
+func newFleet(d *dice.Dice, first Shape, id string, opt Options) *fleet {
+	f := &fleet{Dice: d}
+	rooms := cmp.Or(opt.Rooms, fewestRelays*d.Int(fewestRooms, mostRooms))
+	f.relays = nameRelays(d, max(fewestRelays, rooms/mostRooms), id)
+	common := setting{start: cmp.Or(opt.Start, DefaultStart), event: d.Between(earliestFault, latestFault), software: world.AnySoftware(d)}
+	for i := range rooms {
+		room := common
+		room.id, room.shape, room.firstID = fmt.Sprintf("%s-%d", id, i), first, 1000+i*idsPerRoom
+		room.relays = f.relays[:2]
+		if i > 0 {
+			room.shape, room.relays = dice.Pick(d, smallShape...), []string{f.relays[i%len(f.relays)]}
+			if d.Chance(spreadPermille) {
+				room.relays = append(room.relays, f.otherRelay(room.relays[0]))
+			}
+		}
+		s := room.open(d.Key().Roll())
+		s.fleet, s.Room.Neighbours = f, f.neighboursOf(s)
+		f.rooms = append(f.rooms, s)
+	}
+	return f
+}
+
+func (f *fleet) otherRelay(than string) string {
+	return f.relays[(slices.Index(f.relays, than)+f.Int(1, len(f.relays)-1))%len(f.relays)]
+}
+
+// on lists the rooms with somebody on the relay.
+func (f *fleet) on(relay string) (rooms []*script) {
+	for _, s := range f.rooms {
+		if slices.Contains(s.relays, relay) && len(s.on(relay)) > 0 {
+			rooms = append(rooms, s)
+		}
+	}
+	return rooms
+}
+
+func (f *fleet) neighboursOf(own *script) func(string) iter.Seq[*world.Room] {
+	return func(relay string) iter.Seq[*world.Room] {
+		return func(yield func(*world.Room) bool) {
+			for _, s := range f.on(relay) {
+				if s != own && !yield(s.Room) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// finish adds people's own faults, and writes the tickets.
+func (f *fleet) finish(kind string) *Scenario {
+	first := &f.rooms[0].Scenario
+	for _, s := range f.rooms {
+		if f.Chance(ownFaultPermille) {
+			s.ownFault(s.around(2000, 16_000))
+		}
+		s.addBackground()
+	}
+	for i, s := range f.rooms {
+		if len(s.Faults) > 0 || f.Chance(quietTicketPermille) {
+			s.writeTickets(kind + "/" + s.shape.Name)
+		}
+		if i > 0 {
+			first.Others = append(first.Others, &s.Scenario)
+		}
+	}
+	return first
+}
+
+// ownFault is a fault of one person's link or device.
+func (s *script) ownFault(span world.Span) {
+	switch site := dice.Pick(s.Dice, world.Uplink, world.Uplink, world.Uplink, world.Downlink, world.Downlink, world.Downlink, world.Access, world.Encoder); site {
+	case world.Downlink:
+		s.strike(site, s.anyEffect(), span, s.viewer())
+	case world.Encoder:
+		s.strike(site, world.Stall, span.Widen(0, 2000), s.sender())
+	default:
+		s.strike(site, s.anyEffect(), span, s.sender())
+	}
+}
+
+// strike puts one fault of a relay into the rooms. Those that it reaches get tickets about it.
+func (f *fleet) strike(site world.Site, effect world.Effect, shortest, longest int64, relay string, rooms []*script, adjust ...func(*world.Fault)) {
+	fault := world.AnyFault(f.Dice, site, effect, f.rooms[0].lasting(shortest, longest))
+	fault.Relay = relay
+	for _, change := range adjust {
+		change(fault)
+	}
+	for _, s := range rooms {
+		if s.Room.Inject(fault); len(s.reached(fault)) > 0 {
+			s.Faults = append(s.Faults, fault)
+		}
+	}
+}
+
+func (f *fleet) anySite() world.Site {
+	return dice.Pick(f.Dice, world.RelayDown, world.RelayDown, world.RelayForward, world.RelayOut)
+}
+
+func (f *fleet) stop(relay string) {
+	f.strike(world.RelayDown, world.Blackout, 3000, 16_000, relay, f.on(relay))
+}
+
+func (f *fleet) loss(relay string) {
+	f.strike(f.anySite(), world.Loss, 3000, 16_000, relay, f.on(relay))
+}
+
+func (f *fleet) overload(relay string) {
+	f.strike(f.anySite(), world.Cap, 4000, 20_000, relay, f.on(relay))
+}
+
+func (f *fleet) blip(relay string) {
+	f.strike(f.anySite(), world.Blackout, 1000, 3000, relay, f.on(relay))
+}
+
+// partial spares some of the relay's clients, or some of its rooms, as when one of its worker processes fails.
+func (f *fleet) partial(relay string) {
+	rooms, spared := f.on(relay), f.Between(150, 600)
+	if f.Chance(500) {
+		rooms, spared = slices.DeleteFunc(rooms, func(*script) bool { return f.Chance(spared) }), 0
+	}
+	effect := dice.Pick(f.Dice, world.Loss, world.Cap, world.Blackout)
+	f.strike(f.anySite(), effect, 3000, 16_000, relay, rooms, func(fault *world.Fault) { fault.Spares = spared })
+}
+
+func (f *fleet) link(relay string) {
+	peer := f.otherRelay(relay)
+	site, effect := dice.Pick(f.Dice, world.Link, world.LinkBoth), dice.Pick(f.Dice, world.Loss, world.Blackout)
+	f.strike(site, effect, 3000, 16_000, relay, f.on(relay), func(fault *world.Fault) { fault.Peer = peer })
+}
+
+// ownFaults leaves the relays well, and gives a fifth of the rooms a fault of their own at any time.
+func (f *fleet) ownFaults(string) {
+	for _, s := range f.rooms {
+		if f.Chance(200) {
+			shift := s.Between(0, 20_000)
+			s.ownFault(s.usual().Widen(-shift, shift))
+		}
+	}
+}
+
+// hostLost cuts off the host of a room that outnumbers all the others on its relays.
+func (f *fleet) hostLost(string) {
+	s := f.rooms[0]
+	s.strike(dice.Pick(f.Dice, world.Uplink, world.Access), s.anyEffect(), s.usual(), s.subject(s.host()))
+	// Small rooms on the same relays, with trouble of their own at that moment, must not be told that it was the relay.
+	for _, relay := range s.relays {
+		small := dice.Pick(f.Dice, f.on(relay)[1:]...)
+		small.ownFault(small.usual())
+	}
+}
+
+// mixed gives every second relay one of the faults.
+func (f *fleet) mixed(string) {
+	faults := []func(*fleet, string){(*fleet).stop, (*fleet).loss, (*fleet).overload, (*fleet).blip, (*fleet).partial, (*fleet).link}
+	first := f.Int(0, len(faults)-1)
+	for i := 0; i < len(f.relays); i += 2 {
+		faults[(first+i/2)%len(faults)](f, f.relays[i])
+	}
+}
