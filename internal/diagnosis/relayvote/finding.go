@@ -1,0 +1,115 @@
+package relayvote
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+const (
+	// baselineMs before an episode are read, to see whether dark rooms had been fine.
+	baselineMs = 30_000
+	// A failure explains an episode if it is under way between so many ms before and after the episode's start.
+	// A picture can stay frozen long after the relay is back, so how much of the episode it covers says less.
+	beforeStartMs, afterStartMs = 500, 2000
+	// GuardMs, at either end of what a verdict reads, are not counted, as a report ends later than the second of its vote.
+	// At the far end they also let a vote that is placed a little behind its room's watermark be in time.
+	GuardMs = 10_000
+)
+
+// WitnessPrefix starts the session and the participant of a witness that is another room.
+const WitnessPrefix = "other-room:"
+
+// Others is the rooms on a relay, but for the ticket's own.
+type Others interface {
+	// Ask returns what they show of each question, in order, and is one round over the network.
+	// What is asked must depend on the ticket's own room alone, and never on an earlier answer.
+	// Rooms that are out of reach of a provisional verdict are left out; for any other, that is an error.
+	Ask(questions ...Question) ([]Finding, error)
+}
+
+// Question asks whether a relay caused an episode.
+type Question struct {
+	Relay   string
+	Episode clock.Span
+}
+
+// Reads returns the seconds that the question needs, of the time that its verdict may read.
+func (q Question) Reads(verdictReads clock.Span) Seconds {
+	allowed := SecondsOver(verdictReads.Widen(0, -GuardMs))
+	allowed.First, allowed.Next = allowed.First+1, allowed.Next-1
+	return SecondsOver(q.Episode.Widen(baselineMs, 0)).Intersect(allowed)
+}
+
+// Finding answers a Question. The zero value is that of no other rooms.
+type Finding struct {
+	Standing Standing
+	// Failure is, if the relay had Failed, from when to when. It is cut off at the episode's end.
+	Failure clock.Span
+	// Result counts the rooms and their sessions during the Failure, or else during the episode.
+	// Late reports often change Compared and Affected, so those must decide nothing and stay out of the digest.
+	Result
+	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
+	Witnesses []verdict.Witness
+	Sum       verdict.WitnessSum
+}
+
+// Judge answers a question from the tallies of the seconds that it Reads. The ticket's own room must not be among them.
+func Judge(q Question, reads Seconds, tallies []Tally) Finding {
+	table := Count(tallies, reads)
+	episode := SecondsOver(q.Episode).Intersect(reads)
+	f := Finding{}
+	judged, counts := episode, func(Result) bool { return true }
+	if failure, found := table.explains(q.Episode, episode); found {
+		f.Standing, f.Failure = Failed, failure.Span()
+		judged, counts = failure, func(r Result) bool { return r.Standing() == Failed }
+	} else if table.clears(episode) {
+		f.Standing = Healthy
+	}
+	turnout := table.Turnout(judged, counts)
+	f.Result = turnout.Result
+	for r, vote := range turnout.Voted {
+		if vote == Abstains {
+			continue
+		}
+		id := WitnessPrefix + table.Rooms[r].Room.String()
+		hash := sha256.Sum256([]byte(id))
+		f.Witnesses = append(f.Witnesses, verdict.Witness{Session: id, Participant: id, Affected: vote == WasHit})
+		f.Sum.Add([2]uint64{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, vote == WasHit)
+	}
+	return f
+}
+
+// explains returns the failure that was under way as an episode began, or that covers half of it.
+func (t *Table) explains(span clock.Span, episode Seconds) (failure Seconds, found bool) {
+	start := SecondsOver(clock.Span{From: span.From - beforeStartMs, To: span.From + afterStartMs})
+	runs := t.Failures(togetherSeconds)
+	i := slices.IndexFunc(runs, func(run Seconds) bool {
+		covered := run.Intersect(episode).Len()
+		return run.Intersect(start).Len() > 0 || covered > 0 && 2*covered >= episode.Len()
+	})
+	if i < 0 {
+		return failure, false
+	}
+	return runs[i], true
+}
+
+// clears reports whether the relay was healthy in most of an episode's seconds, and had failed in none.
+func (t *Table) clears(episode Seconds) bool {
+	healthy, voted := 0, 0
+	for ; episode.Len() > 0; episode.First++ {
+		switch r := t.Results[episode.First-t.Seconds.First]; {
+		case r.Standing() == Failed:
+			return false
+		case r.Standing() == Healthy:
+			healthy++
+			fallthrough
+		case r.Rooms > 0:
+			voted++
+		}
+	}
+	return healthy > 0 && 3*healthy >= 2*voted
+}

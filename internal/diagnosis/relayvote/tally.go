@@ -1,0 +1,111 @@
+package relayvote
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// RoomID stands for a room among one relay's witnesses. It differs from relay to relay.
+type RoomID [10]byte
+
+// IDOf returns the id that a room has on a relay.
+func IDOf(relay, room string) RoomID {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", relay, room))
+	return RoomID(sum[:])
+}
+
+func (id RoomID) String() string { return hex.EncodeToString(id[:]) }
+
+// Counts is the number of reports with each Sign.
+type Counts [NoSign]uint32
+
+// Add adds other reports.
+func (c *Counts) Add(other Counts) {
+	for sign, n := range other {
+		c[sign] += n
+	}
+}
+
+// Total is the number of reports.
+func (c Counts) Total() int { return int(c[Fine]) + int(c[Hit]) + int(c[Dark]) }
+
+// Seconds is the seconds from First up to but not including Next, counted from 1970.
+type Seconds struct {
+	_           struct{} `cbor:",toarray"`
+	First, Next int64
+}
+
+// SecondsOver returns the seconds that overlap a span.
+func SecondsOver(span clock.Span) Seconds {
+	return Seconds{First: max(0, span.From) / 1000, Next: (max(0, span.To) + 999) / 1000}
+}
+
+// Len is the number of seconds.
+func (s Seconds) Len() int { return int(max(0, s.Next-s.First)) }
+
+// Intersect returns the seconds that both hold, which may be none.
+func (s Seconds) Intersect(o Seconds) Seconds {
+	return Seconds{First: max(s.First, o.First), Next: min(s.Next, o.Next)}
+}
+
+// Span is the same time in ms.
+func (s Seconds) Span() clock.Span { return clock.Span{From: s.First * 1000, To: s.Next * 1000} }
+
+// Tally counts some of one room's reports on one relay, in consecutive seconds. A room's tallies add up.
+type Tally struct {
+	Room   RoomID
+	First  int64
+	Counts []Counts
+	// Late says that the reports were saved behind the relay's watermark.
+	Late bool
+	// Erased says that the room is gone. Room then tells it only from other erased ones.
+	Erased bool
+}
+
+// Seconds returns the seconds that the tally covers.
+func (t *Tally) Seconds() Seconds {
+	return Seconds{First: t.First, Next: t.First + int64(len(t.Counts))}
+}
+
+// Within returns the part of the tally in some seconds, without the empty ones at its ends. It shares t's counts.
+func (t Tally) Within(seconds Seconds) Tally {
+	in := t.Seconds().Intersect(seconds)
+	for in.Len() > 0 && t.Counts[in.First-t.First] == (Counts{}) {
+		in.First++
+	}
+	for in.Len() > 0 && t.Counts[in.Next-1-t.First] == (Counts{}) {
+		in.Next--
+	}
+	if in.Len() == 0 {
+		t.Counts = nil
+		return t
+	}
+	t.First, t.Counts = in.First, t.Counts[in.First-t.First:in.Next-t.First]
+	return t
+}
+
+// Sum adds up tallies, to one for each room that covers exactly the given seconds, in order of id.
+// It leaves out the rooms with no report in them. The sums are marked neither late nor erased.
+func Sum(tallies []Tally, seconds Seconds) []Tally {
+	rooms := map[RoomID]Tally{}
+	for _, t := range tallies {
+		if t = t.Within(seconds); len(t.Counts) == 0 {
+			continue
+		}
+		sum, known := rooms[t.Room]
+		if !known {
+			sum = Tally{Room: t.Room, First: seconds.First, Counts: make([]Counts, seconds.Len())}
+			rooms[t.Room] = sum
+		}
+		for i, c := range t.Counts {
+			sum.Counts[int(t.First-seconds.First)+i].Add(c)
+		}
+	}
+	return slices.SortedFunc(maps.Values(rooms), func(a, b Tally) int { return bytes.Compare(a.Room[:], b.Room[:]) })
+}

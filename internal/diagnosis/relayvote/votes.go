@@ -1,0 +1,185 @@
+package relayvote
+
+const (
+	// A relay has failed in a second if, without one of the rooms that were hit, so many percent of the rest still were.
+	// So no single room convicts it, be that a keynote that lost its host or a client that names a relay which it is not on.
+	convictPercent = 66
+	// It is healthy if clearRooms were fine, and no more than one room and so many percent of all were hit.
+	// Some room always has trouble of its own.
+	clearPercent = 20
+	clearRooms   = 2
+	// togetherSeconds is how far apart two rooms can go dark from one cause. Their reports' intervals differ.
+	togetherSeconds = 1
+)
+
+// Vote is what one room says of a relay in one second.
+type Vote uint8
+
+// The votes.
+const (
+	Abstains Vote = iota
+	WasFine
+	WasHit
+)
+
+// Standing is what the votes make of a relay.
+type Standing uint8
+
+// The standings.
+const (
+	// Undecided: too few rooms voted, or they disagree.
+	Undecided Standing = iota
+	Healthy
+	Failed
+)
+
+// Result is one second's votes.
+type Result struct {
+	// Rooms voted, and RoomsHit of them were hit.
+	Rooms, RoomsHit int
+	// Compared counts those rooms' reports, and Affected the ones that were hit or, in a room that was hit, dark.
+	Compared, Affected int
+}
+
+// Standing applies the thresholds.
+func (r Result) Standing() Standing {
+	switch fine := r.Rooms - r.RoomsHit; {
+	case r.RoomsHit > 1 && 100*(r.RoomsHit-1) >= convictPercent*(r.Rooms-1):
+		return Failed
+	case fine >= clearRooms && 100*(r.RoomsHit-1) <= clearPercent*r.Rooms:
+		return Healthy
+	}
+	return Undecided
+}
+
+// Table is every room's vote on one relay in each of some seconds.
+type Table struct {
+	Seconds Seconds
+	// Rooms is in order of id. Votes has a row for each, and Results an item for each second.
+	Rooms   []Tally
+	Votes   [][]Vote
+	Results []Result
+}
+
+// Count turns tallies into votes.
+//
+// A room was hit in a second if half of its reports or more were hit or dark. A room in which everyone is muted is dark too,
+// so darkness counts only if it began, within the given seconds, together with another room's trouble.
+func Count(tallies []Tally, seconds Seconds) *Table {
+	t := &Table{Seconds: seconds, Rooms: Sum(tallies, seconds), Results: make([]Result, seconds.Len())}
+	onsets := make([]int, seconds.Len())
+	for _, room := range t.Rooms {
+		eachSecond(room.Counts, func(i, onset int) {
+			if i == onset {
+				onsets[i]++
+			}
+		})
+	}
+	together := func(onset int) bool {
+		rooms := 0
+		for _, n := range onsets[max(0, onset-togetherSeconds):min(len(onsets), onset+togetherSeconds+1)] {
+			rooms += n
+		}
+		return rooms > 1
+	}
+	for _, room := range t.Rooms {
+		votes := make([]Vote, seconds.Len())
+		eachSecond(room.Counts, func(i, onset int) {
+			c, r := room.Counts[i], &t.Results[i]
+			switch {
+			case !troubled(c):
+				votes[i] = WasFine
+			case c[Hit] > 0 && c[Hit] >= c[Fine] || onset >= 0 && together(onset):
+				votes[i] = WasHit
+				r.RoomsHit++
+			default:
+				return
+			}
+			r.Rooms, r.Compared, r.Affected = r.Rooms+1, r.Compared+c.Total(), r.Affected+affected(c, votes[i])
+		})
+		t.Votes = append(t.Votes, votes)
+	}
+	return t
+}
+
+func troubled(c Counts) bool { return int(c[Hit])+int(c[Dark]) >= int(c[Fine]) }
+
+func affected(c Counts, vote Vote) int {
+	if vote == WasHit {
+		return int(c[Hit]) + int(c[Dark])
+	}
+	return int(c[Hit])
+}
+
+// eachSecond visits the seconds in which a room has reports. For a troubled one, onset is the second
+// in which the room was first troubled after it was last fine. It is negative if the room is fine, or has not been.
+func eachSecond(counts []Counts, visit func(i, onset int)) {
+	onset, wasFine := -1, false
+	for i, c := range counts {
+		switch {
+		case c == Counts{}:
+			continue
+		case !troubled(c):
+			onset, wasFine = -1, true
+		case wasFine:
+			onset, wasFine = i, false
+		}
+		visit(i, onset)
+	}
+}
+
+// Failures returns the runs of seconds in which the relay had failed. A lull of up to so many seconds does not end one.
+func (t *Table) Failures(lull int64) (runs []Seconds) {
+	for i, r := range t.Results {
+		if r.Standing() != Failed {
+			continue
+		}
+		second := t.Seconds.First + int64(i)
+		if last := len(runs) - 1; last >= 0 && second-runs[last].Next <= lull {
+			runs[last].Next = second + 1
+		} else {
+			runs = append(runs, Seconds{First: second, Next: second + 1})
+		}
+	}
+	return runs
+}
+
+// Turnout is how rooms and their sessions fared over several seconds.
+type Turnout struct {
+	Result
+	// Voted has each room's vote over all of them: WasHit if it was hit in half or more of those in which it voted.
+	Voted []Vote
+}
+
+// Turnout sums up those of some seconds that count. A room's sessions are taken from its worst second, or if it was fine its fullest.
+func (t *Table) Turnout(seconds Seconds, counts func(Result) bool) Turnout {
+	out := Turnout{Voted: make([]Vote, len(t.Rooms))}
+	var chosen []int
+	for in := seconds.Intersect(t.Seconds); in.Len() > 0; in.First++ {
+		if i := int(in.First - t.Seconds.First); counts(t.Results[i]) {
+			chosen = append(chosen, i)
+		}
+	}
+	for r, room := range t.Rooms {
+		var times, sessions [WasHit + 1]int
+		hit := 0
+		for _, i := range chosen {
+			vote, c := t.Votes[r][i], room.Counts[i]
+			times[vote]++
+			if sessions[vote] = max(sessions[vote], c.Total()); vote == WasHit {
+				hit = max(hit, affected(c, vote))
+			}
+		}
+		switch {
+		case times[WasHit] > 0 && times[WasHit] >= times[WasFine]:
+			out.Voted[r] = WasHit
+			out.RoomsHit, out.Affected = out.RoomsHit+1, out.Affected+hit
+		case times[WasFine] > 0:
+			out.Voted[r] = WasFine
+		default:
+			continue
+		}
+		out.Rooms, out.Compared = out.Rooms+1, out.Compared+sessions[out.Voted[r]]
+	}
+	return out
+}
