@@ -3,54 +3,56 @@ package rules
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/window"
 )
 
 // downstream decides between the viewer's relay and the viewer, once the sender is cleared.
-func (t *trial) downstream() ruling {
-	here := t.link.relay
+func (t *facts) downstream() result {
+	here := t.Link.Relay
 	if here == "" {
 		return t.withoutRelays()
 	}
 	peers := t.peers()
-	all := peers.plus(t.own(t.from))
+	all := peers.plus(t.own(t.From))
 	// A relay that spared some by luck, and a link that most of its viewers share, are both rare.
-	doubtful := t.viewer != nil && (all.hit >= several && all.atLeast(doubtPercent) || all.hit >= crowd && all.most())
+	doubtful := t.Viewer != nil && (all.hit >= episode.Several && all.atLeast(doubtPercent) || all.hit >= crowd && all.most())
 	switch {
-	case t.viewer == nil && peers.hit < 2:
+	case t.Viewer == nil && peers.hit < 2:
 		return t.blameViewer(verdict.Downlink, ruleAlone)
 	case !peers.any():
 		return t.withoutPeers()
-	case t.whole(all), doubtful && t.whole(votes{all.hit, min(all.spared, t.fates(t.from, on(here))[window.Clean])}):
+	case t.whole(all), doubtful && t.whole(votes{all.hit, min(all.spared, t.fates(t.From, on(here))[window.Clean])}):
 		return t.relayFault()
-	case doubtful, peers.hit >= multitude && peers.atLeast(surgePercent):
+	case doubtful, peers.hit >= multitude && peers.atLeast(episode.SpikePercent):
 		return t.undecided(rulePartOfRelay, verdict.Relay, verdict.Viewer)
-	case peers.hit > 0 && t.turnout(here).Affected > 0 && percent(peers.hit, peers.hit+peers.spared) >= t.backgroundPercent():
+	case peers.hit > 0 && t.turnout(here).Affected > 0 && stat.Percent(peers.hit, peers.hit+peers.spared) >= t.backgroundPercent():
 		return t.blameViewer(verdict.Downlink, ruleOffice)
 	}
 	return t.blameViewer(verdict.Downlink, ruleAlone)
 }
 
 // backgroundPercent is the share of a relay's viewers that private trouble does not reach.
-func (t *trial) backgroundPercent() int {
-	elsewhere := t.poll(t.from, beside(t.link.relay))
-	return privatePercent + 2*percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
+func (t *facts) backgroundPercent() int {
+	elsewhere := t.count(t.From, beside(t.Link.Relay))
+	return privatePercent + 2*stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
 }
 
 // peers polls the others on the viewer's relay. A viewer who lost everyone can be compared on any
 // sender, which brings in this sender as a witness, and escapes a sender with a fault of their own.
-func (t *trial) peers() votes {
-	peers := t.poll(t.from, on(t.link.relay))
-	if t.viewer == nil || len(t.intact) > 0 {
+func (t *facts) peers() votes {
+	peers := t.count(t.From, on(t.Link.Relay))
+	if t.Viewer == nil || len(t.Intact) > 0 {
 		return peers
 	}
 	for _, from := range t.others {
-		if t.twin(from) == nil {
+		if t.concurrent(from) == nil {
 			continue
 		}
-		other := t.poll(from, on(t.link.relay))
-		if t.fates(from, on(t.link.relay))[window.Clean] > peers.spared || !peers.any() && other.any() && t.blameless(from) {
+		other := t.count(from, on(t.Link.Relay))
+		if t.fates(from, on(t.Link.Relay))[window.Clean] > peers.spared || !peers.any() && other.any() && t.blameless(from) {
 			peers = other
 		}
 	}
@@ -58,13 +60,13 @@ func (t *trial) peers() votes {
 }
 
 // blameless reports whether another sender is cleared, by viewers on other relays or by their own account.
-func (t *trial) blameless(from string) bool {
-	return t.poll(from, beside(t.link.relay)).cleared() || t.vouchesFor(from)
+func (t *facts) blameless(from string) bool {
+	return t.count(from, beside(t.Link.Relay)).cleared() || t.vouchesFor(from)
 }
 
 // relayFault blames the viewer's relay, by the rule that fits how much of it failed.
-func (t *trial) relayFault() ruling {
-	here, home := t.link.relay, t.sender.relay
+func (t *facts) relayFault() result {
+	here, home := t.Link.Relay, t.sender.Relay
 	turnout := t.turnout(here)
 	switch {
 	case turnout.Moved > turnout.Stayed:
@@ -78,38 +80,38 @@ func (t *trial) relayFault() ruling {
 }
 
 // lostBack reports whether the sender's relay lost some other sender at that time.
-func (t *trial) lostBack() bool {
-	return slices.ContainsFunc(t.others, func(from string) bool { return t.poll(from, on(t.sender.relay)).most() })
+func (t *facts) lostBack() bool {
+	return slices.ContainsFunc(t.others, func(from string) bool { return t.count(from, on(t.sender.Relay)).most() })
 }
 
 // withoutPeers decides for the only viewer of this sender on their relay.
-func (t *trial) withoutPeers() ruling {
-	here, me := t.link.relay, t.viewer.Session.Participant
+func (t *facts) withoutPeers() result {
+	here, me := t.Link.Relay, t.Viewer.Session.Participant
 	// A bad downlink spares no stream, but a thin one can starve the fattest alone.
-	if len(t.intact) > 0 && t.severe() && !t.link.queued() && (t.speech || t.outage) {
+	if len(t.Intact) > 0 && t.severe() && !t.Link.Queued() && (t.Speech || t.Outage) {
 		return t.relayFault()
 	}
 	var bystanders votes
 	for _, from := range t.others {
-		if v := t.poll(from, on(here)); v.cleared() || t.blameless(from) {
+		if v := t.count(from, on(here)); v.cleared() || t.blameless(from) {
 			bystanders = bystanders.plus(v)
 		}
 	}
-	sharesRelay := t.sender.relay == here && t.sender.heard
+	sharesRelay := t.sender.Relay == here && t.sender.Reported
 	switch {
 	case bystanders.any() && t.whole(bystanders):
 		return blameRelay(here, ruleRelay)
 	case bystanders.any():
 		return t.blameViewer(verdict.Downlink, ruleRelayServedOthers)
-	case t.link.queued():
+	case t.Link.Queued():
 		return t.blameViewer(verdict.Downlink, ruleQueue)
-	case sharesRelay && t.self.lostEnough(t.harmPercent):
+	case sharesRelay && t.self.LossExplains(t.HarmPercent):
 		return t.blameViewer(verdict.Downlink, ruleBothWays)
-	case t.self.clean(t.harmPercent) && t.poll(me, beside(here)).most() && !t.senderLostAll():
+	case t.self.Clean(t.HarmPercent) && t.count(me, beside(here)).most() && !t.senderLostAll():
 		return blameRelay(here, ruleRelayLink)
-	case t.link.moved && t.outage:
+	case t.Link.Moved && t.Outage:
 		return blameRelay(here, ruleRelayDied)
-	case sharesRelay && t.outage && t.sender.steady(t.coreSpan()):
+	case sharesRelay && t.Outage && t.sender.Steady(t.CoreSpan()):
 		// A sender backs off when its relay stops answering, so this one was answering.
 		return t.blameViewer(verdict.Downlink, ruleRelayServedOthers)
 	}
@@ -117,19 +119,19 @@ func (t *trial) withoutPeers() ruling {
 }
 
 // senderLostAll reports whether the sender's relay lost some third sender too, which points at that end.
-func (t *trial) senderLostAll() bool {
+func (t *facts) senderLostAll() bool {
 	return slices.ContainsFunc(t.others, func(from string) bool {
-		return from != t.viewer.Session.Participant && t.poll(from, on(t.sender.relay)).most()
+		return from != t.Viewer.Session.Participant && t.count(from, on(t.sender.Relay)).most()
 	})
 }
 
 // withoutRelays decides when the viewer's reports name no relay.
-func (t *trial) withoutRelays() ruling {
-	others := t.poll(t.from, anywhere)
+func (t *facts) withoutRelays() result {
+	others := t.count(t.From, anywhere)
 	switch {
-	case t.viewer == nil && others.hit < 2, others.spared > 0 && !others.atLeast(2*privatePercent):
+	case t.Viewer == nil && others.hit < 2, others.spared > 0 && !others.atLeast(2*privatePercent):
 		return t.blameViewer(verdict.Downlink, ruleAlone)
-	case t.link.queued():
+	case t.Link.Queued():
 		return t.blameViewer(verdict.Downlink, ruleQueue)
 	}
 	return t.undecided(ruleNoRelay, verdict.Relay, verdict.Viewer)

@@ -10,29 +10,29 @@ import (
 
 // figures lists the numbers behind a finding, as far as the reports have them.
 func (f *finding) figures() (figures []verdict.Figure) {
-	t := f.trial
+	t := f.facts
 	add := func(known bool, name, label string, value int64, unit string) {
 		if known {
 			figures = append(figures, verdict.Figure{Name: name, Label: label, Value: value, Unit: unit})
 		}
 	}
-	here, elsewhere := t.poll(t.from, on(t.link.relay)), t.poll(t.from, beside(t.link.relay))
-	own, s := t.viewer != nil, &t.sender
-	add(true, "lost_ms", "Lost of the worst track", t.worstMs, "ms")
-	add(own && t.countsLoss, "viewer_loss_percent", "Packets that this person counted as lost", t.lossPercent, "%")
-	add(t.link.usualRTT > 0, "viewer_usual_rtt_ms", "This person's usual round trip", t.link.usualRTT, "ms")
-	add(t.link.usualRTT > 0, "viewer_rtt_ms", "This person's longest round trip then", t.link.rtt, "ms")
+	here, elsewhere := t.count(t.From, on(t.Link.Relay)), t.count(t.From, beside(t.Link.Relay))
+	own, s := t.Viewer != nil, &t.sender
+	add(true, "lost_ms", "Lost of the worst track", t.WorstMs, "ms")
+	add(own && t.CountsLoss, "viewer_loss_percent", "Packets that this person counted as lost", t.LossPercent, "%")
+	add(t.Link.UsualRTT > 0, "viewer_usual_rtt_ms", "This person's usual round trip", t.Link.UsualRTT, "ms")
+	add(t.Link.UsualRTT > 0, "viewer_rtt_ms", "This person's longest round trip then", t.Link.Rtt, "ms")
 	add(true, "relay_hit", "Others on the same relay who were hit", int64(here.hit), "")
 	add(true, "relay_spared", "Others on the same relay who were spared", int64(here.spared), "")
 	add(elsewhere.any(), "elsewhere_hit", "Viewers on other relays who were hit", int64(elsewhere.hit), "")
 	add(elsewhere.any(), "elsewhere_spared", "Viewers on other relays who were spared", int64(elsewhere.spared), "")
-	add(s.countsLoss, "sender_lost_packets", "Packets lost on the sender's uplink", s.lost, "")
-	add(s.countsLoss, "sender_loss_percent", "Share of the sender's worst track", s.lossPercent, "%")
-	add(s.rtt > 0, "sender_usual_rtt_ms", "The sender's usual round trip", s.usualRTT, "ms")
-	add(s.rtt > 0, "sender_rtt_ms", "The sender's longest round trip then", s.rtt, "ms")
-	add(s.usualFPS > 0, "sender_usual_fps", "Frames that the sender usually encodes", s.usualFPS, "fps")
-	add(s.usualFPS > 0, "sender_fps", "Frames that the sender encoded then", s.fps, "fps")
-	add(own, "clock_error_ms", "How far this person's times may be off", t.errMs, "ms")
+	add(s.CountsLoss, "sender_lost_packets", "Packets lost on the sender's uplink", s.Lost, "")
+	add(s.CountsLoss, "sender_loss_percent", "Share of the sender's worst track", s.LossPercent, "%")
+	add(s.Rtt > 0, "sender_usual_rtt_ms", "The sender's usual round trip", s.UsualRTT, "ms")
+	add(s.Rtt > 0, "sender_rtt_ms", "The sender's longest round trip then", s.Rtt, "ms")
+	add(s.UsualFPS > 0, "sender_usual_fps", "Frames that the sender usually encodes", s.UsualFPS, "fps")
+	add(s.UsualFPS > 0, "sender_fps", "Frames that the sender encoded then", s.Fps, "fps")
+	add(own, "clock_error_ms", "How far this person's times may be off", t.ErrMs, "ms")
 	return figures
 }
 
@@ -54,13 +54,13 @@ func (f *finding) ruledOut() (reasons []verdict.RuledOut) {
 }
 
 func (f *finding) notSender() string {
-	t := f.trial
-	switch others := t.poll(t.from, anywhere); {
+	t := f.facts
+	switch others := t.count(t.From, anywhere); {
 	case f.rule == ruleDecoder:
 		return "The sender's packets reached this person's device."
 	case others.spared > 0 && !others.atLeast(wholePercent):
 		return fmt.Sprintf("%s of %s other viewers got the same sender well at that time.", number(others.spared), number(others.hit+others.spared))
-	case t.sender.clean(t.harmPercent):
+	case t.sender.Clean(t.HarmPercent):
 		return "The sender's own reports show no loss on the way to their relay."
 	case f.rule == ruleRelayDied:
 		return "Sessions had to leave the relay, which one sender's trouble does not cause."
@@ -71,13 +71,13 @@ func (f *finding) notSender() string {
 }
 
 func (f *finding) notRelay() string {
-	t := f.trial
+	t := f.facts
 	switch peers := t.peers(); {
 	case f.rule == ruleDecoder:
 		return "The relay delivered the packets."
 	case f.Side == verdict.Viewer && peers.spared > 0:
 		return fmt.Sprintf("%s of %s others on the same relay were fine at that time.", number(peers.spared), number(peers.hit+peers.spared))
-	case f.Side == verdict.Viewer && t.link.queued():
+	case f.Side == verdict.Viewer && t.Link.Queued():
 		return "The round trip rose, as it does when packets queue on a person's own link."
 	case f.Side == verdict.Viewer:
 		return "The same relay kept serving the others."
@@ -87,9 +87,9 @@ func (f *finding) notRelay() string {
 		return "The frames were missing before they left the sender."
 	case f.relayUnproven():
 		return "Unlikely, but not ruled out: no other stream showed that the sender's relay was working, and its failure as a whole would look the same."
-	case t.poll(t.from, beside(t.link.relay)).most():
+	case t.count(t.From, beside(t.Link.Relay)).most():
 		return "Viewers on different relays were hit together."
-	case t.serves(t.link.relay):
+	case t.serves(t.Link.Relay):
 		return "The same relay delivered other senders well at that time."
 	}
 	return "The sender's own reports show the trouble on the way to the relay."
@@ -97,20 +97,20 @@ func (f *finding) notRelay() string {
 
 // relayUnproven reports whether the blame is on a sender's link, and nothing shows that their relay was working.
 func (f *finding) relayUnproven() bool {
-	t := f.trial
-	return f.Side == verdict.Sender && f.rule != ruleEncoder && t.sender.relay != "" && !t.serves(t.sender.relay) && !t.letsOut() && !t.sender.queued()
+	t := f.facts
+	return f.Side == verdict.Sender && f.rule != ruleEncoder && t.sender.Relay != "" && !t.serves(t.sender.Relay) && !t.letsOut() && !t.sender.Queued()
 }
 
 func (f *finding) notViewer() string {
-	t := f.trial
-	switch others := t.poll(t.from, anywhere); {
-	case t.viewer != nil && others.hit > 1:
+	t := f.facts
+	switch others := t.count(t.From, anywhere); {
+	case t.Viewer != nil && others.hit > 1:
 		return number(others.hit) + " other viewers lost the same sender at the same time."
 	case others.hit > 1:
 		return number(others.hit) + " viewers were hit at the same time."
-	case t.viewer != nil && others.hit == 1:
+	case t.Viewer != nil && others.hit == 1:
 		return "Another viewer lost the same sender at the same time."
-	case len(t.intact) > 0:
+	case len(t.Intact) > 0:
 		return "This person got other senders well at that time."
 	case f.Side == verdict.Sender:
 		return "The sender's own reports show the trouble, before the stream reached any viewer."
@@ -120,28 +120,28 @@ func (f *finding) notViewer() string {
 	return ""
 }
 
-func (q *inquiry) picture(f *finding) *verdict.Picture {
-	t := f.trial
+func (q *evaluation) picture(f *finding) *verdict.Picture {
+	t := f.facts
 	state := func(side verdict.Side, id string) verdict.State {
 		switch {
 		case f.Side == side && f.Culprit == id:
 			return verdict.Faulty
 		case slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == side && b.Culprit == id }):
 			return verdict.Suspect
-		case side == verdict.Relay && (id == "" || id == t.sender.relay && f.relayUnproven()):
+		case side == verdict.Relay && (id == "" || id == t.sender.Relay && f.relayUnproven()):
 			return verdict.Unknown
 		}
 		return verdict.Cleared
 	}
-	p := &verdict.Picture{Sender: verdict.Person{Participant: t.from, Relay: t.sender.relay, State: state(verdict.Sender, t.from)}}
-	if t.sender.session != nil {
-		p.Sender.Name = t.sender.session.Name
+	p := &verdict.Picture{Sender: verdict.Person{Participant: t.From, Relay: t.sender.Relay, State: state(verdict.Sender, t.From)}}
+	if t.sender.Session != nil {
+		p.Sender.Name = t.sender.Session.Name
 	}
-	if t.viewer != nil {
-		p.Viewer = &verdict.Person{Participant: q.person, Name: q.name(), Relay: t.link.relay, State: state(verdict.Viewer, q.person)}
+	if t.Viewer != nil {
+		p.Viewer = &verdict.Person{Participant: q.Person, Name: q.name(), Relay: t.Link.Relay, State: state(verdict.Viewer, q.Person)}
 	}
 	turnouts := slices.Clone(f.turnouts)
-	if home := t.sender.relay; home != "" && !slices.ContainsFunc(turnouts, func(t window.Turnout) bool { return t.Relay == home }) {
+	if home := t.sender.Relay; home != "" && !slices.ContainsFunc(turnouts, func(t window.Turnout) bool { return t.Relay == home }) {
 		turnouts = append(turnouts, window.Turnout{Relay: home})
 	}
 	for _, r := range turnouts {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -15,12 +16,12 @@ import (
 )
 
 // explain fills in the finding, and all that is said about it.
-func (q *inquiry) explain(v *verdict.Verdict, f *finding) {
+func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 	v.Blame, v.Suspects, v.Start, v.End = f.Blame, f.suspects, f.span.From, f.span.To
 	say(v, f.rule, q.counselFor(f), q.wordsFor(f, v.Affected, v.Compared))
 	v.Figures = f.figures()
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
-	if ms := missingFrom(q.accounts, q.span, q.reads).overlap(q.span); ms > 0 {
+	if ms := episode.MissingFrom(q.Accounts, q.Span, q.Reads).Overlap(q.Span); ms > 0 {
 		v.Advice += " " + q.name() + "'s reports for " + seconds(ms) + " of the span are missing, and could hold a worse episode."
 		v.Figures = append(v.Figures, missingFigure(ms))
 	}
@@ -36,41 +37,41 @@ func say(v *verdict.Verdict, r rule, c counsel, words *strings.Replacer) {
 }
 
 // explainNothing gives the verdict on a person with no episode to be seen.
-func (q *inquiry) explainNothing(v *verdict.Verdict, listed int) (verdict.WitnessSum, error) {
+func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.WitnessSum, error) {
 	called := roll{verdict: v}
 	var reportedMs int64
-	for i := range q.accounts {
-		a, before := &q.accounts[i], reportedMs
+	for i := range q.Accounts {
+		a, before := &q.Accounts[i], reportedMs
 		for j := range a.Reports {
-			reportedMs += a.Reports[j].Interval().Intersect(q.span).Length()
+			reportedMs += a.Reports[j].Interval().Intersect(q.Span).Length()
 		}
 		if reportedMs > before {
 			called.add(&a.Session, false)
 		}
 	}
 	v.Compared = v.WitnessCount
-	missing, err := q.findGaps(reportedMs)
+	missing, err := q.FindGaps(reportedMs)
 	if err != nil {
 		return verdict.WitnessSum{}, err
 	}
-	missingMs := missing.own.overlap(q.span)
+	missingMs := missing.Own.Overlap(q.Span)
 	r, c := ruleNothing, counselNone
 	switch {
-	case missingMs > 0 && missing.own[0].To == q.span.To && reportedMs > 0:
+	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
 		r, c = ruleStopped, counselInconclusive
 	case missingMs > 0:
 		r, c = ruleUnreported, counselInconclusive
-	case q.unwitnessed:
+	case q.Unwitnessed:
 		r, c = ruleUnwitnessed, counselInconclusive
-	case q.illegible:
+	case q.Illegible:
 		r, c = ruleIllegible, counselInconclusive
 	case q.inBackground():
 		r = ruleBackground
 	case reportedMs == 0:
 		r = ruleAbsent
-	case q.excusedMs >= noticeMs:
+	case q.ExcusedMs >= episode.NoticeMs:
 		r, c = ruleOff, counselOff
-	case len(missing.beyond) > 0:
+	case len(missing.Beyond) > 0:
 		r = ruleNothingSoFar
 	}
 	if v.Side = verdict.None; r.missing != "" {
@@ -85,10 +86,10 @@ func (q *inquiry) explainNothing(v *verdict.Verdict, listed int) (verdict.Witnes
 }
 
 // inBackground reports whether a session of the person's was last seen hidden, well before the span's end, and has not ended.
-func (q *inquiry) inBackground() bool {
-	return slices.ContainsFunc(q.accounts, func(a account.Account) bool {
+func (q *evaluation) inBackground() bool {
+	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
 		n := len(a.Reports)
-		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.span.To-tailMs
+		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs
 	})
 }
 
@@ -99,18 +100,18 @@ func missingFigure(ms int64) verdict.Figure {
 func seconds(ms int64) string { return strconv.FormatInt(max(1, (ms+500)/1000), 10) + " s" }
 
 // name is what the person whose ticket it is goes by, in their latest session that has a name.
-func (q *inquiry) name() string {
-	latest := report.Session{Name: q.person, JoinedAt: clock.Always.From}
-	for i := range q.accounts {
-		if s := q.accounts[i].Session; s.Name != "" && s.JoinedAt > latest.JoinedAt {
+func (q *evaluation) name() string {
+	latest := report.Session{Name: q.Person, JoinedAt: clock.Always.From}
+	for i := range q.Accounts {
+		if s := q.Accounts[i].Session; s.Name != "" && s.JoinedAt > latest.JoinedAt {
 			latest = s
 		}
 	}
 	return latest.Name
 }
 
-func (q *inquiry) counselFor(f *finding) counsel {
-	own := f.Culprit == q.person
+func (q *evaluation) counselFor(f *finding) counsel {
+	own := f.Culprit == q.Person
 	switch {
 	case f.Side == verdict.Inconclusive:
 		return counselInconclusive
@@ -146,10 +147,10 @@ func number(n int) string {
 }
 
 // wordsFor fills in a rule's braces. It makes one pass, so braces in a name stay as they are.
-func (q *inquiry) wordsFor(f *finding, affected, compared int) *strings.Replacer {
-	t := f.trial
-	sender, title, presenter := t.from, t.from, "the person you were watching"
-	switch s := t.sender.session; {
+func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Replacer {
+	t := f.facts
+	sender, title, presenter := t.From, t.From, "the person you were watching"
+	switch s := t.sender.Session; {
 	case s != nil && s.Role == report.Host:
 		sender, title, presenter = "the host", "Host", "the host"
 	case s != nil && s.Name != "":
@@ -163,7 +164,7 @@ func (q *inquiry) wordsFor(f *finding, affected, compared int) *strings.Replacer
 	if affected < 2 {
 		together = ""
 	}
-	here := f.turnoutOn(t.link.relay)
+	here := f.turnoutOn(t.Link.Relay)
 	elsewhere := ""
 	if others := compared - here.Compared; others > 0 {
 		elsewhere = fmt.Sprintf(", against %s of %s on other relays", number(affected-here.Affected), number(others))
@@ -177,7 +178,7 @@ func (q *inquiry) wordsFor(f *finding, affected, compared int) *strings.Replacer
 		switch {
 		case s.Side == verdict.Sender:
 			suspects = append(suspects, sender+"'s side")
-		case s.Side == verdict.Viewer && t.viewer == nil:
+		case s.Side == verdict.Viewer && t.Viewer == nil:
 			suspects = append(suspects, "their viewer's downlink")
 		case s.Side == verdict.Viewer:
 			suspects = append(suspects, q.name()+"'s downlink")
@@ -190,10 +191,10 @@ func (q *inquiry) wordsFor(f *finding, affected, compared int) *strings.Replacer
 	return strings.NewReplacer(
 		"{Sender}", title, "{sender}", sender, "{presenter}", presenter, "{whose}", whose, "{media}", f.media(),
 		"{Viewer}", q.name(), "{viewer}", q.name(), "{cause}", string(f.Cause), "{suspects}", strings.Join(suspects, " or "),
-		"{relay}", f.Culprit, "{here}", t.link.relay, "{home}", cmp.Or(t.sender.relay, "unknown"),
+		"{relay}", f.Culprit, "{here}", t.Link.Relay, "{home}", cmp.Or(t.sender.Relay, "unknown"),
 		"{audience}", viewers(affected, compared), "{together}", together, "{spared}", strings.Replace(spared, " viewers", " other viewers", 1),
-		"{on relay}", viewers(here.Affected, here.Compared)+" on "+t.link.relay, "{elsewhere}", elsewhere,
-		"{usual rtt}", number(int(t.link.usualRTT)), "{rtt}", number(int(t.link.rtt)),
+		"{on relay}", viewers(here.Affected, here.Compared)+" on "+t.Link.Relay, "{elsewhere}", elsewhere,
+		"{usual rtt}", number(int(t.Link.UsualRTT)), "{rtt}", number(int(t.Link.Rtt)),
 	)
 }
 
@@ -201,20 +202,20 @@ func (f *finding) turnoutOn(relay string) window.Turnout {
 	if i := slices.IndexFunc(f.turnouts, func(t window.Turnout) bool { return t.Relay == relay }); i >= 0 {
 		return f.turnouts[i]
 	}
-	return f.trial.turnout(relay)
+	return f.facts.turnout(relay)
 }
 
 // media names the kinds of track that were lost noticeably.
 func (f *finding) media() string {
 	var lost [report.Screen + 1]int64
-	for _, s := range f.strands {
-		for _, l := range s.losses {
+	for _, s := range f.episodes {
+		for _, l := range s.Losses {
 			lost[l.Kind] += l.LostMs
 		}
 	}
 	var kinds []string
 	for kind, ms := range lost {
-		if noticeable(report.Kind(kind), ms) {
+		if episode.Noticeable(report.Kind(kind), ms) {
 			kinds = append(kinds, report.Kind(kind).String())
 		}
 	}

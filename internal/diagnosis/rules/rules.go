@@ -1,9 +1,9 @@
 // Package rules judges whose side an episode was on.
 //
 // It reads the complainant's reports closely to find what they lost (viewing),
-// drops what the senders had switched off (source), joins the rest into strands,
+// drops what the senders had switched off (source), joins the rest into episodes,
 // one for each sender, and asks the room how everybody else fared at that time
-// (hearing). A trial then finds the smallest part of the tree sender, relay,
+// (group). A trial then finds the smallest part of the tree sender, relay,
 // viewer that explains who was hit, and checks it against the sender's testimony.
 // docs/rules.md describes each rule.
 package rules
@@ -13,39 +13,19 @@ import (
 	"math"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
 )
 
 // Version changes whenever the same reports could get another finding.
 const Version = 1
-
-// Room is a room's reports. Each call may be a round over the network.
-type Room interface {
-	// Accounts returns, by session id, every session of these people that joined before
-	// ends.To or has a report that ends in ends, with those reports.
-	Accounts(participants []string, ends clock.Span) ([]account.Account, error)
-	// Ask returns the answer merged over all lanes.
-	Ask(q *window.Query) (*window.Answer, error)
-}
 
 // Options are the choices that do not change a finding.
 type Options struct {
 	// AllWitnesses lists every witness, not only the first 100.
 	AllWitnesses bool
 }
-
-// Loss is a stretch of one stream that a person lost all or part of.
-type Loss struct {
-	window.Stream
-	Span   clock.Span
-	LostMs int64
-}
-
-// Reads returns the report ends that a judgement of the span may read.
-func Reads(span clock.Span) clock.Span { return span.Widen(readBeforeMs, readAfterMs) }
 
 // Judge gives the verdict on a participant's worst episode in the span.
 // It fills in all but the status, the watermark, the coverage and the late reports.
@@ -54,25 +34,25 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 	if opt.AllWitnesses {
 		listed = math.MaxInt32
 	}
-	q := newInquiry(room, participant, span)
-	if err := q.gatherViewing(); err != nil {
+	q := newEvaluation(room, participant, span)
+	if err := q.FindAsViewer(); err != nil {
 		return nil, err
 	}
-	if q.maySend() {
-		if err := q.gatherAudience(); err != nil {
+	if q.MaySend() {
+		if err := q.FindInAudience(); err != nil {
 			return nil, err
 		}
 	}
-	heard, unheard := rivals(hearingsOf(q.strands, span), span)
-	err := q.hold(heard, listed)
-	if err == nil && q.untangle(heard) {
-		heard, unheard = rivals(hearingsOf(q.strands, span), span)
-		err = q.hold(heard, listed)
+	heard, unheard := episode.Rivals(episode.GroupsOf(q.Episodes, span), span)
+	err := q.compare(heard, listed)
+	if err == nil && q.SplitOverlaps(heard) {
+		heard, unheard = episode.Rivals(episode.GroupsOf(q.Episodes, span), span)
+		err = q.compare(heard, listed)
 	}
 	if err != nil {
 		return nil, err
 	}
-	findings := q.try(heard)
+	findings := q.classify(heard)
 	v := &verdict.Verdict{RulesVersion: Version}
 	var sum verdict.WitnessSum
 	if len(findings) == 0 {
@@ -90,48 +70,27 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 	return v, nil
 }
 
-// rivals splits the hearings into those that could turn out to be the worst episode, and the rest.
-// An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
-func rivals(hearings []*hearing, span clock.Span) (heard, unheard []*hearing) {
-	var own, audience []*hearing
-	for _, h := range hearings {
-		beside := func(other *hearing) bool { return other.strands[0].span.Overlaps(h.strands[0].span) }
-		switch {
-		case h.strands[0].viewer == nil:
-			if len(audience) < mostProbes {
-				audience = append(audience, h)
-			}
-		// A hearing may split between culprits, and so lose to a smaller one.
-		case len(own) == 0 || len(own) < mostProbes && (slices.ContainsFunc(own, beside) || 3*h.cost(span) >= own[0].cost(span)):
-			own = append(own, h)
-		default:
-			unheard = append(unheard, h)
-		}
-	}
-	return append(own, audience...), unheard
-}
-
-func episodeOf(strands []*strand, span clock.Span) verdict.Episode {
-	f := finding{strands: strands}
+func episodeOf(episodes []*episode.Episode, span clock.Span) verdict.Episode {
+	f := finding{episodes: episodes}
 	return verdict.Episode{Start: span.From, End: span.To, LostMs: f.cost(clock.Always), Senders: f.senders()}
 }
 
-func (h *hearing) episode() verdict.Episode {
+func summaryOf(h *episode.Group) verdict.Episode {
 	var span clock.Span
-	for _, s := range h.strands {
-		span = span.Cover(s.span)
+	for _, s := range h.Episodes {
+		span = span.Cover(s.Span)
 	}
-	return episodeOf(h.strands, span)
+	return episodeOf(h.Episodes, span)
 }
 
-func otherEpisodes(findings []*finding, unheard []*hearing, judged clock.Span) (episodes []verdict.Episode) {
+func otherEpisodes(findings []*finding, unheard []*episode.Group, judged clock.Span) (episodes []verdict.Episode) {
 	for _, f := range findings {
-		e := episodeOf(f.strands, f.span)
+		e := episodeOf(f.episodes, f.span)
 		e.Blame = &f.Blame
 		episodes = append(episodes, e)
 	}
 	for _, h := range unheard {
-		if e := h.episode(); !h.strands[0].hint && !judged.Overlaps(clock.Span{From: e.Start, To: e.End}) {
+		if e := summaryOf(h); !h.Episodes[0].Hint && !judged.Overlaps(clock.Span{From: e.Start, To: e.End}) {
 			episodes = append(episodes, e)
 		}
 	}
@@ -145,14 +104,14 @@ func inOrder(episodes []verdict.Episode) []verdict.Episode {
 
 // Episodes lists what a person lost as a viewer in the span, in order of time: the episodes, unjudged, and each loss.
 func Episodes(room Room, participant string, span clock.Span) (episodes []verdict.Episode, losses []Loss, err error) {
-	q := newInquiry(room, participant, span)
-	if err := q.gatherViewing(); err != nil {
+	q := newEvaluation(room, participant, span)
+	if err := q.FindAsViewer(); err != nil {
 		return nil, nil, err
 	}
-	for _, h := range hearingsOf(slices.DeleteFunc(q.strands, func(s *strand) bool { return s.hint }), span) {
-		episodes = append(episodes, h.episode())
-		for _, s := range h.strands {
-			losses = append(losses, s.losses...)
+	for _, h := range episode.GroupsOf(slices.DeleteFunc(q.Episodes, func(s *episode.Episode) bool { return s.Hint }), span) {
+		episodes = append(episodes, summaryOf(h))
+		for _, s := range h.Episodes {
+			losses = append(losses, s.Losses...)
 		}
 	}
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(a.Span.From, b.Span.From) })
@@ -162,23 +121,23 @@ func Episodes(room Room, participant string, span clock.Span) (episodes []verdic
 // SharedEpisodes lists the episodes of the room's senders and relays in the span, in order of time.
 // Of very many, it judges the costliest.
 func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
-	q := newInquiry(room, "", span)
-	if err := q.gatherAudience(); err != nil {
+	q := newEvaluation(room, "", span)
+	if err := q.FindInAudience(); err != nil {
 		return nil, err
 	}
-	hearings := hearingsOf(q.strands, span)
-	hearings = hearings[:min(len(hearings), mostSharedProbes)]
-	if err := q.hold(hearings, 0); err != nil {
+	groups := episode.GroupsOf(q.Episodes, span)
+	groups = groups[:min(len(groups), mostSharedProbes)]
+	if err := q.compare(groups, 0); err != nil {
 		return nil, err
 	}
 	var shared []verdict.Shared
-	for _, f := range q.try(hearings) {
+	for _, f := range q.classify(groups) {
 		s := verdict.Shared{Blame: f.Blame, Start: f.span.From, End: f.span.To, Rule: f.rule.name, Senders: f.senders()}
-		for _, turnout := range f.hearing.answer.Turnouts {
+		for _, turnout := range f.group.Answer.Turnouts {
 			s.Affected, s.Compared = s.Affected+turnout.Affected, s.Compared+turnout.Compared
 		}
 		if f.Side == verdict.Sender {
-			audience := f.trial.poll(f.trial.from, anywhere)
+			audience := f.facts.count(f.facts.From, anywhere)
 			s.Affected, s.Compared = audience.hit, audience.hit+audience.spared
 		}
 		s.Sentence = q.wordsFor(f, s.Affected, s.Compared).Replace(f.rule.sentence)
@@ -186,4 +145,11 @@ func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
 	}
 	slices.SortStableFunc(shared, func(a, b verdict.Shared) int { return cmp.Compare(a.Start, b.Start) })
 	return shared, nil
+}
+
+// evaluation is one ticket's way from the episodes that a search finds to a verdict.
+type evaluation struct{ *episode.Search }
+
+func newEvaluation(room Room, person string, span clock.Span) *evaluation {
+	return &evaluation{episode.NewSearch(room, person, span)}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/window"
@@ -11,34 +12,34 @@ import (
 )
 
 // callWitnesses fills in who was compared on the finding's streams, and returns the hash of them all.
-func (q *inquiry) callWitnesses(v *verdict.Verdict, f *finding, listed int) (verdict.WitnessSum, error) {
-	h := f.hearing
-	own := slices.DeleteFunc(slices.Clone(h.strands), func(s *strand) bool { return !slices.Contains(f.strands, s) })
-	probe := q.probeFor(h.strands[0], own)
-	if probe.Witnesses = listed; h.probe.Witnesses != listed || !slices.Equal(probe.Streams, h.probe.Streams) {
-		h = &hearing{strands: own, probe: probe}
-		if err := hear(q.room, []*hearing{h}); err != nil {
+func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (verdict.WitnessSum, error) {
+	h := f.group
+	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
+	probe := q.ProbeFor(h.Episodes[0], own)
+	if probe.Witnesses = listed; h.Probe.Witnesses != listed || !slices.Equal(probe.Streams, h.Probe.Streams) {
+		h = &episode.Group{Episodes: own, Probe: probe}
+		if err := episode.Compare(q.Room, []*episode.Group{h}); err != nil {
 			return verdict.WitnessSum{}, err
 		}
 	}
-	f.turnouts = slices.Clone(h.answer.Turnouts)
-	if f.trial.viewer != nil {
+	f.turnouts = slices.Clone(h.Answer.Turnouts)
+	if f.facts.Viewer != nil {
 		f.countViewer()
 	}
 	for _, turnout := range f.turnouts {
 		v.Affected, v.Compared = v.Affected+turnout.Affected, v.Compared+turnout.Compared
 	}
-	for _, turnout := range h.answer.Turnouts {
+	for _, turnout := range h.Answer.Turnouts {
 		v.WitnessCount += turnout.Compared
 	}
-	v.Witnesses = slices.Clone(h.answer.Witnesses)
-	called := roll{verdict: v, sum: h.answer.Sum, known: slices.Clone(h.answer.Named)}
-	if viewer := f.trial.viewer; viewer != nil {
+	v.Witnesses = slices.Clone(h.Answer.Witnesses)
+	called := roll{verdict: v, sum: h.Answer.Sum, known: slices.Clone(h.Answer.Named)}
+	if viewer := f.facts.Viewer; viewer != nil {
 		called.add(&viewer.Session, true)
 	}
 	for _, s := range own {
-		if source := q.sources[s.from]; source != nil {
-			if a := source.sessionAt(s.coreSpan()); len(a.Reports) > 0 {
+		if source := q.Senders[s.From]; source != nil {
+			if a := source.SessionAt(s.CoreSpan()); len(a.Reports) > 0 {
 				called.add(&a.Session, false)
 			}
 		}
@@ -48,7 +49,7 @@ func (q *inquiry) callWitnesses(v *verdict.Verdict, f *finding, listed int) (ver
 
 // countViewer adds the person whose ticket it is to their relay's turnout.
 func (f *finding) countViewer() {
-	relay := f.trial.link.relay
+	relay := f.facts.Link.Relay
 	i, found := slices.BinarySearchFunc(f.turnouts, relay, func(t window.Turnout, relay string) int { return cmp.Compare(t.Relay, relay) })
 	if !found {
 		f.turnouts = slices.Insert(f.turnouts, i, window.Turnout{Relay: relay})

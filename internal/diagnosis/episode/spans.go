@@ -1,4 +1,4 @@
-package rules
+package episode
 
 import (
 	"cmp"
@@ -40,8 +40,8 @@ func (set spans) at(t int64) clock.Span {
 	return clock.Span{}
 }
 
-// overlap is how many ms of the span are in the set.
-func (set spans) overlap(span clock.Span) (ms int64) {
+// Overlap is how many ms of the span are in the set.
+func (set spans) Overlap(span clock.Span) (ms int64) {
 	for _, s := range set.since(span.From) {
 		if s.From >= span.To {
 			break
@@ -59,27 +59,13 @@ func (set spans) widen(ms int64) spans {
 	return unite(wide)
 }
 
-// alike reports whether two spans share at least half of the time that they cover.
-func alike(a, b clock.Span) bool { return 2*a.Intersect(b).Length() >= a.Cover(b).Length() }
+// Alike reports whether two spans share at least half of the time that they cover.
+func Alike(a, b clock.Span) bool { return 2*a.Intersect(b).Length() >= a.Cover(b).Length() }
 
 // share is the part of an amount, spread evenly over whole, that falls in part.
 func share(amount int64, whole, part clock.Span) int64 {
 	return amount * whole.Intersect(part).Length() / max(1, whole.Length())
 }
-
-// median is 0 for no values.
-func median(values []int64) int64 {
-	if len(values) == 0 {
-		return 0
-	}
-	values = append(make([]int64, 0, usualReports), values...)
-	slices.Sort(values)
-	return values[len(values)/2]
-}
-
-func percent[T int | int64](part, whole T) T { return part * 100 / max(1, whole) }
-
-func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // bridge fills the gaps of at most the given length.
 func (set spans) bridge(ms int64) spans {

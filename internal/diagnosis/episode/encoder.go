@@ -1,6 +1,7 @@
-package rules
+package episode
 
 import (
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -9,19 +10,19 @@ import (
 
 // starvedOfCPU returns when, by the sender's account, the processor held a camera to a fraction of its usual frames.
 // Viewers may book no freeze for that, as the few frames come evenly.
-func (s *source) starvedOfCPU(stream window.Stream) []Loss {
+func (s *Sender) starvedOfCPU(stream window.Stream) []Loss {
 	return s.dropsOf(stream, func(d *drop) bool {
 		// Not every browser says why, but none makes a slideshow of a camera by choice.
 		slideshow := d.frames > 0 && d.frames < symptom.SlideshowFPS*1000 && 3*d.frames <= d.usual
-		return slideshow || d.cpu && percent(d.frames, d.usual) <= collapsePercent
+		return slideshow || d.cpu && stat.Percent(d.frames, d.usual) <= collapsePercent
 	})
 }
 
 // shortOfFrames returns when a camera made fewer frames than backing off leaves it, or half of them for want of CPU.
 // Only a freeze counter could show that those came evenly.
-func (s *source) shortOfFrames(stream window.Stream) spans {
+func (s *Sender) shortOfFrames(stream window.Stream) spans {
 	return spansOf(s.dropsOf(stream, func(d *drop) bool {
-		kept := percent(d.frames, d.usual)
+		kept := stat.Percent(d.frames, d.usual)
 		return kept <= collapsePercent || d.cpu && kept <= backoffPercent
 	}))
 }
@@ -33,7 +34,7 @@ type drop struct {
 }
 
 // dropsOf returns the frames that a camera lost in the reports that pass the test.
-func (s *source) dropsOf(stream window.Stream, counts func(*drop) bool) (losses []Loss) {
+func (s *Sender) dropsOf(stream window.Stream, counts func(*drop) bool) (losses []Loss) {
 	if s == nil || stream.Kind != report.Video {
 		return nil
 	}
@@ -46,9 +47,9 @@ func (s *source) dropsOf(stream window.Stream, counts func(*drop) bool) (losses 
 				continue
 			}
 			interval := r.Interval()
-			d := drop{frames: rate(t.Frames, interval.Length()), usual: median(usual), cpu: t.Limited == report.LimitCPU}
+			d := drop{frames: rate(t.Frames, interval.Length()), usual: stat.Median(usual), cpu: t.Limited == report.LimitCPU}
 			if len(usual) > 0 && counts(&d) {
-				losses = append(losses, Loss{Stream: stream, Span: interval, LostMs: interval.Length() * (100 - percent(d.frames, d.usual)) / 100})
+				losses = append(losses, Loss{Stream: stream, Span: interval, LostMs: interval.Length() * (100 - stat.Percent(d.frames, d.usual)) / 100})
 			} else if !d.cpu {
 				usual = append(usual[max(0, len(usual)-usualReports+1):], d.frames)
 			}
@@ -65,15 +66,15 @@ func spansOf(losses []Loss) spans {
 	return unite(all)
 }
 
-// encoderSurges puts a sender's own account of a slow encoder in the form of what their audience lost.
-func (s *source) encoderSurges(series []window.Series) (surges []surge) {
+// encoderSpikes puts a sender's own account of a slow encoder in the form of what their audience lost.
+func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 	for i := range series {
 		if i > 0 && series[i].Stream == series[i-1].Stream {
 			continue
 		}
 		for _, l := range s.starvedOfCPU(series[i].Stream) {
-			surges = append(surges, surge{Loss: l, relay: series[i].Relay})
+			spikes = append(spikes, spike{Loss: l, relay: series[i].Relay})
 		}
 	}
-	return surges
+	return spikes
 }

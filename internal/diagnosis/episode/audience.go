@@ -1,17 +1,18 @@
-package rules
+package episode
 
 import (
 	"cmp"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
-// surge is a run of seconds in which many of a stream's viewers on one relay were hit.
-type surge struct {
+// spike is a run of seconds in which many of a stream's viewers on one relay were hit.
+type spike struct {
 	Loss
 	relay string
 	// quiet says that it began with silence alone, which is no loss if the track was off.
@@ -22,8 +23,8 @@ type surge struct {
 	harmPercent int64
 }
 
-// surgesOf finds the surges in a grid of one-second steps, leaving out what the senders excuse.
-func surgesOf(grid *window.Grid, all []window.Series, sources map[string]*source) (surges []surge) {
+// spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
+func spikesOf(grid *window.Grid, all []window.Series, sources map[string]*Sender) (spikes []spike) {
 	var off, sparse spans
 	for i := range all {
 		series := &all[i]
@@ -41,25 +42,25 @@ func surgesOf(grid *window.Grid, all []window.Series, sources map[string]*source
 		var run []window.Cell
 		flush := func() {
 			if len(run) > 0 {
-				surges = append(surges, newSurge(series, run, grid))
+				spikes = append(spikes, newSpike(series, run, grid))
 			}
 			run = nil
 		}
 		resuming := int64(-1 << 62)
 		for _, c := range connected(series.Cells) {
 			second := secondOf(grid, c)
-			if sparse.overlap(second) > 0 {
+			if sparse.Overlap(second) > 0 {
 				c.LostMs, c.QuietMs = max(0, c.LostMs-c.QuietMs), 0
 			}
-			hit := c.WatchedMs >= noticeMs && percent(c.HitMs+c.QuietMs, c.WatchedMs) >= surgePercent
+			hit := c.WatchedMs >= NoticeMs && stat.Percent(c.HitMs+c.QuietMs, c.WatchedMs) >= SpikePercent
 			switch {
-			case off.overlap(second) > 0:
+			case off.Overlap(second) > 0:
 				resuming = second.To + keyFrameMs
 				continue
 			case !hit:
-				if resuming = -1 << 62; len(run) > 0 && c.Step == run[len(run)-1].Step+1 && sparse.overlap(second) == 0 {
+				if resuming = -1 << 62; len(run) > 0 && c.Step == run[len(run)-1].Step+1 && sparse.Overlap(second) == 0 {
 					flush()
-					surges[len(surges)-1].ended = true
+					spikes[len(spikes)-1].ended = true
 				}
 				continue
 			case second.To <= resuming && series.Kind != report.Audio:
@@ -71,7 +72,7 @@ func surgesOf(grid *window.Grid, all []window.Series, sources map[string]*source
 		}
 		flush()
 	}
-	return surges
+	return spikes
 }
 
 // connected leaves out the silence with which a series begins, while its first viewers are setting up.
@@ -80,7 +81,7 @@ func connected(cells []window.Cell) []window.Cell {
 		if cells[0].Step == 0 || (c.Step-cells[0].Step)*1000 > 2*connectMs {
 			break
 		}
-		if c.HitMs > c.QuietMs || percent(c.QuietMs, c.WatchedMs) < surgePercent {
+		if c.HitMs > c.QuietMs || stat.Percent(c.QuietMs, c.WatchedMs) < SpikePercent {
 			return cells[i:]
 		}
 	}
@@ -89,15 +90,15 @@ func connected(cells []window.Cell) []window.Cell {
 
 func flowing(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) < c.WatchedMs }
 
-// MayHoldSurge reports whether a step of so many seconds may hold one in which a shared episode shows.
+// MayHoldSpike reports whether a step of so many seconds may hold one in which a shared episode shows.
 // It allows for an audience that grows or shrinks by a third within the step.
-func MayHoldSurge(c window.Cell, seconds int64) bool {
-	return 3*100*seconds*(c.HitMs+c.QuietMs) >= 2*surgePercent*max(1, c.WatchedMs)
+func MayHoldSpike(c window.Cell, seconds int64) bool {
+	return 3*100*seconds*(c.HitMs+c.QuietMs) >= 2*SpikePercent*max(1, c.WatchedMs)
 }
 
-func newSurge(series *window.Series, run []window.Cell, grid *window.Grid) surge {
+func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike {
 	lost := func(c window.Cell) int64 { return min(1000, c.LostMs*1000/c.WatchedMs) }
-	s := surge{Loss: Loss{Stream: series.Stream}, relay: series.Relay}
+	s := spike{Loss: Loss{Stream: series.Stream}, relay: series.Relay}
 	for _, c := range run {
 		s.LostMs += lost(c)
 	}
@@ -109,57 +110,57 @@ func newSurge(series *window.Series, run []window.Cell, grid *window.Grid) surge
 	if len(run) > 1 {
 		s.Span = s.Span.Widen(-min(900, edge(first, run[1])), -min(900, edge(last, run[len(run)-2])))
 	}
-	s.harmPercent = percent(s.LostMs, s.Span.Length())
+	s.harmPercent = stat.Percent(s.LostMs, s.Span.Length())
 	return s
 }
 
-// audienceStrands joins the surges of each sender on each relay into strands.
-func audienceStrands(surges []surge, sources map[string]*source) []*strand {
-	slices.SortStableFunc(surges, func(a, b surge) int { return cmp.Compare(a.Span.From, b.Span.From) })
+// audienceEpisodes joins the spikes of each sender on each relay into episodes.
+func audienceEpisodes(spikes []spike, sources map[string]*Sender) []*Episode {
+	slices.SortStableFunc(spikes, func(a, b spike) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	type key struct {
 		from, relay string
 		doubtful    bool
 	}
-	var strands []*strand
-	latest := map[key]*strand{}
-	for _, g := range surges {
+	var episodes []*Episode
+	latest := map[key]*Episode{}
+	for _, g := range spikes {
 		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
-		k := key{g.From, g.relay, g.quiet && !sources[g.From].hears(opening)}
+		k := key{g.From, g.relay, g.quiet && !sources[g.From].ReportedOn(opening)}
 		s := latest[k]
-		if s == nil || g.Span.From-s.span.To > lullMs {
-			s = &strand{from: g.From, link: link{relay: g.relay}, doubtful: k.doubtful, errMs: vagueErrMs / 2}
+		if s == nil || g.Span.From-s.Span.To > LullMs {
+			s = &Episode{From: g.From, Link: link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2}
 			latest[k] = s
-			strands = append(strands, s)
+			episodes = append(episodes, s)
 		}
-		if g.Span.To >= s.span.To {
-			s.cut = !g.ended
+		if g.Span.To >= s.Span.To {
+			s.Cut = !g.ended
 		}
 		s.add(g.Loss)
 		if g.Kind == report.Audio {
 			// Speech comes back with the network, so it dates the fault best.
-			if !s.speech {
+			if !s.Speech {
 				s.core = nil
 			}
-			s.speech = true
-			s.harmPercent = max(s.harmPercent, g.harmPercent)
-			s.outage = s.outage || g.harmPercent >= 100-deficitPercent
+			s.Speech = true
+			s.HarmPercent = max(s.HarmPercent, g.harmPercent)
+			s.Outage = s.Outage || g.harmPercent >= 100-deficitPercent
 		}
-		s.dark[g.Kind] = s.dark[g.Kind] || g.quiet
-		if g.Kind == report.Audio || !s.speech {
+		s.Dark[g.Kind] = s.Dark[g.Kind] || g.quiet
+		if g.Kind == report.Audio || !s.Speech {
 			s.core = unite(append(s.core, g.Span))
 		}
 	}
-	for _, s := range strands {
+	for _, s := range episodes {
 		// Speech may have paused while the fault went on.
-		if s.span.Length() > 2*s.coreSpan().Length()+keyFrameMs {
-			s.core = spans{s.span}
+		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {
+			s.core = spans{s.Span}
 		}
 	}
-	return slices.DeleteFunc(strands, func(s *strand) bool { return !s.weigh() })
+	return slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() })
 }
 
-// lostUnwitnessed reports whether the source lost many packets in the span, at a time on which its audience has no report.
-func (s *source) lostUnwitnessed(grid *window.Grid, audience []window.Series, span clock.Span) bool {
+// lostUnwitnessed reports whether the sender lost many packets in the span, at a time on which its audience has no report.
+func (s *Sender) lostUnwitnessed(grid *window.Grid, audience []window.Series, span clock.Span) bool {
 	if s == nil || len(audience) == 0 {
 		return false
 	}
@@ -171,11 +172,11 @@ func (s *source) lostUnwitnessed(grid *window.Grid, audience []window.Series, sp
 	}
 	watched := unite(seconds)
 	heavy := func(t report.Sent) bool {
-		return count(t.Lost) >= leastExplainPackets && percent(count(t.Lost), count(t.Packets)) >= severePercent
+		return count(t.Lost) >= leastExplainPackets && stat.Percent(count(t.Lost), count(t.Packets)) >= SeverePercent
 	}
 	return slices.ContainsFunc(s.accounts, func(a *account.Account) bool {
 		return slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
-			return span.Contains(r.At.End) && slices.ContainsFunc(r.Sent, heavy) && watched.overlap(r.Interval()) == 0
+			return span.Contains(r.At.End) && slices.ContainsFunc(r.Sent, heavy) && watched.Overlap(r.Interval()) == 0
 		})
 	})
 }

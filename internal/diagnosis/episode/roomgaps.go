@@ -1,4 +1,4 @@
-package rules
+package episode
 
 import (
 	"slices"
@@ -10,26 +10,26 @@ import (
 
 // gaps is the parts of the span for which a person's reports are missing.
 type gaps struct {
-	// own may hide an episode.
-	own spans
-	// beyond lies before or after all the room's reports: the meeting was over, or the time has not come, or a recording was cut there.
-	beyond spans
+	// Own may hide an episode.
+	Own spans
+	// Beyond lies before or after all the room's reports: the meeting was over, or the time has not come, or a recording was cut there.
+	Beyond spans
 }
 
-// findGaps tells a person's own silence from the whole room's. Others' reports go on when one person's are held up.
-func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
-	missing := missingFrom(q.accounts, q.span, q.reads)
+// FindGaps tells a person's own silence from the whole room's. Others' reports go on when one person's are held up.
+func (q *Search) FindGaps(reportedMs int64) (gaps, error) {
+	missing := MissingFrom(q.Accounts, q.Span, q.Reads)
 	// A fault can hold up everybody's reports, so a glimpse of the span is not enough, unless the person has said that it was all.
 	if len(missing) == 0 || reportedMs < enoughReportedMs && (reportedMs == 0 || !q.signedOff()) {
-		return gaps{own: missing}, nil
+		return gaps{Own: missing}, nil
 	}
 	var reported clock.Span
 	var errMs int64
 	// idle says that the person's reports stop after all streams have, or all but their own,
 	// so that no other report on a stream can stop with them.
 	idle := true
-	for i := range q.accounts {
-		if reports := q.accounts[i].Reports; len(reports) > 0 {
+	for i := range q.Accounts {
+		if reports := q.Accounts[i].Reports; len(reports) > 0 {
 			first, last := &reports[0], &reports[len(reports)-1]
 			reported = reported.Cover(first.Interval()).Cover(last.Interval())
 			errMs = max(errMs, min(int64(last.At.Err), window.Blur))
@@ -39,7 +39,7 @@ func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
 	}
 	outer := missing.minus(spans{reported})
 	if len(outer) == 0 {
-		return gaps{own: missing}, nil
+		return gaps{Own: missing}, nil
 	}
 	others, err := q.othersReported(outer)
 	if err != nil {
@@ -58,32 +58,32 @@ func (q *inquiry) findGaps(reportedMs int64) (gaps, error) {
 			slack = togetherMs + errMs + window.Blur
 			edge, past = clock.Instant(reported.From), clock.Span{From: clock.Always.From, To: reported.From - slack}
 		}
-		if (idle || others.overlap(edge.Widen(slack, slack)) > 0) && others.overlap(past) == 0 {
-			found.beyond = append(found.beyond, gap)
+		if (idle || others.Overlap(edge.Widen(slack, slack)) > 0) && others.Overlap(past) == 0 {
+			found.Beyond = append(found.Beyond, gap)
 		}
 	}
-	found.own = missing.minus(found.beyond)
+	found.Own = missing.minus(found.Beyond)
 	return found, nil
 }
 
 // signedOff reports whether every session of the person's has sent its last report.
-func (q *inquiry) signedOff() bool {
-	return !slices.ContainsFunc(q.accounts, func(a account.Account) bool {
+func (q *Search) signedOff() bool {
+	return !slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
 		return len(a.Reports) == 0 || !a.Reports[len(a.Reports)-1].Last.On()
 	})
 }
 
 // othersReported returns when, in or near the gaps, somebody else reported on a stream.
-func (q *inquiry) othersReported(outer spans) (spans, error) {
+func (q *Search) othersReported(outer spans) (spans, error) {
 	var query window.Query
 	for _, gap := range outer {
-		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs).Intersect(q.reads.Widen(-1000, -window.Reach-1000))})
+		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs).Intersect(q.Reads.Widen(-1000, -window.Reach-1000))})
 	}
-	answer, err := ask(q.room, &query)
+	answer, err := Ask(q.Room, &query)
 	if err != nil {
 		return nil, err
 	}
-	own := reportedBy(q.accounts)
+	own := reportedBy(q.Accounts)
 	var times []clock.Span
 	var senders []string
 	for i := range query.Grids {
@@ -91,7 +91,7 @@ func (q *inquiry) othersReported(outer spans) (spans, error) {
 			senders = append(senders, series.From)
 			for _, c := range series.Cells {
 				second := secondOf(&query.Grids[i], c)
-				if series.From == q.person || c.WatchedMs > own.overlap(second)+noticeMs {
+				if series.From == q.Person || c.WatchedMs > own.Overlap(second)+NoticeMs {
 					times = append(times, second)
 				}
 			}
@@ -99,11 +99,11 @@ func (q *inquiry) othersReported(outer spans) (spans, error) {
 	}
 	// The grid knows only those who watch, and a sender may watch nobody.
 	seen := unite(times)
-	if !slices.ContainsFunc(outer, func(gap clock.Span) bool { return seen.overlap(gap) <= togetherMs }) {
+	if !slices.ContainsFunc(outer, func(gap clock.Span) bool { return seen.Overlap(gap) <= togetherMs }) {
 		return seen, nil
 	}
 	slices.Sort(senders)
-	senders = slices.DeleteFunc(slices.Compact(senders), func(from string) bool { return from == q.person })
+	senders = slices.DeleteFunc(slices.Compact(senders), func(from string) bool { return from == q.Person })
 	around := query.Grids[0].Span.Cover(query.Grids[len(outer)-1].Span)
 	accounts, err := q.read(senders[:min(len(senders), mostSenders)], around)
 	return unite(append(times, reportedBy(accounts)...)), err

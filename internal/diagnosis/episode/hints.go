@@ -1,10 +1,9 @@
-package rules
+package episode
 
 import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
@@ -37,18 +36,18 @@ func findDips(viewings []*viewing) {
 		report *account.Placed
 		from   string
 	}
-	eachFall := func(kind report.Kind, visit func(moment, *beat)) {
+	eachFall := func(kind report.Kind, visit func(moment, *sample)) {
 		for _, v := range viewings {
-			for i := range v.beats {
-				if b := &v.beats[i]; b.fell && b.Kind == kind {
+			for i := range v.samples {
+				if b := &v.samples[i]; b.fell && b.Kind == kind {
 					visit(moment{b.report, v.From}, b)
 				}
 			}
 		}
 	}
-	spoken := map[moment]*beat{}
-	eachFall(report.Audio, func(at moment, b *beat) { spoken[at] = b })
-	eachFall(report.Video, func(at moment, b *beat) {
+	spoken := map[moment]*sample{}
+	eachFall(report.Audio, func(at moment, b *sample) { spoken[at] = b })
+	eachFall(report.Video, func(at moment, b *sample) {
 		if voice := spoken[at]; voice != nil {
 			b.dipped, voice.dipped = true, true
 		}
@@ -57,36 +56,21 @@ func findDips(viewings []*viewing) {
 
 // hinted reports whether hints would add anything to what the stream lost.
 func (v *viewing) hinted() bool {
-	return slices.ContainsFunc(v.starting, v.startsBadly) || v.has(func(b *beat) bool { return b.dipped })
+	return slices.ContainsFunc(v.starting, v.startsBadly) || v.has(func(b *sample) bool { return b.dipped })
 }
 
-// followHints adds the strands that one session has only if hints count.
-func (q *inquiry) followHints(viewings []*viewing) {
+// followHints adds the episodes that one session has only if hints count.
+func (q *Search) followHints(viewings []*viewing) {
 	if !slices.ContainsFunc(viewings, (*viewing).hinted) {
 		return
 	}
 	for _, v := range viewings {
-		v.measure(q.sources[v.From], false, true)
-		v.findDoubt(q.sources[v.From])
+		v.measure(q.Senders[v.From], false, true)
+		v.findDoubt(q.Senders[v.From])
 	}
-	for _, s := range strandsOf(viewings, q.span) {
-		if s.hint = true; !s.doubtful {
-			q.strands = append(q.strands, s)
+	for _, s := range episodesOf(viewings, q.Span) {
+		if s.Hint = true; !s.Doubtful {
+			q.Episodes = append(q.Episodes, s)
 		}
 	}
-}
-
-// bearsOut reports whether the room shows a fault where the viewer had only a hint of one.
-// People who join together are slow to start together, so being hit alike is not enough.
-func (f *finding) bearsOut() bool {
-	t := f.trial
-	switch f.Side {
-	case verdict.Sender:
-		return t.sender.lostEnough(t.harmPercent) || t.sender.queued() || f.rule == ruleEncoder && t.sender.cpu
-	case verdict.Relay:
-		elsewhere := t.poll(t.from, beside(t.link.relay))
-		confined := elsewhere.any() && !elsewhere.atLeast(2*privatePercent)
-		return t.peers().hit >= several && (confined || t.sender.lostEnough(t.harmPercent) || t.forestalled())
-	}
-	return false
 }

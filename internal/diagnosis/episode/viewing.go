@@ -1,9 +1,10 @@
-package rules
+package episode
 
 import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -19,8 +20,8 @@ func count(n report.Num) int64 { return min(max(n.Int(), -mostCount), mostCount)
 // rate is a count per 1000 s, which keeps the fractions of a low rate.
 func rate(n report.Num, dur int64) int64 { return max(0, count(n)) * 1_000_000 / max(100, dur) }
 
-// beat is one report's sample of one stream.
-type beat struct {
+// sample is one report's sample of one stream.
+type sample struct {
 	symptom.Sample
 	report *account.Placed
 	span   clock.Span
@@ -36,7 +37,7 @@ type beat struct {
 	delayed bool
 	// fell says that far fewer packets came than just before, and dipped that the sender's other track fell too.
 	fell, dipped bool
-	// follows says that the beat before it in the viewing is the report before it.
+	// follows says that the sample before it in the viewing is the report before it.
 	follows bool
 	// excused says that there was nothing to lose, sparse that there was little, and lostMs is what was lost.
 	excused, sparse bool
@@ -50,7 +51,7 @@ type usual struct{ frames, packets, lossPercent, jitter int64 }
 type viewing struct {
 	window.Stream
 	account *account.Account
-	beats   []beat
+	samples []sample
 	// away is when the session reported that it was not watching.
 	away []clock.Span
 	// starting is the first moments after each such time.
@@ -64,7 +65,7 @@ type viewing struct {
 // viewingsOf reads an account stream by stream. Illegible says that some watched track had no usable number.
 func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 	// Space is set aside for the first streams only, as a client may use new ids in every report.
-	const usualBeats, usualStreams = 400, 64
+	const usualSamples, usualStreams = 400, 64
 	byStream := map[window.Stream]*viewing{}
 	for i := range a.Reports {
 		r := &a.Reports[i]
@@ -81,7 +82,7 @@ func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 			if byStream[stream] == nil {
 				byStream[stream] = &viewing{Stream: stream, account: a}
 				if len(byStream) <= usualStreams {
-					byStream[stream].beats = make([]beat, 0, min(len(a.Reports)-i, usualBeats))
+					byStream[stream].samples = make([]sample, 0, min(len(a.Reports)-i, usualSamples))
 				}
 			}
 			byStream[stream].add(a, i, t)
@@ -97,22 +98,22 @@ func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 
 func (v *viewing) add(a *account.Account, index int, t *report.Received) {
 	r := &a.Reports[index]
-	b := beat{report: r, span: r.Interval(), jitter: t.Jitter}
+	b := sample{report: r, span: r.Interval(), jitter: t.Jitter}
 	b.Sample = symptom.Of(t, b.span.Length())
 	b.sign, b.booked = b.Read()
 	since := b.span.From - report.MaxDur
-	if n := len(v.beats); n > 0 {
-		last := &v.beats[n-1]
+	if n := len(v.samples); n > 0 {
+		last := &v.samples[n-1]
 		if last.report == r {
 			return
 		}
-		b.follows = last.report.Seq == r.Seq-1 && distance(last.span.To, b.span.From) < gapMs+int64(r.At.Err)
+		b.follows = last.report.Seq == r.Seq-1 && stat.Distance(last.span.To, b.span.From) < gapMs+int64(r.At.Err)
 		since = last.span.To
 	}
 	// A report that is here and lacks the stream, or a sleep, is time away. A missing report is not.
 	if !b.follows && (r.Seq == 0 || index > 0 && a.Reports[index-1].Seq == r.Seq-1) {
 		start := clock.Span{From: b.span.From, To: b.span.From}
-		if woke := len(v.beats) > 0 && v.beats[len(v.beats)-1].report.Seq == r.Seq-1; woke || b.Loss() != symptom.Lossy {
+		if woke := len(v.samples) > 0 && v.samples[len(v.samples)-1].report.Seq == r.Seq-1; woke || b.Loss() != symptom.Lossy {
 			// A stream is ragged for its first moments, and books as lost what was sent during a sleep.
 			start.To += min(b.Dur, report.DefaultDur)
 		}
@@ -124,87 +125,87 @@ func (v *viewing) add(a *account.Account, index int, t *report.Received) {
 	} else if len(v.starting) > 0 {
 		v.starting[len(v.starting)-1].To = b.span.To + min(b.Dur, report.DefaultDur)
 	}
-	v.beats = append(v.beats, b)
+	v.samples = append(v.samples, b)
 }
 
-// learnUsual gives each troubled beat and its neighbours the median of the last healthy ones, or of the first.
+// learnUsual gives each troubled sample and its neighbours the median of the last healthy ones, or of the first.
 func (v *viewing) learnUsual() {
-	var healthy []*beat
-	for i := range v.beats {
-		b := &v.beats[i]
-		if n := len(healthy); n >= several {
-			v.compare(i, healthy[n-several:])
+	var healthy []*sample
+	for i := range v.samples {
+		b := &v.samples[i]
+		if n := len(healthy); n >= Several {
+			v.compare(i, healthy[n-Several:])
 		}
 		// The report after trouble may hold all the frames that were held up.
-		catchesUp := b.follows && v.beats[i-1].sign >= symptom.Lossy && len(healthy) >= several
+		catchesUp := b.follows && v.samples[i-1].sign >= symptom.Lossy && len(healthy) >= Several
 		if !b.unusual() && !catchesUp && (b.sign == symptom.Fine || b.sign == symptom.Light && !b.Slideshow()) {
 			healthy = append(healthy, b)
 		}
 	}
 	seen := 0
-	for i := range v.beats {
-		if seen < len(healthy) && healthy[seen] == &v.beats[i] {
+	for i := range v.samples {
+		if seen < len(healthy) && healthy[seen] == &v.samples[i] {
 			seen++
 		}
-		near := viewing{beats: v.beats[max(0, i-1):min(len(v.beats), i+2)]}
-		if near.has(func(b *beat) bool { return b.sign != symptom.Fine || b.unusual() }) {
+		near := viewing{samples: v.samples[max(0, i-1):min(len(v.samples), i+2)]}
+		if near.has(func(b *sample) bool { return b.sign != symptom.Fine || b.unusual() }) {
 			from := max(0, seen-usualReports)
-			v.beats[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
+			v.samples[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
 		}
 	}
 }
 
-func usualOf(healthy []*beat) usual {
+func usualOf(healthy []*sample) usual {
 	var frames, packets, loss, jitter [usualReports]int64
 	for i, b := range healthy {
 		frames[i], packets[i], loss[i], jitter[i] = rate(b.Frames(), b.Dur), rate(b.Packets, b.Dur), b.LossPercent(), count(b.jitter)
 	}
 	n := len(healthy)
-	return usual{median(frames[:n]), median(packets[:n]), median(loss[:n]), median(jitter[:n])}
+	return usual{stat.Median(frames[:n]), stat.Median(packets[:n]), stat.Median(loss[:n]), stat.Median(jitter[:n])}
 }
 
-// has reports whether some beat passes the test.
-func (v *viewing) has(test func(*beat) bool) bool {
-	for i := range v.beats {
-		if test(&v.beats[i]) {
+// has reports whether some sample passes the test.
+func (v *viewing) has(test func(*sample) bool) bool {
+	for i := range v.samples {
+		if test(&v.samples[i]) {
 			return true
 		}
 	}
 	return false
 }
 
-// compare notes how beat i differs from the last three healthy ones.
-func (v *viewing) compare(i int, recent []*beat) {
-	b := &v.beats[i]
+// compare notes how sample i differs from the last three healthy ones.
+func (v *viewing) compare(i int, recent []*sample) {
+	b := &v.samples[i]
 	if b.Kind == report.Video && b.Frames().Known() {
-		if fps := median([]int64{recent[0].fps(), recent[1].fps(), recent[2].fps()}); fps > 0 {
-			kept := percent(b.fps(), fps)
+		if fps := stat.Median([]int64{recent[0].fps(), recent[1].fps(), recent[2].fps()}); fps > 0 {
+			kept := stat.Percent(b.fps(), fps)
 			b.slowed, b.halved = kept <= collapsePercent, !b.Frozen.Known() && kept <= backoffPercent
 			b.delayed = !b.Frozen.Known() && kept <= 100-deficitPercent && count(b.jitter) >= count(recent[0].jitter)+jitterMs
 		}
 	}
 	if b.Packets.Known() && !b.booksDamage() {
-		pps := median([]int64{recent[0].pps(), recent[1].pps(), recent[2].pps()})
-		b.fell = percent(b.pps(), pps) <= shortAudioPercent && v.recovers(i, pps)
+		pps := stat.Median([]int64{recent[0].pps(), recent[1].pps(), recent[2].pps()})
+		b.fell = stat.Percent(b.pps(), pps) <= shortAudioPercent && v.recovers(i, pps)
 	}
 }
 
-func (b *beat) unusual() bool { return b.slowed || b.halved || b.delayed || b.fell }
+func (b *sample) unusual() bool { return b.slowed || b.halved || b.delayed || b.fell }
 
-// recovers reports whether packets come at nearly the given rate again within two reports after beat i.
+// recovers reports whether packets come at nearly the given rate again within two reports after sample i.
 func (v *viewing) recovers(i int, pps int64) bool {
-	return slices.ContainsFunc(v.beats[i+1:min(len(v.beats), i+3)], func(b beat) bool { return percent(b.pps(), pps) > shortAudioPercent })
+	return slices.ContainsFunc(v.samples[i+1:min(len(v.samples), i+3)], func(b sample) bool { return stat.Percent(b.pps(), pps) > shortAudioPercent })
 }
 
 // booksDamage reports whether the browser counts the speech or picture that it lost.
-func (b *beat) booksDamage() bool { return b.Concealed.Known() || b.Frozen.Known() }
+func (b *sample) booksDamage() bool { return b.Concealed.Known() || b.Frozen.Known() }
 
-func (b *beat) pps() int64 { return rate(b.Packets, b.Dur) }
+func (b *sample) pps() int64 { return rate(b.Packets, b.Dur) }
 
-func (b *beat) fps() int64 { return rate(b.Frames(), b.Dur) }
+func (b *sample) fps() int64 { return rate(b.Frames(), b.Dur) }
 
 // deficit is how much of the interval the missing frames, or audio packets, would have filled.
-func (b *beat) deficit() int64 {
+func (b *sample) deficit() int64 {
 	got, usual := b.Frames(), b.usual.frames
 	if b.Kind == report.Audio || !got.Known() {
 		got, usual = b.Packets, b.usual.packets
@@ -212,27 +213,27 @@ func (b *beat) deficit() int64 {
 	if !got.Known() || usual == 0 {
 		return 0
 	}
-	return b.Dur * max(0, 100-percent(rate(got, b.Dur), usual)) / 100
+	return b.Dur * max(0, 100-stat.Percent(rate(got, b.Dur), usual)) / 100
 }
 
 // full reports whether the usual frames were shown.
-func (b *beat) full() bool {
-	return b.Frames().Known() && b.usual.frames > 0 && percent(b.deficit(), b.Dur) < lossyDeficitPercent
+func (b *sample) full() bool {
+	return b.Frames().Known() && b.usual.frames > 0 && stat.Percent(b.deficit(), b.Dur) < lossyDeficitPercent
 }
 
 // booksOldLoss reports whether speech arrived in full, and only a lump of lost packets, too many for the interval, says otherwise.
-func (b *beat) booksOldLoss() bool {
+func (b *sample) booksOldLoss() bool {
 	return !b.Concealed.Known() && count(b.Silent) <= 0 && b.usual.packets > 0 &&
-		rate(b.Lost, b.Dur) > b.usual.packets && percent(b.deficit(), b.Dur) < lossyDeficitPercent && rate(b.Packets, b.Dur) > 0
+		rate(b.Lost, b.Dur) > b.usual.packets && stat.Percent(b.deficit(), b.Dur) < lossyDeficitPercent && rate(b.Packets, b.Dur) > 0
 }
 
 // thinned reports whether far fewer packets were on their way than usual, lost ones included, as on a smaller layer.
-func (b *beat) thinned() bool {
-	return b.Packets.Known() && percent(rate(b.Packets, b.Dur)+rate(b.Lost, b.Dur), b.usual.packets) <= backoffPercent
+func (b *sample) thinned() bool {
+	return b.Packets.Known() && stat.Percent(rate(b.Packets, b.Dur)+rate(b.Lost, b.Dur), b.usual.packets) <= backoffPercent
 }
 
 // blank reports whether the whole interval was lost.
-func (b *beat) blank() bool {
+func (b *sample) blank() bool {
 	if b.Kind == report.Audio {
 		return b.Dark() && b.booked > 0
 	}
@@ -240,16 +241,16 @@ func (b *beat) blank() bool {
 }
 
 // lagging reports whether most frames arrived and were not decoded.
-func (b *beat) lagging() bool {
+func (b *sample) lagging() bool {
 	return b.Decoded.Known() && rate(b.Arrived, b.Dur) >= symptom.SlideshowFPS*1000 && 2*count(b.Decoded) < count(b.Arrived)
 }
 
 // short reports whether far fewer packets came than usually do.
-func (b *beat) short() bool {
+func (b *sample) short() bool {
 	limit := int64(shortVideoPercent)
 	if b.Kind == report.Audio {
 		limit = shortAudioPercent
 	}
 	// A decoder falls silent only when it has nothing to decode.
-	return b.Dark() || b.sign == symptom.Hurt && count(b.Silent) > 0 || b.Packets.Known() && b.usual.packets > 0 && percent(rate(b.Packets, b.Dur), b.usual.packets) <= limit
+	return b.Dark() || b.sign == symptom.Hurt && count(b.Silent) > 0 || b.Packets.Known() && b.usual.packets > 0 && stat.Percent(rate(b.Packets, b.Dur), b.usual.packets) <= limit
 }

@@ -1,14 +1,15 @@
-package rules
+package episode
 
 import (
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
-// missingFrom returns the parts of the span for which a person's reports are missing.
+// MissingFrom returns the parts of the span for which a person's reports are missing.
 // It sees only the reports that end in reads, and never when the backend says that they left.
-func missingFrom(accounts []account.Account, span, reads clock.Span) spans {
+func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 	var gaps []clock.Span
 	reported := false
 	for i := range accounts {
@@ -58,7 +59,7 @@ func silence(accounts []account.Account, session int, since, errMs int64, span c
 			gap.To = min(gap.To, joined)
 		}
 	}
-	if gap.From > span.From && (gap.Length() < tailMs+errMs || gap.To < span.To && gap.Length() < gapMs) {
+	if gap.From > span.From && (gap.Length() < TailMs+errMs || gap.To < span.To && gap.Length() < gapMs) {
 		return clock.Span{}
 	}
 	return gap
@@ -74,14 +75,14 @@ func sharpen(a *account.Account) {
 			earlier, later = from, r
 		}
 		elapsed := later.T - earlier.T
-		if later.Seq != earlier.Seq+1 || distance(elapsed, later.Interval().Length()) > stepMs {
+		if later.Seq != earlier.Seq+1 || stat.Distance(elapsed, later.Interval().Length()) > stepMs {
 			return
 		}
 		err := int64(from.At.Err) + 1 + elapsed/driftShare
 		end := from.At.End + r.T - from.T
 		// A report with no exchanges was placed by a guess, which takes a long step for a sleep.
-		fits := len(r.Clock) == 0 && r.Seq < from.Seq || distance(end, r.At.End) <= err+int64(r.At.Err)
-		if r.At.Err > vagueErrMs/2 && err < int64(r.At.Err) && fits {
+		fits := len(r.Clock) == 0 && r.Seq < from.Seq || stat.Distance(end, r.At.End) <= err+int64(r.At.Err)
+		if r.At.Err > VagueErrMs/2 && err < int64(r.At.Err) && fits {
 			r.At = clock.Placement{End: end, Err: int32(err)}
 		}
 	}

@@ -1,4 +1,4 @@
-package rules
+package episode
 
 import (
 	"slices"
@@ -10,24 +10,24 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// source is one participant as a sender: their sessions, less those that only watch while another sends.
+// Sender is one participant as a sender: their sessions, less those that only watch while another sends.
 // A nil source is a sender of whom nothing is known.
-type source struct {
+type Sender struct {
 	accounts []*account.Account
-	// heard is when their reports say what they sent.
-	heard spans
+	// reported is when their reports say what they sent.
+	reported spans
 }
 
 func sends(a *account.Account) bool {
 	return slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Sent) > 0 })
 }
 
-func sourcesOf(accounts []account.Account) map[string]*source {
-	sources := map[string]*source{}
+func sendersOf(accounts []account.Account) map[string]*Sender {
+	sources := map[string]*Sender{}
 	for i := range accounts {
 		a := &accounts[i]
 		if sources[a.Session.Participant] == nil {
-			sources[a.Session.Participant] = &source{}
+			sources[a.Session.Participant] = &Sender{}
 		}
 		s := sources[a.Session.Participant]
 		s.accounts = append(s.accounts, a)
@@ -41,25 +41,25 @@ func sourcesOf(accounts []account.Account) map[string]*source {
 			for i := range a.Reports {
 				if r := &a.Reports[i]; len(r.Sent) > 0 {
 					blur := min(int64(r.At.Err), window.Blur)
-					heard = append(heard, r.Interval().Widen(vagueErrMs+blur, blur))
+					heard = append(heard, r.Interval().Widen(VagueErrMs+blur, blur))
 				}
 			}
 		}
-		s.heard = unite(heard)
+		s.reported = unite(heard)
 	}
 	return sources
 }
 
-func (s *source) hears(span clock.Span) bool {
-	return s != nil && 4*s.heard.overlap(span) >= 3*span.Length()
+func (s *Sender) ReportedOn(span clock.Span) bool {
+	return s != nil && 4*s.reported.Overlap(span) >= 3*span.Length()
 }
 
-// streams lists what the source was sending during the span.
-func (s *source) streams(span clock.Span) (streams []window.Stream) {
-	if !s.hears(span) {
+// streams lists what the sender was sending during the span.
+func (s *Sender) streams(span clock.Span) (streams []window.Stream) {
+	if !s.ReportedOn(span) {
 		return nil
 	}
-	a := s.sessionAt(span)
+	a := s.SessionAt(span)
 	for i := range a.Reports {
 		if r := &a.Reports[i]; r.Interval().Overlaps(span) && len(r.Sent) > len(streams) {
 			streams = streams[:0]
@@ -82,12 +82,12 @@ func sentIn(r *account.Placed, track string) *report.Sent {
 
 // Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
 func Off(sender []account.Account, stream window.Stream) []clock.Span {
-	off, sparse := sourcesOf(sender)[stream.From].idle(stream)
+	off, sparse := sendersOf(sender)[stream.From].idle(stream)
 	return unite(append(off, sparse...))
 }
 
 // idle returns when the stream was off, and when it sent only now and then.
-func (s *source) idle(stream window.Stream) (off, sparse spans) {
+func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	if s == nil {
 		return nil, nil
 	}
@@ -95,7 +95,7 @@ func (s *source) idle(stream window.Stream) (off, sparse spans) {
 	var senders []*account.Account
 	var offs, sparses, live []clock.Span
 	for _, a := range s.accounts {
-		if len(s.heard) == 0 && len(a.Reports) > 0 {
+		if len(s.reported) == 0 && len(a.Reports) > 0 {
 			// Reports that do not say what was sent still say when the sender came and went.
 			senders, live = append(senders, a), append(live, reportedBy([]account.Account{*a})...)
 		}
@@ -131,7 +131,7 @@ func (s *source) idle(stream window.Stream) (off, sparse spans) {
 
 // absences returns the times after the sessions that sent a stream had ended, and before another sent it.
 // A session has ended once it says so, or once its participant sends from a later one.
-func (s *source) absences(senders []*account.Account, live spans) (gone []clock.Span) {
+func (s *Sender) absences(senders []*account.Account, live spans) (gone []clock.Span) {
 	for _, a := range senders {
 		last := &a.Reports[len(a.Reports)-1]
 		absence := clock.Span{From: clock.Always.To, To: clock.Always.To}
@@ -174,18 +174,18 @@ func carries(a *account.Account, find finder) bool {
 	return false
 }
 
-// knows reports whether any of the source's reports lists the stream's id.
-func (s *source) knows(stream window.Stream) bool {
+// knows reports whether any of the sender's reports lists the stream's id.
+func (s *Sender) knows(stream window.Stream) bool {
 	return s != nil && slices.ContainsFunc(s.accounts, func(a *account.Account) bool { return carries(a, byID(stream)) })
 }
 
-// disowns reports whether the source is heard from, and sends nothing by that id.
-func (s *source) disowns(stream window.Stream) bool {
-	return s != nil && len(s.heard) > 0 && !s.knows(stream)
+// disowns reports whether the sender is heard from, and sends nothing by that id.
+func (s *Sender) disowns(stream window.Stream) bool {
+	return s != nil && len(s.reported) > 0 && !s.knows(stream)
 }
 
 // finder goes by the stream's id or, if the sender has other names for its tracks, by its kind.
-func (s *source) finder(stream window.Stream) finder {
+func (s *Sender) finder(stream window.Stream) finder {
 	if s.knows(stream) {
 		return byID(stream)
 	}

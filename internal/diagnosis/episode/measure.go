@@ -1,8 +1,9 @@
-package rules
+package episode
 
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -10,41 +11,41 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// measure works out what each beat lost, given what the sender says.
+// measure works out what each sample lost, given what the sender says.
 // Before the sender's account is read, suspect counts all that it might confirm. With hints, those count too.
-func (v *viewing) measure(from *source, suspect, hints bool) {
+func (v *viewing) measure(from *Sender, suspect, hints bool) {
 	var slowed, thinned spans
-	if v.has(func(b *beat) bool { return b.slowed }) {
+	if v.has(func(b *sample) bool { return b.slowed }) {
 		slowed = spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
 	}
-	if v.has(func(b *beat) bool { return b.halved }) {
+	if v.has(func(b *sample) bool { return b.halved }) {
 		thinned = from.shortOfFrames(v.Stream).widen(switchMs)
 	}
 	off, sparse := from.idle(v.Stream)
-	if from.disowns(v.Stream) && !v.has(func(b *beat) bool { return !b.Dark() }) {
+	if from.disowns(v.Stream) && !v.has(func(b *sample) bool { return !b.Dark() }) {
 		// The app still lists a track that ended long ago.
 		off = spans{clock.Always}
 	}
 	var worstErr int64
-	for i := range v.beats {
-		if b := &v.beats[i]; b.sign != symptom.Fine {
+	for i := range v.samples {
+		if b := &v.samples[i]; b.sign != symptom.Fine {
 			worstErr = max(worstErr, min(int64(b.report.At.Err), window.Blur))
 		}
 	}
 	excuses := v.withKeyFrames(unite(slices.Concat(off.widen(worstErr), v.away, v.starts(hints))))
-	for i := range v.beats {
-		b := &v.beats[i]
-		free := excuses.overlap(b.span)
+	for i := range v.samples {
+		b := &v.samples[i]
+		free := excuses.Overlap(b.span)
 		b.excused, b.lostMs = 2*free > b.Dur, 0
 		// What is sent only now and then pauses without any fault. Only loss, or a long stall, counts there.
 		stray := b.Loss() == symptom.Fine || b.Kind == report.Screen && count(b.Lost) < leastExplainPackets
-		b.sparse = stray && sparse.overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
+		b.sparse = stray && sparse.Overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
 		if b.Kind == report.Audio && !b.sparse && !b.booksOldLoss() || b.Kind != report.Audio && b.blank() {
 			b.lostMs = max(0, b.booked-free)
 		}
 	}
-	for i := range v.beats {
-		switch b := &v.beats[i]; {
+	for i := range v.samples {
+		switch b := &v.samples[i]; {
 		case b.blank(), b.sparse:
 		case b.Kind == report.Screen && b.booked > 0 && b.booked < stillFreezeMs && !v.lossNear(i):
 		case b.Kind == report.Audio && b.booked == 0 && !b.excused && v.amidLoss(i):
@@ -52,14 +53,14 @@ func (v *viewing) measure(from *source, suspect, hints bool) {
 		case b.Kind != report.Audio && b.booked > 0:
 			v.dateFreeze(i, excuses)
 		case b.excused:
-		case v.lostUnbooked(i), hints && b.dipped, b.slowed && (suspect || slowed.overlap(b.span) > 0),
-			b.halved && (suspect || thinned.overlap(b.span) > 0):
+		case v.lostUnbooked(i), hints && b.dipped, b.slowed && (suspect || slowed.Overlap(b.span) > 0),
+			b.halved && (suspect || thinned.Overlap(b.span) > 0):
 			b.lostMs = max(b.lostMs, b.deficit())
 		}
 	}
 	v.countLag()
-	v.eachRun(func(run []beat) {
-		if lostIn(run) < sparseFreezeMs && !slices.ContainsFunc(run, func(b beat) bool { return !b.sparse }) {
+	v.eachRun(func(run []sample) {
+		if lostIn(run) < sparseFreezeMs && !slices.ContainsFunc(run, func(b sample) bool { return !b.sparse }) {
 			for i := range run {
 				run[i].lostMs = 0
 			}
@@ -74,9 +75,9 @@ func (v *viewing) withKeyFrames(excuses spans) spans {
 	}
 	all := slices.Clone(excuses)
 	until := clock.Always.From
-	for i := range v.beats {
-		switch b := &v.beats[i]; {
-		case excuses.overlap(b.span) > 0 && b.Stalled():
+	for i := range v.samples {
+		switch b := &v.samples[i]; {
+		case excuses.Overlap(b.span) > 0 && b.Stalled():
 			until = b.span.To + keyFrameMs
 			all = append(all, b.span.Widen(0, report.DefaultDur))
 		case b.Stalled() && b.span.To <= until && b.Loss() == symptom.Fine:
@@ -88,25 +89,25 @@ func (v *viewing) withKeyFrames(excuses spans) spans {
 	return unite(all)
 }
 
-// dateFreeze spreads a freeze, which beat i booked as it ended, over the beats in which it went on.
+// dateFreeze spreads a freeze, which sample i booked as it ended, over the samples in which it went on.
 func (v *viewing) dateFreeze(i int, excuses spans) {
-	b := &v.beats[i]
+	b := &v.samples[i]
 	frozen := min(b.booked, report.MaxDur)
-	rest := frozen - excuses.overlap(b.span.Widen(frozen, 0))
-	for ; v.beats[i].follows && v.beats[i-1].blank(); i-- {
-		rest -= v.beats[i-1].lostMs
+	rest := frozen - excuses.Overlap(b.span.Widen(frozen, 0))
+	for ; v.samples[i].follows && v.samples[i-1].blank(); i-- {
+		rest -= v.samples[i-1].lostMs
 	}
 	if rest <= 0 {
 		return
 	}
 	var head int64
-	if v.beats[i].follows {
-		before := &v.beats[i-1]
+	if v.samples[i].follows {
+		before := &v.samples[i-1]
 		// Frames were shown all through both reports, so the freeze lies between them: in a sleep that stopped the clock too.
 		if rest > b.Dur+before.Dur && b.full() && before.full() {
 			return
 		}
-		if deficit := before.deficit(); percent(deficit, before.Dur) >= deficitPercent && before.booked == 0 {
+		if deficit := before.deficit(); stat.Percent(deficit, before.Dur) >= deficitPercent && before.booked == 0 {
 			head = min(rest, deficit)
 		}
 		head = min(max(head, rest-b.Dur), before.Dur)
@@ -115,22 +116,22 @@ func (v *viewing) dateFreeze(i int, excuses spans) {
 	b.lostMs = max(b.lostMs, min(rest-head, b.Dur))
 }
 
-// lostUnbooked reports whether the frames that beat i lacks were a loss, though no counter says so.
+// lostUnbooked reports whether the frames that sample i lacks were a loss, though no counter says so.
 // Frames also fall, harmlessly, when the relay switches layers or the sender backs off.
 func (v *viewing) lostUnbooked(i int) bool {
-	b := &v.beats[i]
-	deficit := percent(b.deficit(), b.Dur)
+	b := &v.samples[i]
+	deficit := stat.Percent(b.deficit(), b.Dur)
 	if b.Kind == report.Screen || deficit < lossyDeficitPercent {
 		return false
 	}
-	blankAt := func(j int) bool { return v.beats[j].blank() && v.beats[j].lostMs > 0 }
-	beforeBlank := i+1 < len(v.beats) && v.beats[i+1].follows && blankAt(i+1)
+	blankAt := func(j int) bool { return v.samples[j].blank() && v.samples[j].lostMs > 0 }
+	beforeBlank := i+1 < len(v.samples) && v.samples[i+1].follows && blankAt(i+1)
 	afterBlank := b.follows && blankAt(i-1)
 	switch {
 	case b.Kind == report.Audio:
 		// Pauses in speech send few packets too, so it takes the decoder's word.
 		return !b.Silent.Known() && count(b.Concealed) > 0 && (beforeBlank || afterBlank)
-	case b.slowed && !b.Arrived.Known() && b.Packets.Known() && percent(rate(b.Packets, b.Dur), b.usual.packets) >= shortAudioPercent:
+	case b.slowed && !b.Arrived.Known() && b.Packets.Known() && stat.Percent(rate(b.Packets, b.Dur), b.usual.packets) >= shortAudioPercent:
 		// A smaller layer would have brought fewer packets.
 		return true
 	case beforeBlank && deficit >= deficitPercent || b.Slideshow() && b.usual.frames >= 3*rate(b.Frames(), b.Dur):
@@ -139,48 +140,48 @@ func (v *viewing) lostUnbooked(i int) bool {
 		return false
 	}
 	// A smaller layer has so few packets that stray losses are a share of them.
-	telling := func(lossy *beat) bool { return count(lossy.Lost) >= leastExplainPackets || !lossy.thinned() }
-	lossNext := i+1 < len(v.beats) && v.beats[i+1].Loss() == symptom.Lossy && telling(&v.beats[i+1])
+	telling := func(lossy *sample) bool { return count(lossy.Lost) >= leastExplainPackets || !lossy.thinned() }
+	lossNext := i+1 < len(v.samples) && v.samples[i+1].Loss() == symptom.Lossy && telling(&v.samples[i+1])
 	speech := speechSign(b.report, v.From)
 	return afterBlank || lossNext || b.delayed || b.Loss() != symptom.Fine && telling(b) ||
 		speech > symptom.Light || speech == symptom.Light && !b.thinned()
 }
 
-// lossNear reports whether packets were lost in beat i or next to it.
+// lossNear reports whether packets were lost in sample i or next to it.
 func (v *viewing) lossNear(i int) bool {
-	return slices.ContainsFunc(v.beats[max(0, i-1):min(len(v.beats), i+2)], func(b beat) bool { return b.Loss() != symptom.Fine })
+	return slices.ContainsFunc(v.samples[max(0, i-1):min(len(v.samples), i+2)], func(b sample) bool { return b.Loss() != symptom.Fine })
 }
 
-// amidLoss reports whether beat i lost packets near a beat that lost speech. Its hiccups are then part of the same.
+// amidLoss reports whether sample i lost packets near a sample that lost speech. Its hiccups are then part of the same.
 func (v *viewing) amidLoss(i int) bool {
-	return v.beats[i].Loss() != symptom.Fine && slices.ContainsFunc(v.beats[max(0, i-nearReports):min(len(v.beats), i+nearReports+1)], func(b beat) bool {
+	return v.samples[i].Loss() != symptom.Fine && slices.ContainsFunc(v.samples[max(0, i-nearReports):min(len(v.samples), i+nearReports+1)], func(b sample) bool {
 		return b.sign == symptom.Hurt
 	})
 }
 
 // countLag counts the frames that a decoder drops for two reports running. It can do so evenly, and book no freeze.
 func (v *viewing) countLag() {
-	for i := 1; i < len(v.beats); i++ {
-		pair := v.beats[i-1 : i+1]
-		if !pair[1].follows || slices.ContainsFunc(pair, func(b beat) bool { return b.excused || !b.lagging() }) {
+	for i := 1; i < len(v.samples); i++ {
+		pair := v.samples[i-1 : i+1]
+		if !pair[1].follows || slices.ContainsFunc(pair, func(b sample) bool { return b.excused || !b.lagging() }) {
 			continue
 		}
 		for j := range pair {
 			b := &pair[j]
-			b.lostMs = max(b.lostMs, b.Dur*(100-percent(max(0, count(b.Decoded)), count(b.Arrived)))/100)
+			b.lostMs = max(b.lostMs, b.Dur*(100-stat.Percent(max(0, count(b.Decoded)), count(b.Arrived)))/100)
 		}
 	}
 }
 
-// eachRun visits each unbroken run of beats that lost something.
-func (v *viewing) eachRun(visit func(run []beat)) {
-	for i := 0; i < len(v.beats); {
+// eachRun visits each unbroken run of samples that lost something.
+func (v *viewing) eachRun(visit func(run []sample)) {
+	for i := 0; i < len(v.samples); {
 		j := i + 1
-		if v.beats[i].lostMs > 0 {
-			for j < len(v.beats) && v.beats[j].follows && v.beats[j].lostMs > 0 {
+		if v.samples[i].lostMs > 0 {
+			for j < len(v.samples) && v.samples[j].follows && v.samples[j].lostMs > 0 {
 				j++
 			}
-			visit(v.beats[i:j])
+			visit(v.samples[i:j])
 		}
 		i = j
 	}
@@ -189,15 +190,15 @@ func (v *viewing) eachRun(visit func(run []beat)) {
 // excusedDuring is how long the stream stood still in the span, for no fault.
 func (v *viewing) excusedDuring(span clock.Span) (ms int64) {
 	starting := unite(v.starting)
-	for i := range v.beats {
-		if b := &v.beats[i]; b.Kind != report.Audio && b.Dark() && b.lostMs == 0 && b.follows && starting.overlap(b.span) == 0 {
+	for i := range v.samples {
+		if b := &v.samples[i]; b.Kind != report.Audio && b.Dark() && b.lostMs == 0 && b.follows && starting.Overlap(b.span) == 0 {
 			ms += b.span.Intersect(span).Length()
 		}
 	}
 	return ms
 }
 
-func lostIn(run []beat) (ms int64) {
+func lostIn(run []sample) (ms int64) {
 	for i := range run {
 		ms += run[i].lostMs
 	}
@@ -217,19 +218,19 @@ func speechSign(r *account.Placed, from string) (worst symptom.Sign) {
 }
 
 // findDoubt marks the silences that would be no fault if the sender, who is not heard from, had switched the track off.
-func (v *viewing) findDoubt(from *source) {
+func (v *viewing) findDoubt(from *Sender) {
 	var doubtful []clock.Span
-	v.eachRun(func(run []beat) {
+	v.eachRun(func(run []sample) {
 		span := run[0].span.Cover(run[len(run)-1].span)
 		opening := run[:min(len(run), 2)]
-		quiet := slices.ContainsFunc(run, func(b beat) bool { return b.sign == symptom.Quiet })
-		proven := slices.ContainsFunc(opening, func(b beat) bool {
+		quiet := slices.ContainsFunc(run, func(b sample) bool { return b.sign == symptom.Quiet })
+		proven := slices.ContainsFunc(opening, func(b sample) bool {
 			if b.Kind == report.Audio {
 				return b.sign == symptom.Hurt
 			}
 			return b.Loss() != symptom.Fine || speechSign(b.report, v.From) >= symptom.Lossy
 		})
-		if quiet && !proven && !from.hears(opening[len(opening)-1].span) {
+		if quiet && !proven && !from.ReportedOn(opening[len(opening)-1].span) {
 			doubtful = append(doubtful, span)
 		}
 	})

@@ -1,0 +1,232 @@
+package episode
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Group is episodes of much the same time, which one probe puts to the witnesses.
+type Group struct {
+	// Episodes has the costliest first. Its core is the probe's.
+	Episodes []*Episode
+	Probe    window.Probe
+	Answer   *window.ProbeAnswer
+}
+
+func (h *Group) cost(span clock.Span) (ms int64) {
+	for _, s := range h.Episodes {
+		ms += s.Cost(span)
+	}
+	return ms
+}
+
+// GroupsOf groups the episodes that cost something in the span. The costliest come first, and the doubtful last.
+func GroupsOf(episodes []*Episode, span clock.Span) (groups []*Group) {
+	for _, s := range costliest(episodes, span) {
+		if s.Cost(span) < inSpanMs {
+			break
+		}
+		i := slices.IndexFunc(groups, func(h *Group) bool {
+			first := h.Episodes[0]
+			return first.Viewer == s.Viewer && first.Doubtful == s.Doubtful && first.part == s.part && Alike(first.CoreSpan(), s.CoreSpan()) &&
+				stat.Distance(first.Span.From, s.Span.From) <= leadGapMs
+		})
+		if i < 0 {
+			groups = append(groups, &Group{Episodes: []*Episode{s}})
+		} else {
+			groups[i].Episodes = append(groups[i].Episodes, s)
+		}
+	}
+	stat.SortByWeight(groups, func(h *Group) int64 { return Weight(h.cost(span), h.Episodes[0].Doubtful) })
+	return groups
+}
+
+// Weight ranks every sure loss above every doubtful one.
+func Weight(costMs int64, doubtful bool) int64 {
+	if doubtful {
+		return costMs - 1<<50
+	}
+	return costMs
+}
+
+// ProbeFor asks about the time of the lead episode, on the streams of all the given ones.
+func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
+	reads := q.Reads
+	limits := reads.Widen(-window.Blur, -window.Reach)
+	core := lead.CoreSpan().Intersect(limits)
+	if core.Length() > ProbeMs {
+		core.From = max(core.From, min(q.Span.From, core.To-ProbeMs))
+		core.To = core.From + ProbeMs
+	}
+	p := window.Probe{
+		Ruler: window.NewRuler(core, leadMs+lead.ErrMs, trailMs+lead.ErrMs, limits),
+		Until: reads.To, Near: lead.Link.Relay,
+	}
+	for _, span := range lead.core {
+		p.Core |= p.Ruler.Ticks(span.Intersect(core))
+	}
+	p.Slack = int((lead.ErrMs + 1<<p.Ruler.Shift/2) >> p.Ruler.Shift)
+	p.Need = (p.Core.Len() + 1) / 2
+	if lead.Coarse {
+		// The loss was somewhere in a long report.
+		p.Ruler = window.NewRuler(lead.Reported(), 0, 0, limits)
+		p.Core, p.Slack = p.Ruler.Ticks(p.Ruler.Span), int(lead.ErrMs>>p.Ruler.Shift)
+		p.Need = max(1, min(p.Core.Len()/2, int(lead.WorstMs/2>>p.Ruler.Shift)))
+	} else if core.From == lead.core[0].From {
+		opening := int64(looseOpeningMs)
+		if lead.Outage {
+			opening = max(crispOpeningMs, lead.darkBy-core.From)
+		}
+		// Both are measured from the middle of a tick, so that a storm's tickets ask the same few questions.
+		p.Opening = p.Ruler.Ticks(clock.Span{From: core.From, To: p.Ruler.Middle(core.From) + opening}) & p.Core
+		// Trouble before the episode sets a witness apart only if the viewer had none then.
+		before := clock.Span{From: p.Ruler.Span.From, To: p.Ruler.Middle(lead.Span.From) - leadGapMs - lead.ErrMs - 1<<p.Ruler.Shift}
+		if lead.part != entire || touched(lead.viewings, func(b *sample) bool { return b.sign >= symptom.Lossy }).Overlap(before) == 0 {
+			p.Lead = p.Ruler.Ticks(before)
+		}
+	}
+	if lead.Viewer != nil {
+		p.Skip, p.Named = lead.Viewer.Session.ID, []string{q.Person}
+	}
+	lost := map[window.Stream]bool{}
+	for _, stream := range q.Senders[q.Person].streams(p.Ruler.Span) {
+		lost[stream] = false
+	}
+	for _, s := range episodes {
+		p.Named = append(p.Named, s.From)
+		for _, stream := range s.streams {
+			// An unheard sender's screen may stand still at any time, so their other streams are the better test.
+			if stream.Kind != report.Screen || q.Senders[s.From].ReportedOn(core) || !slices.ContainsFunc(s.streams, notScreen) {
+				lost[stream] = true
+			}
+		}
+	}
+	for _, stream := range slices.SortedFunc(maps.Keys(lost), window.Stream.Compare) {
+		p.Streams = append(p.Streams, window.Probed{Stream: stream, Lost: lost[stream], Idle: q.idleTicks(stream, &p, lost[stream])})
+	}
+	slices.Sort(p.Named)
+	p.Named = slices.Compact(p.Named)
+	return p
+}
+
+func notScreen(s window.Stream) bool { return s.Kind != report.Screen }
+
+// idleTicks is when a stream's silence or freezes say nothing of the way to its viewers.
+func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (idle window.Ticks) {
+	off, sparse := q.Senders[stream.From].idle(stream)
+	for _, span := range off {
+		idle |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
+	}
+	withSparse := idle
+	for _, span := range sparse {
+		withSparse |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
+	}
+	// A stream that is often sparse is still compared then, if there is nothing else to compare.
+	onlyOne := !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return len(s.streams) > 1 && slices.Contains(s.streams, stream) })
+	if lost && onlyOne && 4*(p.Core&withSparse).Len() > p.Core.Len() {
+		return idle
+	}
+	return withSparse
+}
+
+// Reported is the time of the viewer's reports that hold the episode's core, or of the first of them.
+func (s *Episode) Reported() (span clock.Span) {
+	core := s.CoreSpan()
+	core.To = min(core.To, core.From+ProbeMs)
+	for i := range s.Viewer.Reports {
+		if interval := s.Viewer.Reports[i].Interval(); interval.Overlaps(core) {
+			span = span.Cover(interval)
+		}
+	}
+	return span
+}
+
+// Onset is when the sharply placed witnesses say that the episode began.
+func (h *Group) Onset() (at int64, known bool) {
+	var total, seen int32
+	for _, n := range h.Answer.Onsets {
+		total += n
+	}
+	for tick, n := range h.Answer.Onsets {
+		if seen += n; n > 0 && 2*seen >= total {
+			// The fault began, on average, in the middle of a witness's first troubled report.
+			return h.Probe.Ruler.Time(tick) + (report.DefaultDur+1<<h.Probe.Ruler.Shift)/2, true
+		}
+	}
+	return 0, false
+}
+
+// Middle is the middle of the witnesses' trouble, if they are enough to average their clocks' errors out.
+func (h *Group) Middle() (at int64, known bool) {
+	var all window.Turnout
+	for _, turnout := range h.Answer.Turnouts {
+		all = all.Plus(turnout)
+	}
+	// Private trouble is spread evenly, and would pull towards the ruler's own middle.
+	floor := slices.Max(h.Answer.All[:]) / 4
+	var sum, weight int64
+	for tick, hit := range h.Answer.All {
+		above := int64(max(0, hit-floor))
+		sum, weight = sum+above*int64(tick), weight+above
+	}
+	ruler := &h.Probe.Ruler
+	return ruler.Span.From + (sum<<ruler.Shift)/max(1, weight) + 1<<ruler.Shift/2, all.Affected >= averagedClocks
+}
+
+// Compare puts the groups to the room in one round.
+func Compare(room Room, groups []*Group) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	var q window.Query
+	for _, h := range groups {
+		q.Probes = append(q.Probes, h.Probe)
+	}
+	answer, err := Ask(room, &q)
+	if err != nil {
+		return err
+	}
+	for i, h := range groups {
+		h.Answer = &answer.Probes[i]
+	}
+	return nil
+}
+
+// Ask returns an answer to every question, also from a room with no lanes.
+func Ask(room Room, q *window.Query) (*window.Answer, error) {
+	answer, err := room.Ask(q)
+	if err != nil {
+		return nil, err
+	}
+	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) {
+		return &window.Answer{Grids: make([]window.GridAnswer, len(q.Grids)), Probes: make([]window.ProbeAnswer, len(q.Probes))}, nil
+	}
+	return answer, nil
+}
+
+// Rivals splits the groups into those that could turn out to be the worst episode, and the rest.
+// An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
+func Rivals(groups []*Group, span clock.Span) (heard, unheard []*Group) {
+	var own, audience []*Group
+	for _, h := range groups {
+		beside := func(other *Group) bool { return other.Episodes[0].Span.Overlaps(h.Episodes[0].Span) }
+		switch {
+		case h.Episodes[0].Viewer == nil:
+			if len(audience) < mostProbes {
+				audience = append(audience, h)
+			}
+		// A group may split between culprits, and so lose to a smaller one.
+		case len(own) == 0 || len(own) < mostProbes && (slices.ContainsFunc(own, beside) || 3*h.cost(span) >= own[0].cost(span)):
+			own = append(own, h)
+		default:
+			unheard = append(unheard, h)
+		}
+	}
+	return append(own, audience...), unheard
+}

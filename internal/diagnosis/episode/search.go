@@ -1,0 +1,175 @@
+package episode
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Search gathers the episodes of one span, and has them heard and judged.
+type Search struct {
+	Room        Room
+	Span, Reads clock.Span
+	// Person is whose ticket it is, and empty for the whole room's episodes.
+	Person    string
+	Accounts  []account.Account
+	Illegible bool
+	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
+	Unwitnessed bool
+	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
+	ExcusedMs int64
+	Senders   map[string]*Sender
+	Episodes  []*Episode
+}
+
+func NewSearch(room Room, person string, span clock.Span) *Search {
+	return &Search{Room: room, Person: person, Span: span, Reads: Reads(span), Senders: map[string]*Sender{}}
+}
+
+// read fetches accounts, and keeps them as sources. It changes nothing that the room gave it.
+func (q *Search) read(participants []string, ends clock.Span) ([]account.Account, error) {
+	if len(participants) == 0 {
+		return nil, nil
+	}
+	ends = ends.Intersect(q.Reads)
+	accounts, err := q.Room.Accounts(participants, ends)
+	if err != nil {
+		return nil, err
+	}
+	accounts = slices.Clone(accounts)
+	for i := range accounts {
+		a := &accounts[i]
+		if slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {
+			a.Reports = slices.Clone(a.Reports)
+			sharpen(a)
+		}
+	}
+	maps.Copy(q.Senders, sendersOf(accounts))
+	return accounts, nil
+}
+
+// readSenders fetches the accounts of those who were lost most, around the losses.
+func (q *Search) readSenders(losses []Loss) error {
+	lost := map[string]int64{}
+	var around clock.Span
+	for _, l := range losses {
+		if l.From != q.Person && l.Span.Overlaps(q.Span.Widen(readBeforeMs, lossyLullMs)) {
+			lost[l.From] += 1 + share(l.LostMs, l.Span, q.Span)
+			around = around.Cover(l.Span)
+		}
+	}
+	senders := slices.SortedFunc(maps.Keys(lost), func(a, b string) int { return cmp.Or(cmp.Compare(lost[b], lost[a]), cmp.Compare(a, b)) })
+	// A sender who left before this, and is still listed, has said so since the viewer last got anything.
+	_, err := q.read(senders[:min(len(senders), mostSenders)], around.Widen(baselineMs, backgroundMs))
+	return err
+}
+
+// FindAsViewer finds what the person lost as a viewer.
+func (q *Search) FindAsViewer() (err error) {
+	if q.Accounts, err = q.read([]string{q.Person}, q.Reads); err != nil {
+		return err
+	}
+	sessions := make([][]*viewing, len(q.Accounts))
+	var suspected []Loss
+	for i := range q.Accounts {
+		viewings, illegible := viewingsOf(&q.Accounts[i])
+		sessions[i], q.Illegible = viewings, q.Illegible || illegible && len(viewings) == 0
+		for _, v := range viewings {
+			v.measure(nil, true, true)
+			suspected = append(suspected, v.lossesOf(false)...)
+		}
+	}
+	if !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
+		return nil
+	}
+	if err := q.readSenders(suspected); err != nil {
+		return err
+	}
+	for _, viewings := range sessions {
+		for _, v := range viewings {
+			v.measure(q.Senders[v.From], false, false)
+			q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
+			v.findDoubt(q.Senders[v.From])
+		}
+		q.Episodes = append(q.Episodes, episodesOf(viewings, q.Span)...)
+	}
+	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
+		for _, viewings := range sessions {
+			q.followHints(viewings)
+		}
+	}
+	return nil
+}
+
+// AudienceGrid is the grid that a search of the span for shared episodes asks for.
+// An episode that began before the span should be dated right, and the grid must not read past Reads(span).
+func AudienceGrid(span clock.Span) window.Grid {
+	return window.Grid{Span: span.Widen(readBeforeMs/2, readAfterMs-window.Reach-1000)}
+}
+
+// FindInAudience finds what the audience lost of the person, or of every sender.
+func (q *Search) FindInAudience() error {
+	grid := AudienceGrid(q.Span)
+	if q.Person != "" {
+		grid.From = []string{q.Person}
+	}
+	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
+	if err != nil {
+		return err
+	}
+	series := answer.Grids[0].Series()
+	if q.Person == "" {
+		var suspected []Loss
+		for _, g := range spikesOf(&grid, series, nil) {
+			suspected = append(suspected, g.Loss)
+		}
+		if err := q.readSenders(suspected); err != nil {
+			return err
+		}
+	}
+	spikes := spikesOf(&grid, series, q.Senders)
+	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
+		if !slices.ContainsFunc(spikes, func(seen spike) bool {
+			return seen.Stream == g.Stream && seen.relay == g.relay && seen.Span.Overlaps(g.Span)
+		}) {
+			spikes = append(spikes, g)
+		}
+	}
+	q.Episodes = append(q.Episodes, costliest(audienceEpisodes(spikes, q.Senders), q.Span)...)
+	q.Unwitnessed = q.Senders[q.Person].lostUnwitnessed(&grid, series, q.Span)
+	return nil
+}
+
+// MaySend reports whether the person sends, or may do so without a report to show it.
+func (q *Search) MaySend() bool {
+	for i := range q.Accounts {
+		if a := &q.Accounts[i]; sends(a) || a.Session.Role != report.Viewer {
+			return true
+		}
+	}
+	return false
+}
+
+// Room is a room's reports. Each call may be a round over the network.
+type Room interface {
+	// Accounts returns, by session id, every session of these people that joined before
+	// ends.To or has a report that ends in ends, with those reports.
+	Accounts(participants []string, ends clock.Span) ([]account.Account, error)
+	// Ask returns the answer merged over all lanes.
+	Ask(q *window.Query) (*window.Answer, error)
+}
+
+// Loss is a stretch of one stream that a person lost all or part of.
+type Loss struct {
+	window.Stream
+	Span   clock.Span
+	LostMs int64
+}
+
+// Reads returns the report ends that a judgement of the span may read.
+func Reads(span clock.Span) clock.Span { return span.Widen(readBeforeMs, readAfterMs) }

@@ -1,0 +1,226 @@
+package episode
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// SenderStats is a sender's own account of an episode.
+type SenderStats struct {
+	link
+	// Session is the one that was sending, and nil if the participant is unknown.
+	Session *report.Session
+	// Reported says that its reports cover the episode, and complete that they go on until a loss would have shown.
+	Reported, Complete bool
+	// SentUnknown says that its reports are here, and do not say what it sent.
+	SentUnknown bool
+	// RejoinedElsewhere says that a new session of theirs carried on through another relay.
+	RejoinedElsewhere bool
+
+	CountsLoss        bool
+	Lost, LossPercent int64 // beyond the usual; the share is of the worst track
+	HasVoice          bool
+
+	// reacts says that it tells its video's bitrate and is of a kind that backs off, and backedOff that the bitrate fell.
+	reacts, BackedOff                bool
+	UsualFPS, Fps                    int64
+	FramesCollapsed, FramesFell      bool // frames fell far; frames fell at all
+	LimitedByCPU, LimitedByBandwidth bool
+	// Throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
+	Throttled bool
+	// Dipped says, by kind, that it sent far fewer packets than usual, and stopped that it sent next to none.
+	Dipped, Stopped [report.Screen + 1]bool
+}
+
+// Stats reads the sender's account of a span. An outage that is still going on hides its loss from the sender.
+// Cut says that the viewer did not see the episode end, and older that they did not see it begin. The span may be off by blur either way.
+func (s *Sender) Stats(span clock.Span, blur int64, outage, cut, older bool) SenderStats {
+	if s == nil {
+		return SenderStats{}
+	}
+	span = span.Widen(blur, blur)
+	a := s.SessionAt(span)
+	t := SenderStats{link: linkOf(a, span, older), Session: &a.Session, Reported: s.ReportedOn(span)}
+	p := phasesOf(a, span, older)
+	t.SentUnknown = !sends(a) && unbroken(p.until, span.To)
+	shown := span.To + promptFeedbackMs
+	if outage {
+		p.until = append(p.until, lumpAfter(a, span)...)
+	}
+	if !outage {
+		shown = min(shown, span.From+2*blur+feedbackMs+report.DefaultDur)
+	}
+	t.Complete = s.ReportedOn(clock.Span{From: span.From, To: min(span.To, shown)}) && unbroken(p.until, shown)
+	t.Reported = t.Reported || t.Complete
+	t.Complete = t.Complete && (!outage || !cut)
+	for _, later := range s.accounts {
+		if later != a && len(later.Reports) > 0 && span.Widen(0, trailMs).Contains(later.Reports[0].Interval().From) {
+			relay := later.Reports[0].Relay
+			t.RejoinedElsewhere = relay != "" && t.Relay != "" && relay != t.Relay
+		}
+	}
+	var tracks []string
+	for _, r := range p.during {
+		for i := range r.Sent {
+			if sent := &r.Sent[i]; len(tracks) < mostSentTracks && !slices.Contains(tracks, sent.Track) {
+				tracks = append(tracks, sent.Track)
+				t.readLoss(sent.Track, &p, span)
+				t.readOutput(sent, &p, span)
+			}
+		}
+	}
+	return t
+}
+
+// SessionAt picks the session that was there as the span began, and has the most to say of it.
+func (s *Sender) SessionAt(span clock.Span) *account.Account {
+	best, bestScore := s.accounts[0], clock.Always.From
+	opening := clock.Span{From: span.From - leadMs, To: span.From + report.DefaultDur}
+	for _, a := range s.accounts {
+		var inside int64
+		nearest := clock.Always.To
+		for i := range a.Reports {
+			inside += a.Reports[i].Interval().Intersect(opening).Length()
+			nearest = min(nearest, stat.Distance(a.Reports[i].At.End, span.From))
+		}
+		if score := cmp.Or(inside, -nearest); score > bestScore {
+			best, bestScore = a, score
+		}
+	}
+	return best
+}
+
+// lumpAfter returns the later report, if any, that books so many packets as lost
+// that they reach back into the span. That is how a sender learns of an outage.
+func lumpAfter(a *account.Account, span clock.Span) []*account.Placed {
+	var sent int64
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		if r.Interval().From < span.To+feedbackMs-report.DefaultDur {
+			continue
+		}
+		var lost, packets int64
+		for _, t := range r.Sent {
+			lost, packets = lost+count(t.Lost), packets+count(t.Packets)
+		}
+		if lost > sent && lost > packets {
+			return []*account.Placed{r}
+		}
+		// The last reports before a lump may come after the outage's end, so count a little short.
+		sent += packets * 3 / 4
+	}
+	return nil
+}
+
+func unbroken(reports []*account.Placed, until int64) bool {
+	for i, r := range reports {
+		if i > 0 && r.Seq != reports[i-1].Seq+1 {
+			return false
+		}
+		if r.At.End >= until {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
+	var usualLost, usualMs, lost, lostMs, packets int64
+	var usual []int64
+	for _, r := range p.usual {
+		if sent := sentIn(r, track); sent != nil {
+			usual = append(usual, rate(sent.Lost, r.Interval().Length()))
+		}
+	}
+	usualLost, usualMs = stat.Median(usual), 1_000_000
+	for _, r := range p.until {
+		sent := sentIn(r, track)
+		if sent == nil {
+			continue
+		}
+		t.CountsLoss = t.CountsLoss || sent.Lost.Known()
+		// What the relay repaired later was still lost on the uplink.
+		lost += max(0, count(sent.Lost))
+		lostMs += r.Interval().Length()
+		// A sender that does not count its packets is taken to send as many as speech does.
+		packets += share(min(mostCount, max(0, sent.Packets.Or(r.Interval().Length()/20))), r.Interval(), span)
+	}
+	// A loss that began before the episode was noticed is not usual.
+	usualLost = min(usualLost, min(mostCount, packets*usualMs/max(1, span.Length()))*chronicPercent/100)
+	if lost -= usualLost * lostMs / usualMs; lost >= leastExplainPackets {
+		t.Lost += lost
+		t.LossPercent = max(t.LossPercent, min(100, stat.Percent(lost, max(packets, 2*leastExplainPackets))))
+	}
+}
+
+func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span) {
+	// series returns the usual rate, the least during the episode, and the mean, weighted by overlap.
+	series := func(of func(*report.Sent) report.Num) (usual, least, mean int64, known bool) {
+		var before []int64
+		for _, r := range p.usual {
+			if sent := sentIn(r, track.Track); sent != nil && of(sent).Known() && !sent.Muted.On() {
+				before = append(before, rate(of(sent), r.Interval().Length()))
+			}
+		}
+		least = 1 << 62
+		var weight int64
+		for _, r := range p.during {
+			if sent := sentIn(r, track.Track); sent != nil && of(sent).Known() && !sent.Muted.On() {
+				value, ms := min(mostCount, rate(of(sent), r.Interval().Length())), 1+r.Interval().Intersect(span).Length()
+				least, mean, weight = min(least, value), mean+value*ms, weight+ms
+			}
+		}
+		return stat.Median(before), least, mean / max(1, weight), weight > 0
+	}
+	usual, least, _, known := series(func(s *report.Sent) report.Num { return s.Packets })
+	if track.Kind == report.Audio {
+		t.HasVoice = t.HasVoice || !track.Muted.On()
+		// Silence sends few packets too, so this counts only beside other signs.
+		t.Dipped[track.Kind] = known && stat.Percent(least, usual) <= shortAudioPercent
+		return
+	}
+	t.Dipped[track.Kind] = known && stat.Percent(least, usual) <= backoffPercent
+	t.Stopped[track.Kind] = known && least < silentPackets*1000
+	for _, r := range p.during {
+		if sent := sentIn(r, track.Track); sent != nil {
+			t.LimitedByCPU = t.LimitedByCPU || sent.Limited == report.LimitCPU
+			t.LimitedByBandwidth = t.LimitedByBandwidth || sent.Limited == report.LimitBandwidth
+		}
+	}
+	t.Throttled = t.Throttled || t.LimitedByBandwidth && slices.ContainsFunc(p.usual, func(r *account.Placed) bool {
+		sent := sentIn(r, track.Track)
+		return sent != nil && sent.Limited != report.LimitBandwidth
+	})
+	if track.Kind == report.Video && known && usual > 0 {
+		// Firefox, which never says what limits it, keeps its bitrate through a blackout.
+		t.reacts, t.BackedOff = t.reacts || track.Limited != 0, t.BackedOff || t.Dipped[track.Kind]
+	}
+	usual, least, mean, known := series(func(s *report.Sent) report.Num { return s.Frames })
+	if !known || track.Kind == report.Screen && !t.LimitedByCPU {
+		return
+	}
+	t.UsualFPS, t.Fps = usual/1000, mean/1000
+	t.FramesCollapsed = t.FramesCollapsed || mean < symptom.SlideshowFPS*1000 || usual > 0 && stat.Percent(least, usual) <= collapsePercent
+	t.FramesFell = t.FramesFell || t.FramesCollapsed || usual > 0 && stat.Percent(mean, usual) <= 100-deficitPercent
+}
+
+// LossExplains reports whether the sender's own loss explains its viewers losing that share.
+func (t *SenderStats) LossExplains(harmPercent int64) bool {
+	return t.LossPercent >= min(max(harmPercent/explainShare, leastExplainPercent), mostExplainPercent)
+}
+
+// Clean reports whether the sender's account rules its uplink out.
+func (t *SenderStats) Clean(harmPercent int64) bool {
+	return t.Complete && t.CountsLoss && !t.LossExplains(harmPercent)
+}
+
+// Steady reports whether the sender kept its bitrate for longer than it would have on a bad path.
+func (t *SenderStats) Steady(span clock.Span) bool {
+	return t.Reported && t.reacts && !t.BackedOff && span.Length() >= backoffMs
+}

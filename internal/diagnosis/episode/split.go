@@ -1,0 +1,121 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// part says whether an episode is all that was lost of a sender, or one of two faults that ran into each other.
+type part uint8
+
+const (
+	entire part = iota
+	sharedPart
+	privatePart
+)
+
+// SplitOverlaps splits each episode in which the witnesses shared one stretch and were spared another.
+// It reports whether it split any, and then the episodes must be heard again.
+func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
+	for _, h := range groups {
+		for _, s := range h.Episodes {
+			if parts := h.partsOf(s); parts != nil {
+				i := slices.Index(q.Episodes, s)
+				q.Episodes, split = slices.Replace(q.Episodes, i, i+1, parts...), true
+			}
+		}
+	}
+	return split
+}
+
+func (h *Group) partsOf(s *Episode) []*Episode {
+	if s.Viewer == nil || s.part != entire || s.Coarse || !s.Severe() || s.Link.Moved || !h.troubledMost(s.From) {
+		return nil
+	}
+	shared, spared := h.crowdTimes()
+	margin := shared.widen(gapMs + s.ErrMs)
+	var private spans
+	for _, span := range s.core.bridge(LullMs).minus(margin).within(spared) {
+		if span.Length() >= privateMs {
+			private = append(private, span)
+		}
+	}
+	if len(shared) == 0 || len(private) == 0 {
+		return nil
+	}
+	inside := s.clip(sharedPart, shared.widen(s.ErrMs))
+	outside := s.clip(privatePart, spans{s.Span}.minus(shared.widen(s.ErrMs)))
+	if inside == nil || outside == nil {
+		return nil
+	}
+	// Mild trouble may be a shared fault's fringe, which spares some by luck. Long and heavy packet loss shows at everybody.
+	if !outside.Severe() && (outside.LossPercent < UnmistakablePercent || private.Overlap(s.Span) < LongMs) {
+		return nil
+	}
+	switch {
+	case private[0].From < inside.Span.From && inside.Span.To < private[len(private)-1].To:
+		// Trouble of the viewer's own on both sides went on in between.
+		outside.Losses, outside.WorstMs = s.Losses, s.WorstMs
+	case outside.Span.Widen(switchMs, switchMs).Overlaps(inside.Span):
+		// With no lull between them, it began or ended at some time in the shared fault: halfway, on average.
+		for _, l := range inside.Losses {
+			outside.Losses = append(outside.Losses, Loss{Stream: l.Stream, Span: l.Span, LostMs: l.LostMs / 2})
+		}
+	}
+	outside.core = private
+	return []*Episode{inside, outside}
+}
+
+// troubledMost reports whether most of a sender's viewers, on some relay, had trouble at some time in the episode.
+func (h *Group) troubledMost(from string) bool {
+	return slices.ContainsFunc(h.Answer.Outcomes, func(o window.Outcome) bool {
+		troubled := o.Fates[window.Partly] + o.Fates[window.Later] + o.Fates[window.Already] + o.Fates[window.Together]
+		return o.From == from && troubled > o.Fates[window.Clean]
+	})
+}
+
+// crowdTimes returns when most of the witnesses nearest to the viewer were hit, and when few were.
+func (h *Group) crowdTimes() (most, few spans) {
+	var near, all window.Turnout
+	for _, turnout := range h.Answer.Turnouts {
+		if all = all.Plus(turnout); turnout.Relay == h.Probe.Near {
+			near = turnout
+		}
+	}
+	hits := &h.Answer.Near
+	if near.Compared < 2 {
+		near, hits = all, &h.Answer.All
+	}
+	if near.Compared < 2 || all.Moved > 0 {
+		return nil, nil
+	}
+	ruler := &h.Probe.Ruler
+	for tick, hit := range hits {
+		span := clock.Span{From: ruler.Time(tick), To: ruler.Time(tick + 1)}.Intersect(ruler.Span)
+		switch {
+		case hit > 1 && stat.Percent(int(hit), near.Compared) > MostPercent:
+			most = append(most, span)
+		case stat.Percent(int(hit), near.Compared) < SpikePercent:
+			few = append(few, span)
+		}
+	}
+	return unite(most).bridge(LullMs), unite(few)
+}
+
+// clip returns the episode of the losses that lie mostly in the given time, or nil if that is not noticeable.
+func (s *Episode) clip(p part, during spans) *Episode {
+	piece := &Episode{From: s.From, Viewer: s.Viewer, Doubtful: s.Doubtful, Hint: s.Hint, part: p}
+	for _, l := range s.Losses {
+		if 2*during.Overlap(l.Span) >= l.Span.Length() {
+			piece.add(l)
+		}
+	}
+	if !piece.weigh() {
+		return nil
+	}
+	piece.describe(s.viewings)
+	return piece
+}

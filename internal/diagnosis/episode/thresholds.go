@@ -1,0 +1,138 @@
+package episode
+
+import "example.com/freezeframe/internal/diagnosis/symptom"
+
+// Every threshold of the rules. Those for one report taken alone are in package symptom.
+// Changing any of them needs a new Version.
+
+// What a judgement reads, in ms around its span. The rest of a verdict's margin is for placing reports.
+const (
+	readBeforeMs = 60_000
+	readAfterMs  = 20_000
+)
+
+// What makes an episode.
+const (
+	// NoticeMs of one track is the least that a person notices.
+	NoticeMs = 500
+	// noticeSpeechMs is a little less, as a lost syllable is missed sooner than a few frames.
+	noticeSpeechMs = 400
+	// Less than plainMs is noticed only if it is densePercent of the time over which it is spread.
+	plainMs      = 1000
+	densePercent = 12
+	// privateMs of loss that the witnesses did not share, beside some that they did, is a second fault.
+	privateMs = 2500
+	// inSpanMs of an episode must lie in the ticket's span, so that a clock's error does not bring it in.
+	inSpanMs = 250
+	// LullMs without loss does not end an episode; nor does lossyLullMs, while packets are still being lost.
+	LullMs      = 2500
+	lossyLullMs = 8000
+	// buildUpMs is the longest run of light loss that is taken for an episode's beginning and not for the usual state.
+	buildUpMs = 8000
+	// switchMs is allowed on either side of a mute, for the trip through the relay and the player's buffer.
+	switchMs = 700
+	// keyFrameMs is how long a picture may take to appear.
+	keyFrameMs = symptom.KeyFrameMs
+	// sparseFreezeMs is the longest pause that is normal on a screen that changes a few times a second.
+	sparseFreezeMs = 2500
+	// stillFreezeMs is the longest that a screen can stand still without any report of its sender's showing it.
+	stillFreezeMs = 2000
+	// Under silentPackets a second, a microphone has nothing to say.
+	silentPackets = 3
+	// deficitPercent of the usual frames missing is more than a frame rate wavers. With no freeze counter,
+	// lossyDeficitPercent is taken for a freeze while the network is losing packets.
+	deficitPercent      = 30
+	lossyDeficitPercent = 15
+	// Within nearReports of lost speech, the hiccups of a lossy report count too.
+	nearReports = 3
+	// usualReports is how many healthy reports make a baseline.
+	usualReports = 9
+	// baselineMs is how far before an episode a sender's baseline may lie.
+	baselineMs = 30_000
+	// gapMs of missing reports could hide an episode. Less is the jitter of a report's timing.
+	gapMs = 1500
+	// TailMs may be missing at the end of a span: one report, which ends after it.
+	TailMs = 1100
+	// Sessions whose reports stop within togetherMs of each other stopped together. With enoughReportedMs of the span
+	// reported on, that is taken for the end of the room's reports and not for a fault that held them all up.
+	togetherMs       = 2500
+	enoughReportedMs = 30_000
+	// connectMs is how long a stream that was just taken up may take to bring its first packet.
+	connectMs = 4000
+	// backgroundMs is how long a hidden app may take over one report.
+	backgroundMs = 62_000
+)
+
+// How an episode is put to the witnesses.
+const (
+	// ProbeMs is as much of an episode as is compared. The ruler's ticks stay near a second.
+	ProbeMs = 50_000
+	// leadMs before an episode shows who was in trouble already, but for the last leadGapMs, which a report can straddle.
+	leadMs    = 5000
+	leadGapMs = 2000
+	// trailMs after an episode shows who moved to another relay.
+	trailMs = 5000
+	// An outage reaches all whom it hits within crispOpeningMs. Loss may take until looseOpeningMs to show.
+	crispOpeningMs = 700
+	looseOpeningMs = 3000
+	// VagueErrMs and vagueDurMs: past these, the witnesses date an episode better than the person's own reports.
+	VagueErrMs = 500
+	vagueDurMs = 2200
+	// averagedClocks is how many uncorrected clocks it takes for their errors to cancel.
+	averagedClocks = 5
+	// mostProbes bounds the work of one ticket, and mostSharedProbes that of a list of shared episodes.
+	mostProbes = 6
+	// mostEpisodes and mostSentTracks bound the work that one client can cause. Both are far above real use.
+	mostEpisodes   = 256
+	mostSentTracks = 16
+	// mostSenders bounds the accounts that one ticket reads.
+	mostSenders = 64
+)
+
+// How witnesses are counted.
+const (
+	// Several witnesses who are hit at one time are no coincidence.
+	Several = 3
+	// SeverePercent of packets or speech lost leaves no doubt that all behind the same fault were hit.
+	SeverePercent = 20
+	// UnmistakablePercent of packets lost is enough above a witness's threshold that all who shared it would count as hit.
+	UnmistakablePercent = 15
+	// LongMs of loss is too long for anyone behind the same fault to miss most of it by luck.
+	LongMs = 4000
+	// MostPercent of some viewers being hit is far above that.
+	MostPercent = 50
+	// SpikePercent of a relay's viewers hit in one second is worth a probe.
+	SpikePercent = 30
+)
+
+// What a session's own account shows.
+const (
+	// feedbackMs is how long after a loss the sender hears of it, at most; promptFeedbackMs, as a rule.
+	feedbackMs       = 3500
+	promptFeedbackMs = 2000
+	// chronicPercent is the most of a sender's loss that is written off as usual.
+	chronicPercent = 4
+	// A sender's loss explains its viewers' if it is at least 1/explainShare of it, within these bounds.
+	explainShare        = 8
+	leastExplainPercent = 3
+	mostExplainPercent  = 6
+	leastExplainPackets = 5
+	// queueMs more round trip, and twice the usual, is a queue on that session's own link.
+	queueMs = 150
+	// lateTimerPercent of the usual interval is a device that has no time to spare. Healthy timers are under 10% late.
+	lateTimerPercent = 125
+	// jitterMs more jitter than usual is the network's doing.
+	jitterMs = 25
+	// backoffPercent of the usual bitrate, or less, is the congestion controller's answer to a bad path. It takes backoffMs.
+	backoffPercent = 60
+	backoffMs      = 3000
+	// collapsePercent of the usual frames, or less, is more than a back-off, which halves them.
+	collapsePercent = 40
+	// shortPercent of the usual packets, or less, is not the codec's own variation.
+	shortVideoPercent = 30
+	shortAudioPercent = 75
+	// One lost packet in strayMs is stray loss, whatever share of the packets that is.
+	strayMs = 1000
+	// PathLossPercent more loss than usual over an episode shows that the network had a part in it.
+	PathLossPercent = 3
+)

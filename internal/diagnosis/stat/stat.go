@@ -1,0 +1,30 @@
+// Package stat is the integer arithmetic of the rules. It has no floating point, so every machine gets the same verdict.
+package stat
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Median is 0 for no values.
+func Median(values []int64) int64 {
+	if len(values) == 0 {
+		return 0
+	}
+	values = append(make([]int64, 0, 16), values...)
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func Percent[T int | int64](part, whole T) T { return part * 100 / max(1, whole) }
+
+func Distance(a, b int64) int64 { return max(a-b, b-a) }
+
+// SortByWeight puts the heaviest first, and keeps the order of equals.
+func SortByWeight[T comparable](items []T, weigh func(T) int64) {
+	weights := make(map[T]int64, len(items))
+	for _, item := range items {
+		weights[item] = weigh(item)
+	}
+	slices.SortStableFunc(items, func(a, b T) int { return cmp.Compare(weights[b], weights[a]) })
+}
