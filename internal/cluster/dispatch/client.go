@@ -143,6 +143,9 @@ func (c *Client) learn(m *placement.Map) {
 		return
 	}
 	c.layout = m
+	if m.ClusterVersion() > 1 {
+		c.config.Peers.RefuseOldServers()
+	}
 	close(c.changed)
 	c.changed = make(chan struct{})
 	for addr := range c.contacts {
@@ -158,6 +161,13 @@ func (c *Client) Shards() int {
 		return len(m.Shards)
 	}
 	return 0
+}
+
+// ClusterVersion is 1 while any process may run release 1.0.0, or before the map is known.
+// Once it is 2 it stays so, and every node and edge can read whatever this release writes.
+func (c *Client) ClusterVersion() int {
+	m, _ := c.Map()
+	return m.ClusterVersion()
 }
 
 // Cluster returns the cluster's id, or 0 before the map is known.

@@ -15,10 +15,12 @@ const statusPatience = time.Second
 
 // Status is the cluster as one process sees it.
 type Status struct {
-	Cluster string        `json:"cluster"`
-	Version uint64        `json:"map_version"`
-	Nodes   []NodeStatus  `json:"nodes"`
-	Shards  []ShardStatus `json:"shards"`
+	Cluster string `json:"cluster"`
+	Version uint64 `json:"map_version"`
+	// ClusterVersion is 1 while any process may run release 1.0.0.
+	ClusterVersion int           `json:"cluster_version"`
+	Nodes          []NodeStatus  `json:"nodes"`
+	Shards         []ShardStatus `json:"shards"`
 }
 
 // NodeStatus is one node's line in a Status.
@@ -57,7 +59,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
 	m, _ := c.Map()
-	status := &Status{Cluster: fmt.Sprintf("%016x", m.Cluster), Version: m.Version, Nodes: make([]NodeStatus, len(m.Nodes))}
+	status := &Status{Cluster: fmt.Sprintf("%016x", m.Cluster), Version: m.Version, ClusterVersion: m.ClusterVersion(), Nodes: make([]NodeStatus, len(m.Nodes))}
 	answers := make([]*Health, len(m.Nodes))
 	var polls sync.WaitGroup
 	for i, node := range m.Nodes {

@@ -13,6 +13,7 @@ const (
 	MethodPropose    = "cluster.propose"     // a cluster, a shard and a command give the command's result
 	MethodProposeNow = "cluster.propose-now" // the same, with an fsync of its own
 	MethodChange     = "cluster.change"      // placement.Change gives placement.Map
+	MethodDescribe   = "cluster.describe"    // a cluster's id gives Description
 	MethodVouch      = "cluster.vouch"       // nothing gives the numbers of the groups that were waiting
 )
 

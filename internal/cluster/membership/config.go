@@ -45,6 +45,8 @@ type Config struct {
 	// Seed, if set, gives the snapshot that a shard starts from when the
 	// cluster is founded. It must give the same bytes on every founder.
 	Seed func(shard uint32) (io.ReadCloser, error)
+	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
+	FirstCommand []byte
 	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.
 	RetainBytes int64
 	// Now is the wall clock. The default is time.Now.

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// formatVersion is that of the directory's file.
+	formatVersion = 1
 	// The directory's leader looks at the cluster this often: while copies are moving, and otherwise.
 	directBusy = 200 * time.Millisecond
 	directIdle = time.Second
@@ -154,7 +156,13 @@ func (h *Host) direct(ctx context.Context) {
 			clear(watchedSince)
 			continue
 		}
-		m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) { return m.Plan(h.observe(m, watchedSince)), nil })
+		m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) {
+			next := m.Plan(h.observe(m, watchedSince))
+			if next == nil && m.ClusterVersion() < placement.LatestClusterVersion {
+				next = h.raiseVersion(ctx, m, h.route.Describe(ctx, m))
+			}
+			return next, nil
+		})
 		if err != nil {
 			continue // leadership has moved, or will
 		}

@@ -22,8 +22,6 @@ import (
 
 const (
 	methodHello = "cluster.hello"
-	// formatVersion is that of the identity file and the directory's.
-	formatVersion = 1
 	// helloEvery is the pause between rounds of hellos, for each node that is asked.
 	helloEvery    = 15 * time.Millisecond
 	helloPatience = 2 * time.Second
@@ -34,6 +32,7 @@ const (
 
 // identity is the node's file of who it is.
 type identity struct {
+	// Format is the highest cluster version that the node has agreed to. Release 1.0.0 starts only on 1.
 	Format int
 	Addr   string
 	// Nonce is set once the node has written its part of a new cluster. The first founder's names the cluster.
@@ -49,12 +48,18 @@ type hello struct {
 	Shards   int
 	Nonce    uint64
 	Map      *placement.Map
+	// ClusterVersion is the latest that the node knows, or 0 from release 1.0.0.
+	ClusterVersion int
 }
 
 func (h *Host) identityPath() string { return h.config.FS.PathJoin(h.config.Dir, "identity") }
 
-func (h *Host) remember(id *identity) error {
-	id.Format = formatVersion
+// remember changes the identity, on disk first.
+func (h *Host) remember(change func(*identity)) error {
+	h.remembering.Lock()
+	defer h.remembering.Unlock()
+	id := new(*h.identity.Load())
+	change(id)
 	err := durable.WriteFile(h.config.FS, h.identityPath(), cborenc.Marshal(id))
 	if err == nil {
 		h.identity.Store(id)
@@ -64,7 +69,7 @@ func (h *Host) remember(id *identity) error {
 
 // recall treats a damaged file as a missing one: the cluster knows all that was in it.
 func (h *Host) recall() error {
-	id := &identity{Format: formatVersion, Addr: h.addr}
+	id := &identity{Format: 1, Addr: h.addr}
 	data, err := durable.ReadFile(h.config.FS, h.identityPath())
 	switch {
 	case err == nil:
@@ -78,12 +83,13 @@ func (h *Host) recall() error {
 	switch {
 	case err != nil:
 		return err
-	case id.Format != formatVersion:
-		return fmt.Errorf("%s has format %d, and this release reads %d", h.identityPath(), id.Format, formatVersion)
+	case id.Format > placement.LatestClusterVersion:
+		return fmt.Errorf("%s has format %d, and this release reads %d", h.identityPath(), id.Format, placement.LatestClusterVersion)
 	case id.Addr != h.addr:
 		return fmt.Errorf("%s belongs to node %s, not to %s", h.config.Dir, id.Addr, h.addr)
 	}
 	h.identity.Store(id)
+	h.shutOutOld(id.Map)
 	return nil
 }
 
@@ -137,7 +143,7 @@ type entry struct {
 
 func (e *entry) greet(context.Context, *struct{}) (hello, error) {
 	id := e.host.identity.Load()
-	return hello{Zone: e.host.config.Zone, Founders: e.seeds, Shards: e.shards, Nonce: id.Nonce, Map: id.Map}, nil
+	return hello{Zone: e.host.config.Zone, Founders: e.seeds, Shards: e.shards, Nonce: id.Nonce, Map: id.Map, ClusterVersion: placement.LatestClusterVersion}, nil
 }
 
 func (e *entry) overhear(_ context.Context, poll *dispatch.Poll) (*dispatch.Health, error) {
@@ -213,6 +219,9 @@ func (e *entry) found(ctx context.Context, answers []*hello) (*placement.Map, er
 		if !slices.Equal(a.Founders, e.seeds) || a.Shards != e.shards {
 			return nil, fmt.Errorf("founder %s wants %d shards on %v, and this node %d on %v", e.seeds[i], a.Shards, a.Founders, e.shards, e.seeds)
 		}
+		if a.ClusterVersion != placement.LatestClusterVersion {
+			return nil, fmt.Errorf("founder %s runs another release: a cluster is founded by one", e.seeds[i])
+		}
 		founders[i] = placement.Node{Addr: e.seeds[i], Zone: a.Zone}
 	}
 	genesis := placement.Genesis(founders, e.shards)
@@ -223,7 +232,7 @@ func (e *entry) found(ctx context.Context, answers []*hello) (*placement.Map, er
 		if err := h.node.Found(ctx, genesis, h.config.Seed); err != nil {
 			return nil, err
 		}
-		return nil, h.remember(&identity{Addr: h.addr, Nonce: rand.Uint64() | 1})
+		return nil, h.remember(func(id *identity) { id.Nonce, id.Format = rand.Uint64()|1, genesis.ClusterVersion() })
 	}
 	if slices.ContainsFunc(answers, func(a *hello) bool { return a.Nonce == 0 }) {
 		return nil, nil

@@ -36,7 +36,8 @@ type Host struct {
 	node   *multiraft.Node
 	route  *dispatch.Client
 	// identity is what is on disk. Its map is the one that the replicas follow.
-	identity atomic.Pointer[identity]
+	identity    atomic.Pointer[identity]
+	remembering sync.Mutex
 	// informed is set once that map has been the latest that a peer knew.
 	informed atomic.Bool
 
@@ -79,7 +80,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	}
 	h.node, err = multiraft.Open(multiraft.Config{
 		FS: config.FS, Dir: config.Dir, Server: config.Server, Peers: config.Peers, Machines: h.machines, RetainBytes: config.RetainBytes,
-		RetainErased: config.DeadAfter,
+		RetainErased: config.DeadAfter, FirstCommand: config.FirstCommand,
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())
@@ -90,6 +91,8 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	h.node.Run(h.ClockTrusted)
 	config.Server.Handle(dispatch.MethodPoll, rpc.Answer(h.health))
 	config.Server.Handle(dispatch.MethodChange, rpc.Answer(h.change))
+	config.Server.Handle(dispatch.MethodDescribe, rpc.Answer(h.describe))
+	config.Server.Handle(methodCommitVersion, rpc.Answer(h.commitVersion))
 	config.Server.Handle(dispatch.MethodVouch, rpc.Answer(h.vouch))
 	config.Server.HandleInline(dispatch.MethodPropose, h.serveProposals(multiraft.Shared))
 	config.Server.HandleInline(dispatch.MethodProposeNow, h.serveProposals(multiraft.Own))
@@ -109,7 +112,8 @@ func (h *Host) machines(group uint32) Machines {
 
 // adopt saves a map and then acts on it.
 func (h *Host) adopt(m *placement.Map) error {
-	if err := h.remember(&identity{Addr: h.addr, Map: m}); err != nil {
+	h.shutOutOld(m)
+	if err := h.remember(func(id *identity) { id.Nonce, id.Map, id.Format = 0, m, max(id.Format, m.ClusterVersion()) }); err != nil {
 		return err
 	}
 	return h.node.Follow(m)
@@ -179,6 +183,14 @@ func (h *Host) Reach(ctx context.Context, shard uint32, index uint64) (Machine, 
 		return nil, err
 	}
 	return g.Reach(ctx, index)
+}
+
+// Machine returns the local machine of a shard as it is now, or nil. current means that it follows the log closely.
+func (h *Host) Machine(shard uint32) (machine Machine, current bool) {
+	if g := h.node.Groups()[shard]; g != nil {
+		return g.Machine()
+	}
+	return nil, false
 }
 
 // Propose applies a command to a shard that this node leads. For any shard, use Route.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -47,6 +48,8 @@ type Config struct {
 	RetainBytes int64
 	// RetainErased is how long after an erasure the log before it may be kept for one.
 	RetainErased time.Duration
+	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
+	FirstCommand []byte
 }
 
 // Node is one node's replicas.
@@ -120,7 +123,10 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 			}
 			state.Base, state.Commit, state.BaseTerm = index, index, min(index, 1)
 		}
-		n.wal.Create(number, state)
+		log := n.wal.Create(number, state)
+		if first := n.config.FirstCommand; first != nil && number != placement.Directory {
+			log.Save(state, []*pb.Entry{{Index: new(state.Base + 1), Term: new(state.Term), Data: first}})
+		}
 	}
 	return n.wal.Sync(ctx)
 }

@@ -143,6 +143,13 @@ func (g *Group) State() State {
 	return s
 }
 
+// Machine returns the machine as it is now, or nil. current means that it follows the log closely.
+func (g *Group) Machine() (machine Machine, current bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.apply.machine, g.current()
+}
+
 // Leader returns the address of the other node that the replica follows, or "" if it leads or knows of none.
 func (g *Group) Leader() string {
 	g.mu.Lock()

@@ -16,6 +16,8 @@ const (
 	MaxShards = 4096
 	// Directory is the number of the group that replicates the Map itself.
 	Directory uint32 = math.MaxUint32
+	// LatestClusterVersion is that of a new cluster, and of one whose processes all run this release.
+	LatestClusterVersion = 2
 )
 
 // DefaultShards leaves a new cluster room to grow to about four times its size with a leader on each node.
@@ -94,6 +96,17 @@ type Map struct {
 	LastNode  NodeID
 	Shards    []Group
 	Directory Group
+	// Upgraded is the cluster version, or 0 for version 1. Release 1.0.0 drops the fields that it does not know
+	// when it passes a map on, so those from here down are set only from version 2.
+	Upgraded int `cbor:",omitempty"`
+}
+
+// ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map. It never falls.
+func (m *Map) ClusterVersion() int {
+	if m == nil {
+		return 1
+	}
+	return max(1, m.Upgraded)
 }
 
 // Group returns a shard's group, or the Directory's, or nil.
@@ -159,7 +172,7 @@ func (m *Map) Next() *Map {
 // A shard's copies are on neighbours in a ring of the nodes. Each node then
 // replicates with about four others at any cluster size, so messages share packets.
 func Genesis(founders []Node, shards int) *Map {
-	m := &Map{Version: 1, Shards: make([]Group, shards)}
+	m := &Map{Version: 1, Upgraded: LatestClusterVersion, Shards: make([]Group, shards)}
 	for _, n := range slices.SortedFunc(slices.Values(founders), func(a, b Node) int { return cmp.Compare(a.Addr, b.Addr) }) {
 		m.LastNode++
 		m.Nodes = append(m.Nodes, Node{ID: m.LastNode, Addr: n.Addr, Zone: n.Zone, State: Active})

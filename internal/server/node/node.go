@@ -138,7 +138,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, FirstCommand: firstCommand,
 		Machines: machines{SealEvery: config.SealEvery, Lender: blocks, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
 	}
 	if config.Restore != "" {

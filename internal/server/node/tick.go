@@ -7,6 +7,8 @@ import (
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -15,6 +17,17 @@ import (
 
 // tickEvery is how often watermarks move.
 const tickEvery = 250 * time.Millisecond
+
+// firstCommand starts every new shard's log, so that it never applies anything as version 1.
+var firstCommand = command.Encode(command.KindSettings, &command.Settings{ClusterVersion: placement.LatestClusterVersion})
+
+// passSettingsOn tells a shard that this node leads what the map says, if it does not know yet.
+func passSettingsOn(host *membership.Host, id uint32) {
+	machine, _ := host.Machine(id)
+	if version := host.Route().ClusterVersion(); machine != nil && machine.(*shard.Shard).ClusterVersion() < version {
+		host.Submit(id, command.Encode(command.KindSettings, &command.Settings{ClusterVersion: version}), multiraft.Shared, func([]byte, error) {})
+	}
+}
 
 // tick puts the time in the log of each shard that this node leads.
 func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, config Config) {
@@ -28,6 +41,7 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			if _, busy := inFlight.LoadOrStore(shard, true); busy {
 				continue
 			}
+			passSettingsOn(host, shard)
 			entry := command.Encode(command.KindTick, &watermark.Tick{
 				Now: now, Serving: serving(shard),
 				Lateness: config.Lateness.Milliseconds(), Retention: config.Retention.Milliseconds(),

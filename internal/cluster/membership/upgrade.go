@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+)
+
+const (
+	methodCommitVersion = "cluster.commit-version"
+	// oldEdgesGoneAfter is how long no node may have heard from release 1.0.0 before the cluster version rises.
+	// The map does not list edges, but each one polls some nodes every second.
+	oldEdgesGoneAfter = 5 * time.Second
+)
+
+// raiseVersion returns the map with the latest cluster version, or nil while any process may still run release 1.0.0.
+// Every node first marks its directory, so that none can go back to that release between the check and the new map.
+func (h *Host) raiseVersion(ctx context.Context, m *placement.Map, nodes []*dispatch.Description) *placement.Map {
+	if slices.ContainsFunc(nodes, func(d *dispatch.Description) bool { return d == nil || d.OldClientsSilentFor < oldEdgesGoneAfter }) {
+		return nil
+	}
+	var calls errgroup.Group
+	for _, n := range m.Nodes {
+		calls.Go(func() error {
+			_, err := rpc.Ask[struct{}](ctx, h.config.Peers, n.Addr, methodCommitVersion, struct{}{})
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		slog.Warn("cannot raise the cluster version yet", "err", err)
+		return nil
+	}
+	slog.Info("every process runs this release: raising the cluster version", "to", placement.LatestClusterVersion)
+	next := m.Next()
+	next.Upgraded = placement.LatestClusterVersion
+	return next
+}
+
+func (h *Host) commitVersion(context.Context, *struct{}) (struct{}, error) {
+	return struct{}{}, h.remember(func(id *identity) { id.Format = placement.LatestClusterVersion })
+}
+
+// shutOutOld keeps release 1.0.0 from joining, voting and serving, once the cluster has left it behind.
+func (h *Host) shutOutOld(m *placement.Map) {
+	if m.ClusterVersion() > 1 {
+		h.config.Server.RefuseOldClients()
+	}
+}
+
+func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Description, error) {
+	if err := h.route.Admit(*cluster); err != nil {
+		return nil, err
+	}
+	return &dispatch.Description{OldClientsSilentFor: h.config.Server.OldClientsSilentFor()}, nil
+}
