@@ -56,6 +56,8 @@ type Client struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
+	refusesOld atomic.Bool
+
 	mu    sync.RWMutex
 	links map[linkKey]*link
 }
@@ -148,7 +150,12 @@ func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, raw, tls.Client, c.tls)
+	made, err := handshake(ctx, raw, tls.Client, c.tls)
+	if err == nil && c.refusesOld.Load() && isOld(made.tls.ConnectionState()) {
+		made.close()
+		return nil, errOldServer
+	}
+	return made, err
 }
 
 func unreachable(addr string, cause error) error {

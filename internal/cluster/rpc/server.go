@@ -56,6 +56,7 @@ type Server struct {
 	// streaming counts the streams under way. Once finishing is set, no more begin.
 	streaming atomic.Int32
 	finishing atomic.Bool
+	old       oldClients
 
 	calls, inline, messages, streams sync.Map // by method
 }
@@ -87,6 +88,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		s.addr = s.listener.Addr().String()
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.old.hear()
 	s.running.Go(s.accept)
 	return s, nil
 }
@@ -157,8 +159,11 @@ func (s *Server) serve(c *conn) {
 	defer cancel()
 	context.AfterFunc(ctx, c.close)
 	f, err := readFrame(c.tls)
+	old := isOld(c.tls.ConnectionState())
 	if err == nil && f.kind == kindStream {
-		s.serveStream(ctx, c, f)
+		if !old || s.old.admit() {
+			s.serveStream(ctx, c, f)
+		}
 		return
 	}
 	in := &inbound{server: s, ctx: ctx, hangUp: cancel, out: newQueue(), cancels: map[uint32]context.CancelFunc{}}
@@ -174,6 +179,10 @@ func (s *Server) serve(c *conn) {
 		}
 	}
 	for scratch := new([]byte); err == nil; f, err = readFrameInto(c.tls, scratch) {
+		if old && !s.old.admit() {
+			in.refuse(f)
+			continue
+		}
 		switch f.kind {
 		case kindCall, kindPatient:
 			in.start(f)

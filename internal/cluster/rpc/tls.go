@@ -17,9 +17,6 @@ import (
 // connect sees the public key, and can try guesses against it at leisure.
 const MinSecretBytes = 16
 
-// protocol names the wire format and its version in the TLS handshake.
-const protocol = "freezeframe-peer/1"
-
 var errStranger = errors.New("the other side does not hold the cluster secret")
 
 // tlsConfig serves both ends of a connection. Each proves that it holds the key
@@ -47,7 +44,7 @@ func tlsConfig(secrets []string) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocol},
+		NextProtos:                  []string{protocol, oldProtocol},
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: keys[0]}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,

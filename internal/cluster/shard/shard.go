@@ -22,8 +22,8 @@ import (
 	"example.com/freezeframe/internal/storage/history"
 )
 
-// stateVersion is the version of everything that a shard keeps under keys.
-const stateVersion = 1
+// stateVersion is the latest version of everything that a shard keeps under keys. A shard's is the cluster version in its log.
+const stateVersion = 2
 
 // Options are what the replicas of one node share.
 type Options struct {
@@ -63,7 +63,8 @@ type Shard struct {
 	tide  atomic.Pointer[watermark.Tide]
 	begun atomic.Uint64
 
-	series *seriesCache
+	settings atomic.Pointer[command.Settings]
+	series   *seriesCache
 
 	mu    sync.Mutex // guards lanes, ids and table; never taken under a lane's lock
 	lanes map[uint64]*held
@@ -91,9 +92,9 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	s := &Shard{
 		id: id, opt: opt, log: slog.With("shard", id), store: store, series: newSeriesCache(),
-		lanes: map[uint64]*held{}, ids: map[command.LaneName]uint64{}, table: table{store: store}, counters: counters{Version: stateVersion},
+		lanes: map[uint64]*held{}, ids: map[command.LaneName]uint64{}, table: table{store: store}, counters: counters{Version: 1},
 	}
-	if _, err = s.table.get(countersKey, &s.counters); err == nil && s.counters.Version != stateVersion {
+	if _, err = s.table.get(countersKey, &s.counters); err == nil && s.counters.Version > stateVersion {
 		err = fmt.Errorf("shard state has version %d; this release reads version %d", s.counters.Version, stateVersion)
 	}
 	if err != nil {
@@ -101,6 +102,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 		return nil, err
 	}
 	s.changed.purge = s.counters.Purge
+	s.publishSettings()
 	tide := s.counters.Gauge.Tide
 	s.tide.Store(&tide)
 	s.begun.Store(store.Index())
@@ -139,6 +141,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return s.saveReports(body)
 	case command.KindTick:
 		return control(body, func(t *watermark.Tick) (command.Result, error) { return command.Result{}, s.tick(index, t) })
+	case command.KindSettings:
+		return control(body, s.applySettings)
 	case command.KindAssign:
 		return control(body, s.assign)
 	case command.KindRegister:

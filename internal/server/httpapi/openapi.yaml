@@ -811,6 +811,7 @@ components:
         release: {type: string, description: The version of the process that answered.}
         cluster: {type: string}
         map_version: {type: integer}
+        cluster_version: {type: integer, description: "1 while any process may run release 1.0.0, and then 2."}
         nodes:
           type: array
           items:
