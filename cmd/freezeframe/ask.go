@@ -27,24 +27,35 @@ func init() { commands = append(commands, newAskCommand) }
 func newAskCommand() *cobra.Command {
 	var opt apiclient.Options
 	cmd := &cobra.Command{
-		Use:     "ask TICKET",
-		Short:   "Ask a running cluster whose side a freeze was on",
-		Long:    "Ask a running cluster whose side a freeze was on. The ticket names a person, a room and a time.",
-		Example: `  freezeframe ask "Anna, room 7731, around 20:14"`,
-		Args:    cobra.MinimumNArgs(1),
+		Use:   "ask TICKET | SHEET.csv",
+		Short: "Ask a running cluster whose side a freeze was on",
+		Long: "Ask a running cluster whose side a freeze was on. The ticket names a person, a time and perhaps a room.\n" +
+			"A CSV export of a ticket desk is written back with a verdict on each row.",
+		Example: `  freezeframe ask "Anna, room 7731, around 20:14"
+  freezeframe ask tickets.csv --tz Europe/Berlin`,
 	}
 	cluster, f := addTargetFlags(cmd), cmd.Flags()
 	zone := f.String("tz", "", "the ticket's time `zone`, such as Europe/Berlin (default: this machine's)")
 	asJSON := f.Bool("json", false, "print the API's whole answer")
 	witnesses := f.String("witnesses", "", "`all` lists every witness in the JSON, not just the first 100")
 	f.StringVar(&opt.Participant, "participant", "", "the `id` of the person meant, if the name fits several")
+	sheet := addSheetFlags(f)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if sheet.path == "" && isSheet(args) {
+			sheet.path, args = args[0], nil
+		}
+		if (sheet.path == "") == (len(args) == 0) {
+			return usagef("give a ticket's text, or one CSV file")
+		}
 		if opt.AllWitnesses = *witnesses == "all"; !opt.AllWitnesses && *witnesses != "" {
 			return usagef("--witnesses must be all, or absent")
 		}
 		client, err := cluster.client()
 		if err != nil {
 			return err
+		}
+		if sheet.path != "" {
+			return sheet.ask(cmd, client, cmp.Or(*zone, localZone()))
 		}
 		query := opt.Query(url.Values{"q": {strings.Join(args, " ")}, "tz": {cmp.Or(*zone, localZone())}})
 		return ask(cmd.Context(), client, query, *asJSON, cmd.OutOrStdout())

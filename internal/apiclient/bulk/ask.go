@@ -1,0 +1,169 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+const (
+	// atOnce is as many tickets as the smallest node works on, so that agents' own do not queue behind a sheet.
+	atOnce = 32
+	// tries of a row outlast a node's failure.
+	tries = 5
+)
+
+var answerColumns = []string{"verdict", "reply", "incident", "verdict_side", "verdict_culprit", "verdict_status", "verdict_reading", "verdict_problem"}
+
+// Asker gets a route of the API, as apiclient.Client does.
+type Asker interface {
+	Get(ctx context.Context, path string, query url.Values, into any) error
+}
+
+// Options say how to read what a row leaves open.
+type Options struct {
+	Zone  string
+	Dates DateOrder
+	// Progress is called, by one goroutine at a time, as each row ends.
+	Progress func(Tally)
+}
+
+// Tally counts a sheet's tickets.
+type Tally struct{ Rows, Answered, Unanswered int }
+
+// Ask gives each row its verdict, or the reason why it has none. After an error that ends the work, the sheet can still be written.
+func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tally, err error) {
+	if opt.Dates == "" {
+		if opt.Dates, err = s.dateOrder(); err != nil {
+			return tally, err
+		}
+	}
+	var tickets []*row
+	for i := range s.rows {
+		if r := &s.rows[i]; !r.blank() {
+			r.answer, tickets = problem("not asked, as the run ended early"), append(tickets, r)
+		}
+	}
+	tally.Rows = len(tickets)
+	var counting sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, r := range tickets {
+		group.Go(func() error {
+			query, err := s.query(r, opt)
+			var v *verdict.Verdict
+			if err == nil {
+				if v, err = insist(ctx, cluster, query); endsTheRun(err) {
+					return err
+				}
+			}
+			counting.Lock()
+			defer counting.Unlock()
+			if err != nil {
+				r.answer = problem(reason(err))
+				tally.Unanswered++
+			} else {
+				r.answer = answer(v)
+				tally.Answered++
+			}
+			if opt.Progress != nil {
+				opt.Progress(tally)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return tally, err
+}
+
+// query writes a row as the mail that it came from.
+func (s *Sheet) query(r *row, opt Options) (url.Values, error) {
+	if r.broken != nil {
+		return nil, r.broken
+	}
+	if len(r.cells) > len(s.header) && strings.Join(r.cells[len(s.header):], "") != "" {
+		return nil, fmt.Errorf("the row has %d cells under %d headings", len(r.cells), len(s.header))
+	}
+	field := func(name string) string { return s.columns.of(r, name) }
+	if field("text")+field("subject") == "" {
+		return nil, errors.New("the row has no text")
+	}
+	var head strings.Builder
+	for _, header := range [][2]string{{"From", "name"}, {"Subject", "subject"}} {
+		if value := field(header[1]); value != "" {
+			fmt.Fprintf(&head, "%s: %s\n", header[0], strings.Join(strings.Fields(value), " "))
+		}
+	}
+	query := url.Values{"q": {strings.TrimSpace(head.String() + "\n" + field("text"))}, "tz": {cmp.Or(field("tz"), opt.Zone)}}
+	for _, name := range []string{"participant", "room"} {
+		if field(name) != "" {
+			query.Set(name, field(name))
+		}
+	}
+	if s.columns.has("at") {
+		zone, err := time.LoadLocation(opt.Zone) // the desk writes its times in one zone, whatever the customer's
+		if err != nil {
+			return nil, err
+		}
+		at, err := parseTime(field("at"), opt.Dates, zone)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.header[s.columns["at"]], err)
+		}
+		query.Set("at", strconv.FormatInt(at.UnixMilli(), 10))
+	}
+	return query, nil
+}
+
+func insist(ctx context.Context, cluster Asker, query url.Values) (*verdict.Verdict, error) {
+	for try := 1; ctx.Err() == nil; try++ {
+		var v verdict.Verdict
+		err := cluster.Get(ctx, "/v1/verdict", query, &v)
+		if err == nil || !apiclient.Temporary(err) || try == tries {
+			return &v, err
+		}
+		wait := time.Second
+		if refused, ok := errors.AsType[*apiclient.Error](err); ok {
+			wait = max(wait, refused.RetryAfter)
+		}
+		sleep.For(ctx, wait)
+	}
+	return nil, ctx.Err()
+}
+
+// endsTheRun reports whether every other row would fail alike: no node answers, or the key is wrong.
+func endsTheRun(err error) bool {
+	_, answered := errors.AsType[*apiclient.Error](err)
+	return err != nil && (!answered || apierr.Is(err, apierr.Unauthorized) || apierr.Is(err, apierr.Forbidden))
+}
+
+func answer(v *verdict.Verdict) []string {
+	reading := ""
+	if v.Reading != nil {
+		reading = v.Reading.Text
+	}
+	return []string{v.Sentence, v.Reply, "", string(v.Side), v.Culprit, string(v.Status), reading, ""}
+}
+
+func problem(why string) []string { return append(make([]string, len(answerColumns)-1), why) }
+
+func reason(err error) string {
+	refused := apierr.From(err)
+	parts := []string{refused.Message}
+	for _, person := range append(refused.Candidates, refused.Suggestions...) {
+		parts = append(parts, strings.TrimSpace(person.Participant+" "+person.Name))
+	}
+	return strings.Join(parts, "; ")
+}

@@ -1,0 +1,96 @@
+package bulk
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// headings are what ticket desks call each field, best first, in lower case and without spaces or punctuation.
+var headings = map[string][]string{
+	"text":        {"text", "tickettext", "description", "ticketdescription", "body", "ticketbody", "message", "firstmessage", "comment", "details", "complaint"},
+	"subject":     {"subject", "summary", "title", "ticketsubject"},
+	"participant": {"participant", "participantid"},
+	"name":        {"requester", "requestername", "customer", "customername", "contactname", "reporter", "fullname", "name"},
+	"room":        {"room", "roomid"},
+	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "datetimeopened", "timestamp", "date"},
+	"tz":          {"tz", "timezone", "requestertimezone"},
+}
+
+// Fields lists what a column can hold.
+func Fields() []string { return slices.Sorted(maps.Keys(headings)) }
+
+func checkFields(named map[string]string) error {
+	for field := range named {
+		if headings[field] == nil {
+			return fmt.Errorf("%q is not one of %s", field, strings.Join(Fields(), ", "))
+		}
+	}
+	return nil
+}
+
+// columns gives each field's place in a row.
+type columns map[string]int
+
+func plain(heading string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, heading)
+}
+
+func findColumns(header []string, named map[string]string) columns {
+	found := columns{}
+	for field, known := range headings {
+		if heading, ok := named[field]; ok {
+			known = []string{plain(heading)}
+		}
+		for _, heading := range known {
+			if i := slices.IndexFunc(header, func(h string) bool { return heading != "" && plain(h) == heading }); i >= 0 {
+				found[field] = i
+				break
+			}
+		}
+	}
+	// "Ticket" is the text where nothing else is, and otherwise the ticket's number.
+	if i := slices.IndexFunc(header, func(h string) bool { return plain(h) == "ticket" }); i >= 0 && !found.has("text") && !found.has("subject") {
+		found["text"] = i
+	}
+	return found
+}
+
+func (c columns) has(field string) bool {
+	_, ok := c[field]
+	return ok
+}
+
+func (c columns) usable(named map[string]string) bool {
+	for field, heading := range named {
+		if heading != "" && !c.has(field) {
+			return false
+		}
+	}
+	return c.has("text") || c.has("subject")
+}
+
+func (c columns) of(r *row, field string) string {
+	if i, ok := c[field]; ok && i < len(r.cells) {
+		return strings.TrimSpace(r.cells[i])
+	}
+	return ""
+}
+
+// Reading says which column is read as what.
+func (s *Sheet) Reading() string {
+	var parts []string
+	for _, field := range Fields() {
+		if i, ok := s.columns[field]; ok {
+			parts = append(parts, fmt.Sprintf("%s=%q", field, s.header[i]))
+		}
+	}
+	return strings.Join(parts, " ")
+}

@@ -1,0 +1,161 @@
+// Package bulk answers a ticket desk's CSV export: it reads the sheet, asks about each row, and writes it back with the verdicts.
+package bulk
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"example.com/freezeframe/internal/lib/cell"
+)
+
+const (
+	// MaxBytes is the largest sheet, some hundred thousand tickets.
+	MaxBytes = 256 << 20
+	// maxTitleRows may stand above the header.
+	maxTitleRows = 20
+)
+
+// Sheet is a CSV file, and how it was written.
+type Sheet struct {
+	title   []row // above the header
+	header  []string
+	rows    []row
+	columns columns
+
+	comma    rune
+	crlf     bool
+	excelUTF bool // Excel reads UTF-8 only after a byte order mark
+}
+
+type row struct {
+	line   int
+	cells  []string
+	broken error
+	answer []string // under answerColumns
+}
+
+func (r *row) blank() bool { return strings.TrimSpace(strings.Join(r.cells, "")) == "" }
+
+// Read reads a sheet. charset is nil for UTF-8, or for UTF-16 with a byte order mark. named maps a field to its column's heading.
+func Read(in io.Reader, charset encoding.Encoding, named map[string]string) (*Sheet, error) {
+	raw, err := io.ReadAll(io.LimitReader(in, MaxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(raw) > MaxBytes {
+		return nil, fmt.Errorf("it has more than %d MiB; split it", MaxBytes>>20)
+	}
+	if charset == nil {
+		charset = encoding.Nop
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(charset.NewDecoder()), raw)
+	if err != nil {
+		return nil, err
+	}
+	for n, line := range bytes.Split(text, []byte("\n")) {
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return nil, fmt.Errorf(`line %d is not UTF-8 text: save the sheet as "CSV UTF-8", or name its encoding, as in --encoding windows-1252`, n+1)
+		}
+	}
+	s := &Sheet{crlf: bytes.Contains(text, []byte("\r\n")), excelUTF: !bytes.Equal(raw, text)}
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	if err := s.findHeader(text, named); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// findHeader takes the separator and the row under which most columns are known.
+func (s *Sheet) findHeader(text []byte, named map[string]string) error {
+	if err := checkFields(named); err != nil {
+		return err
+	}
+	at := -1
+	for _, comma := range ",;\t|" {
+		for i, r := range split(text, comma, maxTitleRows) {
+			found := findColumns(r.cells, named)
+			if found.usable(named) && (len(found) > len(s.columns) || len(found) == len(s.columns) && len(r.cells) > len(s.header)) {
+				s.comma, s.columns, s.header, at = comma, found, r.cells, i
+			}
+		}
+	}
+	if at < 0 {
+		return errors.New(`no row has the headings: the tickets' text needs one such as "Description", or name it, as in --column text=Beschreibung`)
+	}
+	all := split(text, s.comma, len(text))
+	s.title, s.rows = all[:at], all[at+1:]
+	if own := len(s.header) - len(answerColumns); own > 0 && slices.Equal(s.header[own:], answerColumns) {
+		s.header = s.header[:own] // the sheet was answered before
+		for i := range s.rows {
+			s.rows[i].cells = s.rows[i].cells[:min(own, len(s.rows[i].cells))]
+		}
+	}
+	return nil
+}
+
+// split returns up to most rows. One whose quotes do not pair costs its first line, and no other.
+func split(text []byte, comma rune, most int) (rows []row) {
+	read := func(text []byte, lazy bool) ([]string, int, error) {
+		r := csv.NewReader(bytes.NewReader(text))
+		r.Comma, r.LazyQuotes, r.TrimLeadingSpace = comma, lazy, comma != '\t'
+		cells, err := r.Read()
+		return cells, int(r.InputOffset()), err
+	}
+	for line := 1; len(text) > 0 && len(rows) < most; {
+		r := row{line: line}
+		first, _, _ := bytes.Cut(text, []byte("\n"))
+		used := min(len(first)+1, len(text))
+		if len(bytes.TrimSpace(first)) > 0 {
+			cells, length, err := read(text, false)
+			if r.cells = cells; err == nil {
+				used = length
+			} else if r.cells, _, _ = read(first, true); !errors.Is(err, csv.ErrBareQuote) {
+				r.broken = errors.New("the row's quotation marks do not pair")
+			}
+		}
+		rows, line, text = append(rows, r), line+bytes.Count(text[:used], []byte("\n")), text[used:]
+	}
+	return rows
+}
+
+// Write writes the sheet as it was read, in UTF-8, with the answers in further columns.
+func (s *Sheet) Write(out io.Writer) error {
+	if s.excelUTF {
+		if _, err := io.WriteString(out, "\ufeff"); err != nil {
+			return err
+		}
+	}
+	w := csv.NewWriter(out)
+	w.Comma, w.UseCRLF = s.comma, s.crlf
+	width := len(s.header)
+	for _, r := range s.rows {
+		width = max(width, len(r.cells))
+	}
+	write := func(cells, answer []string) {
+		if answer != nil {
+			cells = slices.Concat(cells, make([]string, width-len(cells)), answer)
+		}
+		_ = w.Write(cell.Texts(cells)) // the error stays in w
+	}
+	for _, r := range s.title {
+		write(r.cells, nil)
+	}
+	write(s.header, answerColumns)
+	for _, r := range s.rows {
+		write(r.cells, r.answer)
+	}
+	w.Flush()
+	return w.Error()
+}
