@@ -111,6 +111,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(knownMethod, answering(gate, logs.known))
 	on.Handle(askMethod, answering(gate, replicas.ask))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
+	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.HandleStream(exportMethod, streaming(gate, replicas.export))
 	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
 }

@@ -149,6 +149,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.register)
 	case command.KindNote:
 		return control(body, s.note)
+	case command.KindSignOut:
+		return control(body, s.signOut)
 	case command.KindErase:
 		return control(body, s.erase)
 	case command.KindFreeze:

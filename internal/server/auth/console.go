@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,9 +19,11 @@ const (
 	// CodeLife is how long a sign-in link may wait to be clicked.
 	CodeLife = 15 * time.Minute
 	maxCodes = 256
+	// idBytes of base 32 tell one sign-in from all others.
+	idBytes = 16
 )
 
-// Console keeps agents signed in. The signed cookie is its only record of that, so every process honours it.
+// Console keeps agents signed in by a signed cookie, which every process honours. The cluster remembers which ones have signed out.
 type Console struct {
 	keys   *Keys
 	secure bool
@@ -65,7 +68,7 @@ func (c *Console) SignIn(w http.ResponseWriter, r *http.Request, who Caller, now
 	if c.byProvider(who) {
 		life = ProviderLife
 	}
-	value := c.keys.seal(consoleCookie, append(who.key[:], who.Name...), now, now.Add(life))
+	value := c.keys.seal(consoleCookie, slices.Concat(who.key[:], []byte(rand.Text()[:idBytes]), []byte(who.Name)), now, now.Add(life))
 	c.setCookie(w, r, cookieName, value, life, http.SameSiteStrictMode)
 }
 
@@ -76,16 +79,23 @@ func (c *Console) SignOut(w http.ResponseWriter, r *http.Request) {
 	c.setCookie(w, r, cookieName, "", -time.Second, http.SameSiteStrictMode)
 }
 
-// Caller returns the agent who is signed in. A sign-in by key ends when that key is removed,
+// SignIn is one browser's stay in the console.
+type SignIn struct {
+	Caller
+	ID string
+}
+
+// Caller returns the agent whose cookie the request bears, who may have signed out since. A sign-in by key ends when that key is removed,
 // and one by OpenID Connect when the provider or the lists of who is let in change.
-func (c *Console) Caller(r *http.Request, now time.Time) (Caller, bool) {
+func (c *Console) Caller(r *http.Request, now time.Time) (SignIn, bool) {
 	who := Caller{Role: Agent}
 	payload, ok := c.readCookie(r, cookieName, consoleCookie, now)
 	if !ok {
-		return Caller{}, false
+		return SignIn{}, false
 	}
-	who.Name = string(payload[copy(who.key[:], payload):])
-	return who, c.byProvider(who) || c.keys.holds(who)
+	payload = payload[copy(who.key[:], payload):]
+	who.Name = string(payload[idBytes:])
+	return SignIn{who, string(payload[:idBytes])}, c.byProvider(who) || c.keys.holds(who)
 }
 
 // NewCode returns a code that signs the caller in once, at this process.

@@ -181,7 +181,7 @@ func TestSignInHoldsOnEveryProcessUntilItsKeyGoes(t *testing.T) {
 	}
 	signedIn := func(now time.Time) bool {
 		got, ok := NewConsole(NewKeys(file), true).Caller(withCookies(w, "/"), now)
-		return ok && got == who
+		return ok && got.Caller == who
 	}
 	if !signedIn(noon.Add(SignInLife-time.Second)) || signedIn(noon.Add(SignInLife)) {
 		t.Error("the sign-in must last exactly its life")

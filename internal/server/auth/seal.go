@@ -16,9 +16,9 @@ import (
 type purpose byte
 
 const (
-	sessionToken purpose = iota + 1
-	consoleCookie
-	signInState
+	sessionToken  purpose = 1
+	signInState   purpose = 3
+	consoleCookie purpose = 5 // 2 had no id, and so could not be signed out
 )
 
 const (

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,9 +44,11 @@ func (s *Server) admit(c *call, who audience) error {
 	}
 	secret := bearer(c.Request)
 	if secret == "" {
-		if agent, ok := s.SignIn.Caller(c.Request, s.Now()); ok && who.console {
-			c.who = agent
-			return sameOrigin(c.Request)
+		if who.console {
+			var err error
+			if c.who, err = s.signedIn(c); err != nil || c.who.Name != "" {
+				return cmp.Or(err, sameOrigin(c.Request))
+			}
 		}
 		return missingCredential(who.needs)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
@@ -30,6 +31,7 @@ type fake struct {
 	patient  []bool // of each post
 	notes    map[question][]byte
 	changes  []string
+	signOuts sync.Map
 }
 
 func newFake() *fake {
@@ -126,4 +128,14 @@ func (f *fake) Nodes() []dispatch.Node {
 
 func (f *fake) Status(context.Context) (*dispatch.Status, error) {
 	return &dispatch.Status{Nodes: []dispatch.NodeStatus{{Node: f.Nodes()[0]}}, Shards: []dispatch.ShardStatus{{}}}, nil
+}
+
+func (f *fake) SignOut(_ context.Context, id string, until time.Time) error {
+	f.signOuts.Store(id, until)
+	return nil
+}
+
+func (f *fake) SignedOut(_ context.Context, id string) (bool, error) {
+	_, ended := f.signOuts.Load(id)
+	return ended, nil
 }

@@ -51,7 +51,7 @@ func (s *Server) endpoints() []endpoint {
 
 		{method: get, path: "/auth/session", name: "whoami", who: anyone, handle: s.whoAmI},
 		{method: post, path: "/auth/session", name: "sign_in", who: anyone, handle: s.signIn, audited: true},
-		{method: remove, path: "/auth/session", name: "sign_out", who: anyone, handle: s.signOut},
+		{method: remove, path: "/auth/session", name: "sign_out", who: anyone, handle: s.signOut, audited: true},
 		{method: get, path: "/auth/login", name: "oidc_begin", who: anyone, handle: s.beginOIDC, visited: true},
 		{method: get, path: auth.CallbackPath, name: "oidc_sign_in", who: anyone, handle: s.finishOIDC, audited: true, visited: true},
 		{method: post, path: "/v1/sign-in-codes", name: "sign_in_code", who: agentKeys, handle: s.newSignInCode, audited: true},

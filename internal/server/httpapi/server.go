@@ -32,6 +32,9 @@ type Rooms interface {
 	// PutNote keeps a small record with a room. The first write of a key stands.
 	PutNote(ctx context.Context, room, key string, value []byte) error
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)
+	// SignOut ends a sign-in to the console, whose cookie is good until then at most.
+	SignOut(ctx context.Context, id string, until time.Time) error
+	SignedOut(ctx context.Context, id string) (bool, error)
 	Backup(ctx context.Context, w io.Writer) error
 }
 

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/auth"
@@ -23,10 +25,24 @@ func (s *Server) writeSignInState(w http.ResponseWriter, who auth.Caller) error 
 	return writeJSON(w, state)
 }
 
-func (s *Server) whoAmI(w http.ResponseWriter, c *call) error {
-	who, ok := s.SignIn.Caller(c.Request, s.Now())
+// signedIn returns the agent whose cookie the call bears, or the zero Caller if it has none that holds.
+func (s *Server) signedIn(c *call) (auth.Caller, error) {
+	signIn, ok := s.SignIn.Caller(c.Request, s.Now())
 	if !ok {
-		who = auth.Caller{}
+		return auth.Caller{}, nil
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), s.TicketWait)
+	defer cancel()
+	if ended, err := s.Rooms.SignedOut(ctx, signIn.ID); ended || err != nil {
+		return auth.Caller{}, err
+	}
+	return signIn.Caller, nil
+}
+
+func (s *Server) whoAmI(w http.ResponseWriter, c *call) error {
+	who, err := s.signedIn(c)
+	if err != nil {
+		return err
 	}
 	return s.writeSignInState(w, who)
 }
@@ -72,6 +88,15 @@ func (s *Server) identifyAgent(key, code string) (auth.Caller, error) {
 func (s *Server) signOut(w http.ResponseWriter, c *call) error {
 	if err := sameOrigin(c.Request); err != nil {
 		return err
+	}
+	// The cookie stays if this fails, so that the agent can try again and no copy of it outlives that.
+	if signIn, ok := s.SignIn.Caller(c.Request, s.Now()); ok {
+		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
+		defer cancel()
+		c.who = signIn.Caller
+		if err := s.Rooms.SignOut(ctx, signIn.ID, s.Now().Add(auth.SignInLife+time.Hour)); err != nil {
+			return err
+		}
 	}
 	s.SignIn.SignOut(w, c.Request)
 	return s.writeSignInState(w, auth.Caller{})

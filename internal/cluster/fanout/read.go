@@ -1,0 +1,40 @@
+package fanout
+
+import (
+	"context"
+
+	"example.com/freezeframe/internal/cluster/rpc"
+)
+
+// shardRequest is a question to one copy of a shard.
+type shardRequest[Q any] struct {
+	Shard    uint32
+	After    uint64 // as in laneRef
+	Question Q
+}
+
+// readShard puts a question to a shard. The answer includes all that was acknowledged before.
+func readShard[Reply, Q any](ctx context.Context, r *Router, shard uint32, method string, question Q) (Reply, error) {
+	return readCopies[Reply](ctx, r, shard, method, func(after uint64) any { return shardRequest[Q]{shard, after, question} })
+}
+
+// readCopies tries a shard's copies, quickest first, with the request for the log index that the answer must include.
+func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method string, request func(after uint64) any) (none Reply, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	poll := r.poll(ctx, []uint32{shard})
+	order := poll.order()[shard]
+	var from func(attempt int) func(context.Context) (*Reply, error)
+	from = func(attempt int) func(context.Context) (*Reply, error) {
+		return func(ctx context.Context) (*Reply, error) {
+			return hedge(ctx, &r.hedges, attempt, func(ctx context.Context) (*Reply, error) {
+				return rpc.Ask[Reply](ctx, r.peers, r.copyToTry(shard, order, attempt), method, r.address(request(poll.index(shard))))
+			}, from(attempt+1))
+		}
+	}
+	reply, err := from(0)(ctx)
+	if err != nil {
+		return none, outOfReach(err, shard)
+	}
+	return *reply, nil
+}

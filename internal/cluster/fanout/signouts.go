@@ -1,0 +1,35 @@
+package fanout
+
+import (
+	"context"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
+
+const signedOutMethod = "signed-out.v1"
+
+// SignOut ends a sign-in to the console, for every process. While 1.0.0 runs in the cluster, nothing can record that.
+func (r *Router) SignOut(ctx context.Context, id string, until time.Time) error {
+	if r.cluster.ClusterVersion() < 2 {
+		return nil
+	}
+	_, err := r.propose(ctx, r.shardOf(id, 0), command.KindSignOut, &command.SignOut{ID: id, Until: until.UnixMilli()})
+	return err
+}
+
+// SignedOut reports whether a sign-in was ended.
+func (r *Router) SignedOut(ctx context.Context, id string) (bool, error) {
+	if r.cluster.ClusterVersion() < 2 {
+		return false, nil
+	}
+	return readShard[bool](ctx, r, r.shardOf(id, 0), signedOutMethod, id)
+}
+
+func (replicas Replicas) signedOut(ctx context.Context, request *shardRequest[string]) (bool, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return false, err
+	}
+	return replica.SignedOut(request.Question)
+}
