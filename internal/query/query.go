@@ -33,8 +33,9 @@ type Room interface {
 // Desk answers questions about rooms. No answer depends on an earlier one. It is safe for concurrent use.
 // The errors that a caller can act on are refusals.
 type Desk struct {
-	rooms Rooms
-	now   func() time.Time
+	rooms  Rooms
+	relays Relays // may be nil
+	now    func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
 	stages *lru.Cache[string, []string]
 }
@@ -42,7 +43,8 @@ type Desk struct {
 // New returns a desk. Now is what "yesterday" and "5 minutes ago" count from.
 func New(rooms Rooms, now func() time.Time) *Desk {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
-	return &Desk{rooms: rooms, now: now, stages: stages}
+	relays, _ := rooms.(Relays)
+	return &Desk{rooms: rooms, relays: relays, now: now, stages: stages}
 }
 
 // Options adjust a verdict.
@@ -84,9 +86,13 @@ func checkSpan(span clock.Span, limit int64) error {
 
 // checkKept refuses to answer from what retention has left of a span.
 func checkKept(answer *scan.Answer, reads clock.Span) error {
-	if answer.Expired > max(reads.From, 0) {
+	return checkExpiry(answer.Expired, reads)
+}
+
+func checkExpiry(expired int64, reads clock.Span) error {
+	if expired > max(reads.From, 0) {
 		return apierr.New(apierr.Expired, "That time has expired, in whole or in part: this room's reports are kept from %s.",
-			time.UnixMilli(answer.Expired).UTC().Format("2006-01-02 15:04:05 UTC"))
+			time.UnixMilli(expired).UTC().Format("2006-01-02 15:04:05 UTC"))
 	}
 	return nil
 }

@@ -21,12 +21,12 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	v.Late = h.first.Late
 	var clause string
 	switch {
-	case !h.closed():
+	case !h.others.final():
 		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
-		clause = "provisional: " + waitingClause(v.Waiting)
-	case v.Late > 0:
-		v.Status = verdict.Revised
-		clause = "revised: " + plural(v.Late, "report") + " came late"
+		clause = "provisional: " + h.waitingClause(v.Waiting)
+	case v.Late+h.others.late+h.others.erased > 0:
+		clause = "revised: " + h.revisedClause()
+		v.Status, v.Late = verdict.Revised, v.Late+h.others.late
 	default:
 		v.Status = verdict.Final
 		return
@@ -35,7 +35,7 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
-	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited}
+	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}
@@ -44,7 +44,35 @@ func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	return w
 }
 
-func waitingClause(w *verdict.Waiting) string {
+func (h *hearing) waitingClause(w *verdict.Waiting) string {
+	var parts []string
+	if !h.closed() {
+		parts = append(parts, awaitedClause(w))
+	}
+	switch {
+	case h.others.gap != nil:
+		parts = append(parts, "other rooms on the relay are out of reach, in whole or in part")
+	case len(w.Relays) > 0 && h.closed():
+		parts = append(parts, "reports from other rooms on relay "+strings.Join(w.Relays, " and ")+" can still come")
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (h *hearing) revisedClause() string {
+	var parts []string
+	if h.first.Late > 0 {
+		parts = append(parts, plural(h.first.Late, "report")+" came late")
+	}
+	if h.others.late > 0 {
+		parts = append(parts, plural(h.others.late, "report")+" from other rooms came late")
+	}
+	if h.others.erased > 0 {
+		parts = append(parts, "a room that was a witness has been erased")
+	}
+	return strings.Join(parts, "; ")
+}
+
+func awaitedClause(w *verdict.Waiting) string {
 	var names []string
 	for _, p := range w.People[:min(len(w.People), namedInSentence)] {
 		names = append(names, cmp.Or(p.Name, p.Participant))

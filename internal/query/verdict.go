@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
@@ -82,7 +83,11 @@ func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verd
 		}
 		return h.ask(ctx, q)
 	}}
-	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses})
+	h.others = &others{ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), read: map[relayvote.Want][]relayvote.Tally{}}
+	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses, Others: h.others})
+	if err == nil {
+		err = h.checkOthers(room, v)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,13 +96,33 @@ func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verd
 	return v, nil
 }
 
+// checkOthers refuses a verdict that may be final but lacks other rooms, and finds out whether their late or erased evidence revises it.
+func (h *hearing) checkOthers(room rules.Room, v *verdict.Verdict) error {
+	o := h.others
+	switch {
+	case !o.final():
+		return nil
+	case o.gap != nil:
+		return o.gap
+	case o.late+o.erased == 0:
+		return nil
+	}
+	o.asFirstClosed = true
+	first, err := rules.Judge(room, h.participant, h.span, rules.Options{Others: o})
+	if err == nil && first.Digest == v.Digest {
+		o.late, o.erased = 0, 0
+	}
+	return err
+}
+
 // hearing is the rounds of one verdict. The room goes on saving reports between them.
 //
 // If the watermark had passed all that the verdict reads in the first round, whatever changes
 // it afterwards is late. So if every round also counts the same late reports, all saw the same data.
 type hearing struct {
 	*subject
-	first *opening
+	first  *opening
+	others *others
 	// lenient lets late reports come between the rounds of a verdict that is revised already.
 	lenient bool
 }

@@ -90,6 +90,24 @@ func (t Tally) Within(seconds Seconds) Tally {
 	return t
 }
 
+// Total is the number of reports.
+func (t *Tally) Total() (reports int) {
+	for _, c := range t.Counts {
+		reports += c.Total()
+	}
+	return reports
+}
+
+// AppendWithin appends the parts of tallies that lie in some seconds, if they have any.
+func AppendWithin(dst []Tally, seconds Seconds, tallies ...Tally) []Tally {
+	for i := range tallies {
+		if t := tallies[i].Within(seconds); len(t.Counts) > 0 {
+			dst = append(dst, t)
+		}
+	}
+	return dst
+}
+
 // Sum adds up tallies, to one for each room that covers exactly the given seconds, in order of id.
 // It leaves out the rooms with no report in them. The sums are marked neither late nor erased.
 func Sum(tallies []Tally, seconds Seconds) []Tally {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
@@ -34,6 +35,7 @@ const defaultLaneSize = 2048
 type Rooms struct {
 	options Options
 	rooms   map[string]*room
+	relays  map[string]*relay
 	rows    rowStore
 	// The latest end of a report that has time exchanges, and the latest t of any.
 	anchoredEnd, claimedEnd int64
@@ -43,11 +45,14 @@ type Rooms struct {
 }
 
 type room struct {
+	id       string
 	sessions []*session // in order of first mention
 	byID     map[string]*session
 
 	building sync.Mutex
-	built    lanes // nil after a change
+	// Both are nil after a change.
+	built   lanes
+	tallies map[string][]relayvote.Tally // by relay
 }
 
 type session struct {
@@ -55,12 +60,15 @@ type session struct {
 	registered, late bool
 	firstSeen        recording.Position
 	reports          []entry
+	room             *room
+	// relay is the last one that it voted on.
+	relay string
 }
 
 // New returns a set of no rooms.
 func New(options Options) *Rooms {
 	options.LaneSize = cmp.Or(options.LaneSize, defaultLaneSize)
-	rs := &Rooms{options: options, rooms: map[string]*room{}}
+	rs := &Rooms{options: options, rooms: map[string]*room{}, relays: map[string]*relay{}}
 	rs.batches.New = func() any { return rs.newBatch() }
 	return rs
 }
@@ -124,13 +132,13 @@ func (rs *Rooms) AddReport(room, session string, r *report.Report) error {
 func (rs *Rooms) session(roomID, id string, at recording.Position) *session {
 	r := rs.rooms[roomID]
 	if r == nil {
-		r = &room{byID: map[string]*session{}}
+		r = &room{id: roomID, byID: map[string]*session{}}
 		rs.rooms[roomID] = r
 	}
-	r.built = nil
+	r.built, r.tallies = nil, nil
 	s := r.byID[id]
 	if s == nil {
-		s = &session{Session: report.Session{ID: id}, firstSeen: at}
+		s = &session{Session: report.Session{ID: id}, firstSeen: at, room: r}
 		r.byID[id], r.sessions = s, append(r.sessions, s)
 	}
 	return s

@@ -3,6 +3,7 @@ package offline
 import (
 	"sync"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -11,6 +12,7 @@ import (
 // entry is one report. It has no pointers, so the garbage collector skips millions of them.
 type entry struct {
 	end     int64 // with err, the placement, once the room is built
+	second  int64 // in which its sign counts
 	err     int32
 	seq     int32
 	layout  uint32
@@ -19,6 +21,7 @@ type entry struct {
 	size    uint16
 	late    bool
 	anchors bool
+	sign    relayvote.Sign
 }
 
 const pageBytes = 1 << 20
@@ -58,7 +61,13 @@ func mustHold(err error) {
 	}
 }
 
-func (s *rowStore) intern(encoded []byte) (number uint32, key string) {
+type knownLayout struct {
+	*report.Layout
+	number uint32
+	votes  bool
+}
+
+func (s *rowStore) intern(encoded []byte) knownLayout {
 	s.interning.Lock()
 	defer s.interning.Unlock()
 	number, known := s.numbers[string(encoded)]
@@ -71,7 +80,7 @@ func (s *rowStore) intern(encoded []byte) (number uint32, key string) {
 		number = uint32(len(s.layouts))
 		s.layouts, s.numbers[layout.Encoded] = append(s.layouts, layout), number
 	}
-	return number, s.layouts[number].Encoded
+	return knownLayout{s.layouts[number], number, relayvote.Votes(s.layouts[number])}
 }
 
 // batch is a recording.Sink. Prepare does all that needs no shared state.
@@ -79,7 +88,7 @@ type batch struct {
 	rooms   *Rooms
 	lines   []prepared
 	rows    []byte
-	layouts map[string]uint32
+	layouts map[string]knownLayout
 	layout  []byte
 	row     report.Row
 }
@@ -87,37 +96,48 @@ type batch struct {
 type prepared struct {
 	at            recording.Position
 	room, session string
-	registration  *report.Session // or else entry is a report
-	entry         entry
+	// Without either, entry is a report, on this relay if it has a sign.
+	registration *report.Session
+	evidence     *recording.Evidence
+	relay        string
+	entry        entry
 }
 
-func (rs *Rooms) newBatch() *batch { return &batch{rooms: rs, layouts: map[string]uint32{}} }
+func (rs *Rooms) newBatch() *batch { return &batch{rooms: rs, layouts: map[string]knownLayout{}} }
 
 func (b *batch) Prepare(at recording.Position, line *recording.Line) {
 	p := prepared{at: at, room: line.Room, session: line.Session.ID, entry: entry{late: line.Late}}
-	if line.IsReport {
-		b.encode(&p.entry, &line.Report)
-	} else {
+	switch {
+	case line.Evidence != nil:
+		p.evidence = line.Evidence
+	case line.IsReport:
+		p.relay = b.encode(&p.entry, &line.Report).Shape.Relay
+	default:
 		p.registration = new(line.Session)
 	}
 	b.lines = append(b.lines, p)
 }
 
-func (b *batch) encode(e *entry, r *report.Report) {
+func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 	b.layout = report.AppendLayout(b.layout[:0], r)
-	var known bool
-	if e.layout, known = b.layouts[string(b.layout)]; !known {
-		var key string
-		e.layout, key = b.rooms.rows.intern(b.layout)
-		b.layouts[key] = e.layout
+	layout, known := b.layouts[string(b.layout)]
+	if !known {
+		layout = b.rooms.rows.intern(b.layout)
+		b.layouts[layout.Encoded] = layout
 	}
+	e.layout = layout.number
 	b.row.Set(r)
 	start := len(b.rows)
 	b.rows = b.row.Append(b.rows)
 	e.seq, e.size, e.end = int32(r.Seq), uint16(len(b.rows)-start), r.T
-	if stamp := clock.StampOf(&b.row.Head); stamp.Anchored {
+	stamp := clock.StampOf(&b.row.Head)
+	if stamp.Anchored {
 		e.end, e.anchors = stamp.Own.End, true
 	}
+	if e.sign = relayvote.NoSign; layout.votes {
+		e.sign, e.second = relayvote.SignOf(layout.Layout, &b.row), relayvote.SecondOf(&stamp)
+	}
+	return layout.Layout
 }
 
 func (b *batch) Commit() {
@@ -126,6 +146,11 @@ func (b *batch) Commit() {
 	defer rs.committing.Unlock()
 	for i := range b.lines {
 		p := &b.lines[i]
+		if p.evidence != nil {
+			on := rs.relay(p.evidence.Relay)
+			on.exported = append(on.exported, p.evidence.Tally)
+			continue
+		}
 		s := rs.session(p.room, p.session, p.at)
 		if p.registration != nil {
 			s.register(p.registration, p.entry.late)
@@ -134,6 +159,9 @@ func (b *batch) Commit() {
 		rs.rows.put(&p.entry, rows[:p.entry.size])
 		rows = rows[p.entry.size:]
 		s.reports = append(s.reports, p.entry)
+		if p.entry.sign != relayvote.NoSign && p.relay != s.relay {
+			s.relay, rs.relay(p.relay).rooms[s.room] = p.relay, true
+		}
 		if rs.claimedEnd = max(rs.claimedEnd, p.entry.end); p.entry.anchors {
 			rs.anchoredEnd = max(rs.anchoredEnd, p.entry.end)
 		}

@@ -11,11 +11,12 @@ import (
 
 // The values of a line's "type".
 const (
-	typeSession = "session"
-	typeReport  = "report"
+	typeSession  = "session"
+	typeReport   = "report"
+	typeEvidence = "evidence"
 )
 
-// Line is one line of a recording: a session's registration, or one of its reports.
+// Line is one line of a recording: a session's registration, one of its reports, or evidence from another room.
 type Line struct {
 	Room string
 	// IsReport says that Report is set, and of Session only the ID.
@@ -24,13 +25,15 @@ type Line struct {
 	Report   report.Report
 	// Late says that it was saved behind the room's watermark.
 	Late bool
+	// Evidence, if it is set, is all that the line holds.
+	Evidence *Evidence
 }
 
 // Parse reads and validates one line. Unknown fields are ignored.
-func (l *Line) Parse(text []byte) error {
+func (l *Line) Parse(text []byte) (err error) {
 	var e fastjson.Envelope
 	if fastjson.Line(text, &e, &l.Report) && e.Type == typeReport {
-		l.Room, l.IsReport, l.Session, l.Late = e.Room, true, report.Session{ID: e.Session}, e.Late
+		l.Room, l.IsReport, l.Session, l.Late, l.Evidence = e.Room, true, report.Session{ID: e.Session}, e.Late, nil
 		return l.Validate()
 	}
 	both := struct {
@@ -49,14 +52,21 @@ func (l *Line) Parse(text []byte) error {
 		l.Session = both.Session
 	case typeReport:
 		l.IsReport, l.Session.ID, l.Report = true, both.ID, both.Report
+	case typeEvidence:
+		if l.Evidence, err = parseEvidence(text); err != nil {
+			return err
+		}
 	default:
-		return errors.New(`type must be "session" or "report"`)
+		return errors.New(`type must be "session" or "report", or "evidence" in an export`)
 	}
 	return l.Validate()
 }
 
 // Validate says what is wrong with the line, if anything.
 func (l *Line) Validate() error {
+	if l.Evidence != nil {
+		return report.CheckID("relay", l.Evidence.Relay)
+	}
 	if err := report.CheckID("room", l.Room); err != nil {
 		return err
 	}

@@ -1,0 +1,131 @@
+package offline
+
+import (
+	"context"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+)
+
+// pageSeconds is the length of a room's tallies, so that a stray timestamp costs no more than one.
+const pageSeconds = 64
+
+// Votes returns what the recording's rooms, and its evidence lines, say of some relays.
+func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	votes := new(query.Votes)
+	for _, want := range q.Wants {
+		votes.Evidence = append(votes.Evidence, relayvote.Evidence{Tallies: rs.tallies(want), Watermark: clock.Always.To})
+	}
+	return votes, ctx.Err()
+}
+
+// relay is who has reported on a relay.
+type relay struct {
+	rooms map[*room]bool
+	// exported is the evidence lines. They may repeat each other, and rooms that the recording has too.
+	exported []relayvote.Tally
+}
+
+func (rs *Rooms) relay(name string) *relay {
+	r := rs.relays[name]
+	if r == nil {
+		r = &relay{rooms: map[*room]bool{}}
+		rs.relays[name] = r
+	}
+	return r
+}
+
+func (rs *Rooms) tallies(want relayvote.Want) (tallies []relayvote.Tally) {
+	on := rs.relays[want.Relay]
+	if on == nil {
+		return nil
+	}
+	for r := range on.rooms {
+		tallies = relayvote.AppendWithin(tallies, want.Seconds, rs.talliesOf(r)[want.Relay]...)
+	}
+	if exported := relayvote.AppendWithin(nil, want.Seconds, on.exported...); len(exported) > 0 {
+		return fullest(want.Seconds, tallies, exported)
+	}
+	return tallies
+}
+
+// talliesOf returns a room's tallies by relay.
+func (rs *Rooms) talliesOf(r *room) map[string][]relayvote.Tally {
+	r.building.Lock()
+	defer r.building.Unlock()
+	if r.tallies != nil {
+		return r.tallies
+	}
+	type page struct {
+		relay string
+		first int64
+		late  bool
+	}
+	r.tallies = map[string][]relayvote.Tally{}
+	pages := map[page][]relayvote.Counts{}
+	var current page
+	var counts []relayvote.Counts
+	for _, s := range r.sessions {
+		if r.built == nil {
+			s.deduplicate()
+		}
+		for i := range s.reports {
+			e := &s.reports[i]
+			if e.sign == relayvote.NoSign {
+				continue
+			}
+			if p := (page{rs.rows.layouts[e.layout].Shape.Relay, e.second - e.second%pageSeconds, e.late}); p != current {
+				if current, counts = p, pages[p]; counts == nil {
+					counts = make([]relayvote.Counts, pageSeconds)
+					pages[p] = counts
+					r.tallies[p.relay] = append(r.tallies[p.relay], relayvote.Tally{Room: relayvote.IDOf(p.relay, r.id), First: p.first, Counts: counts, Late: p.late})
+				}
+			}
+			counts[e.second-current.first][e.sign]++
+		}
+	}
+	return r.tallies
+}
+
+// fullest counts each room's second once. It takes it from the evidence line that has most reports, unless the room's own reports are more.
+func fullest(seconds relayvote.Seconds, reported, exported []relayvote.Tally) (tallies []relayvote.Tally) {
+	type room struct {
+		id     relayvote.RoomID
+		erased bool
+	}
+	type second struct{ reported, exported [2]relayvote.Counts } // in time, and late
+	rooms := map[room][]second{}
+	each := func(tallies []relayvote.Tally, visit func(s *second, lateness int, c relayvote.Counts)) {
+		for _, t := range tallies {
+			r, lateness := room{t.Room, t.Erased}, 0
+			if t.Late {
+				lateness = 1
+			}
+			if rooms[r] == nil {
+				rooms[r] = make([]second, seconds.Len())
+			}
+			for i, c := range t.Counts {
+				visit(&rooms[r][int(t.First-seconds.First)+i], lateness, c)
+			}
+		}
+	}
+	each(reported, func(s *second, lateness int, c relayvote.Counts) { s.reported[lateness].Add(c) })
+	each(exported, func(s *second, lateness int, c relayvote.Counts) {
+		if c.Total() > s.exported[lateness].Total() {
+			s.exported[lateness] = c
+		}
+	})
+	for r, all := range rooms {
+		for lateness := range 2 {
+			t := relayvote.Tally{Room: r.id, First: seconds.First, Counts: make([]relayvote.Counts, len(all)), Late: lateness == 1, Erased: r.erased}
+			for i, s := range all {
+				if t.Counts[i] = s.exported[lateness]; s.reported[0].Total()+s.reported[1].Total() > s.exported[0].Total()+s.exported[1].Total() {
+					t.Counts[i] = s.reported[lateness]
+				}
+			}
+			tallies = relayvote.AppendWithin(tallies, seconds, t)
+		}
+	}
+	return tallies
+}
