@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -25,6 +26,8 @@ const Version = 1
 type Options struct {
 	// AllWitnesses lists every witness, not only the first 100.
 	AllWitnesses bool
+	// Others is the other rooms on the relays. Without it, the room is judged alone.
+	Others relayvote.Others
 }
 
 // Judge gives the verdict on a participant's worst episode in the span.

@@ -8,6 +8,8 @@ type Waiting struct {
 	Sessions int `json:"sessions"`
 	// People has the first few of them: the complainant, the culprit, hosts and speakers come first.
 	People []Awaited `json:"people"`
+	// Relays are those whose other rooms the verdict reads, and whose own watermarks have not passed.
+	Relays []string `json:"relays,omitempty"`
 }
 
 // Awaited is someone who owes reports.
