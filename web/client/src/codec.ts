@@ -1,11 +1,27 @@
 // A report's binary form: a layout, which seldom changes, and a row of numbers. See docs/formats/wire.md.
 
 import { type Bytes, Reader, Writer, malformed } from "./bytes.js";
-import { KINDS, LIMITS, LINK_NUMBERS, RECEIVED_NUMBERS, SENT_NUMBERS, type Numbers, type Report } from "./report.js";
+import {
+  CONNECTIONS,
+  EXTRA_NUMBERS,
+  KINDS,
+  LIMITS,
+  LINK_NUMBERS,
+  RECEIVED_NUMBERS,
+  SENT_NUMBERS,
+  type Numbers,
+  type Report,
+} from "./report.js";
 
 export interface Encoded {
   layout: Bytes;
   row: Bytes;
+}
+
+/** It also says where each part's extension begins, which a server that takes only layouts of version 1 must not get. */
+export interface Cuttable extends Encoded {
+  layoutCut: number;
+  rowCut: number;
 }
 
 // A value begins with one of these, or with a whole number plus WHOLE.
@@ -32,7 +48,7 @@ function readValue(row: Reader): number {
   return code === FRACTION ? row.varint() / 1000 : code === NEGATIVE ? -row.uvarint() : code - WHOLE;
 }
 
-export function encodeReport(report: Report): Encoded {
+export function encodeReport(report: Report): Cuttable {
   const { t, dur, clock, sent, received } = report;
   const layout = new Writer().text(report.relay ?? "");
   const row = new Writer().uvarint(report.seq).uvarint(t);
@@ -65,7 +81,18 @@ export function encodeReport(report: Report): Encoded {
     layout.byte(KINDS.indexOf(track.kind) + 1 + 4 * flagCode(track.paused));
     numbers(track, RECEIVED_NUMBERS);
   }
-  return { layout: layout.finish(), row: row.finish() };
+  const [layoutCut, rowCut] = [layout.size, row.size];
+  const state = report.connection ? CONNECTIONS.indexOf(report.connection) + 1 : 0;
+  const flags = [
+    ...(sent ?? []).map((track) => flagCode(track.was_muted) + 4 * flagCode(track.source_failed)),
+    ...(received ?? []).map((track) => flagCode(track.was_paused)),
+  ];
+  if (state || flags.some(Boolean) || EXTRA_NUMBERS.some((name) => report[name] !== undefined)) {
+    layout.byte(state);
+    numbers(report, EXTRA_NUMBERS);
+    for (const bits of flags) layout.byte(bits);
+  }
+  return { layout: layout.finish(), row: row.finish(), layoutCut, rowCut };
 }
 
 /** Reports are kept in binary only. This makes the same report again, for the times when it must go as JSON. */
@@ -82,7 +109,7 @@ export function decodeReport(encoded: Encoded): Report {
   };
 
   const [seq, t, bits] = [row.uvarint(), row.uvarint(), row.byte()];
-  return {
+  const report: Report = {
     seq,
     t,
     hidden: flagOf(bits),
@@ -104,4 +131,12 @@ export function decodeReport(encoded: Encoded): Report {
       return { track, from, kind: kindOf(bits), paused: flagOf(bits >> 2), ...numbers(RECEIVED_NUMBERS) };
     }),
   };
+  if (!layout.left) return report;
+  Object.assign(report, { connection: CONNECTIONS[layout.byte() - 1] }, numbers(EXTRA_NUMBERS));
+  for (const track of report.sent ?? []) {
+    const bits = layout.byte();
+    [track.was_muted, track.source_failed] = [flagOf(bits), flagOf(bits >> 2)];
+  }
+  for (const track of report.received ?? []) track.was_paused = flagOf(layout.byte());
+  return report;
 }

@@ -17,6 +17,9 @@ const RENEWAL_MS = 30_000;
 /** Browsers allow a page 64 KiB of keepalive requests in all, and the app may have its own. */
 const POST_BYTES = 48 << 10;
 const POST_ITEMS = 500;
+/** An app that fetches its token may get a proxy's error page instead, which a server would refuse for good. */
+const TOKEN = /^[\w.~+/=-]{1,1024}$/;
+const NO_TOKEN = "that is no token: check that it is not an error page, or wrapped in JSON";
 
 export interface Route {
   urls: string[];
@@ -39,7 +42,7 @@ export class Courier {
   private proven?: string;
 
   constructor(
-    private readonly route: Route,
+    readonly route: Route,
     private readonly outbox: Outbox,
     private readonly time: Timekeeper,
   ) {
@@ -74,26 +77,31 @@ export class Courier {
   }
 
   stop(): void {
+    if (this.connected) this.proven = this.url;
     this.stopped = true;
     this.stream?.close();
     this.wake?.();
   }
 
-  /** Stops, and posts the newest reports in a request that outlives the page. It gives up on those that do not fit. */
-  async lastPost(): Promise<void> {
-    const url = this.connected ? this.url : (this.proven ?? this.url);
-    this.stop();
+  /**
+   * After stop(), posts the newest reports in a request that outlives the page.
+   * It gives up on those that do not fit, unless they are stashed.
+   */
+  async lastPost(stashed: boolean): Promise<void> {
+    const { outbox } = this;
+    const url = this.proven ?? this.url;
     let bytes = 0;
     let count = 0;
-    this.outbox.keepNewest((report) => (bytes += jsonSize(report)) <= POST_BYTES && ++count <= POST_ITEMS);
-    while (this.outbox.take());
-    const items = [...this.outbox.flying];
-    if (items.length && (await post(url, this.route.token, items, true)).saved) this.outbox.acknowledge(items.length);
+    const reports = outbox.newestThat((report) => (bytes += jsonSize(report)) <= POST_BYTES && ++count <= POST_ITEMS);
+    if (!stashed) outbox.keepNewest(reports.length);
+    const items = [...outbox.ranges, ...reports];
+    if (items.length && (await post(url, this.route.token, items, true)).saved) outbox.settle(reports);
   }
 
   /** Uses the present address for as long as it works. There is no refusal if the courier was stopped meanwhile. */
   private async attempt(): Promise<Refusal | undefined> {
     const { url, route } = this;
+    if (!TOKEN.test(route.token)) return { action: "stop", waitMs: 0, code: "unauthorized", reason: NO_TOKEN };
     const allFailed = this.failures >= route.urls.length;
     const began = performance.now();
     let refusal: Refusal;
@@ -153,8 +161,8 @@ export class Courier {
   private async renew(): Promise<void> {
     try {
       const token = await within(RENEWAL_MS, Promise.resolve(this.route.renewToken?.()));
-      if (typeof token !== "string" || !token) throw new Error("it gave no token");
-      this.route.token = token;
+      if (typeof token !== "string" || !TOKEN.test(token.trim())) throw new Error(NO_TOKEN);
+      this.route.token = token.trim();
     } catch (error) {
       this.route.onError("app", `renewToken: ${String(error)}`, false);
     }

@@ -1,10 +1,10 @@
-import { type Encoded, encodeReport } from "./codec.js";
+import { type Cuttable, encodeReport } from "./codec.js";
 import type { Report, SeqRange } from "./report.js";
 
 /** The memory of a kept report's objects, beside its bytes. */
 const OVERHEAD_BYTES = 300;
 
-export interface Kept extends Encoded {
+export interface Kept extends Cuttable {
   seq: number;
   cost: number;
 }
@@ -25,7 +25,6 @@ export class Outbox {
   readonly counts: Counts = { made: 0, saved: 0, dropped: 0 };
   /** Sent and not yet acknowledged, in the order of sending. */
   readonly flying: Item[] = [];
-  private gaps: SeqRange[] = [];
   private queue: Kept[] = [];
   private newest?: Kept;
   private bytes = 0;
@@ -33,6 +32,7 @@ export class Outbox {
   constructor(
     private readonly maxBytes: number,
     private readonly onDrop: (seqs: SeqRange) => void,
+    private gaps: SeqRange[] = [],
   ) {}
 
   get waiting(): number {
@@ -43,14 +43,24 @@ export class Outbox {
     return this.waiting + this.flying.length === 0;
   }
 
+  /** All unacknowledged reports, oldest first. */
+  get reports(): Kept[] {
+    return [...this.flying.filter((item): item is Kept => !isRange(item)), ...this.queue];
+  }
+
+  /** All unacknowledged ranges that were given up on. */
+  get ranges(): SeqRange[] {
+    return [...this.flying.filter(isRange), ...this.gaps];
+  }
+
   /** Numbers a report and queues it. When memory is full, the oldest that are not under way make room. */
-  add(report: Omit<Report, "seq">): void {
-    const seq = this.counts.made;
-    const { layout, row } = encodeReport({ ...report, seq });
+  add(report: Omit<Report, "seq">, seq = this.counts.made): void {
+    const encoded = encodeReport({ ...report, seq });
+    const { layout, row } = encoded;
     const before = this.newest?.layout;
     const same = before?.length === layout.length && before.every((byte, i) => byte === layout[i]);
     const cost = OVERHEAD_BYTES + row.length + (same ? 0 : layout.length);
-    this.queue.push((this.newest = { seq, layout: same ? before : layout, row, cost }));
+    this.queue.push((this.newest = { ...encoded, seq, layout: same ? before : layout, cost }));
     this.counts.made++;
     this.bytes += cost;
     this.dropWhile(() => this.bytes > this.maxBytes && this.queue.length > 1);
@@ -74,16 +84,30 @@ export class Outbox {
 
   /** Puts back all that is under way, to be sent again. */
   recall(): void {
-    const items = this.flying.splice(0);
-    this.gaps = joined([...items.filter(isRange), ...this.gaps]);
-    this.queue = [...items.filter((item): item is Kept => !isRange(item)), ...this.queue];
+    [this.gaps, this.queue] = [joined(this.ranges), this.reports];
+    this.flying.length = 0;
   }
 
-  /** Gives up on all reports but the newest few, for as long as fits, which sees the newest first, accepts them. */
-  keepNewest(fits: (report: Kept) => boolean): void {
+  /** The newest reports, for as long as fits, which sees the newest first, accepts them. */
+  newestThat(fits: (report: Kept) => boolean): Kept[] {
+    const all = this.reports;
+    const count = [...all].reverse().findIndex((report) => !fits(report));
+    return count < 0 ? all : all.slice(all.length - count);
+  }
+
+  /** Gives up on all reports but so many of the newest. */
+  keepNewest(count: number): void {
     this.recall();
-    const kept = [...this.queue].reverse().findIndex((report) => !fits(report));
-    if (kept >= 0) this.dropWhile(() => this.queue.length > kept);
+    this.dropWhile(() => this.queue.length > count);
+  }
+
+  /** Forgets all ranges and some reports, which are saved. */
+  settle(reports: Kept[]): void {
+    this.recall();
+    this.gaps = [];
+    this.queue = this.queue.filter((report) => !reports.includes(report));
+    this.flying.push(...reports);
+    this.acknowledge(reports.length);
   }
 
   private dropWhile(crowded: () => boolean): void {

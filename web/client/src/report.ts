@@ -2,6 +2,8 @@
 
 export const KINDS = ["audio", "video", "screen"] as const;
 export const LIMITS = ["none", "bandwidth", "cpu", "other"] as const;
+/** From best to worst. */
+export const CONNECTIONS = ["connected", "connecting", "disconnected", "failed"] as const;
 export const MAX_ID_BYTES = 128;
 export const MAX_TRACKS = 256;
 export const MAX_EXCHANGES = 4;
@@ -22,9 +24,11 @@ export const RECEIVED_NUMBERS = [
   "concealed_ms",
   "silent_concealed_ms",
 ] as const;
+export const EXTRA_NUMBERS = ["responses", "unheard_ms"] as const;
 
 export type Numbers<Name extends string> = Partial<Record<Name, number>>;
 export type Kind = (typeof KINDS)[number];
+export type Connection = (typeof CONNECTIONS)[number];
 
 /** The first and last seq of a run of reports. */
 export type SeqRange = [first: number, last: number];
@@ -40,6 +44,8 @@ export interface Sent extends Numbers<(typeof SENT_NUMBERS)[number]> {
   kind: Kind;
   limited?: (typeof LIMITS)[number];
   muted?: boolean;
+  was_muted?: boolean;
+  source_failed?: boolean;
 }
 
 export interface Received extends Numbers<(typeof RECEIVED_NUMBERS)[number]> {
@@ -47,10 +53,12 @@ export interface Received extends Numbers<(typeof RECEIVED_NUMBERS)[number]> {
   from: string;
   kind: Kind;
   paused?: boolean;
+  was_paused?: boolean;
 }
 
 /** The part of a report that comes from peer connections. */
-export interface Media extends Numbers<(typeof LINK_NUMBERS)[number]> {
+export interface Media extends Numbers<(typeof LINK_NUMBERS | typeof EXTRA_NUMBERS)[number]> {
+  connection?: Connection;
   sent?: Sent[];
   received?: Received[];
 }
@@ -74,15 +82,17 @@ const LOSS_SHARE = 10;
  * Whether a report may be the subject of a ticket, and so must not wait for the pace.
  * It only decides when a report is sent, so it errs on the side of yes.
  */
-export function showsTrouble({ sent = [], received = [], hidden }: Omit<Report, "seq">): boolean {
+export function showsTrouble({ sent = [], received = [], hidden, connection }: Omit<Report, "seq">): boolean {
   return (
-    sent.some(({ lost = 0, packets = 0 }) => lost * LOSS_SHARE > packets) ||
+    connection === "disconnected" ||
+    connection === "failed" ||
+    sent.some(({ lost = 0, packets = 0, source_failed }) => !!source_failed || lost * LOSS_SHARE > packets) ||
     received.some((track) => {
       // A camera that is off or a still screen sends nothing for minutes, but even silent audio keeps coming.
       const starved = track.kind === "audio" && track.packets === 0;
       const stuck = !!track.packets && track.frames_decoded === 0 && !hidden;
       const concealed = (track.concealed_ms ?? 0) + (track.silent_concealed_ms ?? 0) > CONCEALED_MS;
-      return !track.paused && (starved || stuck || concealed || !!track.freeze_ms);
+      return !track.paused && !track.was_paused && (starved || stuck || concealed || !!track.freeze_ms);
     })
   );
 }

@@ -1,51 +1,35 @@
 // Reads one peer connection's part of a report. Field names are those of the W3C's webrtc-stats.
 
-import { utf8 } from "./bytes.js";
 import { Counters, type Snapshot, type Stat, max, numberOf, sum, whole } from "./counters.js";
-import { KINDS, LIMITS, MAX_ID_BYTES, type Kind, type Media, type Received, type Sent } from "./report.js";
-
-/** What the app knows of a track that it sends. */
-export interface SentLabel {
-  /** The track's id in the room. Its viewers must use the same. */
-  track: string;
-  /** Say "screen" for a screen share. The default is the track's own kind. */
-  kind?: Kind;
-  /** For mutes that the library cannot see, such as one at the relay. */
-  muted?: boolean;
-}
-
-/** What the app knows of a track that it receives. */
-export interface ReceivedLabel {
-  /** The id that the track's sender uses. */
-  track: string;
-  /** The sender's participant id. */
-  from: string;
-  /** Say "screen" for a screen share. The default is the track's own kind. */
-  kind?: Kind;
-  /** The app has asked the relay not to send this track. */
-  paused?: boolean;
-}
-
-/** Names a connection's tracks. Both are asked at each report, and a track with no label is left out. */
-export interface Labels {
-  sent?: (transceiver: RTCRtpTransceiver) => SentLabel | undefined;
-  received?: (transceiver: RTCRtpTransceiver) => ReceivedLabel | undefined;
-}
+import { type Labels, checkId, kindOf } from "./labels.js";
+import { type Part, readLink, stateOf, worst } from "./link.js";
+import { carrierOf, flows } from "./match.js";
+import { type Connection, LIMITS, type Received, type Sent } from "./report.js";
+import { Source, isPaused } from "./switches.js";
 
 const OPUS_HZ = 48_000;
 /** G.722 has twice as many samples as its clock rate says. */
 const G722_HZ = 16_000;
 
-export function checkId(name: string, id: unknown): string {
-  if (typeof id === "string" && id && utf8(id).length <= MAX_ID_BYTES) return id;
-  throw new Error(`${name} must be a string of 1 to ${MAX_ID_BYTES} bytes`);
+/** A healthy stream begins within so many readings of its subscription. */
+const GRACE_READINGS = 2;
+
+/** What was seen at any moment of an interval. */
+class Seen {
+  connection?: Connection;
+  readonly muted = new Set<RTCRtpTransceiver>();
+  readonly failed = new Set<RTCRtpTransceiver>();
+  readonly paused = new Set<RTCRtpTransceiver>();
 }
 
 export class Sampler {
   private readonly counters = new Counters();
   private primed = false;
+  private seen = new Seen();
   /** A sender that is switched off may vanish from the stats, and its viewers' silence still needs explaining. */
-  private readonly senders = new WeakSet<RTCRtpTransceiver>();
+  private readonly sources = new WeakMap<RTCRtpTransceiver, Source>();
+  /** For how many readings in a row a labelled track has had no stream. */
+  private readonly awaited = new WeakMap<RTCRtpTransceiver, number>();
 
   constructor(
     readonly connection: RTCPeerConnection,
@@ -53,80 +37,98 @@ export class Sampler {
     private readonly onError: (error: unknown) => void,
   ) {}
 
+  /** Notes the states that may be over by the next reading. */
+  glance(): void {
+    const { seen, labels } = this;
+    seen.connection = worst([seen.connection, stateOf(this.connection)]);
+    this.each((transceiver) => {
+      const source = this.sources.get(transceiver);
+      const label = source && labels.sent?.(transceiver);
+      const state = label ? source.state(label) : "on";
+      if (state !== "on") seen[state].add(transceiver);
+    });
+    this.each((transceiver) => {
+      // A track that is still being negotiated is not paused.
+      const label = transceiver.currentDirection && this.awaited.has(transceiver) && labels.received?.(transceiver);
+      if (label && isPaused(transceiver, label)) seen.paused.add(transceiver);
+    });
+  }
+
   /** What happened in the dur ms since the snapshot before. Without both snapshots nothing is known. */
-  sample(snapshot: Snapshot | undefined, dur: number): Media {
+  sample(snapshot: Snapshot | undefined, dur: number): Part {
     const primed = this.primed;
     this.primed = !!snapshot;
     if (snapshot) this.counters.advance(snapshot);
-    if (!snapshot || !primed) return {};
+    const part = snapshot ? this.read(dur) : {};
+    // An interval begins in the state in which the one before ended.
+    this.seen = new Seen();
+    if (snapshot) this.glance();
+    return primed ? part : {};
+  }
 
-    const transceivers = this.connection.getTransceivers().filter((t) => t.currentDirection !== "stopped");
-    // One bad label must not cost the other tracks, nor make the server refuse the report.
-    const each = <T>(type: string, read: (transceiver: RTCRtpTransceiver, streams: Stat[]) => T | undefined) => {
-      const streams = this.counters.all(type);
-      return transceivers.flatMap((transceiver) => {
-        try {
-          const own = streams.filter((stream) => this.carries(transceiver, stream, transceivers));
-          return read(transceiver, own) ?? [];
-        } catch (error) {
-          this.onError(error);
-          return [];
-        }
-      });
-    };
+  private read(dur: number): Part {
+    const [outbound, inbound] = [this.streams("outbound-rtp"), this.streams("inbound-rtp")];
+    const strays = inbound.get(undefined) ?? [];
+    const connection = worst([this.seen.connection, stateOf(this.connection)]);
+    const link = readLink(this.counters, dur);
     return {
-      ...this.link(dur),
-      sent: each("outbound-rtp", (transceiver, layers) => this.sent(transceiver, layers, dur)),
-      received: each("inbound-rtp", (transceiver, streams) => this.received(transceiver, streams)),
+      ...link,
+      connection,
+      // Nothing is due on a connection that is not in use.
+      heard: connection && link.heard,
+      sent: this.each((transceiver) => this.sent(transceiver, outbound.get(transceiver) ?? [], dur)),
+      received: this.each((transceiver) => this.received(transceiver, inbound.get(transceiver) ?? [], strays)),
     };
   }
 
-  /** Older browsers give no mid. Then the track's id decides, or else being the only one of its kind. */
-  private carries(transceiver: RTCRtpTransceiver, stream: Stat, all: RTCRtpTransceiver[]): boolean {
-    if (stream.mid !== undefined) return stream.mid === transceiver.mid;
-    const outbound = stream.type === "outbound-rtp";
-    const id = (outbound ? this.counters.linked(stream, "mediaSourceId") : stream)?.trackIdentifier;
-    if (id !== undefined) return id === (outbound ? transceiver.sender : transceiver.receiver).track?.id;
-    const alike = all.filter((t) => t.receiver.track.kind === stream.kind && flows(t, outbound ? "send" : "recv"));
-    return alike.length === 1 && alike[0] === transceiver;
+  private get transceivers(): RTCRtpTransceiver[] {
+    return this.connection.getTransceivers().filter((t) => t.currentDirection !== "stopped");
   }
 
-  private link(dur: number): Media {
-    const { counters } = this;
-    const transports = counters.all("transport");
-    // Firefox marks the pair itself, and may have no transport.
-    const pairs = counters
-      .all("candidate-pair")
-      .filter((pair) => pair.selected === true || transports.some((t) => t.selectedCandidatePairId === pair.id));
-    const bytes = (stats: Stat[]) => sum(stats.map((stat) => counters.change(stat, "bytesSent")));
-    const trips = pairs.map((pair) => numberOf(pair, "currentRoundTripTime"));
-    // Firefox's own figure stays put behind a queue. The relay's reports on what was sent show it.
-    if (pairs.some((pair) => pair.selected === true)) {
-      const fresh = counters.all("remote-inbound-rtp").filter((r) => counters.change(r, "roundTripTimeMeasurements"));
-      trips.push(...fresh.map((remote) => numberOf(remote, "roundTripTime")));
+  /** One bad label must not cost the other tracks, nor make the server refuse the report. */
+  private each<T>(read: (transceiver: RTCRtpTransceiver) => T | undefined): T[] {
+    return this.transceivers.flatMap((transceiver) => {
+      try {
+        return read(transceiver) ?? [];
+      } catch (error) {
+        this.onError(error);
+        return [];
+      }
+    });
+  }
+
+  /** The streams of a type, by their transceiver. Under undefined are the flowing ones that nothing identifies. */
+  private streams(type: string): Map<RTCRtpTransceiver | undefined, Stat[]> {
+    const { counters, transceivers } = this;
+    const found = new Map<RTCRtpTransceiver | undefined, Stat[]>();
+    for (const stream of counters.all(type)) {
+      const carrier = carrierOf(stream, transceivers, this.connection, counters);
+      if (!carrier) {
+        // Chromium books the padding with which a relay probes the link under SSRC 0.
+        const flowing = counters.change(stream, "packetsReceived") ?? counters.change(stream, "packetsSent");
+        if (stream.mid || stream.ssrc === 0 || !flowing) continue;
+        this.onError(`this browser does not say which track an ${type} stream belongs to, so its counts are left out`);
+      }
+      found.set(carrier, [...(found.get(carrier) ?? []), stream]);
     }
-    return {
-      rtt_ms: whole(max(trips), 1000),
-      uplink_kbps: whole(bytes(transports) ?? bytes(pairs), 8 / dur),
-    };
+    return found;
   }
 
   private sent(transceiver: RTCRtpTransceiver, layers: Stat[], dur: number): Sent | undefined {
-    if (layers.length && flows(transceiver, "send")) this.senders.add(transceiver);
-    const label = this.senders.has(transceiver) && this.labels.sent?.(transceiver);
+    if (layers.length && flows(transceiver, "send") && !this.sources.has(transceiver)) {
+      this.sources.set(transceiver, new Source(transceiver));
+    }
+    const source = this.sources.get(transceiver);
+    source?.noteLayers(layers);
+    const label = source && this.labels.sent?.(transceiver);
     if (!label) return undefined;
-    const { counters } = this;
-    const { track } = transceiver.sender;
+    const state = source.state(label);
+    const { counters, seen } = this;
     const changes = (field: string) => layers.map((layer) => counters.change(layer, field));
     const feedback = counters
       .all("remote-inbound-rtp")
       .filter((remote) => layers.some((layer) => remote.localId === layer.id));
     const limits = LIMITS.filter((limit) => layers.some((layer) => layer.qualityLimitationReason === limit));
-    const off =
-      !track?.enabled ||
-      track.readyState === "ended" ||
-      !flows(transceiver, "send") ||
-      (layers.length > 0 && layers.every((layer) => layer.active === false));
     return {
       track: checkId("track", label.track),
       kind: kindOf(label, transceiver),
@@ -136,13 +138,36 @@ export class Sampler {
       frames: whole(max(changes("framesEncoded"))),
       kbps: whole(sum(changes("bytesSent")), 8 / dur),
       limited: limits.find((limit) => limit !== "none") ?? limits[0],
-      muted: off || !!label.muted || undefined,
+      muted: state === "muted" || undefined,
+      was_muted: (state !== "muted" && seen.muted.has(transceiver)) || undefined,
+      source_failed: state === "failed" || seen.failed.has(transceiver) || undefined,
     };
   }
 
-  private received(transceiver: RTCRtpTransceiver, streams: Stat[]): Received | undefined {
-    const label = streams.length > 0 && this.labels.received?.(transceiver);
-    if (!label) return undefined;
+  private received(transceiver: RTCRtpTransceiver, streams: Stat[], strays: Stat[]): Received | undefined {
+    const label = (streams.length > 0 || flows(transceiver, "recv")) && this.labels.received?.(transceiver);
+    if (!label) {
+      this.awaited.delete(transceiver);
+      return undefined;
+    }
+    const waited = streams.length ? 0 : (this.awaited.get(transceiver) ?? 0) + 1;
+    this.awaited.set(transceiver, waited);
+    const paused = isPaused(transceiver, label);
+    const track = {
+      track: checkId("track", label.track),
+      from: checkId("from", label.from),
+      kind: kindOf(label, transceiver),
+      paused: paused || undefined,
+      was_paused: (!paused && this.seen.paused.has(transceiver)) || undefined,
+    };
+    if (streams.length) return { ...track, ...this.counts(streams) };
+    if (waited <= GRACE_READINGS) return undefined;
+    // A browser has no stream until the first packet. If one has no track, it may be this one's.
+    if (strays.length) return track;
+    return { ...track, packets: 0, ...(track.kind !== "audio" && { frames_received: 0, frames_decoded: 0 }) };
+  }
+
+  private counts(streams: Stat[]): Partial<Received> {
     const { counters } = this;
     const total = (field: string) => whole(sum(streams.map((stream) => counters.change(stream, field))));
     // After a switch of SSRC the old stream lingers, and its silence is nobody's loss.
@@ -152,11 +177,7 @@ export class Sampler {
     const codec = counters.linked(live, "codecId");
     const msPerSample = 1000 / (codec?.mimeType === "audio/G722" ? G722_HZ : (numberOf(codec, "clockRate") ?? OPUS_HZ));
     const [concealed, silent] = [change("concealedSamples"), change("silentConcealedSamples")];
-    const off = !transceiver.receiver.track.enabled || !flows(transceiver, "recv");
     return {
-      track: checkId("track", label.track),
-      from: checkId("from", label.from),
-      kind: kindOf(label, transceiver),
       packets: total("packetsReceived"),
       lost: total("packetsLost"),
       jitter_ms: whole(numberOf(live, "jitter"), 1000),
@@ -168,15 +189,6 @@ export class Sampler {
       // The silent samples are among the concealed ones, while a report's two figures add up.
       concealed_ms: whole(concealed && Math.max(0, concealed - (silent ?? 0)), msPerSample),
       silent_concealed_ms: whole(silent, msPerSample),
-      paused: off || !!label.paused || undefined,
     };
   }
-}
-
-const flows = ({ currentDirection }: RTCRtpTransceiver, way: "send" | "recv") => !!currentDirection?.includes(way);
-
-function kindOf(label: { kind?: Kind }, transceiver: RTCRtpTransceiver): Kind {
-  const kind = KINDS.find((known) => known === (label.kind ?? transceiver.receiver.track.kind));
-  if (!kind) throw new Error("kind must be audio, video or screen");
-  return kind;
 }

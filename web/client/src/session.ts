@@ -1,8 +1,11 @@
 import { type Snapshot, max, sum, whole } from "./counters.js";
-import { Courier } from "./courier.js";
+import { Courier, type Route } from "./courier.js";
+import { type Labels, checkId } from "./labels.js";
+import { type Part, worst } from "./link.js";
 import { type Counts, Outbox } from "./outbox.js";
-import { INTERVAL_MS, MAX_TRACKS, type Media, type SeqRange, showsTrouble } from "./report.js";
-import { type Labels, Sampler, checkId } from "./sampler.js";
+import { INTERVAL_MS, MAX_TRACKS, type SeqRange, showsTrouble } from "./report.js";
+import { Sampler } from "./sampler.js";
+import { Stash, roomInStash } from "./stash.js";
 import { type Interval, Timekeeper } from "./timekeeper.js";
 import { within } from "./wait.js";
 
@@ -12,6 +15,10 @@ const DEFAULT_MAX_BYTES = 8 << 20;
 const STATS_PATIENCE_MS = 3000;
 /** After a late reading, an interval of a few ms would show nothing but zeros. */
 const SHORTEST_INTERVAL_MS = 750;
+/** A shorter pause than this may go unseen. */
+const GLANCE_MS = 100;
+/** Bounds the memory of the mistakes that were told. */
+const TOLD_MISTAKES = 32;
 const CLOSE_PATIENCE_MS = 5000;
 
 export interface Options {
@@ -25,6 +32,8 @@ export interface Options {
   relay?: string | (() => string | undefined);
   /** Bounds the memory of unacknowledged reports. Beyond it the oldest are dropped. */
   maxBytes?: number;
+  /** False keeps unacknowledged reports out of sessionStorage, so that they end with the page. */
+  keepUnsent?: boolean;
   /** Hears of reports that the client gave up on. The default is a warning in the console. */
   onDrop?: (seqs: SeqRange) => void;
   /** Hears of failures. The default is a warning in the console for those that are fatal or the app's own. */
@@ -48,12 +57,15 @@ export class Session {
   private readonly time = new Timekeeper();
   private readonly outbox: Outbox;
   private readonly courier?: Courier;
+  private readonly stash: Stash;
   private readonly samplers = new Map<RTCPeerConnection, Sampler>();
   private readonly listeners = new AbortController();
   private timer?: ReturnType<typeof setTimeout>;
+  private glancing?: ReturnType<typeof setTimeout>;
+  private unheardMs = 0;
   private sampling: Promise<void> = Promise.resolve();
   private wasHidden = isHidden();
-  private lastMistake?: string;
+  private mistakes: string[] = [];
   /** The last report is made, or no more would be taken. */
   private ended = false;
   private closing?: Promise<Stats>;
@@ -62,16 +74,17 @@ export class Session {
 
   /** Starts to report at once, and goes on until close() or the end of the page. */
   constructor(private readonly options: Options) {
-    const { urls, token, renewToken, maxBytes = DEFAULT_MAX_BYTES } = { ...options };
+    const { urls, token, renewToken, keepUnsent = true, maxBytes = DEFAULT_MAX_BYTES } = { ...options };
     this.outbox = new Outbox(maxBytes, (seqs) => this.tellDrop(seqs));
+    this.stash = new Stash(keepUnsent);
     try {
       if (!Array.isArray(urls) || !urls.length || !token) throw new Error("urls and token are required");
       if (!(maxBytes > 0)) throw new Error("maxBytes must be a positive number");
-      const route = {
+      const route: Route = {
         urls: urls.map(baseOf),
-        token,
+        token: token.trim(),
         renewToken,
-        onError: (code: string, message: string, fatal: boolean) => this.tell({ code, message, fatal }),
+        onError: (code, message, fatal) => this.tell({ code, message, fatal }),
         onProgress: () => {
           if (this.ended && this.outbox.empty) this.drained?.();
         },
@@ -84,6 +97,8 @@ export class Session {
       return;
     }
     void this.courier.run().then(() => (this.leaving ??= Promise.resolve().then(() => this.finish())));
+    this.stash.deliver();
+    this.glance();
     // The first reading is only where counting starts. It waits for connections that are attached right away.
     this.schedule(performance.now(), false);
   }
@@ -120,6 +135,9 @@ export class Session {
       this.wasHidden ||= isHidden();
       // A phone may end a hidden page with no further event.
       this.courier?.send(true);
+      if (this.leaving) return;
+      if (isHidden()) this.store();
+      else this.stash.erase();
     };
     const onPageHide = ({ persisted }: PageTransitionEvent) => {
       // A page in the back-forward cache may come back, and then it has only slept.
@@ -141,6 +159,17 @@ export class Session {
     }, due - performance.now());
   }
 
+  private glance(): void {
+    this.glancing = setTimeout(() => this.glance(), GLANCE_MS);
+    for (const sampler of this.samplers.values()) {
+      try {
+        sampler.glance();
+      } catch (error) {
+        this.mistake(error);
+      }
+    }
+  }
+
   private async sample(counted: boolean, last: boolean): Promise<void> {
     if (this.ended) return;
     const hidden = this.wasHidden;
@@ -150,7 +179,7 @@ export class Session {
     if (counted) this.record(interval, hidden, interval.slept ? [] : parts, last);
   }
 
-  private async read(sampler: Sampler, dur: number): Promise<Media> {
+  private async read(sampler: Sampler, dur: number): Promise<Part> {
     const { connection } = sampler;
     let snapshot: Snapshot | undefined;
     try {
@@ -163,7 +192,7 @@ export class Session {
     }
   }
 
-  private record({ t, dur, clock }: Interval, hidden: boolean, parts: Media[], last: boolean): void {
+  private record({ t, dur, clock }: Interval, hidden: boolean, parts: Part[], last: boolean): void {
     if (this.ended) return;
     this.ended = last;
     const report = {
@@ -175,12 +204,24 @@ export class Session {
       last: last || undefined,
       rtt_ms: max(parts.map((part) => part.rtt_ms)),
       uplink_kbps: whole(sum(parts.map((part) => part.uplink_kbps))),
+      connection: worst(parts.map((part) => part.connection)),
+      responses: whole(sum(parts.map((part) => part.responses))),
+      unheard_ms: this.unheard(parts, dur),
       sent: this.bounded(parts.flatMap((part) => part.sent ?? [])),
       received: this.bounded(parts.flatMap((part) => part.received ?? [])),
     };
     this.outbox.add(report);
     // After a long interval the next report may be a minute away, which no pace should wait for.
     this.courier?.send(last || dur > 2 * INTERVAL_MS || showsTrouble(report));
+  }
+
+  /** For how long no connection has heard from the relay, if every one in use can tell. */
+  private unheard(parts: Part[], dur: number): number | undefined {
+    const heard = parts.filter((part) => part.connection).map((part) => part.heard);
+    if (heard.includes(true)) return (this.unheardMs = 0);
+    if (heard.length && !heard.includes(undefined)) return (this.unheardMs += dur);
+    this.unheardMs = 0;
+    return undefined;
   }
 
   private bounded<T>(tracks: T[]): T[] | undefined {
@@ -199,25 +240,38 @@ export class Session {
     }
   }
 
-  private leave(): Promise<void> {
-    return (this.leaving ??= Promise.resolve(this.courier?.lastPost()).then(() => this.finish()));
+  private store(): boolean {
+    return !!this.courier && this.stash.write(this.courier.route, this.outbox);
   }
 
-  private finish(): void {
+  private leave(): Promise<void> {
+    if (this.leaving) return this.leaving;
+    // The stash holds far more than the last post, so what does not fit there is lost in any case.
+    this.courier?.stop();
+    this.outbox.keepNewest(this.outbox.newestThat(roomInStash()).length);
+    const stashed = this.store();
+    return (this.leaving = Promise.resolve(this.courier?.lastPost(stashed)).then(() => this.finish(stashed)));
+  }
+
+  private finish(stashed = false): void {
+    clearTimeout(this.glancing);
     this.ended = true;
     clearTimeout(this.timer);
     this.listeners.abort();
     this.samplers.clear();
     this.courier?.stop();
-    this.outbox.keepNewest(() => false);
+    if (!stashed) this.outbox.keepNewest(0);
+    if (!stashed || this.outbox.empty) this.stash.erase();
+    this.stash.release();
     this.drained?.();
   }
 
   /** A mistake of the app's comes up at every report, and is told once. */
   private mistake(error: unknown): void {
     const message = String(error);
-    if (message !== this.lastMistake) this.tell({ code: "app", message, fatal: false });
-    this.lastMistake = message;
+    if (this.mistakes.includes(message)) return;
+    this.mistakes = [message, ...this.mistakes].slice(0, TOLD_MISTAKES);
+    this.tell({ code: "app", message, fatal: false });
   }
 
   private tell(problem: Problem): void {

@@ -105,6 +105,7 @@ export class Stream {
       case "welcome":
         if (channel.welcomed) return;
         channel.welcomed = true;
+        channel.encoder.layouts = frame.layouts;
         channel.ackDelayMs = frame.ackDelayMs;
         channel.pace = Math.min(frame.pace, WINDOW);
         this.watch();

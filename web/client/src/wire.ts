@@ -1,7 +1,7 @@
 // The frames of the report stream. See docs/formats/wire.md.
 
 import { type Bytes, Reader, Writer, utf8 } from "./bytes.js";
-import type { Encoded } from "./codec.js";
+import type { Cuttable } from "./codec.js";
 import type { SeqRange } from "./report.js";
 
 const VERSION = 1;
@@ -29,7 +29,7 @@ export interface Refusal {
 }
 
 export type ServerFrame =
-  | { type: "welcome"; version: number; pace: number; ackDelayMs: number }
+  | { type: "welcome"; version: number; pace: number; ackDelayMs: number; layouts: number }
   | { type: "ack"; count: number }
   | { type: "time"; asked: number; server: number }
   | { type: "pace"; pace: number }
@@ -37,6 +37,8 @@ export type ServerFrame =
 
 /** Writes one channel's messages. It remembers the layout in force, so each Hello needs a new one. */
 export class Encoder {
+  /** The newest version of a layout that the server takes. */
+  layouts = 1;
   private message = new Writer();
   private layout?: Bytes;
 
@@ -49,9 +51,11 @@ export class Encoder {
   }
 
   /** Equal layouts are recognised only if they are the same array. */
-  report({ layout, row }: Encoded): this {
-    if (layout !== this.layout) this.frame(LAYOUT, (this.layout = layout));
-    return this.frame(ROW, row);
+  report({ layout, row, layoutCut, rowCut }: Cuttable): this {
+    const whole = this.layouts > 1;
+    if (layout !== this.layout) this.frame(LAYOUT, whole ? layout : layout.subarray(0, layoutCut));
+    this.layout = layout;
+    return this.frame(ROW, whole ? row : row.subarray(0, rowCut));
   }
 
   dropped([first, last]: SeqRange): this {
@@ -92,7 +96,13 @@ export function decodeFrames(message: Uint8Array): ServerFrame[] {
 function decodeFrame(kind: number, body: Reader): ServerFrame | undefined {
   switch (kind) {
     case WELCOME:
-      return { type: "welcome", version: body.uvarint(), pace: body.uvarint(), ackDelayMs: body.uvarint() };
+      return {
+        type: "welcome",
+        version: body.uvarint(),
+        pace: body.uvarint(),
+        ackDelayMs: body.uvarint(),
+        layouts: body.left ? body.uvarint() : 1,
+      };
     case ACK:
       return { type: "ack", count: body.uvarint() };
     case TIME:

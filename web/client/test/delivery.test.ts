@@ -246,3 +246,15 @@ test("close gives up in time when no server is there", async (t) => {
   assert.deepEqual(await world.close(session), { made: 3, saved: 0, dropped: 3, connected: false });
   assert.deepEqual([world.drops, world.clock.countTimers()], [[[0, 2]], 0]);
 });
+
+const BAD_GATEWAY = `<html><head><title>502 Bad Gateway</title></head>${"<!-- padding -->\r\n".repeat(300)}</html>`;
+
+test("an error page is never sent as a token, at the start or at a renewal", async (t) => {
+  const world = new World(t);
+  const answers = [BAD_GATEWAY, `{"error":"bad gateway"}`, "good\n"];
+  const session = world.start({ token: BAD_GATEWAY, renewToken: () => Promise.resolve(answers.shift() ?? "") });
+  await world.pass(20_000);
+  await allSaved(world, session);
+  assert.equal(world.a.hellos.length + world.b.hellos.length, 1);
+  assert.equal(world.problems.filter(({ code, message }) => code === "app" && /error page/.test(message)).length, 2);
+});

@@ -3,16 +3,14 @@
 import type { Stat } from "../src/counters.js";
 import type { Labels } from "../src/index.js";
 
-export interface FakeTrack {
-  id: string;
-  kind: string;
-  enabled: boolean;
-  readyState: string;
-}
-
 export function transceiver(mid: string, kind: string, currentDirection = "sendrecv") {
-  const track = (id: string): FakeTrack => ({ id, kind, enabled: true, readyState: "live" });
-  const sender: { track: FakeTrack | null } = { track: track(`out-${mid}`) };
+  const track = (id: string) =>
+    Object.assign(new EventTarget(), { id, kind, enabled: true, readyState: "live", getSettings: () => ({}) });
+  const sender = {
+    track: track(`out-${mid}`) as ReturnType<typeof track> | null,
+    active: true,
+    getParameters: (): object => ({ encodings: [{ active: sender.active }] }),
+  };
   return { mid, currentDirection, sender, receiver: { track: track(`in-${mid}`) } };
 }
 

@@ -4,7 +4,8 @@ import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
 import type { Stat } from "../src/counters.js";
 import type { Report } from "../src/report.js";
-import { type Labels, Sampler } from "../src/sampler.js";
+import type { Labels } from "../src/labels.js";
+import { Sampler } from "../src/sampler.js";
 import { connection, labels, snapshot, transceiver } from "./peer.js";
 import { plain } from "./world.js";
 
@@ -34,7 +35,8 @@ for (const role of ["sender", "viewer"] as const) {
     const sampler = new Sampler(peer, { sent: label, received: label }, assert.ifError);
     sampler.sample(snapshot(snapshots[0]?.stats ?? []), 0);
     for (const { seq, dur = 0, rtt_ms, uplink_kbps, sent = [], received = [] } of recorded) {
-      const media = sampler.sample(snapshot(snapshots[seq + 1]?.stats ?? []), dur);
+      const { responses, ...media } = sampler.sample(snapshot(snapshots[seq + 1]?.stats ?? []), dur);
+      assert.ok(responses !== undefined && responses >= 0);
       assert.deepEqual(plain({ seq, ...media }), plain({ seq, rtt_ms, uplink_kbps, sent, received }));
     }
   });

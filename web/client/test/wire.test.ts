@@ -8,7 +8,7 @@ import { Encoder, decodeFrames } from "../src/wire.js";
 import { plain } from "./world.js";
 
 type Frame = { kind: number; range?: SeqRange; code?: string; text?: string } & Partial<
-  Record<"number" | "pace" | "millis" | "action", number>
+  Record<"number" | "pace" | "millis" | "action" | "layouts", number>
 >;
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/wire/vectors.json", import.meta.url), "utf8")) as {
@@ -33,7 +33,7 @@ for (const { name, frame, hex } of vectors.frames.filter(({ frame }) => ![CHANNE
       7: new Encoder().flush(),
     }[frame.kind];
     const read = {
-      32: { type: "welcome", version: number, pace, ackDelayMs: millis },
+      32: { type: "welcome", version: number, pace, ackDelayMs: millis, layouts: frame.layouts ?? 1 },
       33: { type: "ack", count: number },
       34: { type: "time", asked: number, server: millis },
       35: { type: "pace", pace },
@@ -51,10 +51,9 @@ for (const { name, hex } of vectors.malformed) {
 for (const { name, reports, hex } of vectors.messages) {
   test(`message: ${name}`, () => {
     const outbox = new Outbox(Infinity, () => assert.fail("dropped"));
-    const encoder = new Encoder();
+    const encoder = Object.assign(new Encoder(), { layouts: 2 });
     for (const report of reports) {
-      outbox.counts.made = report.seq;
-      outbox.add(report);
+      outbox.add(report, report.seq);
       const item = outbox.take();
       assert.ok(item && !isRange(item));
       encoder.report(item);

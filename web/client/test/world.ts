@@ -20,6 +20,8 @@ export class Server {
   /** down refuses connections, lost never answers them, silent takes reports and never acks, plain has no WebSocket. */
   mood: "up" | "down" | "lost" | "silent" | "plain" = "up";
   pace = 1;
+  /** A server of release 1.0.0 names no version of layouts. */
+  layouts?: number = 2;
   token = "good";
   answerPost?: () => Response;
   sockets: Socket[] = [];
@@ -130,8 +132,9 @@ class Socket {
   private hello(version: number, token: string): void {
     this.server.hellos.push(performance.now());
     [this.greeted, this.items, this.layout] = [true, 0, new Uint8Array()];
+    const welcome = new Writer().uvarint(version).uvarint(this.server.pace).uvarint(ACK_DELAY_MS);
     if (token !== this.server.token) this.refuse(2, 0, "unauthorized");
-    else this.reply(frame(32, new Writer().uvarint(version).uvarint(this.server.pace).uvarint(ACK_DELAY_MS)));
+    else this.reply(frame(32, this.server.layouts ? welcome.uvarint(this.server.layouts) : welcome));
   }
 }
 
@@ -154,6 +157,7 @@ export class World {
     const serverAt = (url: string) => (new URL(url).hostname === "a.test" ? this.a : this.b);
     const globals = {
       document: this.document,
+      sessionStorage: undefined,
       addEventListener: this.window.addEventListener.bind(this.window),
       fetch: (url: string, request: RequestInit) => Promise.resolve().then(() => serverAt(url).post(request)),
       WebSocket: class extends Socket {
@@ -201,6 +205,22 @@ export class World {
   save(reports: Report[], dropped: SeqRange[]): void {
     for (const report of reports) if (!this.saved.has(report.seq)) this.saved.set(report.seq, report);
     this.dropped.push(...dropped);
+  }
+
+  /** Gives the tab a sessionStorage, and returns what it holds. */
+  giveStorage(): Map<string, string> {
+    const entries = new Map<string, string>();
+    const sessionStorage = {
+      get length() {
+        return entries.size;
+      },
+      key: (i: number) => [...entries.keys()][i],
+      getItem: (key: string) => entries.get(key),
+      setItem: (key: string, text: string) => entries.set(key, text),
+      removeItem: (key: string) => entries.delete(key),
+    };
+    Object.assign(globalThis, { sessionStorage });
+    return entries;
   }
 
   show(visibilityState: "visible" | "hidden"): void {

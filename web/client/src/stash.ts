@@ -1,0 +1,137 @@
+// Keeps unacknowledged reports for the next session in this tab. A frozen viewer reloads the page, and those reports are the evidence.
+//
+// Reports stay with the token of their own session, so they can never pass for another's.
+
+import { type Bytes } from "./bytes.js";
+import { decodeReport } from "./codec.js";
+import { Courier, type Route } from "./courier.js";
+import { type Kept, Outbox } from "./outbox.js";
+import type { SeqRange } from "./report.js";
+import { Timekeeper } from "./timekeeper.js";
+
+/** The form's version, and then the time of writing. */
+const PREFIX = "freezeframe.1.";
+/** With MAX_ENTRIES, a tenth of the storage that browsers give an origin. It is 15 minutes with six tracks. */
+const MAX_CHARS = 128 << 10;
+const MAX_ENTRIES = 4;
+const MAX_AGE_MS = 3_600_000;
+
+interface Entry {
+  urls: string[];
+  token: string;
+  dropped: SeqRange[];
+  /** Each report's row, and its layout unless the one before has the same. */
+  reports: [row: string, layout?: string][];
+}
+
+/** The entries that a session of this page is looking after. */
+const taken = new Set<string>();
+
+const toText = (bytes: Bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+const toBytes = (text: string) => Uint8Array.from(atob(text), (char) => char.charCodeAt(0));
+
+/** Storage may be forbidden or full, and then reports live in memory only. */
+function attempt<T>(action: () => T): T | undefined {
+  try {
+    return action();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Accepts reports, newest first, for as long as an entry has room for them. */
+export function roomInStash(): (report: Kept) => boolean {
+  let bytes = 0;
+  let newer: Kept | undefined;
+  return (report) => {
+    bytes += 6 + report.row.length + (report.layout === newer?.layout ? 0 : 4 + report.layout.length);
+    newer = report;
+    return (bytes * 4) / 3 <= MAX_CHARS;
+  };
+}
+
+export class Stash {
+  private readonly storage?: Storage;
+  private own?: string;
+  private readonly couriers = new Map<string, Courier>();
+
+  constructor(enabled: boolean) {
+    if (enabled) this.storage = attempt(() => sessionStorage);
+  }
+
+  /** Replaces this session's entry with the newest reports that fit, and says whether that worked. */
+  write({ urls, token }: Route, outbox: Outbox): boolean {
+    this.erase();
+    const { storage } = this;
+    if (!storage || outbox.empty) return false;
+    const reports = outbox.newestThat(roomInStash()).map(({ row, layout }, i, kept) => {
+      return layout === kept[i - 1]?.layout ? [toText(row)] : [toText(row), toText(layout)];
+    });
+    const key = `${PREFIX}${Date.now()}.${Math.random().toString(36).slice(2)}`;
+    return !!attempt(() => {
+      this.prune(MAX_ENTRIES - 1);
+      storage.setItem(key, JSON.stringify({ urls, token, dropped: outbox.ranges, reports }));
+      return taken.add((this.own = key));
+    });
+  }
+
+  erase(): void {
+    if (this.own) this.remove(this.own);
+    this.own = undefined;
+  }
+
+  /** Delivers what earlier sessions have left. An entry stays until it is saved or refused, so it outlasts further reloads. */
+  deliver(): void {
+    for (const key of attempt(() => this.prune(MAX_ENTRIES)) ?? []) {
+      if (!taken.has(key) && !attempt(() => this.start(key))) this.remove(key);
+    }
+  }
+
+  /** Leaves all entries to the next session. */
+  release(): void {
+    for (const [key, courier] of this.couriers) {
+      courier.stop();
+      taken.delete(key);
+    }
+    this.couriers.clear();
+    if (this.own) taken.delete(this.own);
+  }
+
+  private start(key: string): boolean {
+    const { urls, token, dropped, reports } = JSON.parse(this.storage?.getItem(key) ?? "") as Entry;
+    const outbox = new Outbox(Infinity, () => undefined, dropped);
+    let layout = toBytes("");
+    for (const [row, changed] of reports) {
+      if (changed) layout = toBytes(changed);
+      const report = decodeReport({ layout, row: toBytes(row) });
+      outbox.add(report, report.seq);
+    }
+    const onProgress = () => outbox.empty && courier.stop();
+    const courier: Courier = new Courier(
+      { urls, token, onError: () => undefined, onProgress },
+      outbox,
+      new Timekeeper(),
+    );
+    taken.add(key);
+    this.couriers.set(key, courier);
+    const done = () => this.couriers.delete(key) && this.remove(key);
+    courier.run().then(done, done);
+    return true;
+  }
+
+  /** Removes all entries but the newest few that are not too old, and returns those. */
+  private prune(keep: number): string[] {
+    const { storage } = this;
+    const keys = Array.from({ length: storage?.length ?? 0 }, (_, i) => storage?.key(i) ?? "");
+    const ours = keys.filter((key) => key.startsWith(PREFIX)).sort();
+    const fresh = ours.filter((key) => Math.abs(Date.now() - parseInt(key.slice(PREFIX.length))) < MAX_AGE_MS);
+    const kept = fresh.slice(-keep);
+    for (const key of ours) if (!kept.includes(key)) this.remove(key);
+    return kept;
+  }
+
+  private remove(key: string): void {
+    taken.delete(key);
+    attempt(() => this.storage?.removeItem(key));
+  }
+}

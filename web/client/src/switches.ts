@@ -1,0 +1,41 @@
+// Whether a track is switched off, and by whom. Browsers have no event for most of this, so it is looked at often.
+
+import type { Stat } from "./counters.js";
+import type { ReceivedLabel, SentLabel } from "./labels.js";
+import { flows } from "./match.js";
+
+export const isPaused = (transceiver: RTCRtpTransceiver, label: ReceivedLabel): boolean =>
+  !!label.paused || !transceiver.receiver.track.enabled || !flows(transceiver, "recv");
+
+/** The source of one transceiver that sends. */
+export class Source {
+  private track?: MediaStreamTrack | null;
+  /** A track that the app stops fires no event, and one whose device goes away does. */
+  private lost?: MediaStreamTrack;
+  /** Whether any encoding is active, where the stats tell. */
+  private active?: boolean;
+
+  constructor(private readonly transceiver: RTCRtpTransceiver) {}
+
+  noteLayers(layers: Stat[]): void {
+    if (layers.some((layer) => "active" in layer)) this.active = layers.some((layer) => layer.active !== false);
+  }
+
+  state(label: SentLabel): "on" | "muted" | "failed" {
+    const { track } = this.transceiver.sender;
+    if (track !== this.track) track?.addEventListener("ended", () => (this.lost = track));
+    this.track = track;
+    if (!track?.enabled || label.muted || !flows(this.transceiver, "send") || !this.encodes()) return "muted";
+    // A screen ends when its user stops sharing, and is muted whenever it stands still.
+    const screen = label.kind === "screen" || !!track.getSettings().displaySurface;
+    if (track.readyState === "ended") return this.lost === track && !screen ? "failed" : "muted";
+    return track.muted && !screen ? "failed" : "on";
+  }
+
+  /** Firefox's stats do not tell. Others are not asked, as in Chromium that would void parameters that the app holds. */
+  private encodes(): boolean {
+    if (this.active !== undefined) return this.active;
+    const { encodings } = this.transceiver.sender.getParameters();
+    return !encodings.length || encodings.some((encoding) => encoding.active !== false);
+  }
+}

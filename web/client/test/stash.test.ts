@@ -1,0 +1,113 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import type { Options } from "../src/index.js";
+import { labels, listener } from "./peer.js";
+import { World } from "./world.js";
+
+const MINUTE = 60_000;
+
+/** A tab whose user has lost the network. */
+function offline(t: TestContext) {
+  const world = new World(t);
+  const entries = world.giveStorage();
+  const network = (mood: "up" | "down") => (world.a.mood = world.b.mood = mood);
+  network("down");
+  const visit = async (ms: number, options: Partial<Options> = {}) => {
+    const session = world.start(options);
+    session.attach(listener(6), labels);
+    await world.pass(ms);
+    world.hidePage(false);
+    await world.pass(0);
+    return session;
+  };
+  // Its own token is refused, so all that is saved is an earlier session's.
+  const someoneElse = () =>
+    world.start({ token: "other", renewToken: () => new Promise(() => undefined), keepUnsent: true });
+  return { world, entries, network, visit, someoneElse };
+}
+
+test("reports outlast reloads while offline, and go with their own session's token", async (t) => {
+  const { world, entries, network, visit, someoneElse } = offline(t);
+  await visit(8500);
+  await visit(3500, { token: "second" });
+  assert.equal(entries.size, 2);
+  network("up");
+  someoneElse();
+  await world.pass(2000);
+  assert.deepEqual(
+    world.reports.map((report) => report.received?.[0]?.packets ?? report.last),
+    [...Array<number>(8).fill(50), true],
+  );
+  assert.deepEqual([entries.size, world.drops, world.dropped], [0, [], []], "one was saved, and one refused");
+});
+
+test("a backlog too large for the last post is not given up on", async (t) => {
+  const { world, network, someoneElse } = offline(t);
+  world.start().attach(listener(6), labels);
+  await world.pass(5 * MINUTE + 500);
+  network("up");
+  world.hidePage(false);
+  await world.pass(0);
+  assert.ok(world.saved.size < 100);
+  someoneElse();
+  await world.pass(2000);
+  assert.deepEqual([world.saved.size, world.dropped, world.drops], [301, [], []]);
+});
+
+test("a session that is closed offline leaves its reports to the next", async (t) => {
+  const { world, network, someoneElse } = offline(t);
+  const session = world.start();
+  await world.pass(2500);
+  assert.deepEqual(await world.close(session), { made: 3, saved: 0, dropped: 0, connected: false });
+  assert.equal(world.clock.countTimers(), 0);
+  network("up");
+  someoneElse();
+  await world.pass(2000);
+  assert.equal(world.saved.size, 3);
+});
+
+test("a hidden page stores its reports, as it may be ended with no further event", async (t) => {
+  const { world, entries, network } = offline(t);
+  const session = world.start();
+  await world.pass(2500);
+  world.show("hidden");
+  assert.equal(entries.size, 1);
+  world.show("visible");
+  assert.equal(entries.size, 0);
+  world.show("hidden");
+  network("up");
+  await world.close(session);
+  assert.equal(entries.size, 0);
+});
+
+test("the stash is bounded in size, number and age, and tells what it leaves out", async (t) => {
+  const { world, entries, network, visit, someoneElse } = offline(t);
+  for (let i = 0; i < 5; i++) await visit(1500, { token: "second" });
+  const { made, dropped } = (await visit(60 * MINUTE - 30_000)).stats;
+  assert.equal(entries.size, 4);
+  assert.ok([...entries.values()].every((text) => text.length < 135_000));
+  assert.ok(dropped > 0 && made - dropped > 15 * 60);
+  await world.pass(MINUTE);
+  someoneElse();
+  assert.equal(entries.size, 1);
+  network("up");
+  await world.pass(10_000);
+  assert.deepEqual([world.dropped, world.drops], [[[0, dropped - 1]], [[0, dropped - 1]]]);
+  assert.equal(world.saved.size, made - dropped);
+});
+
+test("a damaged entry is removed, and the app's own are left alone", (t) => {
+  const { entries, someoneElse } = offline(t);
+  entries.set(`freezeframe.1.${Date.now()}.a`, "{").set(`freezeframe.1.${Date.now()}.b`, `{"reports":[["!"]]}`);
+  entries.set("theme", "dark");
+  someoneElse();
+  assert.deepEqual([...entries.keys()], ["theme"]);
+});
+
+test("with storage switched off or full, reports are dropped aloud", async (t) => {
+  const { world, entries, visit } = offline(t);
+  await visit(1500, { keepUnsent: false });
+  t.mock.method(sessionStorage, "setItem", () => assert.fail("QuotaExceededError"));
+  await visit(2500);
+  assert.deepEqual([entries.size, world.drops.join(" ")], [0, "0,1 0,2"]);
+});
