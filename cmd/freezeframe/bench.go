@@ -37,7 +37,7 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Drive the standard mix at a cluster, check its answers, and print its speed and cost",
-		Long: `Drive the standard mix at a cluster, with a real connection for each participant, and ask tickets meanwhile.
+		Long: `Drive the standard or the wide mix at a cluster, with a real connection for each participant, and ask tickets meanwhile.
 
 It starts a cluster of its own, unless --cluster, --node-url or --edge-url names one. It fails if
 a report is lost or never acknowledged, or a verdict differs from diagnose, but never for being slow.`,
@@ -73,6 +73,8 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	l := &b.plan.Load
 	flags.IntVar(&l.Participants, "participants", 10_000, "participants connected at a time, each with a report a second")
 	flags.IntVar(&l.Keynote, "keynote", 0, "how many of them are in the keynote (default: half, up to 60000)")
+	flags.BoolVar(&l.Wide, "wide", false, "use the wide mix: shared relays that fail, galleries, reused room ids, more tickets on small rooms")
+	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
 	flags.Uint64Var(&l.Seed, "seed", 1, "picks the rooms, people and faults")

@@ -21,7 +21,7 @@ func newGradeCommand() *cobra.Command {
 	var rooms roomFlags
 	var tickets, truth string
 	var misses []string
-	var finalOnly, strict, asJSON bool
+	var wide, finalOnly, strict, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "grade [RECORDING --tickets FILE --truth FILE]",
 		Short: "Score verdicts against the true causes",
@@ -40,10 +40,14 @@ right verdicts with clock correction off and with late reports left out. "prov."
 	flags.StringVar(&truth, "truth", "", "the true answer to each ticket, on the same line number")
 	flags.StringSliceVar(&misses, "misses", nil, fmt.Sprintf("list the verdicts that fell short; --misses=A,B picks from %v", grade.Flaws))
 	flags.Lookup("misses").NoOptDefVal = "all"
+	flags.BoolVar(&wide, "wide", false, "score the benchmark's wide mix, once for each seed, in place of the kinds")
 	flags.BoolVar(&finalOnly, "final-only", false, "score only verdicts on all reports, which is several times faster")
 	flags.BoolVar(&strict, "strict", false, "fail if a target is missed")
 	flags.BoolVar(&asJSON, "json", false, "print the counts as JSON")
 	cmd.MarkFlagsMutuallyExclusive("json", "misses")
+	for _, other := range []string{"kinds", "size", "rooms", "old-clients", "tickets"} {
+		cmd.MarkFlagsMutuallyExclusive("wide", other)
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		kinds, err := rooms.selected()
 		if err != nil {
@@ -60,6 +64,8 @@ right verdicts with clock correction off and with late reports left out. "prov."
 			sheet, err = grade.Files(cmd.Context(), args[0], tickets, truth)
 		case len(args) == 1 || tickets != "" || truth != "":
 			return usagef("a recording, --tickets and --truth go together")
+		case wide:
+			sheet, err = grade.WideMix(cmd.Context(), rooms.seed, rooms.seeds)
 		default:
 			sheet, err = grade.Seeds(cmd.Context(), grade.Plan{Kinds: kinds, FirstSeed: rooms.seed, Seeds: rooms.seeds, Options: rooms.options, FinalOnly: finalOnly})
 		}
@@ -71,7 +77,7 @@ right verdicts with clock correction off and with late reports left out. "prov."
 			err = json.MarshalWrite(out, map[string]any{"kinds": sheet.Kinds, "sides": sheet.Sides, "all": sheet.Total()}, json.Deterministic(true))
 			fmt.Fprintln(out)
 		} else {
-			printMisses(out, sheet, misses, len(args) == 0, rooms.options)
+			printMisses(out, sheet, misses, len(args) == 0 && !wide, rooms.options)
 			err = sheet.Print(out)
 		}
 		if missed := sheet.Shortfalls(); err == nil && strict && len(missed) > 0 {
@@ -100,6 +106,9 @@ func printMisses(out io.Writer, sheet *grade.Sheet, flaws []string, simulated bo
 		}
 		if options.Rooms != 0 {
 			fmt.Fprintf(out, " --rooms %d", options.Rooms)
+		}
+		if options.OldClients {
+			fmt.Fprint(out, " --old-clients")
 		}
 		if m.AskedAt != 0 {
 			fmt.Fprintf(out, " --until %d", m.AskedAt)

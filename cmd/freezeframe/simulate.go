@@ -28,6 +28,7 @@ func (f *roomFlags) add(cmd *cobra.Command, seeds int) {
 	flags.Uint64Var(&f.seed, "seed", 1, "the first seed")
 	flags.IntVar(&f.seeds, "seeds", seeds, "how many rooms of each kind")
 	flags.IntVar(&f.options.Size, "size", 0, "make each room a keynote of so many people")
+	flags.BoolVar(&f.options.OldClients, "old-clients", false, "keep clients to the report fields of release 1.0.0")
 	flags.IntVar(&f.options.Rooms, "rooms", 0, "how many rooms share relays in each kind of the group \"shared\" (default 18 to 99)")
 }
 

@@ -20,6 +20,9 @@ const ConnectionsPerProcess = 17_000
 // closingLag keeps the rush of everybody's last report out of the measured time.
 const closingLag = 2 * time.Second
 
+// firstFailure is how far into the measured time a relay of the wide mix fails, so that even a short run has one.
+const firstFailure = 3 * time.Second
+
 // sessionsPerWorker bounds a worker that packs its sessions, by what one core can simulate.
 const sessionsPerWorker = 90_000
 
@@ -33,6 +36,9 @@ type Load struct {
 	Seed         uint64 `json:"seed"`
 	Participants int    `json:"participants"`
 	Keynote      int    `json:"keynote"`
+	// Wide chooses the wide mix, and Relays, if set, how many relays its rooms share.
+	Wide   bool `json:"wide"`
+	Relays int  `json:"relays"`
 	// Start is in Unix ms.
 	Start    int64         `json:"start"`
 	Ramp     time.Duration `json:"ramp_ns"`
@@ -91,6 +97,8 @@ func (l *Load) Validate() error {
 		return errors.New("the duration must be at least 5s and a whole number of slices, each of at least 1s")
 	case min(l.Ramp, l.Warmup, l.Drain, l.Backfill, l.JoinBurst) < 0 || min(l.PerMessage, l.TicketsPerMinute, l.TimelinesPerMinute, l.CheckReports) < 0:
 		return errors.New("times and counts cannot be negative")
+	case l.Relays != 0 && (!l.Wide || l.Relays < 2):
+		return errors.New("only the wide mix takes a number of relays, of at least 2")
 	case l.Backfill > 0 && l.JoinBurst > 0:
 		return errors.New("a keynote cannot have both a past to backfill and a join burst")
 	case l.JoinBurst > l.Duration:
@@ -133,6 +141,7 @@ func (l *Load) Mix() (*mix.Mix, error) {
 	return mix.New(mix.Config{
 		Seed: l.Seed, Start: l.Start, Length: l.Closes().Sub(time.UnixMilli(l.Start)), Seats: l.Participants, Keynote: l.Keynote, Prefix: l.Prefix(),
 		Ramp: l.Ramp, KeynoteStart: l.KeynoteStart().UnixMilli(), KeynoteJoin: l.JoinBurst,
+		Wide: l.Wide, Relays: l.Relays, Failure: l.Measured().Add(firstFailure).UnixMilli(),
 	})
 }
 

@@ -117,7 +117,11 @@ func (r *Result) printLoad(line printer, f *Figures) {
 		line("PARTIAL", "%d of %d parts: merge them all for true rates and costs", len(r.Parts), l.Parts)
 	}
 	line("cluster", "%s", r.Setting)
-	line("load", "%d participants, a keynote of %d, seed %d, measured for %s", l.Participants, l.Keynote, l.Seed, l.Duration)
+	mix := "standard"
+	if l.Wide {
+		mix = "wide"
+	}
+	line("load", "the %s mix, %d participants, a keynote of %d, seed %d, measured for %s", mix, l.Participants, l.Keynote, l.Seed, l.Duration)
 	kind := "WebSockets, one a participant"
 	if l.JSON {
 		kind = "HTTP connections with JSON, one a participant"

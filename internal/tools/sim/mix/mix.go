@@ -1,5 +1,6 @@
 // Package mix is the standard load: heavy-tailed rooms and a keynote, with churn,
-// stragglers, retries and a shared fault now and then.
+// stragglers, retries and a shared fault now and then. The wide mix adds shared
+// relays, galleries and reused room ids.
 //
 // The load is a row of seats. A seat holds one session after another, and each is a
 // pure function of the Config, so processes can share the seats without talking.
@@ -38,6 +39,11 @@ type Config struct {
 	KeynoteJoin time.Duration
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
+	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.
+	Wide   bool
+	Relays int
+	// Failure, if set, is a time at which one of those relays fails, as one does every minute before and after.
+	Failure int64
 }
 
 // Room sizes are log-normal with a median of 13 and a mean of about 50.
@@ -55,6 +61,8 @@ type Mix struct {
 	open   world.Span
 	firsts []int // each room's first seat, and then the number of seats
 	rooms  []func() *Room
+	// platform is nil in the standard mix.
+	platform *platform
 }
 
 // New lays out the rooms. It takes a few ms for a million seats.
@@ -67,15 +75,23 @@ func New(c Config) (*Mix, error) {
 		return nil, errors.New("a mix needs at least 2 sessions, and its keynote none, or from 2 to all of them")
 	case c.Start <= 0 || c.Length < shortestOpen:
 		return nil, errors.New("a mix needs a start time and a length of at least 5s")
+	case c.Relays < 0 || c.Relays == 1:
+		return nil, errors.New("rooms share at least 2 relays")
 	case c.Ramp < 0 || c.Ramp > c.Length-shortestOpen || c.KeynoteJoin < 0 || c.KeynoteStart < 0,
 		cmp.Or(c.KeynoteStart, c.Start)+c.KeynoteJoin.Milliseconds() > c.Start+(c.Length-shortestOpen).Milliseconds():
 		return nil, errors.New("every room must have filled at least 5s before the end")
 	}
 	m := &Mix{config: c, open: world.Span{From: c.Start, To: c.Start + c.Length.Milliseconds()}}
 	random := rand.New(rand.NewPCG(c.Seed, 0)) //nolint:gosec // a simulation must repeat
-	for seat := 0; seat < c.Seats; {
-		size := c.Keynote
-		if seat > 0 || size == 0 {
+	for seat, inGalleries := 0, 0; seat < c.Seats; {
+		size, gallery := c.Keynote, false
+		switch {
+		case seat == 0 && size > 0:
+		// Galleries are spread evenly among the rooms beside the keynote.
+		case c.Wide && c.Seats-seat > largestGallery+1 && inGalleries*galleryShare*(c.Seats-c.Keynote) < (seat-c.Keynote)*c.Seats:
+			size, gallery = smallestGallery+random.IntN(largestGallery-smallestGallery+1), true
+			inGalleries += size
+		default:
 			size = min(max(2, int(medianSize*math.Exp(sizeSigma*random.NormFloat64()))), largestRoom, max(2, c.Seats/10))
 		}
 		if c.Seats-seat-size < 2 {
@@ -83,10 +99,13 @@ func New(c Config) (*Mix, error) {
 		}
 		index, first := len(m.firsts), seat
 		m.firsts = append(m.firsts, seat)
-		m.rooms = append(m.rooms, sync.OnceValue(func() *Room { return m.build(index, first, size) }))
+		m.rooms = append(m.rooms, sync.OnceValue(func() *Room { return m.build(index, first, size, gallery) }))
 		seat += size
 	}
 	m.firsts = append(m.firsts, c.Seats)
+	if c.Wide {
+		m.platform = m.newPlatform()
+	}
 	return m, nil
 }
 

@@ -1,9 +1,13 @@
 package mix
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
@@ -154,5 +158,29 @@ func TestTicketsWaitForRoomsThatOpenLate(t *testing.T) {
 		if ticket := m.Ticket(n, world.Span{From: start, To: now}); ticket.Person.JoinedAt >= ticket.To || ticket.To > now {
 			t.Fatalf("at %d: %+v is on someone who joins at %d", now, ticket.Ticket, ticket.Person.JoinedAt)
 		}
+	}
+}
+
+// The figures of one release compare with another's only while the standard mix gives the same bytes.
+func TestTheStandardMixStaysAsInTheFirstRelease(t *testing.T) {
+	m, err := New(Config{Seed: 7, Start: start, Length: 10 * time.Minute, Seats: 600, Keynote: 100})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sum := sha256.New()
+	var r report.Report
+	for seat := 0; seat < m.Seats(); seat += 5 {
+		for nth, s := 1, m.Stream(seat, 0); s != nil; nth, s = nth+1, m.Stream(seat, nth) {
+			for d, more := s.Next(&r); more; d, more = s.Next(&r) {
+				text, _ := json.Marshal(&r)
+				fmt.Fprintln(sum, s.Room.ID, s.Person.ID, d, string(text))
+			}
+		}
+	}
+	for n := range int64(200) {
+		fmt.Fprintln(sum, m.Ticket(n, world.Span{To: start + 600_000}).Ticket)
+	}
+	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "168093a1f2cf1740" {
+		t.Errorf("its hash is %s", got)
 	}
 }

@@ -33,11 +33,18 @@ type Room struct {
 	key     dice.Key
 	filling int64 // ms over which the first viewers join
 	relays  []string
-	stage   int
+	// stage is how many seats send. Stage holds their sessions, one meeting after another.
+	stage int
+	// meeting, if set, is the ms after which everyone leaves and others take the room's id.
+	meeting int64
+	// current is the permille of clients that send this release's report fields.
+	current int64
+	// kind names the room in the tags of its tickets.
+	kind string
 }
 
-func (m *Mix) build(index, first, size int) *Room {
-	r := &Room{First: first, Size: size, key: m.key().With(int64(index)), Open: m.open, filling: 1000}
+func (m *Mix) build(index, first, size int, gallery bool) *Room {
+	r := &Room{First: first, Size: size, key: m.key().With(int64(index)), Open: m.open, filling: 1000, kind: "mix"}
 	d, keynote := r.key.Roll(), index == 0 && m.config.Keynote > 0
 	if keynote {
 		r.Open.From, r.filling = cmp.Or(m.config.KeynoteStart, r.Open.From), max(r.filling, m.config.KeynoteJoin.Milliseconds())
@@ -54,27 +61,51 @@ func (m *Mix) build(index, first, size int) *Room {
 	if keynote {
 		senders, gap = min(size, 3), keynoteFaultGap
 	}
-	r.stage = senders
-	for seat := range senders {
-		p := r.newPerson(seat, 0, world.Span{From: r.Open.From + d.Between(0, stageJoins), To: r.Open.To})
-		p.Role = report.Speaker
-		p.Publish(report.Audio, 50, 33).DTX = d.Chance(250)
-		p.Publish(report.Video, dice.Pick[int64](d, 15, 24, 30, 30), dice.Pick[int64](d, 600, 600, 600, 1700))
-		r.Stage = append(r.Stage, p)
+	if r.stage = senders; m.platform != nil {
+		m.widen(r, index, gallery)
 	}
-	r.Stage[0].Role = report.Host
+	for nth := 0; nth == 0 || r.meeting > 0 && r.meetingStart(nth) < r.Open.To-shortestOpen.Milliseconds(); nth++ {
+		r.seatStage(d, nth)
+	}
 	atSender := index%2 == 0
 	for t := r.Open.From + d.Between(10_000, gap/2); t < r.Open.To-20_000; t += d.Between(gap/2, gap*3/2) {
-		r.Inject(r.sharedFault(d, atSender, world.Span{From: t, To: t + d.Between(2000, 14_000)}))
+		// In the wide mix a relay never fails for one room alone.
+		r.Inject(r.sharedFault(d, atSender || m.platform != nil, world.Span{From: t, To: t + d.Between(2000, 14_000)}))
 		atSender = !atSender
 	}
 	return r
 }
 
+// meetingStart is when the room's nth meeting begins, from 0.
+func (r *Room) meetingStart(nth int) int64 {
+	if nth == 0 {
+		return r.Open.From
+	}
+	length, origin := r.turnover(0)
+	return origin + int64(nth)*length
+}
+
+// seatStage adds the senders of the room's nth meeting.
+func (r *Room) seatStage(d *dice.Dice, nth int) {
+	meeting := world.Span{From: r.meetingStart(nth), To: r.Open.To}
+	if r.meeting > 0 {
+		meeting.To = min(meeting.To, r.meetingStart(nth+1))
+	}
+	for seat := range r.stage {
+		p := r.newPerson(seat, nth, meeting.Widen(-d.Between(0, stageJoins), 0))
+		if p.Role = report.Speaker; seat == 0 {
+			p.Role = report.Host
+		}
+		p.Publish(report.Audio, 50, 33).DTX = d.Chance(250)
+		p.Publish(report.Video, dice.Pick[int64](d, 15, 24, 30, 30), dice.Pick[int64](d, 600, 600, 600, 1700))
+		r.Stage = append(r.Stage, p)
+	}
+}
+
 func (r *Room) sharedFault(d *dice.Dice, atSender bool, span world.Span) *world.Fault {
 	if atSender {
 		f := world.AnyFault(d, world.Uplink, dice.Pick(d, world.Cap, world.Cap, world.Loss, world.Blackout), span)
-		f.Who = []*world.Person{dice.Pick(d, r.Stage...)}
+		f.Who = []*world.Person{cmp.Or(r.At(d.Int(0, r.stage-1), span.From), r.Stage[0])}
 		return f
 	}
 	f := world.AnyFault(d, world.RelayOut, dice.Pick(d, world.Loss, world.Loss, world.Blackout), span)
@@ -86,23 +117,27 @@ func (r *Room) newPerson(seat, nth int, stay world.Span) *world.Person {
 	n := seat + nth*r.Size
 	key, id := r.key.With(int64(n)), strconv.Itoa(n+1)
 	session := report.Session{ID: "s-" + id, Participant: "u-" + id, Name: names.Nth(r.key, n), Role: report.Viewer, JoinedAt: stay.From}
-	return world.NewPerson(key, session, r.relays[key.Named("relay").Between(0, int64(len(r.relays)-1))], stay.To)
+	p := world.NewPerson(key, session, r.relays[key.Named("relay").Between(0, int64(len(r.relays)-1))], stay.To)
+	p.Current = key.Named("client").Chance(r.current)
+	return p
 }
 
 // turnover returns how long a seat's sessions stay, and when its first one would have joined for such a stay.
 func (r *Room) turnover(seat int) (stay, origin int64) {
 	key := r.key.Named("seat").With(int64(seat))
-	stay = key.Between(shortestStay, longestStay)
+	if stay = key.Between(shortestStay, longestStay); r.meeting > 0 {
+		key, stay = r.key.Named("meeting"), r.meeting
+	}
 	return stay, r.Open.From + r.filling - key.With(0).Between(0, stay-5000)
 }
 
 // Person returns the nth session in one of the room's seats, both from 0, or nil if there is none.
 func (r *Room) Person(seat, nth int) *world.Person {
-	if seat < r.stage {
-		if nth > 0 {
-			return nil
-		}
-		return r.Stage[seat]
+	switch {
+	case (seat < r.stage || r.meeting > 0) && nth >= len(r.Stage)/r.stage:
+		return nil
+	case seat < r.stage:
+		return r.Stage[nth*r.stage+seat]
 	}
 	length, origin := r.turnover(seat)
 	d := r.key.Named("stay").With(int64(seat + nth*r.Size)).Roll()
@@ -127,7 +162,7 @@ func (r *Room) Person(seat, nth int) *world.Person {
 
 // At returns the session that has a seat at time t, or is about to. It is nil if there is none.
 func (r *Room) At(seat int, t int64) *world.Person {
-	if seat < r.stage {
+	if seat < r.stage && r.meeting == 0 {
 		return r.Stage[seat]
 	}
 	length, origin := r.turnover(seat)

@@ -27,16 +27,19 @@ type Ticket struct {
 // Truth works out the answer, in about a ms. Clear is false for a borderline case, which should not be graded.
 func (t Ticket) Truth() (answer truth.Truth, clear bool) {
 	answer, clear = truth.Of(&t.room.Room, []*world.Person{t.Person}, world.Span{From: t.From, To: t.To})
-	answer.Tag = "mix/" + answer.Side
+	answer.Tag = t.room.kind + "/" + answer.Side
 	return answer, clear
 }
 
 // Ticket returns the nth ticket on a span inside within, in a room that is open then. There must be one.
-// Most are on the keynote, and people and spans vary: from 10 s to the five minutes of a free-text ticket.
+// Most are on the keynote, or in the wide mix half on small rooms, and people and spans vary: from 10 s to the five minutes of a free-text ticket.
 func (m *Mix) Ticket(n int64, within world.Span) Ticket {
 	d := m.key().Named("ticket").With(n).Roll()
 	room := m.RoomOf(d.Int(0, m.Seats()-1))
-	if m.config.Keynote > 0 && d.Chance(keynoteTicketPermille) {
+	var failure *world.Fault
+	if m.platform != nil && d.Chance(500) {
+		room, failure = m.smallRoomFor(d, within)
+	} else if m.config.Keynote > 0 && d.Chance(keynoteTicketPermille) {
 		room = m.Room(0)
 	}
 	for i := 0; i < m.Rooms() && !room.Open.Overlaps(within.Widen(0, -1000)); i++ {
@@ -45,8 +48,11 @@ func (m *Mix) Ticket(n int64, within world.Span) Ticket {
 	within = within.Intersect(room.Open.Widen(-stageJoins, 0))
 	length := max(1, min(dice.Pick(d, longestTicket, d.Between(shortestTicket, 60_000), d.Between(shortestTicket, longestTicket)), within.Length()))
 	from := within.From + d.Between(0, max(0, within.Length()-length))
+	if failure != nil {
+		from = max(within.From, min(failure.From-d.Between(0, length/2), within.To-length))
+	}
 	middle := from + length/2
-	person, tries := room.Stage[0], 1
+	person, tries := room.hostBy(middle), 1
 	if d.Chance(suffererTicketPermille) {
 		tries = min(room.Size, 3000/stragglerPermille)
 	}
@@ -59,6 +65,15 @@ func (m *Mix) Ticket(n int64, within world.Span) Ticket {
 		}
 	}
 	return room.Ticket(person, span)
+}
+
+// hostBy returns the last host who has joined by time t, or else the first.
+func (r *Room) hostBy(t int64) *world.Person {
+	host := r.Stage[0]
+	for i := r.stage; i < len(r.Stage) && r.Stage[i].JoinedAt <= t; i += r.stage {
+		host = r.Stage[i]
+	}
+	return host
 }
 
 // suffers reports whether p has trouble in the span that most of the room is spared.

@@ -41,7 +41,7 @@ func (s *Scenario) Describe(participant string, until int64) string {
 		out.WriteByte('\n')
 	}
 	for _, p := range own {
-		fmt.Fprintf(&out, "\n%s: end rtt uplink | sent: packets lost frames kbps limited | audio: packets lost concealed silent | video: packets lost received decoded freezes freeze_ms\n", p.ID)
+		fmt.Fprintf(&out, "\n%s: end rtt uplink [connection responses unheard] | sent: packets lost frames kbps limited | audio: packets lost concealed silent | video: packets lost received decoded freezes freeze_ms\n", p.ID)
 		for r, d := range s.Reports(p) {
 			if d.End > s.Event-6000 && d.End < s.Event+30_000 && (until == 0 || d.At <= until) {
 				fmt.Fprintf(&out, "%5.1f %s\n", s.seconds(d.End), brief(r))
@@ -64,10 +64,15 @@ func brief(r *report.Report) string {
 			parts = append(parts, name)
 		}
 	}
+	if r.Connection != 0 {
+		parts = append(parts, r.Connection, r.Responses, r.UnheardMs)
+	}
 	flag("hidden", r.Hidden)
 	for _, t := range r.Sent {
 		parts = append(parts, "| sent", t.Kind, t.Packets, t.Lost, t.Frames, t.Kbps, t.Limited)
 		flag("muted", t.Muted)
+		flag("was-muted", t.WasMuted)
+		flag("source-failed", t.SourceFailed)
 	}
 	for _, t := range r.Received {
 		if parts = append(parts, "|", t.Track, t.Packets, t.Lost); t.Kind == report.Audio {
@@ -76,6 +81,7 @@ func brief(r *report.Report) string {
 			parts = append(parts, t.FramesReceived, t.FramesDecoded, t.Freezes, t.FreezeMs)
 		}
 		flag("paused", t.Paused)
+		flag("was-paused", t.WasPaused)
 	}
 	return strings.Join(strings.Fields(strings.ReplaceAll(fmt.Sprintln(parts...), "null", "-")), " ")
 }

@@ -34,6 +34,8 @@ const (
 	ownFaultPermille = 100
 	// quietTicketPermille is how many of the rooms with no fault get tickets.
 	quietTicketPermille = 150
+	// dropsSilencePermille is how many fleets have relays that withhold silence.
+	dropsSilencePermille = 200
 	// idsPerRoom keeps the participants of different rooms apart.
 	idsPerRoom = 10 * MaxSize
 )
@@ -56,10 +58,11 @@ func newFleet(d *dice.Dice, first Shape, id string, opt Options) *fleet {
 	f := &fleet{Dice: d}
 	rooms := cmp.Or(opt.Rooms, fewestRelays*d.Int(fewestRooms, mostRooms))
 	f.relays = nameRelays(d, max(fewestRelays, rooms/mostRooms), id)
-	common := setting{start: cmp.Or(opt.Start, DefaultStart), event: d.Between(earliestFault, latestFault), software: world.AnySoftware(d)}
+	common := newSetting(d, first, id, opt)
+	common.software.DropsSilence = d.Chance(dropsSilencePermille)
 	for i := range rooms {
 		room := common
-		room.id, room.shape, room.firstID = fmt.Sprintf("%s-%d", id, i), first, 1000+i*idsPerRoom
+		room.id, room.firstID = fmt.Sprintf("%s-%d", id, i), room.firstID+i*idsPerRoom
 		room.relays = f.relays[:2]
 		if i > 0 {
 			room.shape, room.relays = dice.Pick(d, smallShape...), []string{f.relays[i%len(f.relays)]}

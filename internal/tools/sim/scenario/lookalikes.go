@@ -25,10 +25,7 @@ var lookalikeKinds = []Kind{
 // In half of the rooms, which open earlier, it has begun before the first report that a verdict may read.
 func uplinkThroughout(s *script) {
 	earlier := dice.Pick[int64](s.Dice, 0, 140_000)
-	s.Open.From -= earlier
-	for _, p := range s.People {
-		p.JoinedAt -= earlier
-	}
+	s.openEarlier(earlier)
 	span := world.Span{From: s.Event - earlier - s.Between(0, 20_000), To: s.Open.To + s.Between(-8000, 8000)}
 	s.strike(world.Uplink, s.anyEffect(), span, s.sender())
 	s.asked = world.Span{From: s.Event + s.Between(5000, 15_000), To: s.Event + s.Between(22_000, 35_000)}

@@ -3,7 +3,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -25,7 +24,7 @@ type Kind struct {
 }
 
 // Kinds lists every kind, by group.
-var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sharedKinds)
+var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sfuKinds, sharedKinds)
 
 // Select returns the kinds with these names, or in groups with these names. No names select all.
 func Select(names ...string) ([]Kind, error) {
@@ -66,6 +65,8 @@ type Options struct {
 	Size int
 	// Rooms, if set, is how many rooms a kind of the shared group has. There is a relay for every 33.
 	Rooms int
+	// OldClients keeps clients to the report fields of release 1.0.0, but for the kinds that cannot do without the others.
+	OldClients bool
 }
 
 // Scenario is a room with its whole history.
@@ -100,7 +101,7 @@ func (k Kind) Build(seed uint64, opt Options) *Scenario {
 		k.play(f.rooms[0])
 		return f.finish(k.Name)
 	}
-	s := newScript(d, shape, id, cmp.Or(opt.Start, DefaultStart))
+	s := newSetting(d, shape, id, opt).alone(d)
 	k.play(s)
 	s.addBackground()
 	s.writeTickets(k.Name + "/" + shape.Name)

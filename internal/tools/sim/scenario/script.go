@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
@@ -25,8 +26,9 @@ const (
 type script struct {
 	Scenario
 	*dice.Dice
-	shape  Shape
-	relays []string
+	shape   Shape
+	relays  []string
+	current int64
 	// fleet is set if the room shares its relays.
 	fleet *fleet
 	// subjects get a ticket whatever happened to them, and the background leaves them alone.
@@ -44,12 +46,22 @@ type setting struct {
 	// start is when the room opens, and event how long after that its main event starts.
 	start, event int64
 	firstID      int
+	// current is the permille of clients that send this release's report fields.
+	current int64
 }
 
-// newScript opens a room that has its relays to itself.
-func newScript(d *dice.Dice, shape Shape, id string, start int64) *script {
-	room := setting{id: id, shape: shape, start: start, event: d.Between(earliestFault, latestFault), software: world.AnySoftware(d), firstID: 1000}
-	room.relays = nameRelays(d, d.Int(shape.Relays[0], shape.Relays[1]), id)
+func newSetting(d *dice.Dice, shape Shape, id string, opt Options) setting {
+	room := setting{id: id, shape: shape, start: cmp.Or(opt.Start, DefaultStart), firstID: 1000}
+	room.event, room.software = d.Between(earliestFault, latestFault), world.AnySoftware(d)
+	if !opt.OldClients {
+		room.current = dice.Pick[int64](dice.Key(room.event).Roll(), 0, 700, 700, 1000)
+	}
+	return room
+}
+
+// alone opens a room that has its relays to itself.
+func (room setting) alone(d *dice.Dice) *script {
+	room.relays = nameRelays(d, d.Int(room.shape.Relays[0], room.shape.Relays[1]), room.id)
 	return room.open(d)
 }
 
@@ -62,7 +74,7 @@ func nameRelays(d *dice.Dice, n int, scenario string) (relays []string) {
 }
 
 func (room setting) open(d *dice.Dice) *script {
-	s := &script{Dice: d, shape: room.shape, relays: room.relays}
+	s := &script{Dice: d, shape: room.shape, relays: room.relays, current: room.current}
 	s.Open = world.Span{From: room.start, To: room.start + Length}
 	s.Event = room.start + room.event
 	s.Room = &world.Room{ID: room.id, Software: room.software, Present: s.present}
@@ -94,6 +106,7 @@ func (s *script) join(participant, name, relay string, at int64) *world.Person {
 	p := world.NewPerson(s.Key(), session, relay, s.Open.To-s.Between(0, 3000))
 	p.Stubborn, p.Unsubscribes = s.Chance(250), s.Chance(300)
 	p.Rough, p.Lacks = s.Chance(200), dice.Pick(s.Dice, browsers...)
+	p.Current = p.Key.Named("client").Chance(s.current)
 	s.People = append(s.People, p)
 	return p
 }
@@ -101,7 +114,7 @@ func (s *script) join(participant, name, relay string, at int64) *world.Person {
 // rejoin gives p's participant another session.
 func (s *script) rejoin(p *world.Person, at int64) *world.Person {
 	next := s.join(p.Participant, p.Name, p.Relay, at)
-	next.Role, next.Lacks, next.Clock = p.Role, p.Lacks, p.Clock
+	next.Role, next.Lacks, next.Clock, next.Current = p.Role, p.Lacks, p.Clock, p.Current
 	if len(p.Tracks) > 0 {
 		s.publish(next)
 	}
@@ -121,6 +134,14 @@ func (s *script) present(t int64) iter.Seq[*world.Person] {
 				return
 			}
 		}
+	}
+}
+
+// openEarlier gives the room, and everyone in it, a longer past.
+func (s *script) openEarlier(ms int64) {
+	s.Open.From -= ms
+	for _, p := range s.People {
+		p.JoinedAt -= ms
 	}
 }
 

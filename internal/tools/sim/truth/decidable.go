@@ -11,6 +11,12 @@ func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
 	if f.Effect == world.Stall {
 		return true // no network fault lowers frames sent, or frames decoded, and loses no packet
 	}
+	if f.Track != nil {
+		return true // a link carries all tracks, and the sender's account says whether this one left
+	}
+	if p.NeverConnects() || p.Lacks&world.AllCounters != 0 {
+		return true // inconclusive is a right answer, and anything else but the truth is wrong
+	}
 	people := witnesses(room, f)
 	if !slices.ContainsFunc(people, func(o *world.Person) bool { return o.ID == p.ID }) {
 		people = append(people, p)
@@ -25,9 +31,11 @@ func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
 	}
 	seen, answers := marks(room, f, honest), blamesFor(f, p)
 	for _, rival := range rivals(room, f, p) {
-		if !farFetched(rival, f, honest) && slices.Equal(seen, marks(room, rival, honest)) && !neighboursTell(room, f, rival) {
-			others := Truth{Also: blamesFor(rival, p)}
-			answers = slices.DeleteFunc(answers, func(b Blame) bool { return !others.Accepts(b.Side, b.Culprit) })
+		others := Truth{Also: blamesFor(rival, p)}
+		differs := func(b Blame) bool { return !others.Accepts(b.Side, b.Culprit) }
+		if slices.ContainsFunc(answers, differs) && !farFetched(rival, f, honest) &&
+			slices.Equal(seen, marks(room, rival, honest)) && !neighboursTell(room, f, rival) {
+			answers = slices.DeleteFunc(answers, differs)
 		}
 	}
 	return len(answers) > 0
@@ -80,15 +88,15 @@ func testified(p *world.Person, f *world.Fault) bool {
 
 // tells reports whether a witness's reports show if the fault reached them, and are not drowned in other trouble.
 func tells(room *world.Room, p *world.Person, f *world.Fault) bool {
-	return testified(p, f) && !slices.ContainsFunc(slices.Concat(p.Faults, room.Faults), func(o *world.Fault) bool {
+	return testified(p, f) && p.Lacks&world.AllCounters == 0 && !slices.ContainsFunc(slices.Concat(p.Faults, room.Faults), func(o *world.Fault) bool {
 		return o != f && o.HitsDownlink(p) && 2*o.Intersect(f.Span).Length() > f.Length()
 	})
 }
 
-// marks lists whose round trip rises, and for each sender, whether its own account shows the fault and which viewers lose it.
+// marks lists whose round trip rises or whose checks go unanswered, and for each sender, whether its own account shows the fault and which viewers lose it.
 func marks(room *world.Room, f *world.Fault, people []*world.Person) (seen []bool) {
 	for _, p := range people {
-		seen = append(seen, tellsQueue(p, f) && (f.HitsUplink(p) || f.HitsDownlink(p)))
+		seen = append(seen, (tellsQueue(p, f) || tellsSilence(p, f)) && (f.HitsUplink(p) || f.HitsDownlink(p)))
 	}
 	for _, sender := range room.Stage {
 		if !sender.Stay().Contains(f.From-1) || drowned(sender, f) {
@@ -106,7 +114,13 @@ func marks(room *world.Room, f *world.Fault, people []*world.Person) (seen []boo
 
 // tellsQueue reports whether p's round trip would show the fault's queue, which takes a few measurements.
 func tellsQueue(p *world.Person, f *world.Fault) bool {
-	return p.Lacks&world.RoundTrip == 0 && f.Effect == world.Cap && f.Length() > 2*margin && (f.Adapts == 0 || f.Adapts > 2*margin)
+	return p.Lacks&world.RoundTrip == 0 && (f.Effect == world.Cap || f.Effect == world.Trickle) &&
+		f.Length() > p.CheckGap()+1500 && (f.Adapts == 0 || f.Adapts > p.CheckGap()+1500)
+}
+
+// tellsSilence reports whether p's reports would show that two connectivity checks in a row got no answer.
+func tellsSilence(p *world.Person, f *world.Fault) bool {
+	return p.Current && f.Effect == world.Blackout && f.Length() > 2*p.CheckGap()+1000
 }
 
 // rivals lists the same fault at every other site that could hurt p.

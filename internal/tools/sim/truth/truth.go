@@ -42,7 +42,8 @@ type Truth struct {
 	Tag   string `json:"tag"`
 	// Decidable is false if a fault with another culprit would give the same reports.
 	Decidable bool `json:"decidable"`
-	// Also holds other right answers: the other end of a link, or the other way of a link that fails both ways.
+	// Also holds other right answers: the other end of a link, the other way of a link that fails both ways,
+	// or inconclusive where the reports prove nothing.
 	Also []Blame `json:"also,omitzero"`
 }
 
@@ -87,12 +88,20 @@ func Of(room *world.Room, sessions []*world.Person, span world.Span) (t Truth, c
 			}
 		}
 	}
+	blind := slices.ContainsFunc(sessions, func(p *world.Person) bool { return p.Lacks&world.AllCounters != 0 })
 	if len(episodes) == 0 {
+		if blind {
+			t.Also = []Blame{{Side: Inconclusive}}
+		}
 		return t, clear && !slices.ContainsFunc(sessions, func(p *world.Person) bool { return unheard(p, span.Widen(margin, margin)) })
 	}
 	worst := slices.MaxFunc(episodes, func(a, b episode) int { return cmp.Compare(a.inside.sum, b.inside.sum) })
 	blames := blamesFor(worst.fault, worst.person)
 	t.Blame, t.Also = blames[0], blames[1:]
+	// With one stream to one viewer, or no media or counters at all, the reports point one way but prove nothing.
+	if blind || worst.fault.Viewers != nil || worst.person.NeverConnects() {
+		t.Also = append(t.Also, Blame{Side: Inconclusive})
+	}
 	t.Decidable = testified(worst.person, worst.fault) && decidable(room, worst.fault, worst.person)
 	timed := span.Contains(worst.fault.From) && worst.person.JoinedAt+margin < worst.fault.From
 	clear = clear && worst.inside.longest >= surelyNoticed && !worst.doubtful

@@ -71,7 +71,7 @@ func (p *Person) exchanges(dst []report.Exchange, t int64) []report.Exchange {
 // linkFails reports whether p's own link is too poor at time t for an exchange worth keeping.
 func (p *Person) linkFails(t int64) bool {
 	for _, f := range p.Faults {
-		if f.Site <= Access && f.Effect != Loss && f.Contains(t) {
+		if f.Site <= Access && f.Effect != Loss && !f.MediaOnly && f.Contains(t) {
 			return true
 		}
 	}

@@ -42,7 +42,7 @@ type pipeline struct {
 func (p *pipeline) run(s Span) {
 	if p.shown == 0 {
 		out := p.at(s.From)
-		p.shown, p.comfort = s.From, out.blank && out.every != 1
+		p.shown, p.comfort = s.From, out.blank && out.every != 1 && !p.software.DropsSilence
 	}
 	step := p.picture
 	if p.track.Kind == report.Audio {
@@ -66,7 +66,9 @@ func (p *pipeline) sound(t int64) {
 		switch e := &p.exposures[i]; {
 		case !e.active(t) || e.Effect == Stall:
 		case e.Effect == Blackout:
-			cut = true
+			if cut = true; e.Track != nil {
+				packets = 0 // the relay numbers what it forwards, so nothing looks lost
+			}
 		case e.Effect == Cap && t-e.From < 2*e.Queue:
 			// While the queue fills, packets arrive at half their pace and none is lost.
 			queued, sway = t/100%2 == 0, 30
@@ -82,6 +84,12 @@ func (p *pipeline) sound(t int64) {
 	case out.every == 0: // a track that just stops sounds like an outage
 	case dropped:
 		p.lost += packets
+	case out.blank && out.every != 1 && p.software.DropsSilence:
+		// Some packets are not marked as silence, and get through. The decoder invents all the time between them.
+		if p.comfort = false; packets > 0 && p.track.Key.With(t).Chance(600) {
+			p.packets, p.backlog, p.gap = p.packets+packets, 0, int32(p.fade()-p.track.Key.With(t).Between(tick, 8*tick))
+			return
+		}
 	default:
 		if p.comfort = out.blank && out.every != 1; p.comfort {
 			p.gap = 0
@@ -102,10 +110,13 @@ func (p *pipeline) sound(t int64) {
 	}
 }
 
+// fade is the ms of invented sound after which the decoder invents silence.
+func (p *pipeline) fade() int64 { return (p.viewer.Key ^ p.track.Key).With(keyFade).Between(100, 520) }
+
 func (p *pipeline) conceal(t int64, blank bool) {
 	switch p.gap += tick; {
 	case p.comfort: // it plays on, and is not booked, until a packet says otherwise
-	case int64(p.gap) <= (p.viewer.Key^p.track.Key).With(keyFade).Between(100, 520):
+	case int64(p.gap) <= p.fade():
 		p.concealed += tick
 	default:
 		p.silent += tick
@@ -123,8 +134,15 @@ func (p *pipeline) picture(t int64) {
 			p.blocked = max(p.blocked, t+p.viewer.Key.With(t).Between(0, 140))
 		}
 	}
+	if p.viewer.spell(LowestLayer, p.track, t) != nil && !out.blank {
+		out.slow(4, 60)
+	}
 	for i := range p.exposures {
-		if e := &p.exposures[i]; e.leg == LastHop && e.on.Contains(t) && !e.active(t) {
+		switch e := &p.exposures[i]; {
+		case e.leg != LastHop || !e.on.Contains(t):
+		case e.Effect == Trickle && !out.blank:
+			out.starve(p.track)
+		case !e.active(t):
 			out.rate = min(out.rate, e.Permille) // the relay has picked a layer that fits
 		}
 	}
@@ -151,7 +169,10 @@ func (p *pipeline) picture(t int64) {
 		}
 		return
 	}
-	if t >= p.blocked {
+	if out.starved && !out.blank {
+		p.decoded += frames
+		p.unbooked(t)
+	} else if t >= p.blocked {
 		p.show(t, frames, out.every)
 	}
 }
@@ -169,12 +190,19 @@ func (p *pipeline) travel(t int64, frames *int64, packets int64) (whole int64, s
 		}
 		switch e.Effect {
 		case Blackout:
-			p.backlog += int32(packets)
+			if e.Track == nil {
+				p.backlog += int32(packets)
+			}
 			p.blocked = max(p.blocked, t+p.keyFrameWait(e))
 			if p.software.Replays && e.leg == LastHop {
 				p.waiting += int32(*frames)
 			}
 			return 0, true
+		case Undecodable:
+			p.packets += packets
+			p.unbooked(t)
+			*frames = 0
+			return 0, false
 		case Stall:
 			stuck = stuck || e.leg == Sink && stalls(e.Fault, t-e.From)
 			continue
@@ -305,6 +333,12 @@ func (p *pipeline) show(t, frames, every int64) {
 		p.owe(t)
 	}
 	p.shown, p.hurt, p.waiting = t, 0, 0
+}
+
+// unbooked costs the viewer a tick of the picture that the browser will never book as a freeze.
+func (p *pipeline) unbooked(t int64) {
+	p.shown, p.hurt = t, p.hurt+tick
+	p.owe(t + tick)
 }
 
 // owe tells of the picture that faults have cost since the last frame.

@@ -31,7 +31,7 @@ func (p *Person) deliver(end int64) Delivery {
 			}
 		}
 		for _, f := range p.Faults {
-			if f.Site <= Access && f.Effect == Blackout && f.Contains(at) {
+			if f.Site <= Access && f.Effect == Blackout && !f.MediaOnly && f.Contains(at) {
 				at, held = f.To, true
 			}
 		}

@@ -1,6 +1,10 @@
 package world
 
-import "example.com/freezeframe/report"
+import (
+	"slices"
+
+	"example.com/freezeframe/report"
+)
 
 // tick is the step of the physics, in ms: one Opus packet.
 const tick = 20
@@ -36,6 +40,8 @@ type output struct {
 	blank bool
 	// stalled says that the encoder has fallen behind.
 	stalled bool
+	// starved says that a weak link leaves room for only a few frames a second.
+	starved bool
 }
 
 // encoder is a track's source, with the faults that its sender feels.
@@ -50,8 +56,10 @@ func (e *encoder) at(t int64) output {
 	if t >= tr.ends() {
 		return output{blank: !p.Crashes, stalled: p.Crashes}
 	}
-	if tr.Kind != report.Audio {
-		for _, f := range e.faults {
+	for _, f := range e.faults {
+		if f.Effect == Dead {
+			out.stalled = out.stalled || f.Track == tr && f.Contains(t)
+		} else if tr.Kind != report.Audio {
 			out.react(f, tr, t)
 		}
 	}
@@ -100,6 +108,11 @@ func (o *output) react(f *Fault, tr *Track, t int64) {
 		if (up || f.HitsDownlink(p)) && !p.Stubborn && since > 1200 && after < 1200 {
 			o.slow(2, ramp(since, 1200, 7000, 480, 90))
 		}
+	case f.Effect == Trickle:
+		if up && after < 0 {
+			o.starve(tr)
+			o.limited = report.LimitBandwidth
+		}
 	case !up || p.Stubborn && f.Effect == Loss || f.Effect == Loss && f.Permille < harmlessLoss:
 	default:
 		o.backOff(f, tr, since, after)
@@ -125,6 +138,12 @@ func (o *output) backOff(f *Fault, tr *Track, since, after int64) {
 }
 
 func (o *output) slow(every, rate int64) { o.every, o.rate = max(o.every, every), min(o.rate, rate) }
+
+func (o *output) starve(tr *Track) {
+	const fps = 3
+	o.slow((tr.FPS+fps-1)/fps, 70)
+	o.starved = true
+}
 
 // ramp goes in a line from y0 at x0 to y1 at x1, and is flat outside.
 func ramp(x, x0, x1, y0, y1 int64) int64 { return y0 + (y1-y0)*(min(max(x, x0), x1)-x0)/(x1-x0) }
@@ -186,6 +205,10 @@ func (e *encoder) sent(s Span, software *Software) report.Sent {
 	}
 	if tr.Kind != report.Audio {
 		out.Frames, out.Limited = report.N(frames), last.limited
+	}
+	if p := tr.Sender; p.Current && !out.Muted.On() {
+		out.WasMuted = report.FlagIf(p.wasIn(Muted, tr, s) || p.wasIn(Off, tr, s))
+		out.SourceFailed = report.FlagIf(slices.ContainsFunc(e.faults, func(f *Fault) bool { return f.Effect == Dead && f.Track == tr && f.Contains(s.To) }))
 	}
 	return out
 }

@@ -19,6 +19,7 @@ const (
 	RelayOut     // all that the relay sends to its own clients
 	RelayForward // all that it sends, to other relays too
 	RelayDown    // all that it sends and receives
+	Producer     // one sender's tracks, as their own relay hands them on
 	Link         // what Peer sends to Relay
 	LinkBoth     // the same, both ways
 	Feed         // one sender's tracks, as Relay hands them to its clients
@@ -29,10 +30,13 @@ type Effect uint8
 
 // The effects.
 const (
-	Loss     Effect = iota // Permille of packets are dropped
-	Cap                    // Permille of the traffic fits, behind a queue of Queue ms
-	Blackout               // nothing gets through; at an Encoder, the app has crashed
-	Stall                  // a device handles pictures only in fits and starts
+	Loss        Effect = iota // Permille of packets are dropped
+	Cap                       // Permille of the traffic fits, behind a queue of Queue ms
+	Blackout                  // nothing gets through; at an Encoder, the app has crashed
+	Stall                     // a device handles pictures only in fits and starts
+	Dead                      // a microphone or camera gives nothing
+	Undecodable               // packets arrive, but no key frame
+	Trickle                   // a link carries speech, but only a few frames a second
 )
 
 // Fault is one thing going wrong for a time.
@@ -52,6 +56,11 @@ type Fault struct {
 	Spares      int64
 	Who         []*Person
 	Relay, Peer string
+	// Track and Viewers, if set, are the only track and the only viewers that it concerns.
+	Track   *Track
+	Viewers []*Person
+	// MediaOnly says that reports get through all the same.
+	MediaOnly bool
 }
 
 // AnyFault draws the strength of a fault that people will notice.
@@ -65,6 +74,8 @@ func AnyFault(d *dice.Dice, site Site, effect Effect, span Span) *Fault {
 		if site <= Downlink && d.Chance(300) {
 			f.Adapts = d.Between(3000, 7000)
 		}
+	case Trickle:
+		f.Permille, f.Queue = d.Between(10, 40), d.Between(150, 350)
 	case Stall:
 		f.Burst = dice.Pick(d, d.Between(330, 600), d.Between(900, 2600), d.Between(900, 2600), span.Length())
 	}
@@ -99,6 +110,8 @@ const (
 // Leg says where the fault lies on the way from one person to another.
 func (f *Fault) Leg(from, to *Person) Leg {
 	switch {
+	case f.Viewers != nil && !slices.Contains(f.Viewers, to):
+		return Missed
 	case f.Site == Encoder && slices.Contains(f.Who, from):
 		return Source
 	case f.HitsUplink(from):
@@ -114,6 +127,7 @@ func (f *Fault) Leg(from, to *Person) Leg {
 	inward := near == f.Peer && far == f.Relay
 	switch {
 	case f.Site == RelayForward && f.serves(from) && (far != f.Relay || f.Spares == 0),
+		f.Site == Producer && slices.Contains(f.Who, from),
 		f.Site == Link && inward,
 		f.Site == LinkBoth && (inward || near == f.Relay && far == f.Peer),
 		f.Site == Feed && far == f.Relay && slices.Contains(f.Who, from):
@@ -159,7 +173,7 @@ const (
 
 // Wake is the fault's span and the time after it in which it still shows.
 func (f *Fault) Wake() Span {
-	if (f.Site == Uplink || f.Site == Access || f.Site == RelayDown) && f.Effect != Blackout {
+	if (f.Site == Uplink || f.Site == Access || f.Site == RelayDown) && f.Effect != Blackout && f.Effect != Trickle {
 		return f.Widen(0, encoderTail)
 	}
 	return f.Widen(0, decoderTail)
@@ -176,6 +190,9 @@ type exposure struct {
 
 func expose(f *Fault, track *Track, viewer *Person) exposure {
 	e := exposure{Fault: f, leg: f.Leg(track.Sender, viewer), on: f.felt(track.Sender), key: f.Key ^ track.Key}
+	if f.Track != nil && f.Track != track {
+		e.leg = Missed
+	}
 	if e.leg >= LastHop {
 		e.on, e.key = f.felt(viewer), e.key.With(int64(viewer.Key))
 	} else if e.leg != Missed && f.HitsDownlink(viewer) {
@@ -187,7 +204,7 @@ func expose(f *Fault, track *Track, viewer *Person) exposure {
 // drops reports whether the audio packet of time t never arrives, or too late to be played.
 func (e *exposure) drops(t int64) bool {
 	switch e.Effect {
-	case Loss:
+	case Loss, Trickle:
 		return e.key.With(t / max(e.Burst, tick)).Chance(e.Permille)
 	case Cap:
 		return e.key.With(t / tick).Chance(170 - e.Permille/4)

@@ -8,6 +8,7 @@ package world
 
 import (
 	"iter"
+	"slices"
 
 	"example.com/freezeframe/internal/tools/sim/dice"
 	"example.com/freezeframe/report"
@@ -55,6 +56,8 @@ type Software struct {
 	BooksGaps bool
 	// RepairsFirst says that the relay tells a sender only of video loss that it could not repair.
 	RepairsFirst bool
+	// DropsSilence says that the relay withholds the packets that tell a decoder that the sender is silent.
+	DropsSilence bool
 }
 
 // Captured is the relay behind the real-browser captures.
@@ -83,6 +86,10 @@ type Person struct {
 	Straggles bool
 	// Unsubscribes says that a paused track is left out of the reports.
 	Unsubscribes bool
+	// Current says that the client sends the report fields that release 1.0.0 did not have.
+	Current bool
+	// UnsignedLoss says that the browser reads a negative count of lost packets as an unsigned number.
+	UnsignedLoss bool
 	// Interval is the ms between reports, if not a second.
 	Interval int32
 	Lacks    Fields
@@ -135,6 +142,7 @@ const (
 	UplinkRate
 	Jitter
 	ReceivedLost
+	AllCounters // of received tracks: all but packets, and together with Jitter those too
 )
 
 // Track is one stream of sound or pictures.
@@ -186,13 +194,14 @@ const (
 	Silent                  // nobody speaks
 	Still                   // the screen does not change, so next to no frames are sent
 
-	Hidden    // the tab is in the background and its video is not decoded
-	Throttled // the same, and its timers run once a minute
-	Paused    // the app does not receive the track
-	LowLayer  // the relay forwards a smaller simulcast layer
-	Asleep    // the device sleeps
-	Offline   // reports are held back until the spell ends
-	Dropping  // reports are written, but never sent
+	Hidden      // the tab is in the background and its video is not decoded
+	Throttled   // the same, and its timers run once a minute
+	Paused      // the app does not receive the track
+	LowLayer    // the relay forwards a smaller simulcast layer
+	LowestLayer // the same, with a quarter of the frames
+	Asleep      // the device sleeps
+	Offline     // reports are held back until the spell ends
+	Dropping    // reports are written, but never sent
 )
 
 // spell returns the spell of this kind that p is in at time t, if any.
@@ -203,6 +212,11 @@ func (p *Person) spell(kind SpellKind, track *Track, t int64) *Spell {
 		}
 	}
 	return nil
+}
+
+// wasIn reports whether p is in a spell of this kind for any of the span.
+func (p *Person) wasIn(kind SpellKind, track *Track, span Span) bool {
+	return slices.ContainsFunc(p.Spells, func(s Spell) bool { return s.Kind == kind && s.Overlaps(span) && s.concerns(track) })
 }
 
 func (s *Spell) concerns(track *Track) bool {

@@ -17,6 +17,7 @@ type Stream struct {
 	interval Span  // of the next report
 	timer    int64 // when its timer was meant to fire
 	done     bool
+	unheard  int64 // ms for which nothing has come from the relay
 	// Until calmUntil nothing near this session is out of the ordinary, and counts have a closed form.
 	calmUntil int64
 	trouble   *trouble
@@ -93,6 +94,12 @@ func (s *Stream) write(r *report.Report) Delivery {
 	}
 	nacks := s.receive(r)
 	s.send(r, nacks)
+	if p.Current {
+		s.connect(r)
+	}
+	if p.NeverConnects() {
+		s.unconnected(r)
+	}
 	if p.Lacks != 0 {
 		p.Lacks.strip(r)
 	}
@@ -185,6 +192,7 @@ func (s *Stream) receive(r *report.Report) (nacks int64) {
 			out := &r.Received[len(r.Received)-1]
 			c.write(out, tr)
 			out.Paused = report.FlagIf(paused)
+			out.WasPaused = report.FlagIf(p.Current && disturbed && !paused && p.wasIn(Paused, tr, s.interval))
 		}
 	}
 	return nacks

@@ -8,10 +8,10 @@ import (
 var (
 	siteNames = []string{
 		"uplink", "downlink", "link both ways", "encoder", "decoder", "relay to its clients",
-		"all that a relay sends", "whole relay", "link to a relay", "link between relays", "one sender's feed",
+		"all that a relay sends", "whole relay", "one sender's track at its relay", "link to a relay", "link between relays", "one sender's feed",
 	}
-	effectNames = []string{"loss", "cap", "blackout", "stall"}
-	spellNames  = []string{"muted", "off", "silent", "still", "hidden", "throttled", "paused", "low layer", "asleep", "offline", "dropping"}
+	effectNames = []string{"loss", "cap", "blackout", "stall", "dead source", "no key frame", "trickle"}
+	spellNames  = []string{"muted", "off", "silent", "still", "hidden", "throttled", "paused", "low layer", "lowest layer", "asleep", "offline", "dropping"}
 )
 
 func (s Site) String() string { return siteNames[s] }
@@ -26,6 +26,9 @@ func (f *Fault) String() string {
 		where = append(where, p.Participant)
 	}
 	text := fmt.Sprintf("%v (%s), %v", f.Site, strings.Join(where, " "), f.Effect)
+	if f.Track != nil {
+		text += " of " + f.Track.ID
+	}
 	switch f.Effect {
 	case Loss:
 		text += fmt.Sprintf(" of %d%%", f.Permille/10)

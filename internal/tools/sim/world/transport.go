@@ -26,26 +26,29 @@ func (s *Stream) send(r *report.Report, nacks int64) {
 		if s.seq == 0 {
 			sent.Lost = 0 // no receiver report has come yet
 		}
+		if p.UnsignedLoss && sent.Lost == report.N(0) && tr.Key.With(end).Chance(60) {
+			sent.Lost = report.N(1<<24 - tr.Key.With(end).Between(1, 3)) // duplicates outnumbered the losses
+		}
 		r.Sent = append(r.Sent, sent)
 	}
 	kbps := media*21/20 + 3 + int64(len(r.Received))/5 + nacks/2
 	if noise := p.Key.With(end + 1); noise.Chance(150) {
 		kbps += noise.Between(0, 1)*2 - 1
 	}
-	phase := int64(p.Key & 2047)
-	checked, queue := end-(end+phase)%rttRefresh, int64(0)
+	phase, gap := p.checkPhase(), p.CheckGap()
+	checked, queue := end-(end+phase)%gap, int64(0)
 	for _, f := range faults {
 		up, on := f.HitsUplink(p), f.felt(p)
 		switch {
 		case !up && !f.HitsDownlink(p):
 		case f.Effect == Blackout:
 			if on.Contains(checked) {
-				checked = on.From - (on.From+phase)%rttRefresh
+				checked = on.From - (on.From+phase)%gap
 			}
 			if on.Contains(end) && end-on.From > consentTimeout {
 				kbps = 0
 			}
-		case f.Effect == Cap && on.Contains(checked) && (f.Adapts == 0 || checked < on.From+f.Adapts):
+		case (f.Effect == Cap || f.Effect == Trickle) && on.Contains(checked) && (f.Adapts == 0 || checked < on.From+f.Adapts):
 			queue = max(queue, min(f.Queue, checked-on.From)+f.Key.With(checked).Between(0, 30))
 		case f.Effect == Loss && up && on.Contains(end):
 			kbps += media * f.Permille / 1000 // retransmissions
@@ -87,5 +90,9 @@ func (lacks Fields) strip(r *report.Report) {
 		drop(FramesReceived, &t.FramesReceived)
 		drop(Jitter, &t.Jitter)
 		drop(ReceivedLost, &t.Lost)
+		if lacks&AllCounters != 0 {
+			*t = report.Received{Track: t.Track, From: t.From, Kind: t.Kind, Packets: t.Packets}
+			drop(Jitter, &t.Packets)
+		}
 	}
 }
