@@ -11,9 +11,11 @@ import (
 // Layout is what forwarding needs of a report.Layout, at a tenth of the memory.
 type Layout struct {
 	Columns int
-	encoded []byte
-	hash    uint64
-	rowCost int // against a session's rate limit, beside the row's bytes
+	// Extended says that it is of version 2, which replicas of release 1.0.0 cannot read.
+	Extended bool
+	encoded  []byte
+	hash     uint64
+	rowCost  int // against a session's rate limit, beside the row's bytes
 }
 
 // ParseLayout validates a layout's binary form. It keeps no reference to b.
@@ -22,7 +24,7 @@ func ParseLayout(b []byte) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Layout{Columns: l.Columns, encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
+	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
 }
 
 // Run is valid items of one session: rows of one layout, and dropped ranges.

@@ -31,6 +31,8 @@ type item struct {
 	size   int32  // of its row
 	cost   int32  // all the memory that is charged to it
 	at     int64
+	// These are the bytes at the ends of its layout and row that are for a server of layout version 2 only.
+	layoutExtra, rowExtra int16
 }
 
 // Outbox holds one session's unacknowledged reports, already encoded, so that they are resent unchanged.
@@ -48,6 +50,7 @@ type Outbox struct {
 // channel is what the present server has been told.
 type channel struct {
 	state     state
+	extended  bool // the server takes layouts of version 2
 	pace      int
 	ackDelay  int64
 	layout    string
@@ -83,7 +86,11 @@ func (o *Outbox) Add(s *Scratch, r *report.Report, at int64) {
 	start := len(o.rows)
 	o.rows = s.row.Append(o.rows)
 	size := len(o.rows) - start
-	o.items = append(o.items, item{seqs: report.SeqRange{r.Seq, r.Seq}, layout: o.layout, size: int32(size), cost: int32(cost + size), at: at})
+	layoutExtra, rowExtra := r.ExtensionSize()
+	o.items = append(o.items, item{
+		seqs: report.SeqRange{r.Seq, r.Seq}, layout: o.layout, size: int32(size), cost: int32(cost + size), at: at,
+		layoutExtra: int16(layoutExtra), rowExtra: int16(rowExtra),
+	})
 	o.bytes += cost + size
 }
 
@@ -188,12 +195,15 @@ func (o *Outbox) appendItem(message []byte, it *item) []byte {
 	if it.layout == "" {
 		return (&wire.Frame{Kind: wire.Dropped, Range: it.seqs}).Append(message)
 	}
-	if it.layout != c.layout {
-		c.layout = it.layout
-		message = (&wire.Frame{Kind: wire.Layout, Bytes: []byte(it.layout)}).Append(message)
+	layout, row := it.layout, o.rows[c.sentBytes:c.sentBytes+int(it.size)]
+	if c.sentBytes += len(row); !c.extended {
+		layout, row = layout[:len(layout)-int(it.layoutExtra)], row[:len(row)-int(it.rowExtra)]
 	}
-	c.sentBytes += int(it.size)
-	return (&wire.Frame{Kind: wire.Row, Bytes: o.rows[c.sentBytes-int(it.size) : c.sentBytes]}).Append(message)
+	if layout != c.layout {
+		c.layout = layout
+		message = (&wire.Frame{Kind: wire.Layout, Bytes: []byte(layout)}).Append(message)
+	}
+	return (&wire.Frame{Kind: wire.Row, Bytes: row}).Append(message)
 }
 
 var errAck = errors.New("the server acknowledged more than was sent")
@@ -207,6 +217,7 @@ func (o *Outbox) Handle(f *wire.Frame, now int64, acked Acked) error {
 	switch {
 	case f.Kind == wire.Welcome && c.state == greeted:
 		c.state, c.pace, c.ackDelay = open, int(min(f.Pace, Window)), int64(f.Millis)
+		c.extended = f.Layouts >= report.LayoutVersion
 	case f.Kind == wire.SetPace:
 		c.pace = int(min(f.Pace, Window))
 	case f.Kind == wire.Refusal:

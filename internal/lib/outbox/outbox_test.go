@@ -26,7 +26,7 @@ func ignore(int64, int64) {}
 
 func welcomed(o *Outbox, pace uint64) {
 	o.Hello(nil, "token", 0)
-	_ = o.Handle(&wire.Frame{Kind: wire.Welcome, Pace: pace, Millis: 3000}, 0, ignore)
+	_ = o.Handle(&wire.Frame{Kind: wire.Welcome, Pace: pace, Millis: 3000, Layouts: report.LayoutVersion}, 0, ignore)
 }
 
 func add(o *Outbox, from, to int64) {

@@ -115,11 +115,12 @@ func (f *front) serve(ctx context.Context, socket net.Listener, member *node.Nod
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
 	f.api.Patient = listener.Rested
+	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
 	routes := httpapi.New(f.api)
 	defer routes.Close()
 	port := listener.New(listener.Config{
 		Batcher: batcher, Handler: routes, Ready: state.contact.Err, CutOff: state.contact.CutOff,
-		TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
+		Extended: f.api.Extended, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
 		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
 		Origins: f.Origins, Pace: f.Pace, MaxConnections: f.MaxConnections,

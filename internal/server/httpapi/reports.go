@@ -89,6 +89,7 @@ func (s *Server) saveReports(w http.ResponseWriter, c *call) error {
 	defer s.senders.remove(at)
 	patient, post := s.Patient != nil && s.Patient(c.Context()), ingest.NewPost()
 	defer post.Recycle()
+	post.Extended = s.Extended != nil && s.Extended()
 	leave := func() {}
 	// The turn comes after the upload, which a client can stall, and before the parsing, which is most of the cost.
 	release, err := s.bodies.read(c.Request, maxBodyBytes, func(text []byte) error {

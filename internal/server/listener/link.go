@@ -192,7 +192,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 	}
 	c := &channel{link: l, number: number, stream: stream, expires: expires, pace: l.server.pace()}
 	l.add(c)
-	w.say(number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(l.ackDelay.Milliseconds())})
+	w.say(number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(l.ackDelay.Milliseconds()), Layouts: config.layouts()})
 	if next := l.nextAck(w.now); next.Before(l.due) {
 		l.due = next
 	}
