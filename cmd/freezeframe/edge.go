@@ -18,14 +18,15 @@ func newEdgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edge",
 		Short: "Run a process that holds client connections and no data",
-		Long: `Run a process that holds client connections and no data. It serves every route by asking the nodes.
+		Long: `Run a process that holds client connections and no data. It serves every route but the operator's, by asking the nodes.
 Edges can be started and stopped at will.`,
-		Example: "  freezeframe edge --keys keys.json --listen :7400 --tls-cert cert.pem --tls-key key.pem --peers a.internal:7700,b.internal:7700",
+		Example: "  freezeframe edge --keys keys.edge.json --listen :7400 --tls-cert cert.pem --tls-key key.pem --peers a.internal:7700,b.internal:7700",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := cmp.Or(validateLaneSize(&config), validatePeers(config.Peers)); err != nil {
 				return usageError{err}
 			}
+			shared.front.Edge = true
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				member, err := node.Connect(ctx, config)

@@ -24,7 +24,8 @@ func newKeysCommand() *cobra.Command {
 		Short: "Create and rotate a cluster's keys",
 		Long: `Create and rotate a cluster's keys.
 
-Every node and edge has a copy of one keys file, and takes up changes to it within a second.
+Every node has a copy of keys.json. Every edge has one of keys.edge.json, which is written beside it
+and gives no operator's rights. A process takes up changes to its file within a second.
 The roles are backend, agent, operator, monitor, signing and cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return usagef("name a subcommand") },
@@ -39,6 +40,9 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 			if err != nil {
 				return err
 			}
+			if file.ForEdges() && use != "list" {
+				return fmt.Errorf("%s is the edges' file; name the one that it was made from", path)
+			}
 			return do(cmd, file, args)
 		}}
 	}
@@ -49,7 +53,7 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 				if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 					return fmt.Errorf("%s exists already, and a cluster may depend on it", path)
 				}
-				return auth.NewFile(time.Now()).Write(path)
+				return writeKeys(auth.NewFile(time.Now()), path)
 			},
 		},
 		withFile("list", "List the keys, without their secrets", 0, listKeys),
@@ -63,30 +67,33 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 		}),
 		withFile("add ROLE NAME", "Add a random key and print its secret", 2, func(cmd *cobra.Command, file *auth.File, args []string) error {
 			key := file.Add(auth.Role(args[0]), args[1], time.Now())
-			if err := file.Write(path); err != nil {
+			if err := writeKeys(file, path); err != nil {
 				return err
 			}
 			switch key.Role {
 			case auth.Signing:
-				cmd.PrintErrf("It starts to sign in %v. Copy the file to every node and edge before then.\n", auth.SigningDelay)
+				cmd.PrintErrf("It starts to sign in %v. Copy the files to every node and edge before then.\n", auth.SigningDelay)
 			case auth.Cluster:
-				cmd.PrintErrln("Copy the file to every node and edge and restart them, before you promote it.")
+				cmd.PrintErrln("Copy the files to every node and edge and restart them, before you promote it.")
 			default:
 				fmt.Fprintln(cmd.OutOrStdout(), key.Secret)
 			}
 			return nil
 		}),
+		withFile("edge", "Write the edges' file again, as every change does", 0, func(_ *cobra.Command, file *auth.File, _ []string) error {
+			return file.WriteForEdges(path)
+		}),
 		withFile("promote NAME", "Make a cluster key the one that processes present to each other", 1, func(_ *cobra.Command, file *auth.File, args []string) error {
 			if err := file.Promote(args[0]); err != nil {
 				return err
 			}
-			return file.Write(path)
+			return writeKeys(file, path)
 		}),
 		withFile("remove ROLE NAME", "Remove a key", 2, func(_ *cobra.Command, file *auth.File, args []string) error {
 			if err := file.Remove(auth.Role(args[0]), args[1]); err != nil {
 				return err
 			}
-			return file.Write(path)
+			return writeKeys(file, path)
 		}),
 	)
 	return cmd
@@ -99,4 +106,11 @@ func listKeys(cmd *cobra.Command, file *auth.File, _ []string) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", key.Role, key.Name, key.Created.Format(time.RFC3339))
 	}
 	return table.Flush()
+}
+
+func writeKeys(file *auth.File, path string) error {
+	if err := file.Write(path); err != nil {
+		return err
+	}
+	return file.WriteForEdges(path)
 }

@@ -67,10 +67,18 @@ type Copy struct {
 
 // SplitProposal reads the body of MethodPropose.
 func (c *Client) SplitProposal(body []byte) (shard uint32, command []byte, err error) {
-	if len(body) < 8+4 {
+	if shard, command = Proposed(body); command == nil {
 		return 0, nil, apierr.New(apierr.Invalid, "a proposal names no shard")
 	}
-	return binary.LittleEndian.Uint32(body[8:]), body[8+4:], c.Admit(binary.LittleEndian.Uint64(body))
+	return shard, command, c.Admit(binary.LittleEndian.Uint64(body))
+}
+
+// Proposed returns what the body of MethodPropose holds, whichever cluster it is for. The command is nil if it is too short.
+func Proposed(body []byte) (shard uint32, command []byte) {
+	if len(body) < 8+4 {
+		return 0, nil
+	}
+	return binary.LittleEndian.Uint32(body[8:]), body[8+4:]
 }
 
 // Admit refuses a call from another cluster, whose map may list this node's address for an earlier holder.

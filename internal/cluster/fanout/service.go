@@ -31,6 +31,9 @@ const (
 	snapshotMethod = "backup.v1"
 )
 
+// AgentMethods are those that answer agents' requests, and so all that an edge needs.
+var AgentMethods = []string{knownMethod, askMethod, notesMethod, exportMethod, signedOutMethod}
+
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
 

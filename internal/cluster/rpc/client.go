@@ -69,7 +69,7 @@ type linkKey struct {
 
 // NewClient returns a client, which connects on first use.
 func NewClient(config ClientConfig) (*Client, error) {
-	secure, err := tlsConfig(config.Secrets)
+	secure, _, err := tlsConfig(config.Secrets, false)
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,9 @@ type Server struct {
 	finishing atomic.Bool
 	old       oldClients
 
+	identities []identity
+	edgeMay    func(method string, body []byte) bool
+
 	calls, inline, messages, streams sync.Map // by method
 }
 
@@ -70,13 +73,15 @@ type ServerConfig struct {
 	Advertise string
 	// Secrets are the cluster secrets. The first is presented, and all are accepted.
 	Secrets []string
+	// EdgeMay says what the bearer of an EdgeSecret may send. Without it, that is nothing.
+	EdgeMay func(method string, body []byte) bool
 }
 
 // Listen starts a server.
 func Listen(config ServerConfig) (*Server, error) {
-	s := &Server{addr: config.Advertise, listener: config.Listener, handOver: make(chan func())}
+	s := &Server{addr: config.Advertise, listener: config.Listener, handOver: make(chan func()), edgeMay: config.EdgeMay}
 	var err error
-	if s.tls, err = tlsConfig(config.Secrets); err != nil {
+	if s.tls, s.identities, err = tlsConfig(config.Secrets, true); err != nil {
 		return nil, err
 	}
 	if s.listener == nil {
@@ -160,8 +165,11 @@ func (s *Server) serve(c *conn) {
 	context.AfterFunc(ctx, c.close)
 	f, err := readFrame(c.tls)
 	old := isOld(c.tls.ConnectionState())
+	edge := s.isEdge(c)
 	if err == nil && f.kind == kindStream {
-		if !old || s.old.admit() {
+		if why := s.checkEdge(edge, f); why != nil {
+			_ = (&chunkWriter{conn: c}).send(kindFailure, encodeFailure(why))
+		} else if !old || s.old.admit() {
 			s.serveStream(ctx, c, f)
 		}
 		return
@@ -181,6 +189,10 @@ func (s *Server) serve(c *conn) {
 	for scratch := new([]byte); err == nil; f, err = readFrameInto(c.tls, scratch) {
 		if old && !s.old.admit() {
 			in.refuse(f)
+			continue
+		}
+		if why := s.checkEdge(edge, f); why != nil {
+			_ = in.out.add(0, kindFailure, f.id, "", bytesOf(encodeFailure(why)))
 			continue
 		}
 		switch f.kind {

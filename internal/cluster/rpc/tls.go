@@ -2,13 +2,10 @@ package rpc
 
 import (
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"math/big"
 	"slices"
 )
@@ -22,43 +19,46 @@ var errStranger = errors.New("the other side does not hold the cluster secret")
 // tlsConfig serves both ends of a connection. Each proves that it holds the key
 // derived from the first secret, and accepts the key of any of the secrets.
 // Names and dates play no part, so a process with a wrong clock still connects.
-func tlsConfig(secrets []string) (*tls.Config, error) {
+// Only a server accepts an edge's key, so that no edge can pass for a node.
+func tlsConfig(secrets []string, serving bool) (*tls.Config, []identity, error) {
 	if len(secrets) == 0 {
-		return nil, errors.New("no cluster secret is set")
+		return nil, nil, errors.New("no cluster secret is set")
 	}
-	keys := make([]ed25519.PrivateKey, len(secrets))
+	ids := make([]identity, len(secrets))
 	for i, secret := range secrets {
-		if len(secret) < MinSecretBytes {
-			return nil, fmt.Errorf("a cluster secret needs at least %d bytes", MinSecretBytes)
+		var err error
+		if ids[i], err = identityOf(secret); err != nil {
+			return nil, nil, err
 		}
-		seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "freezeframe peer key", ed25519.SeedSize)
-		if err != nil {
-			return nil, err
-		}
-		keys[i] = ed25519.NewKeyFromSeed(seed)
 	}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	cert, err := x509.CreateCertificate(rand.Reader, template, template, keys[0].Public(), keys[0])
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, ids[0].own.Public(), ids[0].own)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocol, oldProtocol},
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: keys[0]}},
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: ids[0].own}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the key instead.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return errStranger
-			}
-			theirs, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			if !slices.ContainsFunc(keys, func(k ed25519.PrivateKey) bool { return theirs.Equal(k.Public()) }) {
+			theirs := peerKey(state)
+			known := func(id identity) bool { return theirs.Equal(id.node) || serving && theirs.Equal(id.edge) }
+			if theirs == nil || !slices.ContainsFunc(ids, known) {
 				return errStranger
 			}
 			return nil
 		},
-	}, nil
+	}, ids, nil
+}
+
+func peerKey(state tls.ConnectionState) ed25519.PublicKey {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
 }

@@ -1,11 +1,12 @@
 // Package auth decides who a caller is: by key, by session token, or by console sign-in.
 //
-// All secrets of a cluster are in one keys file, of which every process has a
-// copy. Nothing else is shared, so any process can check any credential.
+// All secrets of a cluster are in one keys file. Every node has a copy, and every edge one with hashes
+// for keys. Nothing else is shared, so any process can check any credential.
 package auth
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -43,9 +44,11 @@ const (
 
 // Key is one secret with its role. The name is not secret, and is what the audit log shows.
 type Key struct {
-	Role    Role      `json:"role"`
-	Name    string    `json:"name"`
-	Secret  string    `json:"secret"`
+	Role   Role   `json:"role"`
+	Name   string `json:"name"`
+	Secret string `json:"secret,omitzero"`
+	// SHA256, in hex, stands in for the secret in a file for edges.
+	SHA256  string    `json:"sha256,omitzero"`
 	Created time.Time `json:"created,omitzero"`
 }
 
@@ -119,12 +122,12 @@ func (f *File) Secret(role Role) string {
 
 func (f *File) validate() error {
 	switch {
-	case f.Version != fileVersion:
-		return fmt.Errorf("version is %d, and this release reads version %d", f.Version, fileVersion)
+	case f.Version != fileVersion && !f.ForEdges():
+		return fmt.Errorf("version is %d, and this release reads up to version %d", f.Version, edgeFileVersion)
 	case f.Secret(Signing) == "" || f.Secret(Cluster) == "":
 		return errors.New("there must be a signing key and a cluster key")
 	}
-	names, secrets := map[Key]bool{}, map[string]bool{}
+	names, secrets := map[Key]bool{}, map[[sha256.Size]byte]bool{}
 	for _, key := range f.Keys {
 		name := Key{Role: key.Role, Name: key.Name}
 		switch {
@@ -132,10 +135,10 @@ func (f *File) validate() error {
 			return fmt.Errorf("role %q is not one of %v", key.Role, Roles)
 		case key.Name == "" || names[name]:
 			return fmt.Errorf("each %s key needs a name of its own, which %q is not", key.Role, key.Name)
-		case len(key.Secret) < minSecretBytes || secrets[key.Secret]:
+		case len(key.Secret) < minSecretBytes && (key.SHA256 == "" || key.Role == Signing || key.Role == Cluster) || secrets[key.hash()]:
 			return fmt.Errorf("%s key %q needs a secret of its own, of at least %d bytes", key.Role, key.Name, minSecretBytes)
 		}
-		names[name], secrets[key.Secret] = true, true
+		names[name], secrets[key.hash()] = true, true
 	}
 	return nil
 }

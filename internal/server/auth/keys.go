@@ -53,7 +53,7 @@ func NewKeys(f *File) *Keys {
 func (k *Keys) use(f *File) {
 	r := &ring{file: f}
 	for _, key := range f.Keys {
-		switch hash := sha256.Sum256([]byte(key.Secret)); key.Role {
+		switch hash := key.hash(); key.Role {
 		case Cluster:
 		case Signing:
 			r.signers = append(r.signers, newSigner(key))
@@ -97,6 +97,9 @@ func (k *Keys) Identify(secret string) (who Caller, ok bool) {
 	}
 	return who, ok
 }
+
+// ForEdges reports whether the keys come from a file for edges.
+func (k *Keys) ForEdges() bool { return k.ring.Load().file.ForEdges() }
 
 // holds reports whether the caller's key is still in the file.
 func (k *Keys) holds(who Caller) bool {

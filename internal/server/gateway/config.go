@@ -22,6 +22,7 @@ type Config struct {
 	// Listen is the host:port of the HTTP API, the console and the report stream.
 	Listen   string
 	KeysFile string
+	Edge     bool
 	// AuditLog is a file, or "-" for standard output.
 	AuditLog string
 
@@ -77,6 +78,18 @@ func (c *Config) ValidateTuning() error {
 		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host || strings.Contains(origin, "*")) {
 			return fmt.Errorf("--origins: %q must be * or a scheme and host, as in https://app.example.com", origin)
 		}
+	}
+	return nil
+}
+
+// checkKeys keeps the operator's secrets off an edge that others can reach, and an edge's file off a node.
+func (c *Config) checkKeys(file *auth.File) error {
+	host, _, _ := net.SplitHostPort(c.Listen)
+	switch exposed := !auth.Loopback(host) || c.BehindProxy; {
+	case !c.Edge && file.ForEdges():
+		return fmt.Errorf("%s is for edges; a node needs the file that it was made from", c.KeysFile)
+	case c.Edge && exposed && !file.ForEdges():
+		return fmt.Errorf(`%s holds the operator's key, which an edge must not have; give it %s, which "freezeframe keys edge" writes`, c.KeysFile, auth.EdgePath(c.KeysFile))
 	}
 	return nil
 }

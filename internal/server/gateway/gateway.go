@@ -73,6 +73,9 @@ func prepare(config Config) (*front, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := config.checkKeys(file); err != nil {
+		return nil, err
+	}
 	keys := auth.NewKeys(file)
 	keys.TokenLife = config.TokenLife
 	f := &front{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{

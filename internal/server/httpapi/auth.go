@@ -54,6 +54,9 @@ func (s *Server) admit(c *call, who audience) error {
 	}
 	var known bool
 	if c.who, known = s.Keys.Identify(secret); known && slices.Contains(who.roles, c.who.Role) {
+		if slices.Equal(who.roles, operators.roles) && s.Keys.ForEdges() && !strings.HasPrefix(c.URL.Path, "/debug/") {
+			return apierr.New(apierr.Forbidden, "this is an edge; send an operator's requests to a node")
+		}
 		return nil
 	}
 	if _, _, err := s.Keys.Session(secret, s.Now()); known || err == nil {

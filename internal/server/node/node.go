@@ -121,7 +121,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return err
 	}
-	server, err := rpc.Listen(rpc.ServerConfig{Listen: cmp.Or(config.Listen, config.Address), Advertise: config.Address, Secrets: config.Secrets})
+	server, err := rpc.Listen(rpc.ServerConfig{Listen: cmp.Or(config.Listen, config.Address), Advertise: config.Address, Secrets: config.Secrets, EdgeMay: edgeMay})
 	if err != nil {
 		return err
 	}

@@ -129,7 +129,8 @@ func (c *Config) plan(held *ports) (*Manifest, error) {
 	}
 	m := &Manifest{BackendKey: keys.Secret(auth.Backend), AgentKey: keys.Secret(auth.Agent), OperatorKey: keys.Secret(auth.Operator)}
 	peers := addresses[c.Nodes : 2*c.Nodes]
-	scheme, shared := "http://", []string{"--keys=" + keysPath, "--peers=" + strings.Join(peers, ",")}
+	keysOf := map[string]string{"node": keysPath, "edge": auth.EdgePath(keysPath)}
+	scheme, shared := "http://", []string{"--peers=" + strings.Join(peers, ",")}
 	if c.TLS {
 		m.CAFile = filepath.Join(c.Dir, "tls-cert.pem")
 		keyFile := filepath.Join(c.Dir, "tls-key.pem")
@@ -140,7 +141,7 @@ func (c *Config) plan(held *ports) (*Manifest, error) {
 	}
 	process := func(kind string, i int, address string, flags ...[]string) Process {
 		log := filepath.Join(c.Dir, "logs", kind+strconv.Itoa(i))
-		head := []string{c.Binary, kind, "--listen=" + address, "--audit-log=" + log + ".audit.jsonl"}
+		head := []string{c.Binary, kind, "--listen=" + address, "--audit-log=" + log + ".audit.jsonl", "--keys=" + keysOf[kind]}
 		return Process{URL: scheme + address, Log: log + ".log", Command: slices.Concat(head, shared, slices.Concat(flags...))}
 	}
 	for i, peer := range peers {
@@ -165,5 +166,8 @@ func ensureKeys(path string) (*auth.File, error) {
 		keys = auth.NewFile(time.Now())
 		err = keys.Write(path)
 	}
-	return keys, err
+	if err != nil {
+		return nil, err
+	}
+	return keys, keys.WriteForEdges(path)
 }

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest/presence"
+)
+
+// Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
+var (
+	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, presence.Method}, fanout.AgentMethods)
+	edgeCommands = []command.Kind{command.KindReports, command.KindAssign, command.KindRegister, command.KindNote, command.KindSignOut}
+)
+
+func edgeMay(method string, body []byte) bool {
+	if method != dispatch.MethodPropose && method != dispatch.MethodProposeNow {
+		return slices.Contains(edgeMethods, method)
+	}
+	group, entry := dispatch.Proposed(body)
+	return group != placement.Directory && len(entry) >= 2 && slices.Contains(edgeCommands, command.Kind(entry[1]))
+}
