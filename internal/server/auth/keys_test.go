@@ -147,7 +147,7 @@ func TestKeysFollowTheirFile(t *testing.T) {
 
 func TestBadKeysFilesAreRefusedWithoutQuotingSecrets(t *testing.T) {
 	for name, spoil := range map[string]func(*File){
-		"a later version":      func(f *File) { f.Version++ },
+		"a later version":      func(f *File) { f.Version = edgeFileVersion + 1 },
 		"no cluster secret":    func(f *File) { _ = f.Remove(Cluster, "first") },
 		"no signing key":       func(f *File) { _ = f.Remove(Signing, "first") },
 		"a short key":          func(f *File) { f.Keys[0].Secret = "ff_short" },
