@@ -99,6 +99,7 @@ func (w *world) after(seconds int, want presence.Reason) {
 func TestWhenTheAllowanceRuns(t *testing.T) {
 	const runs, minute = "", 60
 	cutOff := presence.Trouble{Unreachable: []uint32{1}}
+	idle := presence.Trouble{Hushed: true}
 	for name, situation := range map[string]func(w *world){
 		"overload pauses its shard for as long as it lasts": func(w *world) {
 			w.say(presence.Trouble{Overloaded: []uint32{2}}, "e0")
@@ -153,6 +154,7 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(30*minute, presence.NoWayIn)
 		},
 		"dead edges are awaited, and any may replace them": func(w *world) {
+			w.say(idle, "n0", "n1", "n2")
 			w.kill("e0", "e1", "e2")
 			w.after(60*minute, presence.NoWayIn)
 			w.start("e3")
@@ -165,21 +167,35 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(9*minute, presence.NoWayIn)
 			w.after(2*minute, runs)
 		},
-		"the last edge's goodbye leaves no way in": func(w *world) {
+		"the last edge may restart": func(w *world) {
 			w.drain("e0", "e1", "e2")
-			w.after(60*minute, presence.NoWayIn)
+			w.after(20, presence.NoWayIn)
 			w.start("e0")
 			w.after(1, runs)
+		},
+		"the last edge may retire, also across a restart": func(w *world) {
+			w.say(idle, "n0", "n1", "n2")
+			w.drain("e0", "e1", "e2")
+			w.after(32, runs)
+			w.restart(w.path)
+			w.after(6, runs)
+		},
+		"dead edges are given up once clients report at the nodes": func(w *world) {
+			w.kill("e0", "e1", "e2")
+			w.after(9*minute, presence.NoWayIn)
+			w.after(2*minute, runs)
 		},
 		"a restart of everything remembers the edges": func(w *world) {
 			w.kill("n1", "n2", "e0", "e1", "e2")
 			w.restart(w.path)
+			w.say(idle, "n0")
 			w.after(1, presence.Starting)
 			w.after(30*minute, presence.NoWayIn)
 		},
 		"a node with a new disk learns of the edges from the others": func(w *world) {
 			w.kill("e0", "e1", "e2")
 			w.restart("")
+			w.say(idle, "n0", "n1", "n2")
 			w.after(30*minute, presence.NoWayIn)
 		},
 		"a cluster without edges waits for none": func(w *world) {

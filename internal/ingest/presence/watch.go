@@ -18,9 +18,11 @@ const (
 	// reconnectTime is how long clients take to move to another front. It is all
 	// the pause that one front's death, or its loss of a shard, can cause.
 	reconnectTime = 5 * time.Second
-	// shortfallMemory is how long missing edges are expected back while others serve.
+	// restartTime is how long the last edge is expected back after its goodbye. After that it counts as retired.
+	restartTime = 30 * time.Second
+	// shortfallMemory is how long edges that left with no goodbye are expected back while reports come in elsewhere.
 	shortfallMemory = 10 * time.Minute
-	// outageMemory is the same when none serves. After it, the cluster is taken to have no edges any more.
+	// outageMemory is the same when no front gets any. After it, the cluster is taken to have no edges any more.
 	outageMemory = 24 * time.Hour
 	// hushedCrowd is how many open streams must fall silent together before the network is the likelier cause.
 	// A front closes a silent stream in the end, which bounds the pause.
@@ -48,6 +50,7 @@ type Watch struct {
 	// those that left. It is a count, not names, so that any edge can replace a dead one.
 	edges      int
 	shortSince time.Time
+	lastLeftAt time.Time // when the last edge said goodbye
 }
 
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
@@ -84,7 +87,9 @@ func (w *Watch) hear(s signal) {
 	case !s.Stateless && now.Sub(w.started) < reconnectTime:
 		edges = max(edges, s.Edges) // this node's disk may be new
 	case s.Stateless && s.Goodbye && before != nil && !before.Goodbye:
-		edges = max(edges-1, 1) // when the last has left, clients have nowhere to go
+		if edges = max(edges-1, 0); edges == 0 {
+			w.lastLeftAt = now
+		}
 	case s.Stateless && (before == nil || !before.live(now)):
 		live := w.liveEdges(now)
 		if edges = max(edges, live); live == 1 {
@@ -153,9 +158,11 @@ func (w *Watch) expectedEdges() int {
 			delete(w.fronts, name)
 		}
 	}
-	live, memory := w.liveEdges(now), shortfallMemory
-	if live == 0 {
-		memory = outageMemory
+	live, memory := w.liveEdges(now), outageMemory
+	for _, f := range w.fronts {
+		if f.live(now) && (f.Stateless || !f.Trouble.Hushed) {
+			memory = shortfallMemory
+		}
 	}
 	switch {
 	case live >= w.edges:
@@ -223,7 +230,7 @@ func (w *Watch) Paused(shard uint32) Reason {
 		return Starting
 	case overloaded:
 		return Overload
-	case 2*usableEdges < w.edges || 2*usableNodes < nodes:
+	case 2*usableEdges < w.edges, 2*usableNodes < nodes, w.edges == 0 && now.Sub(w.lastLeftAt) < restartTime:
 		return NoWayIn
 	case !heard && waiting >= hushedCrowd:
 		return Unheard

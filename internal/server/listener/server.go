@@ -173,7 +173,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case from.excess:
 		s.turnAway(w, errFull)
 	case r.URL.Path != wire.Path:
-		if r.Method == http.MethodPost {
+		if r.Method == http.MethodPost && r.URL.Path == postPath {
 			s.heard.markOften(time.Now())
 		}
 		s.config.Handler.ServeHTTP(w, r)
