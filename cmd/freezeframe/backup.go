@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/storage/backup"
 )
 
 func init() { commands = append(commands, newBackupCommand) }
@@ -40,22 +41,26 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	backup, err := client.Backup(ctx)
+	body, err := client.Backup(ctx)
 	if err != nil {
 		return err
 	}
-	defer backup.Close()
+	defer body.Close()
 	const mebibyte, progressEvery = 1 << 20, 5 * time.Second
 	var size int64
 	for told := time.Now(); err == nil; {
 		var n int64
-		n, err = io.CopyN(file, backup, mebibyte)
+		n, err = io.CopyN(file, body, mebibyte)
 		if size += n; time.Since(told) > progressEvery {
 			fmt.Fprintf(progress, "%d MiB so far\n", size/mebibyte)
 			told = time.Now()
 		}
 	}
-	if !errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
+		// Behind a proxy that speaks HTTP/1.0 upstream, a body that breaks off looks whole.
+		err = backup.Check(file.Name())
+	}
+	if err != nil {
 		return fmt.Errorf("the backup was cut short after %d bytes: %w", size, err)
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

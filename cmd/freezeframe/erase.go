@@ -12,7 +12,7 @@ func newEraseCommand() *cobra.Command {
 		Short: "Erase a room, or a participant's name",
 		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: room or name") },
+		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: room, name or again") },
 	}
 	cluster := addTargetFlags(cmd)
 	cmd.AddCommand(&cobra.Command{
@@ -37,6 +37,6 @@ func newEraseCommand() *cobra.Command {
 			}
 			return client.EraseName(cmd.Context(), args[0], args[1])
 		},
-	})
+	}, newEraseAgainCommand(cluster))
 	return cmd
 }

@@ -1,14 +1,12 @@
 package lane
 
-import (
-	"example.com/freezeframe/internal/lane/roster"
-	"example.com/freezeframe/report"
-)
+import "example.com/freezeframe/report"
 
 // EraseName blanks a participant's name in a whole lane.
 func (l *Lane) EraseName(participant string) { l.blankNames(l.roster.Of(participant)) }
 
-// ExpireNames blanks, in a whole lane, the names of the sessions that were over before a time, but for those
+// ExpireNames is what release 1.0.0 does in place of ExpireSessions.
+// It blanks, in a whole lane, the names of the sessions that were over before a time, but for those
 // that are joining again. It reports whether there were any. A session that never ended still owes reports, so it is not over.
 func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
 	back := map[string]bool{}
@@ -27,16 +25,14 @@ func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
 }
 
 func (l *Lane) blankNames(slots []uint32) {
+	l.editRoster(slots, func(s *report.Session) { s.Name = "" })
+}
+
+func (l *Lane) editRoster(slots []uint32, change func(*report.Session)) {
 	if len(slots) == 0 {
 		return
 	}
-	sessions := l.Sessions()
-	for _, slot := range slots {
-		sessions[slot].Name = ""
-	}
-	l.roster = &roster.Roster{}
-	for _, s := range sessions {
-		l.roster.Add(s)
-	}
+	l.roster = l.roster.Edit(slots, change)
+	l.joined = l.roster.Stay(uint32(l.Len() - 1)).JoinedAt
 	l.enrolled.replace(l.roster.Records())
 }

@@ -7,11 +7,13 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room stays hidden, and a repeat finishes the job.
 func (r *Router) EraseRoom(ctx context.Context, room string) error {
-	home := &command.Erase{Lane: command.LaneName{Room: room}, Begin: true}
+	home := &command.Erase{Lane: command.LaneName{Room: room}, Begin: true, Now: r.cluster.TrustedNow()}
 	if err := r.eraseAll(ctx, home); err != nil {
 		return err
 	}
@@ -22,7 +24,15 @@ func (r *Router) EraseRoom(ctx context.Context, room string) error {
 
 // EraseName removes a participant's name from a room, and the room's notes, which may quote it.
 func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	return r.eraseAll(ctx, &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant})
+	switch found, err := r.open(room).Ask(ctx, &scan.Question{People: []string{participant}}); {
+	case apierr.Is(err, apierr.UnknownRoom):
+		// A room is hidden as soon as it expires, and its names stay on disk for a day more.
+	case err != nil:
+		return err
+	case len(found.People) == 0:
+		return apierr.New(apierr.UnknownParticipant, "room %q has no participant with the id %q, so nothing was erased; give the id, not the name", room, participant)
+	}
+	return r.eraseAll(ctx, &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Now: r.cluster.TrustedNow()})
 }
 
 // eraseAll applies the command to the home lane, and then its like to every other.
@@ -32,7 +42,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	if err != nil {
 		return err
 	}
-	if found.Room.Lanes == 0 {
+	if found.Room.Lanes == 0 && !found.Repeated {
 		return shard.UnknownRoom(room)
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -12,9 +12,14 @@ func (s *Shard) Erased() uint64 { return s.counters.Erased }
 
 func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	h, err := s.byName(c.Lane)
-	if h == nil {
+	if err != nil {
 		return result, err
+	} else if h == nil {
+		erasedAt, err := s.roomErasedAt(c.Lane.Room)
+		return command.Result{Repeated: erasedAt != 0}, err
 	}
+	tide := s.counters.Gauge.Tide
+	now, tombstone := max(c.Now, tide.Now), c.Lane.Number == 0 && s.ClusterVersion() >= 2
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
 		return command.Result{Refusal: apierr.New(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
 	}
@@ -24,7 +29,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	s.change(h)
 	result.Room = s.room(h)
 	if c.Participant != "" {
-		h.lane.EraseName(c.Participant)
+		if h.lane.EraseName(c.Participant); tombstone {
+			h.head.noteErasedName(c.Participant, now, tide)
+		}
 	} else {
 		h.head.Erasing = true
 	}
@@ -44,6 +51,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	if c.Participant == "" {
 		for _, key := range append(keysOf(h.id), nameKey(c.Lane)) {
 			s.table.delete(key)
+		}
+		if tombstone {
+			s.table.put(tombstoneKey(c.Lane.Room), now)
 		}
 		delete(s.lanes, h.id)
 		delete(s.ids, c.Lane)
@@ -68,6 +78,9 @@ func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []u
 		}
 		return err
 	})
+	if err == nil {
+		keys, err = s.expiredTombstones(tide)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

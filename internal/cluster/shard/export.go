@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -33,6 +34,12 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	}
 	defer h.mu.RUnlock()
 	c.sessions, c.late = h.lane.Sessions(), h.lane.LateSessions()
+	expired := s.Tide().Expired
+	for slot, ending := range h.lane.Endings() {
+		if session := &c.sessions[slot]; scan.StayOf(session, ending).To < expired {
+			session.Name = ""
+		}
+	}
 	for _, stretch := range h.stretches(ends) {
 		c.stretches = append(c.stretches, stretch.Frozen())
 	}
@@ -56,6 +63,9 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 	}
 	lines := recording.NewWriter(w)
 	for slot := range c.sessions {
+		if c.sessions[slot].ID == "" {
+			continue // it has expired
+		}
 		if err := lines.Session(name.Room, &c.sessions[slot], c.late[uint32(slot)]); err != nil {
 			return err
 		}
@@ -134,7 +144,7 @@ type exported struct {
 }
 
 func (b *exportBatch) add(slot uint32, saved *lane.Saved) {
-	if b.ends.Contains(saved.At.End) {
+	if b.ends.Contains(saved.At.End) && b.sessions[slot].ID != "" {
 		b.reports = append(b.reports, exported{b.sessions[slot].ID, *saved})
 	}
 }

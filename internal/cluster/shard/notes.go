@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 // datePrefix starts no note's key. Dates are kept apart, so that finding the old notes reads no verdict.
 const datePrefix = "\x00"
 
-// Note is a small record of a room. It goes with the room, when a name in the room is erased, and when it is weeded.
+// Note is a small record of a room. It goes with the room, when a name in the room is erased, and once it is older than the retention.
 type Note struct {
 	Key   string
 	Value []byte
@@ -44,22 +45,27 @@ func (s *Shard) expireNotes(id uint64, before int64) (removed bool, err error) {
 	owner := laneKey(notePrefix, id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	dates, err := s.table.under(owner + datePrefix)
-	if err != nil {
-		return false, err
+	keys, err := s.expiredNotes(owner, "", before)
+	for _, key := range keys {
+		s.table.delete(owner + key)
+		s.table.delete(owner + datePrefix + key)
 	}
+	return len(keys) > 0, err
+}
+
+// expiredNotes lists the keys, with a prefix, of the notes that were stored before a time. It runs under Shard.mu.
+func (s *Shard) expiredNotes(owner, prefix string, before int64) (keys []string, err error) {
+	dates, err := s.table.under(owner + datePrefix + prefix)
 	for key, value := range dates {
 		var date int64
 		if err := cborenc.Unmarshal(value, &date); err != nil {
-			return false, err
+			return nil, err
 		}
 		if date < before {
-			s.table.delete(key)
-			s.table.delete(owner + key[len(owner+datePrefix):])
-			removed = true
+			keys = append(keys, key[len(owner+datePrefix):])
 		}
 	}
-	return removed, nil
+	return keys, err
 }
 
 // Notes returns the notes of a room whose keys start with prefix, in order of key.
@@ -72,7 +78,11 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 		owner := laneKey(notePrefix, home.id)
 		s.mu.Lock()
 		found, err := s.table.under(owner + prefix)
+		expired, undated := s.expiredNotes(owner, prefix, s.Tide().Expired)
 		s.mu.Unlock()
+		for _, key := range expired {
+			delete(found, owner+key)
+		}
 		for _, key := range slices.Sorted(maps.Keys(found)) {
 			note := Note{Key: key[len(owner):]}
 			if strings.HasPrefix(note.Key, datePrefix) {
@@ -83,7 +93,7 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 			}
 			notes = append(notes, note)
 		}
-		return err
+		return errors.Join(err, undated)
 	})
 	return notes, err
 }

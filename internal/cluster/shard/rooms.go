@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
@@ -30,9 +33,17 @@ func (s *Shard) room(home *held) command.Room {
 func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Gauge.Tide.Now)
 	home, err := s.byName(name)
-	switch {
+	if err != nil {
+		return result, err
+	}
+	var void bool
+	switch result.Nameless, void, err = s.withoutErased(c, home); {
 	case err != nil:
 		return result, err
+	case void:
+		// No lane has the id 0, so these tokens work no better than those from before the erasure.
+		result.Places = slices.Repeat([]command.Place{{Address: command.Address{Shard: s.id}}}, len(c.Sessions))
+		return result, nil
 	case now == 0:
 		return refused(apierr.Unavailable, "no node trusts its clock yet")
 	case home == nil:
@@ -43,7 +54,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	if err := s.loadOverflow(home); err != nil {
 		return result, err
 	}
-	if err := s.weed(home, c.Sessions); err != nil {
+	if err := s.expireIfDue(home, c.Sessions); err != nil {
 		return result, err
 	}
 	s.change(home)
@@ -54,7 +65,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	if home.head.LaneSize == 0 {
 		home.head.LaneSize = max(1, c.LaneSize)
 	}
-	if why := s.cannotTake(home, c.Sessions); why != nil {
+	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
 	for _, session := range c.Sessions {
@@ -85,6 +96,35 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error 
 	return nil
 }
 
+// conflict refuses a registration that gives a lane's session id to another stay, whose reports would be taken for duplicates.
+func (s *Shard) conflict(h *held, sessions []report.Session) *apierr.Error {
+	if s.ClusterVersion() < 2 {
+		return nil
+	}
+	known := h.lane.Roster()
+	for i := range sessions {
+		if number, found := known.Slot(sessions[i].ID); found {
+			if why := Conflict(new(known.Session(number)), &sessions[i]); why != nil {
+				return why
+			}
+		}
+	}
+	return nil
+}
+
+// Conflict says why a registration cannot be a repeat of the first one with its id, if it cannot.
+func Conflict(first, again *report.Session) *apierr.Error {
+	const advice = "each stay in a room needs a session id of its own, and a repeat must give the same %s"
+	switch {
+	case again.JoinedAt != 0 && again.JoinedAt != first.JoinedAt:
+		return apierr.New(apierr.Conflict, "session %q is already registered, with joined_at %d and not %d: "+advice,
+			first.ID, first.JoinedAt, again.JoinedAt, "joined_at or none")
+	case again.Participant != first.Participant:
+		return apierr.New(apierr.Conflict, "session %q is already registered for another participant: "+advice, first.ID, "participant")
+	}
+	return nil
+}
+
 // known returns the lane that a home lane has given to a session.
 func (h *held) known(session string) (number int, known bool) {
 	if h.lane.Has(session) {
@@ -108,7 +148,11 @@ func (h *held) number(session string) int {
 }
 
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
+	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
+	if int(slot) < slots && !closing(session) && s.ClusterVersion() >= 2 {
+		h.lane.Renew(slot)
+	}
 	return command.Address{Shard: s.id, Lane: h.id, Slot: slot, Check: check}
 }
 
@@ -121,13 +165,16 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 	if h == nil {
 		h = s.create(c.Lane, c.Floor, now)
 	}
-	if err := s.weed(h, c.Sessions); err != nil {
+	if err := s.expireIfDue(h, c.Sessions); err != nil {
 		return result, err
 	}
 	s.change(h)
 	defer h.mu.Unlock()
 	if err := s.recallFor(h, c.Sessions); err != nil {
 		return result, err
+	}
+	if why := s.conflict(h, c.Sessions); why != nil {
+		return command.Result{Refusal: why}, nil
 	}
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})

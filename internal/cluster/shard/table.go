@@ -13,14 +13,15 @@ import (
 
 // The first byte of a key says what it holds. See docs/formats/shard.md.
 const (
-	countersKey    = "c"
-	namePrefix     = "n" // a lane's name: its id
-	headPrefix     = "h" // a lane's id: its head
-	statePrefix    = "s" // a lane's id: its lane.State
-	departedPrefix = "d" // a lane's id and a page's number: the records of its departed sessions
-	overflowPrefix = "o" // the same: its overflow
-	rosterPrefix   = "r" // the same: the records of its roster
-	notePrefix     = "t" // a home lane's id and a note's key: the note
+	countersKey     = "c"
+	namePrefix      = "n" // a lane's name: its id
+	headPrefix      = "h" // a lane's id: its head
+	statePrefix     = "s" // a lane's id: its lane.State
+	departedPrefix  = "d" // a lane's id and a page's number: the records of its departed sessions
+	overflowPrefix  = "o" // the same: its overflow
+	rosterPrefix    = "r" // the same: the records of its roster
+	tombstonePrefix = "x" // a hash of a room's id: when it was erased
+	notePrefix      = "t" // a home lane's id and a note's key: the note
 )
 
 func laneKey(prefix string, id uint64) string {

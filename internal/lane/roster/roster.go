@@ -88,6 +88,23 @@ func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
 	return slot, !known
 }
 
+// Edit returns a roster with the same slots, in which the sessions of some, given in order, have been changed.
+func (r *Roster) Edit(slots []uint32, change func(*report.Session)) *Roster {
+	edited := &Roster{}
+	for slot := range uint32(r.Len()) {
+		s := r.Session(slot)
+		if len(slots) > 0 && slots[0] == slot {
+			change(&s)
+			slots = slots[1:]
+		}
+		edited.Leave(edited.append(&s), s.LeftAt)
+	}
+	return edited
+}
+
+// Vacant reports whether a slot's session has expired. Nothing of it is left, not even its id.
+func (r *Roster) Vacant(slot uint32) bool { return r.stays[slot].joined == 0 && r.ID(slot) == "" }
+
 // Leave sets a session's left_at, unless at is 0.
 func (r *Roster) Leave(slot uint32, at int64) {
 	if at != 0 {

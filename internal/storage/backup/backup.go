@@ -66,6 +66,26 @@ func Open(path string) (*Archive, error) {
 	return a, nil
 }
 
+// Check reads all of the backup at path, and compares each part with its checksum.
+func Check(path string) error {
+	a, err := Open(path)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	for shard := range uint32(a.Shards) {
+		snapshot, err := a.Snapshot(shard)
+		if err == nil {
+			_, err = io.Copy(io.Discard, snapshot)
+			_ = snapshot.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
 func (a *Archive) readManifest() error {
 	file, err := a.files.Open(manifestName)
 	if err != nil {

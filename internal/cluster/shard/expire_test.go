@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
@@ -92,10 +93,14 @@ func (w *weekly) export(t *testing.T, of command.LaneName) string {
 	return text.String()
 }
 
-func TestARoomThatIsUsedAgainLosesItsOldNamesAndNotes(t *testing.T) {
+func TestARoomThatIsUsedAgainLosesItsOldSessionsAndNotes(t *testing.T) { useARoomAgain(t, 2) }
+
+func TestDuringAnUpgradeItLosesItsOldNamesAndNotes(t *testing.T) { useARoomAgain(t, 1) }
+
+func useARoomAgain(t *testing.T, version int) {
 	// The names share no four bytes, so the store's compression cannot hide them.
 	ended, left, mute := report.Session{ID: "a", Name: "Zq7#xW"}, report.Session{ID: "b", Name: "Kp3%vB"}, report.Session{ID: "c", Name: "Jm9=cY"}
-	owing, back, again := report.Session{ID: "d", Name: "Owing"}, report.Session{ID: "e", Name: "Back"}, report.Session{ID: "f", Name: "Again"}
+	owing, back, again := report.Session{ID: "d", Name: "Tr4&nF"}, report.Session{ID: "e", Name: "Back"}, report.Session{ID: "f", Name: "Again"}
 	recent := report.Session{ID: "g", Name: "Recent"}
 	for _, s := range []*report.Session{&ended, &left, &mute, &owing, &back, &again, &recent} {
 		s.Participant = "u-1"
@@ -137,6 +142,7 @@ func TestARoomThatIsUsedAgainLosesItsOldNamesAndNotes(t *testing.T) {
 					t.Errorf("%s, the notes are %q, want %q", when, keys, notes)
 				}
 			}
+			w.apply(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: version}))
 			w.tick()
 			var places [2][]command.Place
 			for i, in := range lanes {
@@ -163,11 +169,27 @@ func TestARoomThatIsUsedAgainLosesItsOldNamesAndNotes(t *testing.T) {
 				w.tick()
 				settle(w)
 			}
-			meet(8)
-			check("within the grace", nil, newNote)
+			w.goTo(8)
+			gone := []report.Session{ended, left, mute, owing, again}
+			check("past the retention", gone, newNote)
 			meet(10)
-			gone := []report.Session{ended, left, mute}
-			check("after the grace", gone, newNote)
+			check("after the next meeting", gone, newNote)
+			for _, in := range lanes {
+				want := []string{"e", "f", "g"}
+				if version == 1 {
+					want = []string{"a", "b", "c", "d", "e", "f", "g"}
+				}
+				var ids []string
+				for _, m := range must(w.Ask(in, &scan.Question{Everyone: true})).People {
+					ids = append(ids, m.Session)
+				}
+				if text := w.export(t, in); !slices.Equal(ids, want) || strings.Count(text, `"type":"session"`) != len(want) {
+					t.Errorf("lane %d has the sessions %q, want %q; its recording is\n%s", in.Number, ids, want, text)
+				}
+			}
+			if owed := must(w.Ask(lane, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: clock.Span{From: w.now - 9000, To: w.now}}})); owed.Coverage.Missing != 2-version {
+				t.Errorf("%d sessions owe reports", owed.Coverage.Missing)
+			}
 
 			w.now += day
 			w.tick()
@@ -177,7 +199,11 @@ func TestARoomThatIsUsedAgainLosesItsOldNamesAndNotes(t *testing.T) {
 			if err := w.Close(); err != nil {
 				t.Fatal(err)
 			}
-			for _, text := range []string{ended.Name, left.Name, mute.Name, "Hx5!gT"} {
+			secrets := []string{ended.Name, left.Name, mute.Name, "Hx5!gT"}
+			if version > 1 {
+				secrets = append(secrets, owing.Name)
+			}
+			for _, text := range secrets {
 				if holds(w.disk, "/shard", text) {
 					t.Errorf("%q is still on disk", text)
 				}

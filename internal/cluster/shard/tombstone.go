@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
+)
+
+// A backend sends a whole session again, name included, to renew its token or to give its left_at, and it does not
+// know what has been erased meanwhile. So an erasure leaves a tombstone: a hash of the id, and the time.
+
+func tombstoneKey(room string) string {
+	sum := sha256.Sum256([]byte(room))
+	return tombstonePrefix + string(sum[:16])
+}
+
+func tombstoneExpired(erasedAt int64, tide watermark.Tide) bool {
+	return erasedAt < tide.Expired-tokenLife
+}
+
+// roomErasedAt returns when a room of this id was last erased, or 0.
+func (s *Shard) roomErasedAt(room string) (at int64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, err = s.table.get(tombstoneKey(room), &at); tombstoneExpired(at, s.counters.Gauge.Tide) {
+		at = 0
+	}
+	return at, err
+}
+
+// noteErasedName replaces the map, as a checkpoint may share it.
+func (h *head) noteErasedName(participant string, at int64, tide watermark.Tide) {
+	names := map[uint64]int64{idHash(participant): at}
+	for hash, earlier := range h.ErasedNames {
+		if !tombstoneExpired(earlier, tide) {
+			names[hash] = max(earlier, names[hash])
+		}
+	}
+	h.ErasedNames = names
+}
+
+func closing(s report.Session) bool { return s.LeftAt != 0 }
+
+// predates reports whether a registration is of a session that had joined by the time of an erasure.
+func predates(s *report.Session, erasedAt int64) bool {
+	return erasedAt != 0 && s.JoinedAt <= erasedAt && (s.JoinedAt != 0 || closing(*s))
+}
+
+// withoutErased takes the erased names out of a registration, and lists the sessions that had one. It also reports
+// whether the registration only closes sessions of a room that has been erased. home is nil if there is no such room.
+func (s *Shard) withoutErased(c *command.Assign, home *held) (nameless []int, void bool, err error) {
+	if s.ClusterVersion() < 2 {
+		return nil, false, nil
+	}
+	var roomErased int64
+	if slices.ContainsFunc(c.Sessions, closing) {
+		if roomErased, err = s.roomErasedAt(c.Room); err != nil {
+			return nil, false, err
+		}
+	}
+	void = home == nil && roomErased != 0
+	for i := range c.Sessions {
+		session := &c.Sessions[i]
+		erased := closing(*session) && predates(session, roomErased)
+		void = void && erased
+		if home != nil && len(home.head.ErasedNames) > 0 {
+			erased = erased || predates(session, home.head.ErasedNames[idHash(session.Participant)])
+		}
+		if erased && session.Name != "" {
+			session.Name, nameless = "", append(nameless, i)
+		}
+	}
+	if void || len(nameless) > 0 {
+		s.counters.Erased = s.Begun() // the log has the name again
+	}
+	return nameless, void, nil
+}
+
+// expiredTombstones finds the keys of the stored tombstones that already count as absent.
+func (s *Shard) expiredTombstones(tide watermark.Tide) (keys []string, err error) {
+	err = s.store.Scan([]byte(tombstonePrefix), func(key, value []byte) error {
+		var at int64
+		err := cborenc.Unmarshal(value, &at)
+		if err == nil && tombstoneExpired(at, tide) {
+			keys = append(keys, string(key))
+		}
+		return err
+	})
+	return keys, err
+}
