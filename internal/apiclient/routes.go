@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
 )
 
@@ -116,7 +117,14 @@ func (c *Client) Export(ctx context.Context, room string, span clock.Span) (io.R
 	if span != clock.Always {
 		path += "?" + SpanQuery(span).Encode()
 	}
-	return c.stream(ctx, request{method: http.MethodGet, path: path, key: c.config.AgentKey})
+	body, err := c.stream(ctx, request{method: http.MethodGet, path: path, key: c.config.AgentKey})
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{recording.Whole(body), body}, nil
 }
 
 // Operate calls any route with the operator key, and returns the answer's body.

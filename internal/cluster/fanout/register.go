@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
@@ -21,6 +22,9 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if len(sessions) == 0 {
 		return nil, nil
 	}
+	if why := conflictWithin(sessions); why != nil {
+		return nil, why
+	}
 	now, err := r.registrationTime(ctx, sessions)
 	if err != nil {
 		return nil, err
@@ -29,6 +33,10 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	assigned, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindAssign, assign)
 	if err != nil {
 		return nil, err
+	}
+	sessions = slices.Clone(sessions)
+	for _, i := range assigned.Nameless {
+		sessions[i].Name = ""
 	}
 	addresses := make([]command.Address, len(sessions))
 	byLane := map[int][]int{}
@@ -52,6 +60,20 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 		})
 	}
 	return addresses, group.Wait()
+}
+
+// conflictWithin refuses a registration that gives one session id to two stays.
+func conflictWithin(sessions []report.Session) *apierr.Error {
+	first := make(map[string]*report.Session, len(sessions))
+	for i := range sessions {
+		earlier, found := first[sessions[i].ID]
+		if !found {
+			first[sessions[i].ID] = &sessions[i]
+		} else if why := shard.Conflict(earlier, &sessions[i]); why != nil {
+			return why
+		}
+	}
+	return nil
 }
 
 // registrationTime insists on a trusted clock if a session joins "now". A shard's

@@ -25,6 +25,8 @@ type head struct {
 	Active  int64 // when the lane last changed
 	Weeded  int64 // when it was made, or last rid of expired names and notes
 	Erasing bool
+	// ErasedNames has, in a home lane, when each was erased, by the hash of the participant's id.
+	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
 }

@@ -37,14 +37,18 @@ func (m *Member) Stay() ticketparse.Stay {
 
 func memberAt(lane Lane, slot uint32) Member {
 	s, stay := lane.Roster().Session(slot), stayAt(lane, slot)
+	if stay.To < lane.Expired() {
+		s.Name = "" // the session itself is removed a little later
+	}
 	return Member{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, From: stay.From, To: stay.To, Open: stay.Open}
 }
 
 func stayAt(lane Lane, slot uint32) ticketparse.Stay {
-	return stayOf(lane.Roster().Stay(slot), lane.Ledger(slot).Ending())
+	return StayOf(lane.Roster().Stay(slot), lane.Ledger(slot).Ending())
 }
 
-func stayOf(s *report.Session, e ledger.Ending) ticketparse.Stay {
+// StayOf returns when a session is known to have been in the room.
+func StayOf(s *report.Session, e ledger.Ending) ticketparse.Stay {
 	stay := ticketparse.Stay{Span: clock.Span{From: s.JoinedAt, To: max(s.JoinedAt+1, e.To)}, Open: !e.Said && s.LeftAt == 0}
 	if !e.Said {
 		stay.To = max(stay.To, s.LeftAt)
@@ -83,8 +87,9 @@ func (a *Answer) find(q *Question, lane Lane) error {
 	}
 	q.Find.Find(lane.Roster(), func(slot uint32, fit ticketparse.Fit) {
 		m := memberAt(lane, slot)
-		m.Fit, m.Rank = fit, fit.Rank()
-		a.Found = append(a.Found, m)
+		if m.Fit, m.Rank = fit, fit.Rank(); m.To >= lane.Expired() {
+			a.Found = append(a.Found, m)
+		}
 	})
 	if len(a.Found) > maxFound {
 		slices.SortFunc(a.Found, byRank)
@@ -101,7 +106,11 @@ func (a *Answer) Crowded(best []ticketparse.Person) bool {
 
 func (a *Answer) suggest(q *Question, lane Lane) error {
 	if q.Suggest != nil {
-		q.Suggest.Suggest(lane.Roster(), func(slot uint32, score int) { a.Suggested = admit(a.Suggested, lane, slot, score) })
+		q.Suggest.Suggest(lane.Roster(), func(slot uint32, score int) {
+			if stayAt(lane, slot).To >= lane.Expired() {
+				a.Suggested = admit(a.Suggested, lane, slot, score)
+			}
+		})
 	}
 	return nil
 }
@@ -112,7 +121,9 @@ func (a *Answer) people(q *Question, lane Lane) error {
 		slots = lane.Roster().ByID()
 	}
 	for _, slot := range slots {
-		a.People = append(a.People, memberAt(lane, slot))
+		if !lane.Roster().Vacant(slot) {
+			a.People = append(a.People, memberAt(lane, slot))
+		}
 	}
 	return nil
 }

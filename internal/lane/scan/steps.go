@@ -19,7 +19,9 @@ type UplinkQuestion struct {
 func eachStay(lane Lane, visit func(ticketparse.Stay)) {
 	r := lane.Roster()
 	for slot, ending := range lane.Endings() {
-		visit(stayOf(r.Stay(slot), ending))
+		if !r.Vacant(slot) {
+			visit(StayOf(r.Stay(slot), ending))
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 	NotFound           Code = "not_found"           // 404
 	Expired            Code = "expired"             // 404
 	Ambiguous          Code = "ambiguous"           // 409
+	Conflict           Code = "conflict"            // 409
 	TooLarge           Code = "too_large"           // 413
 	Overloaded         Code = "overloaded"          // 429
 	RateLimited        Code = "rate_limited"        // 429

@@ -33,7 +33,7 @@ paths:
       tags: [reports]
       operationId: register
       summary: Register sessions and get their tokens
-      description: Safe to repeat. A repeat renews the tokens, and may add `left_at`.
+      description: Safe to repeat. A repeat renews the tokens, and may add `left_at`. One with another `joined_at` or `participant` gets 409.
       security: [{backendKey: []}]
       parameters: [{$ref: "#/components/parameters/room"}]
       requestBody:
@@ -483,7 +483,7 @@ components:
                 properties:
                   code:
                     type: string
-                    enum: [invalid, unauthorized, forbidden, unknown_room, unknown_participant, not_found, expired,
+                    enum: [invalid, unauthorized, forbidden, unknown_room, unknown_participant, not_found, expired, conflict,
                            method_not_allowed, ambiguous, too_large, overloaded, rate_limited, unavailable, internal]
                   message: {type: string, minLength: 1}
                   candidates: {$ref: "#/components/schemas/Candidates"}

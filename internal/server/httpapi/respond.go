@@ -30,6 +30,7 @@ var statuses = map[apierr.Code]int{
 	apierr.Expired:            http.StatusNotFound,
 	methodNotAllowed:          http.StatusMethodNotAllowed,
 	apierr.Ambiguous:          http.StatusConflict,
+	apierr.Conflict:           http.StatusConflict,
 	apierr.TooLarge:           http.StatusRequestEntityTooLarge,
 	apierr.Overloaded:         http.StatusTooManyRequests,
 	apierr.RateLimited:        http.StatusTooManyRequests,
@@ -95,6 +96,19 @@ func writeStatus(w http.ResponseWriter, status int, v any) error {
 	w.WriteHeader(status)
 	_, _ = w.Write(b.Bytes()) // a caller who has gone needs no answer
 	return nil
+}
+
+// writeSized sends what produce writes with its length, so that a cut shows behind any proxy.
+func writeSized(w http.ResponseWriter, contentType string, produce func(io.Writer) error) error {
+	var body bytes.Buffer
+	if err := produce(&body); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	return stream(w, contentType, func(out io.Writer) error {
+		_, err := body.WriteTo(out)
+		return err
+	})
 }
 
 // errCutShort is a failure after the 200 went out. The connection must be broken, so that the body cannot look whole.

@@ -116,7 +116,7 @@ func (s *Server) witnesses(w http.ResponseWriter, c *call) error {
 	return s.judgeSpan(c, query.Options{AllWitnesses: true}, func(_ context.Context, a answer) error {
 		w.Header().Set("Content-Disposition", `attachment; filename="witnesses.csv"`)
 		w.Header().Set("Freezeframe-Digest", a.Digest)
-		return stream(w, "text/csv; charset=utf-8", func(out io.Writer) error { return writeWitnesses(out, a.Witnesses) })
+		return writeSized(w, "text/csv; charset=utf-8", func(out io.Writer) error { return writeWitnesses(out, a.Witnesses) })
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/storage/recording"
 )
 
 // show answers with one of the desk's views of a room.
@@ -77,6 +78,12 @@ func (s *Server) recording(w http.ResponseWriter, c *call) error {
 		return err
 	}
 	return s.gates.exports.pass(c.Context(), room, func() error {
-		return stream(w, "application/x-ndjson", func(out io.Writer) error { return s.Rooms.Export(c.Context(), room, span, out) })
+		return stream(w, "application/x-ndjson", func(out io.Writer) error {
+			export := recording.NewExport(out)
+			if err := s.Rooms.Export(c.Context(), room, span, export); err != nil {
+				return err
+			}
+			return export.Finish()
+		})
 	})
 }

@@ -43,6 +43,8 @@ type Erase struct {
 	Participant string
 	// Begin only hides a room, so that nobody is answered from what is left of it while its lanes go.
 	Begin bool
+	// Now is the proposer's time, as the shard's own is behind by a tick or by an outage.
+	Now int64 `cbor:",omitempty"`
 }
 
 // Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
@@ -71,6 +73,10 @@ type Result struct {
 	Refusal *apierr.Error `cbor:",omitempty"`
 	Room    Room
 	Places  []Place `cbor:",omitempty"`
+	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
+	Nameless []int `cbor:",omitempty"`
+	// Repeated says that an Erase found no room because it has been erased already.
+	Repeated bool `cbor:",omitempty"`
 }
 
 // Encode returns the command of a kind other than Reports.
