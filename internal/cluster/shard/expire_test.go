@@ -172,7 +172,9 @@ func useARoomAgain(t *testing.T, version int) {
 			w.goTo(8)
 			gone := []report.Session{ended, left, mute, owing, again}
 			check("past the retention", gone, newNote)
-			meet(10)
+			if meet(10); version > 1 {
+				gone = gone[:4] // the last has been removed, and has joined as a new session
+			}
 			check("after the next meeting", gone, newNote)
 			for _, in := range lanes {
 				want := []string{"e", "f", "g"}
