@@ -137,10 +137,10 @@ func TestExportsCannotStarveTickets(t *testing.T) {
 }
 
 func TestAnExportThatFailsNeverLooksWhole(t *testing.T) {
-	for _, written := range []int{0, 10, 1 << 20} {
+	for _, written := range []int{0, 10, 1 << 17} {
 		b := newRig(t)
 		b.cluster.onExport = func(w io.Writer) error {
-			_, _ = w.Write(make([]byte, written))
+			_, _ = io.WriteString(w, strings.Repeat("{\"a\":1}\n", written))
 			return apierr.New(apierr.Unavailable, "lane 2 is out of reach")
 		}
 		server := httptest.NewServer(b)
@@ -153,7 +153,7 @@ func TestAnExportThatFailsNeverLooksWhole(t *testing.T) {
 			response.Body.Close()
 		}
 		if refused := err == nil && response.StatusCode == http.StatusServiceUnavailable; refused != (written == 0) || !refused && err == nil {
-			t.Errorf("after %d bytes: got %v, %v", written, response, err)
+			t.Errorf("after %d lines: got %v, %v", written, response, err)
 		}
 	}
 }

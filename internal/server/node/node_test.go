@@ -205,6 +205,13 @@ func TestErasure(t *testing.T) {
 		t.Errorf("exporting an erased room: %v", err)
 	}
 	must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:9]))
+	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
+		t.Errorf("exporting it after its sessions' left_at: %v", err)
+	}
+	for i := range 9 {
+		s.sessions[i].LeftAt = 0
+	}
+	must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:9]))
 	if lines := must(c.export(s.room)); len(lines) != 9 {
 		t.Errorf("a new room of the same id has %d lines", len(lines))
 	}
