@@ -1,5 +1,7 @@
 package relayvote
 
+import "math"
+
 // Want names the tallies of one relay in some seconds.
 type Want struct {
 	_       struct{} `cbor:",toarray"`
@@ -10,7 +12,22 @@ type Want struct {
 // Evidence is what some of the data holds for a Want.
 type Evidence struct {
 	// Tallies lie within the seconds, in no order.
-	Tallies []Tally
+	Tallies Tallies
 	// Watermark is the relay's: the least over all that was read.
 	Watermark int64
+}
+
+// BeginAt makes the evidence that of a part of the data that began at a time: all that it has of earlier seconds is late.
+func (e *Evidence) BeginAt(t int64) {
+	first, all := (t-GuardMs)/1000, e.Tallies
+	e.Watermark, e.Tallies = max(e.Watermark, t), AppendWithin(nil, Seconds{First: first, Next: math.MaxInt64}, all...)
+	for _, earlier := range AppendWithin(nil, Seconds{Next: first}, all...) {
+		earlier.Late = true
+		e.Tallies = append(e.Tallies, earlier)
+	}
+}
+
+// Merge adds the evidence of other parts.
+func (e *Evidence) Merge(other *Evidence) {
+	e.Tallies, e.Watermark = append(e.Tallies, other.Tallies...), min(e.Watermark, other.Watermark)
 }

@@ -52,6 +52,9 @@ type Finding struct {
 	// Result counts the rooms and their sessions during the Failure, or else during the episode.
 	// Late reports often change Compared and Affected, so those must decide nothing and stay out of the digest.
 	Result
+	// Alike counts the rooms whose trouble began with the episode and lasted for most of it.
+	// They show a fault that hit only some of a relay's rooms. A few of very many are alike by chance.
+	Alike int
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
@@ -75,12 +78,32 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 		if vote == Abstains {
 			continue
 		}
+		if alike(table.Votes[r], int(episode.First-reads.First), episode.Len()) {
+			f.Alike, vote = f.Alike+1, WasHit
+		}
 		id := WitnessPrefix + table.Rooms[r].Room.String()
 		hash := sha256.Sum256([]byte(id))
 		f.Witnesses = append(f.Witnesses, verdict.Witness{Session: id, Participant: id, Affected: vote == WasHit})
 		f.Sum.Add([2]uint64{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, vote == WasHit)
 	}
 	return f
+}
+
+// alike reports whether a room was fine until an episode's first second, give or take one, and hit in most of those in which it then voted.
+func alike(votes []Vote, first, seconds int) bool {
+	if first < 0 || seconds == 0 {
+		return false
+	}
+	around := max(0, first-togetherSeconds)
+	onset := slices.Index(votes[around:min(len(votes), first+togetherSeconds+1)], WasHit)
+	if onset < 0 || around+onset > 0 && votes[around+onset-1] == WasHit {
+		return false
+	}
+	var times [WasHit + 1]int
+	for _, vote := range votes[around+onset : max(around+onset+1, first+seconds)] {
+		times[vote]++
+	}
+	return times[WasHit] >= 2*times[WasFine]
 }
 
 // explains returns the failure that was under way as an episode began, or that covers half of it.

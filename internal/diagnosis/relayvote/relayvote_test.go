@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/report"
 )
 
 const epoch = 1_799_000_000
@@ -93,39 +92,23 @@ func TestHowTalliesAreSplitChangesNothing(t *testing.T) {
 	}
 }
 
-func TestSigns(t *testing.T) {
-	n := report.N[int]
-	audio := func(packets, lost, concealed int) report.Received {
-		return report.Received{Kind: report.Audio, Packets: n(packets), Lost: n(lost), ConcealedMs: n(concealed)}
+func TestAlikeRoomsShowAPartialFault(t *testing.T) {
+	const fine = ".........."
+	f := judge(rooms("....xxxx..", "...xxxx...", ".....---..", "xxxxxxxx..", "....x.....", fine, fine, fine, fine, fine, fine))
+	if f.Standing == Failed || f.Alike != 3 {
+		t.Errorf("standing %d with %d alike; want no failure, and 3", f.Standing, f.Alike)
 	}
-	video := func(packets, lost, frames int) report.Received {
-		return report.Received{Kind: report.Video, Packets: n(packets), Lost: n(lost), FramesDecoded: n(frames)}
+}
+
+func TestTalliesSurviveTheirBinaryForm(t *testing.T) {
+	sent := Tallies(rooms("300:.. x-", "1:x"))
+	sent[0].Late, sent[1].Erased = true, true
+	bytes, _ := sent.MarshalBinary()
+	var got Tallies
+	if err := got.UnmarshalBinary(bytes); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("got %v (%v), want %v", got, err, sent)
 	}
-	type tracks = []report.Received
-	for name, c := range map[string]struct {
-		report report.Report
-		want   Sign
-	}{
-		"healthy":                {report.Report{Received: tracks{audio(50, 0, 0), video(150, 0, 30)}}, Fine},
-		"loss on everything":     {report.Report{Received: tracks{audio(35, 15, 300), video(100, 50, 4)}}, Hit},
-		"one sender of three":    {report.Report{Received: tracks{audio(35, 15, 300), audio(50, 0, 0), audio(50, 0, 0)}}, Fine},
-		"nothing arrives":        {report.Report{Received: tracks{audio(0, 0, 1000), video(0, 0, 0)}}, Dark},
-		"silence is not sent on": {report.Report{Received: tracks{audio(0, 0, 1000), video(150, 0, 30)}}, Fine},
-		"a hidden app's picture": {report.Report{Hidden: report.True, Received: tracks{video(150, 0, 0)}}, NoSign},
-		"a minute in one report": {report.Report{Dur: n(60_000), Received: tracks{audio(2500, 500, 9000)}}, NoSign},
-	} {
-		c.report.Relay = "fra-1"
-		for i := range c.report.Received {
-			c.report.Received[i].Track, c.report.Received[i].From = strconv.Itoa(i), "u-1"
-		}
-		layout, err := report.ParseLayout(report.AppendLayout(nil, &c.report))
-		if err != nil {
-			t.Fatal(err)
-		}
-		var row report.Row
-		row.Set(&c.report)
-		if got := SignOf(layout, &row); got != c.want || !Votes(layout) {
-			t.Errorf("%s: sign %d, want %d", name, got, c.want)
-		}
+	if got.UnmarshalBinary(bytes[:len(bytes)-1]) == nil {
+		t.Error("tallies that were cut short were taken")
 	}
 }

@@ -1,3 +1,9 @@
+// Package relayvote judges a relay by the rooms that use it.
+//
+// Each report shows one Sign of its relay. Signs are counted by room and second (Tally), and counts
+// add up in any order, so nothing here depends on lanes, shards or when a report came.
+// Each room then has one vote a second, whatever its size, and the votes convict or clear the relay (Finding).
+// docs/relays.md gives the reasons for the thresholds.
 package relayvote
 
 import (
@@ -9,6 +15,21 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Sign is what one report shows of its relay.
+type Sign uint8
+
+// The signs. Their numbers index Counts, and are stored.
+const (
+	// Fine: most of what the session watched came through.
+	Fine Sign = iota
+	// Hit: half of its tracks or more lost packets, picture or speech.
+	Hit
+	// Dark: nothing came, and nothing was seen to be lost. That is an outage, or a room in which everyone is muted.
+	Dark
+	// NoSign: the report cannot tell.
+	NoSign
 )
 
 // RoomID stands for a room among one relay's witnesses. It differs from relay to relay.

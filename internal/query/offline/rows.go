@@ -3,6 +3,7 @@ package offline
 import (
 	"sync"
 
+	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/recording"
@@ -80,7 +81,7 @@ func (s *rowStore) intern(encoded []byte) knownLayout {
 		number = uint32(len(s.layouts))
 		s.layouts, s.numbers[layout.Encoded] = append(s.layouts, layout), number
 	}
-	return knownLayout{s.layouts[number], number, relayvote.Votes(s.layouts[number])}
+	return knownLayout{s.layouts[number], number, relaysign.Votes(s.layouts[number])}
 }
 
 // batch is a recording.Sink. Prepare does all that needs no shared state.
@@ -135,7 +136,7 @@ func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 		e.end, e.anchors = stamp.Own.End, true
 	}
 	if e.sign = relayvote.NoSign; layout.votes {
-		e.sign, e.second = relayvote.SignOf(layout.Layout, &b.row), relayvote.SecondOf(&stamp)
+		e.sign, e.second = relaysign.Of(layout.Layout, &b.row), relaysign.Second(&stamp)
 	}
 	return layout.Layout
 }

@@ -1,0 +1,68 @@
+package relayvote
+
+import (
+	"encoding/binary"
+	"math"
+
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+// Append appends the tally's binary form, without its room. A second with only fine reports mostly takes a byte.
+func (t *Tally) Append(dst []byte) []byte {
+	head := uint64(len(t.Counts)) << 2
+	if t.Late {
+		head |= 1
+	}
+	if t.Erased {
+		head |= 2
+	}
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(t.First)), head)
+	for _, c := range t.Counts {
+		if c[Hit]|c[Dark] == 0 {
+			dst = binary.AppendUvarint(dst, uint64(c[Fine])<<1)
+			continue
+		}
+		for _, n := range [...]uint64{uint64(c[Fine])<<1 | 1, uint64(c[Hit]), uint64(c[Dark])} {
+			dst = binary.AppendUvarint(dst, n)
+		}
+	}
+	return dst
+}
+
+// ReadTally reads what Append wrote. If that is malformed, the reader says so.
+func ReadTally(in *varint.Reader) Tally {
+	first := in.UpTo(math.MaxInt64 / 2000)
+	head := in.UpTo(int64(len(in.Rest()))<<2 | 3) // a second takes at least a byte
+	t := Tally{First: first, Counts: make([]Counts, head>>2), Late: head&1 != 0, Erased: head&2 != 0}
+	for i := range t.Counts {
+		fine := in.Uint()
+		if t.Counts[i][Fine] = uint32(fine >> 1); fine&1 != 0 {
+			t.Counts[i][Hit], t.Counts[i][Dark] = uint32(in.Uint()), uint32(in.Uint())
+		}
+	}
+	return t
+}
+
+// Tallies travel in that form, as CBOR would spell out each count.
+type Tallies []Tally
+
+// MarshalBinary writes each tally after its room.
+func (ts Tallies) MarshalBinary() (out []byte, _ error) {
+	for i := range ts {
+		out = ts[i].Append(append(out, ts[i].Room[:]...))
+	}
+	return out, nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (ts *Tallies) UnmarshalBinary(b []byte) error {
+	*ts = nil
+	in := varint.NewReader(b)
+	for in.More() {
+		room := in.Take(len(RoomID{}))
+		t := ReadTally(in)
+		copy(t.Room[:], room)
+		*ts = append(*ts, t)
+	}
+	return in.Err()
+}
