@@ -4,11 +4,15 @@ package browser_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -31,13 +35,13 @@ var (
 	keep      = flag.String("keep", "", "a directory for every room's recording and tickets; without it only a failed room's are kept")
 )
 
-func TestMainScenes(t *testing.T) { play(t, mainScenes) }
+func TestMainScenes(t *testing.T) { play(t, mainScenes, callOnPion) }
 
 func TestMoreScenes(t *testing.T) {
 	if !*more {
 		t.Skip("needs -more")
 	}
-	play(t, moreScenes)
+	play(t, moreScenes, callOnPion)
 }
 
 // stage is what all rooms share.
@@ -52,7 +56,10 @@ type stage struct {
 	crash  func() error
 }
 
-func play(t *testing.T, scenes []scene) {
+// connector puts a room's participants into a call.
+type connector func(t *testing.T, sc scene, cast []*participant)
+
+func play(t *testing.T, scenes []scene, connect connector) {
 	s := &stage{origin: serveApp(t)}
 	s.cluster, s.chromium = startCluster(t, s.origin), startChromium(t)
 	if *inFirefox != "" {
@@ -70,9 +77,9 @@ func play(t *testing.T, scenes []scene) {
 			defer played()
 			t.Run(sc.name, func(t *testing.T) {
 				if sc.needsChromium && *inFirefox != "" {
-					t.Skip("only Chromium can be starved or minimized")
+					t.Skip("the scene uses what only Chromium has")
 				}
-				r := s.join(t, sc)
+				r := s.join(t, sc, connect)
 				joined()
 				s.joined.Wait()
 				time.Sleep(calm)
@@ -95,24 +102,29 @@ func play(t *testing.T, scenes []scene) {
 }
 
 type participant struct {
-	t *testing.T
+	t     *testing.T
+	stage *stage
+	room  string
 	member
 	window
-	*relay.Member
+	// Up is the path from the participant to the relay, and Down the path back.
+	Up, Down *relay.Path
+
+	// These are set in a call on mediasoup.
+	sfu  *sfu
+	seat map[string]any
 }
 
 type room map[string]*participant
 
-func (s *stage) join(t *testing.T, sc scene) room {
-	cast := sc.cast
-	if cast == nil {
-		cast = webinar
+func (s *stage) join(t *testing.T, sc scene, connect connector) room {
+	members := sc.cast
+	if members == nil {
+		members = webinar
 	}
 	r := room{}
-	for i, m := range cast {
-		seat, err := relay.Join(m.id, uint64(i))
-		check(t, err)
-		t.Cleanup(seat.Close)
+	var cast []*participant
+	for _, m := range members {
 		browser := s.chromium
 		switch {
 		case m.id == sc.alone:
@@ -120,40 +132,26 @@ func (s *stage) join(t *testing.T, sc scene) room {
 		case *inFirefox == "all" || slices.Contains(strings.Split(*inFirefox, ","), m.id):
 			browser = s.firefox
 		}
-		r[m.id] = &participant{t, m, browser.open(t, s.origin), seat}
+		r[m.id] = &participant{t: t, stage: s, room: sc.name, member: m, window: browser.open(t, s.origin)}
+		cast = append(cast, r[m.id])
 	}
-	for _, m := range cast {
-		p := r[m.id]
-		p.call("start", map[string]any{
-			"urls": s.urls(), "token": s.register(t, sc.name, p), "relay": p.relay,
-			"skewMs": p.skew.Milliseconds(), "noSocket": p.noSocket, "staleToken": p.staleToken,
-		})
-		if p.sends {
-			p.negotiate("publish", map[string]any{"id": p.id, "shares": sc.shares}, p.Publish)
-		}
-		var ids []string
-		var senders []*relay.Member
-		for _, other := range cast {
-			if other.sends && other.id != p.id {
-				ids, senders = append(ids, other.id), append(senders, r[other.id].Member)
-			}
-		}
-		if senders != nil {
-			p.negotiate("subscribe", map[string]any{"senders": ids, "shares": sc.shares}, func(offer string) (string, error) {
-				return p.Subscribe(offer, senders)
-			})
-		}
+	for _, p := range cast {
+		p.start(p.id)
 	}
-	for _, p := range r {
-		p.call("watching", nil)
+	connect(t, sc, cast)
+	for _, p := range cast {
+		if !p.blocked {
+			p.call("watching", nil)
+		}
 	}
 	return r
 }
 
-func (p *participant) negotiate(name string, argument any, answer func(offer string) (string, error)) {
-	sdp, err := answer(p.call(name, argument))
-	check(p.t, err)
-	p.call("accept", map[string]string{"name": name, "sdp": sdp})
+func (p *participant) start(session string) {
+	p.call("start", map[string]any{
+		"urls": p.stage.urls(), "token": p.stage.register(p, session), "relay": p.relay,
+		"skewMs": p.skew.Milliseconds(), "noSocket": p.noSocket, "staleToken": p.staleToken,
+	})
 }
 
 // leave has the viewers just close their windows, and then the senders leave in good order.
@@ -175,8 +173,15 @@ func (r room) leave(t *testing.T) {
 
 func (s *stage) judge(t *testing.T, sc scene, r room, began, ended time.Time) {
 	from, to := began.Add(-margin), ended.Add(margin)
-	var tickets []byte
-	for id, want := range sc.tickets {
+	var tickets, expected []byte
+	for _, id := range slices.Sorted(maps.Keys(sc.tickets)) {
+		want := sc.tickets[id]
+		line, err := json.Marshal(struct {
+			blame
+			Why string `json:"why,omitempty"`
+		}{want, sc.why})
+		check(t, err)
+		expected = append(append(expected, line...), '\n')
 		tickets = fmt.Appendf(tickets, `{"room":%q,"participant":%q,"from":%d,"to":%d}`+"\n", sc.name, id, from.UnixMilli(), to.UnixMilli())
 		got := s.finalVerdict(t, sc.name, id, from, to)
 		if got.Start != 0 {
@@ -191,8 +196,13 @@ func (s *stage) judge(t *testing.T, sc scene, r room, began, ended time.Time) {
 	for _, p := range r {
 		checkReports(t, p, recording)
 	}
+	for id, field := range sc.shows {
+		if !regexp.MustCompile(`"session":"` + id + `".*` + field).Match(recording) {
+			t.Errorf("none of %s's reports has %s", id, field)
+		}
+	}
 	if *keep != "" || t.Failed() {
-		save(t, sc.name, recording, tickets)
+		save(t, sc.name, recording, tickets, expected)
 	}
 }
 
@@ -228,16 +238,22 @@ func checkReports(t *testing.T, p *participant, recording []byte) {
 	}
 }
 
-func save(t *testing.T, name string, recording, tickets []byte) {
+// save writes a room as a case, like those in testdata/cases.
+func save(t *testing.T, name string, recording, tickets, expected []byte) {
 	dir := *keep
 	if dir == "" {
 		var err error
 		dir, err = os.MkdirTemp("", "freezeframe-browser-")
 		check(t, err)
 	}
-	base := filepath.Join(dir, name)
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	_, err := packer.Write(recording)
+	check(t, errors.Join(err, packer.Close()))
+	dir = filepath.Join(dir, name)
 	check(t, os.MkdirAll(dir, 0o755))
-	check(t, os.WriteFile(base+".jsonl", recording, 0o644))
-	check(t, os.WriteFile(base+".tickets.jsonl", tickets, 0o644))
-	t.Logf("to judge it again: freezeframe diagnose %[1]s.jsonl --tickets %[1]s.tickets.jsonl", base)
+	for file, content := range map[string][]byte{"recording.jsonl.gz": packed.Bytes(), "tickets.jsonl": tickets, "expected.jsonl": expected} {
+		check(t, os.WriteFile(filepath.Join(dir, file), content, 0o644))
+	}
+	t.Logf("to judge it again: freezeframe diagnose %[1]s/recording.jsonl.gz --tickets %[1]s/tickets.jsonl", dir)
 }

@@ -65,6 +65,8 @@ func (w chromiumWindow) evaluate(script string) (string, error) {
 
 func (w chromiumWindow) close() error { return chromedp.Cancel(w.ctx) }
 
+func (w chromiumWindow) reload() error { return chromedp.Do(w.ctx, chromedp.Reload()) }
+
 func (w chromiumWindow) minimize(on bool) {
 	found, err := chromedp.Call(w.ctx, browser.GetWindowForTarget, browser.GetWindowForTargetParams{})
 	check(w.t, err)

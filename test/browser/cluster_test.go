@@ -74,10 +74,11 @@ func (c *cluster) crashLastNode() error {
 	return syscall.Kill(c.Nodes[len(c.Nodes)-1].PID, syscall.SIGKILL)
 }
 
-func (c *cluster) register(t *testing.T, room string, p *participant) (token string) {
+func (c *cluster) register(p *participant, session string) (token string) {
+	t, room := p.t, p.room
 	role := map[bool]string{true: "host", false: "viewer"}[p.sends]
 	body, err := json.Marshal(map[string]any{"sessions": []any{
-		map[string]string{"session": p.id, "participant": p.id, "name": p.id, "role": role},
+		map[string]string{"session": session, "participant": p.id, "name": p.id, "role": role},
 	}})
 	check(t, err)
 	var answer struct{ Sessions []struct{ Token string } }
@@ -88,7 +89,11 @@ func (c *cluster) register(t *testing.T, room string, p *participant) (token str
 	return answer.Sessions[0].Token
 }
 
-type blame struct{ Side, Cause, Culprit string }
+type blame struct {
+	Side    string `json:"side"`
+	Cause   string `json:"cause,omitempty"`
+	Culprit string `json:"culprit,omitempty"`
+}
 
 type verdict struct {
 	blame

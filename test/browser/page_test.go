@@ -18,6 +18,7 @@ func serveApp(t *testing.T) (origin string) {
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServer(http.Dir("page")))
 	mux.Handle("/client/", http.StripPrefix("/client/", http.FileServer(http.Dir(library))))
+	mux.Handle("/mediasoup-client.js", http.FileServer(http.Dir("sfu/node_modules/.bundle")))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL

@@ -9,16 +9,22 @@ import (
 // scene is one room with one fault, and the blame that each ticket must get.
 type scene struct {
 	name string
+	// why says what happens, for a scene that is kept as a case.
+	why string
 	// cast defaults to webinar.
 	cast []member
 	// shares makes the senders' video a shared screen.
 	shares bool
+	// ignoreDTX has mediasoup forward no silence.
+	ignoreDTX bool
 	// alone names a participant who needs a browser of their own.
 	alone         string
 	needsChromium bool
 	// fault returns when it is over.
 	fault   func(r room)
 	tickets map[string]blame
+	// shows is, by session, a pattern that one of its reports must match in the room's export.
+	shows map[string]string
 }
 
 // member is a part in a cast. All are on one forwarding unit, and a relay is a label on some of its links.
@@ -28,6 +34,8 @@ type member struct {
 	skew      time.Duration
 	// noSocket leaves the page only JSON posts, and staleToken makes it renew its token before it can report.
 	noSocket, staleToken bool
+	// On mediasoup, blocked drops all its packets from the start, and headset gives it a microphone that can be unplugged.
+	blocked, headset bool
 }
 
 var (
@@ -132,6 +140,12 @@ var moreScenes = []scene{
 	{
 		name:    "muted",
 		fault:   func(r room) { toggle(r["host"], "disableTracks") },
+		tickets: map[string]blame{"anna": nobody, "host": nobody},
+	},
+	{
+		name:    "encodings-off",
+		fault:   func(r room) { toggle(r["host"], "deactivateEncodings") },
+		shows:   map[string]string{"host": `"muted":true`},
 		tickets: map[string]blame{"anna": nobody, "host": nobody},
 	},
 	{

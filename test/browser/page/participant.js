@@ -96,6 +96,22 @@ window.app = {
     }
   },
 
+  async joinMediasoup(seat) {
+    const { join } = await import("./mediasoup.js");
+    Object.assign(window.app, await join(session, seat));
+  },
+
+  /** Nothing that this page sends from now on arrives. */
+  loseReports() {
+    WebSocket.prototype.send = () => undefined;
+    window.fetch = () => Promise.reject(new TypeError("Failed to fetch"));
+  },
+
+  async deactivateEncodings(off) {
+    const parameters = sender.getParameters();
+    for (const encoding of parameters.encodings) encoding.active = !off;
+    await sender.setParameters(parameters);
+  },
   unplugCamera: (off) => sender.replaceTrack(off ? null : camera),
   disableTracks(off) {
     for (const { track } of connections.publish.getSenders()) track.enabled = !off;

@@ -1,0 +1,92 @@
+// A participant's side of a call on mediasoup, with simulcast and Opus DTX.
+
+import { Device } from "/mediasoup-client.js";
+
+const VIDEO = { width: 480, height: 270, frameRate: 15 };
+const LAYERS = [
+  { scaleResolutionDownBy: 2, maxBitrate: 100_000 },
+  { scaleResolutionDownBy: 1, maxBitrate: 300_000 },
+];
+
+/** Passes a microphone through a track that can end as one does when its device goes away. */
+function pluggable(track) {
+  const generator = new MediaStreamTrackGenerator({ kind: "audio" });
+  const plug = new AbortController();
+  const { readable } = new MediaStreamTrackProcessor({ track });
+  readable.pipeTo(generator.writable, { signal: plug.signal }).catch(() => undefined);
+  return { track: generator, unplug: () => plug.abort() };
+}
+
+/** Packets go to port, where the test's proxy can spoil them. */
+export async function join(session, { url, port, id, sends, ignoreDtx, headset }) {
+  const ask = async (method, body = {}) => {
+    const response = await fetch(`${url}/${method}`, { method: "POST", body: JSON.stringify(body) });
+    if (!response.ok) throw new Error(await response.text());
+    return response.json();
+  };
+  const device = await Device.factory();
+  await device.load({ routerRtpCapabilities: await ask("capabilities") });
+  const [producers, consumers] = [[], []];
+
+  async function open(create) {
+    const options = await ask("transport");
+    const transport = device[create]({ ...options, iceCandidates: options.iceCandidates.map((c) => ({ ...c, port })) });
+    for (const event of ["connect", "produce"]) {
+      transport.on(event, (body, done, fail) => ask(event, { ...body, id: transport.id, from: id }).then(done, fail));
+    }
+    // docs/integration.md shows these lines.
+    session.attach(transport.handler._pc, {
+      sent({ sender }) {
+        const producer = producers.find((p) => !p.closed && p.rtpSender === sender);
+        return producer && { track: producer.id, muted: producer.paused };
+      },
+      received({ receiver }) {
+        const consumer = consumers.find((c) => !c.closed && c.rtpReceiver === receiver);
+        return consumer && { track: consumer.producerId, from: consumer.appData.from, paused: consumer.appData.paused };
+      },
+    });
+    return transport;
+  }
+
+  let microphone;
+  if (sends) {
+    const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+    const stream = await navigator.mediaDevices.getUserMedia({ audio, video: VIDEO });
+    const [track] = stream.getAudioTracks();
+    microphone = headset ? pluggable(track) : { track };
+    const transport = await open("createSendTransport");
+    producers.push(await transport.produce({ track: microphone.track, codecOptions: { opusDtx: true } }));
+    producers.push(await transport.produce({ track: stream.getVideoTracks()[0], encodings: LAYERS }));
+  }
+
+  const cameras = () => consumers.filter(({ kind }) => kind === "video");
+  return {
+    async consume() {
+      const transport = await open("createRecvTransport");
+      for (const { producerId, from } of await ask("producers")) {
+        if (from === id) continue;
+        const { rtpCapabilities } = device;
+        const options = await ask("consume", { id: transport.id, producerId, rtpCapabilities, ignoreDtx });
+        const consumer = await transport.consume({ ...options, producerId, appData: { from } });
+        consumers.push(consumer);
+        const srcObject = new MediaStream([consumer.track]);
+        document.body.append(Object.assign(document.createElement(consumer.kind), { srcObject, autoplay: true }));
+        await ask("resume", { id: consumer.id });
+      }
+    },
+
+    /** Has the SFU stop every camera for ms, and says so in the labels or on the tracks. */
+    async pauseCameras({ ms, label, track }) {
+      for (const off of [true, false]) {
+        for (const consumer of cameras()) {
+          if (label) consumer.appData.paused = off;
+          if (track) consumer[off ? "pause" : "resume"]();
+          await ask(off ? "pause" : "resume", { id: consumer.id });
+        }
+        if (off) await new Promise((wake) => setTimeout(wake, ms));
+      }
+    },
+
+    unplugHeadset: () => microphone.unplug(),
+  };
+}
