@@ -71,6 +71,7 @@ func check(t failer, block column.Source, series []column.Series, slots []uint32
 func TestRealisticBlocksComeBackAndAreSmall(t *testing.T) {
 	for name, blocks := range map[string][]*columntest.Block{
 		"captures": columntest.Captures(t, captures),
+		"cases":    cases(t),
 		"mix":      columntest.Mix(t, 600, 300, 1),
 	} {
 		var rows, coded int

@@ -11,6 +11,9 @@ const priorWeight = 16
 
 const evenOdds = odds(1 << 31)
 
+// FirstPriorBytes is how much of the priors version 1 has.
+var FirstPriorBytes = len(priorBytes)
+
 // Learn returns the priors that the blocks teach.
 func Learn(blocks []iter.Seq[Series]) ([]byte, error) {
 	all := make([]odds, binary.Size(new(model))/4)

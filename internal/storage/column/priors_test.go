@@ -1,6 +1,7 @@
 package column_test
 
 import (
+	"errors"
 	"flag"
 	"iter"
 	"os"
@@ -10,7 +11,7 @@ import (
 	"example.com/freezeframe/internal/storage/column/columntest"
 )
 
-var relearn = flag.Bool("relearn", false, "learn priors.bin from the captures, which changes the format")
+var relearn = flag.Bool("relearn", false, "learn priors.bin from the captures and priors2.bin from the cases, which changes the format")
 
 func learn(t *testing.T, blocks []*columntest.Block) []byte {
 	var all []iter.Seq[column.Series]
@@ -27,7 +28,8 @@ func learn(t *testing.T, blocks []*columntest.Block) []byte {
 func TestPriorsHelpOnRoomsThatTheyHaveNotSeen(t *testing.T) {
 	blocks := columntest.Captures(t, captures)
 	if *relearn {
-		if err := os.WriteFile("priors.bin", learn(t, blocks), 0o644); err != nil {
+		first, added := learn(t, blocks)[:column.FirstPriorBytes], learn(t, cases(t))[column.FirstPriorBytes:]
+		if err := errors.Join(os.WriteFile("priors.bin", first, 0o644), os.WriteFile("priors2.bin", added, 0o644)); err != nil {
 			t.Fatal(err)
 		}
 	}
