@@ -12,7 +12,7 @@ func newEraseCommand() *cobra.Command {
 		Short: "Erase a room, or a participant's name",
 		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: room, name or again") },
+		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: person, room, name or again") },
 	}
 	cluster := addTargetFlags(cmd)
 	cmd.AddCommand(&cobra.Command{
@@ -25,6 +25,17 @@ func newEraseCommand() *cobra.Command {
 				return err
 			}
 			return client.EraseRoom(cmd.Context(), args[0])
+		},
+	}, &cobra.Command{
+		Use:   "person PARTICIPANT",
+		Short: "Erase the name of a participant, given by id, in every room",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := cluster.client()
+			if err != nil {
+				return err
+			}
+			return client.ErasePerson(cmd.Context(), args[0])
 		},
 	}, &cobra.Command{
 		Use:   "name ROOM PARTICIPANT",

@@ -83,9 +83,12 @@ func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.
 	absent := 0
 	for _, e := range erasures {
 		var err error
-		if e.Participant == "" {
+		switch {
+		case e.Participant == "":
 			err = client.EraseRoom(ctx, e.Room)
-		} else {
+		case e.Room == "":
+			err = client.ErasePerson(ctx, e.Participant)
+		default:
 			err = client.EraseName(ctx, e.Room, e.Participant)
 		}
 		if apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant) {

@@ -149,6 +149,12 @@ func (c *Client) EraseName(ctx context.Context, room, participant string) error 
 	return err
 }
 
+// ErasePerson erases a participant's name in every room.
+func (c *Client) ErasePerson(ctx context.Context, participant string) error {
+	_, err := c.Operate(ctx, http.MethodDelete, "/v1/people/"+segment(participant)+"/name", nil)
+	return err
+}
+
 // Backup streams a backup of the whole cluster. The caller closes it.
 func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 	return c.stream(ctx, request{method: http.MethodGet, path: "/v1/backup", key: c.config.OperatorKey})

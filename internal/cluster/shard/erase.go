@@ -28,6 +28,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	}
 	s.change(h)
 	result.Room = s.room(h)
+	if s.ClusterVersion() >= 2 && !c.Begin {
+		s.unindex(h, c.Participant)
+	}
 	if c.Participant != "" {
 		if h.lane.EraseName(c.Participant); tombstone {
 			h.head.noteErasedName(c.Participant, now, tide)

@@ -150,6 +150,7 @@ func (h *held) number(session string) int {
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
 	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
+	s.indexAdmitted(h, &session, slot, int(slot) >= slots, now)
 	if int(slot) < slots && !closing(session) && s.ClusterVersion() >= 2 {
 		h.lane.Renew(slot)
 	}

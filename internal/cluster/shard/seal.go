@@ -19,7 +19,7 @@ func (s *Shard) write(c *checkpoint) error {
 }
 
 func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
-	if err := s.removeExpired(commit, c); err != nil {
+	if err := errors.Join(s.removeExpired(commit, c), s.removeExpiredPostings(commit, c)); err != nil {
 		return err
 	}
 	for _, id := range c.erased {

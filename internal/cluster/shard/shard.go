@@ -52,6 +52,7 @@ type counters struct {
 	PurgeAt int64
 	// Erased is the log index of the last erasure.
 	Erased uint64
+	People peopleIndex `cbor:",omitzero"`
 }
 
 // Shard is one replica.
@@ -62,6 +63,8 @@ type Shard struct {
 	store *history.Store
 	tide  atomic.Pointer[watermark.Tide]
 	begun atomic.Uint64
+	// indexed says that the people index has every session.
+	indexed atomic.Bool
 
 	settings atomic.Pointer[command.Settings]
 	series   *seriesCache
@@ -76,6 +79,7 @@ type Shard struct {
 	touched  []*held // changed since the last tick
 	changed  changes // since the last checkpoint
 	saver    saver
+	postings postings
 
 	sealer sealer
 	// open counts readers, so that Close does not pull the store from under one.
@@ -136,6 +140,7 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return refuse(apierr.New(apierr.Internal, "the command has an unknown version"))
 	}
 	body := entry[2:]
+	defer s.savePostings()
 	switch command.Kind(entry[1]) {
 	case command.KindReports:
 		return s.saveReports(body)
@@ -181,6 +186,9 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.tide.Store(&tide)
 	if due := s.counters.PurgeAt; due != 0 && tide.Now >= due {
 		s.changed.purge, s.counters.PurgeAt = true, 0
+	}
+	if err := s.indexEarlier(); err != nil {
+		return err
 	}
 	// Checkpoints are cut only here, where no lane is waiting for its tick.
 	return s.checkpointIfDue(index)

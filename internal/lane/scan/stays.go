@@ -18,6 +18,8 @@ type StaysQuestion struct {
 	// After, if set, leaves out the stays up to this one.
 	After *StayKey
 	Limit int
+	// Expired also finds the stays that are past the retention, and are about to be removed.
+	Expired bool
 }
 
 // StayKey orders stays, newest first.
@@ -68,14 +70,16 @@ func (q *StaysQuestion) Stay(room string, lane Lane, slot uint32) (Stay, bool) {
 	if s.Member.Open {
 		end += StayLookBack // its reports may be on their way, or it never sent any
 	}
-	return s, q.fits(&s.Member) && s.Member.From < q.Span.To && end > q.Span.From && (q.After == nil || q.After.Compare(s.Key()) < 0)
+	return s, q.Fits(s.Member.Participant, s.Member.Name) && (q.Expired || s.Member.To >= lane.Expired()) &&
+		s.Member.From < q.Span.To && end > q.Span.From && (q.After == nil || q.After.Compare(s.Key()) < 0)
 }
 
-func (q *StaysQuestion) fits(m *Member) bool {
+// Fits reports whether the question may mean this person.
+func (q *StaysQuestion) Fits(participant, fullName string) bool {
 	if q.Participant != "" {
-		return m.Participant == q.Participant
+		return participant == q.Participant
 	}
-	wanted, own := name.Parts(q.Name), name.Parts(m.Name)
+	wanted, own := name.Parts(q.Name), name.Parts(fullName)
 	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(part string) bool { return !slices.Contains(own, part) })
 }
 

@@ -434,6 +434,48 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/people/{participant}/sessions:
+    get:
+      tags: [tickets]
+      operationId: sessions
+      summary: A person's sessions in all rooms, newest first, 100 to a page
+      parameters:
+        - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {$ref: "#/components/parameters/optionalFrom"}
+        - {$ref: "#/components/parameters/optionalTo"}
+        - {name: next, in: query, description: That of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: The sessions that overlap the span. There are none for an unknown person.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sessions]
+                properties:
+                  sessions:
+                    type: array
+                    items:
+                      allOf:
+                        - {$ref: "#/components/schemas/Session"}
+                        - type: object
+                          required: [room, last_seen]
+                          properties:
+                            room: {$ref: "#/components/schemas/Id"}
+                            last_seen: {type: integer, format: int64, description: "When it left or, if it never said so, when its last report ends."}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/people/{participant}/name:
+    delete:
+      tags: [operations]
+      operationId: erase_person
+      summary: Erase a participant's name in every room, and those rooms' issued verdicts
+      security: [{operatorKey: []}]
+      parameters:
+        - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /debug/pprof/{profile}:
     get:
       tags: [operations]

@@ -49,6 +49,8 @@ func (s *Server) endpoints() []endpoint {
 		{method: get, path: room + "/names", name: "names", who: agents, handle: s.names, audited: true},
 		{method: get, path: room + "/recording", name: "recording", who: agents, handle: s.recording, audited: true},
 
+		{method: get, path: "/v1/people/{participant}/sessions", name: "sessions", who: agents, handle: s.sessionsOfPerson, audited: true},
+
 		{method: get, path: "/auth/session", name: "whoami", who: anyone, handle: s.whoAmI},
 		{method: post, path: "/auth/session", name: "sign_in", who: anyone, handle: s.signIn, audited: true},
 		{method: remove, path: "/auth/session", name: "sign_out", who: anyone, handle: s.signOut, audited: true},
@@ -61,6 +63,7 @@ func (s *Server) endpoints() []endpoint {
 		{method: get, path: "/v1/backup", name: "backup", who: operators, handle: s.backup, audited: true},
 		{method: remove, path: room, name: "erase_room", who: operators, handle: s.eraseRoom, audited: true},
 		{method: remove, path: room + "/participants/{participant}/name", name: "erase_name", who: operators, handle: s.eraseName, audited: true},
+		{method: remove, path: "/v1/people/{participant}/name", name: "erase_person", who: operators, handle: s.erasePerson, audited: true},
 		{method: post, path: "/v1/nodes/{node}/{action}", name: "change_node", who: operators, handle: s.changeNode, audited: true},
 		{method: get, path: "/debug/pprof/{profile}", name: "profile", who: operators, handle: profile, audited: true},
 	}

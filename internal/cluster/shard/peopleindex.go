@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/lane/name"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
+)
+
+// The people index leads from a participant's id, or a part of a name, to the slots of this shard's own lanes.
+// So it changes in the same command as the roster, and no write crosses shards.
+// A posting is only a hint: the roster confirms each one, so one too many does no harm.
+const (
+	postingPrefix    = "P" // a day, a term's hash, a lane's id and a slot: joined_at, less the day's start
+	indexedDayPrefix = "Q" // a day that has postings: how many 256ths of them have been removed
+
+	termHashBytes = 6
+	// peopleIndexVersion changes with the terms or the keys. A shard at a lower one indexes its rosters again.
+	peopleIndexVersion = 1
+	// indexStep is how many sessions a tick indexes meanwhile, and removeStep how many expired postings a checkpoint removes, roughly.
+	indexStep  = 2000
+	removeStep = 20_000
+)
+
+// peopleIndex is the index's part of the shard's state.
+type peopleIndex struct {
+	Version int
+	// Unindexed is the highest id of the lanes whose earlier sessions are not in it yet.
+	Unindexed uint64
+}
+
+func dayOf(at int64) uint16 { return uint16(max(0, at) / day) }
+
+func dayKey(prefix string, day uint16) []byte {
+	return binary.BigEndian.AppendUint16([]byte(prefix), day)
+}
+
+func termKey(day uint16, term string) []byte {
+	key := dayKey(postingPrefix, day)
+	return binary.BigEndian.AppendUint64(key, xxhash.Sum64String(term))[:len(key)+termHashBytes]
+}
+
+func postingKey(day uint16, term string, lane uint64, slot uint32) string {
+	return string(binary.AppendUvarint(binary.AppendUvarint(termKey(day, term), lane), uint64(slot)))
+}
+
+// idTerm is no part of any name.
+func idTerm(participant string) string { return " " + participant }
+
+// postings are changes to the index that wait for their command's end, as the table is not locked under a lane.
+type postings struct {
+	edits edits
+	days  []uint16
+}
+
+func (p *postings) set(day uint16, term string, lane uint64, slot uint32, value []byte) {
+	if p.edits == nil {
+		p.edits = edits{}
+	}
+	if p.edits[postingKey(day, term, lane, slot)] = value; value != nil && !slices.Contains(p.days, day) {
+		p.days = append(p.days, day)
+	}
+}
+
+func (p *postings) add(s *report.Session, lane uint64, slot uint32, now int64) {
+	joined := binary.AppendUvarint(nil, uint64(max(0, s.JoinedAt)%day))
+	for _, term := range append(name.Parts(s.Name), idTerm(s.Participant)) {
+		p.set(dayOf(s.JoinedAt), term, lane, slot, joined)
+	}
+	if dayOf(now) != dayOf(s.JoinedAt) {
+		p.renew(s, lane, slot, now)
+	}
+}
+
+// renew keeps a long stay within the look-back of a search for its id. Such a posting has no joined_at.
+func (p *postings) renew(s *report.Session, lane uint64, slot uint32, now int64) {
+	if s.LeftAt == 0 {
+		p.set(dayOf(now), idTerm(s.Participant), lane, slot, []byte{})
+	}
+}
+
+// indexAdmitted indexes a registration, under its lane's lock.
+func (s *Shard) indexAdmitted(h *held, session *report.Session, slot uint32, added bool, now int64) {
+	switch roster := h.lane.Roster(); {
+	case s.ClusterVersion() < 2:
+	case added:
+		session.JoinedAt = roster.Stay(uint32(roster.Len() - 1)).JoinedAt
+		s.postings.add(session, h.id, slot, now)
+	default:
+		s.postings.renew(session, h.id, slot, now)
+	}
+}
+
+// unindex takes a participant's name out of the index or, without one, a whole lane. It runs under the lock of a lane that is whole.
+func (s *Shard) unindex(h *held, participant string) {
+	roster := h.lane.Roster()
+	slots := roster.Of(participant)
+	if participant == "" {
+		slots = roster.ByID()
+	}
+	for _, slot := range slots {
+		session := roster.Session(slot)
+		terms := name.Parts(session.Name)
+		if participant == "" {
+			terms = append(terms, idTerm(session.Participant))
+		}
+		for _, term := range terms {
+			s.postings.set(dayOf(session.JoinedAt), term, h.id, slot, nil)
+		}
+	}
+}
+
+// savePostings ends a command that may have changed the index.
+func (s *Shard) savePostings() {
+	if s.postings.edits == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, value := range s.postings.edits {
+		s.table.set(key, value)
+	}
+	for _, day := range s.postings.days {
+		s.table.set(string(dayKey(indexedDayPrefix, day)), []byte{0})
+	}
+	s.postings = postings{}
+}
+
+// indexEarlier indexes, at each tick, some of the rosters that were stored before the index had this version.
+func (s *Shard) indexEarlier() error {
+	state := &s.counters.People
+	if state.Version < peopleIndexVersion && s.ClusterVersion() >= 2 {
+		*state = peopleIndex{Version: peopleIndexVersion, Unindexed: s.counters.LastLane}
+	}
+	for done := 0; state.Unindexed > 0 && done < indexStep; state.Unindexed-- {
+		sessions, err := s.indexLane(state.Unindexed)
+		if err != nil {
+			return err
+		}
+		done += 1 + sessions
+	}
+	s.savePostings()
+	s.indexed.Store(state.Version >= peopleIndexVersion && state.Unindexed == 0)
+	return nil
+}
+
+func (s *Shard) indexLane(id uint64) (sessions int, err error) {
+	s.mu.Lock()
+	_, resident := s.lanes[id]
+	h, err := s.hold(id)
+	if !resident {
+		delete(s.lanes, id) // or memory would fill with the whole retention's lanes
+	}
+	s.mu.Unlock()
+	if h == nil {
+		return 0, err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := s.recall(h); errors.Is(err, ErrNoLane) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	roster := h.lane.Roster()
+	for slot := range uint32(roster.Len()) {
+		if session := roster.Session(slot); !roster.Vacant(slot) {
+			s.postings.add(&session, id, slot, max(session.JoinedAt, h.lane.Ledger(slot).Ending().To))
+		}
+	}
+	return roster.Len(), nil
+}
+
+// removeExpiredPostings removes a part of the oldest day that no search reaches any more.
+func (s *Shard) removeExpiredPostings(commit *history.Commit, c *checkpoint) error {
+	var marker []byte
+	var part int
+	err := s.store.Scan([]byte(indexedDayPrefix), func(key, value []byte) error {
+		if marker == nil && binary.BigEndian.Uint16(key[1:]) < dayOf(c.counters.Gauge.Tide.Expired-scan.StayLookBack) {
+			marker, part = slices.Clone(key), int(value[0])
+		}
+		return nil
+	})
+	if marker == nil {
+		return err
+	}
+	for removed := 0; err == nil && part < 256 && removed < removeStep; part++ {
+		err = s.store.Scan([]byte{postingPrefix[0], marker[1], marker[2], byte(part)}, func(key, _ []byte) error {
+			commit.Delete(key)
+			removed++
+			return nil
+		})
+	}
+	if commit.Delete(marker); part < 256 {
+		commit.Put(marker, []byte{byte(part)})
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/lane/name"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+const (
+	// maxNamesakes bounds the rosters that one shard reads for a name, and maxNameParts the lists that it joins for it.
+	maxNamesakes = 64
+	maxNameParts = 6
+	unknownJoin  = math.MaxInt64
+)
+
+// place is where a session is.
+type place struct {
+	lane uint64
+	slot uint32
+}
+
+// Stays finds a person's sessions in this shard's lanes.
+func (s *Shard) Stays(ctx context.Context, q *scan.StaysQuestion) (found scan.Stays, err error) {
+	if !s.indexed.Load() {
+		return found, apierr.New(apierr.Unavailable, "the index of people is still being built; name the room, or try again later")
+	}
+	err = s.read(func() error {
+		joined, err := s.candidates(ctx, q)
+		if err != nil {
+			return err
+		}
+		for i, at := range slices.SortedFunc(maps.Keys(joined), func(a, b place) int {
+			return cmp.Or(cmp.Compare(joined[b], joined[a]), cmp.Compare(a.lane, b.lane), cmp.Compare(a.slot, b.slot))
+		}) {
+			if found.More && joined[at] < found.List[len(found.List)-1].Member.From || q.Participant == "" && i == maxNamesakes {
+				found.More = true
+				break
+			}
+			stay, fits, err := s.stayAt(q, at)
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			if fits {
+				found.Add(scan.Stays{List: []scan.Stay{stay}}, max(1, q.Limit))
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
+// candidates returns the places that have all of the question's terms, with when each joined.
+func (s *Shard) candidates(ctx context.Context, q *scan.StaysQuestion) (map[place]int64, error) {
+	terms := []string{idTerm(q.Participant)}
+	if q.Participant == "" {
+		terms = name.Parts(q.Name)
+	}
+	terms = terms[:min(len(terms), maxNameParts)]
+	// What is not sealed is read first, so that a seal meanwhile hides nothing.
+	unsealed := s.unsealedPostings(terms)
+	days := map[uint16]bool{}
+	for key := range unsealed {
+		days[binary.BigEndian.Uint16([]byte(key[1:]))] = true
+	}
+	err := s.store.Scan([]byte(indexedDayPrefix), func(key, _ []byte) error {
+		days[binary.BigEndian.Uint16(key[1:])] = true
+		return nil
+	})
+	latest := q.Span.To - 1
+	if q.After != nil {
+		latest = min(latest, q.After.JoinedAt)
+	}
+	all := map[place]int64{}
+	for d := range days {
+		if start := int64(d) * day; start+day <= q.Span.From-scan.StayLookBack || start > q.Span.To+scan.StayLookBack || q.Participant == "" && start > latest {
+			continue
+		}
+		var common map[place]int64
+		for i, term := range terms {
+			if err = cmp.Or(err, ctx.Err()); err != nil || i > 0 && len(common) == 0 {
+				break
+			}
+			before := common
+			common = map[place]int64{}
+			err = s.eachPosting(d, term, unsealed, func(at place, joined int64) {
+				if _, shared := before[at]; (i == 0 || shared) && (joined <= latest || joined == unknownJoin) {
+					common[at] = joined
+				}
+			})
+		}
+		for at, joined := range common {
+			all[at] = min(joined, cmp.Or(all[at], unknownJoin))
+		}
+	}
+	return all, err
+}
+
+func (s *Shard) unsealedPostings(terms []string) edits {
+	const hashAt = len(postingPrefix) + 2
+	hashes := make([]string, len(terms))
+	for i, term := range terms {
+		hashes[i] = string(termKey(0, term)[hashAt:])
+	}
+	found := edits{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, layer := range []edits{s.table.sealing, s.table.fresh} {
+		for key, value := range layer {
+			if value != nil && strings.HasPrefix(key, postingPrefix) && slices.Contains(hashes, key[hashAt:hashAt+termHashBytes]) {
+				found[key] = value
+			}
+		}
+	}
+	return found
+}
+
+func (s *Shard) eachPosting(d uint16, term string, unsealed edits, visit func(at place, joined int64)) error {
+	prefix := termKey(d, term)
+	read := func(key, value []byte) error {
+		fields, joined := varint.NewReader(key[len(prefix):]), int64(unknownJoin)
+		if offset, size := binary.Uvarint(value); size > 0 {
+			joined = int64(d)*day + int64(offset)
+		}
+		visit(place{fields.Uint(), uint32(fields.Uint())}, joined)
+		return nil
+	}
+	for key, value := range unsealed {
+		if strings.HasPrefix(key, string(prefix)) {
+			_ = read([]byte(key), value)
+		}
+	}
+	return s.store.Scan(prefix, read)
+}
+
+// stayAt confirms a posting by its roster.
+func (s *Shard) stayAt(q *scan.StaysQuestion, at place) (stay scan.Stay, fits bool, err error) {
+	s.mu.Lock()
+	h, err := s.hold(at.lane)
+	s.mu.Unlock()
+	if h == nil {
+		return stay, false, err
+	}
+	if err := s.readWhole(h); errors.Is(err, ErrNoLane) {
+		return stay, false, nil
+	} else if err != nil {
+		return stay, false, err
+	}
+	defer h.mu.RUnlock()
+	v := &view{shard: s, held: h, tide: s.Tide()}
+	if h.head.Erasing || h.head.expired(v.tide) {
+		return stay, false, nil
+	}
+	stay, fits = q.Stay(h.head.Name.Room, v, at.slot)
+	return stay, fits, nil
+}
