@@ -13,7 +13,7 @@ const (
 // It only decides when a report is sent, so it errs on the side of yes.
 func Trouble(r *report.Report) bool {
 	for i := range r.Sent {
-		if s := &r.Sent[i]; s.Lost.Int()*lossShare > s.Packets.Int() {
+		if s := &r.Sent[i]; s.SourceFailed.On() || s.Lost.Int()*lossShare > s.Packets.Int() {
 			return true
 		}
 	}
@@ -24,9 +24,9 @@ func Trouble(r *report.Report) bool {
 		starved := t.Kind == report.Audio && t.Packets == none
 		stuck := t.Packets.Int() > 0 && t.FramesDecoded == none && !r.Hidden.On()
 		concealed := t.ConcealedMs.Int()+t.SilentConcealedMs.Int() > concealedMillis
-		if !t.Paused.On() && (starved || stuck || concealed || t.FreezeMs.Int() > 0) {
+		if !t.EverPaused() && (starved || stuck || concealed || t.FreezeMs.Int() > 0) {
 			return true
 		}
 	}
-	return r.Last.On()
+	return r.Last.On() || r.Connection >= report.Disconnected
 }

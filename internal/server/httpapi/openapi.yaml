@@ -607,6 +607,9 @@ components:
         relay: {type: string, maxLength: 128}
         rtt_ms: {type: number}
         uplink_kbps: {type: number}
+        connection: {type: string, enum: [connected, connecting, disconnected, failed], description: The worst state of a connection to the relay in the interval.}
+        responses: {type: number, description: The relay's answers to connectivity checks.}
+        unheard_ms: {type: number, description: "0 if anything came from the relay in the interval, and otherwise for how long nothing has."}
         hidden: {type: boolean, description: The app was in the background.}
         last: {type: boolean, description: This is the session's final report.}
         sent:
@@ -624,6 +627,8 @@ components:
               kbps: {type: number}
               limited: {type: string, enum: [none, bandwidth, cpu, other]}
               muted: {type: boolean}
+              was_muted: {type: boolean, description: "It was muted for some of the interval, though not at its end."}
+              source_failed: {type: boolean, description: The device was lost or taken while the user had it on.}
         received:
           type: array
           maxItems: 256
@@ -644,6 +649,7 @@ components:
               concealed_ms: {type: number}
               silent_concealed_ms: {type: number}
               paused: {type: boolean}
+              was_paused: {type: boolean, description: "It was paused for some of the interval, though not at its end."}
 
     Side: {type: string, enum: [sender, relay, viewer, none, inconclusive]}
     Blame:
