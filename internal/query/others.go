@@ -22,6 +22,8 @@ type VotesQuestion struct {
 	// Until is the time that the relays' watermarks must pass for a final verdict.
 	// It is 0 if the verdict is provisional anyway, and then should not wait long for what is out of reach.
 	Until int64
+	// Whole says that part of the answer is of no use, so that it should wait for as long as it may.
+	Whole bool
 }
 
 // Votes answers a VotesQuestion.

@@ -35,10 +35,30 @@ const (
 
 // Result is one second's votes.
 type Result struct {
+	_ struct{} `cbor:",toarray"`
 	// Rooms voted, and RoomsHit of them were hit.
 	Rooms, RoomsHit int
 	// Compared counts those rooms' reports, and Affected the ones that were hit or, in a room that was hit, dark.
 	Compared, Affected int
+}
+
+// Add adds the votes of other rooms.
+func (r *Result) Add(o Result) {
+	r.Rooms, r.RoomsHit, r.Compared, r.Affected = r.Rooms+o.Rooms, r.RoomsHit+o.RoomsHit, r.Compared+o.Compared, r.Affected+o.Affected
+}
+
+// CountRoughly adds one room to the results of the same seconds, with no look at any other.
+// All darkness counts as a hit, so a relay that Count convicts seldom looks better here.
+func CountRoughly(results []Result, room []Counts) {
+	for i, c := range room {
+		switch {
+		case c == Counts{}:
+		case troubled(c):
+			results[i].Add(Result{Rooms: 1, RoomsHit: 1, Compared: c.Total(), Affected: affected(c, WasHit)})
+		default:
+			results[i].Add(Result{Rooms: 1, Compared: c.Total(), Affected: affected(c, WasFine)})
+		}
+	}
 }
 
 // Standing applies the thresholds.

@@ -1,0 +1,95 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+)
+
+const (
+	votesMethod = "votes.v1"
+	// provisionalWait is how long a verdict that cannot be final waits for other rooms. It lets a second copy be tried.
+	provisionalWait = 3 * hedgeAfter
+	// startWait is how long one that could be waits for its relays' watermarks to start.
+	startWait = 500 * time.Millisecond
+)
+
+// Votes gathers the votes on some relays from every shard, as any may have a room that uses them.
+func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	if r.cluster.ClusterVersion() < shard.VotesVersion {
+		return &query.Votes{
+			Evidence: make([]relayvote.Evidence, len(q.Wants)),
+			Gap:      apierr.New(apierr.Unavailable, "other rooms cannot be read until every node and edge runs this release"),
+		}, nil
+	}
+	votes, unstarted := r.gatherVotes(ctx, q)
+	if q.Until == 0 || votes.Gap != nil || len(unstarted) == 0 {
+		return votes, nil
+	}
+	starting, cancel := context.WithTimeout(ctx, startWait)
+	defer cancel()
+	var group errgroup.Group
+	for id, relays := range unstarted {
+		group.Go(func() error {
+			_, err := r.propose(starting, id, command.KindStartRelays, &command.StartRelays{Relays: relays})
+			return err
+		})
+	}
+	if group.Wait() == nil { // or else it stays provisional
+		votes, _ = r.gatherVotes(ctx, q)
+	}
+	return votes, nil
+}
+
+// gatherVotes also returns, by shard, the relays whose watermarks have not started there.
+func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *query.Votes, unstarted map[uint32][]string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	all, unstarted = &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants))}, map[uint32][]string{}
+	for i := range all.Evidence {
+		all.Evidence[i].Watermark = clock.Always.To
+	}
+	patience := time.NewTimer(provisionalWait)
+	defer patience.Stop()
+	shards := r.cluster.Shards()
+	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, q.Wants)
+	for awaited, waited := shards, false; awaited > 0; {
+		select {
+		case <-patience.C:
+			waited = !q.Whole
+		case got := <-replies:
+			switch awaited--; {
+			case got.err != nil:
+				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: no copy of shard %d answered in time (%v)", got.shard, got.err)
+				continue
+			case got.reply.Shards > shards:
+				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: shards are being added")
+			}
+			for i := range all.Evidence {
+				all.Evidence[i].Merge(&got.reply.Evidence[i])
+			}
+			if all.Expired = max(all.Expired, got.reply.Expired); len(got.reply.Unstarted) > 0 {
+				unstarted[got.shard] = got.reply.Unstarted
+			}
+		}
+		open := q.Until == 0 || slices.ContainsFunc(all.Evidence, func(e relayvote.Evidence) bool { return e.Watermark < q.Until })
+		if waited && open && awaited > 0 {
+			all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: %d shards did not answer in time", awaited)
+			break
+		}
+	}
+	return all, unstarted
+}
+
+func votesOf(replica *shard.Shard, wants *[]relayvote.Want) (*shard.Votes, error) {
+	return replica.Votes(*wants)
+}

@@ -1,0 +1,211 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/ttlcache"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+const (
+	// votesKey holds the votes.State.
+	votesKey = "w"
+	// VotesVersion is the cluster version from which reports are counted for their relays.
+	VotesVersion = 2
+	// voteCacheBytes is some minutes of a shard's blocks of votes at the peak.
+	voteCacheBytes = 4 << 20
+)
+
+// relayVotes is a shard's part of the evidence on relays.
+type relayVotes struct {
+	*votes.Book
+	blocks *ttlcache.Cache[blockKey, []byte]
+}
+
+func (s *Shard) openVotes() (err error) {
+	var state votes.State
+	if _, err := s.table.get(votesKey, &state); err != nil {
+		return err
+	}
+	s.votes.blocks = ttlcache.New[blockKey, []byte](voteCacheBytes)
+	if s.votes.Book, err = votes.Restore(&state, s.store.Index()); err != nil {
+		return fmt.Errorf("%w: %w", history.ErrDamaged, err)
+	}
+	return nil
+}
+
+func (s *Shard) voting() bool { return s.counters.Version >= VotesVersion }
+
+// voterOf returns how a lane's reports are counted from now on.
+func (s *Shard) voterOf(h *held) (none votes.Voter) {
+	if !s.voting() {
+		return none
+	}
+	return s.votes.Voter(h.id)
+}
+
+// holdRelays books the claim of a lane that has changed since the last tick, and has been advanced.
+func (s *Shard) holdRelays(h *held, tide watermark.Tide) {
+	switch {
+	case h.erased:
+		s.votes.Release(h.id)
+	case s.voting():
+		s.votes.Hold(h.id, h.lane.Claim(tide), tide)
+	}
+}
+
+func (s *Shard) advanceRelays(tide watermark.Tide, now bool) {
+	if s.voting() {
+		s.votes.Advance(tide, now)
+		s.votes.blocks.Age(tide.Now, unusedLife)
+	}
+}
+
+func (s *Shard) startRelays(c *command.StartRelays) (command.Result, error) {
+	tide := s.counters.Gauge.Tide
+	s.votes.Permit(0, c.Relays, tide)
+	// A ticket is waiting, so this does not wait for the next tick.
+	for _, h := range s.touched {
+		s.holdRelays(h, tide)
+	}
+	s.advanceRelays(tide, true)
+	return command.Result{}, nil
+}
+
+// sealVotes returns nil while release 1.0.0 may read the shard.
+func (s *Shard) sealVotes() *votes.Sealed {
+	if !s.voting() {
+		return nil
+	}
+	return s.votes.Seal()
+}
+
+// putVotes must follow the blocks of the real lanes, whose numbers are lower.
+func putVotes(commit *history.Commit, sealed *votes.Sealed) error {
+	if sealed == nil {
+		return nil
+	}
+	commit.Put([]byte(votesKey), cborenc.Marshal(&sealed.State))
+	for _, block := range sealed.Blocks() {
+		coded, err := history.Code(nil, slices.Values([]history.Series(nil)), block.Bytes)
+		if err == nil {
+			err = commit.AddBlock(block.Lane, block.Span, 0, coded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Votes is what one shard holds of some wants.
+type Votes struct {
+	Evidence []relayvote.Evidence
+	// Unstarted has the relays whose watermarks do not move here yet.
+	Unstarted []string
+	Expired   int64
+	// Shards is how many the cluster has, as far as this one knows.
+	Shards int
+}
+
+// Votes answers wants.
+func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
+	all := new(Votes)
+	for _, want := range wants {
+		reading := s.votes.Read(want)
+		if err := s.read(func() error { return s.readVoteBlocks(&reading, want) }); err != nil {
+			return nil, err
+		}
+		evidence := relayvote.Evidence{Watermark: reading.Watermark}
+		if err := s.read(func() (err error) {
+			evidence.Tallies, err = s.nameRooms(want.Relay, reading.Counted)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if !reading.Started {
+			all.Unstarted = append(all.Unstarted, want.Relay)
+		}
+		all.Evidence = append(all.Evidence, evidence)
+	}
+	all.Expired = s.Tide().Expired
+	return all, nil
+}
+
+func (s *Shard) readVoteBlocks(reading *votes.Reading, want relayvote.Want) error {
+	for _, lane := range votes.Lanes(want) {
+		blocks, err := s.store.Blocks(lane, want.Seconds.Span())
+		if err != nil {
+			return err
+		}
+		for _, b := range blocks {
+			if b.Index > reading.Sealed {
+				continue
+			}
+			bytes, err := s.voteBlock(b)
+			if err != nil {
+				return err
+			}
+			if reading.Counted, err = votes.ReadBlock(reading.Counted, bytes, want); err != nil {
+				return fmt.Errorf("%w: %w", history.ErrDamaged, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Shard) voteBlock(b history.Block) ([]byte, error) {
+	key := blockKey{lane: b.Lane, index: b.Index}
+	bytes, found := s.votes.blocks.Get(key)
+	if found {
+		return bytes, nil
+	}
+	err := s.store.ReadSummary(b, func(summary history.Source) (err error) {
+		bytes, err = summary.Slice(0, summary.Size())
+		return err
+	})
+	if err == nil {
+		s.votes.blocks.Put(key, bytes, len(bytes))
+	}
+	return bytes, err
+}
+
+// nameRooms gives each lane's tallies its room's id. Those of a lane that is gone are the mark that its erasure leaves.
+func (s *Shard) nameRooms(relay string, counted []votes.Counted) (tallies []relayvote.Tally, _ error) {
+	named := map[uint64]relayvote.Tally{}
+	for _, c := range counted {
+		owner, known := named[c.Lane]
+		if !known {
+			room, found, err := s.roomOfLane(c.Lane)
+			if err != nil {
+				return nil, err
+			}
+			if !found {
+				room = fmt.Sprintf("\xff%d/%d", s.id, c.Lane) // no room's id, as it is not UTF-8
+			}
+			owner = relayvote.Tally{Room: relayvote.IDOf(relay, room), Erased: !found}
+			named[c.Lane] = owner
+		}
+		c.Room, c.Erased = owner.Room, owner.Erased
+		tallies = append(tallies, c.Tally)
+	}
+	return tallies, nil
+}
+
+// roomOfLane does not load the lane.
+func (s *Shard) roomOfLane(id uint64) (room string, found bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.lanes[id]; h != nil {
+		return h.head.Name.Room, true, nil
+	}
+	var stored head
+	found, err = s.table.get(laneKey(headPrefix, id), &stored)
+	return stored.Name.Room, found, err
+}

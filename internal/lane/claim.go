@@ -1,0 +1,30 @@
+package lane
+
+import (
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+// VoteAs has the lane's new reports counted for their relays.
+func (l *Lane) VoteAs(voter votes.Voter) { l.voter = voter }
+
+// Claim returns what the lane's sessions owe their relays. It must directly follow Advance.
+func (l *Lane) Claim(tide watermark.Tide) votes.Claim {
+	c := votes.Claim{Watermark: l.watermark, Frontier: l.watermark, Unheard: clock.Always.To, Registered: l.registered}
+	if l.watermark >= tide.Horizon() {
+		c.Frontier = l.Watermark(watermark.Tide{Now: clock.Always.To, Overdue: tide.Overdue})
+	}
+	if l.registered <= tide.Overdue {
+		return c
+	}
+	for seat, irregular := range l.irregular {
+		if !irregular || l.frontiers[seat] >= c.Unheard {
+			continue
+		}
+		if s := &l.sessions[seat]; s.ledger.Next() == 0 && s.registered > tide.Overdue {
+			c.Unheard = l.frontiers[seat]
+		}
+	}
+	return c
+}

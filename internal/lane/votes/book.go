@@ -1,0 +1,156 @@
+// Package votes counts, for one shard, what each lane's reports show of their relays, and keeps the relays' watermarks.
+//
+// Invariants:
+//   - A saved report is counted once: in a page in memory, or in a block that Seal has handed over.
+//   - A count that a final verdict could have read never changes. A report behind the watermark goes in a late page.
+//   - Counts and watermarks are a function of the log. When pages are sealed is a replica's own affair.
+//   - A page names its lane by number alone, so it is anonymous once the lane is erased.
+//
+// One goroutine changes a Book. Read may run beside it.
+package votes
+
+import (
+	"sync"
+
+	"example.com/freezeframe/internal/diagnosis/relaysign"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+const pageSeconds = 32
+
+// Book is one shard's votes.
+type Book struct {
+	// epoch changes when cursors become stale.
+	epoch uint32
+	// pending is the counts that Flush will add one to. Done together, their waits for memory overlap.
+	pending []*uint32
+	open    map[pageKey]*page
+	lanes   map[uint64]*laneHold
+	// advanced and pruned are the tide's times when the watermarks last moved, and when idle lanes were last dropped.
+	advanced, pruned int64
+
+	// mu guards what follows, the pages' counts and the relays' fields, against readers.
+	mu     sync.Mutex
+	relays map[string]*relay
+	// rest is the watermark of every relay that is not in relays.
+	rest progress
+	// born is the first tide's time, and lease how far the watermarks may go.
+	born, lease int64
+	// sealed is the log index of the last block that holds what is not in memory.
+	sealed uint64
+}
+
+type relay struct {
+	progress
+	name          string
+	open, sealing []*page
+	// limit and held are scratch space of Advance and prune.
+	limit int64
+	held  bool
+}
+
+type pageKey struct {
+	relay *relay
+	lane  uint64
+	first int64
+	late  bool
+}
+
+type page struct {
+	pageKey
+	counts [pageSeconds]relayvote.Counts
+}
+
+func (p *page) tally() relayvote.Tally {
+	return relayvote.Tally{First: p.first, Counts: p.counts[:], Late: p.late}
+}
+
+// NewBook returns the book of a shard that has counted nothing.
+func NewBook() *Book {
+	return &Book{epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{}}
+}
+
+// relay runs under mu.
+func (b *Book) relay(name string) *relay {
+	r := b.relays[name]
+	if r == nil {
+		r = &relay{name: name, progress: b.rest}
+		b.relays[name] = r
+	}
+	return r
+}
+
+// Voter counts one lane's reports. The zero value counts none.
+type Voter struct {
+	book *Book
+	lane uint64
+}
+
+// Voter returns a lane's.
+func (b *Book) Voter(lane uint64) Voter { return Voter{b, lane} }
+
+// Cursor is where the last report of a layout was counted, which is where nearly every next one goes.
+type Cursor struct {
+	page  *page
+	relay *relay
+	first int64
+	epoch uint32
+	votes bool
+}
+
+// CursorOf returns a new cursor for a layout.
+func CursorOf(layout *report.Layout) Cursor { return Cursor{votes: relaysign.Votes(layout)} }
+
+// Count counts a new report, as of the next Flush. Row is nil if the report is known to have no symptom.
+func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *report.Row) {
+	b, sign := v.book, relayvote.Fine
+	if b == nil || !c.votes {
+		return
+	}
+	if row != nil {
+		if sign = relaysign.Of(layout, row); sign == relayvote.NoSign {
+			return
+		}
+	}
+	second, p := relaysign.Second(stamp), c.page
+	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || c.relay.isLate(second) {
+		if p = v.pageOf(layout.Shape.Relay, second); !p.late {
+			c.page, c.relay, c.first, c.epoch = p, p.relay, p.first, b.epoch
+		}
+	}
+	b.pending = append(b.pending, &p.counts[uint64(second)%pageSeconds][sign])
+}
+
+func (v Voter) pageOf(name string, second int64) *page {
+	b := v.book
+	r := b.relays[name]
+	if r == nil {
+		b.mu.Lock()
+		r = b.relay(name)
+		b.mu.Unlock()
+	}
+	key := pageKey{relay: r, lane: v.lane, first: second - second%pageSeconds, late: r.isLate(second)}
+	b.holdOf(v.lane).heard(r, key.first+pageSeconds)
+	p := b.open[key]
+	if p == nil {
+		p = &page{pageKey: key}
+		b.open[key] = p
+		b.mu.Lock()
+		r.open = append(r.open, p)
+		b.mu.Unlock()
+	}
+	return p
+}
+
+// Flush lets readers see what has been counted. It must come before the reports are acknowledged.
+func (b *Book) Flush() {
+	b.mu.Lock()
+	for _, count := range b.pending {
+		*count++
+	}
+	b.mu.Unlock()
+	clear(b.pending)
+	b.pending = b.pending[:0]
+}

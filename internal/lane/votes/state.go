@@ -1,0 +1,121 @@
+package votes
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+)
+
+// State is a book, but for its pages, as plain values to store.
+type State struct {
+	Advanced, Pruned, Born, Lease int64
+	Rest                          progress
+	Relays                        []relayState
+	Lanes                         []laneState
+}
+
+type relayState struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	Progress progress
+}
+
+type laneState struct {
+	_       struct{} `cbor:",toarray"`
+	Lane    uint64
+	Claim   Claim
+	Changed int64
+	// Relays has pairs of an index in State.Relays and the second after the lane's latest page there.
+	Relays []int64
+}
+
+// Sealed is a book at a checkpoint. It never changes.
+type Sealed struct {
+	State State
+	pages map[string][]*page
+}
+
+// Seal hands over the open pages. Readers still find them in memory until Stored, which must come before the next Seal.
+func (b *Book) Seal() *Sealed {
+	b.epoch++
+	clear(b.open)
+	s := &Sealed{pages: map[string][]*page{}, State: State{
+		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Rest: b.rest, Lanes: make([]laneState, 0, len(b.lanes)),
+	}}
+	numbers := make(map[*relay]int64, len(b.relays))
+	b.mu.Lock()
+	for name, r := range b.relays {
+		numbers[r], s.State.Relays = int64(len(numbers)), append(s.State.Relays, relayState{Name: name, Progress: r.progress})
+		if r.sealing, r.open = r.open, nil; len(r.sealing) > 0 {
+			s.pages[name] = r.sealing
+		}
+	}
+	b.mu.Unlock()
+	for lane, h := range b.lanes {
+		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
+		for r, until := range h.relays {
+			state.Relays = append(state.Relays, numbers[r], until)
+		}
+		s.State.Lanes = append(s.State.Lanes, state)
+	}
+	return s
+}
+
+// Stored says that history holds all sealed pages, in blocks up to a log index. It may run beside changes.
+func (b *Book) Stored(index uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sealed = index
+	for _, r := range b.relays {
+		r.sealing = nil
+	}
+}
+
+// Restore returns the book that had a state, at a log index.
+func Restore(s *State, index uint64) (*Book, error) {
+	b := NewBook()
+	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
+	for _, r := range s.Relays {
+		b.relay(r.Name).progress = r.Progress
+	}
+	for _, lane := range s.Lanes {
+		h := b.holdOf(lane.Lane)
+		h.Claim, h.changed = lane.Claim, lane.Changed
+		for pair := range slices.Chunk(lane.Relays, 2) {
+			if len(pair) < 2 || uint64(pair[0]) >= uint64(len(s.Relays)) {
+				return nil, errBlock
+			}
+			h.heard(b.relay(s.Relays[pair[0]].Name), pair[1])
+		}
+	}
+	return b, nil
+}
+
+// Reading is what a book holds in memory of a want.
+type Reading struct {
+	Counted []Counted
+	// The rest is in the blocks of Lanes up to the log index Sealed.
+	Sealed    uint64
+	Watermark int64
+	Started   bool
+	// Born is when the shard first had a tick, or 0.
+	Born int64
+}
+
+// Read copies what is wanted.
+func (b *Book) Read(want relayvote.Want) Reading {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.relays[want.Relay]
+	if r == nil {
+		r = &relay{progress: b.rest}
+	}
+	reading := Reading{Sealed: b.sealed, Watermark: r.Watermark, Started: r.Started != 0, Born: b.born}
+	for _, p := range slices.Concat(r.sealing, r.open) {
+		if t := p.tally().Within(want.Seconds); len(t.Counts) > 0 {
+			t.Counts = slices.Clone(t.Counts)
+			reading.Counted = append(reading.Counted, Counted{p.lane, t})
+		}
+	}
+	return reading
+}

@@ -1,0 +1,164 @@
+package votes
+
+import (
+	"maps"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+// All in ms.
+const (
+	advanceEvery = 500
+	pruneEvery   = 30_000
+	// holdMargin is how long after its last page on a relay a lane's reports are still taken to be owed to it.
+	holdMargin = 10_000
+	// startAllAfter the first relay's watermark was started, every other starts by itself.
+	startAllAfter = 3_600_000
+)
+
+// progress is a relay's watermark on one shard. The relay's own is the least over all shards.
+//
+// It stands at zero until it is started, which a verdict does when it needs to be final. So
+// past rooms can be sent to a new relay id in any order, and none of their reports is late.
+type progress struct {
+	_                  struct{} `cbor:",toarray"`
+	Started, Watermark int64
+}
+
+// isLate reports whether a final verdict could have read a second.
+func (p *progress) isLate(second int64) bool { return second*1000 < p.Watermark-relayvote.GuardMs }
+
+// Claim is what a lane's sessions owe.
+type Claim struct {
+	_ struct{} `cbor:",toarray"`
+	// Watermark is the lane's, and Frontier is how far that could go with no more reports and no more of the allowance.
+	Watermark, Frontier int64
+	// Unheard is the earliest frontier of the sessions that have yet to report, and so could be on any relay.
+	Unheard int64
+	// Registered is when the latest session was.
+	Registered int64
+}
+
+// laneHold is a recently used lane's claim on the watermarks. The book keeps it, as the lane itself may not be in memory.
+type laneHold struct {
+	Claim
+	changed int64
+	// relays has, for each that the lane has reported on, the second after its latest page.
+	relays map[*relay]int64
+}
+
+func (b *Book) holdOf(lane uint64) *laneHold {
+	h := b.lanes[lane]
+	if h == nil {
+		h = &laneHold{relays: map[*relay]int64{}}
+		b.lanes[lane] = h
+	}
+	return h
+}
+
+func (h *laneHold) heard(r *relay, until int64) { h.relays[r] = max(h.relays[r], until) }
+
+// Hold takes the claim of a lane that has changed. It must come before Advance.
+func (b *Book) Hold(lane uint64, claim Claim, tide watermark.Tide) {
+	h := b.holdOf(lane)
+	h.Claim, h.changed = claim, tide.Now
+}
+
+// Release drops the claim of a lane that is gone.
+func (b *Book) Release(lane uint64) { delete(b.lanes, lane) }
+
+// Permit lets the watermarks go up to a time, and starts some.
+//
+// The lease is renewed only while every shard answers. When one stalls, the others' watermarks stop too, and
+// so show by themselves that no later verdict can have been final. Those are then provisional, and not refused.
+func (b *Book) Permit(lease int64, start []string, tide watermark.Tide) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.lease = max(b.lease, lease)
+	for _, name := range start {
+		if r := b.relay(name); r.Started == 0 {
+			r.Started = max(1, tide.Now)
+		}
+	}
+}
+
+// Advance brings the watermarks up to a tide, if they are due or it is told to.
+// Every lane that has changed since the last call must have been held.
+func (b *Book) Advance(tide watermark.Tide, now bool) {
+	if tide.Now == 0 || !now && tide.Now/advanceEvery == b.advanced/advanceEvery {
+		return
+	}
+	b.advanced = tide.Now
+	if tide.Now/pruneEvery != b.pruned/pruneEvery {
+		b.prune(tide)
+	}
+	all := min(tide.Horizon(), b.lease)
+	startAll := false
+	for _, r := range b.relays {
+		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < tide.Now-startAllAfter
+	}
+	for _, h := range b.lanes {
+		if h.changed <= tide.Overdue {
+			continue
+		}
+		if h.Registered > tide.Overdue {
+			all = min(all, h.Unheard)
+		}
+		limit := watermark.Hold{Frontier: h.Frontier, Registered: h.Registered}.Limit(tide)
+		if limit >= all {
+			continue
+		}
+		for r, until := range h.relays {
+			if h.owes(until) {
+				r.limit = min(r.limit, limit)
+			}
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.born == 0 {
+		b.born = tide.Now
+	}
+	move := func(p *progress, limit int64) {
+		switch {
+		case p.Started == 0 && !startAll:
+			return
+		case p.Started == 0:
+			p.Started = tide.Now
+		case p.Started <= tide.Overdue:
+			// A stream of sessions that joined in the past must not hold it for ever.
+			limit = max(limit, min(tide.Overdue, b.lease))
+		}
+		p.Watermark = max(p.Watermark, limit)
+	}
+	move(&b.rest, all)
+	for _, r := range b.relays {
+		move(&r.progress, min(all, r.limit))
+	}
+}
+
+func (h *laneHold) owes(until int64) bool { return until*1000+holdMargin > h.Watermark }
+
+// prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
+func (b *Book) prune(tide watermark.Tide) {
+	b.pruned, b.epoch = tide.Now, b.epoch+1
+	maps.DeleteFunc(b.lanes, func(_ uint64, h *laneHold) bool {
+		if h.changed <= tide.Overdue {
+			return true
+		}
+		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
+			r.held = r.held || h.owes(until)
+			return !h.owes(until)
+		})
+		return false
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
+		used := r.held || len(r.open)+len(r.sealing) > 0
+		r.held = false
+		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= tide.Overdue }
+		return !used && (r.progress == b.rest || r.Watermark == b.rest.Watermark && longStarted(r.progress) && longStarted(b.rest))
+	})
+}
