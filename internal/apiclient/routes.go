@@ -113,10 +113,22 @@ func (c *Client) Timeline(ctx context.Context, room string, span clock.Span) (js
 
 // Export streams the room's recording: all of it for clock.Always. The caller closes it.
 func (c *Client) Export(ctx context.Context, room string, span clock.Span) (io.ReadCloser, error) {
-	path := RoomPath(room) + "/recording"
+	return c.ExportWith(ctx, room, span, "")
+}
+
+// The evidence from other rooms that an export can have: after the room's own lines, or in place of them.
+const WithEvidence, OnlyEvidence = "relays", "only"
+
+// ExportWith is Export with the evidence that the room's verdicts read.
+func (c *Client) ExportWith(ctx context.Context, room string, span clock.Span, evidence string) (io.ReadCloser, error) {
+	query := url.Values{}
 	if span != clock.Always {
-		path += "?" + SpanQuery(span).Encode()
+		query = SpanQuery(span)
 	}
+	if evidence != "" {
+		query.Set("evidence", evidence)
+	}
+	path := RoomPath(room) + "/recording?" + query.Encode()
 	body, err := c.stream(ctx, request{method: http.MethodGet, path: path, key: c.config.AgentKey})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -12,12 +13,13 @@ type form struct {
 	sieve  report.Sieve
 	// number is the layout's index in the stretch with this serial.
 	stretch, number uint32
+	vote            votes.Cursor
 	used            bool // while forms are pruned
-	space           [143]byte
+	space           [111]byte
 }
 
 // usualFormBytes is as much of a form as a layout of ten tracks fills.
-const usualFormBytes = 128
+const usualFormBytes = 160
 
 // forms is the layouts that a lane's sessions use, by their bytes.
 type forms map[string]*form
@@ -33,7 +35,7 @@ func (f *forms) intern(encoded []byte) (*form, error) {
 	if *f == nil {
 		*f = forms{}
 	}
-	fresh := &form{layout: layout, hash: layout.Hash}
+	fresh := &form{layout: layout, hash: layout.Hash, vote: votes.CursorOf(layout)}
 	fresh.sieve, (*f)[layout.Encoded] = window.PlainSieve(layout, fresh.space[:]), fresh
 	return fresh, nil
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/report"
 )
@@ -28,6 +29,7 @@ type Lane struct {
 	// irregular marks the sessions that are neither steady nor finished, whose frontier does not tell what they owe.
 	irregular []bool
 	open      *Stretch
+	voter     votes.Voter
 
 	overdue   int64 // Tide.Overdue, as of the latest Advance
 	watermark int64

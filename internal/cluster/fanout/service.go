@@ -32,7 +32,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, askMethod, notesMethod, exportMethod, signedOutMethod, staysMethod}
+var AgentMethods = []string{knownMethod, askMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -116,6 +116,8 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, replicas.stays))
+	on.Handle(votesMethod, answering(gate, eachShard(replicas, votesOf)))
+	on.Handle(pulseMethod, answering(gate, eachShard(replicas, pulseOf)))
 	on.HandleStream(exportMethod, streaming(gate, replicas.export))
 	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
 }

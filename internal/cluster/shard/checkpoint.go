@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -41,6 +42,7 @@ type checkpoint struct {
 	edits    edits
 	lanes    []sealedLane
 	erased   []uint64
+	votes    *votes.Sealed
 	loan     *loan // nil if another replica codes the blocks
 }
 
@@ -137,7 +139,7 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {
-	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, loan: s.promise(index)}
+	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, votes: s.sealVotes(), loan: s.promise(index)}
 	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.sealer.unpurged.Load()
 	s.mu.Lock()
 	s.evictIdle()
@@ -197,6 +199,7 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 	s.mu.Lock()
 	s.table.sealing = nil
 	s.mu.Unlock()
+	s.votes.Stored(c.index)
 	s.sealer.durable.Store(c.index)
 	s.tidy(c)
 	return nil

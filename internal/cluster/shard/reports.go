@@ -30,6 +30,7 @@ type saver struct {
 }
 
 func (s *Shard) saveReports(body []byte) (result []byte, err error) {
+	defer s.votes.Flush()
 	s.changed.bytes += len(body)
 	result = make([]byte, 0, 16+len(body)/32)
 	v, saved := &s.saver, 0
@@ -113,6 +114,7 @@ func (s *Shard) advance(tide watermark.Tide) {
 		for _, h := range group {
 			h.mu.Lock()
 			h.lane.Advance(tide)
+			s.holdRelays(h, tide)
 			h.mu.Unlock()
 			h.lane.KeepUp()
 			h.touched = false

@@ -52,7 +52,7 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			return err
 		}
 	}
-	return nil
+	return putVotes(commit, c.votes)
 }
 
 func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {

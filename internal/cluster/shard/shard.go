@@ -81,6 +81,7 @@ type Shard struct {
 	saver    saver
 	postings postings
 
+	votes  relayVotes
 	sealer sealer
 	// open counts readers, so that Close does not pull the store from under one.
 	open    sync.RWMutex
@@ -100,6 +101,9 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	if _, err = s.table.get(countersKey, &s.counters); err == nil && s.counters.Version > stateVersion {
 		err = fmt.Errorf("shard state has version %d; this release reads version %d", s.counters.Version, stateVersion)
+	}
+	if err == nil {
+		err = s.openVotes()
 	}
 	if err != nil {
 		_ = store.Close()
@@ -148,6 +152,10 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, func(t *watermark.Tick) (command.Result, error) { return command.Result{}, s.tick(index, t) })
 	case command.KindSettings:
 		return control(body, s.applySettings)
+	case command.KindStartRelays:
+		return control(body, s.startRelays)
+	case command.KindReview:
+		return control(body, s.review)
 	case command.KindAssign:
 		return control(body, s.assign)
 	case command.KindRegister:
@@ -181,6 +189,7 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.counters.Gauge.Apply(*t)
 	tide := s.counters.Gauge.Tide
 	s.advance(tide)
+	s.advanceRelays(tide, false)
 	s.opt.Windows.age(tide.Now)
 	s.series.Age(tide.Now, unusedLife)
 	s.tide.Store(&tide)
@@ -206,5 +215,6 @@ func (s *Shard) change(h *held) {
 		h.dirty, s.changed.lanes = true, append(s.changed.lanes, h)
 	}
 	h.lane.Advance(tide)
+	h.lane.VoteAs(s.voterOf(h))
 	h.head.Active = max(h.head.Active, tide.Now)
 }

@@ -74,13 +74,14 @@ func (s *Server) names(w http.ResponseWriter, c *call) error {
 func (s *Server) recording(w http.ResponseWriter, c *call) error {
 	room, badRoom := c.room()
 	span, badSpan := c.openSpan()
-	if err := cmp.Or(badRoom, badSpan); err != nil {
+	write, badEvidence := s.exporter(c)
+	if err := cmp.Or(badRoom, badSpan, badEvidence); err != nil {
 		return err
 	}
 	return s.gates.exports.pass(c.Context(), room, func() error {
 		return stream(w, "application/x-ndjson", func(out io.Writer) error {
 			export := recording.NewExport(out)
-			if err := s.Rooms.Export(c.Context(), room, span, export); err != nil {
+			if err := write(c.Context(), room, span, export); err != nil {
 				return err
 			}
 			return export.Finish()

@@ -113,6 +113,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
 	n.running.Go(func() { watchDisk(background, config.Dir) })
+	n.running.Go(func() { n.runMonitor(background, host, config) })
 	n.running.Go(func() { tick(background, host, serving, config) })
 	return n, nil
 }
