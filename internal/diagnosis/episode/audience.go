@@ -21,22 +21,24 @@ type spike struct {
 	ended bool
 	// harmPercent is the share of its time that the average viewer lost.
 	harmPercent int64
+	// slideshow says that only the sender's low frame rate shows it.
+	slideshow bool
 }
 
 // spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
-func spikesOf(grid *window.Grid, all []window.Series, sources map[string]*Sender) (spikes []spike) {
+func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spike) {
 	var off, sparse spans
 	for i := range all {
 		series := &all[i]
 		if i == 0 || series.Stream != all[i-1].Stream {
-			off, sparse = sources[series.From].idle(series.Stream)
+			off, sparse = q.Senders[series.From].idle(series.Stream)
 			// Reports straddle the seconds, and a picture takes a key frame to come back.
 			if series.Kind != report.Audio {
 				off = append(off, sparse...)
 			}
 			off = unite(off).widen(report.DefaultDur)
 		}
-		if sources[series.From].disowns(series.Stream) && !slices.ContainsFunc(series.Cells, flowing) {
+		if q.Senders[series.From].disowns(series.Stream) && !slices.ContainsFunc(series.Cells, flowing) {
 			continue
 		}
 		var run []window.Cell
@@ -47,17 +49,20 @@ func spikesOf(grid *window.Grid, all []window.Series, sources map[string]*Sender
 			run = nil
 		}
 		resuming := int64(-1 << 62)
-		for _, c := range connected(series.Cells) {
+		cells, booksPauses := withoutPauses(grid, series, all, q.Senders[series.From])
+		if booksPauses {
+			q.bookPauses[series.Stream] = true
+		}
+		for _, c := range connected(cells) {
 			second := secondOf(grid, c)
 			if sparse.Overlap(second) > 0 {
 				c.LostMs, c.QuietMs = max(0, c.LostMs-c.QuietMs), 0
 			}
-			hit := c.WatchedMs >= NoticeMs && stat.Percent(c.HitMs+c.QuietMs, c.WatchedMs) >= SpikePercent
 			switch {
 			case off.Overlap(second) > 0:
 				resuming = second.To + keyFrameMs
 				continue
-			case !hit:
+			case !spiking(c):
 				if resuming = -1 << 62; len(run) > 0 && c.Step == run[len(run)-1].Step+1 && sparse.Overlap(second) == 0 {
 					flush()
 					spikes[len(spikes)-1].ended = true
@@ -88,6 +93,10 @@ func connected(cells []window.Cell) []window.Cell {
 	return cells
 }
 
+func spiking(c window.Cell) bool {
+	return c.WatchedMs >= NoticeMs && stat.Percent(c.HitMs+c.QuietMs, c.WatchedMs) >= SpikePercent
+}
+
 func flowing(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) < c.WatchedMs }
 
 // MayHoldSpike reports whether a step of so many seconds may hold one in which a shared episode shows.
@@ -115,7 +124,7 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 }
 
 // audienceEpisodes joins the spikes of each sender on each relay into episodes.
-func audienceEpisodes(spikes []spike, sources map[string]*Sender) []*Episode {
+func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 	slices.SortStableFunc(spikes, func(a, b spike) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	type key struct {
 		from, relay string
@@ -125,10 +134,10 @@ func audienceEpisodes(spikes []spike, sources map[string]*Sender) []*Episode {
 	latest := map[key]*Episode{}
 	for _, g := range spikes {
 		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
-		k := key{g.From, g.relay, g.quiet && !sources[g.From].ReportedOn(opening)}
+		k := key{g.From, g.relay, g.quiet && !senders[g.From].ReportedOn(opening)}
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
-			s = &Episode{From: g.From, Link: link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2}
+			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, slideshow: true}
 			latest[k] = s
 			episodes = append(episodes, s)
 		}
@@ -136,6 +145,7 @@ func audienceEpisodes(spikes []spike, sources map[string]*Sender) []*Episode {
 			s.Cut = !g.ended
 		}
 		s.add(g.Loss)
+		s.slideshow = s.slideshow && g.slideshow
 		if g.Kind == report.Audio {
 			// Speech comes back with the network, so it dates the fault best.
 			if !s.Speech {

@@ -73,8 +73,26 @@ func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 			continue
 		}
 		for _, l := range s.starvedOfCPU(series[i].Stream) {
-			spikes = append(spikes, spike{Loss: l, relay: series[i].Relay})
+			spikes = append(spikes, spike{Loss: l, relay: series[i].Relay, slideshow: true})
 		}
 	}
 	return spikes
+}
+
+// makesSlideshow reports whether the sender itself encoded only a few frames a second of a stream, about then.
+func (s *Sender) makesSlideshow(stream window.Stream, span clock.Span) bool {
+	if s == nil {
+		return false
+	}
+	find := s.finder(stream)
+	for _, a := range s.accounts {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; r.Interval().Overlaps(span.Widen(switchMs, switchMs)) {
+				if t := find(r); t != nil && t.Frames.Known() && rate(t.Frames, r.Interval().Length()) <= symptom.SlideshowFPS*1000 {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -32,16 +32,20 @@ type Episode struct {
 	Doubtful bool
 	// Hint says that it is an episode only if the room bears it out.
 	Hint bool
+	// slideshow says that it is a very low frame rate, which no counter books.
+	slideshow bool
 	Damage
 	part part
 
 	// Viewer is whose episode it is, and nil for an audience's.
 	Viewer *account.Account
-	Link   link
+	Link   Link
 	// viewings is all that the viewer watched.
 	viewings []*viewing
 	// Intact lists the senders whom the viewer got well throughout.
 	Intact []string
+	// SiblingIntact says that the same sender's other track came at its full rate throughout.
+	SiblingIntact bool
 }
 
 // Damage is how the streams failed.
@@ -61,6 +65,8 @@ type Damage struct {
 	Uncounted bool
 	// SomeLoss says that some packets were lost about then, if too few to count as lossy.
 	SomeLoss bool
+	// LossFirst says that packets were lost as it began, and not only booked as lost once it was over.
+	LossFirst bool
 	// darkBy is when the first report with nothing in it began.
 	darkBy int64
 	// Cut says that the reports stop, or stop watching, before the episode is seen to end.
@@ -223,6 +229,7 @@ func (s *Episode) describe(watched []*viewing) {
 	s.viewings = watched
 	viewings := slices.DeleteFunc(slices.Clone(watched), func(v *viewing) bool { return v.From != s.From })
 	var all, network []clock.Span
+	slides := 0
 	for _, l := range s.Losses {
 		all = append(all, l.Span)
 	}
@@ -231,6 +238,9 @@ func (s *Episode) describe(watched []*viewing) {
 			heavy := b.Loss() == symptom.Lossy
 			if b.excused || b.lostMs == 0 && !heavy {
 				continue
+			}
+			if b.booked == 0 && b.Slideshow() {
+				slides++
 			}
 			if heavy {
 				all = append(all, b.span.Intersect(s.Span))
@@ -242,6 +252,7 @@ func (s *Episode) describe(watched []*viewing) {
 			s.Coarse = s.Coarse || b.Dur > vagueDurMs
 		}
 	}
+	s.slideshow = 2*slides > len(s.Losses)
 	fault := s.Span
 	if network := unite(network); len(network) > 0 {
 		// A stall that outlasts the network's trouble by this much is not waiting for a key frame.
@@ -267,6 +278,7 @@ func (s *Episode) describe(watched []*viewing) {
 		}
 		for _, b := range v.within(s.Span.Widen(LullMs, LullMs)) {
 			s.SomeLoss = s.SomeLoss || b.Loss() != symptom.Fine && b.LossPercent() >= b.usual.lossPercent+PathLossPercent
+			s.LossFirst = s.LossFirst || b.Loss() != symptom.Fine && b.span.From < s.Span.From+LullMs/2
 			s.Cut = s.Cut && (b.span.To < s.Span.To || b.Dark() || b.excused)
 		}
 	}
@@ -334,6 +346,10 @@ func (s *Episode) findIntact(viewings []*viewing) {
 			case b.sign == symptom.Fine:
 				covered += ms
 			}
+		}
+		if v.From == s.From && !slices.Contains(s.streams, v.Stream) && 4*covered >= 3*core.Length() {
+			s.SiblingIntact = s.SiblingIntact || !slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.sign != symptom.Fine || b.pps() == 0 }) &&
+				slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.pps() > pausePackets*1000 })
 		}
 		// Only a track as easily hurt as the lost ones speaks for the viewer's link.
 		comparable := v.Kind != report.Audio || s.Speech && s.Severe()

@@ -107,6 +107,12 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 			}
 		}
 	}
+	for stream := range q.bookPauses {
+		if _, listed := lost[stream]; !listed {
+			lost[stream] = false
+		}
+	}
+	p.Slideshow = lead.slideshow
 	for _, stream := range slices.SortedFunc(maps.Keys(lost), window.Stream.Compare) {
 		p.Streams = append(p.Streams, window.Probed{Stream: stream, Lost: lost[stream], Idle: q.idleTicks(stream, &p, lost[stream])})
 	}
@@ -122,6 +128,11 @@ func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (id
 	off, sparse := q.Senders[stream.From].idle(stream)
 	for _, span := range off {
 		idle |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
+	}
+	if q.bookPauses[stream] {
+		for _, pause := range q.Senders[stream.From].pausesOf(stream) {
+			idle |= p.Ruler.Ticks(pause.Span.Widen(2*report.DefaultDur, report.DefaultDur))
+		}
 	}
 	withSparse := idle
 	for _, span := range sparse {
@@ -204,8 +215,11 @@ func Ask(room Room, q *window.Query) (*window.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) {
-		return &window.Answer{Grids: make([]window.GridAnswer, len(q.Grids)), Probes: make([]window.ProbeAnswer, len(q.Probes))}, nil
+	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) || len(answer.Attached) != len(q.Attached) {
+		return &window.Answer{
+			Grids: make([]window.GridAnswer, len(q.Grids)), Probes: make([]window.ProbeAnswer, len(q.Probes)),
+			Attached: make([]window.AttachedAnswer, len(q.Attached)),
+		}, nil
 	}
 	return answer, nil
 }

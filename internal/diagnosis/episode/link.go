@@ -8,18 +8,18 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// link is what a session's reports say of its way to its relay during an episode.
-type link struct {
+// Link is what a session's reports say of its way to its relay during an episode.
+type Link struct {
 	Relay string
 	// Moved says that the same session was on another relay afterwards.
 	Moved         bool
-	UsualRTT, Rtt int64
+	UsualRTT, RTT int64
 	// TimerLate says that the app, in the foreground, could not even report on time.
 	TimerLate bool
 }
 
 // Queued reports whether packets were waiting in line on this session's own link.
-func (l *link) Queued() bool { return l.UsualRTT > 0 && l.Rtt >= l.UsualRTT+max(queueMs, l.UsualRTT) }
+func (l *Link) Queued() bool { return l.UsualRTT > 0 && l.RTT >= l.UsualRTT+max(queueMs, l.UsualRTT) }
 
 // phases are an account's reports around an episode.
 type phases struct{ usual, during, until []*account.Placed }
@@ -53,9 +53,9 @@ func phasesOf(a *account.Account, span clock.Span, older bool) (p phases) {
 	return p
 }
 
-func linkOf(a *account.Account, span clock.Span, older bool) link {
+func linkOf(a *account.Account, span clock.Span, older bool) Link {
 	p := phasesOf(a, span, older)
-	var l link
+	var l Link
 	for i := range a.Reports {
 		// A report names the relay at its end, which may be the one that the session fled to.
 		switch r := &a.Reports[i]; {
@@ -75,7 +75,7 @@ func linkOf(a *account.Account, span clock.Span, older bool) link {
 	l.UsualRTT = stat.Median(usual)
 	for _, r := range p.until {
 		if r.Relay == l.Relay {
-			l.Rtt = max(l.Rtt, count(r.RTT))
+			l.RTT = max(l.RTT, count(r.RTT))
 		}
 	}
 	l.TimerLate = p.timerRanLate()

@@ -53,12 +53,14 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		case b.Kind != report.Audio && b.booked > 0:
 			v.dateFreeze(i, excuses)
 		case b.excused:
-		case v.lostUnbooked(i), hints && b.dipped, b.slowed && (suspect || slowed.Overlap(b.span) > 0),
+		case v.lostUnbooked(i), v.slideshowAt(i) && (suspect || !v.onLowLayer(i, from)), hints && b.dipped, b.slowed && (suspect || slowed.Overlap(b.span) > 0),
 			b.halved && (suspect || thinned.Overlap(b.span) > 0):
 			b.lostMs = max(b.lostMs, b.deficit())
 		}
 	}
-	v.countLag()
+	if v.countLag(); !suspect {
+		v.excusePauses(from)
+	}
 	v.eachRun(func(run []sample) {
 		if lostIn(run) < sparseFreezeMs && !slices.ContainsFunc(run, func(b sample) bool { return !b.sparse }) {
 			for i := range run {
@@ -92,7 +94,8 @@ func (v *viewing) withKeyFrames(excuses spans) spans {
 // dateFreeze spreads a freeze, which sample i booked as it ended, over the samples in which it went on.
 func (v *viewing) dateFreeze(i int, excuses spans) {
 	b := &v.samples[i]
-	frozen := min(b.booked, report.MaxDur)
+	// What came before the first report that was read is not known to be a loss.
+	frozen := min(b.booked, report.MaxDur, max(b.Dur, b.span.To-v.account.Reports[0].Interval().From))
 	rest := frozen - excuses.Overlap(b.span.Widen(frozen, 0))
 	for ; v.samples[i].follows && v.samples[i-1].blank(); i-- {
 		rest -= v.samples[i-1].lostMs
@@ -113,7 +116,7 @@ func (v *viewing) dateFreeze(i int, excuses spans) {
 		head = min(max(head, rest-b.Dur), before.Dur)
 		before.lostMs = max(before.lostMs, head)
 	}
-	b.lostMs = max(b.lostMs, min(rest-head, b.Dur))
+	b.lostMs = max(b.lostMs, min(rest-head, b.Dur-excuses.Overlap(b.span)))
 }
 
 // lostUnbooked reports whether the frames that sample i lacks were a loss, though no counter says so.
@@ -134,7 +137,7 @@ func (v *viewing) lostUnbooked(i int) bool {
 	case b.slowed && !b.Arrived.Known() && b.Packets.Known() && stat.Percent(rate(b.Packets, b.Dur), b.usual.packets) >= shortAudioPercent:
 		// A smaller layer would have brought fewer packets.
 		return true
-	case beforeBlank && deficit >= deficitPercent || b.Slideshow() && b.usual.frames >= 3*rate(b.Frames(), b.Dur):
+	case beforeBlank && deficit >= deficitPercent:
 		return true
 	case b.Frozen.Known():
 		return false
@@ -145,6 +148,27 @@ func (v *viewing) lostUnbooked(i int) bool {
 	speech := speechSign(b.report, v.From)
 	return afterBlank || lossNext || b.delayed || b.Loss() != symptom.Fine && telling(b) ||
 		speech > symptom.Light || speech == symptom.Light && !b.thinned()
+}
+
+// slideshowAt reports whether a camera fell to a third of its usual frames, and to only a few a second.
+func (v *viewing) slideshowAt(i int) bool {
+	b := &v.samples[i]
+	return b.Slideshow() && b.usual.frames >= 3*b.fps()
+}
+
+// onLowLayer reports whether a slideshow is only the smallest layer, as for a small tile:
+// fewer packets were sent this way, the sender made its frames, and nothing on the way was lost or delayed.
+func (v *viewing) onLowLayer(i int, from *Sender) bool {
+	b := &v.samples[i]
+	if !b.thinned() || !b.Lost.Known() || b.lagging() || from.makesSlideshow(v.Stream, b.span) {
+		return false
+	}
+	near := v.samples[max(0, i-usualReports):min(len(v.samples), i+nearReports+1)]
+	return !slices.ContainsFunc(near, func(b sample) bool {
+		way := Link{UsualRTT: b.usual.rtt, RTT: count(b.report.RTT)}
+		speech := speechSign(b.report, v.From)
+		return b.sign > symptom.Light || b.Loss() != symptom.Fine || speech == symptom.Light || speech == symptom.Lossy || way.Queued()
+	})
 }
 
 // lossNear reports whether packets were lost in sample i or next to it.
@@ -223,10 +247,11 @@ func (v *viewing) findDoubt(from *Sender) {
 	v.eachRun(func(run []sample) {
 		span := run[0].span.Cover(run[len(run)-1].span)
 		opening := run[:min(len(run), 2)]
-		quiet := slices.ContainsFunc(run, func(b sample) bool { return b.sign == symptom.Quiet })
+		quiet := slices.ContainsFunc(run, func(b sample) bool { return b.sign == symptom.Quiet || b.Dark() && b.picture == pictureFine })
 		proven := slices.ContainsFunc(opening, func(b sample) bool {
 			if b.Kind == report.Audio {
-				return b.sign == symptom.Hurt
+				// A relay that drops a pause leaves the picture alone.
+				return b.sign == symptom.Hurt && (b.picture != pictureFine || b.Loss() != symptom.Fine)
 			}
 			return b.Loss() != symptom.Fine || speechSign(b.report, v.From) >= symptom.Lossy
 		})

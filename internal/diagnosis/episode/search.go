@@ -11,33 +11,41 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// Search gathers the episodes of one span, and has them heard and judged.
+// Search gathers the episodes of one span.
 type Search struct {
 	Room        Room
 	Span, Reads clock.Span
 	// Person is whose ticket it is, and empty for the whole room's episodes.
-	Person    string
-	Accounts  []account.Account
-	Illegible bool
+	Person   string
+	Accounts []account.Account
 	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
 	Unwitnessed bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
 	ExcusedMs int64
 	Senders   map[string]*Sender
 	Episodes  []*Episode
+	// bookPauses holds the streams of speech in which viewers book the sender's pauses as lost.
+	bookPauses map[window.Stream]bool
 }
 
+// NewSearch starts a search for one person's episodes or, with none named, for the room's.
 func NewSearch(room Room, person string, span clock.Span) *Search {
-	return &Search{Room: room, Person: person, Span: span, Reads: Reads(span), Senders: map[string]*Sender{}}
+	return &Search{Room: room, Person: person, Span: span, Reads: Reads(span), Senders: map[string]*Sender{}, bookPauses: map[window.Stream]bool{}}
 }
 
-// read fetches accounts, and keeps them as sources. It changes nothing that the room gave it.
+// read fetches accounts, and keeps them as Senders.
 func (q *Search) read(participants []string, ends clock.Span) ([]account.Account, error) {
+	accounts, err := q.fetch(participants, ends)
+	maps.Copy(q.Senders, sendersOf(accounts))
+	return accounts, err
+}
+
+// fetch returns accounts, placed as well as they can be and with no impossible number. It changes nothing that the room gave it.
+func (q *Search) fetch(participants []string, ends clock.Span) ([]account.Account, error) {
 	if len(participants) == 0 {
 		return nil, nil
 	}
-	ends = ends.Intersect(q.Reads)
-	accounts, err := q.Room.Accounts(participants, ends)
+	accounts, err := q.Room.Accounts(participants, ends.Intersect(q.Reads))
 	if err != nil {
 		return nil, err
 	}
@@ -48,8 +56,8 @@ func (q *Search) read(participants []string, ends clock.Span) ([]account.Account
 			a.Reports = slices.Clone(a.Reports)
 			sharpen(a)
 		}
+		dropImpossible(a)
 	}
-	maps.Copy(q.Senders, sendersOf(accounts))
 	return accounts, nil
 }
 
@@ -77,9 +85,8 @@ func (q *Search) FindAsViewer() (err error) {
 	sessions := make([][]*viewing, len(q.Accounts))
 	var suspected []Loss
 	for i := range q.Accounts {
-		viewings, illegible := viewingsOf(&q.Accounts[i])
-		sessions[i], q.Illegible = viewings, q.Illegible || illegible && len(viewings) == 0
-		for _, v := range viewings {
+		sessions[i] = viewingsOf(&q.Accounts[i])
+		for _, v := range sessions[i] {
 			v.measure(nil, true, true)
 			suspected = append(suspected, v.lossesOf(false)...)
 		}
@@ -94,7 +101,9 @@ func (q *Search) FindAsViewer() (err error) {
 		for _, v := range viewings {
 			v.measure(q.Senders[v.From], false, false)
 			q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
-			v.findDoubt(q.Senders[v.From])
+			if v.findDoubt(q.Senders[v.From]); v.booksPause {
+				q.bookPauses[v.Stream] = true
+			}
 		}
 		q.Episodes = append(q.Episodes, episodesOf(viewings, q.Span)...)
 	}
@@ -125,14 +134,14 @@ func (q *Search) FindInAudience() error {
 	series := answer.Grids[0].Series()
 	if q.Person == "" {
 		var suspected []Loss
-		for _, g := range spikesOf(&grid, series, nil) {
+		for _, g := range q.spikesOf(&grid, series) {
 			suspected = append(suspected, g.Loss)
 		}
 		if err := q.readSenders(suspected); err != nil {
 			return err
 		}
 	}
-	spikes := spikesOf(&grid, series, q.Senders)
+	spikes := q.spikesOf(&grid, series)
 	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
 		if !slices.ContainsFunc(spikes, func(seen spike) bool {
 			return seen.Stream == g.Stream && seen.relay == g.relay && seen.Span.Overlaps(g.Span)

@@ -93,7 +93,7 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	}
 	find := s.finder(stream)
 	var senders []*account.Account
-	var offs, sparses, live []clock.Span
+	var offs, sparses, live, dead []clock.Span
 	for _, a := range s.accounts {
 		if len(s.reported) == 0 && len(a.Reports) > 0 {
 			// Reports that do not say what was sent still say when the sender came and went.
@@ -102,7 +102,7 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 		if !carries(a, find) {
 			continue
 		}
-		senders = append(senders, a)
+		senders, dead = append(senders, a), append(dead, deadIn(a, find)...)
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			interval, t := r.Interval(), find(r)
@@ -110,8 +110,9 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 			// Flags are as at a report's end, so the state may have lasted through most of the next.
 			wide := interval.Widen(slack, slack+nextDur(a, i))
 			switch {
-			case t == nil || t.Muted.On():
+			case t == nil || t.EverMuted():
 				offs = append(offs, wide)
+			case t.SourceFailed.On():
 			case hasNothing(t, r):
 				offs = append(offs, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
 			case isSparse(t, interval.Length()):
@@ -126,7 +127,34 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 			}
 		}
 	}
-	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses)
+	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses).minus(unite(dead))
+}
+
+// deadIn returns when a microphone sent no packet for several reports, though it is of a kind that trickles through a pause.
+func deadIn(a *account.Account, find finder) (dead []clock.Span) {
+	trickles, trickled, silent := 0, false, 0
+	for i := range a.Reports {
+		t := find(&a.Reports[i])
+		if t == nil || t.Kind != report.Audio || !t.Packets.Known() || t.EverMuted() {
+			trickles, silent = 0, 0
+			continue
+		}
+		switch pps := rate(t.Packets, a.Reports[i].Interval().Length()); {
+		case pps == 0:
+			if trickles, silent = 0, silent+1; silent >= Several {
+				dead = append(dead, a.Reports[i+1-Several].Interval().Cover(a.Reports[i].Interval()))
+			}
+		case pps <= pausePackets*1000:
+			trickles, silent = trickles+1, 0
+			trickled = trickled || trickles > 1
+		default:
+			trickles, silent = 0, 0
+		}
+	}
+	if !trickled {
+		return nil
+	}
+	return dead
 }
 
 // absences returns the times after the sessions that sent a stream had ended, and before another sent it.

@@ -13,7 +13,7 @@ import (
 
 // SenderStats is a sender's own account of an episode.
 type SenderStats struct {
-	link
+	Link
 	// Session is the one that was sending, and nil if the participant is unknown.
 	Session *report.Session
 	// Reported says that its reports cover the episode, and complete that they go on until a loss would have shown.
@@ -29,13 +29,20 @@ type SenderStats struct {
 
 	// reacts says that it tells its video's bitrate and is of a kind that backs off, and backedOff that the bitrate fell.
 	reacts, BackedOff                bool
-	UsualFPS, Fps                    int64
+	UsualFPS, FPS                    int64
 	FramesCollapsed, FramesFell      bool // frames fell far; frames fell at all
 	LimitedByCPU, LimitedByBandwidth bool
 	// Throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
 	Throttled bool
 	// Dipped says, by kind, that it sent far fewer packets than usual, and stopped that it sent next to none.
 	Dipped, Stopped [report.Screen + 1]bool
+	// SourceFailed says, by kind, that a device which the user had on gave nothing for most of the episode.
+	SourceFailed [report.Screen + 1]bool
+	// HeardRelay says that something came from the relay all through the episode, by a client that tells.
+	HeardRelay bool
+	// Answers is of its reports in an outage, and CutOff says that its transport gave up on the relay.
+	Answers Answers
+	CutOff  bool
 }
 
 // Stats reads the sender's account of a span. An outage that is still going on hides its loss from the sender.
@@ -46,7 +53,7 @@ func (s *Sender) Stats(span clock.Span, blur int64, outage, cut, older bool) Sen
 	}
 	span = span.Widen(blur, blur)
 	a := s.SessionAt(span)
-	t := SenderStats{link: linkOf(a, span, older), Session: &a.Session, Reported: s.ReportedOn(span)}
+	t := SenderStats{Link: linkOf(a, span, older), Session: &a.Session, Reported: s.ReportedOn(span)}
 	p := phasesOf(a, span, older)
 	t.SentUnknown = !sends(a) && unbroken(p.until, span.To)
 	shown := span.To + promptFeedbackMs
@@ -65,6 +72,17 @@ func (s *Sender) Stats(span clock.Span, blur int64, outage, cut, older bool) Sen
 			t.RejoinedElsewhere = relay != "" && t.Relay != "" && relay != t.Relay
 		}
 	}
+	t.HeardRelay = len(p.during) > Several && !slices.ContainsFunc(p.during, func(r *account.Placed) bool {
+		return !r.UnheardMs.Known() || count(r.UnheardMs) > LullMs
+	}) && span.Length() > 2*LullMs
+	if outage {
+		inner := span.Widen(-blur-VagueErrMs, -blur-VagueErrMs)
+		t.Answers = answersOf(a, inner, func(r *account.Placed) bool { return inner.Cover(r.Interval()) == inner })
+		t.CutOff = slices.ContainsFunc(p.during, func(r *account.Placed) bool {
+			return r.Connection >= report.Disconnected || r.UplinkKbps.Known() && r.UplinkKbps.Thousandths() <= 0 &&
+				slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > pausePackets })
+		})
+	}
 	var tracks []string
 	for _, r := range p.during {
 		for i := range r.Sent {
@@ -72,6 +90,7 @@ func (s *Sender) Stats(span clock.Span, blur int64, outage, cut, older bool) Sen
 				tracks = append(tracks, sent.Track)
 				t.readLoss(sent.Track, &p, span)
 				t.readOutput(sent, &p, span)
+				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || sourceFailed(sent.Track, &p, span)
 			}
 		}
 	}
@@ -128,6 +147,23 @@ func unbroken(reports []*account.Placed, until int64) bool {
 		}
 	}
 	return false
+}
+
+// sourceFailed reports whether a track's device was gone for most of the span. A client that does not say
+// shows it by a microphone that sends no packet at all, which it does even in silence, while it is still connected.
+func sourceFailed(track string, p *phases, span clock.Span) bool {
+	var ms int64
+	for _, r := range p.during {
+		sent := sentIn(r, track)
+		if sent == nil || sent.EverMuted() {
+			continue
+		}
+		hushed := sent.Kind == report.Audio && sent.Packets.Known() && count(sent.Packets) <= 0 && r.Connection <= report.Connected
+		if sent.SourceFailed.On() || hushed {
+			ms += r.Interval().Intersect(span).Length()
+		}
+	}
+	return ms > 0 && ms+2*report.DefaultDur >= span.Length()*2/3 && 3*ms >= span.Length()
 }
 
 func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
@@ -205,7 +241,7 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 	if !known || track.Kind == report.Screen && !t.LimitedByCPU {
 		return
 	}
-	t.UsualFPS, t.Fps = usual/1000, mean/1000
+	t.UsualFPS, t.FPS = usual/1000, mean/1000
 	t.FramesCollapsed = t.FramesCollapsed || mean < symptom.SlideshowFPS*1000 || usual > 0 && stat.Percent(least, usual) <= collapsePercent
 	t.FramesFell = t.FramesFell || t.FramesCollapsed || usual > 0 && stat.Percent(mean, usual) <= 100-deficitPercent
 }
@@ -223,4 +259,20 @@ func (t *SenderStats) Clean(harmPercent int64) bool {
 // Steady reports whether the sender kept its bitrate for longer than it would have on a bad path.
 func (t *SenderStats) Steady(span clock.Span) bool {
 	return t.Reported && t.reacts && !t.BackedOff && span.Length() >= backoffMs
+}
+
+// StatsOf returns a sender's account of a span of the episode. The sender may be nil.
+func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
+	if s.Coarse {
+		span = span.Cover(s.Reported())
+	}
+	blur := max(0, s.ErrMs-VagueErrMs/2)
+	said := from.Stats(span, blur, s.Outage, s.Cut, s.Midway)
+	if s.Coarse {
+		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
+		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})
+	}
+	// Loss is a share of the packets sent while it lasted, however vaguely that is placed.
+	said.LossPercent = min(100, said.LossPercent*(span.Length()+2*blur)/max(1, s.CoreSpan().Length()))
+	return said
 }

@@ -39,6 +39,10 @@ const (
 	stillFreezeMs = 2000
 	// Under silentPackets a second, a microphone has nothing to say.
 	silentPackets = 3
+	// Up to pausePackets a second are what a microphone sends through a pause. leastPausePercent fewer than
+	// it sends in speech are more than the count wavers.
+	pausePackets      = 10
+	leastPausePercent = 10
 	// deficitPercent of the usual frames missing is more than a frame rate wavers. With no freeze counter,
 	// lossyDeficitPercent is taken for a freeze while the network is losing packets.
 	deficitPercent      = 30
@@ -85,6 +89,10 @@ const (
 	// mostEpisodes and mostSentTracks bound the work that one client can cause. Both are far above real use.
 	mostEpisodes   = 256
 	mostSentTracks = 16
+	// sampledPeers is how many sessions on a relay have their round trips read.
+	sampledPeers = 12
+	// PeersMs is for how much of an episode.
+	PeersMs = 30_000
 	// mostSenders bounds the accounts that one ticket reads.
 	mostSenders = 64
 )
@@ -119,6 +127,12 @@ const (
 	leastExplainPackets = 5
 	// queueMs more round trip, and twice the usual, is a queue on that session's own link.
 	queueMs = 150
+	// delayMs more round trip, and delayPercent of the usual, is more than a healthy one wavers.
+	delayMs      = 80
+	delayPercent = 150
+	// No connection outlives longestOutageMs without a packet, or a round trip of longestRTTMs.
+	longestOutageMs = 300_000
+	longestRTTMs    = 60_000
 	// lateTimerPercent of the usual interval is a device that has no time to spare. Healthy timers are under 10% late.
 	lateTimerPercent = 125
 	// jitterMs more jitter than usual is the network's doing.

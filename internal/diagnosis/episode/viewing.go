@@ -37,6 +37,8 @@ type sample struct {
 	delayed bool
 	// fell says that far fewer packets came than just before, and dipped that the sender's other track fell too.
 	fell, dipped bool
+	// picture is, for speech, how the same sender's picture fared in that report.
+	picture pictureState
 	// follows says that the sample before it in the viewing is the report before it.
 	follows bool
 	// excused says that there was nothing to lose, sparse that there was little, and lostMs is what was lost.
@@ -45,7 +47,7 @@ type sample struct {
 }
 
 // usual is a stream's baseline at one viewer.
-type usual struct{ frames, packets, lossPercent, jitter int64 }
+type usual struct{ frames, packets, lossPercent, jitter, rtt int64 }
 
 // viewing is one session's reports on one stream, for as long as it was watching.
 type viewing struct {
@@ -60,10 +62,12 @@ type viewing struct {
 	connectsBy int64
 	// doubtful is when the stream went quiet and nobody can say if its sender switched it off.
 	doubtful spans
+	// booksPause says that the sender's pauses in speech were booked as lost.
+	booksPause bool
 }
 
-// viewingsOf reads an account stream by stream. Illegible says that some watched track had no usable number.
-func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
+// viewingsOf reads an account stream by stream.
+func viewingsOf(a *account.Account) (all []*viewing) {
 	// Space is set aside for the first streams only, as a client may use new ids in every report.
 	const usualSamples, usualStreams = 400, 64
 	byStream := map[window.Stream]*viewing{}
@@ -71,11 +75,7 @@ func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 		r := &a.Reports[i]
 		for j := range r.Received {
 			t := &r.Received[j]
-			if !symptom.Watched(t, r.Hidden.On()) {
-				continue
-			}
-			if !symptom.Legible(t) {
-				illegible = true
+			if !symptom.Watched(t, r.Hidden.On()) || t.EverPaused() || !symptom.Legible(t) {
 				continue
 			}
 			stream := window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}
@@ -93,7 +93,8 @@ func viewingsOf(a *account.Account) (all []*viewing, illegible bool) {
 		v.learnUsual()
 	}
 	findDips(all)
-	return all, illegible
+	notePictures(all)
+	return all
 }
 
 func (v *viewing) add(a *account.Account, index int, t *report.Received) {
@@ -156,12 +157,13 @@ func (v *viewing) learnUsual() {
 }
 
 func usualOf(healthy []*sample) usual {
-	var frames, packets, loss, jitter [usualReports]int64
+	var frames, packets, loss, jitter, rtt [usualReports]int64
 	for i, b := range healthy {
 		frames[i], packets[i], loss[i], jitter[i] = rate(b.Frames(), b.Dur), rate(b.Packets, b.Dur), b.LossPercent(), count(b.jitter)
+		rtt[i] = count(b.report.RTT)
 	}
 	n := len(healthy)
-	return usual{stat.Median(frames[:n]), stat.Median(packets[:n]), stat.Median(loss[:n]), stat.Median(jitter[:n])}
+	return usual{stat.Median(frames[:n]), stat.Median(packets[:n]), stat.Median(loss[:n]), stat.Median(jitter[:n]), stat.Median(rtt[:n])}
 }
 
 // has reports whether some sample passes the test.

@@ -21,17 +21,21 @@ func (f *finding) figures() (figures []verdict.Figure) {
 	add(true, "lost_ms", "Lost of the worst track", t.WorstMs, "ms")
 	add(own && t.CountsLoss, "viewer_loss_percent", "Packets that this person counted as lost", t.LossPercent, "%")
 	add(t.Link.UsualRTT > 0, "viewer_usual_rtt_ms", "This person's usual round trip", t.Link.UsualRTT, "ms")
-	add(t.Link.UsualRTT > 0, "viewer_rtt_ms", "This person's longest round trip then", t.Link.Rtt, "ms")
+	add(t.Link.UsualRTT > 0, "viewer_rtt_ms", "This person's longest round trip then", t.Link.RTT, "ms")
 	add(true, "relay_hit", "Others on the same relay who were hit", int64(here.hit), "")
 	add(true, "relay_spared", "Others on the same relay who were spared", int64(here.spared), "")
 	add(elsewhere.any(), "elsewhere_hit", "Viewers on other relays who were hit", int64(elsewhere.hit), "")
 	add(elsewhere.any(), "elsewhere_spared", "Viewers on other relays who were spared", int64(elsewhere.spared), "")
 	add(s.CountsLoss, "sender_lost_packets", "Packets lost on the sender's uplink", s.Lost, "")
 	add(s.CountsLoss, "sender_loss_percent", "Share of the sender's worst track", s.LossPercent, "%")
-	add(s.Rtt > 0, "sender_usual_rtt_ms", "The sender's usual round trip", s.UsualRTT, "ms")
-	add(s.Rtt > 0, "sender_rtt_ms", "The sender's longest round trip then", s.Rtt, "ms")
+	add(s.RTT > 0, "sender_usual_rtt_ms", "The sender's usual round trip", s.UsualRTT, "ms")
+	add(s.RTT > 0, "sender_rtt_ms", "The sender's longest round trip then", s.RTT, "ms")
 	add(s.UsualFPS > 0, "sender_usual_fps", "Frames that the sender usually encodes", s.UsualFPS, "fps")
-	add(s.UsualFPS > 0, "sender_fps", "Frames that the sender encoded then", s.Fps, "fps")
+	add(s.UsualFPS > 0, "sender_fps", "Frames that the sender encoded then", s.FPS, "fps")
+	if rooms := f.otherRooms(); rooms != nil {
+		add(true, "other_rooms", "Other rooms on the relay that were compared", int64(rooms.Rooms), "")
+		add(true, "other_rooms_hit", "Those of them that were hit", int64(rooms.RoomsHit), "")
+	}
 	add(own, "clock_error_ms", "How far this person's times may be off", t.ErrMs, "ms")
 	return figures
 }
@@ -62,6 +66,10 @@ func (f *finding) notSender() string {
 		return fmt.Sprintf("%s of %s other viewers got the same sender well at that time.", number(others.spared), number(others.hit+others.spared))
 	case t.sender.Clean(t.HarmPercent):
 		return "The sender's own reports show no loss on the way to their relay."
+	case f.rule == ruleRelayRooms:
+		return "Other rooms on the relay, with other senders, were hit at the same time."
+	case f.rule == ruleRelayOverloaded, f.rule == ruleRelayStopped:
+		return "The round trips of the others on the relay suffered too, which one sender's uplink does not cause."
 	case f.rule == ruleRelayDied:
 		return "Sessions had to leave the relay, which one sender's trouble does not cause."
 	case len(t.others) > 0:
@@ -77,29 +85,40 @@ func (f *finding) notRelay() string {
 		return "The relay delivered the packets."
 	case f.Side == verdict.Viewer && peers.spared > 0:
 		return fmt.Sprintf("%s of %s others on the same relay were fine at that time.", number(peers.spared), number(peers.hit+peers.spared))
+	case f.rule == ruleRoomsServed:
+		return "The other rooms on the same relay were fine at that time."
 	case f.Side == verdict.Viewer && t.Link.Queued():
 		return "The round trip rose, as it does when packets queue on a person's own link."
 	case f.Side == verdict.Viewer:
 		return "The same relay kept serving the others."
 	case f.Side != verdict.Sender:
 		return ""
+	case f.rule == ruleSource:
+		return "The sender's own reports show that there was nothing to send."
 	case f.rule == ruleEncoder:
 		return "The frames were missing before they left the sender."
 	case f.relayUnproven():
 		return "Unlikely, but not ruled out: no other stream showed that the sender's relay was working, and its failure as a whole would look the same."
-	case t.count(t.From, beside(t.Link.Relay)).most():
+	case f.sign == otherStreams:
+		return "The sender's relay carried other senders well at that time."
+	case f.sign == sparedViewers:
+		return "Some viewers on the sender's relay were spared, so it was working."
+	case f.sign == otherRooms:
+		return "The other rooms on the sender's relay were fine at that time."
+	case f.sign == heardBySender:
+		return "The sender went on hearing from their relay."
+	case f.sign == answeredPeers:
+		return "The sender's relay went on answering the others on it: their round trips kept changing."
+	case f.sign == peersNotDelayed:
+		return "Only the sender's round trip rose, and not those of the others on the same relay."
+	case t.elsewhere().most():
 		return "Viewers on different relays were hit together."
-	case t.serves(t.Link.Relay):
-		return "The same relay delivered other senders well at that time."
 	}
 	return "The sender's own reports show the trouble on the way to the relay."
 }
 
-// relayUnproven reports whether the blame is on a sender's link, and nothing shows that their relay was working.
-func (f *finding) relayUnproven() bool {
-	t := f.facts
-	return f.Side == verdict.Sender && f.rule != ruleEncoder && t.sender.Relay != "" && !t.serves(t.sender.Relay) && !t.letsOut() && !t.sender.Queued()
-}
+// relayUnproven reports whether the blame is on a sender's link, and nothing shows that their relay was free of the fault.
+func (f *finding) relayUnproven() bool { return f.Cause == verdict.Uplink && f.sign == noSign }
 
 func (f *finding) notViewer() string {
 	t := f.facts

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -17,80 +17,41 @@ import (
 
 // explain fills in the finding, and all that is said about it.
 func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
-	v.Blame, v.Suspects, v.Start, v.End = f.Blame, f.suspects, f.span.From, f.span.To
-	say(v, f.rule, q.counselFor(f), q.wordsFor(f, v.Affected, v.Compared))
+	v.Blame, v.Suspects, v.Start, v.End, v.Branch = f.Blame, f.suspects, f.span.From, f.span.To, f.branch
+	r, c := f.rule, q.counselFor(f)
 	v.Figures = f.figures()
+	if f.relayUnproven() {
+		// A relay that passed on some of the packets, and told the sender of the rest, was at least running.
+		if c.open = "one of our servers"; f.facts.Outage {
+			r.sentence = strings.TrimSuffix(r.sentence, ".") + ", though nothing rules out relay {home}."
+		}
+	}
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
 	if ms := episode.MissingFrom(q.Accounts, q.Span, q.Reads).Overlap(q.Span); ms > 0 {
-		v.Advice += " " + q.name() + "'s reports for " + seconds(ms) + " of the span are missing, and could hold a worse episode."
+		r.sentence = strings.TrimSuffix(r.sentence, ".") + "; this rests on " + q.reportedPart(ms) + "."
+		c.advice += " {viewer}'s reports for " + seconds(ms) + " of the span are missing, and could hold a worse episode."
+		c.partial = true
 		v.Figures = append(v.Figures, missingFigure(ms))
 	}
+	say(v, r, c, q.wordsFor(f, v.Affected, v.Compared))
 	v.RuledOut = f.ruledOut()
 	v.Picture = q.picture(f)
+}
+
+// reportedPart words the part of the span for which the person's reports are there.
+func (q *evaluation) reportedPart(missingMs int64) string {
+	part := "the " + seconds(q.Span.Length()-missingMs)
+	if first := episode.MissingFrom(q.Accounts, q.Span, q.Reads)[0]; first.To == q.Span.To {
+		part = "the first " + seconds(first.From-q.Span.From)
+	}
+	return part + " of the span's " + seconds(q.Span.Length()) + ", as {viewer}'s reports on the rest are missing"
 }
 
 func say(v *verdict.Verdict, r rule, c counsel, words *strings.Replacer) {
 	v.Rule, v.Missing = r.name, r.missing
 	v.Sentence = words.Replace(r.sentence)
 	v.Advice = words.Replace(strings.ReplaceAll(c.advice, "{needed}", r.missing))
-	v.Reply = words.Replace(c.reply)
-}
-
-// explainNothing gives the verdict on a person with no episode to be seen.
-func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.WitnessSum, error) {
-	called := roll{verdict: v}
-	var reportedMs int64
-	for i := range q.Accounts {
-		a, before := &q.Accounts[i], reportedMs
-		for j := range a.Reports {
-			reportedMs += a.Reports[j].Interval().Intersect(q.Span).Length()
-		}
-		if reportedMs > before {
-			called.add(&a.Session, false)
-		}
-	}
-	v.Compared = v.WitnessCount
-	missing, err := q.FindGaps(reportedMs)
-	if err != nil {
-		return verdict.WitnessSum{}, err
-	}
-	missingMs := missing.Own.Overlap(q.Span)
-	r, c := ruleNothing, counselNone
-	switch {
-	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
-		r, c = ruleStopped, counselInconclusive
-	case missingMs > 0:
-		r, c = ruleUnreported, counselInconclusive
-	case q.Unwitnessed:
-		r, c = ruleUnwitnessed, counselInconclusive
-	case q.Illegible:
-		r, c = ruleIllegible, counselInconclusive
-	case q.inBackground():
-		r = ruleBackground
-	case reportedMs == 0:
-		r = ruleAbsent
-	case q.ExcusedMs >= episode.NoticeMs:
-		r, c = ruleOff, counselOff
-	case len(missing.Beyond) > 0:
-		r = ruleNothingSoFar
-	}
-	if v.Side = verdict.None; r.missing != "" {
-		v.Side = verdict.Inconclusive
-	}
-	say(v, r, c, strings.NewReplacer("{viewer}", q.name(), "{missing}", seconds(missingMs), "{reported}", seconds(reportedMs)))
-	v.Figures = []verdict.Figure{
-		{Name: "reported_ms", Label: "Time that this person reported on", Value: reportedMs, Unit: "ms"},
-		missingFigure(missingMs),
-	}
-	return called.close(listed), nil
-}
-
-// inBackground reports whether a session of the person's was last seen hidden, well before the span's end, and has not ended.
-func (q *evaluation) inBackground() bool {
-	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
-		n := len(a.Reports)
-		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs
-	})
+	v.Reply, v.ProvisionalReply = words.Replace(c.reply(false)), words.Replace(c.reply(true))
 }
 
 func missingFigure(ms int64) verdict.Figure {
@@ -108,27 +69,6 @@ func (q *evaluation) name() string {
 		}
 	}
 	return latest.Name
-}
-
-func (q *evaluation) counselFor(f *finding) counsel {
-	own := f.Culprit == q.Person
-	switch {
-	case f.Side == verdict.Inconclusive:
-		return counselInconclusive
-	case f.Side == verdict.Relay:
-		return counselRelay
-	case f.Side == verdict.Viewer && f.Cause == verdict.Device:
-		return counselDecoder
-	case f.Side == verdict.Viewer:
-		return counselDownlink
-	case f.Cause == verdict.Device && own:
-		return counselOwnEncoder
-	case f.Cause == verdict.Device:
-		return counselSenderDevice
-	case own:
-		return counselOwnUplink
-	}
-	return counselSenderUplink
 }
 
 // viewers words a count, with thousands set apart.
@@ -180,6 +120,8 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 			suspects = append(suspects, sender+"'s side")
 		case s.Side == verdict.Viewer && t.Viewer == nil:
 			suspects = append(suspects, "their viewer's downlink")
+		case s.Side == verdict.Viewer && s.Cause == verdict.Device:
+			suspects = append(suspects, q.name()+"'s app")
 		case s.Side == verdict.Viewer:
 			suspects = append(suspects, q.name()+"'s downlink")
 		case s.Culprit == "":
@@ -188,13 +130,25 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 			suspects = append(suspects, "relay "+s.Culprit)
 		}
 	}
+	var rooms relayvote.Result
+	if cited := f.otherRooms(); cited != nil {
+		rooms = cited.Result
+	}
+	otherRooms := func(n int) string { return number(n) + " of " + number(rooms.Rooms) + " other rooms" }
+	source := "camera"
+	if t.sender.SourceFailed[report.Audio] {
+		source = "microphone"
+	} else if !t.sender.SourceFailed[report.Video] {
+		source = "screen capture"
+	}
 	return strings.NewReplacer(
+		"{rooms hit}", otherRooms(rooms.RoomsHit), "{rooms spared}", otherRooms(rooms.Rooms-rooms.RoomsHit), "{source}", source,
 		"{Sender}", title, "{sender}", sender, "{presenter}", presenter, "{whose}", whose, "{media}", f.media(),
 		"{Viewer}", q.name(), "{viewer}", q.name(), "{cause}", string(f.Cause), "{suspects}", strings.Join(suspects, " or "),
 		"{relay}", f.Culprit, "{here}", t.Link.Relay, "{home}", cmp.Or(t.sender.Relay, "unknown"),
 		"{audience}", viewers(affected, compared), "{together}", together, "{spared}", strings.Replace(spared, " viewers", " other viewers", 1),
 		"{on relay}", viewers(here.Affected, here.Compared)+" on "+t.Link.Relay, "{elsewhere}", elsewhere,
-		"{usual rtt}", number(int(t.Link.UsualRTT)), "{rtt}", number(int(t.Link.Rtt)),
+		"{usual rtt}", number(int(t.Link.UsualRTT)), "{rtt}", number(int(t.Link.RTT)),
 	)
 }
 

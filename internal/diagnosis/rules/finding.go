@@ -10,7 +10,7 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 )
 
-// finding is one fault: the episodes, of the same time, whose trials agree.
+// finding is one fault: the episodes, of the same time, that have one culprit.
 type finding struct {
 	result
 	// facts and group are those of its costliest episode.
@@ -18,6 +18,8 @@ type finding struct {
 	group    *episode.Group
 	episodes []*episode.Episode
 	span     clock.Span
+	// sign is, if an uplink is blamed, what shows that its relay worked.
+	sign sign
 	// turnouts counts those compared, once the witnesses have been called.
 	turnouts []window.Turnout
 }
@@ -58,31 +60,41 @@ func (q *evaluation) compare(groups []*episode.Group, witnesses int) error {
 	return episode.Compare(q.Room, groups)
 }
 
-// classify judges groups that were held, and returns the findings, worst first.
-func (q *evaluation) classify(groups []*episode.Group) []*finding {
+// classify decides each episode of groups that were compared, and returns the findings, worst first.
+func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	var findings []*finding
-	for _, h := range groups {
-		for _, s := range h.Episodes {
-			t := q.factsOf(s, h)
-			if f := (&finding{result: t.judge(), facts: t, group: h, episodes: []*episode.Episode{s}, span: s.Span}); q.concerns(f) {
-				// A long or vaguely placed report reaches into the span with trouble that the witnesses may place after it.
-				if f.date(); !t.Coarse && t.ErrMs <= episode.VagueErrMs || f.span.From < q.Span.To {
-					findings = append(findings, f)
-				}
-			}
+	for _, g := range groups {
+		for _, e := range g.Episodes {
+			findings = append(findings, &finding{facts: q.factsOf(e, g), group: g, episodes: []*episode.Episode{e}, span: e.Span})
 		}
 	}
+	if err := q.decideAll(findings); err != nil {
+		return nil, err
+	}
+	findings = slices.DeleteFunc(findings, func(f *finding) bool {
+		// A long or vaguely placed report reaches into the span with trouble that the witnesses may place after it.
+		vague := f.facts.Coarse || f.facts.ErrMs > episode.VagueErrMs
+		f.date()
+		return !q.concerns(f) || vague && f.span.From >= q.Span.To
+	})
 	findings = combine(findings)
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
 		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
 	})
-	return findings
+	return findings, nil
+}
+
+// decide applies the tables, and notes what shows that a blamed sender's relay worked.
+func (f *finding) decide() {
+	if f.result, f.sign = f.facts.decide(), noSign; f.Cause == verdict.Uplink {
+		f.sign = f.facts.signOfWork()
+	}
 }
 
 // overshadowed is what a fault of all the viewer's streams would have cost of senders who had a fault of their own then.
 func (q *evaluation) overshadowed(f *finding, all []*finding) (ms int64) {
-	if t := f.facts; t.Viewer == nil || len(t.Intact) > 0 || f.Cause != verdict.Downlink && f.rule != ruleRelay {
+	if t := f.facts; t.Viewer == nil || len(t.Intact) > 0 || f.Cause != verdict.Downlink && f.rule != ruleRelay && (f.rule != ruleRelayRooms || f.Culprit != t.Link.Relay) {
 		return 0
 	}
 	for _, s := range q.Episodes {
@@ -105,9 +117,9 @@ func (q *evaluation) concerns(f *finding) bool {
 		return !t.Hint || f.bearsOut()
 	}
 	audience := t.count(t.From, anywhere)
-	witnessed := audience.hit > 0 || audience.any() && f.rule == ruleEncoder
+	witnessed := audience.hit > 0 || audience.any() && f.Blame == sendersDevice(t)
 	// Freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
-	if traceless := f.Side == verdict.Relay && !t.inTransit() || f.rule == ruleNoTrace; traceless || !witnessed {
+	if traceless := f.Side == verdict.Relay && !lostInTransit(t) || f.rule == ruleNoTrace; traceless || !witnessed {
 		return false
 	}
 	if q.Person == "" {
@@ -179,9 +191,9 @@ func (f *finding) precedence() int64 {
 
 func (f *finding) covers(other *finding) bool {
 	switch {
-	case f.Side == verdict.Relay && f.facts.Viewer != nil && other.facts.ownTicket && other.Cause == verdict.Uplink:
+	case f.Side == verdict.Relay && f.facts.Viewer != nil && other.facts.ownTicket() && other.Cause == verdict.Uplink:
 		// The relay that failed this person as a viewer lost their packets too, unless it let others' out.
-		return f.Culprit == other.facts.sender.Relay && episode.Alike(f.span, other.span) && !other.facts.letsOut()
+		return f.Culprit == other.facts.sender.Relay && episode.Alike(f.span, other.span) && !sendersRelayLetOthersOut(other.facts)
 	case other.Side != verdict.Inconclusive:
 		return f.Culprit == other.Culprit && (f.Side == verdict.Relay) == (other.Side == verdict.Relay)
 	case f.Side == verdict.Inconclusive:

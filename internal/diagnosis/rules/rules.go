@@ -20,7 +20,7 @@ import (
 )
 
 // Version changes whenever the same reports could get another finding.
-const Version = 1
+const Version = 2
 
 // Options are the choices that do not change a finding.
 type Options struct {
@@ -38,6 +38,7 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 		listed = math.MaxInt32
 	}
 	q := newEvaluation(room, participant, span)
+	q.further.others = opt.Others
 	if err := q.FindAsViewer(); err != nil {
 		return nil, err
 	}
@@ -55,7 +56,10 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 	if err != nil {
 		return nil, err
 	}
-	findings := q.classify(heard)
+	findings, err := q.classify(heard)
+	if err != nil {
+		return nil, err
+	}
 	v := &verdict.Verdict{RulesVersion: Version}
 	var sum verdict.WitnessSum
 	if len(findings) == 0 {
@@ -124,7 +128,13 @@ func Episodes(room Room, participant string, span clock.Span) (episodes []verdic
 // SharedEpisodes lists the episodes of the room's senders and relays in the span, in order of time.
 // Of very many, it judges the costliest.
 func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
+	return SharedEpisodesAmong(nil, room, span)
+}
+
+// SharedEpisodesAmong is SharedEpisodes with the evidence of other rooms, which may be nil.
+func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([]verdict.Shared, error) {
 	q := newEvaluation(room, "", span)
+	q.further.others = others
 	if err := q.FindInAudience(); err != nil {
 		return nil, err
 	}
@@ -133,8 +143,12 @@ func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
 	if err := q.compare(groups, 0); err != nil {
 		return nil, err
 	}
+	findings, err := q.classify(groups)
+	if err != nil {
+		return nil, err
+	}
 	var shared []verdict.Shared
-	for _, f := range q.classify(groups) {
+	for _, f := range findings {
 		s := verdict.Shared{Blame: f.Blame, Start: f.span.From, End: f.span.To, Rule: f.rule.name, Senders: f.senders()}
 		for _, turnout := range f.group.Answer.Turnouts {
 			s.Affected, s.Compared = s.Affected+turnout.Affected, s.Compared+turnout.Compared
@@ -151,8 +165,11 @@ func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
 }
 
 // evaluation is one ticket's way from the episodes that a search finds to a verdict.
-type evaluation struct{ *episode.Search }
+type evaluation struct {
+	*episode.Search
+	further furtherEvidence
+}
 
 func newEvaluation(room Room, person string, span clock.Span) *evaluation {
-	return &evaluation{episode.NewSearch(room, person, span)}
+	return &evaluation{episode.NewSearch(room, person, span), furtherEvidence{rooms: map[subject]*relayvote.Finding{}, peers: map[subject]*episode.Peers{}}}
 }

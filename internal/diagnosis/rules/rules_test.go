@@ -110,11 +110,20 @@ func TestLaterSessionsChangeNothing(t *testing.T) {
 }
 
 func TestRoundsOfAViewersTicket(t *testing.T) {
-	accounts := parseScene(t, "host relay=a sends=mic,cam\nv1..3 relay=a\n20..30 downlink v1").play()
-	for person, want := range map[string]int{"v1": 3, "v2": 1} {
-		room := newRoom(t, accounts, nil)
-		if must(rules.Judge(room, person, wholeSpan, rules.Options{}))(t); room.rounds != want {
-			t.Errorf("%s's ticket took %d rounds, want %d", person, room.rounds, want)
+	const stage = "host sam relay=a sends=mic,cam\n"
+	for _, c := range []struct {
+		name, script string
+		want         int
+	}{
+		{"nothing wrong", stage + "v1..3 relay=a", 1},
+		{"a downlink in a crowd", stage + "v1..12 relay=a\n20..30 downlink v1", 3},
+		{"an uplink in a crowd", stage + "v1..12 relay=a\n20..30 uplink host", 3},
+		{"a downlink among few, who are counted", stage + "v1..3 relay=a\n20..30 downlink v1", 4},
+		{"the only sender's outage, with the peers' round trips", "host relay=a sends=mic,cam\nv1..3 relay=a\n20..30 uplink host", 5},
+	} {
+		room := newRoom(t, parseScene(t, c.script).play(), nil)
+		if must(rules.Judge(room, "v1", wholeSpan, rules.Options{}))(t); room.rounds != c.want {
+			t.Errorf("%s: %d rounds, want %d", c.name, room.rounds, c.want)
 		}
 	}
 }

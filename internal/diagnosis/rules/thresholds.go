@@ -7,6 +7,8 @@ package rules
 const (
 	// unseenOutageMs is the longest outage that may leave no report empty.
 	unseenOutageMs = 2000
+	// withheldMs is longer than a pause between two reports and the wait for a key frame after it.
+	withheldMs = 2500
 )
 
 // How an episode is put to the witnesses.
@@ -37,8 +39,25 @@ const (
 	sameEndMs   = 2500
 )
 
-// What a session's own account shows.
+// What the room must show before other rooms are left unasked.
 const (
-	// Two round trips that rose within sameDelayPercent of each other waited in one queue.
-	sameDelayPercent = 10
+	// A relay that fails in part spares up to 60% of its clients. It spares settlingWitnesses, with under
+	// settledHitPercent hit, a few times in a hundred, and the rest of the room then has its say.
+	settlingWitnesses = 10
+	settledHitPercent = 20
+	// alikePercent of a relay's rooms, and several, hit from the same second on are no coincidence.
+	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
+	alikePercent     = 10
+	mostAlikePercent = 35
+	// An episode can go on for lingersMs after the relay is back, and a relay's failure is known only to the second.
+	lingersMs = 3000
+)
+
+// What the round trips of the others on a relay show. Each changes at about half of its checks, so
+// chance leaves them all standing once in 16 times where tellingAnswers changes are due, and once in 250 for convictingAnswers.
+const (
+	tellingAnswers    = 2
+	convictingAnswers = 4
+	// Up to one in strayAnswerShare of those due may be measured at an outage's very edge.
+	strayAnswerShare = 5
 )

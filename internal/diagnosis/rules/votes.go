@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -19,59 +17,67 @@ func (v votes) most() bool { return v.atLeast(episode.MostPercent) && v.hit > v.
 // cleared reports whether there are witnesses, and most were spared.
 func (v votes) cleared() bool { return v.any() && v.hit < v.spared }
 
+// crowd reports whether more were hit than share one link, and they are most by a wide margin.
+func (v votes) crowd() bool { return v.hit >= crowd && v.atLeast(crowdPercent) }
+
 func (v votes) plus(o votes) votes { return votes{v.hit + o.hit, v.spared + o.spared} }
 
-// whole reports whether these viewers were all hit, as far as can be asked: a fault that was
-// severe misses nobody behind it, but a mild one is a matter of luck.
-func (t *facts) whole(v votes) bool {
-	if !t.severe() && t.Viewer != nil {
-		return v.most()
-	}
-	// A queue in front of the viewer is what an office's link does.
-	return v.atLeast(wholePercent) || v.hit >= crowd && v.atLeast(crowdPercent) && !t.Link.Queued()
+// filter chooses witnesses.
+type filter func(*window.Outcome) bool
+
+func anywhere(*window.Outcome) bool { return true }
+
+func on(relay string) filter { return func(o *window.Outcome) bool { return o.Relay == relay } }
+
+// beside passes the witnesses on other relays. Those that name none could be on any.
+func beside(relay string) filter {
+	return func(o *window.Outcome) bool { return o.Relay != relay && o.Relay != "" }
 }
 
-// count counts the witnesses of one sender that pass the filter. The person whose episode it is is not among them.
-func (t *facts) count(from string, filter func(*window.Outcome) bool) votes {
-	fates := t.fates(from, filter)
-	v := votes{hit: fates[window.Together], spared: fates[window.Clean]}
-	// A fault that overtook the viewer's own trouble, or came soon after their first hiccup, is still shared.
-	if v.hit+fates[window.Later] >= episode.Several || t.overtaken() || !t.severe() || t.Viewer == nil {
-		v.hit += fates[window.Later]
-	} else {
-		fates[window.Partly] += fates[window.Later]
-	}
-	// One witness who was in trouble already may have trouble of their own. Several show that the fault is older than it seemed.
-	// An audience's episode is that witness's own.
-	if v.hit+fates[window.Already] > 1 || t.Viewer == nil {
-		v.hit += fates[window.Already]
-	}
-	if !t.severe() {
-		// An audience's episode is made of those who lost something. Light loss joins in only if the sender accounts for it.
-		if t.Viewer != nil || t.sender.LossExplains(0) || t.sender.FramesFell {
-			v.hit += fates[window.Grazed]
-		} else {
-			v.spared += fates[window.Grazed]
-		}
-		// Luck spares some for part of a long episode, but not three in four, and none from steady loss.
-		steady := t.LossPercent >= episode.UnmistakablePercent || t.Viewer == nil && t.sender.Clean(0) && !t.sender.FramesFell
-		if (steady || episode.Several*v.hit <= fates[window.Partly]) && t.CoreSpan().Length() >= episode.LongMs {
-			v.spared += fates[window.Partly]
-		}
-		return v
-	}
-	if t.Outage || v.hit == 0 || t.CoreSpan().Length() >= episode.LongMs {
-		v.spared += fates[window.Partly] + fates[window.Grazed]
+func by(participant string) filter {
+	return func(o *window.Outcome) bool { return o.By == participant }
+}
+
+func without(participant string) filter {
+	return func(o *window.Outcome) bool { return o.By != participant }
+}
+
+// count returns the votes of one sender's witnesses. The person whose episode it is is not among them.
+func (f *facts) count(from string, among filter) votes { return f.weigh(f, f.fates(from, among)) }
+
+// countWithOwn is count, with the viewer's vote if they pass the filter.
+func (f *facts) countWithOwn(from string, among filter) votes {
+	v := f.count(from, among)
+	if among(&window.Outcome{Relay: f.Link.Relay, By: f.viewer}) {
+		v = v.plus(f.own(f, from))
 	}
 	return v
 }
 
-func (t *facts) fates(from string, filter func(*window.Outcome) bool) (fates [window.Fates]int) {
-	for i := range t.bySender[from] {
-		o := &t.bySender[from][i]
-		switch {
-		case !filter(o):
-		case t.Viewer != nil && o.By == t.Viewer.Session.Participant:
+// audience is all who took in the lost sender, the viewer included. elsewhere is those on other relays than the viewer's.
+func (f *facts) audience() votes { return f.countWithOwn(f.From, anywhere) }
+
+func (f *facts) elsewhere() votes { return f.count(f.From, beside(f.Link.Relay)) }
+
+// withPartly adds the witnesses who had trouble for only some of the episode, if that shows them to be spared.
+// Steady says that the fault was too even for anyone behind it to miss most of it by luck.
+func (f *facts) withPartly(v votes, fates [window.Fates]int, steady bool) votes {
+	long := f.CoreSpan().Length() >= episode.LongMs
+	switch {
+	case f.severe() && (f.Outage || v.hit == 0 || long):
+		v.spared += fates[window.Partly] + fates[window.Grazed]
+	// Luck spares some for part of a long and mild episode, but not three in four.
+	case !f.severe() && long && (steady || episode.Several*v.hit <= fates[window.Partly]):
+		v.spared += fates[window.Partly]
+	}
+	return v
+}
+
+func (f *facts) fates(from string, among filter) (fates [window.Fates]int) {
+	for i := range f.bySender[from] {
+		switch o := &f.bySender[from][i]; {
+		case !among(o):
+		case f.viewer != "" && o.By == f.viewer:
 			// The viewer's second device may share their link, so it can only clear the relay.
 			fates[window.Clean] += o.Fates[window.Clean]
 		default:
@@ -84,21 +90,21 @@ func (t *facts) fates(from string, filter func(*window.Outcome) bool) (fates [wi
 }
 
 // overtaken reports whether the witnesses were hit together, but after this episode began.
-func (t *facts) overtaken() bool {
-	fates := t.fates(t.From, anywhere)
+func (f *facts) overtaken() bool {
+	fates := f.fates(f.From, anywhere)
 	return fates[window.Later] >= episode.Several && fates[window.Later] > fates[window.Together]+fates[window.Already]+fates[window.Clean]
 }
 
 // forestalled reports whether most of the witnesses who were hit were in trouble before the episode began.
-func (t *facts) forestalled() bool {
-	fates := t.fates(t.From, anywhere)
+func (f *facts) forestalled() bool {
+	fates := f.fates(f.From, anywhere)
 	return fates[window.Already] > fates[window.Together]+fates[window.Later]
 }
 
-// starved reports whether most of the witnesses who were hit were missing packets.
-func (t *facts) starved() bool {
+// witnessesStarved reports whether most of the witnesses who were hit were missing packets.
+func (f *facts) witnessesStarved() bool {
 	var starved, hit int
-	for _, o := range t.bySender[t.From] {
+	for _, o := range f.bySender[f.From] {
 		starved += o.Starved
 		hit += o.Fates[window.Grazed] + o.Fates[window.Later] + o.Fates[window.Already] + o.Fates[window.Together]
 	}
@@ -106,72 +112,66 @@ func (t *facts) starved() bool {
 }
 
 // silent counts the witnesses who got nothing of a sender, and cannot say if anything was sent.
-func (t *facts) silent(from string, filter func(*window.Outcome) bool) (n int) {
-	for i := range t.bySender[from] {
-		if o := &t.bySender[from][i]; filter(o) {
+func (f *facts) silent(from string, among filter) (n int) {
+	for i := range f.bySender[from] {
+		if o := &f.bySender[from][i]; among(o) {
 			n += o.Silent
 		}
 	}
 	return n
 }
 
-// crowdFed reports whether many froze with no packet missing. The viewer's own slight loss is then beside the point.
-func (t *facts) crowdFed() bool {
-	return t.LossPercent < episode.SeverePercent && !t.Outage && t.count(t.From, anywhere).hit >= episode.Several && !t.starved()
-}
-
-func anywhere(*window.Outcome) bool { return true }
-
-func on(relay string) func(*window.Outcome) bool {
-	return func(o *window.Outcome) bool { return o.Relay == relay }
-}
-
-// beside passes the witnesses on other relays. Those that name none could be on any.
-func beside(relay string) func(*window.Outcome) bool {
-	return func(o *window.Outcome) bool { return o.Relay != relay && o.Relay != "" }
-}
-
-func without(participant string, filter func(*window.Outcome) bool) func(*window.Outcome) bool {
-	return func(o *window.Outcome) bool { return o.By != participant && filter(o) }
-}
-
-// own is the viewer's own vote on a sender. An audience's episode has none.
-func (t *facts) own(from string) votes {
-	switch {
-	case t.Viewer == nil:
-	case t.concurrent(from) != nil:
-		return votes{hit: 1}
-	case slices.Contains(t.Intact, from):
-		return votes{spared: 1}
-	}
-	return votes{}
-}
-
-// countWithOwn is poll, with the viewer's vote if they pass the filter.
-func (t *facts) countWithOwn(from string, filter func(*window.Outcome) bool) votes {
-	v := t.count(from, filter)
-	if t.Viewer != nil && filter(&window.Outcome{Relay: t.Link.Relay, By: t.Viewer.Session.Participant}) {
-		v = v.plus(t.own(from))
-	}
-	return v
-}
-
-// concurrent returns the same viewer's, or relay's, episode of a sender during this one.
-func (t *facts) concurrent(from string) *episode.Episode {
-	for _, s := range t.all {
-		if s.From == from && s.Viewer == t.Viewer && (s.Viewer != nil || s.Link.Relay == t.Link.Relay) && s.Doubtful == t.Doubtful &&
-			2*s.Span.Intersect(t.CoreSpan()).Length() >= t.CoreSpan().Length() {
-			return s
-		}
-	}
-	return nil
-}
-
-func (t *facts) turnout(relay string) window.Turnout {
-	for _, turnout := range t.answer.Turnouts {
+func (f *facts) turnout(relay string) window.Turnout {
+	for _, turnout := range f.group.Answer.Turnouts {
 		if turnout.Relay == relay {
 			return turnout
 		}
 	}
 	return window.Turnout{}
+}
+
+// serves reports whether a relay was delivering some other sender well.
+func (f *facts) serves(relay string) bool {
+	return f.anyOther(func(from string) bool { return f.countWithOwn(from, on(relay)).cleared() })
+}
+
+// Facts about who was hit.
+
+func severalHit(f *facts) bool { return f.audience().hit > 1 }
+
+func crowdHit(f *facts) bool {
+	audience := f.audience()
+	return audience.hit >= episode.Several && audience.most()
+}
+
+func wholeAudienceHit(f *facts) bool { return f.whole(f, f.audience()) }
+
+func hitOnSeveralRelays(f *facts) bool {
+	return severalHit(f) && f.elsewhere().any() && f.Link.Relay != ""
+}
+
+func oneViewerHit(f *facts) bool { return f.count(f.From, anywhere).hit < 2 }
+
+// fewOthersHit: there are other viewers, and no more of them were hit than have private trouble anyway.
+func fewOthersHit(f *facts) bool {
+	others := f.count(f.From, anywhere)
+	return others.spared > 0 && !others.atLeast(2*privatePercent)
+}
+
+// everybodyHit: most viewers lost the sender, on this relay and on the others.
+// Fewer will do if the sender's own loss confirms it, or if the fault is mild and shows only in browsers that count freezes.
+func everybodyHit(f *facts) bool {
+	audience, here, elsewhere := f.audience(), f.countWithOwn(f.From, on(f.Link.Relay)), f.elsewhere()
+	confirmed := senderLostPackets(f) && (audience.hit > 1 || !f.severe() && senderLostHeavily(f))
+	if confirmed && audience.atLeast(confirmedPercent) {
+		return !elsewhere.any() || elsewhere.atLeast(confirmedPercent)
+	}
+	evenlyHit := elsewhere.hit >= episode.Several && elsewhere.atLeast(confirmedPercent) && here.atLeast(confirmedPercent)
+	return f.Viewer != nil && !f.severe() && evenlyHit || audience.most() && (!elsewhere.any() || here.most() && elsewhere.most())
+}
+
+// fewWitnessesClean: no viewer gets what never reached the relay, so the few who claim to have been fine are not believed.
+func fewWitnessesClean(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	return fates[window.Clean] < episode.Several && fates[window.Partly] == 0 && f.ErrMs <= episode.VagueErrMs && !f.Coarse
 }

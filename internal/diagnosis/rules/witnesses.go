@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/window"
@@ -44,7 +45,39 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 			}
 		}
 	}
+	if f.rule == ruleRelayOverloaded || f.rule == ruleRelayStopped || f.sign == answeredPeers || f.sign == peersNotDelayed {
+		// Those who took in the lost streams have been counted.
+		for _, peer := range f.facts.peerLinks() {
+			if !peer.Watches(f.senders()) {
+				called.add(peer.Session, false)
+			}
+		}
+	}
+	if rooms := f.otherRooms(); rooms != nil {
+		for _, w := range rooms.Witnesses {
+			w.OtherRoom = true
+			v.Witnesses = append(v.Witnesses, w)
+		}
+		v.WitnessCount += len(rooms.Witnesses)
+		called.sum.Merge(rooms.Sum)
+	}
 	return called.close(listed), nil
+}
+
+// otherRooms returns the other rooms that the finding rests on: those that convicted its relay,
+// or that cleared the relay next to its culprit. It is nil if there are none.
+func (f *finding) otherRooms() *relayvote.Finding {
+	t := f.facts
+	relay := ""
+	switch {
+	case f.rule == ruleRelayRooms:
+		relay = f.Culprit
+	case f.sign == otherRooms:
+		relay = t.sender.Relay
+	case f.Cause == verdict.Downlink && (f.rule == ruleRoomsServed || f.rule == ruleQueue) && otherRoomsClearViewersRelay(t):
+		relay = t.Link.Relay
+	}
+	return t.further.rooms[subject{group: t.group, relay: relay}]
 }
 
 // countViewer adds the person whose ticket it is to their relay's turnout.

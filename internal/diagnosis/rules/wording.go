@@ -12,18 +12,24 @@ type rule struct {
 var (
 	ruleUplink    = rule{name: "sender-uplink", sentence: "{Sender}'s uplink: {audience} lost {sender}'s {media}{together}."}
 	ruleEncoder   = rule{name: "sender-encoder", sentence: "{Sender}'s device: it did not encode frames in time, and {audience} lost {sender}'s {media}{together}."}
+	ruleSource    = rule{name: "sender-source", sentence: "{Sender}'s device: its {source} gave nothing though it was switched on, and {audience} lost {sender}'s {media}{together}."}
 	ruleAllRelays = rule{name: "sender-all-relays", sentence: "{Sender}'s {cause}: {audience} lost {sender}'s {media} together, on several relays."}
 	ruleOneSender = rule{name: "sender-only", sentence: "{Sender}'s uplink: {audience} lost {sender}'s {media} together."}
 
-	ruleRelay       = rule{name: "relay-viewers", sentence: "Relay {relay}: {on relay} lost {whose} {media}{elsewhere}."}
-	ruleRelayStream = rule{name: "relay-one-stream", sentence: "Relay {relay}: {on relay} lost {whose} {media} and nobody else's{elsewhere}."}
-	ruleRelayLink   = rule{name: "relay-link", sentence: "Link between relays {home} and {relay}: {on relay} lost {whose} {media}{elsewhere}."}
-	ruleRelayDied   = rule{name: "relay-abandoned", sentence: "Relay {relay}: it failed and its sessions moved to another, and {audience} lost {whose} {media}."}
-	ruleSenderRelay = rule{name: "relay-of-sender", sentence: "Relay {relay}, which {sender} sends through: {audience} lost {whose} {media}{together}."}
+	ruleRelay           = rule{name: "relay-viewers", sentence: "Relay {relay}: {on relay} lost {whose} {media}{elsewhere}."}
+	ruleRelayStream     = rule{name: "relay-one-stream", sentence: "Relay {relay}: {on relay} lost {whose} {media} and nobody else's{elsewhere}."}
+	ruleRelayLink       = rule{name: "relay-link", sentence: "Link between relays {home} and {relay}: {on relay} lost {whose} {media}{elsewhere}."}
+	ruleRelayDied       = rule{name: "relay-abandoned", sentence: "Relay {relay}: it failed and its sessions moved to another, and {audience} lost {whose} {media}."}
+	ruleRelayRooms      = rule{name: "relay-other-rooms", sentence: "Relay {relay}: {audience} lost {whose} {media}, and {rooms hit} on {relay} were hit at the same time."}
+	ruleRelayOverloaded = rule{name: "relay-overloaded", sentence: "Relay {relay}: {audience} lost {whose} {media} while the round trips to it rose for most of those on it."}
+	ruleRelayStopped    = rule{name: "relay-stopped", sentence: "Relay {relay}: {audience} lost {whose} {media} while it answered none of those on it."}
+	ruleRelayWithheld   = rule{name: "relay-withheld", sentence: "Relay {relay}: it did not deliver {whose} {media} to {viewer}, whose link carried other streams with no loss or delay."}
+	ruleSenderRelay     = rule{name: "relay-of-sender", sentence: "Relay {relay}, which {sender} sends through: {audience} lost {whose} {media}{together}."}
 
 	ruleAlone             = rule{name: "viewer-alone", sentence: "{Viewer}'s downlink: {viewer} lost {whose} {media}, while {spared} did not."}
 	ruleOffice            = rule{name: "viewer-shared-link", sentence: "{Viewer}'s downlink, probably shared with neighbours: {on relay} lost {whose} {media} together, while the rest did not."}
 	ruleRelayServedOthers = rule{name: "viewer-relay-working", sentence: "{Viewer}'s downlink: {viewer} lost {whose} {media}, while relay {here} kept serving others."}
+	ruleRoomsServed       = rule{name: "viewer-other-rooms", sentence: "{Viewer}'s downlink: {viewer} lost {whose} {media}, while {rooms spared} on relay {here} were fine."}
 	ruleQueue             = rule{name: "viewer-queue", sentence: "{Viewer}'s downlink: {viewer} lost {whose} {media} while their own round trip rose from {usual rtt} to {rtt} ms."}
 	ruleBothWays          = rule{name: "viewer-both-ways", sentence: "{Viewer}'s downlink: their connection failed both ways, while {sender}'s to the same relay did not."}
 	ruleDecoder           = rule{name: "viewer-decoder", sentence: "{Viewer}'s device: {whose} {media} arrived, but was not played in time."}
@@ -42,6 +48,21 @@ var (
 		name:     "part-of-relay",
 		sentence: "Inconclusive: either part of relay {here} or a network that {viewer} shares with others, because only {on relay} were hit, and the reports do not say what those have in common.",
 		missing:  "what the viewers who were hit have in common",
+	}
+	rulePeersMissing = rule{
+		name:     "peers-missing",
+		sentence: "Inconclusive: either relay {here} or {viewer}'s downlink, because most of the others on {here} have not reported on that time.",
+		missing:  "the reports of the others on the same relay",
+	}
+	ruleLinkClean = rule{
+		name:     "link-clean",
+		sentence: "Inconclusive: {viewer} lost {whose} {media} while their link carried the rest with no loss or delay, so either {suspects} held it back.",
+		missing:  "whether the relay or the app paused that stream",
+	}
+	ruleUplinkOrRelay = rule{
+		name:     "uplink-or-relay",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} in an outage between the two, and nothing shows whether the relay was working.",
+		missing:  "a sign of the relay from that time: other streams or rooms on it, or its viewers' round trips",
 	}
 	ruleSenderUnheard = rule{
 		name:     "sender-unheard",
@@ -80,8 +101,20 @@ var (
 	}
 	ruleIllegible = rule{
 		name:     "no-counters",
-		sentence: "Inconclusive: {viewer}'s reports have no counts of packets, frames or freezes.",
+		sentence: "Inconclusive: {viewer}'s reports have no counts of loss, frames or freezes.",
 		missing:  "counters in this person's reports",
+	}
+
+	ruleNeverConnected = rule{name: "viewer-not-connected", sentence: "{Viewer}'s downlink: for {unserved} no media connection to relay {here} came up, while it served the others."}
+	ruleDisconnected   = rule{
+		name:     "not-connected",
+		sentence: "Inconclusive: for {unserved} {viewer} had no media connection, and nobody else shows whether their relay was working.",
+		missing:  "another viewer's reports from the same relay",
+	}
+	ruleUnserved = rule{
+		name:     "nothing-received",
+		sentence: "Inconclusive: for {unserved} {viewer}'s reports list no stream, while others in the room were receiving some.",
+		missing:  "the streams that this person's app asked for, with their counters",
 	}
 
 	ruleNothing      = rule{name: "no-episode", sentence: "No episode: {viewer}'s reports show no noticeable loss of picture or speech."}
@@ -89,50 +122,4 @@ var (
 	ruleOff          = rule{name: "switched-off", sentence: "No episode: {viewer}'s picture or sound stopped only while its sender had it off or had nothing new to send."}
 	ruleBackground   = rule{name: "in-background", sentence: "No episode seen: {viewer}'s app was in the background, where it shows no picture and reports only about once a minute."}
 	ruleAbsent       = rule{name: "not-in-room", sentence: "No episode: {viewer} was not in the room at that time."}
-)
-
-// counsel is what to tell the agent, and the customer, for one kind of blame.
-type counsel struct{ advice, reply string }
-
-var (
-	counselSenderUplink = counsel{
-		"Nothing to fix at this viewer: ask {sender} to use a cable or a better network, and to stop other uploads.",
-		"The interruption came from the internet connection of {presenter}, not from yours. You do not need to change anything.",
-	}
-	counselSenderDevice = counsel{
-		"Nothing to fix at this viewer: ask {sender} to close other programs or to lower the camera's resolution.",
-		"The interruption came from the device of {presenter}, which could not keep up. You do not need to change anything.",
-	}
-	counselOwnUplink = counsel{
-		"Ask them to use a cable or a better network, and to stop other uploads while they present.",
-		"Your internet connection could not carry your stream for a while, so your audience lost it. A cable, or stopping other uploads, usually helps.",
-	}
-	counselOwnEncoder = counsel{
-		"Ask them to close other programs or to lower the camera's resolution.",
-		"Your device could not keep up with sending your video for a while. Closing other programs, or lowering the camera's resolution, usually helps.",
-	}
-	counselRelay = counsel{
-		"This was on our side: apologise, and pass relay {relay} and the time on to operations.",
-		"The interruption was caused by one of our servers, not by your connection or device. We are sorry.",
-	}
-	counselDownlink = counsel{
-		"Ask them to move closer to their router or use a cable, and to stop other downloads on their network.",
-		"The stream was interrupted on the way through your own network. A cable, moving closer to your router, or stopping other downloads usually helps.",
-	}
-	counselDecoder = counsel{
-		"Ask them to close other programs and tabs, plug in the power, or choose a lower quality.",
-		"The stream reached your device, which could not play it in time. Closing other programs and tabs, or choosing a lower quality, usually helps.",
-	}
-	counselInconclusive = counsel{
-		"Blame nobody yet. What would decide it: {needed}.",
-		"We cannot tell for certain what caused the interruption. If it happens again, please tell us the time, and we will look again.",
-	}
-	counselNone = counsel{
-		"Check the time and the room with them, and whether the presenter had the camera or microphone off.",
-		"We found no interruption of picture or sound at that time. If it was at another time, please tell us when, and we will look again.",
-	}
-	counselOff = counsel{
-		"Nothing failed: the presenter had the track off, or was showing a still screen.",
-		"Nothing went wrong with the stream: at that time the presenter had the camera or microphone off, or was showing a still screen.",
-	}
 )

@@ -24,8 +24,8 @@ const (
 )
 
 const (
-	// hiccupMs of invented audio in a second goes unnoticed. Busy but healthy browsers book up to 75.
-	hiccupMs = 120
+	// HiccupMs of invented audio in a second goes unnoticed. Busy but healthy browsers book up to 75.
+	HiccupMs = 120
 	// hiccupShare: each further second of a long report may hide 1/hiccupShare s more.
 	hiccupShare = 50
 	// shortestFreezeMs is the least that browsers book as a freeze.
@@ -38,7 +38,7 @@ const (
 	// ruinousLossPercent is more than retransmissions repair in time.
 	ruinousLossPercent = 20
 	// Speech comes in packets of 20 ms, and a camera at 1.5 Mbit/s fills about 150 a second.
-	ordinaryAudioPPS = 50
+	OrdinaryAudioPPS = 50
 	ordinaryVideoPPS = 150
 	// longestPacketMs is the most speech that one packet holds.
 	longestPacketMs = 60
@@ -129,11 +129,15 @@ func (s *Sample) Got() int64 {
 	if s.Packets.Known() {
 		return max(0, s.Packets.Int())
 	}
-	rate := int64(ordinaryVideoPPS)
-	if s.Kind == report.Audio {
-		rate = ordinaryAudioPPS
+	return max(0, OrdinaryPPS(s.Kind)*s.Dur/1000-max(0, s.Lost.Int()))
+}
+
+// OrdinaryPPS is the packets a second of an ordinary track.
+func OrdinaryPPS(kind report.Kind) int64 {
+	if kind == report.Audio {
+		return OrdinaryAudioPPS
 	}
-	return max(0, rate*s.Dur/1000-max(0, s.Lost.Int()))
+	return ordinaryVideoPPS
 }
 
 // Loss grades the packet loss alone: Fine, Light or Lossy.
@@ -173,7 +177,7 @@ func (s *Sample) speech() (Sign, int64) {
 		invented = max(invented, min(s.Dur*s.LossPercent()/100, min(s.Lost.Int(), s.Dur)*longestPacketMs))
 	}
 	switch {
-	case invented > hiccupMs+max(0, s.Dur-report.DefaultDur)/hiccupShare:
+	case invented > HiccupMs+max(0, s.Dur-report.DefaultDur)/hiccupShare:
 		if s.Dark() {
 			return Hurt, s.Dur
 		}

@@ -63,8 +63,9 @@ type Verdict struct {
 	RulesVersion int       `json:"rules_version"`
 	Digest       string    `json:"digest"`
 
-	// Rule names the rule that fired.
-	Rule string `json:"rule"`
+	// Rule names the rule that fired, and Branch the row of the rule table that led to it.
+	Rule   string `json:"rule"`
+	Branch string `json:"branch,omitzero"`
 	// Suspects are the culprits that an inconclusive verdict cannot tell apart, and Missing is what would.
 	Suspects []Blame `json:"suspects,omitempty"`
 	Missing  string  `json:"missing,omitzero"`
@@ -76,6 +77,16 @@ type Verdict struct {
 	Advice  string   `json:"advice"`
 	Reply   string   `json:"reply"`
 	Picture *Picture `json:"picture,omitzero"`
+	// ProvisionalReply takes the place of Reply for as long as more reports could overturn it. SetStatus uses it up.
+	ProvisionalReply string `json:"-"`
+}
+
+// SetStatus sets the status, and the reply that fits it.
+func (v *Verdict) SetStatus(status Status) {
+	if v.Status = status; status == Provisional && v.ProvisionalReply != "" {
+		v.Reply = v.ProvisionalReply
+	}
+	v.ProvisionalReply = ""
 }
 
 // Coverage says how many of the room's reports for the span were saved.
@@ -91,6 +102,8 @@ type Witness struct {
 	Session     string   `json:"session"`
 	Participant string   `json:"participant"`
 	Affected    bool     `json:"affected"`
+	// OtherRoom says that it is another room on the same relay, as a whole. Its ids are then opaque.
+	OtherRoom bool `json:"other_room,omitzero" cbor:"-"`
 }
 
 // Figure is one number behind a verdict. Name is for programs and Label is for people.

@@ -149,7 +149,7 @@ func (c *canvass) judge(session uint32, by string) standing {
 		if ch.lost {
 			found, hit = max(found, spared), hit|traces.heavy
 		}
-		if ch.lost && fate >= Later {
+		if ch.lost && (fate >= Later || fate == Grazed && c.Slideshow) {
 			found, onset = affected, onset|traces.sharp
 		}
 	}

@@ -101,6 +101,8 @@ type Probe struct {
 	Named []string
 	// Witnesses is how many witnesses to list.
 	Witnesses int
+	// Slideshow says that the episode is a very low frame rate. That is only a light sign, so Grazed sessions are affected too.
+	Slideshow bool `cbor:",omitempty"`
 }
 
 // Probed is what the asker knows of a stream.

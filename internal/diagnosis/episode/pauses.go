@@ -1,0 +1,197 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Speech that was not spoken cannot be lost. A microphone sends a few packets a second through a pause. If the relay
+// drops those, or the browser books comfort noise as concealment, each pause looks like an outage to the viewer.
+// A stream "books pauses" if most of its sender's pauses do, and only then are they taken off what it lost.
+
+// pauses lists a microphone's reports that had a pause. LostMs is how long it was.
+type pauses []Loss
+
+// pausesOf returns the pauses in a stream of speech. A report with no packet at all is no pause, as the microphone may be dead.
+func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
+	if s == nil || stream.Kind != report.Audio {
+		return nil
+	}
+	find := s.finder(stream)
+	for _, a := range s.accounts {
+		speaking := int64(symptom.OrdinaryAudioPPS * 1000)
+		for i := range a.Reports {
+			if t := find(&a.Reports[i]); t != nil {
+				speaking = max(speaking, rate(t.Packets, a.Reports[i].Interval().Length()))
+			}
+		}
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			t, interval := find(r), r.Interval()
+			if t == nil || count(t.Packets) <= 0 {
+				continue
+			}
+			if ms := interval.Length() * (speaking - rate(t.Packets, interval.Length())) / speaking; ms*100 >= interval.Length()*leastPausePercent {
+				slack := switchMs/2 + min(int64(r.At.Err), window.Blur)
+				found = append(found, Loss{Stream: stream, Span: interval.Widen(slack, slack), LostMs: ms})
+			}
+		}
+	}
+	return found
+}
+
+// most is the longest that the sender can have paused in a span.
+func (p pauses) most(span clock.Span) (ms int64) {
+	for i := range p {
+		if p[i].Span.Overlaps(span) {
+			ms += p[i].LostMs
+		}
+	}
+	return ms
+}
+
+// mostly returns the times in which the sender was silent for a good part of each report.
+func (p pauses) mostly() spans {
+	return spansOf(slices.DeleteFunc(slices.Clone(p), func(l Loss) bool { return 6*l.LostMs < l.Span.Length() })).widen(-switchMs / 2)
+}
+
+// booksPauses reports whether the viewer booked most of the sender's pauses as lost.
+func (v *viewing) booksPauses(p pauses) bool {
+	silent, balance, booked := p.mostly(), 0, false
+	for i := range v.samples {
+		switch b := &v.samples[i]; {
+		case 4*silent.Overlap(b.span) < 3*b.Dur || b.picture == pictureDark || b.Loss() != symptom.Fine:
+		case b.booked > 0:
+			balance, booked = balance+1, true
+		default:
+			balance--
+		}
+	}
+	return booked && balance >= 0
+}
+
+// excusePauses takes the sender's pauses off the speech that the viewer booked as lost.
+func (v *viewing) excusePauses(from *Sender) {
+	if v.Kind != report.Audio || !v.has(func(b *sample) bool { return b.lostMs > 0 }) {
+		return
+	}
+	paused := from.pausesOf(v.Stream)
+	books := v.booksPauses(paused)
+	v.booksPause = books
+	for i := range v.samples {
+		b := &v.samples[i]
+		var pauseMs int64
+		switch {
+		// With the picture gone too it is an outage, and the silence dates it.
+		case b.lostMs == 0 && b.booked == 0, b.Dark() && b.picture == pictureDark:
+			continue
+		case books:
+			pauseMs = paused.most(b.span)
+		case b.picture == pictureFine && b.Loss() == symptom.Fine && paused.most(b.span) > 0:
+			pauseMs, v.booksPause = paused.most(b.span), true
+		case !from.ReportedOn(b.span) && v.soundsLikePause(i):
+			pauseMs = b.Dur
+		}
+		if pauseMs > 0 {
+			if b.lostMs = min(b.lostMs, max(b.lostMs-pauseMs, count(b.Lost)*1000/symptom.OrdinaryAudioPPS)); b.lostMs <= symptom.HiccupMs {
+				b.lostMs, b.excused = 0, b.Loss() == symptom.Fine || count(b.Lost) < leastExplainPackets
+			}
+		}
+	}
+}
+
+// soundsLikePause reports whether, with no word from the sender, sample i is a pause: packets came and none was lost,
+// while the picture flowed or the speech only trickled. An outage spares no picture, and lets nothing through.
+func (v *viewing) soundsLikePause(i int) bool {
+	trickles := func(b sample) bool {
+		return b.Lost.Known() && count(b.Lost) <= 0 && count(b.Packets) > 0 && b.pps() <= pausePackets*1000
+	}
+	b := &v.samples[i]
+	if !b.Lost.Known() || count(b.Lost) > 0 || count(b.Packets) <= 0 || count(b.Silent) <= 0 {
+		return false
+	}
+	return b.picture == pictureFine || i > 0 && trickles(v.samples[i-1]) || i+1 < len(v.samples) && trickles(v.samples[i+1])
+}
+
+// pictureState is how a sender's picture fared in the report that holds a sample of their speech.
+type pictureState uint8
+
+const (
+	noPicture pictureState = iota
+	pictureDark
+	pictureTroubled
+	pictureFine
+)
+
+// notePictures gives each troubled sample of speech the best state of the same sender's pictures. The viewings are sorted by sender.
+func notePictures(viewings []*viewing) {
+	for i, voice := range viewings {
+		if voice.Kind != report.Audio {
+			continue
+		}
+		for _, v := range viewings[max(0, i-mostSentTracks):min(len(viewings), i+mostSentTracks)] {
+			if v.Kind != report.Audio && v.From == voice.From {
+				voice.notePicture(v)
+			}
+		}
+	}
+}
+
+func (v *viewing) notePicture(picture *viewing) {
+	seen := picture.samples
+	for i := range v.samples {
+		b := &v.samples[i]
+		for len(seen) > 0 && seen[0].report.Seq < b.report.Seq {
+			seen = seen[1:]
+		}
+		switch {
+		case len(seen) == 0 || seen[0].report != b.report:
+		case seen[0].Dark():
+			b.picture = max(b.picture, pictureDark)
+		case seen[0].sign == symptom.Fine && !seen[0].unusual():
+			b.picture = pictureFine
+		default:
+			b.picture = max(b.picture, pictureTroubled)
+		}
+	}
+}
+
+// withoutPauses returns a series of speech less the seconds that its sender's pauses explain, if it books them.
+// Seconds in which the picture was lost too say nothing of that.
+func withoutPauses(grid *window.Grid, voice *window.Series, all []window.Series, from *Sender) (cells []window.Cell, books bool) {
+	if voice.Kind != report.Audio || !slices.ContainsFunc(voice.Cells, spiking) {
+		return voice.Cells, false
+	}
+	paused := from.pausesOf(voice.Stream)
+	if len(paused) == 0 {
+		return voice.Cells, false
+	}
+	frozen := map[int64]bool{}
+	for i := range all {
+		if s := &all[i]; s.From == voice.From && s.Relay == voice.Relay && s.Kind == report.Video {
+			for _, c := range s.Cells {
+				frozen[c.Step] = frozen[c.Step] || 2*c.HitMs > c.WatchedMs
+			}
+		}
+	}
+	silent, balance := paused.mostly(), 0
+	for _, c := range voice.Cells {
+		switch {
+		case silent.Overlap(secondOf(grid, c)) < 750 || frozen[c.Step] && c.LostMs*100 >= c.WatchedMs*99:
+		case spiking(c):
+			balance, books = balance+1, true
+		default:
+			balance--
+		}
+	}
+	if !books || balance < 0 {
+		return voice.Cells, false
+	}
+	// Viewers' reports straddle the seconds, which smears each pause.
+	near := spansOf(paused).widen(report.DefaultDur - switchMs/2)
+	return slices.DeleteFunc(slices.Clone(voice.Cells), func(c window.Cell) bool { return near.Overlap(secondOf(grid, c)) > 0 }), true
+}

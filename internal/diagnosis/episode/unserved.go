@@ -1,0 +1,134 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Unserved is a time in which a person's reports list no stream, though there was something to receive or their connection was down.
+// No counter shows a loss then, and yet it is not health.
+type Unserved struct {
+	Span    clock.Span
+	Session *report.Session
+	Relay   string
+	// Disconnected says that the connection was down, or never came up.
+	Disconnected bool
+	// RelayServed says that others on the same relay got their streams well.
+	RelayServed bool
+}
+
+// FindUnserved returns the longest such time in the span, or nil.
+func (q *Search) FindUnserved() (*Unserved, error) {
+	var found *Unserved
+	for i := range q.Accounts {
+		for _, u := range unservedIn(&q.Accounts[i]) {
+			u.Span = u.Span.Intersect(q.Span)
+			if u.Span.Length() > connectMs && (found == nil || u.Span.Length() > found.Span.Length()) && !q.watchesElsewhere(&q.Accounts[i], u.Span) {
+				found = &u
+			}
+		}
+	}
+	if found == nil {
+		return nil, nil
+	}
+	grid := window.Grid{Span: clock.Span{From: found.Span.From, To: min(found.Span.To, found.Span.From+ProbeMs)}}
+	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
+	if err != nil {
+		return nil, err
+	}
+	var anywhere, here []clock.Span
+	for _, series := range answer.Grids[0].Series() {
+		for _, c := range series.Cells {
+			if series.From != q.Person && flowing(c) {
+				if anywhere = append(anywhere, secondOf(&grid, c)); series.Relay == found.Relay && found.Relay != "" {
+					here = append(here, secondOf(&grid, c))
+				}
+			}
+		}
+	}
+	if !found.Disconnected && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
+		return nil, nil
+	}
+	found.RelayServed = 4*unite(here).Overlap(grid.Span) >= 3*grid.Span.Length()
+	return found, nil
+}
+
+// watchesElsewhere reports whether another session of the person's listed streams in most of a span.
+func (q *Search) watchesElsewhere(own *account.Account, span clock.Span) bool {
+	var ms int64
+	for i := range q.Accounts {
+		for j := range q.Accounts[i].Reports {
+			if r := &q.Accounts[i].Reports[j]; &q.Accounts[i] != own && len(r.Received) > 0 {
+				ms += r.Interval().Intersect(span).Length()
+			}
+		}
+	}
+	return 2*ms > span.Length()
+}
+
+// unservedIn returns the runs of reports that list no stream. One who sends, or who has watched before, may want none:
+// that counts only while their connection is down.
+func unservedIn(a *account.Account) (runs []Unserved) {
+	wantsStreams := !sends(a) && !slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Received) > 0 && r.Seq < 2 })
+	open := false
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		wantsStreams = wantsStreams && len(r.Received) == 0
+		down := disconnected(r)
+		switch last := len(runs) - 1; {
+		case len(r.Received) > 0 || r.Hidden.On() || !down && !wantsStreams:
+			open = false
+		case open && runs[last].Disconnected == down:
+			runs[last].Span = runs[last].Span.Cover(r.Interval())
+		default:
+			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down}), true
+		}
+	}
+	return runs
+}
+
+// disconnected reports whether the session had no connection to its relay. A client that does not say
+// shows it by a transport that has measured no round trip and sends nothing.
+func disconnected(r *account.Placed) bool {
+	if r.Connection != 0 {
+		return r.Connection != report.Connected
+	}
+	return !r.RTT.Known() && r.UplinkKbps.Known() && r.UplinkKbps.Thousandths() <= 0
+}
+
+// Uncounted reports whether, for a good part of the span, the person's picture or speech had no number that shows damage.
+// A count of packets alone shows an outage, but not loss.
+func (q *Search) Uncounted() bool {
+	var ms [2]int64
+	var watchedMs int64
+	for i := range q.Accounts {
+		for j := range q.Accounts[i].Reports {
+			r := &q.Accounts[i].Reports[j]
+			inSpan := r.Interval().Intersect(q.Span).Length()
+			var listed, counted [2]bool
+			for k := 0; k < len(r.Received) && inSpan > 0; k++ {
+				if t := &r.Received[k]; symptom.Watched(t, r.Hidden.On()) {
+					medium := min(t.Kind, report.Video) - report.Audio
+					listed[medium], counted[medium] = true, counted[medium] || showsDamage(t)
+				}
+			}
+			for medium := range ms {
+				if listed[medium] && !counted[medium] {
+					ms[medium] += inSpan
+				}
+			}
+			watchedMs += inSpan
+		}
+	}
+	return max(ms[0], ms[1]) > min(2*connectMs, watchedMs/2)
+}
+
+func showsDamage(t *report.Received) bool {
+	return t.Packets.Known() && t.Lost.Known() || t.FramesDecoded.Known() || t.FramesReceived.Known() || t.FreezeMs.Known() ||
+		t.ConcealedMs.Known() || t.SilentConcealedMs.Known()
+}

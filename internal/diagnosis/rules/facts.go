@@ -1,0 +1,125 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// facts is all that the tables may know of one episode. The functions in the facts_*.go files read it.
+type facts struct {
+	*episode.Episode
+	vantage
+	search *episode.Search
+	group  *episode.Group
+	// viewer is the participant whose episode it is, and empty for an audience's.
+	viewer   string
+	bySender map[string][]window.Outcome
+	// others lists every other sender that the room had then, the viewer included.
+	others []string
+	// sender is the sender's own account, and self the viewer's of what they sent.
+	sender, self episode.SenderStats
+	stats        map[string]episode.SenderStats
+
+	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
+	further *furtherEvidence
+	waits   waits
+}
+
+// vantage is how an episode was seen: in one viewer's own reports, or in an audience's counts.
+type vantage interface {
+	table() table
+	// statsSpan is the time for which senders' accounts are read.
+	statsSpan(f *facts) clock.Span
+	// weigh turns witnesses' fates into votes.
+	weigh(f *facts, fates [window.Fates]int) votes
+	// own is the vote on a sender of the person whose episode it is.
+	own(f *facts, from string) votes
+	// whole reports whether these viewers were all hit, as far as can be asked.
+	whole(f *facts, v votes) bool
+	// inTransit reports whether packets that the sender sent did not arrive, or came late.
+	inTransit(f *facts) bool
+	// shares reports whether another episode was seen from the same place.
+	shares(f *facts, other *episode.Episode) bool
+}
+
+func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group) *facts {
+	f := &facts{
+		Episode: e, vantage: fromAudience{}, search: q.Search, group: g, further: &q.further,
+		bySender: map[string][]window.Outcome{}, stats: map[string]episode.SenderStats{},
+	}
+	for _, o := range g.Answer.Outcomes {
+		f.bySender[o.From] = append(f.bySender[o.From], o)
+	}
+	f.others = append(slices.Collect(maps.Keys(f.bySender)), e.Intact...)
+	for _, other := range g.Episodes {
+		f.others = append(f.others, other.From)
+	}
+	slices.Sort(f.others)
+	f.others = slices.DeleteFunc(slices.Compact(f.others), func(from string) bool { return from == e.From })
+	if e.Viewer != nil {
+		f.vantage, f.viewer = fromViewer{}, e.Viewer.Session.Participant
+		f.self = f.statsOf(f.viewer)
+	}
+	f.sender = f.statsOf(e.From)
+	return f
+}
+
+func (f *facts) decide() result {
+	f.waits = waits{}
+	found := f.table().decide(f)
+	if found.rule == ruleSenderRelay && f.Link.Relay == f.sender.Relay && !f.elsewhere().any() {
+		// With everybody on it, that the sender is too is beside the point.
+		found.rule = ruleRelay
+	}
+	return found
+}
+
+// statsOf returns what a sender's own reports say of the episode's time.
+func (f *facts) statsOf(from string) episode.SenderStats {
+	said, known := f.stats[from]
+	if !known {
+		said = f.StatsOf(f.search.Senders[from], f.statsSpan(f))
+		f.stats[from] = said
+	}
+	return said
+}
+
+// ownTicket reports whether it is the sender who asks.
+func (f *facts) ownTicket() bool { return f.From == f.search.Person }
+
+// severe reports whether the fault was too heavy for anyone behind it to be spared.
+// A picture that stops because the encoder does is not, as browsers differ in what they make of it.
+func (f *facts) severe() bool {
+	return f.Severe() && (f.Speech || f.Lossy || !f.sender.FramesCollapsed)
+}
+
+// concurrent returns the episode of another sender that was seen from the same place during this one, or nil.
+func (f *facts) concurrent(from string) *episode.Episode {
+	core := f.CoreSpan()
+	for _, e := range f.search.Episodes {
+		if e.From == from && f.shares(f, e) && e.Doubtful == f.Doubtful && 2*e.Span.Intersect(core).Length() >= core.Length() {
+			return e
+		}
+	}
+	return nil
+}
+
+// anyOther reports whether some other sender passes the test.
+func (f *facts) anyOther(test func(from string) bool) bool {
+	return slices.ContainsFunc(f.others, test)
+}
+
+func outage(f *facts) bool { return f.Outage }
+
+func maybeSwitchedOff(f *facts) bool { return f.Doubtful }
+
+func lostInTransit(f *facts) bool { return f.inTransit(f) }
+
+// nothingMissingInTransit: all that was sent arrived, as far as there are counts to show it.
+func nothingMissingInTransit(f *facts) bool {
+	return !f.inTransit(f) && (f.CountsLoss || f.Viewer == nil)
+}

@@ -1,0 +1,108 @@
+package rules
+
+import (
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// Facts from the other rooms on a relay. They cost a round to every shard, and make a verdict wait for the relay's
+// watermark, so they are asked for only if the room itself does not settle whether that relay failed.
+
+// otherRoomsOn returns what other rooms show of a relay. It is nil if they are not asked, or have not answered yet.
+func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
+	// What an audience on another relay lost there is no episode of the sender's.
+	concerns := f.Viewer != nil || relay == f.sender.Relay || everybodyHit(f)
+	if relay == "" || !concerns || f.settles(relay) {
+		return nil
+	}
+	return f.roomsOn(relay)
+}
+
+// settles reports whether the room has so many witnesses on a relay, and they agree so well, that other rooms could add nothing.
+func (f *facts) settles(relay string) bool {
+	spared := func(from string) bool {
+		v := f.countWithOwn(from, on(relay))
+		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent)
+	}
+	if spared(f.From) || f.anyOther(spared) {
+		return true
+	}
+	if here := f.countWithOwn(f.From, on(relay)); here.hit < settlingWitnesses || !f.whole(f, here) {
+		return false
+	}
+	// All of its crowd was hit. That is the relay's doing, unless it is the sender's.
+	return senderClean(f) || f.count(f.From, beside(relay)).cleared() || relay == f.sender.Relay && sendersRelayFailedItsViewers(f)
+}
+
+// convicts reports whether other rooms show a failure of a relay that accounts for the episode.
+func (f *facts) convicts(relay string) bool { return f.failedAsAWhole(relay) || f.failedInPart(relay) }
+
+// failedAsAWhole reports whether most of its rooms were hit. A blip does not explain a long fault that happened to begin in it,
+// and two rooms do not outvote the ticket's own.
+func (f *facts) failedAsAWhole(relay string) bool {
+	rooms, core := f.otherRoomsOn(relay), f.CoreSpan()
+	if rooms == nil || rooms.Standing != relayvote.Failed {
+		return false
+	}
+	covered := rooms.Failure.Intersect(core).Length()
+	return (2*covered >= core.Length() || covered+lingersMs >= core.Length()) && (rooms.RoomsHit >= episode.Several || f.servedOn(relay) == 0)
+}
+
+// failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers
+// fails, or its link to another relay. The more of this room's witnesses it served well, the more rooms that takes.
+func (f *facts) failedInPart(relay string) bool {
+	rooms := f.otherRoomsOn(relay)
+	if rooms == nil || rooms.Alike < episode.Several {
+		return false
+	}
+	served := f.servedOn(relay)
+	return rooms.Alike >= episode.Several+min(served, 1) && stat.Percent(rooms.Alike, rooms.Rooms) >= min(alikePercent*(1+served), mostAlikePercent)
+}
+
+// servedOn counts the witnesses on a relay who got some one sender well, and so speak for it.
+func (f *facts) servedOn(relay string) int {
+	served := f.fates(f.From, on(relay))[window.Clean]
+	for _, from := range f.others {
+		served = max(served, f.fates(from, on(relay))[window.Clean])
+	}
+	return served
+}
+
+func (f *facts) otherRoomsClear(relay string) bool {
+	rooms := f.otherRoomsOn(relay)
+	return rooms != nil && rooms.Standing == relayvote.Healthy && !f.convicts(relay)
+}
+
+// otherRoomsConvictSendersRelay: they were hit on it at the same time, and the stream suffered on it or before it.
+func otherRoomsConvictSendersRelay(f *facts) bool {
+	home := f.sender.Relay
+	lostBeyond := f.countWithOwn(f.From, beside(home)).most() && !lostOtherSenders(f)
+	if !everybodyHit(f) && !senderLostPackets(f) && !f.sender.Queued() && !lostBeyond {
+		return false
+	}
+	there, here := f.otherRoomsOn(home), f.otherRoomsOn(f.Link.Relay)
+	switch {
+	case !f.convicts(home):
+		return false
+	case !f.failedAsAWhole(home) && senderLostPackets(f) && f.senderReceivedWell():
+		// It was not on a part that failed, or it would have lost what it took in too.
+		return false
+	case f.failedAsAWhole(home) && (hitOnSeveralRelays(f) && everybodyHit(f) || senderLostPackets(f)):
+		return true
+	}
+	// Rooms that span two relays are hit on both when one fails, so the viewer's must not be the worse.
+	return !f.convicts(f.Link.Relay) || hitShare(here) <= hitShare(there)
+}
+
+// senderReceivedWell reports whether the sender, as a viewer, got some other sender well.
+func (f *facts) senderReceivedWell() bool {
+	return f.anyOther(func(from string) bool { return f.count(from, by(f.From)).cleared() })
+}
+
+func otherRoomsConvictViewersRelay(f *facts) bool { return f.convicts(f.Link.Relay) }
+
+func otherRoomsClearViewersRelay(f *facts) bool { return f.otherRoomsClear(f.Link.Relay) }
+
+func hitShare(rooms *relayvote.Finding) int { return stat.Percent(rooms.RoomsHit, rooms.Rooms) }

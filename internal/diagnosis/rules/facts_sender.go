@@ -1,0 +1,142 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Facts from the sender's own reports.
+
+func senderReported(f *facts) bool { return f.sender.Reported }
+
+// senderLostPackets: the relay told the sender of enough loss to explain what the viewers lost.
+func senderLostPackets(f *facts) bool { return f.sender.LossExplains(f.HarmPercent) }
+
+func senderLostHeavily(f *facts) bool { return f.sender.LossPercent >= episode.SeverePercent }
+
+// senderLostAsMuch: the sender lost about as much as the viewer, who lost nobody else.
+func senderLostAsMuch(f *facts) bool {
+	return f.sender.LossPercent >= max(episode.SeverePercent, f.HarmPercent/2) && !lostOtherSenders(f) && !viewerQueued(f)
+}
+
+// senderClean: the sender reported until a loss would have shown, and none did.
+func senderClean(f *facts) bool { return f.sender.Clean(f.HarmPercent) }
+
+// senderSteady: it kept its bitrate for longer than it would have on a bad path.
+func senderSteady(f *facts) bool { return f.sender.Steady(f.CoreSpan()) }
+
+// senderCleared: its reports rule its uplink out. Not every sender backs off under loss, so a steady bitrate seldom does.
+func senderCleared(f *facts) bool {
+	return senderClean(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage)
+}
+
+// senderSentIt: the sender's reports show the stream leaving, or other viewers got it.
+func senderSentIt(f *facts) bool {
+	return f.count(f.From, anywhere).cleared() || senderClean(f) && !f.sender.FramesCollapsed
+}
+
+// stoppedAfterSender: the stream stopped while the sender, which would have backed off or lost packets, went on as before.
+func stoppedAfterSender(f *facts) bool {
+	oneTrack := f.Dark[report.Audio] != (f.Dark[report.Video] || f.Dark[report.Screen])
+	return !f.Lossy && !f.sender.BackedOff && (oneTrack || f.Outage && senderSteady(f))
+}
+
+// lossNotYetBooked: a sender learns of an outage once it is over, so its next reports will tell.
+func lossNotYetBooked(f *facts) bool {
+	outlasts := f.Span.To >= f.search.Reads.To-window.Reach-episode.LullMs
+	return f.Outage && f.sender.CountsLoss && senderSteady(f) && !outlasts
+}
+
+// senderUnanswered: the sender's own round trip stood still, or its connection went down. That shows an outage
+// on its link while the outage lasts, before any loss is booked.
+func senderUnanswered(f *facts) bool {
+	answers := f.sender.Answers
+	return f.sender.CutOff || !answered(answers) && answers.Due >= 1000*tellingAnswers
+}
+
+// senderUndelayed: the sender's round trip is known, and did not rise. An overloaded relay would have delayed it.
+func senderUndelayed(f *facts) bool {
+	return f.sender.Reported && f.sender.UsualRTT > 0 && !f.sender.Delayed()
+}
+
+// senderQueuedAlone: the sender's round trip rose, and not in a queue that it shares with the viewer.
+func senderQueuedAlone(f *facts) bool {
+	return f.sender.Queued() && (!f.Link.Queued() || f.Link.Relay != f.sender.Relay && severalHit(f))
+}
+
+// onlySenderQueued: the sender's round trip rose, and the viewer's is known not to have.
+func onlySenderQueued(f *facts) bool {
+	return f.sender.Queued() && f.Link.UsualRTT > 0 && !f.Link.Queued()
+}
+
+// backedOffForUplink: a sender who counts no loss cut its bitrate, for a reason that can only be its uplink.
+func backedOffForUplink(f *facts) bool {
+	s := &f.sender
+	switch {
+	case !s.BackedOff && !s.Throttled:
+		return false
+	case f.Outage:
+		// A relay that goes silent makes its senders back off too.
+		return sendersRelayServedOthers(f)
+	}
+	// Some relays count loss only after repair, which hides video's but not audio's.
+	return !s.HasVoice || s.LimitedByBandwidth
+}
+
+// backOffTells: one viewer's own bad link can slow a sender too, through the relay's feedback.
+func backOffTells(f *facts) bool { return severalHit(f) || f.sender.Throttled && !f.Outage }
+
+// backedOffWithoutCount: a sender whose browser gives no count of lost packets cut its bitrate, while its relay worked.
+func backedOffWithoutCount(f *facts) bool {
+	return !f.sender.CountsLoss && f.sender.BackedOff && (!f.Outage || sendersRelayWorked(f))
+}
+
+// Facts about the sender's device.
+
+// sourceFailed: a microphone or camera that the user had on gave nothing, and the viewers lost that track and no other.
+func sourceFailed(f *facts) bool {
+	s := &f.sender
+	lostWith := func(l episode.Loss) bool { return s.SourceFailed[l.Kind] }
+	darkWithout := func(kind report.Kind) bool { return f.Dark[kind] && !s.SourceFailed[kind] }
+	return slices.ContainsFunc(f.Losses, lostWith) && !senderLostPackets(f) && !darkWithout(report.Video)
+}
+
+func senderShortOfCPU(f *facts) bool { return f.sender.LimitedByCPU || f.sender.TimerLate }
+
+// framesNeverMade: the sender's frame rate fell for no reason on the network, whatever the witnesses' browsers made of that.
+func framesNeverMade(f *facts) bool {
+	s := &f.sender
+	if s.LossExplains(0) {
+		return false
+	}
+	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth
+	// Browsers with no freeze counter seem spared, so it need not be most. The viewer's own slight loss is then beside the point.
+	if s.FramesFell && noNetworkReason && crowdFrozeWithAllPackets(f) && (s.LimitedByCPU || !f.Speech || f.Lossy) {
+		return true
+	}
+	// Witnesses who book no freeze say nothing of frames that the sender never made.
+	pictureOnly := (f.Uncounted || severalHit(f)) && !f.Speech && noNetworkReason
+	unmade := s.FramesCollapsed && (s.LimitedByCPU || pictureOnly) || s.LimitedByCPU && s.FramesFell && f.Uncounted
+	starved := s.FramesCollapsed && s.TimerLate && !f.Dark[report.Audio]
+	return !f.Lossy && (starved || unmade && !f.Lagging && !lostInTransit(f))
+}
+
+func crowdFrozeWithAllPackets(f *facts) bool {
+	many := f.audience().atLeast(confirmedPercent) && f.count(f.From, anywhere).hit >= episode.Several
+	return many && f.LossPercent < episode.SeverePercent && !f.Outage && !f.witnessesStarved()
+}
+
+func encoderSaysCPU(f *facts) bool {
+	s := &f.sender
+	return s.LimitedByCPU && (s.FramesCollapsed && !f.Lossy || s.FramesFell && !lostInTransit(f))
+}
+
+func encoderSaysBandwidth(f *facts) bool { return f.sender.LimitedByBandwidth && f.sender.FramesFell }
+
+func senderMadeFewerFrames(f *facts) bool {
+	s := &f.sender
+	return s.FramesFell || s.LimitedByCPU && severalHit(f) || s.Stopped[report.Video]
+}

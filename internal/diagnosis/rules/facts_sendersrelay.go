@@ -1,0 +1,228 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// Facts about the relay that the sender is attached to. The sender's own reports cannot give them:
+// packets lost in the relay and on the way to it look the same from there.
+
+func sendersRelayNamed(f *facts) bool { return f.sender.Relay != "" }
+
+// sendersRelayServedOthers: its own viewers got some other sender well.
+func sendersRelayServedOthers(f *facts) bool { return f.serves(f.sender.Relay) }
+
+// sendersRelayLetOthersOut: another sender on it reached other relays well.
+func sendersRelayLetOthersOut(f *facts) bool {
+	return slices.ContainsFunc(f.neighbours(), func(from string) bool { return f.countWithOwn(from, beside(f.sender.Relay)).cleared() })
+}
+
+// sparedOnSendersRelay: its own viewers got this very sender well.
+func sparedOnSendersRelay(f *facts) bool { return f.count(f.From, on(f.sender.Relay)).cleared() }
+
+// neighbourGotThrough: another sender on it reached the viewer's relay well.
+func neighbourGotThrough(f *facts) bool {
+	if f.sender.Relay == "" || f.sender.SentUnknown && f.sender.Relay == f.Link.Relay {
+		return f.serves(f.Link.Relay)
+	}
+	return slices.ContainsFunc(f.neighbours(), func(from string) bool { return f.countWithOwn(from, on(f.Link.Relay)).cleared() })
+}
+
+// sendersRelayWorked: there is a sign that it worked during the episode.
+func sendersRelayWorked(f *facts) bool { return f.signOfWork() != noSign }
+
+// sign is what shows that the sender's relay worked.
+type sign uint8
+
+const (
+	noSign sign = iota
+	// relayUnnamed is no sign, but then no relay can be suspected either.
+	relayUnnamed
+	otherStreams
+	sparedViewers
+	otherRooms
+	heardBySender
+	answeredPeers
+	peersNotDelayed
+)
+
+func (f *facts) signOfWork() sign {
+	switch {
+	case sendersRelayServedOthers(f), sendersRelayNamed(f) && sendersRelayLetOthersOut(f):
+		return otherStreams
+	case !sendersRelayNamed(f):
+		return relayUnnamed
+	case f.fates(f.From, on(f.sender.Relay))[window.Clean] >= episode.Several:
+		return sparedViewers
+	case f.otherRoomsClear(f.sender.Relay):
+		return otherRooms
+	case f.Outage && f.sender.HeardRelay:
+		return heardBySender
+	case f.Outage && peersAnswered(f):
+		return answeredPeers
+	case !f.Outage && f.sender.Queued() && f.peerDelays().cleared():
+		return peersNotDelayed
+	}
+	return noSign
+}
+
+// sendersRelayAbandoned: its sessions fled from it.
+func sendersRelayAbandoned(f *facts) bool {
+	home := f.sender.Relay
+	turnout := f.turnout(home)
+	moved := turnout.Moved
+	if f.Link.Relay == home && f.Link.Moved {
+		moved++
+	}
+	switch {
+	case home == "":
+		return false
+	case f.sender.Moved || f.sender.RejoinedElsewhere && turnout.Affected > 0:
+		return f.Outage && turnout.Stayed == 0 && !f.serves(home) || moved > turnout.Stayed
+	}
+	return moved > 1 && moved > turnout.Stayed
+}
+
+// sendersRelayFailedItsViewers: those on it also lost a sender whom other relays got well, or who lost nothing.
+func sendersRelayFailedItsViewers(f *facts) bool {
+	return f.anyOther(func(from string) bool {
+		here, elsewhere := f.countWithOwn(from, on(f.sender.Relay)), f.countWithOwn(from, beside(f.sender.Relay))
+		if elsewhere.cleared() {
+			here.hit += f.silent(from, on(f.sender.Relay))
+		}
+		return here.hit > 1 && f.whole(f, here) && (elsewhere.cleared() || !elsewhere.any() && f.cleanAccount(from))
+	})
+}
+
+// cleanAccount reports whether another sender's own reports rule their uplink out.
+func (f *facts) cleanAccount(from string) bool {
+	said := f.statsOf(from)
+	return said.Clean(f.HarmPercent)
+}
+
+// sendersRelayFailedItsSenders: all its senders, two or more, were lost at the same time.
+func sendersRelayFailedItsSenders(f *facts) bool {
+	// A check that waited out an outage gives one long round trip, wherever it waited.
+	ownQueue := f.sender.Queued() && !f.Link.Queued() && !f.Outage
+	cutOffAlone := sendersRelayServedOthers(f) && f.anyOther(func(from string) bool { return f.count(from, by(f.From)).most() })
+	if ownQueue || cutOffAlone {
+		return false
+	}
+	lost := 0
+	for _, from := range f.neighbours() {
+		// The sender is no witness here: if their own link failed both ways, they lost everyone.
+		switch audience := f.countWithOwn(from, without(f.From)); {
+		case audience.cleared():
+			return false
+		case audience.any() && f.whole(f, audience) && f.sameFault(from, audience),
+			!audience.any() && from == f.viewer && viewerLostOwnPackets(f) && senderLostPackets(f):
+			lost++
+		}
+	}
+	return lost > 0
+}
+
+// sameFault reports whether another sender was lost just when this one was, and not only to one viewer's own trouble.
+func (f *facts) sameFault(from string, audience votes) bool {
+	said, other := f.statsOf(from), f.concurrent(from)
+	switch {
+	case audience.hit == 1 && !said.LossExplains(f.HarmPercent):
+		return false
+	case other == nil:
+		fates := f.fates(from, anywhere)
+		return fates[window.Together] > fates[window.Already]+fates[window.Later]
+	case said.Clean(f.HarmPercent) && senderClean(f):
+		return true
+	}
+	return stat.Distance(other.Span.From, f.Span.From) <= sameStartMs && stat.Distance(other.CoreSpan().To, f.CoreSpan().To) <= sameEndMs
+}
+
+// neighbours lists the other senders on the sender's relay.
+func (f *facts) neighbours() (senders []string) {
+	add := func(from string) {
+		if from != f.From && !slices.Contains(senders, from) {
+			senders = append(senders, from)
+		}
+	}
+	for _, source := range f.group.Answer.Sources {
+		if source.Relay == f.sender.Relay {
+			add(source.Participant)
+		}
+	}
+	// Others' reports show who sends, even if their own do not.
+	for _, from := range f.others {
+		if f.search.Senders[from].ReportedOn(f.Span) {
+			continue
+		}
+		if said := f.statsOf(from); !said.Reported && said.Relay == f.sender.Relay && said.Relay != "" {
+			add(from)
+		}
+	}
+	if f.self.Reported && f.Link.Relay == f.sender.Relay {
+		add(f.viewer)
+	}
+	return senders
+}
+
+// Facts from the round trips of the others on it.
+
+// peerLinks returns the sampled sessions on the sender's relay, but for the sender's own.
+func (f *facts) peerLinks() []episode.PeerLink {
+	return slices.DeleteFunc(slices.Clone(f.peersOn(f.sender.Relay, false).Links), func(p episode.PeerLink) bool {
+		return p.Session.Participant == f.From || !p.Timed
+	})
+}
+
+// peerDelays counts as hit the peers whose round trip rose.
+func (f *facts) peerDelays() (v votes) {
+	for _, p := range f.peerLinks() {
+		switch {
+		case p.TimerLate || p.UsualRTT == 0:
+		case p.Delayed():
+			v.hit++
+		default:
+			v.spared++
+		}
+	}
+	return v
+}
+
+// peersDelayed: the round trips of most others on the relay rose, which one sender's uplink cannot cause.
+func peersDelayed(f *facts) bool {
+	delays := f.peerDelays()
+	return delays.most() && (delays.hit > 1 || f.sender.Queued())
+}
+
+// peerAnswers adds up how often the relay answered peers who got no media. Its Ms is the longest of theirs.
+func (f *facts) peerAnswers() (all episode.Answers, peers int) {
+	for _, p := range f.peerLinks() {
+		all, peers = episode.Answers{Seen: all.Seen + p.Seen, Due: all.Due + p.Due, Ms: max(all.Ms, p.Ms)}, peers+1
+	}
+	return all, peers
+}
+
+func answered(a episode.Answers) bool { return a.Seen > 0 && a.Seen*strayAnswerShare >= a.Due }
+
+// peersAnswered: their round trips went on changing while the stream was out.
+func peersAnswered(f *facts) bool {
+	all, _ := f.peerAnswers()
+	return answered(all)
+}
+
+// peersUnanswered: their round trips stood still for far longer than chance explains.
+// One peer's may, as their own link could have failed with the sender's.
+func peersUnanswered(f *facts) bool {
+	all, peers := f.peerAnswers()
+	throughout := 2*(all.Ms+lingersMs) >= min(f.CoreSpan().Length(), episode.PeersMs)
+	return !answered(all) && all.Due >= 1000*convictingAnswers && peers > 1 && throughout
+}
+
+// tooBriefToTell: there are others on the relay who time it, but the outage was over before they would have.
+func tooBriefToTell(f *facts) bool {
+	all, peers := f.peerAnswers()
+	return peers > 0 && all.Due < 1000*tellingAnswers
+}

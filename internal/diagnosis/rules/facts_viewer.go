@@ -1,0 +1,82 @@
+package rules
+
+import (
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/report"
+)
+
+// Facts from the viewer's own reports.
+
+// viewerQueued: the viewer's round trip rose, as it does when packets wait in line on their own link.
+func viewerQueued(f *facts) bool { return f.Link.Queued() }
+
+func viewerMoved(f *facts) bool { return f.Link.Moved }
+
+func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }
+
+func gotOtherSenders(f *facts) bool { return len(f.Intact) > 0 }
+
+// lostOtherSenders: the viewer lost other senders too, and got none well.
+func lostOtherSenders(f *facts) bool {
+	return !gotOtherSenders(f) && f.anyOther(func(from string) bool { return f.concurrent(from) != nil })
+}
+
+// pointsAtViewersEnd: the viewer lost everybody, or had a queue of their own.
+// Senders whom the viewer alone lost say nothing of one whom a crowd did.
+func pointsAtViewersEnd(f *facts) bool {
+	hit := f.audience().hit
+	return lostOtherSenders(f) && (hit < episode.Several || !viewersRelayServedOthers(f)) || viewerQueued(f) && hit == 1
+}
+
+// linkLooksClean: other tracks came through whole, and this one failed with no loss or delay to show for it.
+func linkLooksClean(f *facts) bool {
+	othersWhole := gotOtherSenders(f) || f.SiblingIntact && !lostOtherSenders(f)
+	lost := f.LossFirst || f.Lossy && !stoodStillForLong(f)
+	return othersWhole && f.CountsLoss && !lost && !f.Jittery && !viewerQueued(f)
+}
+
+// stoodStillForLong: no packet came, or no whole frame, for longer than a wait for a key frame or a pause that no report saw.
+func stoodStillForLong(f *facts) bool {
+	nothingCame := f.Dark[report.Audio] || f.Dark[report.Video] || f.FramesMissing && !f.Lossy
+	return nothingCame && f.WorstMs >= withheldMs && 2*f.WorstMs >= f.Span.Length()
+}
+
+// frozeWithoutLoss: the viewer froze with nothing wrong on their own way. The relay's repairs hide a sender's loss
+// from all viewers, so those with no freeze counter seem spared. So they do in a short outage.
+func frozeWithoutLoss(f *facts) bool {
+	repaired := f.CountsLoss && !f.Lossy && !f.Outage && !f.Speech
+	brief := f.Uncounted && f.CoreSpan().Length() <= unseenOutageMs
+	return (repaired || brief) && !viewerQueued(f)
+}
+
+// cameLateButWhole: jitter rose and nothing was lost, on this sender alone. Witnesses who book no freeze show nothing of that.
+func cameLateButWhole(f *facts) bool {
+	return f.Jittery && !f.Lossy && !f.Outage && !lostOtherSenders(f) && (f.Uncounted || f.audience().most())
+}
+
+// playedTooSlowly: the picture reached the viewer's device and got no further.
+func playedTooSlowly(f *facts) bool {
+	// A starved app answers late, so its round trip rises as if packets were queued.
+	if f.Link.TimerLate && f.CountsLoss && !f.Lossy && !f.Dark[report.Audio] {
+		return true
+	}
+	slightLoss := f.Lagging && !f.Speech && f.LossPercent < 2*episode.PathLossPercent
+	networkFailed := f.Lossy && !slightLoss || f.Outage || f.Speech && f.Short[report.Audio] || viewerQueued(f)
+	return !networkFailed && (f.Lagging || allPacketsCame(f) && senderUntroubled(f) && !othersFrozeToo(f))
+}
+
+// allPacketsCame: without a count of frames that arrived, the packets must vouch for them.
+func allPacketsCame(f *facts) bool {
+	short := f.FramesMissing || f.Short[report.Video] || f.Short[report.Screen]
+	// A picture that never started may lack its first key frame.
+	return f.CountsLoss && !f.Midway && !f.Coarse && !f.SomeLoss && !f.Jittery && !short
+}
+
+func senderUntroubled(f *facts) bool {
+	s := &f.sender
+	return s.Reported && !s.FramesFell && !s.LimitedByCPU && !s.Queued() && !s.LossExplains(0)
+}
+
+func othersFrozeToo(f *facts) bool {
+	return f.count(f.From, anywhere).most() || f.count(f.From, on(f.Link.Relay)).most()
+}

@@ -1,0 +1,96 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+)
+
+// explainNothing gives the verdict on a person with no episode to be seen.
+func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.WitnessSum, error) {
+	called := roll{verdict: v}
+	var reportedMs int64
+	for i := range q.Accounts {
+		a, before := &q.Accounts[i], reportedMs
+		for j := range a.Reports {
+			reportedMs += a.Reports[j].Interval().Intersect(q.Span).Length()
+		}
+		if reportedMs > before {
+			called.add(&a.Session, false)
+		}
+	}
+	v.Compared = v.WitnessCount
+	missing, err := q.FindGaps(reportedMs)
+	if err != nil {
+		return verdict.WitnessSum{}, err
+	}
+	missingMs := missing.Own.Overlap(q.Span)
+	unserved, err := q.FindUnserved()
+	if err != nil {
+		return verdict.WitnessSum{}, err
+	}
+	r, c := ruleNothing, counselNone
+	v.Side = verdict.None
+	var words []string
+	switch {
+	case unserved != nil:
+		r, c = q.blameUnserved(v, unserved)
+		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay}
+	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
+		r, c = ruleStopped, counselInconclusive
+	case missingMs > 0:
+		r, c = ruleUnreported, counselInconclusive
+	case q.Unwitnessed:
+		r, c = ruleUnwitnessed, counselInconclusive
+	case q.Uncounted():
+		r, c = ruleIllegible, counselInconclusive
+	case q.inBackground():
+		r = ruleBackground
+	case reportedMs == 0:
+		r = ruleAbsent
+	case q.ExcusedMs >= episode.NoticeMs:
+		r, c = ruleOff, counselOff
+	case len(missing.Beyond) > 0:
+		r = ruleNothingSoFar
+	}
+	if r.missing != "" {
+		v.Side = verdict.Inconclusive
+	}
+	say(v, r, c, strings.NewReplacer(append(words, "{Viewer}", q.name(), "{viewer}", q.name(), "{missing}", seconds(missingMs), "{reported}", seconds(reportedMs))...))
+	v.Figures = []verdict.Figure{
+		{Name: "reported_ms", Label: "Time that this person reported on", Value: reportedMs, Unit: "ms"},
+		missingFigure(missingMs),
+	}
+	return called.close(listed), nil
+}
+
+// inBackground reports whether a session of the person's was last seen hidden, well before the span's end, and has not ended.
+func (q *evaluation) inBackground() bool {
+	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
+		n := len(a.Reports)
+		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs
+	})
+}
+
+// blameUnserved judges a person who got no stream at all. Only a connection that failed while its relay served others convicts their network.
+func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved) (rule, counsel) {
+	v.Start, v.End, v.Affected = u.Span.From, u.Span.To, 1
+	network := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}
+	switch {
+	case u.Disconnected && u.RelayServed:
+		v.Blame = network
+		v.RuledOut = []verdict.RuledOut{
+			{Side: verdict.Sender, Reason: "Other viewers got the streams."},
+			{Side: verdict.Relay, Reason: "The same relay kept serving the others."},
+		}
+		return ruleNeverConnected, counselFirewall
+	case u.Disconnected:
+		v.Suspects = []verdict.Blame{relayBlame(u.Relay), network}
+		return ruleDisconnected, counselInconclusive
+	}
+	v.Suspects = []verdict.Blame{relayBlame(u.Relay), {Side: verdict.Viewer, Cause: verdict.Device, Culprit: q.Person}}
+	return ruleUnserved, counselInconclusive
+}

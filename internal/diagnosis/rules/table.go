@@ -1,0 +1,115 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
+
+// A table is read from the top, and the first row whose facts all hold decides. A section's rows are tried
+// only if the section's own facts hold. If none of them fits, the next section is tried.
+// Facts are checked from the left, so one that costs a round over the network comes last.
+type (
+	table   []section
+	section struct {
+		when all
+		rows []row
+	}
+	row struct {
+		// branch names the row in the verdict. Several rows may lead to one rule.
+		branch string
+		when   all
+		then   conclusion
+		rule   rule
+	}
+
+	// fact is one yes-or-no question about an episode.
+	fact func(*facts) bool
+	all  []fact
+
+	// conclusion gives a row's blame or, if that is inconclusive, its suspects.
+	conclusion func(*facts) (verdict.Blame, []verdict.Blame)
+	// part is one thing that can fail.
+	part func(*facts) verdict.Blame
+)
+
+// result is what a table found.
+type result struct {
+	verdict.Blame
+	branch   string
+	rule     rule
+	suspects []verdict.Blame
+}
+
+func (t table) decide(f *facts) result {
+	for _, s := range t {
+		if !s.when.hold(f) {
+			continue
+		}
+		for i := range s.rows {
+			if r := &s.rows[i]; r.when.hold(f) {
+				found := result{branch: r.branch, rule: r.rule}
+				found.Blame, found.suspects = r.then(f)
+				return found
+			}
+		}
+	}
+	panic("rules: a table must end in a row with no facts")
+}
+
+func (a all) hold(f *facts) bool {
+	return !slices.ContainsFunc(a, func(holds fact) bool { return !holds(f) })
+}
+
+func not(holds fact) fact { return func(f *facts) bool { return !holds(f) } }
+
+func anyOf(some ...fact) fact {
+	return func(f *facts) bool { return slices.ContainsFunc(some, func(holds fact) bool { return holds(f) }) }
+}
+
+func blame(culprit part) conclusion {
+	return func(f *facts) (verdict.Blame, []verdict.Blame) { return culprit(f), nil }
+}
+
+func suspect(parts ...part) conclusion {
+	return func(f *facts) (_ verdict.Blame, suspects []verdict.Blame) {
+		for _, p := range parts {
+			suspects = append(suspects, p(f))
+		}
+		return verdict.Blame{Side: verdict.Inconclusive}, suspects
+	}
+}
+
+// The parts, from the sender to the viewer.
+
+func sendersDevice(f *facts) verdict.Blame {
+	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Device, Culprit: f.From}
+}
+
+func sendersUplink(f *facts) verdict.Blame {
+	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: f.From}
+}
+
+func sendersRelay(f *facts) verdict.Blame { return relayBlame(f.sender.Relay) }
+
+// sharedRelay is the relay that all who were hit depend on: the sender's, if they are on several.
+func sharedRelay(f *facts) verdict.Blame {
+	if f.sender.Relay != "" && f.elsewhere().most() {
+		return sendersRelay(f)
+	}
+	return viewersRelay(f)
+}
+
+func viewersRelay(f *facts) verdict.Blame { return relayBlame(f.Link.Relay) }
+
+func viewersDownlink(f *facts) verdict.Blame {
+	return verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: f.viewer}
+}
+
+func viewersDevice(f *facts) verdict.Blame {
+	return verdict.Blame{Side: verdict.Viewer, Cause: verdict.Device, Culprit: f.viewer}
+}
+
+func relayBlame(relay string) verdict.Blame {
+	return verdict.Blame{Side: verdict.Relay, Cause: verdict.RelayFault, Culprit: relay}
+}

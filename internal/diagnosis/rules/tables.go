@@ -1,0 +1,132 @@
+package rules
+
+import "slices"
+
+// viewerTable judges an episode that a person's own reports show. It walks from the sender down to the viewer,
+// and stops at the first part that the evidence convicts.
+var viewerTable = slices.Concat(
+	table{{nil, []row{
+		{"decoder", all{playedTooSlowly, not(crowdHit)}, blame(viewersDevice), ruleDecoder},
+	}}},
+	senderDevice, upstream,
+	table{
+		// Witnesses whose browsers count little can seem spared by a fault that the sender's own reports prove.
+		{all{not(otherRoomsConvictSendersRelay)}, []row{
+			{"uplink-loss-repaired", all{frozeWithoutLoss, senderLostHeavily}, blame(sendersUplink), ruleUplink},
+			{"uplink-loss-denied", all{senderLostAsMuch, fewWitnessesClean}, blame(sendersUplink), ruleUplink},
+			{"uplink-delay", all{cameLateButWhole, onlySenderQueued}, blame(sendersUplink), ruleUplink},
+		}},
+		{all{noRelayNamed}, []row{
+			{"no-relay-others-spared", all{fewOthersHit, not(linkLooksClean)}, blame(viewersDownlink), ruleAlone},
+			{"no-relay-queue", all{viewerQueued}, blame(viewersDownlink), ruleQueue},
+			{"no-relay", nil, suspect(viewersRelay, viewersDownlink), ruleNoRelay},
+		}},
+	},
+	viewersRelayFailed,
+	table{
+		// The viewer's link carried other streams with no loss or delay, so it is not to blame for this one.
+		{all{linkLooksClean}, []row{
+			{"stream-withheld", all{senderSentIt, stoodStillForLong, gotOtherSenders}, blame(viewersRelay), ruleRelayWithheld},
+			{"no-trace-at-viewer", nil, suspect(viewersRelay, viewersDevice), ruleLinkClean},
+		}},
+		{all{hasPeers}, []row{
+			{"much-of-relay", all{muchOfRelayHit}, suspect(viewersRelay, viewersDownlink), rulePartOfRelay},
+			{"peers-missing", all{missingPeersCouldConvict}, suspect(viewersRelay, viewersDownlink), rulePeersMissing},
+			{"some-peers-hit", all{neighboursHit}, blame(viewersDownlink), ruleOffice},
+			{"peers-spared", nil, blame(viewersDownlink), ruleAlone},
+		}},
+		{nil, []row{
+			{"bystanders-hit", all{bystandersHit}, blame(viewersRelay), ruleRelay},
+			{"bystanders-spared", all{hasBystanders}, blame(viewersDownlink), ruleRelayServedOthers},
+			{"queue", all{viewerQueued, anyOf(otherRoomsClearViewersRelay, not(mayShareQueue))}, blame(viewersDownlink), ruleQueue},
+			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets}, blame(viewersDownlink), ruleBothWays},
+			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
+			{"viewer-moved", all{viewerMoved, outage}, blame(viewersRelay), ruleRelayDied},
+			{"other-rooms-spared", all{otherRoomsClearViewersRelay}, blame(viewersDownlink), ruleRoomsServed},
+			// A sender backs off when its relay stops answering, so this one was answering.
+			{"sender-kept-pace", all{senderOnSameRelay, outage, senderSteady}, blame(viewersDownlink), ruleRelayServedOthers},
+			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
+		}},
+	},
+)
+
+// audienceTable judges an episode that the per-second counts of a sender's viewers on one relay show.
+// It has no viewer's own reports to go by, so below the relay it only needs to see that the fault was private.
+var audienceTable = slices.Concat(
+	senderDevice, upstream,
+	table{{all{noRelayNamed}, []row{
+		{"audience-no-relay-private", all{anyOf(oneViewerHit, fewOthersHit)}, blame(viewersDownlink), ruleAlone},
+		{"audience-no-relay", nil, suspect(viewersRelay, viewersDownlink), ruleNoRelay},
+	}}},
+	viewersRelayFailed,
+	table{{nil, []row{
+		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
+	}}},
+)
+
+// senderDevice is for picture or speech that was never made.
+var senderDevice = table{{nil, []row{
+	{"source-failed", all{sourceFailed}, blame(sendersDevice), ruleSource},
+	{"encoder", all{framesNeverMade, anyOf(senderShortOfCPU, not(otherRoomsConvictSendersRelay))}, blame(sendersDevice), ruleEncoder},
+}}}
+
+// upstream is for a stream that everybody lost: the fault lies above the point where it fans out.
+// A sender cannot tell its uplink from its relay, so the relay is tried first, and must be seen to work.
+var upstream = table{
+	{all{everybodyHit}, []row{
+		{"senders-relay-abandoned", all{sendersRelayAbandoned}, blame(sendersRelay), ruleRelayDied},
+		{"senders-relay-other-rooms", all{otherRoomsConvictSendersRelay}, blame(sendersRelay), ruleRelayRooms},
+		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), not(senderLostPackets), otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
+	}},
+	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut)}, []row{
+		{"senders-relay-failed-viewers", all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
+		{"senders-relay-failed-senders", all{sendersRelayFailedItsSenders}, blame(sendersRelay), ruleSenderRelay},
+		{"senders-relay-delayed-peers", all{not(sendersRelayServedOthers), not(senderUndelayed), peersDelayed}, blame(sendersRelay), ruleRelayOverloaded},
+		{"senders-relay-answered-nobody", all{outage, not(sendersRelayServedOthers), peersUnanswered}, blame(sendersRelay), ruleRelayStopped},
+	}},
+	{all{everybodyHit}, []row{
+		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(tooBriefToTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
+		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
+		{"uplink-unanswered", all{outage, not(senderClean), senderUnanswered, not(pointsAtViewersEnd), sendersRelayWorked}, blame(sendersUplink), ruleUplink},
+		{"encoder-cpu", all{encoderSaysCPU}, blame(sendersDevice), ruleEncoder},
+		{"uplink-queue", all{senderQueuedAlone}, blame(sendersUplink), ruleUplink},
+		{"uplink-bandwidth", all{encoderSaysBandwidth, not(lostInTransit)}, blame(sendersUplink), ruleUplink},
+		{"encoder-fell", all{senderMadeFewerFrames, not(lostInTransit)}, blame(sendersDevice), ruleEncoder},
+		{"maybe-off", all{maybeSwitchedOff}, suspect(sendersUplink), ruleMaybeOff},
+		{"no-trace", all{severalHit, senderReported, nothingMissingInTransit}, suspect(sendersUplink, sharedRelay), ruleNoTrace},
+	}},
+	{all{everybodyHit, hitOnSeveralRelays}, []row{
+		{"senders-relay-kept-it", all{sendersRelayNamed, sparedOnSendersRelay}, blame(sendersRelay), ruleSenderRelay},
+		{"uplink-backed-off", all{senderClean, backedOffForUplink}, blame(sendersUplink), ruleUplink},
+		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
+		{"sender-denies", all{senderClean}, suspect(sendersUplink, sharedRelay), ruleDenied},
+		{"several-relays-unproven", all{anyOf(not(sendersRelayWorked), lossNotYetBooked)}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"several-relays-device", all{nothingMissingInTransit, not(outage)}, blame(sendersDevice), ruleAllRelays},
+		{"several-relays", nil, blame(sendersUplink), ruleAllRelays},
+	}},
+	// The witnesses are all on one relay, or there are none.
+	{all{everybodyHit, not(pointsAtViewersEnd)}, []row{
+		{"one-relay-backed-off", all{senderClean, backOffTells, backedOffForUplink}, blame(sendersUplink), ruleUplink},
+		{"one-relay-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
+	}},
+	{all{everybodyHit, not(pointsAtViewersEnd), not(senderCleared)}, []row{
+		{"one-sender-only", all{severalHit, wholeAudienceHit, anyOf(noRelayNamed, neighbourGotThrough)}, blame(sendersUplink), ruleOneSender},
+		{"sender-or-relay", all{severalHit, wholeAudienceHit}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"sender-or-relay-alone", all{not(severalHit), gotOtherSenders}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"sender-or-viewer", all{not(severalHit)}, suspect(sendersUplink, viewersDownlink), ruleSenderUnheard},
+	}},
+}
+
+// viewersRelayFailed is for the relay that the viewer, or this part of the audience, is on.
+var viewersRelayFailed = table{
+	{nil, []row{
+		{"earlier-relay-other-rooms", all{otherRoomsConvictSendersRelay}, blame(sendersRelay), ruleRelayRooms},
+		{"relay-other-rooms", all{otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
+	}},
+	{all{anyOf(wholeRelayHit, onlyViewerLostOneSender)}, []row{
+		{"relay-abandoned", all{viewersFled}, blame(viewersRelay), ruleRelayDied},
+		{"relay-all-streams", all{not(viewersRelayServedOthers)}, blame(viewersRelay), ruleRelay},
+		{"relay-link", all{lostSendersOfOneRelay}, blame(viewersRelay), ruleRelayLink},
+		{"relay-one-stream", nil, blame(viewersRelay), ruleRelayStream},
+	}},
+}
