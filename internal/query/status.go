@@ -19,6 +19,7 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	c := &h.first.Coverage
 	v.Coverage = verdict.Coverage{Reports: c.Reports, Expected: c.Reports + c.Owed, MissingSessions: c.Missing}
 	v.Late = h.first.Late
+	defer func() { v.SetStatus(v.Status) }()
 	var clause string
 	switch {
 	case !h.others.final():

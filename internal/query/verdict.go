@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -164,6 +165,8 @@ func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
 		return nil, err
 	case answer.Windows == nil:
 		return new(window.Answer), nil
+	case q.Extended() && answer.Windows.Extended != answer.Lanes:
+		return nil, apierr.New(apierr.Unavailable, "a node that holds this room has not been upgraded yet, and cannot answer all that this ticket needs")
 	}
 	return answer.Windows, nil
 }

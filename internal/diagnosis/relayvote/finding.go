@@ -15,6 +15,8 @@ const (
 	// A failure explains an episode if it is under way between so many ms before and after the episode's start.
 	// A picture can stay frozen long after the relay is back, so how much of the episode it covers says less.
 	beforeStartMs, afterStartMs = 500, 2000
+	// recoveryMs after an episode, a room that shared its cause has its picture back.
+	recoveryMs = 5000
 	// GuardMs, at either end of what a verdict reads, are not counted, as a report ends later than the second of its vote.
 	// At the far end they also let a vote that is placed a little behind its room's watermark be in time.
 	GuardMs = 10_000
@@ -41,13 +43,13 @@ type Question struct {
 func (q Question) Reads(verdictReads clock.Span) Seconds {
 	allowed := SecondsOver(verdictReads.Widen(0, -GuardMs))
 	allowed.First, allowed.Next = allowed.First+1, allowed.Next-1
-	return SecondsOver(q.Episode.Widen(baselineMs, 0)).Intersect(allowed)
+	return SecondsOver(q.Episode.Widen(baselineMs, recoveryMs)).Intersect(allowed)
 }
 
 // Finding answers a Question. The zero value is that of no other rooms.
 type Finding struct {
 	Standing Standing
-	// Failure is, if the relay had Failed, from when to when. It is cut off at the episode's end.
+	// Failure is, if the relay had Failed, from when to when. It is cut off soon after the episode's end.
 	Failure clock.Span
 	// Result counts the rooms and their sessions during the Failure, or else during the episode.
 	// Late reports often change Compared and Affected, so those must decide nothing and stay out of the digest.
@@ -98,6 +100,9 @@ func alike(votes []Vote, first, seconds int) bool {
 	onset := slices.Index(votes[around:min(len(votes), first+togetherSeconds+1)], WasHit)
 	if onset < 0 || around+onset > 0 && votes[around+onset-1] == WasHit {
 		return false
+	}
+	if after := first + seconds + recoveryMs/1000 - 1; after < len(votes) && !slices.Contains(votes[first+seconds-1:after+1], WasFine) {
+		return false // its trouble outlasted the episode
 	}
 	var times [WasHit + 1]int
 	for _, vote := range votes[around+onset : max(around+onset+1, first+seconds)] {

@@ -103,7 +103,7 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 	if q.Windows == nil {
 		return nil
 	}
-	sessions := window.Query{Probes: q.Windows.Probes, Moments: q.Windows.Moments}
+	sessions := window.Query{Probes: q.Windows.Probes, Moments: q.Windows.Moments, Attached: q.Windows.Attached}
 	sets, err := lane.Windows(sessions.Need())
 	if err != nil {
 		return err

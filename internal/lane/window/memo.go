@@ -59,6 +59,9 @@ func (m *Memo) poll(p *Probe, sets []*Set, take func() *poll) *poll {
 // key is all that a poll depends on.
 func (m *Memo) key(p *Probe, sets []*Set) string {
 	key := append(appendSpan(make([]byte, 0, 256), p.Ruler.Span), p.Ruler.Shift)
+	if key = append(key, 0); p.Slideshow {
+		key[len(key)-1] = 1
+	}
 	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, Ticks(p.Need), Ticks(p.Slack), Ticks(len(p.Streams))} {
 		key = binary.AppendUvarint(key, uint64(n))
 	}

@@ -48,6 +48,9 @@ func (q *Query) Need() *Need {
 	for i := range q.Moments {
 		n.Ends, n.times = n.Ends.Cover(q.Moments[i].reads()), append(n.times, clock.Instant(q.Moments[i].At))
 	}
+	for i := range q.Attached {
+		n.Ends, n.times = n.Ends.Cover(q.Attached[i].reads()), append(n.times, clock.Instant(q.Attached[i].At))
+	}
 	return n
 }
 

@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -23,17 +24,27 @@ func (s Stream) Compare(o Stream) int {
 
 // Query is a batch of questions to one lane.
 type Query struct {
-	Grids   []Grid   `cbor:",omitempty"`
-	Probes  []Probe  `cbor:",omitempty"`
-	Moments []Moment `cbor:",omitempty"`
+	Grids    []Grid     `cbor:",omitempty"`
+	Probes   []Probe    `cbor:",omitempty"`
+	Moments  []Moment   `cbor:",omitempty"`
+	Attached []Attached `cbor:",omitempty"`
+}
+
+// Extended reports whether the query has a part that a node of release 1.0.0 would pass over in silence.
+// The asker must then check that Answer.Extended counts every lane.
+func (q *Query) Extended() bool {
+	return len(q.Attached) > 0 || slices.ContainsFunc(q.Probes, func(p Probe) bool { return p.Slideshow })
 }
 
 // Answer answers each question of a Query, at the same index. Answers of
 // disjoint lanes merge into the answer of their union, in any order.
 type Answer struct {
-	Grids   []GridAnswer   `cbor:",omitempty"`
-	Probes  []ProbeAnswer  `cbor:",omitempty"`
-	Moments []MomentAnswer `cbor:",omitempty"`
+	Grids    []GridAnswer     `cbor:",omitempty"`
+	Probes   []ProbeAnswer    `cbor:",omitempty"`
+	Moments  []MomentAnswer   `cbor:",omitempty"`
+	Attached []AttachedAnswer `cbor:",omitempty"`
+	// Extended counts the lanes that understood a query which is Extended.
+	Extended int `cbor:",omitempty"`
 }
 
 // Reads returns the span of report ends that the answer depends on.
@@ -47,6 +58,9 @@ func (q *Query) Reads() clock.Span {
 	}
 	for i := range q.Moments {
 		ends = ends.Cover(q.Moments[i].reads())
+	}
+	for i := range q.Attached {
+		ends = ends.Cover(q.Attached[i].reads())
 	}
 	return ends
 }
@@ -62,6 +76,12 @@ func Ask(q *Query, r *roster.Roster, sets []*Set) *Answer {
 	}
 	for i := range q.Moments {
 		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
+	}
+	for i := range q.Attached {
+		a.Attached = append(a.Attached, q.Attached[i].ask(r, sets))
+	}
+	if q.Extended() {
+		a.Extended = 1
 	}
 	return a
 }
@@ -81,6 +101,8 @@ func (a *Answer) Merge(b *Answer) {
 	a.Grids = mergeEach(a.Grids, b.Grids, (*GridAnswer).Merge)
 	a.Probes = mergeEach(a.Probes, b.Probes, (*ProbeAnswer).merge)
 	a.Moments = mergeEach(a.Moments, b.Moments, (*MomentAnswer).merge)
+	a.Attached = mergeEach(a.Attached, b.Attached, (*AttachedAnswer).merge)
+	a.Extended += b.Extended
 }
 
 func mergeEach[T any](into, from []T, merge func(a, b *T)) []T {
