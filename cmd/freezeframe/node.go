@@ -35,6 +35,7 @@ To add a node, give it the peer addresses of some members. With no --peers, the 
 			if err := cmp.Or(validateStorage(&config), validatePeers(append(config.Peers, config.Address))); err != nil {
 				return usageError{err}
 			}
+			forgetDefaults(cmd.Flags(), &config)
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				return node.Start(ctx, config)
@@ -56,9 +57,9 @@ To add a node, give it the peer addresses of some members. With no --peers, the 
 // storageFlags are those that up passes on to every node.
 func storageFlags(c *node.Config) *pflag.FlagSet {
 	f := pflag.NewFlagSet("", pflag.ContinueOnError)
-	f.DurationVar(&c.Lateness, "lateness", node.DefaultLateness, "how long a session that owes reports holds its room's watermark")
+	f.DurationVar(&c.Lateness, "lateness", node.DefaultLateness, "how long a session that owes reports holds its room's watermark, in a new cluster")
 	c.Retention = node.DefaultRetention
-	f.Var((*days)(&c.Retention), "retention", "how long reports are kept, such as 36h or 30d")
+	f.Var((*days)(&c.Retention), "retention", "how long a new cluster keeps reports, such as 36h or 30d")
 	f.DurationVar(&c.SealEvery, "seal-every", node.DefaultSealEvery, "how often reports move from memory and the log into history")
 	f.DurationVar(&c.DeadAfter, "dead-after", node.DefaultDeadAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
 	f.IntVar(&c.Shards, "shards", 0, "the number of shards, fixed when the cluster is founded (default: by the number of founders)")
@@ -68,7 +69,7 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 }
 
 func addLaneSizeFlag(f *pflag.FlagSet, c *node.Config) {
-	f.IntVar(&c.LaneSize, "lane-size", node.DefaultLaneSize, "the `sessions` in each lane of a new room")
+	f.IntVar(&c.LaneSize, "lane-size", node.DefaultLaneSize, "the `sessions` in each lane of a room, in a new cluster")
 }
 
 func validateStorage(c *node.Config) error {
@@ -81,12 +82,9 @@ func validateStorage(c *node.Config) error {
 	return validateLaneSize(c)
 }
 
-// maxLaneSize keeps one lane's share of a keynote within what one core can apply.
-const maxLaneSize = 65536
-
 func validateLaneSize(c *node.Config) error {
-	if c.LaneSize < 1 || c.LaneSize > maxLaneSize {
-		return fmt.Errorf("--lane-size must be from 1 to %d", maxLaneSize)
+	if c.LaneSize < 1 || c.LaneSize > placement.MaxLaneSize {
+		return fmt.Errorf("--lane-size must be from 1 to %d", placement.MaxLaneSize)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/cluster/dispatch"
 )
 
@@ -31,22 +33,28 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		text, err := client.Operate(cmd.Context(), http.MethodGet, "/v1/status", nil)
+		status, text, err := fetchStatus(cmd.Context(), client)
 		if err != nil {
-			return err
-		}
-		var status dispatch.Status
-		if err := json.Unmarshal(text, &status); err != nil {
 			return err
 		}
 		if *asJSON {
 			_, err = cmd.OutOrStdout().Write(text)
 		} else {
-			err = printStatus(cmd.OutOrStdout(), &status)
+			err = printStatus(cmd.OutOrStdout(), status)
 		}
-		return errors.Join(err, unhealthy(&status))
+		return errors.Join(err, unhealthy(status))
 	}
 	return cmd
+}
+
+// fetchStatus returns the status, and the text that it was read from.
+func fetchStatus(ctx context.Context, client *apiclient.Client) (*dispatch.Status, []byte, error) {
+	text, err := client.Operate(ctx, http.MethodGet, "/v1/status", nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	status := new(dispatch.Status)
+	return status, text, json.Unmarshal(text, status)
 }
 
 func printStatus(out io.Writer, status *dispatch.Status) error {
@@ -73,6 +81,12 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 		}
 	}
 	fmt.Fprintf(table, "\n%d shards: %d without a leader, %d with a copy behind, %d moving\n", len(status.Shards), leaderless, behind, moving)
+	fmt.Fprintf(table, "Cluster version %d. %s\n", max(1, status.ClusterVersion), describeSettings(status))
+	for _, n := range status.Nodes {
+		for _, warning := range n.Warnings {
+			fmt.Fprintf(table, "Warning: %s: %s\n", n.Addr, warning)
+		}
+	}
 	return table.Flush()
 }
 

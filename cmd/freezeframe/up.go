@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/internal/tools/launch"
 )
@@ -38,12 +39,11 @@ and the nodes keep the peer ports of the first run, whatever --port is now.`,
 			}
 			config.EdgeFlags = changedFlags(tuning)
 			config.NodeFlags = append(changedFlags(storing), config.EdgeFlags...)
-			// Edges register sessions too.
-			config.EdgeFlags = append(config.EdgeFlags, fmt.Sprint("--lane-size=", storage.LaneSize))
+			forgetDefaults(cmd.Flags(), &storage)
 			config.OnExit = func(name string, err error) {
 				cmd.PrintErrf("%s ended (%v). Its command in cluster.json starts it again.\n", name, cmp.Or[any](err, "shut down"))
 			}
-			return up(cmd, config)
+			return up(cmd, config, placement.Settings{Lateness: storage.Lateness, Retention: storage.Retention, LaneSize: storage.LaneSize})
 		},
 	}
 	f := cmd.Flags()
@@ -71,7 +71,7 @@ func changedFlags(flags *pflag.FlagSet) (args []string) {
 	return args
 }
 
-func up(cmd *cobra.Command, config launch.Config) error {
+func up(cmd *cobra.Command, config launch.Config, settings placement.Settings) error {
 	cluster, err := launch.Spawn(config)
 	if err != nil {
 		return err
@@ -82,6 +82,15 @@ func up(cmd *cobra.Command, config launch.Config) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	client, err := cluster.Client()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	// The cluster serves whether or not this works.
+	if err := applySettings(cmd, client, settings); err != nil && ctx.Err() == nil {
+		cmd.PrintErrln(err)
 	}
 	for i, p := range cluster.Nodes {
 		fmt.Fprintf(out, "node%d  %s\n", i, p.URL)

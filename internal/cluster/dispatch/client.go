@@ -155,10 +155,19 @@ func (c *Client) learn(m *placement.Map) {
 	}
 }
 
-// Shards returns the number of shards, which never changes, or 0 before the map is known.
+// Shards returns the number of shards that run, which grows with the cluster, or 0 before the map is known.
 func (c *Client) Shards() int {
 	if m, _ := c.Map(); m != nil {
-		return len(m.Shards)
+		return m.RunningShards()
+	}
+	return 0
+}
+
+// FoundingShards returns the number of shards that the cluster was founded with, or 0 before the map is known.
+// It never changes, not even in a restored cluster, so keys may be hashed over it.
+func (c *Client) FoundingShards() int {
+	if m, _ := c.Map(); m != nil {
+		return m.FoundingShards()
 	}
 	return 0
 }

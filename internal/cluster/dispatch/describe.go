@@ -13,6 +13,20 @@ import (
 type Description struct {
 	// OldClientsSilentFor is how long the node has run without hearing from a node or edge of release 1.0.0.
 	OldClientsSilentFor time.Duration
+	// Flags are the settings that the node was started with.
+	Flags placement.Settings
+	// Warnings are for the operator.
+	Warnings []string
+	// Copies has those that are current, by shard.
+	Copies map[uint32]CopyDescription
+}
+
+// CopyDescription is a node's account of its copy of a shard.
+type CopyDescription struct {
+	// KeptUnder is the settings that the shard's data has had, as far as they are known.
+	KeptUnder placement.Settings
+	// KnownShards is how many shards its log has told it of.
+	KnownShards int
 }
 
 // Describe asks each of a map's nodes. It gives nil for one that does not answer in time, or runs release 1.0.0.

@@ -18,9 +18,23 @@ type Status struct {
 	Cluster string `json:"cluster"`
 	Version uint64 `json:"map_version"`
 	// ClusterVersion is 1 while any process may run release 1.0.0.
-	ClusterVersion int           `json:"cluster_version"`
-	Nodes          []NodeStatus  `json:"nodes"`
-	Shards         []ShardStatus `json:"shards"`
+	ClusterVersion int `json:"cluster_version"`
+	// Settings is nil until the cluster has taken its first.
+	Settings *SettingsStatus `json:"settings,omitzero"`
+	Nodes    []NodeStatus    `json:"nodes"`
+	Shards   []ShardStatus   `json:"shards"`
+}
+
+// SettingsStatus is the cluster's settings in a Status.
+type SettingsStatus struct {
+	LatenessMs  int64 `json:"lateness_ms"`
+	RetentionMs int64 `json:"retention_ms"`
+	LaneSize    int   `json:"lane_size"`
+}
+
+// Placement returns the settings as the map has them.
+func (s *SettingsStatus) Placement() placement.Settings {
+	return placement.Settings{Lateness: time.Duration(s.LatenessMs) * time.Millisecond, Retention: time.Duration(s.RetentionMs) * time.Millisecond, LaneSize: s.LaneSize}
 }
 
 // NodeStatus is one node's line in a Status.
@@ -36,6 +50,8 @@ type NodeStatus struct {
 	Copies        int   `json:"copies"`
 	Leads         int   `json:"leads"`
 	LogBytes      int64 `json:"log_bytes"`
+	// Warnings are what an operator should put right, though the node serves.
+	Warnings []string `json:"warnings,omitzero"`
 }
 
 // ShardStatus is one shard's line in a Status.
@@ -76,7 +92,14 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 			}
 		})
 	}
+	described := c.Describe(ctx, m)
 	polls.Wait()
+	if s := m.Settings; s != (placement.Settings{}) {
+		status.Settings = &SettingsStatus{s.Lateness.Milliseconds(), s.Retention.Milliseconds(), s.LaneSize}
+	}
+	for i, d := range described {
+		status.Nodes[i].advise(m, d)
+	}
 	for number := range m.Shards {
 		shard := ShardStatus{Shard: uint32(number), Moving: m.Shards[number].Moving()}
 		var leading *NodeStatus
@@ -100,6 +123,20 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		status.Shards = append(status.Shards, shard)
 	}
 	return status, nil
+}
+
+// advise adds what a node's description shows.
+func (n *NodeStatus) advise(m *placement.Map, d *Description) {
+	if d != nil {
+		n.Warnings = append(d.Warnings, m.Settings.Ignored(d.Flags)...)
+	}
+	switch {
+	case m.ClusterVersion() == placement.LatestClusterVersion:
+	case d == nil:
+		n.Warnings = append(n.Warnings, "it holds the cluster at version 1 until it runs this release, or is removed")
+	case d.OldClientsSilentFor < 2*pollWitness:
+		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of release 1.0.0")
+	}
 }
 
 // Change records a change of membership. The copies move afterwards.

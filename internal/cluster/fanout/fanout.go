@@ -5,6 +5,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,14 +13,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
-// DefaultLaneSize is the number of sessions in a lane. Each round of a ticket waits for its
-// slowest lane, so few are better than many, while one is still a small part of a shard's load.
-const DefaultLaneSize = 8192
+// DefaultLaneSize is the number of sessions in a lane.
+const DefaultLaneSize = placement.DefaultLaneSize
 
 const largeRooms = 4096
 
@@ -37,10 +38,10 @@ type Router struct {
 	hedges allowance
 }
 
-// New returns a router that gives new rooms lanes of laneSize sessions.
+// New returns a router that gives new rooms lanes of laneSize sessions, until the cluster has its own setting.
 func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() time.Time) *Router {
 	large, _ := lru.New[string, command.Room](largeRooms)
-	return &Router{cluster: cluster, peers: peers, laneSize: laneSize, now: now, large: large}
+	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large}
 }
 
 // shardOf is part of the stored format: it can never change for a cluster that holds data.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 )
 
@@ -35,6 +37,8 @@ type Config struct {
 	// first start. If not, the node joins the cluster that they belong to.
 	// With none, the node founds a cluster alone.
 	Seeds []string
+	// BeforeJoin, if set, may refuse the first node that would join this one.
+	BeforeJoin func(addr string) error
 	// Shards is read only at founding. The default is placement.DefaultShards.
 	Shards int
 	// Zone names the node's failure domain. A shard's copies spread over zones.
@@ -45,6 +49,10 @@ type Config struct {
 	// Seed, if set, gives the snapshot that a shard starts from when the
 	// cluster is founded. It must give the same bytes on every founder.
 	Seed func(shard uint32) (io.ReadCloser, error)
+	// Flags are the settings that the node was given. They count only toward the cluster's first.
+	Flags placement.Settings
+	// Describe, if set, adds what a shard's machine knows to the description of its copy.
+	Describe func(Machine, *dispatch.CopyDescription)
 	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
 	FirstCommand []byte
 	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.

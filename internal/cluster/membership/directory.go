@@ -21,9 +21,10 @@ import (
 const (
 	// formatVersion is that of the directory's file.
 	formatVersion = 1
-	// The directory's leader looks at the cluster this often: while copies are moving, and otherwise.
-	directBusy = 200 * time.Millisecond
-	directIdle = time.Second
+	// The directory's leader looks at the cluster this often: until a new one has its settings, while copies are moving, and otherwise.
+	directStarting = 50 * time.Millisecond
+	directBusy     = 200 * time.Millisecond
+	directIdle     = time.Second
 	// liveWithin is how recently a node must have answered to be given a copy.
 	liveWithin = 3 * time.Second
 	// changePatience bounds the wait for the directory to commit a map.
@@ -130,9 +131,16 @@ func (h *Host) change(ctx context.Context, change *placement.Change) (*placement
 	if _, _, err := h.Barrier(ctx, placement.Directory); err != nil {
 		return nil, err
 	}
-	m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) { return m.Apply(*change) })
+	m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) {
+		if change.Action == placement.Join && len(m.Nodes) == 1 && h.config.BeforeJoin != nil {
+			if err := h.config.BeforeJoin(change.Addr); err != nil {
+				return nil, err
+			}
+		}
+		return m.Apply(*change)
+	})
 	if err == nil {
-		slog.Info("the cluster's members changed", "action", change.Action, "node", change.Addr)
+		slog.Info("the cluster was changed", "action", change.Action, "node", change.Addr, "map", m.Version)
 	}
 	return m, err
 }
@@ -147,19 +155,22 @@ func (h *Host) pollAll(m *placement.Map) {
 func (h *Host) direct(ctx context.Context) {
 	// watchedSince keeps a node from being given up for a silence that no one was listening to.
 	watchedSince := map[placement.NodeID]time.Time{}
-	for pause := directIdle; ; {
+	for pause := directStarting; ; {
 		if !sleep.For(ctx, pause) {
 			return
 		}
 		pause = directIdle
+		if m, _ := h.route.Map(); m.Unsettled() {
+			pause = directStarting
+		}
 		if g, err := h.group(placement.Directory); err != nil || !g.State().Leads {
 			clear(watchedSince)
 			continue
 		}
 		m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) {
 			next := m.Plan(h.observe(m, watchedSince))
-			if next == nil && m.ClusterVersion() < placement.LatestClusterVersion {
-				next = h.raiseVersion(ctx, m, h.route.Describe(ctx, m))
+			if next == nil && m.Settings == (placement.Settings{}) {
+				next = h.settle(ctx, m)
 			}
 			return next, nil
 		})

@@ -40,6 +40,7 @@ type Host struct {
 	remembering sync.Mutex
 	// informed is set once that map has been the latest that a peer knew.
 	informed atomic.Bool
+	warnings atomic.Pointer[[]string]
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -275,6 +276,9 @@ func (h *Host) Ready() error {
 		} else if id != want.Joining {
 			return err
 		}
+	}
+	if m.Unsettled() {
+		return apierr.New(apierr.Unavailable, "node %s waits for the new cluster to take its settings", h.addr)
 	}
 	return nil
 }

@@ -20,11 +20,11 @@ const (
 	oldEdgesGoneAfter = 5 * time.Second
 )
 
-// raiseVersion returns the map with the latest cluster version, or nil while any process may still run release 1.0.0.
+// leaveOldRelease reports whether the cluster version may rise, because no process runs release 1.0.0.
 // Every node first marks its directory, so that none can go back to that release between the check and the new map.
-func (h *Host) raiseVersion(ctx context.Context, m *placement.Map, nodes []*dispatch.Description) *placement.Map {
+func (h *Host) leaveOldRelease(ctx context.Context, m *placement.Map, nodes []*dispatch.Description) bool {
 	if slices.ContainsFunc(nodes, func(d *dispatch.Description) bool { return d == nil || d.OldClientsSilentFor < oldEdgesGoneAfter }) {
-		return nil
+		return false
 	}
 	var calls errgroup.Group
 	for _, n := range m.Nodes {
@@ -35,12 +35,9 @@ func (h *Host) raiseVersion(ctx context.Context, m *placement.Map, nodes []*disp
 	}
 	if err := calls.Wait(); err != nil {
 		slog.Warn("cannot raise the cluster version yet", "err", err)
-		return nil
+		return false
 	}
-	slog.Info("every process runs this release: raising the cluster version", "to", placement.LatestClusterVersion)
-	next := m.Next()
-	next.Upgraded = placement.LatestClusterVersion
-	return next
+	return true
 }
 
 func (h *Host) commitVersion(context.Context, *struct{}) (struct{}, error) {
@@ -52,11 +49,4 @@ func (h *Host) shutOutOld(m *placement.Map) {
 	if m.ClusterVersion() > 1 {
 		h.config.Server.RefuseOldClients()
 	}
-}
-
-func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Description, error) {
-	if err := h.route.Admit(*cluster); err != nil {
-		return nil, err
-	}
-	return &dispatch.Description{OldClientsSilentFor: h.config.Server.OldClientsSilentFor()}, nil
 }

@@ -13,6 +13,8 @@ const (
 	Resume  Action = "resume" // undoes Drain, or a Remove that has not finished
 	Remove  Action = "remove"
 	Replace Action = "replace"
+	// Configure changes the cluster's settings, and concerns no one node.
+	Configure Action = "configure"
 )
 
 // Change is an action on the node at Addr. Each is safe to repeat.
@@ -21,10 +23,16 @@ type Change struct {
 	Addr   string
 	Zone   string `cbor:",omitempty"` // for Join and Rezone
 	Heir   string `cbor:",omitempty"` // for Replace
+	// Settings are those that Configure changes. DeleteOlder confirms a shorter retention.
+	Settings    Settings `cbor:",omitzero"`
+	DeleteOlder bool     `cbor:",omitempty"`
 }
 
 // Apply returns the map after the change.
 func (m *Map) Apply(c Change) (*Map, error) {
+	if c.Action == Configure {
+		return m.configure(c)
+	}
 	next := m.Next()
 	node := next.NodeAt(c.Addr)
 	if node == nil && c.Action != Join {

@@ -66,6 +66,8 @@ type Group struct {
 	Leaving []ReplicaID `cbor:",omitempty"`
 	// Epoch is the version of the map that last changed the set of members.
 	Epoch uint64
+	// Forming is set on an added shard until it has had a leader. It holds nothing meanwhile.
+	Forming bool `cbor:",omitempty"`
 }
 
 // Moving reports whether Raft has yet to catch up with the wanted members.
@@ -99,6 +101,10 @@ type Map struct {
 	// Upgraded is the cluster version, or 0 for version 1. Release 1.0.0 drops the fields that it does not know
 	// when it passes a map on, so those from here down are set only from version 2.
 	Upgraded int `cbor:",omitempty"`
+	// Settings are zero until the directory has first set them.
+	Settings Settings `cbor:",omitzero"`
+	// Growth is nil until a shard is added.
+	Growth *Growth `cbor:",omitempty"`
 }
 
 // ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map. It never falls.

@@ -1,20 +1,72 @@
 package shard
 
-import "example.com/freezeframe/internal/cluster/shard/command"
+import (
+	"cmp"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+// settings is what a shard knows of its cluster.
+type settings struct {
+	Cluster command.Settings
+	// LastLateness and LastRetention are what ticks gave at cluster version 1, or 0. They decide nothing in Apply.
+	LastLateness, LastRetention int64
+}
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
 // Within Apply it is the same on every replica, so it may decide what a command does.
 func (s *Shard) ClusterVersion() int { return s.Settings().ClusterVersion }
 
-// Settings returns the cluster's settings as the log has given them so far.
-func (s *Shard) Settings() command.Settings { return *s.settings.Load() }
+// Settings returns the cluster's settings as the log has given them so far. All but the version are 0 until it has.
+func (s *Shard) Settings() command.Settings { return s.settings.Load().Cluster }
+
+// KeptUnder returns the lateness, retention and lane size that the shard's data has had, or 0 for what is not known.
+func (s *Shard) KeptUnder() (lateness, retention int64, laneSize int) {
+	known := s.settings.Load()
+	return cmp.Or(known.Cluster.Lateness, known.LastLateness), cmp.Or(known.Cluster.Retention, known.LastRetention), known.Cluster.LaneSize
+}
+
+// openSettings works out from its tide what a shard of release 1.0.0 was kept under, as that release stored no settings.
+func (s *Shard) openSettings() {
+	if known := &s.counters.Settings; s.counters.Version == 1 && known.LastRetention == 0 {
+		known.LastLateness, known.LastRetention = s.counters.Gauge.Allowances()
+	}
+	s.publishSettings()
+}
 
 func (s *Shard) publishSettings() {
-	s.settings.Store(&command.Settings{ClusterVersion: s.counters.Version})
+	known := s.counters.Settings
+	known.Cluster.ClusterVersion = s.counters.Version
+	s.settings.Store(&known)
 }
 
 func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 	s.counters.Version = max(s.counters.Version, c.ClusterVersion)
+	switch have := &s.counters.Settings.Cluster; {
+	case c.MapVersion == 0:
+		have.MapVersion = 0
+	case c.MapVersion <= have.MapVersion:
+	case c.RoomShards > have.RoomShards && have.RoomShards != 0 && s.frozen():
+		// A backup has counted the shards. The leader proposes this again.
+	default:
+		if have.Retention == 0 {
+			s.counters.Gauge.StartRetention(c.Retention)
+		}
+		*have = *c
+	}
 	s.publishSettings()
 	return command.Result{}, nil
+}
+
+// underSettings returns a tick with the cluster's allowances in place of its leader's.
+func (s *Shard) underSettings(t watermark.Tick) watermark.Tick {
+	switch known := &s.counters.Settings; {
+	case known.Cluster.Retention != 0:
+		t.Lateness, t.Retention = known.Cluster.Lateness, s.counters.Gauge.Retain(t.Now, known.Cluster.Retention)
+	case s.counters.Version == 1 && t.Retention != watermark.KeepAll && (t.Lateness != known.LastLateness || t.Retention != known.LastRetention):
+		known.LastLateness, known.LastRetention = t.Lateness, t.Retention
+		s.publishSettings()
+	}
+	return t
 }

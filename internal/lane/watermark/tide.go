@@ -25,7 +25,8 @@ type Tick struct {
 	// Now is 0 if the leader does not trust its clock. Such a tick moves nothing.
 	Now int64
 	// Serving says that clients could deliver reports since the last tick.
-	Serving             bool
+	Serving bool
+	// Lateness and Retention count only until the shard has the cluster's settings.
 	Lateness, Retention int64
 }
 
@@ -49,10 +50,14 @@ type Gauge struct {
 	Served []clock.Span
 	// Comeback is how much more serving time passes before the allowance runs again.
 	Comeback int64
+	// Gaps are the times after Tide.Expired that do not count toward retention.
+	Gaps []clock.Span `cbor:",omitempty"`
 }
 
 // Clone returns a copy that shares nothing.
-func (g *Gauge) Clone() Gauge { return Gauge{g.Tide, slices.Clone(g.Served), g.Comeback} }
+func (g *Gauge) Clone() Gauge {
+	return Gauge{g.Tide, slices.Clone(g.Served), g.Comeback, slices.Clone(g.Gaps)}
+}
 
 // Apply takes the next tick.
 func (g *Gauge) Apply(t Tick) {

@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/ingest/presence"
@@ -27,9 +28,9 @@ import (
 
 // Defaults.
 const (
-	DefaultLateness  = 120 * time.Second
-	DefaultRetention = 7 * 24 * time.Hour
-	DefaultLaneSize  = fanout.DefaultLaneSize
+	DefaultLateness  = placement.DefaultLateness
+	DefaultRetention = placement.DefaultRetention
+	DefaultLaneSize  = placement.DefaultLaneSize
 	DefaultSealEvery = 30 * time.Second
 	DefaultDeadAfter = membership.DefaultDeadAfter
 
@@ -53,17 +54,18 @@ type Config struct {
 	Shards  int
 	Restore string
 
-	Lateness, Retention  time.Duration
+	// Lateness, Retention and LaneSize count only toward the cluster's first settings.
+	Lateness, Retention time.Duration
+	LaneSize            int
+
 	SealEvery, DeadAfter time.Duration
-	LaneSize             int
 
 	Now  func() time.Time
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 func (c *Config) setDefaults() {
-	c.Lateness, c.Retention = cmp.Or(c.Lateness, DefaultLateness), cmp.Or(c.Retention, DefaultRetention)
-	c.SealEvery, c.LaneSize = cmp.Or(c.SealEvery, DefaultSealEvery), cmp.Or(c.LaneSize, DefaultLaneSize)
+	c.SealEvery = cmp.Or(c.SealEvery, DefaultSealEvery)
 	if c.Now == nil {
 		c.Now = time.Now
 	}
@@ -96,6 +98,9 @@ func Connect(ctx context.Context, config Config) (*Node, error) {
 	if err := n.Route.Wait(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	background, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	n.running.Go(func() { warnOfIgnoredFlags(background, n.Route, config.settings()) })
 	return n, nil
 }
 
@@ -114,6 +119,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
 	n.running.Go(func() { watchDisk(background, config.Dir) })
 	n.running.Go(func() { n.runMonitor(background, host, config) })
+	n.running.Go(func() { warnOfIgnoredFlags(background, n.Route, config.settings()) })
 	n.running.Go(func() { tick(background, host, serving, config) })
 	return n, nil
 }
@@ -139,7 +145,8 @@ func (n *Node) join(ctx context.Context, config Config) error {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, FirstCommand: firstCommand,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now,
+		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{SealEvery: config.SealEvery, Lender: blocks, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
 	}
 	if config.Restore != "" {
@@ -150,9 +157,20 @@ func (n *Node) join(ctx context.Context, config Config) error {
 		n.closers = append(n.closers, archive)
 		hosting.Shards, hosting.Seed = archive.Shards, archive.Snapshot
 	}
+	lone, err := newLoneFounder(&config)
+	if lone != nil && err == nil {
+		hosting.BeforeJoin = lone.beforeJoin
+		hosting.Seeds, err = lone.earlierPeers()
+	}
+	if err != nil {
+		return err
+	}
 	host, err := membership.Start(ctx, hosting)
 	if err != nil {
 		return err
+	}
+	if m, _ := host.Route().Map(); lone != nil {
+		host.Warn(lone.check(m))
 	}
 	n.host.Store(host)
 	n.closers = append(n.closers, host)

@@ -18,18 +18,7 @@ import (
 // tickEvery is how often watermarks move.
 const tickEvery = 250 * time.Millisecond
 
-// firstCommand starts every new shard's log, so that it never applies anything as version 1.
-var firstCommand = command.Encode(command.KindSettings, &command.Settings{ClusterVersion: placement.LatestClusterVersion})
-
-// passSettingsOn tells a shard that this node leads what the map says, if it does not know yet.
-func passSettingsOn(host *membership.Host, id uint32) {
-	machine, _ := host.Machine(id)
-	if version := host.Route().ClusterVersion(); machine != nil && machine.(*shard.Shard).ClusterVersion() < version {
-		host.Submit(id, command.Encode(command.KindSettings, &command.Settings{ClusterVersion: version}), multiraft.Shared, func([]byte, error) {})
-	}
-}
-
-// tick puts the time in the log of each shard that this node leads.
+// tick puts the time, and any change of the cluster's settings, in the log of each shard that this node leads.
 func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, config Config) {
 	var inFlight sync.Map // a shard that is stuck gets no pile of ticks
 	for {
@@ -37,17 +26,32 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			return
 		}
 		now := host.Route().TrustedNow()
-		for _, shard := range host.Leading() {
-			if _, busy := inFlight.LoadOrStore(shard, true); busy {
+		m, _ := host.Route().Map()
+		for _, id := range host.Leading() {
+			machine, current := host.Machine(id)
+			replica, open := machine.(*shard.Shard)
+			if !open {
 				continue
 			}
-			passSettingsOn(host, shard)
-			entry := command.Encode(command.KindTick, &watermark.Tick{
-				Now: now, Serving: serving(shard),
-				Lateness: config.Lateness.Milliseconds(), Retention: config.Retention.Milliseconds(),
-			})
+			if _, busy := inFlight.LoadOrStore(id, true); busy {
+				continue
+			}
+			if wanted, behind := settingsFor(replica, m); behind {
+				host.Submit(id, command.Encode(command.KindSettings, &wanted), multiraft.Shared, func([]byte, error) {})
+			}
+			allowances := m.Settings.Or(placement.FirstSettings(config.settings(), keptUnder(replica)))
+			t := watermark.Tick{Now: now, Serving: serving(id), Lateness: allowances.Lateness.Milliseconds(), Retention: watermark.KeepAll}
+			if retention := allowances.Retention.Milliseconds(); m.ClusterVersion() == 1 && current && expiresSteadily(replica.Tide(), now, retention) {
+				t.Retention = retention
+			}
 			// A lost tick is made up for by the next.
-			host.Submit(shard, entry, multiraft.Shared, func([]byte, error) { inFlight.Delete(shard) })
+			host.Submit(id, command.Encode(command.KindTick, &t), multiraft.Shared, func([]byte, error) { inFlight.Delete(id) })
 		}
 	}
+}
+
+// expiresSteadily guards expiry at cluster version 1, where a shard does whatever its ticks say.
+// After a long gap or a jump of the clock, nothing more expires until the upgrade is over.
+func expiresSteadily(tide watermark.Tide, now, retention int64) bool {
+	return tide.Expired == 0 || now-retention-tide.Expired <= watermark.CountedGap(retention)
 }

@@ -1,0 +1,57 @@
+package membership
+
+import (
+	"context"
+	"log/slog"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+// Warn has the cluster's status show these warnings for the node.
+func (h *Host) Warn(warnings []string) { h.warnings.Store(&warnings) }
+
+func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Description, error) {
+	if err := h.route.Admit(*cluster); err != nil {
+		return nil, err
+	}
+	d := &dispatch.Description{OldClientsSilentFor: h.config.Server.OldClientsSilentFor(), Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{}}
+	if warnings := h.warnings.Load(); warnings != nil {
+		d.Warnings = *warnings
+	}
+	for number, g := range h.node.Groups() {
+		if machine, current := g.Machine(); number != placement.Directory && machine != nil && current {
+			var described dispatch.CopyDescription
+			if h.config.Describe != nil {
+				h.config.Describe(machine, &described)
+			}
+			d.Copies[number] = described
+		}
+	}
+	return d, nil
+}
+
+// settle returns the map with its first settings and the latest cluster version, or nil if the time has not come.
+// A new, an upgraded and a restored cluster all get theirs here, once a current copy of every shard has been heard.
+func (h *Host) settle(ctx context.Context, m *placement.Map) *placement.Map {
+	nodes := h.route.Describe(ctx, m)
+	var flags, inherited placement.Settings
+	heard := map[uint32]bool{}
+	for _, d := range nodes {
+		if d == nil {
+			continue
+		}
+		flags = flags.Max(d.Flags)
+		for number, described := range d.Copies {
+			heard[number], inherited = true, inherited.Max(described.KeptUnder)
+		}
+	}
+	if len(heard) < len(m.Shards) || m.ClusterVersion() < placement.LatestClusterVersion && !h.leaveOldRelease(ctx, m, nodes) {
+		return nil
+	}
+	next := m.Next()
+	next.Upgraded, next.Settings = placement.LatestClusterVersion, placement.FirstSettings(flags, inherited)
+	slog.Info("the cluster takes its settings", "cluster_version", next.Upgraded,
+		"lateness", next.Settings.Lateness, "retention", placement.FormatDuration(next.Settings.Retention), "lane_size", next.Settings.LaneSize)
+	return next
+}

@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// The settings of a cluster whose founders gave none.
+const (
+	DefaultLateness  = 120 * time.Second
+	DefaultRetention = 7 * 24 * time.Hour
+	// DefaultLaneSize is in sessions. Each round of a ticket waits for its slowest lane,
+	// so few are better than many, while one is still a small part of a shard's load.
+	DefaultLaneSize = 8192
+	// MaxLaneSize keeps one lane's share of a keynote within what one core can apply.
+	MaxLaneSize = 65536
+)
+
+// Settings decide what is kept and how it is judged, so they belong to the cluster and not to a process. Zero means not given.
+type Settings struct {
+	Lateness, Retention time.Duration
+	LaneSize            int
+}
+
+// Or fills in what s does not give.
+func (s Settings) Or(other Settings) Settings {
+	return Settings{cmp.Or(s.Lateness, other.Lateness), cmp.Or(s.Retention, other.Retention), cmp.Or(s.LaneSize, other.LaneSize)}
+}
+
+// Max takes the greater of each, which is the one that loses no data and closes no window early.
+func (s Settings) Max(other Settings) Settings {
+	return Settings{max(s.Lateness, other.Lateness), max(s.Retention, other.Retention), max(s.LaneSize, other.LaneSize)}
+}
+
+// FirstSettings returns the settings of a cluster that has none yet, from its nodes' flags and from what its data
+// was kept under, if it was upgraded or restored. No flag shortens the retention of data that is there.
+func FirstSettings(flags, inherited Settings) Settings {
+	flags.Retention = max(flags.Retention, inherited.Retention)
+	return flags.Or(inherited).Or(Settings{DefaultLateness, DefaultRetention, DefaultLaneSize})
+}
+
+// Ignored describes each of a process's flags that the cluster's settings overrule.
+func (s Settings) Ignored(flags Settings) (warnings []string) {
+	note := func(flag string, given, used any) {
+		if given != used {
+			warnings = append(warnings, fmt.Sprintf("--%s %v is ignored: the cluster's is %v, and only \"freezeframe settings\" changes it", flag, given, used))
+		}
+	}
+	if s != (Settings{}) {
+		flags = flags.Or(s)
+		note("lateness", FormatDuration(flags.Lateness), FormatDuration(s.Lateness))
+		note("retention", FormatDuration(flags.Retention), FormatDuration(s.Retention))
+		note("lane-size", flags.LaneSize, s.LaneSize)
+	}
+	return warnings
+}
+
+// FormatDuration writes whole days as 30d, and anything else as Go does.
+func FormatDuration(d time.Duration) string {
+	const day = 24 * time.Hour
+	if d%day != 0 {
+		return d.String()
+	}
+	return fmt.Sprintf("%dd", d/day)
+}
+
+// Unsettled reports whether the cluster is new or restored, and has yet to take its first settings.
+func (m *Map) Unsettled() bool { return m.ClusterVersion() > 1 && m.Settings == Settings{} }
+
+func (m *Map) configure(c Change) (*Map, error) {
+	wanted := c.Settings.Or(m.Settings)
+	switch {
+	case m.ClusterVersion() < LatestClusterVersion:
+		return nil, apierr.New(apierr.Invalid, "settings can be changed once every node and edge has been upgraded")
+	case m.Unsettled():
+		return nil, apierr.New(apierr.Unavailable, "the cluster is still starting")
+	case min(wanted.Lateness, wanted.Retention) < time.Millisecond:
+		return nil, apierr.New(apierr.Invalid, "lateness and retention must be at least 1ms")
+	case wanted.LaneSize < 1 || wanted.LaneSize > MaxLaneSize:
+		return nil, apierr.New(apierr.Invalid, "the lane size must be from 1 to %d", MaxLaneSize)
+	case wanted.Retention < m.Settings.Retention && !c.DeleteOlder:
+		return nil, apierr.New(apierr.Invalid, "that shortens retention from %s to %s, and deletes what is older for good: confirm with --delete-older (in the API, delete_older=true)",
+			FormatDuration(m.Settings.Retention), FormatDuration(wanted.Retention))
+	}
+	next := m.Next()
+	next.Settings = wanted
+	return next, nil
+}
