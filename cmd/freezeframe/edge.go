@@ -27,6 +27,7 @@ Edges can be started and stopped at will.`,
 				return usageError{err}
 			}
 			shared.front.Edge = true
+			forgetDefaults(cmd.Flags(), &config)
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				member, err := node.Connect(ctx, config)

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/freezeframe/internal/cluster/placement"
 )
 
 const day = 24 * time.Hour
@@ -27,12 +29,7 @@ func (d *days) Set(text string) error {
 	return err
 }
 
-func (d *days) String() string {
-	if length := time.Duration(*d); length%day != 0 {
-		return length.String()
-	}
-	return fmt.Sprintf("%dd", time.Duration(*d)/day)
-}
+func (d *days) String() string { return placement.FormatDuration(time.Duration(*d)) }
 
 // absolutePath is a path that means the same when it is passed on to a process in another directory.
 type absolutePath string

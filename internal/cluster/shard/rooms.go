@@ -63,7 +63,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 		return result, err
 	}
 	if home.head.LaneSize == 0 {
-		home.head.LaneSize = max(1, c.LaneSize)
+		home.head.LaneSize = max(1, cmp.Or(s.Settings().LaneSize, c.LaneSize))
 	}
 	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil

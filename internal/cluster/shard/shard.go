@@ -42,6 +42,7 @@ type Options struct {
 // counters is the shard's own state.
 type counters struct {
 	Version  int
+	Settings settings
 	Gauge    watermark.Gauge
 	LastLane uint64
 	Freezes  []command.Freeze // replaced and never changed, as a checkpoint may share it
@@ -66,7 +67,7 @@ type Shard struct {
 	// indexed says that the people index has every session.
 	indexed atomic.Bool
 
-	settings atomic.Pointer[command.Settings]
+	settings atomic.Pointer[settings]
 	series   *seriesCache
 
 	mu    sync.Mutex // guards lanes, ids and table; never taken under a lane's lock
@@ -110,7 +111,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 		return nil, err
 	}
 	s.changed.purge = s.counters.Purge
-	s.publishSettings()
+	s.openSettings()
 	tide := s.counters.Gauge.Tide
 	s.tide.Store(&tide)
 	s.begun.Store(store.Index())
@@ -186,7 +187,7 @@ func refuse(why *apierr.Error) ([]byte, error) {
 }
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
-	s.counters.Gauge.Apply(*t)
+	s.counters.Gauge.Apply(s.underSettings(*t))
 	tide := s.counters.Gauge.Tide
 	s.advance(tide)
 	s.advanceRelays(tide, false)

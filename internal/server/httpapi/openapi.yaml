@@ -403,6 +403,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    post:
+      tags: [operations]
+      operationId: change_settings
+      summary: Change the cluster's retention, lateness or lane size
+      security: [{operatorKey: []}]
+      parameters:
+        - {name: retention_ms, in: query, schema: {type: integer, minimum: 1}}
+        - {name: lateness_ms, in: query, schema: {type: integer, minimum: 1}}
+        - {name: lane_size, in: query, description: The sessions in each lane of a new room., schema: {type: integer, minimum: 1, maximum: 65536}}
+        - {name: delete_older, in: query, description: "Confirms a shorter retention, which deletes what is older for good.", schema: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       tags: [operations]
@@ -860,6 +874,13 @@ components:
         cluster: {type: string}
         map_version: {type: integer}
         cluster_version: {type: integer, description: "1 while any process may run release 1.0.0, and then 2."}
+        settings:
+          type: object
+          description: Absent at cluster version 1.
+          properties:
+            retention_ms: {type: integer}
+            lateness_ms: {type: integer}
+            lane_size: {type: integer}
         nodes:
           type: array
           items:
@@ -877,6 +898,8 @@ components:
               copies: {type: integer}
               leads: {type: integer}
               log_bytes: {type: integer}
+              warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
+              needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}
         shards:
           type: array
           items:
