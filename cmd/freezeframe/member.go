@@ -26,18 +26,30 @@ This needs an operator key.`,
 		"resume NODE":       "Undo a drain, or a removal that has not finished",
 		"remove NODE":       "Move a node's copies away, and then forget it",
 		"replace NODE HEIR": "Move a node's copies to one other node, and then forget it",
-		"vouch NODE":        "Declare that a restarted node's disk is not an old copy, so that it stops waiting for a dead peer",
+		"vouch NODE...":     "Declare that restarted nodes' disks are not old copies, so that they stop waiting for a dead peer",
 	} {
+		several, count := strings.HasSuffix(use, "..."), cobra.ExactArgs(strings.Count(use, " "))
+		if several {
+			count = cobra.MinimumNArgs(1)
+		}
 		cmd.AddCommand(&cobra.Command{
-			Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")),
+			Use: use, Short: short, Args: count,
 			RunE: func(cmd *cobra.Command, args []string) error {
 				client, err := cluster.client()
 				if err != nil {
 					return err
 				}
-				path := "/v1/nodes/" + url.PathEscape(args[0]) + "/" + cmd.Name() + "?" + url.Values{"heir": args[1:]}.Encode()
-				_, err = client.Operate(cmd.Context(), http.MethodPost, path, nil)
-				return err
+				nodes, heir := args[:1], args[1:]
+				if several {
+					nodes, heir = args, nil
+				}
+				for _, node := range nodes {
+					path := "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() + "?" + url.Values{"heir": heir}.Encode()
+					if _, err := client.Operate(cmd.Context(), http.MethodPost, path, nil); err != nil {
+						return err
+					}
+				}
+				return nil
 			},
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/go-json-experiment/json"
@@ -87,7 +88,29 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 			fmt.Fprintf(table, "Warning: %s: %s\n", n.Addr, warning)
 		}
 	}
+	fmt.Fprint(table, vouchAdvice(status))
 	return table.Flush()
+}
+
+// vouchAdvice says what to run, if any node cannot prove that its disk is current.
+func vouchAdvice(status *dispatch.Status) string {
+	var waiting, absent []string
+	for _, n := range status.Nodes {
+		if n.NeedsVouch {
+			waiting = append(waiting, n.Addr)
+		} else if !n.Reachable {
+			absent = append(absent, n.Addr)
+		}
+	}
+	if len(waiting) == 0 {
+		return ""
+	}
+	command := "  freezeframe member vouch " + strings.Join(waiting, " ") + "\n"
+	if len(absent) == 0 {
+		return "\nSome shards cannot tell whether they have lost reports. Unless a node is still starting, go on with what is left:\n" + command
+	}
+	return fmt.Sprintf("\nSome shards are down until %s is back, and that is the safe way to bring them up.\n"+
+		"If that cannot be, and each node below has the disk that it stopped with (no snapshot, no copy), run:\n%s", strings.Join(absent, " and "), command)
 }
 
 func unhealthy(status *dispatch.Status) error {

@@ -15,6 +15,8 @@ type Description struct {
 	OldClientsSilentFor time.Duration
 	// Flags are the settings that the node was started with.
 	Flags placement.Settings
+	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
+	NeedsVouch bool
 	// Warnings are for the operator.
 	Warnings []string
 	// Copies has those that are current, by shard.

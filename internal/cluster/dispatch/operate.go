@@ -50,6 +50,8 @@ type NodeStatus struct {
 	Copies        int   `json:"copies"`
 	Leads         int   `json:"leads"`
 	LogBytes      int64 `json:"log_bytes"`
+	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
+	NeedsVouch bool `json:"needs_vouch,omitzero"`
 	// Warnings are what an operator should put right, though the node serves.
 	Warnings []string `json:"warnings,omitzero"`
 }
@@ -128,7 +130,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // advise adds what a node's description shows.
 func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
-		n.Warnings = append(d.Warnings, m.Settings.Ignored(d.Flags)...)
+		n.NeedsVouch, n.Warnings = d.NeedsVouch, append(d.Warnings, m.Settings.Ignored(d.Flags)...)
 	}
 	switch {
 	case m.ClusterVersion() == placement.LatestClusterVersion:

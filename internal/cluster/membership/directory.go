@@ -41,7 +41,8 @@ type edition struct {
 // directories makes the machine of the group that replicates the map.
 type directories struct{ host *Host }
 
-// directory takes a map, as its command, only if it is the successor of the one that it has.
+// directory takes a map, as its command, only if it is later than the one that it has. Each is made from
+// its predecessor, so it can skip versions only where the directory has lost some to a mistaken vouch.
 type directory struct {
 	host    *Host
 	dir     string
@@ -86,7 +87,7 @@ func (d *directory) Apply(index uint64, command []byte) (taken []byte, err error
 	if next.Index = index; next.Map != nil {
 		version = next.Map.Version
 	}
-	if m := new(placement.Map); cborenc.Unmarshal(command, m) == nil && m.Version == version+1 {
+	if m := new(placement.Map); cborenc.Unmarshal(command, m) == nil && m.Version > version {
 		next.Map, taken = m, []byte{1}
 	}
 	if err = durable.WriteFile(d.host.config.FS, directories{d.host}.path(d.dir), cborenc.Marshal(next)); err == nil {

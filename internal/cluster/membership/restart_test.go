@@ -145,6 +145,63 @@ func TestVouch(t *testing.T) {
 	c.verify()
 }
 
+// stop ends a node's process in good order.
+func (c *cluster) stop(n *node) {
+	<-n.started
+	if err := n.host.Close(); err != nil {
+		c.t.Error(err)
+	}
+	n.host = nil
+	c.kill(n)
+}
+
+func TestRollingRestartWithANodeDead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3, nil)
+	c.write(5)
+	c.kill(c.nodes[0])
+	stop := c.load()
+	for _, n := range []*node{c.nodes[1], c.nodes[2], c.nodes[1]} {
+		c.stop(n)
+		c.start(n)
+		c.ready(n)
+		c.write(5)
+	}
+	c.start(c.nodes[0])
+	stop()
+	c.verify()
+}
+
+func TestMistakenVouch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	c.write(5)
+	roles := c.roles()
+	returning, forgetful, ignorant := roles[0], roles[1], roles[2]
+	old, kept := forgetful.copyOfDisk(), slices.Clone(c.acked[0])
+	c.net.isolate(ignorant.name)
+	c.write(2 * checkpointEvery) // so that its machine holds them too
+	c.kill(returning, forgetful, ignorant)
+	c.net.heal()
+	forgetful.disk, c.acked[0] = old, kept
+	c.start(forgetful, ignorant)
+	c.eventually(func() error {
+		if status := c.status(); !status.Nodes[slices.Index(c.nodes, forgetful)].NeedsVouch {
+			return errors.New("status does not ask for a vouch")
+		}
+		return nil
+	})
+	must(c.route.Vouch(c.ctx(patience), forgetful.name))
+	must(c.route.Vouch(c.ctx(patience), ignorant.name))
+	c.write(5)
+	c.start(returning)
+	c.ready(returning)
+	c.verify()
+	c.kill(forgetful)
+	c.write(5)
+	c.verify()
+}
+
 func TestTwoEmptyDisksNeedAnOperator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, nil)

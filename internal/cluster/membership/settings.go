@@ -20,6 +20,7 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 		d.Warnings = *warnings
 	}
 	for number, g := range h.node.Groups() {
+		d.NeedsVouch = d.NeedsVouch || g.NeedsVouch()
 		if machine, current := g.Machine(); number != placement.Directory && machine != nil && current {
 			var described dispatch.CopyDescription
 			if h.config.Describe != nil {

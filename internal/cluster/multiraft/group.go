@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -43,10 +44,13 @@ type Group struct {
 	members members
 	want    *placement.Group
 	ticks   int
+	random  *rand.Rand
 	pumping bool
 	haste   haste // of the messages that Raft is giving out
 
 	recovery  *recovery // nil once the log is known to hold all that this replica ever promised
+	anchoring anchoring
+	eras      eraCheck
 	follow    following
 	lead      *leading // nil unless it leads
 	reads     reads
@@ -138,6 +142,7 @@ func (g *Group) tick(paused, beat bool) {
 	if g.raft == nil {
 		return
 	}
+	g.tickAnchor()
 	if g.lead != nil {
 		g.tickLeader(beat)
 	} else {
@@ -148,15 +153,21 @@ func (g *Group) tick(paused, beat bool) {
 }
 
 func (g *Group) receive(m *message) {
-	switch {
+	switch ignored := g.ignores(m.from); {
 	case m.kind == msgInquiry:
 		g.testify(m)
 	case m.kind == msgTestimony:
 		g.hear(m)
-	case g.raft == nil:
+	case m.kind >= msgAnchorRequest && m.kind <= msgAnchorState:
+		g.receiveAnchor(m)
+	case g.raft == nil, ignored:
+	case m.kind == msgCompare, m.kind == msgCompared:
+		g.receiveComparison(m)
 	case g.node.stuck.Load() && (m.kind == pb.MsgApp || m.kind == pb.MsgSnap || m.kind == pb.MsgVote || m.kind == pb.MsgPreVote):
 	case m.kind == pb.MsgApp, m.kind == pb.MsgHeartbeat, m.kind == pb.MsgSnap:
-		g.fromLeader(m)
+		if g.sharesHistory(m) {
+			g.fromLeader(m)
+		}
 	case m.kind == pb.MsgVote, m.kind == pb.MsgPreVote:
 		g.fromCandidate(m)
 	case m.kind == pb.MsgTimeoutNow && !g.mayLead():

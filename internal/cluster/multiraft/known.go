@@ -29,7 +29,7 @@ type Known struct {
 	// Index is how far it knows the log to be committed, and Applied how far its machine has got.
 	Index, Applied uint64
 	Self           placement.ReplicaID
-	// Members tells one set of members from another, and Voters is its size.
+	// Members tells one set of members, or one era, from another, and Voters is its size.
 	Members uint64
 	Voters  int
 }
@@ -43,7 +43,7 @@ func (g *Group) Known() (Known, bool) {
 	refreshed := g.recovery == nil && k.refresher.index != 0 && commit >= k.refresher.index
 	// A change is in a majority's logs before it takes effect, so no majority can vouch for members that are out of date.
 	settled := commit >= k.changeAt && len(m.learners) == 0 && len(m.voters) <= 3 && m.votes(g.id)
-	known := Known{Index: commit, Self: g.id, Members: m.seq, Voters: len(m.voters)}
+	known := Known{Index: commit, Self: g.id, Members: era(g.last().term)<<eraBits | m.seq, Voters: len(m.voters)}
 	if g.apply.machine != nil {
 		known.Applied = g.apply.index
 	}

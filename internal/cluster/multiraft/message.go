@@ -9,10 +9,18 @@ import (
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// The two messages of a restart, which Raft does not see. docs/formats/peer.md says what each type puts in each field.
+// The messages that Raft does not see: of a restart, of an anchor, and of a new era.
+// docs/formats/peer.md says what each type puts in each field.
 const (
 	msgInquiry pb.MessageType = 100 + iota
 	msgTestimony
+	msgAnchorRequest
+	msgAnchorOffer
+	msgAnchor
+	msgAnchorRelease
+	msgAnchorState
+	msgCompare
+	msgCompared
 )
 
 // message is a Raft message without the pointers. It has an encoding of its own

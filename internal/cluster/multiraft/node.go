@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,9 @@ import (
 var (
 	elections = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_elections_won_total", Help: "Times that this node became a group's leader."})
 	snapshots = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_snapshots_fetched_total", Help: "Copies of a shard fetched from a peer."})
+	unvouched = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_raft_copies_needing_vouch", Help: "Copies that wait for an absent peer, or for an operator to vouch for the node with this peer address.",
+	}, []string{"node"})
 	overloads = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_overloads_total", Help: "Commands refused because a shard's backlog was full."})
 )
 
@@ -50,6 +54,13 @@ type Config struct {
 	RetainErased time.Duration
 	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
 	FirstCommand []byte
+
+	// A simulation sets the rest. It then runs the log's writes and the machines itself, one step at a time.
+	simulated   *rand.Rand
+	addr        string
+	anchorTicks int
+	send        func(class rpc.Class, addr, method string, fill func(dst []byte) []byte) error
+	spawn       func(work func())
 }
 
 // Node is one node's replicas.
@@ -58,7 +69,9 @@ type Node struct {
 	wal    *wal.WAL
 	mesh   mesh
 	view   atomic.Pointer[view]
-	pulls  chan struct{}
+	// following lets the replicas be started or stopped by one caller at a time.
+	following sync.Mutex
+	pulls     chan struct{}
 	// fit means that nothing about the node speaks against its leading.
 	fit, stopping atomic.Bool
 	// stuck means that the log cannot be written. Nothing more is taken for it, so that its queue stays bounded.
@@ -79,20 +92,36 @@ type view struct {
 	groups map[uint32]*Group
 }
 
+func (v *view) with(g *Group) *view {
+	groups := maps.Clone(v.groups)
+	groups[g.number] = g
+	return &view{v.layout, groups}
+}
+
 // Open recovers the node's log. No replica runs until Follow.
 func Open(config Config) (*Node, error) {
-	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
-	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
-	n.view.Store(&view{})
-	var err error
-	hooks := wal.Options{Syncing: func() { n.flush(withSync) }, Synced: func() { n.flush(prompt) }}
-	if n.wal, err = wal.Open(config.FS, config.FS.PathJoin(config.Dir, "log"), hooks); err != nil {
+	config.addr, config.anchorTicks, config.send, config.spawn = config.Server.Addr(), anchorTicks, config.Peers.Send, func(work func()) { go work() }
+	n, err := open(config)
+	if err != nil {
 		return nil, err
 	}
 	config.Server.HandleMessage(methodMessages, n.receive)
 	config.Server.HandleStream(methodSnapshot, n.serveSnapshot)
 	return n, nil
 }
+
+func open(config Config) (*Node, error) {
+	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
+	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
+	n.view.Store(&view{})
+	var err error
+	hooks := wal.Options{Syncing: func() { n.flush(withSync) }, Synced: func() { n.flush(prompt) }, Stepped: config.simulated != nil}
+	n.wal, err = wal.Open(config.FS, config.FS.PathJoin(config.Dir, "log"), hooks)
+	return n, err
+}
+
+// upgraded reports whether every peer understands anchors and eras.
+func (n *Node) upgraded() bool { return n.view.Load().layout.ClusterVersion() > 1 }
 
 // Used reports whether any replica here has ever taken part in a group.
 func (n *Node) Used() bool {
@@ -109,26 +138,32 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 	for _, log := range n.wal.Logs() {
 		log.Drop()
 	}
-	self := genesis.NodeAt(n.config.Server.Addr()).ID
+	self := genesis.NodeAt(n.config.addr).ID
 	for number, want := range genesis.Groups {
 		if want.On(self) == 0 {
 			continue
 		}
-		first := members{seq: 1, epoch: want.Epoch, voters: want.Members}
-		state := wal.State{Owner: uint64(want.On(self)), Term: 1, Members: string(first.encode())}
+		var base uint64
 		if seed != nil && number != placement.Directory {
-			index, err := n.plant(number, seed)
-			if err != nil {
+			var err error
+			if base, err = n.plant(number, seed); err != nil {
 				return fmt.Errorf("restore %s: %w", placement.GroupName(number), err)
 			}
-			state.Base, state.Commit, state.BaseTerm = index, index, min(index, 1)
 		}
-		log := n.wal.Create(number, state)
-		if first := n.config.FirstCommand; first != nil && number != placement.Directory {
-			log.Save(state, []*pb.Entry{{Index: new(state.Base + 1), Term: new(state.Term), Data: first}})
-		}
+		n.createLog(number, want, self, base)
 	}
 	return n.wal.Sync(ctx)
+}
+
+// createLog writes the state that all of a new group's replicas start from.
+func (n *Node) createLog(number uint32, want *placement.Group, self placement.NodeID, base uint64) *wal.Log {
+	first := members{seq: 1, epoch: want.Epoch, voters: want.Members}
+	state := wal.State{Owner: uint64(want.On(self)), Term: 1, Members: string(first.encode()), Base: base, Commit: base, BaseTerm: min(base, 1)}
+	log := n.wal.Create(number, state)
+	if command := n.config.FirstCommand; command != nil && number != placement.Directory {
+		log.Save(state, []*pb.Entry{{Index: new(base + 1), Term: new(state.Term), Data: command}})
+	}
+	return log
 }
 
 // plant restores a shard's machine, and returns the index that its log starts after.
@@ -148,10 +183,12 @@ func (n *Node) plant(shard uint32, seed func(uint32) (io.ReadCloser, error)) (ui
 }
 
 // Follow starts the replicas that the map gives this node, and deletes those that it has retired.
-// The map must be on disk already. Calls must not overlap.
+// The map must be on disk already.
 func (n *Node) Follow(layout *placement.Map) error {
+	n.following.Lock()
+	defer n.following.Unlock()
 	var self placement.NodeID
-	if node := layout.NodeAt(n.config.Server.Addr()); node != nil {
+	if node := layout.NodeAt(n.config.addr); node != nil {
 		self = node.ID
 	}
 	groups := map[uint32]*Group{}
@@ -178,7 +215,10 @@ func (n *Node) Follow(layout *placement.Map) error {
 		if g := groups[number]; g != nil {
 			g.do(func() { g.want = want })
 		} else if id != 0 && (log == nil || log.State().Owner == uint64(id)) {
-			if log == nil {
+			if log == nil && want.Forming {
+				// If the map is out of date, this is an old copy of the disk like any other.
+				log = n.createLog(number, want, self, 0)
+			} else if log == nil {
 				log = n.wal.Create(number, wal.State{Owner: uint64(id), Lossy: true})
 			}
 			groups[number] = n.newGroup(number, log, want)
@@ -187,16 +227,28 @@ func (n *Node) Follow(layout *placement.Map) error {
 	}
 	n.view.Store(&view{layout, groups})
 	for _, g := range started {
-		go g.runMachine()
+		n.start(g)
 	}
 	return failed
 }
 
+func (n *Node) start(g *Group) {
+	if n.config.simulated == nil {
+		go g.runMachine()
+	} else {
+		close(g.done)
+	}
+}
+
 func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Group {
-	state := log.State()
+	state, seed := log.State(), rand.Uint64
+	if n.config.simulated != nil {
+		seed = n.config.simulated.Uint64
+	}
 	g := &Group{
+		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(),
 		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
-		logger: slog.With("node", n.config.Server.Addr(), "group", placement.GroupName(number)),
+		logger: slog.With("node", n.config.addr, "group", placement.GroupName(number)),
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),
 		state: state, members: decodeMembers([]byte(state.Members)), apply: applying{proposals: map[uint64]proposal{}},
 	}
@@ -228,6 +280,9 @@ func (n *Node) Run(clockTrusted func() bool) {
 			for _, g := range n.Groups() {
 				g.do(func() { g.tick(paused, beat) })
 			}
+			if beat {
+				n.countUnvouched()
+			}
 			n.tickedAt.Store(int64(time.Since(n.born)))
 			n.flush(prompt)
 			if n.syncing.Load() {
@@ -240,6 +295,16 @@ func (n *Node) Run(clockTrusted func() bool) {
 			}
 		}
 	})
+}
+
+func (n *Node) countUnvouched() {
+	count := 0
+	for _, g := range n.Groups() {
+		if g.NeedsVouch() {
+			count++
+		}
+	}
+	unvouched.WithLabelValues(n.config.addr).Set(float64(count))
 }
 
 // paused reports whether the process has been stopped for so long that its replicas must be behind.
@@ -263,15 +328,23 @@ func (n *Node) addrOf(id placement.ReplicaID) string {
 	return fmt.Sprintf("number %d", id.Node())
 }
 
-// HandOver gives away the node's leaderships, where others can take them, and takes no more.
+// HandOver prepares a stop. It gives away the node's leaderships, where others can take them, and then anchors its replicas.
 func (n *Node) HandOver() {
 	n.stopping.Store(true)
-	for waited, leads := 0, true; leads && waited < handoverTicks; waited++ {
-		leads = false
+	n.waitFor(handoverTicks, (*Group).mayHandOver)
+	time.Sleep(tick) // the last successor needs this node's vote
+	n.waitFor(anchorWaitTicks, (*Group).leave)
+}
+
+func (n *Node) waitFor(ticks int, busy func(*Group) bool) {
+	for range ticks {
+		waiting := false
 		for _, g := range n.Groups() {
-			leads = leads || g.mayHandOver()
+			waiting = busy(g) || waiting
 		}
-		// Also after the last handover: the successor needs this node's vote.
+		if !waiting {
+			return
+		}
 		time.Sleep(tick)
 	}
 }
@@ -280,6 +353,8 @@ func (n *Node) HandOver() {
 func (n *Node) Close() error {
 	n.stop()
 	n.ticking.Wait()
+	n.following.Lock()
+	defer n.following.Unlock()
 	for _, g := range n.Groups() {
 		g.stop()
 	}

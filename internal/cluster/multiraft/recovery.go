@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 // term and their best log cover all that it can have forgotten. It then takes
 // that term, as if it had voted in it. Until its own log reaches that floor it
 // votes as if its log ended there, and does not stand. Its acks are true from the start.
+// One peer is enough if it holds the replica's anchor: see anchor.go.
 type recovery struct {
 	// nonce keeps out testimony that was given before this start.
 	nonce     uint64
@@ -24,6 +24,8 @@ type recovery struct {
 	vouched   bool
 	// waiting is why the quarantine goes on.
 	waiting string
+	// since is the tick at which it began.
+	since int
 }
 
 type testimony struct {
@@ -31,6 +33,8 @@ type testimony struct {
 	last  position
 	lossy bool
 	led   bool // it has a leader
+	// anchor is the asker's, if the peer holds it.
+	anchor anchor
 }
 
 func (g *Group) quarantine() {
@@ -39,7 +43,8 @@ func (g *Group) quarantine() {
 	g.raft, g.follow = nil, following{heardAt: g.ticks - leaderlessTicks}
 	g.apply.restart()
 	g.knowledge = knowledge{}
-	g.recovery = &recovery{nonce: rand.Uint64(), testimony: map[placement.ReplicaID]testimony{}, waiting: "is starting"}
+	clear(g.anchoring.holds) // they rest on a log that has forgotten nothing
+	g.recovery = &recovery{nonce: g.random.Uint64(), testimony: map[placement.ReplicaID]testimony{}, waiting: "is starting", since: g.ticks}
 }
 
 // salvage gives up the part of the log that cannot be read, which is like coming back with an old disk.
@@ -52,7 +57,7 @@ func (g *Group) salvage() {
 
 func (g *Group) tickRecovery() {
 	// A floor can go out of reach, if it was a leader's unsynced tail. So it is renewed while there is no leader.
-	if g.raft != nil && g.hearsLeader() {
+	if g.raft != nil && g.hearsLeader() || g.eras.failed != nil {
 		return
 	}
 	g.inquire()
@@ -76,18 +81,21 @@ func (g *Group) testify(m *message) {
 	}
 	g.send(message{
 		kind: msgTestimony, to: m.from, hint: m.hint, term: g.state.Term, logTerm: last.term, index: last.index,
-		commit: led, reject: g.state.Lossy, context: g.members.encode(),
+		commit: led, reject: g.state.Lossy, context: g.members.encode(), entries: g.holdFor(m.from),
 	})
 }
 
 func (g *Group) hear(m *message) {
-	if g.recovery == nil || m.hint != g.recovery.nonce {
+	if g.recovery == nil || m.hint != g.recovery.nonce || g.eras.failed != nil {
 		return
 	}
-	g.recovery.testimony[m.from] = testimony{term: m.term, last: position{m.logTerm, m.index}, lossy: m.reject, led: m.commit != 0}
-	if theirs := decodeMembers(m.context); theirs.seq > g.members.seq && g.raft == nil {
+	g.recovery.testimony[m.from] = testimony{term: m.term, last: position{m.logTerm, m.index}, lossy: m.reject, led: m.commit != 0, anchor: decodeAnchor(m)}
+	if theirs := decodeMembers(m.context); theirs.seq > g.members.seq && g.raft == nil && era(m.logTerm) >= era(g.last().term) {
 		g.setMembers(theirs)
 		g.save()
+	}
+	if inherited, a := decodeAnchor(m), &g.anchoring; inherited.isHeld() && g.raft == nil {
+		a.peer, a.anchor, a.phase = m.from, inherited, held
 	}
 	g.weigh()
 }
@@ -105,6 +113,13 @@ func (g *Group) witnesses() []placement.ReplicaID {
 	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(id placement.ReplicaID) bool { return id == g.id })
+}
+
+// anchored reports whether the replica's anchor shows that one peer's log, or its own, covers all that it has promised.
+func (g *Group) anchored() bool {
+	a := &g.anchoring
+	t := g.recovery.testimony[a.peer]
+	return t.anchor.isHeld() && t.anchor.members == g.members.seq && !(t.last.before(t.anchor.last) && g.last().before(t.anchor.last))
 }
 
 // doubt returns why the testimony so far is not enough, or "".
@@ -130,15 +145,18 @@ func (g *Group) doubt() string {
 	}
 	switch {
 	// A majority that knows nothing of its promotion shows that it has never counted.
-	case g.recovery.vouched, !g.members.votes(g.id) && answers >= g.members.majority():
+	case g.recovery.vouched, !g.members.votes(g.id) && answers >= g.members.majority(), g.anchored():
 		return ""
 	case len(silent) > 0:
-		return fmt.Sprintf("waits for %s to confirm that this disk is not an old copy, or for an operator to vouch for it", strings.Join(silent, " and "))
+		return fmt.Sprintf("waits for %s to confirm that this disk is not an old copy. If that node cannot be started, and this disk is the one that this node stopped with, run: %s",
+			strings.Join(silent, " and "), g.vouchCommand())
 	case lossy >= g.members.majority():
-		return "has lost data on a majority of its copies, and waits for an operator to vouch for what is left"
+		return "has lost data on a majority of its copies. To go on with what is left, run: " + g.vouchCommand()
 	}
 	return ""
 }
+
+func (g *Group) vouchCommand() string { return "freezeframe member vouch " + g.node.addrOf(g.id) }
 
 // weigh sets the floor, and ends the quarantine, once there is enough testimony.
 func (g *Group) weigh() {
@@ -155,8 +173,8 @@ func (g *Group) weigh() {
 	if g.raft == nil {
 		led := false
 		for _, t := range r.testimony {
-			if led = led || t.led; t.term > g.state.Term {
-				g.state.Term, g.state.Vote = t.term, 0
+			if led = led || t.led; max(t.term, t.anchor.term) > g.state.Term {
+				g.state.Term, g.state.Vote = max(t.term, t.anchor.term), 0
 			}
 		}
 		if g.state.Vote == 0 {
@@ -177,10 +195,28 @@ func (g *Group) checkRecovered() {
 	}
 }
 
-// Vouch ends the quarantine on the testimony at hand, and reports whether there was one to end.
+// stranded reports whether the replica must ignore the only voter that it hears, as the peer that could release it is away.
+func (g *Group) stranded() bool {
+	a := &g.anchoring
+	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= leaderlessTicks
+}
+
+// NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
+func (g *Group) NeedsVouch() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stranded() || g.raft == nil && g.members.votes(g.id) && g.ticks-g.recovery.since >= leaderlessTicks
+}
+
+// Vouch ends the wait for absent peers, on the testimony at hand, and reports whether there was one to end.
 func (g *Group) Vouch() (waiting bool) {
 	g.do(func() {
-		if waiting = g.raft == nil && g.members.seq != 0; !waiting {
+		if waiting = g.stranded(); waiting {
+			g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
+			g.anchoring.peer = 0
+			return
+		}
+		if waiting = g.raft == nil && g.members.seq != 0 && g.eras.failed == nil; !waiting {
 			return
 		}
 		g.logger.Warn("an operator has vouched for this copy", "it", g.recovery.waiting)
@@ -190,11 +226,15 @@ func (g *Group) Vouch() (waiting bool) {
 		for _, t := range g.recovery.testimony {
 			best.index, term = max(best.index, t.last.index), max(term, t.term)
 		}
-		if g.state.Lossy && g.apply.index > best.index {
-			g.state.Term, g.state.Vote = term+1, 0
-			g.state.Base, g.state.BaseTerm, g.state.Commit = g.apply.index, term+1, g.apply.index
-			g.save()
+		if term++; g.node.upgraded() {
+			term = nextEra(term)
+			g.state.Term, g.state.Vote = term, 0
 		}
+		if g.state.Lossy && g.apply.index > best.index {
+			g.state.Term, g.state.Vote = term, 0
+			g.state.Base, g.state.BaseTerm, g.state.Commit = g.apply.index, term, g.apply.index
+		}
+		g.save()
 		g.weigh()
 	})
 	return waiting

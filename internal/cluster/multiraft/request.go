@@ -170,9 +170,11 @@ func (g *Group) Ready() error {
 		return nil
 	case g.raft == nil:
 		return g.unavailable(g.recovery.waiting)
+	case g.stranded():
+		return g.unavailable("may work with no other copy until " + g.node.addrOf(g.anchoring.peer) + " is back. If that node is lost, run: " + g.vouchCommand())
 	case g.ticks-g.follow.heardAt >= leaderlessTicks:
 		return g.unavailable("has no leader")
-	case g.recovery != nil || !g.apply.caughtUp:
+	case g.recovery != nil || !g.apply.caughtUp || g.anchoring.peer != 0 && g.anchoring.phase == releasing:
 		return g.unavailable("is catching up")
 	}
 	return nil

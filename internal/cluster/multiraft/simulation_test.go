@@ -1,0 +1,366 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+// simulation runs one group on the real replicas and logs, with no goroutine, socket or clock of their own.
+// The seed decides when each message arrives, each fsync ends and each fault strikes, so a run can be replayed.
+// Logs are never cut, so no snapshot is sent.
+type simulation struct {
+	t      *testing.T
+	random *rand.Rand
+	now    int // in ticks
+	hosts  []*host
+	layout *placement.Map
+	// inFlight is in the order of sending.
+	inFlight []parcel
+	cut      [maxHosts][maxHosts]bool
+	// unruly lets the network lose, repeat and hold back messages.
+	unruly bool
+	// afterwards is what the replicas have asked to run beside them.
+	afterwards []func()
+	trace      maphash.Hash
+
+	serial int
+	// history is what any replica has applied at each index, and acked the last index that was acknowledged.
+	history map[uint64]string
+	acked   uint64
+	acks    []string
+	// forked suspends the checks while a mistaken vouch has left two histories.
+	forked bool
+}
+
+const (
+	maxHosts = 4
+	// simulatedAnchorTicks is short, so that anchors come and go many times in a run.
+	simulatedAnchorTicks = 20
+)
+
+var traceSeed = maphash.MakeSeed()
+
+// host is a machine. Its node is nil while it is down.
+type host struct {
+	number int
+	disk   disk
+	node   *Node
+	// copies are earlier states of the disk.
+	copies []disk
+	// forgot is set from when its disk went back until it has made up for that.
+	forgot      bool
+	pausedUntil int
+	stoppingFor int
+}
+
+type disk struct {
+	fs     *vfs.MemFS
+	layout *placement.Map
+}
+
+func (d disk) clone() disk { return disk{d.fs.CrashClone(vfs.CrashCloneCfg{}), d.layout} }
+
+type parcel struct {
+	from, to, due int
+	body          []byte
+}
+
+func addressOf(number int) string { return fmt.Sprint("n", number) }
+
+// newSimulation founds the group on hosts 0 to 2, and waits until it works. Host 3 is a spare.
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: map[uint64]string{}}
+	s.trace.SetSeed(traceSeed)
+	genesis := placement.Genesis([]placement.Node{{Addr: addressOf(0)}, {Addr: addressOf(1)}, {Addr: addressOf(2)}}, 1)
+	genesis.Directory, genesis.Shards[0].Forming = placement.Group{}, true
+	s.layout = genesis
+	s.change(placement.Change{Action: placement.Join, Addr: addressOf(3)})
+	for number := range maxHosts {
+		s.hosts = append(s.hosts, &host{number: number, disk: disk{vfs.NewCrashableMem(), s.layout}})
+		s.start(s.hosts[number])
+	}
+	s.layout = s.layout.Next()
+	s.layout.Shards[0].Forming = false
+	s.expectProgress()
+	return s
+}
+
+func (s *simulation) must(err error) {
+	if err != nil {
+		s.t.Fatalf("tick %d: %v", s.now, err)
+	}
+}
+
+// note tells the story of a run, for when it fails.
+func (s *simulation) note(format string, args ...any) {
+	s.t.Logf("%5d "+format, append([]any{s.now}, args...)...)
+}
+
+func (s *simulation) change(c placement.Change) {
+	if next, err := s.layout.Apply(c); err == nil {
+		s.layout = next
+	}
+}
+
+func (h *host) group() *Group {
+	if h.node == nil {
+		return nil
+	}
+	return h.node.Groups()[0]
+}
+
+func (s *simulation) start(h *host) {
+	if h.node != nil {
+		return
+	}
+	s.note("n%d starts", h.number)
+	var err error
+	h.node, err = open(Config{
+		FS: h.disk.fs, Dir: "/", Machines: func(uint32) Machines { return lists{s} },
+		simulated: s.random, addr: addressOf(h.number), anchorTicks: simulatedAnchorTicks,
+		spawn: func(work func()) { s.afterwards = append(s.afterwards, work) },
+		send: func(_ rpc.Class, addr, _ string, fill func([]byte) []byte) error {
+			s.post(h.number, int(addr[1]-'0'), fill(nil))
+			return nil
+		},
+	})
+	s.must(err)
+	h.node.fit.Store(true)
+	s.must(h.node.Follow(h.disk.layout))
+}
+
+// crash cuts a host's power.
+func (s *simulation) crash(h *host) {
+	if h.node != nil {
+		s.note("n%d is down", h.number)
+		h.disk, h.node, h.stoppingFor, h.pausedUntil = h.disk.clone(), nil, 0, 0
+		h.copies = append(h.copies, h.disk.clone())
+	}
+}
+
+// stop begins what Node.HandOver does, which tickHost carries on.
+func (s *simulation) stop(h *host) {
+	if h.node != nil && !h.node.stopping.Swap(true) {
+		s.note("n%d is told to stop", h.number)
+	}
+}
+
+func (s *simulation) post(from, to int, body []byte) {
+	copies, delay := 1, 0
+	if s.unruly {
+		switch roll := s.random.IntN(100); {
+		case roll < 3:
+			copies = 0
+		case roll < 10:
+			delay = s.random.IntN(4)
+		case roll < 14:
+			copies, delay = 2, s.random.IntN(150)
+		}
+	}
+	for ; copies > 0 && !s.cut[from][to]; copies, delay = copies-1, 0 {
+		s.inFlight = append(s.inFlight, parcel{from, to, s.now + delay, body})
+	}
+}
+
+// run lets ticks pass. In each, every host is offered a command, and a reader asks two or three copies.
+func (s *simulation) run(ticks int) {
+	for range ticks {
+		s.now++
+		s.plan()
+		for _, h := range s.awake() {
+			s.tickHost(h)
+		}
+		for range 4 {
+			s.deliver()
+			for _, h := range s.awake() {
+				s.work(h)
+			}
+		}
+		s.read()
+	}
+}
+
+func (s *simulation) awake() (hosts []*host) {
+	for _, i := range s.random.Perm(len(s.hosts)) {
+		if h := s.hosts[i]; h.node != nil && s.now >= h.pausedUntil {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+// plan stands in for the directory.
+func (s *simulation) plan() {
+	facts := placement.Facts{Live: map[placement.NodeID]bool{}, Settled: map[uint32]uint64{}}
+	for _, h := range s.awake() {
+		facts.Live[placement.NodeID(h.number+1)] = true
+		if g := h.group(); g != nil {
+			facts.Settled[0] = max(facts.Settled[0], g.State().Settled)
+		}
+	}
+	if next := s.layout.Plan(facts); next != nil {
+		s.layout = next
+		s.note("the map wants %x", s.layout.Shards[0])
+	}
+}
+
+func (s *simulation) tickHost(h *host) {
+	if h.disk.layout != s.layout && s.random.IntN(5) == 0 {
+		h.disk.layout = s.layout
+		s.must(h.node.Follow(s.layout))
+	}
+	g := h.group()
+	if g != nil {
+		g.do(func() { g.tick(false, s.now%heartbeatTicks == 0) })
+		s.propose(g)
+		h.node.flush(prompt)
+	}
+	if !h.node.stopping.Load() {
+		return
+	}
+	if h.stoppingFor++; g == nil || h.stoppingFor > handoverTicks+anchorWaitTicks || (h.stoppingFor > handoverTicks || !g.mayHandOver()) && !g.leave() {
+		s.must(h.node.wal.Step())
+		s.crash(h)
+	}
+}
+
+func (s *simulation) propose(g *Group) {
+	s.serial++
+	command := fmt.Sprint("command ", s.serial)
+	g.Submit([]byte(command), Shared, func(result []byte, err error) {
+		if err == nil {
+			s.acked, s.acks = max(s.acked, binary.LittleEndian.Uint64(result)), append(s.acks, command)
+		}
+	})
+}
+
+func (s *simulation) deliver() {
+	parcels := s.inFlight
+	s.inFlight = nil
+	for _, p := range parcels {
+		switch to := s.hosts[p.to]; {
+		case p.due > s.now || s.now < to.pausedUntil:
+			s.inFlight = append(s.inFlight, p)
+		case to.node != nil && !s.cut[p.from][p.to]:
+			in := varint.NewReader(p.body)
+			for in.Uint(); in.More(); {
+				m := readMessage(in)
+				maphash.WriteComparable(&s.trace, [...]uint64{uint64(s.now), uint64(m.kind), uint64(m.from), uint64(m.to), m.term, m.index, m.hint})
+			}
+			to.node.receive(p.body)
+		}
+	}
+	for _, work := range s.afterwards {
+		work()
+	}
+	s.afterwards = nil
+}
+
+// work may end a host's fsync, and applies what is committed.
+func (s *simulation) work(h *host) {
+	g := h.group()
+	if !s.unruly || s.random.IntN(3) > 0 {
+		whole := g != nil && g.recovery == nil || g == nil && h.disk.layout == s.layout
+		s.must(h.node.wal.Step())
+		h.forgot = h.forgot && !whole
+	} else {
+		h.node.flush(withSync) // the write has begun, and may be lost
+	}
+	if g == nil {
+		return
+	}
+	if !g.apply.tried {
+		s.must(g.openMachine())
+	}
+	for g.apply.index < g.knowledge.shared {
+		s.must(g.applyCommitted(nil))
+	}
+	h.node.flush(prompt)
+}
+
+// read checks that any majority's answers cover what has been acknowledged.
+func (s *simulation) read() {
+	var answers []Known
+	for _, h := range s.awake() {
+		if g := h.group(); g != nil && s.random.IntN(4) > 0 {
+			if known, counts := g.Known(); counts {
+				answers = append(answers, known)
+			}
+		}
+	}
+	if index, ok := ReadIndex(answers); ok && index < s.acked && !s.forked {
+		s.t.Fatalf("tick %d: a read at index %d misses %d, which was acknowledged: %+v", s.now, index, s.acked, answers)
+	}
+}
+
+func (s *simulation) until(what string, done func() bool) {
+	s.t.Helper()
+	for deadline := s.now + 600; !done(); s.run(1) {
+		if s.now > deadline {
+			for _, h := range s.hosts {
+				if g := h.group(); g != nil {
+					s.note("n%d: %+v, %+v, %x, %+v: %v", h.number, g.State(), g.last(), g.members, g.anchoring, g.Ready())
+				}
+			}
+			s.t.Fatalf("tick %d: gave up waiting until %s", s.now, what)
+		}
+	}
+}
+
+// expectProgress waits until a new command is acknowledged, and every running copy is ready and has all that ever was.
+func (s *simulation) expectProgress() {
+	s.t.Helper()
+	s.run(10) // for the answers to earlier commands
+	before := len(s.acks)
+	s.until("a command is acknowledged", func() bool { return len(s.acks) > before })
+	acks := s.acks
+	s.until("every copy has all that was acknowledged", func() bool {
+		return !slices.ContainsFunc(s.hosts, func(h *host) bool {
+			g := h.group()
+			return g != nil && (g.Ready() != nil || g.apply.machine == nil || !g.apply.machine.(*list).hasAll(acks))
+		})
+	})
+}
+
+// lists makes machines that are held in memory, and so apply the whole log at every start.
+type lists struct{ *simulation }
+
+type list struct {
+	*simulation
+	commands map[string]bool
+}
+
+func (l lists) Open(uint32, string) (Machine, error) {
+	return &list{l.simulation, map[string]bool{}}, nil
+}
+
+func (lists) Restore(string, io.Reader) error { return errors.ErrUnsupported }
+
+func (l *list) Apply(index uint64, command []byte) ([]byte, error) {
+	if earlier, applied := l.history[index]; applied && earlier != string(command) && !l.forked {
+		l.t.Fatalf("tick %d: index %d held %q, and now %q", l.now, index, earlier, command)
+	}
+	l.history[index], l.commands[string(command)] = string(command), true
+	return binary.LittleEndian.AppendUint64(nil, index), nil
+}
+
+func (l *list) hasAll(commands []string) bool {
+	return !slices.ContainsFunc(commands, func(command string) bool { return !l.commands[command] })
+}
+
+func (*list) Durable() uint64                          { return 0 }
+func (*list) Erased() uint64                           { return 0 }
+func (*list) Snapshot() (uint64, io.ReadCloser, error) { return 0, nil, errors.ErrUnsupported }
+func (*list) Close() error                             { return nil }
