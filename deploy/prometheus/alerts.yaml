@@ -13,6 +13,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz says why."
+      - alert: FreezeframeShardsNeedAnOperator
+        expr: freezeframe_raft_copies_needing_vouch > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Shards of {{ $labels.node }} are down, as it cannot prove that its disk is current. Start the nodes that are down. If you cannot, and it has the disk that it stopped with, run: freezeframe member vouch {{ $labels.node }}"
       - alert: FreezeframeTicketsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(freezeframe_http_request_seconds_bucket{route=~"verdict|ask"}[5m]))) > 1
         for: 5m
@@ -42,13 +48,13 @@ groups:
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: "Verdicts stay provisional for over five minutes. Raise this threshold if --lateness is above its default."
+          summary: "Verdicts stay provisional for over five minutes. Raise this threshold if the cluster's lateness is above its default."
       - alert: FreezeframeManyLateReports
         expr: sum(rate(freezeframe_reports_late_total[10m])) / sum(rate(freezeframe_reports_applied_total[10m])) > 0.01
         for: 15m
         labels: {severity: warn}
         annotations:
-          summary: "Over 1% of reports come behind the watermark and revise verdicts. --lateness may be too short."
+          summary: "Over 1% of reports come behind the watermark and revise verdicts. The cluster's lateness may be too short."
       - alert: FreezeframeClockDistrusted
         expr: freezeframe_clock_trusted == 0
         for: 2m
@@ -60,7 +66,7 @@ groups:
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is over 85% full. Add space or nodes, or shorten --retention."
+          summary: "The disk of {{ $labels.instance }} is over 85% full. Add space or nodes, or shorten retention with freezeframe settings."
       - alert: FreezeframeDiskWritesFail
         expr: increase(freezeframe_log_write_failures_total[5m]) + increase(freezeframe_seal_failures_total[5m]) > 0
         labels: {severity: page}

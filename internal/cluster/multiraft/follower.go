@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -66,7 +65,9 @@ func (g *Group) patience() int {
 // sawElection waits longer after each election that gives no leader: on a slow disk, votes take that long to sync.
 func (g *Group) sawElection() {
 	g.follow.campaignAt = g.ticks + g.patience()<<min(g.follow.elections, 3)
-	g.follow.elections++
+	if g.follow.elections++; g.follow.elections > 1 {
+		g.follow.campaignAt += g.random.IntN(staggerTicks + 1) // two replicas may have the same patience
+	}
 }
 
 func (g *Group) tickFollower() {
@@ -75,7 +76,7 @@ func (g *Group) tickFollower() {
 		g.follow.campaignAt++
 	}
 	if g.ticks >= g.follow.campaignAt && g.mayLead() {
-		g.follow.campaignAt = g.ticks + staggerTicks + rand.IntN(staggerTicks+1)
+		g.follow.campaignAt = g.ticks + staggerTicks + g.random.IntN(staggerTicks+1)
 		_ = g.raft.Campaign() // a pre-vote, which disturbs no one if the others have a leader
 	}
 	if g.ticks-g.apply.ledAt > staggerTicks {

@@ -117,7 +117,7 @@ func (n *Node) send(box *outbox) {
 	layout := n.view.Load().layout
 	to, rest := layout.Node(box.node), box.messages
 	for to != nil && len(rest) > 0 {
-		err := n.config.Peers.Send(box.class, to.Addr, methodMessages, func(dst []byte) []byte {
+		err := n.config.send(box.class, to.Addr, methodMessages, func(dst []byte) []byte {
 			start := len(dst)
 			for dst = binary.AppendUvarint(dst, layout.Cluster); len(rest) > 0 && len(dst)-start < parcelBytes; rest = rest[1:] {
 				dst = rest[0].append(dst)

@@ -56,6 +56,8 @@ type Options struct {
 	SyncEvery time.Duration
 	// Syncing is called before a frame is written, and Synced after AfterSync's callbacks for it.
 	Syncing, Synced func()
+	// Stepped leaves all writing to Step, so that a simulation decides when each fsync ends.
+	Stepped bool
 
 	tidyEvery time.Duration
 }
@@ -121,8 +123,10 @@ func Open(fs vfs.FS, dir string, options Options) (*WAL, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	w.stop = stop
-	w.running.Go(func() { w.writeLoop(ctx) })
-	w.running.Go(func() { w.tidyLoop(ctx) })
+	if !options.Stepped {
+		w.running.Go(func() { w.writeLoop(ctx) })
+		w.running.Go(func() { w.tidyLoop(ctx) })
+	}
 	return w, nil
 }
 

@@ -35,18 +35,9 @@ func (w *WAL) writeLoop(ctx context.Context) {
 		case <-w.wake:
 		}
 		start := time.Now()
-		callbacks, err := w.commit()
-		if err != nil {
+		if w.Step() != nil {
 			time.Sleep(retryEvery)
 			continue
-		}
-		for more := true; more; callbacks, more = w.finish() {
-			for _, fn := range callbacks {
-				fn()
-			}
-		}
-		if w.options.Synced != nil {
-			w.options.Synced()
 		}
 		pause.Reset(pace.gap(w.options.SyncEvery, start, len(w.frame)) - time.Since(start))
 		select {
@@ -55,6 +46,23 @@ func (w *WAL) writeLoop(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// Step makes the pending changes durable, and calls those who wait for that. It is for the writer alone, or for the owner of a Stepped log.
+func (w *WAL) Step() error {
+	callbacks, err := w.commit()
+	if err != nil {
+		return err
+	}
+	for more := true; more; callbacks, more = w.finish() {
+		for _, fn := range callbacks {
+			fn()
+		}
+	}
+	if w.options.Synced != nil {
+		w.options.Synced()
+	}
+	return nil
 }
 
 // finish ends a synced batch, unless it has more callbacks.
