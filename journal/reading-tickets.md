@@ -18,7 +18,7 @@ wrong person gives a confident verdict about someone else, which is worse than a
 A name fits if it claims a run of words, and no word that looks like more of a name touches that run. A fit that claims
 more words beats one that claims fewer. Presence in the room then settles two Annas, "8:14" against 20:14, 1/4 against 4/1,
 and the hour that the end of summer time repeats, all in the same way: if exactly one meaning finds the person, it is that one.
-The scripts in `internal/query/testdata` hold each case with its answer.
+The scripts in `internal/query/testdata/asks` hold each case with its answer.
 
 ## Costs
 
@@ -41,3 +41,56 @@ lacks the person asked for, so a lane cannot tell when they are wanted: they get
   only with 7731 as the room, and answered where it should have asked. Now a number counts only against a name that has one.
 - "keynote" is filler, and was therefore never tried as a room. Filler words are now tried last.
 - Running sample files through common variants showed that `utc` and `europe/berlin` were refused. Zones now take any case.
+
+# Whole mails: account for every word, or ask
+
+## The problem
+
+Release 1.0.0 looked for a time, a day and a name with regular expressions, and ignored whatever they did not match. On 43 tickets as customers write
+them it gave 18 right, 13 asked back and 12 misread, each misreading a final verdict with a reply to copy. "Thanks, Anna Kowalska" lost to "what Grace said";
+"Berlin time", "Sat" and "20 minutes later" were dropped; prices and mail headers became the time.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| More regular expressions over the text | They cannot say what they left over, which is the whole fault. The old 15 cost 70 µs on a line, and cost grows with their number times the length. Not built |
+| A language model | The binary must build with Go alone, and `diagnose` must give the cluster's reading. Not built |
+| Always confirm the reading | No misreading, but every ticket takes a click, and a sheet of 5,000 takes 5,000. Not built |
+| **Tokens with kinds from word files; readers mark what they use; what is left over is checked** | chosen. 24 µs for a line, 0.2 ms for a mail of 450 bytes |
+
+Three ideas carry it.
+
+1. **Every time, day and name gets a role from its clause**: the trouble's, or an aside (joined, wrote, was fine; greeted, heard, talked about).
+   An aside never stands in for what is missing. It is only offered.
+2. **All ambiguity is a set of alternatives, and the person's stays settle it only within one mention.** "8:14", "IST" and "1/2" have several meanings, and the
+   one that finds the person is right. Two *mentions* ("Thursday" and "Monday"; Anna and Bob) are never settled that way: that one does not fit
+   may mean that the zone is wrong.
+3. **Lanes only recall; the desk decides.** The words sent to the lanes keep 1.0.0's shape, so a rolling upgrade needs no gate. The desk picks the 64 likeliest
+   words, and fits each candidate again to each phrase.
+
+## Scores
+
+Each set was written and labelled by a model before the reader saw it, scored once, and then became test data (`internal/query/testdata/tickets`).
+The same model wrote the reader, so these flatter it: the second set, written to break it, shows by how much.
+
+| set | 1.0.0: right, asked back, misread | first score | what had been tuned on |
+| --- | --- | --- | --- |
+| `varied`, 90 | 19, 35, 36 | 87, 2, **1** | the 43 of `first` |
+| `tricky`, 101 | 36, 26, 39 | 84, 6, **11** | and `varied` |
+| `mixed`, 72 | 38, 16, 18 | 69, 2, **1** | and `tricky` |
+
+## What went wrong
+
+- The first version had only lists of what makes a time an aside, so any verb that was not listed ("got back in at 20:30") made it the trouble's.
+  That was most of the eleven. Now a time whose clause tells of something else than the trouble is asked back, known verb or not,
+  and so is an unknown word beside a time that has no day ("Cumartesi 20:14") when several days fit.
+- "11:14am Pacific yesterday", written when it was still that day in California and the next in Berlin, was read by the Pacific calendar.
+  Nothing says whose yesterday it is, so both count.
+- Joining phrases greedily loses their words' kinds: "I joined" was no joining, and "before the end" swallowed the "before" of "5 minutes before".
+- Retyping every ticket in capitals, in lower case and on one line found three more misreadings, such as German "IST" as Israel's zone. That is now part of the test.
+
+## What it still cannot do
+
+A day that is named in words that no list has, and not next to the time ("the day my son was ill, it froze at 20:14"), is read as no day, which is the latest.
+Nicknames and names in another script are offered, not taken.

@@ -6,17 +6,27 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	_ "time/tzdata" // a node's machine need not have the zones
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query/ticketparse"
+	"example.com/freezeframe/report"
 )
 
 // Ask judges a ticket in free text. Its times are in the IANA zone tz, or UTC if that is empty, unless the text names a zone.
 func (d *Desk) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.Verdict, error) {
+	t, err := ticketparse.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return d.AskParsed(ctx, t, tz, opt)
+}
+
+// AskParsed is Ask for a caller that has parsed the ticket already.
+func (d *Desk) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz string, opt Options) (*verdict.Verdict, error) {
 	zone, err := loadZone(ticketparse.Zone{Name: cmp.Or(tz, "UTC")})
 	if err != nil {
 		return nil, err
@@ -26,16 +36,25 @@ func (d *Desk) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.
 			return nil, err
 		}
 	}
-	t, err := ticketparse.Parse(text)
+	if opt.Room != "" {
+		if err := checkID("room", opt.Room); err != nil {
+			return nil, err
+		}
+		t = t.InRoom(opt.Room)
+	}
+	now := d.now()
+	written := now
+	if opt.At != 0 {
+		if err := CheckTime("at", opt.At); err != nil {
+			return nil, err
+		}
+		written = time.UnixMilli(opt.At)
+	}
+	times, err := t.When.At(written.In(zone), now, loadZone)
 	if err != nil {
 		return nil, err
 	}
-	if t.When.Zone != nil {
-		if zone, err = loadZone(*t.When.Zone); err != nil {
-			return nil, err
-		}
-	}
-	s, err := d.settle(ctx, t, opt.Participant, d.now().In(zone))
+	s, err := d.settle(ctx, &inquiry{ticket: t, times: times, chosen: opt.Participant})
 	if err != nil {
 		return nil, err
 	}
@@ -45,140 +64,129 @@ func (d *Desk) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.
 	return d.judge(ctx, s, opt)
 }
 
-var zoneWord = regexp.MustCompile(`[a-z]+`)
+// Unix seconds from 2001 to 2286, which as milliseconds are the first four months of 1970.
+const firstInSeconds, lastInSeconds = 1e9, 1e10
+
+// CheckUnit refuses a time in Unix seconds, which would otherwise get an answer about 1970.
+func CheckUnit(field string, ms int64) error {
+	if ms >= firstInSeconds && ms < lastInSeconds {
+		return apierr.New(apierr.Invalid, "%s must be in Unix milliseconds, and %d looks like seconds: send %d000", field, ms, ms)
+	}
+	return nil
+}
+
+// CheckTime refuses a time that is not in Unix milliseconds.
+func CheckTime(field string, ms int64) error {
+	if ms < 0 || ms >= report.MaxTime {
+		return apierr.New(apierr.Invalid, "%s must be in Unix milliseconds", field)
+	}
+	return CheckUnit(field, ms)
+}
+
+var (
+	zoneWord = regexp.MustCompile(`[a-z]+`)
+	// zones has those that were loaded, by their own names, since loading one reads a file.
+	zones sync.Map
+)
 
 func loadZone(z ticketparse.Zone) (*time.Location, error) {
 	if z.Offset != 0 {
 		return time.FixedZone(z.Name, z.Offset), nil
 	}
+	if zone, known := zones.Load(z.Name); known {
+		return zone.(*time.Location), nil
+	}
 	typed := strings.TrimSpace(z.Name)
 	capitals := zoneWord.ReplaceAllStringFunc(strings.ToLower(typed), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
 	for _, name := range [...]string{typed, capitals, strings.ToUpper(typed)} {
 		// "Local" would make the answer depend on the node that was asked.
-		if zone, err := time.LoadLocation(name); err == nil && zone != time.Local && name != "localtime" {
+		if zone, err := time.LoadLocation(name); err == nil && zone != time.Local && name != "localtime" && !strings.Contains(name, "//") && !strings.Contains(name, ".") {
+			zones.Store(name, zone)
 			return zone, nil
 		}
 	}
 	return nil, apierr.New(apierr.Invalid, "%.64q is not a time zone. Use an IANA name, such as Europe/Berlin.", z.Name)
 }
 
-// settle tries the words that may be the room, likeliest first. Among equally likely ones, exactly one must hold the person.
-func (d *Desk) settle(ctx context.Context, t *ticketparse.Ticket, chosen string, now time.Time) (*subject, error) {
-	var found *subject
-	var unknownRoom, refused error
-	for i := range t.Readings {
-		r := &t.Readings[i]
-		if i > 0 && r.Rank > t.Readings[i-1].Rank && (found != nil || refused != nil) {
-			break
+// inquiry is a free-text ticket whose room, person and time are still to be settled.
+type inquiry struct {
+	ticket *ticketparse.Ticket
+	times  *ticketparse.Times
+	// chosen is the participant that the agent gave, if any.
+	chosen string
+}
+
+// outcome is what a ticket comes to in one room: a subject, or the refusal that rules the room out or asks back.
+type outcome struct {
+	subject *subject
+	choice  apierr.Choice
+	refused *apierr.Error
+}
+
+// holdsPerson reports whether the person was in the room, though perhaps at another time.
+func (o *outcome) holdsPerson() bool {
+	return o.refused == nil || len(o.refused.Choices)+len(o.refused.Candidates) > 0
+}
+
+// settle tries the ids that may be the room, likeliest first.
+func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
+	var unknownRoom, noPerson error
+	readings := q.ticket.Readings
+	for len(readings) > 0 {
+		rank, equal := readings[0].Rank, 1
+		for equal < len(readings) && readings[equal].Rank == rank {
+			equal++
 		}
-		s, err := d.identify(ctx, r, &t.When, chosen, now)
-		switch {
-		case err == nil && found != nil:
-			return nil, apierr.New(apierr.Invalid, `The ticket fits both room %s and room %s. Write "room" before the room's id.`, found.id, s.id)
-		case err == nil:
-			found = s
-		case apierr.Is(err, apierr.UnknownRoom):
-			unknownRoom = cmp.Or(unknownRoom, err)
-		case !slices.Contains(ticketFaults, apierr.From(err).Code):
-			return nil, err
-		case refused == nil || apierr.Is(refused, apierr.UnknownParticipant):
-			refused = err
+		var outcomes []outcome
+		for i := range equal {
+			o, err := d.identify(ctx, q, &readings[i])
+			switch {
+			case apierr.Is(err, apierr.UnknownRoom):
+				if rank < ticketparse.Unlikely && readings[i].Room != q.chosen {
+					unknownRoom = cmp.Or(unknownRoom, err)
+				}
+			case err != nil:
+				return nil, err
+			case o.holdsPerson() || rank == ticketparse.Named:
+				outcomes = append(outcomes, o)
+			default:
+				noPerson = cmp.Or(noPerson, error(o.refused))
+			}
 		}
+		if len(outcomes) > 0 {
+			return oneOf(outcomes, rank == ticketparse.Named)
+		}
+		readings = readings[equal:]
 	}
+	return nil, cmp.Or(noPerson, unknownRoom, ticketparse.NoRoom())
+}
+
+// oneOf returns the subject of the one room that fits. If the ticket names them all as rooms, another that does not fit is still a doubt.
+func oneOf(outcomes []outcome, named bool) (*subject, error) {
+	open := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool { return !o.holdsPerson() || apierr.Is(o.err(), apierr.NotFound) })
 	switch {
-	case found != nil:
-		return found, nil
-	case refused == nil && t.Readings[0].Rank >= ticketparse.Unlikely:
-		return nil, ticketparse.NoRoom()
+	case len(outcomes) == 1 || len(open) == 0:
+		return outcomes[0].subject, outcomes[0].err()
+	case len(open) == 1 && (!named || open[0].refused != nil):
+		return open[0].subject, open[0].err()
 	}
-	return nil, cmp.Or(refused, unknownRoom)
-}
-
-// ticketFaults rule out one reading. Any other error leaves it open, and so refuses the ticket.
-var ticketFaults = []apierr.Code{apierr.UnknownParticipant, apierr.NotFound, apierr.Ambiguous, apierr.Invalid, apierr.Expired}
-
-func (d *Desk) identify(ctx context.Context, r *ticketparse.Reading, when *ticketparse.When, chosen string, now time.Time) (*subject, error) {
-	room, err := d.rooms.Open(ctx, r.Room)
-	if err != nil {
-		return nil, err
-	}
-	s := &subject{room: room, id: r.Room, participant: chosen, span: when.Likely(now), zone: now.Location()}
-	var people []ticketparse.Person
-	if chosen == "" {
-		people, err = find(ctx, room, r)
-	} else {
-		people, err = d.lookUp(ctx, s)
-	}
-	if err != nil {
-		return nil, err
-	}
-	person, span, err := r.Choose(people, when, now)
-	s.participant, s.span = person.Participant, span
-	return s, err
-}
-
-// lookUp returns the person that the agent chose. The day is certain only once their stays are known, but it
-// is nearly always the likely one, so the verdict's first round is asked on that.
-func (d *Desk) lookUp(ctx context.Context, s *subject) ([]ticketparse.Person, error) {
-	var answer *scan.Answer
-	err := checkSpan(s.span, MaxSpan)
-	if err == nil {
-		var guessed *opening
-		if guessed, err = d.begin(ctx, s); err == nil {
-			s.guessed, answer = guessed, guessed.Answer
+	refused := apierr.New(apierr.Invalid, `The ticket fits more than one room. Choose one, or write "room" before one room's id only.`)
+	for _, o := range open {
+		switch {
+		case o.refused == nil:
+			refused.Choices = append(refused.Choices, o.choice)
+		case len(o.refused.Candidates) > 0:
+			return nil, o.refused
+		default:
+			refused.Choices = append(refused.Choices, o.refused.Choices...)
 		}
 	}
-	if apierr.Is(err, apierr.Invalid) || apierr.Is(err, apierr.TooLarge) || apierr.Is(err, apierr.Expired) {
-		answer, err = s.room.Ask(ctx, &scan.Question{People: []string{s.participant}})
-	}
-	if err != nil {
-		return nil, err
-	}
-	if len(answer.People) == 0 {
-		return nil, unknownParticipant(s.id, s.participant)
-	}
-	return gather(slices.Clone(answer.People)), nil
+	return nil, refused
 }
 
-// find returns the people who fit the ticket's words best. Near misses cost a search of every name, so they get a round of their own.
-func find(ctx context.Context, room Room, r *ticketparse.Reading) ([]ticketparse.Person, error) {
-	answer, err := room.Ask(ctx, &scan.Question{Find: r.Mention})
-	if err != nil {
-		return nil, err
+func (o *outcome) err() error {
+	if o.refused == nil {
+		return nil
 	}
-	people := r.Mention.Best(gather(answer.Found))
-	if len(people) > 0 && answer.Crowded(people) {
-		return nil, r.Ambiguous(people, true)
-	}
-	if len(people) > 0 {
-		return people, nil
-	}
-	if answer, err = room.Ask(ctx, &scan.Question{Suggest: r.Mention}); err != nil {
-		return nil, err
-	}
-	suggestions := make([]apierr.Candidate, len(answer.Suggested))
-	for i := range answer.Suggested {
-		suggestions[i] = candidate(&answer.Suggested[i])
-	}
-	return nil, r.Unknown(suggestions)
-}
-
-// gather joins each participant's sessions.
-func gather(members []scan.Member) (people []ticketparse.Person) {
-	slices.SortStableFunc(members, func(a, b scan.Member) int {
-		return cmp.Or(strings.Compare(a.Participant, b.Participant), b.Rank-a.Rank)
-	})
-	for i := range members {
-		m := &members[i]
-		if i == 0 || m.Participant != members[i-1].Participant {
-			people = append(people, ticketparse.Person{Candidate: candidate(m), Fit: m.Fit})
-		}
-		p := &people[len(people)-1]
-		p.Stays = append(p.Stays, m.Stay())
-	}
-	return people
-}
-
-func candidate(m *scan.Member) apierr.Candidate {
-	return apierr.Candidate{Participant: m.Participant, Name: m.Name, Role: string(m.Role)}
+	return o.refused
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
@@ -43,7 +44,7 @@ func enrol(t testing.TB, rooms *offline.Rooms, lines string) {
 
 // TestAsk shows how each ticket is read. Rewrite the scripts with -rewrite.
 func TestAsk(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+	datadriven.Walk(t, "testdata/asks", func(t *testing.T, path string) {
 		rooms := offline.New(offline.Options{LaneSize: 3})
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "sessions" {
@@ -66,6 +67,9 @@ func TestAsk(t *testing.T) {
 				fmt.Fprintf(&out, "%s\n  %s: %s", text, refused.Code, refused.Message)
 				for _, c := range append(refused.Candidates, refused.Suggestions...) {
 					fmt.Fprintf(&out, " [%s]", c.Participant)
+				}
+				for _, c := range refused.Choices {
+					fmt.Fprintf(&out, "\n    [%s]", c.Text)
 				}
 				out.WriteString("\n")
 			}
@@ -102,12 +106,21 @@ func FuzzAsk(f *testing.F) {
 	} {
 		f.Add(seed)
 	}
+	for _, ticket := range labelledTickets(f, "testdata/tickets/*.jsonl") {
+		f.Add(ticket.Text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		v, err := agent.Ask(t.Context(), text, "Europe/Berlin", query.Options{})
 		switch {
 		case apierr.Is(err, apierr.Internal):
 			t.Fatal(err)
-		case err == nil && (v.Reading.To <= v.Reading.From || v.Reading.To-v.Reading.From > query.MaxSpan):
+		case err != nil:
+			for _, c := range apierr.From(err).Choices {
+				if _, err := agent.Verdict(t.Context(), c.Room, c.Participant, clock.Span{From: c.From, To: c.To}, query.Options{}); err != nil {
+					t.Fatalf("the choice %s: %v", c.Text, err)
+				}
+			}
+		case v.Reading.To <= v.Reading.From || v.Reading.To-v.Reading.From > query.MaxSpan:
 			t.Fatalf("read as %s", v.Reading.Text)
 		}
 	})

@@ -5,21 +5,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
-// maxCandidates bounds the people that a refusal lists.
-const maxCandidates = 20
-
-// Person is someone in the room whom a ticket may mean.
-type Person struct {
-	apierr.Candidate
-	Fit   Fit
-	Stays []Stay
-}
+const (
+	// MaxCandidates bounds the people that a refusal lists, and maxChoices the times.
+	MaxCandidates = 20
+	maxChoices    = 12
+	// backlog is how long, in ms, a client keeps reports that it could not deliver. For so long after its newest one, it may well be there.
+	backlog = 10 * minute
+)
 
 // Stay is the time that one session is known to have been in its room.
 type Stay struct {
@@ -28,137 +25,194 @@ type Stay struct {
 	Open bool
 }
 
-// Best returns those of the people, who all fit the mention, that fit it best.
-// It is empty if the ticket's complainant is plainly none of them.
-func (m Mention) Best(people []Person) []Person {
-	var covers []uint64
-	for _, p := range people {
-		if !slices.Contains(covers, p.Fit.Words) {
-			covers = append(covers, p.Fit.Words)
-		}
-	}
-	people = keep(people, func(p *Person) bool {
-		return !slices.ContainsFunc(covers, func(c uint64) bool { return c != p.Fit.Words && c&p.Fit.Words == p.Fit.Words })
-	})
-	var speaks, owns uint64
-	for i, w := range m {
-		if w.Speaks && !w.Filler && speaks == 0 {
-			speaks = 1 << i
-		}
-		if w.Owns {
-			owns |= 1 << i
-		}
-	}
-	if speaks != 0 {
-		speakers := keep(people, func(p *Person) bool { return p.Fit.Words&speaks != 0 })
-		// In "Hanna says Bob froze", Bob is no stand-in for an unknown Hanna.
-		if len(speakers) > 0 || !slices.ContainsFunc(people, func(p Person) bool { return p.Fit.ID || p.Fit.Words&(speaks-1) != 0 }) {
-			people = speakers
-		}
-	}
-	people = prefer(people, func(p *Person) bool { return p.Fit.Words&owns == 0 })
-	return prefer(people, func(p *Person) bool { return p.Fit.ID })
-}
-
-func keep(people []Person, wanted func(*Person) bool) []Person {
-	return slices.DeleteFunc(slices.Clone(people), func(p Person) bool { return !wanted(&p) })
-}
-
-// prefer is keep, unless that would leave nobody.
-func prefer(people []Person, wanted func(*Person) bool) []Person {
-	if kept := keep(people, wanted); len(kept) > 0 {
-		return kept
-	}
-	return people
-}
-
-// Choose returns the one of the best-fitting people who was in the room at the ticket's time, and that time.
-func (r *Reading) Choose(people []Person, when *When, now time.Time) (Person, clock.Span, error) {
-	for _, doubtful := range []bool{false, true} {
-		spans := map[string][]clock.Span{}
-		present := keep(people, func(p *Person) bool {
-			spans[p.Participant] = when.spans(presence(p.Stays, doubtful, now.UnixMilli()), now)
-			return len(spans[p.Participant]) > 0
-		})
-		if len(present) == 0 {
-			continue
-		}
-		if !slices.ContainsFunc(present, func(p Person) bool { return p.Fit.Words != present[0].Fit.Words }) {
-			present = prefer(present, func(p *Person) bool { return p.Fit.Whole })
-		}
-		if len(present) > 1 {
-			return Person{}, clock.Span{}, r.Ambiguous(present, false)
-		}
-		found := spans[present[0].Participant]
-		if len(found) > 1 {
-			const layout = "2006-01-02 15:04 -07:00"
-			return Person{}, clock.Span{}, apierr.New(apierr.Invalid, "%s may mean %s or %s, and %s was in the room at both. Write it in one of those forms.",
-				when.typed, when.middle(found[0], now).Format(layout), when.middle(found[1], now).Format(layout), present[0].label())
-		}
-		return present[0], found[0], nil
-	}
-	if len(people) > 1 {
-		return Person{}, clock.Span{}, r.Ambiguous(people, false)
-	}
-	return Person{}, clock.Span{}, r.absent(&people[0], when, now)
-}
-
-// backlog is how long, in ms, a client keeps reports that it could not deliver. For so long after its newest one, it may well be there.
-const backlog = 10 * 60_000
-
-// presence returns when a person was in the room. If doubtful, it is when they may have been, unheard.
-func presence(stays []Stay, doubtful bool, now int64) []clock.Span {
-	var spans []clock.Span
-	for _, s := range stays {
+// presence returns when a person was in the room. If unheard, it is when they may have been.
+func (t *Times) presence(p *Person, unheard bool) []clock.Span {
+	spans := make([]clock.Span, len(p.Stays))
+	for i, s := range p.Stays {
 		switch {
 		case !s.Open:
-		case doubtful:
-			s.To = max(s.To, min(now, s.To+day-1))
+		case unheard:
+			s.To = max(s.To, min(t.now, s.To+oneDay-1))
 		default:
-			s.To = max(s.To, min(now, s.To+backlog))
+			s.To = max(s.To, min(t.now, s.To+backlog))
 		}
-		spans = append(spans, s.Span)
+		spans[i] = s.Span
 	}
 	return spans
+}
+
+// Present returns those of the people who were in the room at a time that the ticket may mean.
+func (t *Times) Present(people []Person) []Person { return t.present(people, false) }
+
+func (t *Times) present(people []Person, unheard bool) []Person {
+	return keep(people, func(p *Person) bool {
+		stays := t.presence(p, unheard)
+		if t.dayDoubt != "" || t.timeDoubt != "" {
+			return len(t.days) == 0 || t.dayDoubt != "" || len(t.staysOnDay(stays)) > 0
+		}
+		spans, _ := t.fit(stays)
+		return len(spans) > 0
+	})
+}
+
+// Choose returns the one of the possible complainants who was in the room at the ticket's time, and that time.
+// If either is in doubt, the refusal has the people or the times to choose from.
+func (r *Reading) Choose(people []Person, t *Times) (Person, Span, error) {
+	// Who was there tells two Annas apart, but not Anna from Bob.
+	if slices.ContainsFunc(people, func(p Person) bool { return p.Fit.Words != people[0].Fit.Words }) {
+		return Person{}, Span{}, r.Ambiguous(people, false)
+	}
+	// "Tom Lee" is not Tom Lee Jones if there is a Tom Lee.
+	whole := keep(people, func(p *Person) bool { return p.Fit.Whole || p.Fit.ID })
+	for _, unheard := range [...]bool{false, true} {
+		present := t.present(people, unheard)
+		if exact := keep(present, func(p *Person) bool { return includes(whole, p) }); len(exact) > 0 {
+			present = exact
+		} else if len(present) > 0 && len(whole) > 0 && strings.Contains(whole[0].Name, " ") {
+			present = append(present, whole...)
+		}
+		switch len(present) {
+		case 0:
+			continue
+		case 1:
+			span, err := r.chooseTime(&present[0], t, unheard)
+			return present[0], span, err
+		}
+		return Person{}, Span{}, r.Ambiguous(present, false)
+	}
+	if len(people) > 1 {
+		return Person{}, Span{}, r.Ambiguous(people, false)
+	}
+	return people[0], Span{}, r.absent(&people[0], t)
+}
+
+func (r *Reading) chooseTime(p *Person, t *Times, unheard bool) (Span, error) {
+	stays := t.presence(p, unheard)
+	ask := func(spans []Span, format string, args ...any) (Span, error) {
+		return Span{}, r.offer(apierr.New(apierr.Invalid, format+` Choose a time, or write one such as "4 Jan 20:14".`, args...), p, spans)
+	}
+	switch {
+	case t.timeDoubt != "":
+		return ask(t.offers(stays, false), "%s.", t.timeDoubt)
+	case t.dayDoubt != "":
+		return ask(t.offers(stays, true), "%s.", t.dayDoubt)
+	}
+	spans, agreed := t.fit(stays)
+	switch {
+	case len(t.options) > 1 && (len(spans) > 1 || !agreed):
+		return ask(spans, "The ticket gives two times, %q and %q.", t.options[0].typed, t.options[1].typed)
+	case !agreed:
+		return ask(spans, "The ticket gives more than one day.")
+	case len(spans) > 1:
+		return ask(spans, "%q may mean %s or %s, and %s was in the room at both.", t.options[0].typed, spans[0], spans[1], p.label())
+	}
+	if word := t.unreadBy(p.Name, p.Participant, r.Room, r.named(p)); word != "" {
+		if all := t.offers(stays, true); len(all) > 1 {
+			return ask(all, "%q was not understood, and may name a day. %s was in the room at that time on several.", word, p.label())
+		}
+	}
+	return spans[0], nil
+}
+
+// named returns the words of the phrases that name the complainant or someone else in the room.
+func (r *Reading) named(p *Person) string {
+	if p.Fit.Words != 0 {
+		return r.Mention.quote(p.Fit.Words)
+	}
+	// The agent has chosen the person, whatever the ticket calls them.
+	return r.Sought().String()
+}
+
+func (r *Reading) offer(err *apierr.Error, p *Person, spans []Span) *apierr.Error {
+	for _, s := range spans[:min(len(spans), maxChoices)] {
+		err.Choices = append(err.Choices, r.Choice(p, s))
+	}
+	return err
+}
+
+// Choice returns a person and a time in the reading's room, for the agent to choose.
+func (r *Reading) Choice(p *Person, s Span) apierr.Choice {
+	return apierr.Choice{Text: fmt.Sprintf("%s, room %s, %s", cmp.Or(p.Name, p.Participant), r.Room, s), Room: r.Room, Participant: p.Participant, From: s.From, To: s.To}
 }
 
 // Ambiguous returns the refusal for a mention that fits several people. More says that they are only some.
 func (r *Reading) Ambiguous(people []Person, more bool) error {
 	var words uint64
-	candidates := make([]apierr.Candidate, len(people))
-	for i, p := range people {
-		candidates[i], words = p.Candidate, words|p.Fit.Words
+	for _, p := range people {
+		words |= p.Fit.Words
 	}
-	slices.SortFunc(candidates, func(a, b apierr.Candidate) int {
-		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Participant, b.Participant))
-	})
 	count := fmt.Sprint(len(people))
 	if more {
 		count = "over " + count
 	}
-	err := apierr.New(apierr.Ambiguous, "%q fits %s people in room %s. Choose one, or give the full name or the participant id.", r.Mention.quote(words), count, r.Room)
-	err.Candidates = candidates[:min(len(candidates), maxCandidates)]
+	err := apierr.New(apierr.Ambiguous, "%q fits %s people%s. Choose one, or give the full name or the participant id.", r.Mention.quote(words), count, r.inRoom())
+	err.Candidates = Candidates(people)
 	return err
 }
 
-// Unknown returns the refusal for a mention that fits nobody.
-func (r *Reading) Unknown(suggestions []apierr.Candidate) error {
-	if r.Mention.meaningful() == 0 {
-		return apierr.New(apierr.Invalid, "The ticket names no person. Give a name or a participant id, %s.", example)
+func (r *Reading) inRoom() string {
+	if r.Room == "" {
+		return ""
 	}
-	err := apierr.New(apierr.UnknownParticipant, "Nobody in room %s is called %q.", r.Room, r.Mention.String())
-	if err.Suggestions = suggestions; len(suggestions) > 0 {
-		err.Message += fmt.Sprintf(" Did you mean %s?", (&Person{Candidate: suggestions[0]}).label())
+	return " in room " + r.Room
+}
+
+// Candidates returns the first of the people by name.
+func Candidates(people []Person) []apierr.Candidate {
+	candidates := make([]apierr.Candidate, len(people))
+	for i, p := range people {
+		candidates[i] = p.Candidate
+	}
+	slices.SortFunc(candidates, func(a, b apierr.Candidate) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Participant, b.Participant))
+	})
+	return candidates[:min(len(candidates), MaxCandidates)]
+}
+
+// Sought returns the words that seem to be the complainant's name, if any do.
+func (r *Reading) Sought() (words Mention) {
+	for _, p := range r.phrases {
+		if p.standing <= alone && !p.prose || p.standing == inProse && len(words) == 0 && !r.firstPerson {
+			words = append(words, p.words...)
+		}
+	}
+	return words
+}
+
+// Unknown returns the refusal for a ticket whose complainant is not among the people that it mentions.
+func (r *Reading) Unknown(mentioned []Person, suggestions []apierr.Candidate) *apierr.Error {
+	var err *apierr.Error
+	missed := r.match(mentioned, func(p *phrase) bool {
+		return p.standing <= relayer && !p.prose && (p.standing != inProse || !r.firstPerson)
+	}).missed
+	switch {
+	case len(missed) > 0:
+		err = apierr.New(apierr.UnknownParticipant, "Nobody%s is called %q.", r.inRoom(), missed[0])
+		if len(suggestions) > 0 {
+			err.Message += fmt.Sprintf(" Did you mean %s?", (&Person{Candidate: suggestions[0]}).label())
+		}
+	case len(mentioned) > 0:
+		err = apierr.New(apierr.Invalid, "The ticket mentions %s, but does not say who had the trouble. Choose the person, or give their name or participant id.", mentioned[0].label())
+	default:
+		err = apierr.New(apierr.Invalid, "The ticket names no person. Give a name or a participant id, %s.", example)
+	}
+	for _, c := range append(suggestions, Candidates(mentioned)...) {
+		if !slices.Contains(err.Suggestions, c) && len(err.Suggestions) < MaxCandidates {
+			err.Suggestions = append(err.Suggestions, c)
+		}
 	}
 	return err
 }
 
-func (r *Reading) absent(p *Person, when *When, now time.Time) error {
-	const layout = "2 Jan 15:04"
-	latest := slices.MaxFunc(p.Stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
-	return apierr.New(apierr.NotFound, "%s was not in room %s at the time given (%s, %s). They were last there from %s to %s. Check the time and its zone.",
-		p.label(), r.Room, when.typed, now.Location(),
-		time.UnixMilli(latest.From).In(now.Location()).Format(layout), time.UnixMilli(latest.To).In(now.Location()).Format(layout))
+func (r *Reading) absent(p *Person, t *Times) error {
+	last := slices.MaxFunc(p.Stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
+	given := "on that day"
+	if len(t.options) > 0 {
+		given = fmt.Sprintf("at the time given (%s, %s)", t.options[0].typed, t.zonesOf(&t.options[0])[0])
+	}
+	err := apierr.New(apierr.NotFound, "%s was not in room %s %s. They were last there %s. Check the time and its zone.",
+		p.label(), r.Room, given, Span{last.Span, t.written.Location()})
+	return r.offer(err, p, t.offers(t.presence(p, false), true))
 }
 
 func (p *Person) label() string {

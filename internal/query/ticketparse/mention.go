@@ -2,7 +2,6 @@ package ticketparse
 
 import (
 	"math/bits"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -27,47 +26,8 @@ type Word struct {
 	Filler bool
 	// Attached says that only a space parts it from the word before.
 	Attached bool
-	// Speaks marks the name in "Anna says", and Owns the one in "Bob's video".
+	// Speaks and Owns are never set. They keep their places, as release 1.0.0's lanes read a Word as an array of six.
 	Speaks, Owns bool
-}
-
-var (
-	possessive = regexp.MustCompile(`(?i)['’]s$`)
-	honorific  = regexp.MustCompile(`(?:さん|さま|様|先生|女士|小姐|님|씨)$`)
-)
-
-func mention(words []word) Mention {
-	var m Mention
-	for i, w := range words {
-		typed := possessive.ReplaceAllString(w.text, "")
-		next := word{afterPause: true}
-		if i+1 < len(words) {
-			next = words[i+1]
-		}
-		initial := utf8.RuneCountInString(typed) == 1 && (w.dotted || next.afterPause)
-		filler := isFiller(typed) && !initial && (!alsoNames[plain(typed)] || !capital(typed))
-		m = append(m, Word{
-			Typed: typed, Parts: name.Parts(honorific.ReplaceAllString(typed, "")), Filler: filler, Attached: !w.afterPause,
-			Speaks: reporting[plain(next.text)], Owns: typed != w.text,
-		})
-	}
-	if m.String() == "" {
-		// With no other word, "will" or "Host" must be the name.
-		for i := range m {
-			m[i].Filler = grammar[plain(m[i].Typed)] && !alsoNames[plain(m[i].Typed)]
-		}
-	}
-	return m
-}
-
-func capital(word string) bool {
-	first, _ := utf8.DecodeRuneInString(word)
-	return unicode.IsUpper(first)
-}
-
-func small(word string) bool {
-	first, _ := utf8.DecodeRuneInString(word)
-	return unicode.IsLower(first)
 }
 
 // String returns the words that are not filler.
@@ -195,7 +155,7 @@ func (m Mention) fitFrom(start int, parts []string, id uint64) Fit {
 	// "Anna Smith" is not Anna Kowalska. But beside a full name, another word is taken for prose.
 	if !whole || len(parts) == 1 {
 		if start > 0 && m[start].Attached && id>>(start-1)&1 == 0 && m[start-1].namesWith(&m[start], parts) ||
-			end < len(m) && m[end].Attached && id>>end&1 == 0 && !m[end-1].Owns && m[end].namesWith(&m[end-1], parts) {
+			end < len(m) && m[end].Attached && id>>end&1 == 0 && m[end].namesWith(&m[end-1], parts) {
 			return Fit{}
 		}
 	}

@@ -3,252 +3,361 @@ package ticketparse
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 const (
-	halfDay = `\s*([ap])\.?m\b\.?`
-	// clockTime has the groups hour, minute and half of the day.
-	clockTime = `(\d{1,2})(?:[:.h](\d\d)(?:[:.]\d\d(?:\.\d+)?)?)?(?:` + halfDay + `|\s*(?:h|hrs|uhr|o['’]?clock)\b)?`
-	// zoneName has one group.
-	zoneName = `(?:\s*\(?(z|(?:utc|gmt)?\s?[+−-]\d\d:?\d\d|(?:utc|gmt)(?:\s?[+−-]\d\d?)?|[ecmp][sd]?t|[cew]es?t|bst|ist|jst|kst|msk|sgt|hkt|ae[sd]t|nz[sd]t|brt)\b\)?)?`
-	count    = `(\d{1,4}|an?|one|two|three|four|five|ten|fifteen|twenty|thirty|half an?|(?:a\s+)?(?:few|couple(?:\s+of)?))`
-	unit     = `(s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?)`
+	minute = 60_000
+	hour   = 60 * minute
+	oneDay = 24 * hour
+	// margin is how far from the minute that they name people's trouble may lie.
+	margin = 2 * time.Minute
+	// fastClock is how far, in ms, a time may lie after the ticket's writing and still be of that day.
+	fastClock = 5 * minute
+	// oneOccasion is the longest span, in ms, in which two times are read as one trouble.
+	oneOccasion = 15 * minute
+	// smallHours is the hour until which "today" may still mean the evening before.
+	smallHours = 5
 )
 
-var (
-	timeRange = pattern(`between\s+` + clockTime + `\s+and\s+` + clockTime + zoneName + `|` + clockTime + `\s*(?:[–—-]|to|until|till)\s*` + clockTime + zoneName)
-	oneTime   = pattern(clockTime + zoneName)
-	noon      = pattern(`noon|midday|(midnight)`)
-	timeAgo   = pattern(`(?:(\d)\s*(?:h|hrs?|hours?)\s*(?:and\s+)?)?` + count + `\s*` + unit + `\.?\s+(?:ago|back|earlier)`)
-	timeSince = pattern(`(?:last|past)\s+(?:()` + count + `\s*)?` + unit)
-	justNow   = pattern(`(?:just\s+|right\s+)?now|(?:a\s+moment|moments)\s+ago|currently`)
-	partOfDay = pattern(`(morning)|afternoon|evening|tonight|night`)
-	ianaZone  = pattern(`(?:africa|america|asia|atlantic|australia|europe|indian|pacific)(?:/[a-z_-]+){1,2}|utc|gmt`)
-	offset    = regexp.MustCompile(`([+−-])(\d\d?):?(\d\d)?$`)
-
-	counts = map[string]int{"": 1, "a": 1, "an": 1, "one": 1, "two": 2, "three": 3, "four": 4, "five": 5, "ten": 10, "fifteen": 15, "twenty": 20, "thirty": 30}
-	units  = map[byte]time.Duration{'s': time.Second, 'm': time.Minute, 'h': time.Hour}
-
-	// People write EST all year round, so an abbreviation stands for its place. Those with several meanings are left out.
-	zonePlaces = map[string]string{
-		"et": "America/New_York", "est": "America/New_York", "edt": "America/New_York", "ct": "America/Chicago", "cdt": "America/Chicago",
-		"mt": "America/Denver", "mdt": "America/Denver", "pt": "America/Los_Angeles", "pst": "America/Los_Angeles", "pdt": "America/Los_Angeles",
-		"cet": "Europe/Berlin", "cest": "Europe/Berlin", "eet": "Europe/Athens", "eest": "Europe/Athens", "wet": "Europe/Lisbon", "west": "Europe/Lisbon",
-		"bst": "Europe/London", "msk": "Europe/Moscow", "jst": "Asia/Tokyo", "kst": "Asia/Seoul", "sgt": "Asia/Singapore", "hkt": "Asia/Hong_Kong",
-		"aedt": "Australia/Sydney", "nzst": "Pacific/Auckland", "nzdt": "Pacific/Auckland", "brt": "America/Sao_Paulo",
-	}
-)
-
-func takeWhen(rest *text) (w When, err error) {
-	dateTyped, err := w.takeDate(rest)
-	if err != nil {
-		return w, err
-	}
-	relative := w.takeRelative(rest)
-	if err := w.takeTimeOfDay(rest); err != nil {
-		return w, err
-	}
-	for _, m := range rest.takeAll(ianaZone) {
-		if err := w.setZone(m.text); err != nil {
-			return w, err
-		}
-	}
-	switch {
-	case w.minutes != nil:
-		w.typed = strings.TrimSpace(dateTyped + " " + w.typed)
-	case relative != "" && (dateTyped == "" || w.daysAgo != nil && *w.daysAgo == 0):
-		w.relative, w.typed = true, relative
-	default:
-		return w, apierr.New(apierr.Invalid, `The ticket gives no time of day. Add one, such as "20:14", "8:14pm yesterday" or "5 minutes ago".`)
-	}
-	return w, nil
+// Times is a When that is tied to the time and the zone of its ticket.
+type Times struct {
+	*When
+	// written is in the agent's zone, and now is the time of asking.
+	written time.Time
+	now     int64
+	zones   map[Zone]*time.Location
 }
 
-// takeRelative reads a time before now, and returns it as typed.
-func (w *When) takeRelative(rest *text) string {
-	const vague = 10 // "a few minutes ago" is any of the last so many
-	found, since, now := rest.takeAll(timeAgo), rest.takeAll(timeSince), rest.takeAll(justNow)
-	if len(found) == 0 {
-		found, w.since = since, true
-	}
-	if len(found) == 0 {
-		if len(now) == 0 {
-			return ""
-		}
-		w.ago = 4 * time.Minute
-		return now[0].text
-	}
-	m := found[0]
-	howMany, size := strings.ToLower(m.groups[1]), units[strings.ToLower(m.groups[2])[0]]
-	switch n, known := counts[howMany]; {
-	case known:
-		w.ago = time.Duration(n) * size
-	case isNumber(howMany):
-		w.ago = time.Duration(number(howMany)) * size
-	case strings.HasPrefix(howMany, "half"):
-		w.ago = size / 2
-	case size == time.Hour:
-		return ""
-	default:
-		w.ago, w.since = vague*size, true
-	}
-	w.ago += time.Duration(number(m.groups[0])) * time.Hour
-	return m.text
+// Span is a time that a ticket may mean, and the zone in which it was read.
+type Span struct {
+	clock.Span
+	Zone *time.Location
 }
 
-// typedTime is one match of clockTime.
-type typedTime struct{ hour, minute, half string }
-
-func timeAt(groups []string) typedTime {
-	return typedTime{groups[0], groups[1], strings.ToLower(groups[2])}
-}
-
-// meanings returns the minutes from midnight that t may be, likeliest first.
-func (t typedTime) meanings() []int {
-	hour, minutes := number(t.hour), number(t.minute)
-	switch {
-	case hour > 24 || minutes > 59 || hour == 24 && minutes > 0 || t.half == "a" && hour > 12:
-		return nil
-	case t.half == "a":
-		return []int{hour%12*60 + minutes}
-	case t.half == "p":
-		return []int{(hour%12+12)*60 + minutes}
-	case hour > 12 || t.hour[0] == '0':
-		return []int{hour*60 + minutes}
+// At ties w to the time at which the ticket was written, which is in the agent's zone. Load finds the zones that the text names.
+func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error)) (*Times, error) {
+	t := &Times{When: w, written: written, now: now.UnixMilli(), zones: map[Zone]*time.Location{}}
+	all := slices.Concat(w.options, w.asides)
+	if w.sent != nil {
+		all = append(all, *w.sent)
 	}
-	return []int{hour*60 + minutes, (hour+12)%24*60 + minutes}
-}
-
-func (w *When) takeTimeOfDay(rest *text) error {
-	half := ""
-	for _, m := range rest.find(partOfDay) {
-		if half = "p"; m.groups[0] != "" {
-			half = "a"
-		} else if strings.HasSuffix(strings.ToLower(m.text), "night") {
-			half = "night"
+	for _, o := range all {
+		for _, z := range o.zones {
+			zone, err := load(z)
+			if err != nil {
+				return nil, err
+			}
+			t.zones[z] = zone
 		}
 	}
-	for _, m := range rest.find(timeRange) {
-		groups := m.groups
-		if groups[0] == "" {
-			groups = groups[len(groups)/2:]
+	if w.sent != nil {
+		t.written = t.sentAt().In(written.Location())
+	}
+	return t, nil
+}
+
+// sentAt returns the time of the mail's header: the latest that it can mean, up to the ticket's own.
+func (t *Times) sentAt() time.Time {
+	zone, latest := t.zonesOf(t.sent)[0], int64(0)
+	days, _ := namedDays(t.sent.days, calendarDay(t.written.In(zone)))
+	for _, d := range days {
+		for _, at := range instants(d, t.sent.minutes[0], zone) {
+			if at < t.written.UnixMilli()+oneDay {
+				latest = max(latest, at)
+			}
 		}
-		from, to := timeAt(groups), timeAt(groups[3:])
-		// "20:14-05:00" is a time and its offset from UTC, and "2-3" is no time at all.
-		if from.minute+from.half+to.half == "" || to.minute+to.half == "" || length(from, to) > 60 && offset.MatchString(m.text) && to.hour[0] == '0' {
+	}
+	if latest == 0 {
+		return t.written
+	}
+	return time.UnixMilli(min(latest, t.written.UnixMilli()))
+}
+
+// afterWriting reports whether a time had not come when the ticket was written. If that is not known, only the stays bound it.
+func (t *Times) afterWriting(at int64) bool {
+	return t.written.UnixMilli() != t.now && at > t.written.UnixMilli()+fastClock
+}
+
+func (t *Times) zonesOf(o *option) (zones []*time.Location) {
+	if o.ownZone {
+		zones = append(zones, t.written.Location())
+	}
+	for _, z := range o.zones {
+		zones = append(zones, t.zones[z])
+	}
+	return zones
+}
+
+// Likely returns what the ticket means for someone who has been in the room for the day before it, or an empty span.
+func (t *Times) Likely() Span {
+	if spans, _ := t.fit([]clock.Span{{From: t.written.UnixMilli() - oneDay, To: t.written.UnixMilli()}}); len(spans) > 0 && t.timeDoubt+t.dayDoubt == "" {
+		return spans[0]
+	}
+	return Span{Zone: t.written.Location()}
+}
+
+// Within returns a span outside which the ticket can mean nothing, going back no further than so many days if it names none.
+func (t *Times) Within(days int) (within clock.Span) {
+	all := clock.Span{From: t.written.UnixMilli() - int64(days)*oneDay, To: t.written.UnixMilli() + fastClock}
+	options := t.options
+	if len(options) == 0 {
+		options = []option{{moment: &moment{}, days: t.days}}
+	}
+	for _, o := range options {
+		named, _ := namedDays(o.days, calendarDay(t.written))
+		if o.relative {
+			named = []time.Time{calendarDay(t.written.Add(o.shift))}
+		}
+		if len(named) == 0 || t.dayDoubt != "" {
+			return all
+		}
+		// The day may be that of any zone.
+		for _, d := range named {
+			within = within.Cover(clock.Span{From: d.UnixMilli() - oneDay, To: d.UnixMilli() + 2*oneDay})
+		}
+	}
+	return within
+}
+
+// fit returns the times that the ticket can mean for someone who was in the room during the stays.
+// agreed says that each of its options is among them, and that its days do not contradict each other.
+func (t *Times) fit(stays []clock.Span) (found []Span, agreed bool) {
+	agreed = true
+	var cover clock.Span
+	single := true
+	for i := range t.options {
+		spans, consistent := t.spans(&t.options[i], stays, false)
+		agreed, single = agreed && consistent && len(spans) > 0, single && len(spans) == 1
+		for _, s := range spans {
+			found, cover = addSpan(found, s), cover.Cover(s.Span)
+		}
+	}
+	if single && len(found) > 1 && cover.Length() <= oneOccasion {
+		found = []Span{{cover, found[0].Zone}}
+	}
+	return found, agreed
+}
+
+func addSpan(spans []Span, s Span) []Span {
+	if slices.ContainsFunc(spans, func(known Span) bool { return known.Span == s.Span }) {
+		return spans
+	}
+	return append(spans, s)
+}
+
+// spans returns the times that an option can mean: on the days that it names, or else the latest that fits, or on any day.
+func (t *Times) spans(o *option, stays []clock.Span, anyDay bool) (found []Span, consistent bool) {
+	add := func(at int64, zone *time.Location) bool {
+		span := o.around(at)
+		fits := slices.ContainsFunc(stays, span.Overlaps) && !t.afterWriting(at+o.shift.Milliseconds())
+		if fits {
+			found = addSpan(found, Span{span, zone})
+		}
+		return fits
+	}
+	consistent = true
+	for _, zone := range t.zonesOf(o) {
+		if o.relative || o.instant != 0 {
+			add(cmp.Or(o.instant, t.written.UnixMilli()), zone)
 			continue
 		}
-		if w.lasts = length(from, to); w.lasts > 60 {
-			return apierr.New(apierr.Invalid, "%q is over an hour. A verdict covers an hour at most.", m.text)
-		}
-		if from.half == "" && to.half != "" && to.meanings() != nil {
-			start := (to.meanings()[0] - w.lasts + 24*60) % (24 * 60)
-			from = typedTime{fmt.Sprintf("%02d", start/60), strconv.Itoa(start % 60), ""}
-		}
-		if err := w.setTime(rest, m, from, half, groups[6]); err != nil {
-			return err
-		}
-	}
-	// A dot also stands in versions and decimals, so it marks a time only if nothing else does.
-	found := rest.find(oneTime)
-	for _, dotted := range []bool{false, true} {
-		for _, m := range found {
-			t := timeAt(m.groups)
-			bare := t.minute == "" && t.half == "" && (m.groups[3] != "" || isNumber(m.text))
-			if bare || dotted != (t.half == "" && strings.HasPrefix(m.text, t.hour+".")) {
-				continue
-			}
-			if err := w.setTime(rest, m, t, half, m.groups[3]); err != nil {
-				return err
+		written := t.written.In(zone)
+		days, agree := namedDays(o.days, calendarDay(written))
+		// Where it is another day than at the agent's desk, "yesterday" may count from either.
+		atDesk, _ := namedDays(o.days, calendarDay(t.written))
+		for _, d := range atDesk {
+			if !slices.Contains(days, d) {
+				days = append(days, d)
 			}
 		}
-		if w.minutes != nil {
-			return nil
+		slices.SortFunc(days, func(a, b time.Time) int { return b.Compare(a) })
+		named := len(days) > 0 && !anyDay
+		if consistent = consistent && agree; !named {
+			days = daysOfStays(stays, zone)
+		} else if written.Hour() < smallHours && len(days) == 1 && slices.Equal(o.days[0].back, []int{0}) {
+			days, named = append(days, days[0].AddDate(0, 0, -1)), false
+		} else if len(o.days) == 1 && len(o.days[0].weekdays) == 1 && !o.days[0].last {
+			named = false // today's weekday is last week's only if today does not fit
 		}
-	}
-	if found := rest.find(noon); len(found) > 0 {
-		m, t := found[0], typedTime{"12", "", "p"}
-		if m.groups[0] != "" {
-			t.half = "a"
+		minutes := o.minutes
+		if o.atJoin {
+			minutes = []int{0}
 		}
-		return w.setTime(rest, m, t, "", "")
-	}
-	return nil
-}
-
-// length returns the fewest minutes that can lie between two times.
-func length(from, to typedTime) int {
-	least := 24 * 60
-	for _, a := range from.meanings() {
-		for _, b := range to.meanings() {
-			least = min(least, (b-a+24*60)%(24*60))
-		}
-	}
-	return least
-}
-
-func (w *When) setTime(rest *text, m match, t typedTime, half, zone string) error {
-	minutes := t.meanings()
-	if len(minutes) == 2 && half != "" {
-		if t.half = half; half == "night" {
-			// The night's small hours are in the morning.
-			if t.half = "p"; number(t.hour)%12 < 5 {
-				t.half = "a"
+		for _, minutes := range minutes {
+			// "Saturday night" goes on past midnight.
+			if o.part == night && minutes < smallHours*60 && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) && !anyDay && !o.atJoin {
+				minutes += 24 * 60
+			}
+			for _, d := range days {
+				times, fits := instants(d, minutes, zone), false
+				if o.atJoin {
+					times = joinsOn(d, stays, zone)
+				}
+				for _, at := range times {
+					fits = add(at, zone) || fits
+				}
+				if fits && !named && !anyDay {
+					break
+				}
 			}
 		}
-		minutes = t.meanings()
 	}
-	if half == "night" && len(minutes) == 1 && minutes[0] < 5*60 && w.daysAgo != nil && *w.daysAgo == 1 {
-		minutes[0] += 24 * 60
-	}
-	switch {
-	case minutes == nil:
-		return apierr.New(apierr.Invalid, "%q is not a time of day.", m.text)
-	case w.minutes != nil && !slices.Equal(w.minutes, minutes):
-		return apierr.New(apierr.Invalid, `The ticket gives two times, %q and %q. Keep one, or write a range such as "20:10-20:20".`, w.typed, m.text)
-	}
-	w.minutes, w.typed = minutes, m.text
-	rest.take(m)
-	return w.setZone(zone)
+	return found, consistent
 }
 
-func (w *When) setZone(typed string) error {
-	lower := strings.ToLower(typed)
-	switch shift := offset.FindStringSubmatch(typed); {
-	case typed == "":
-	case strings.Contains(typed, "/"):
-		w.Zone = &Zone{Name: typed}
-	case shift != nil:
-		hours, minutes, sign := number(shift[2]), number(shift[3]), "+"
-		if hours > 14 || minutes > 59 {
-			return apierr.New(apierr.Invalid, "%q is not an offset from UTC.", typed)
-		}
-		east := hours*3600 + minutes*60
-		if shift[1] != "+" {
-			east, sign = -east, "-"
-		}
-		if w.Zone = (&Zone{Name: fmt.Sprintf("UTC%s%02d:%02d", sign, hours, minutes), Offset: east}); east == 0 {
-			w.Zone.Name = "UTC"
-		}
-	case lower == "z" || lower == "utc" || lower == "gmt":
-		w.Zone = cmp.Or(w.Zone, &Zone{Name: "UTC"})
-	case zonePlaces[lower] != "":
-		w.Zone = &Zone{Name: zonePlaces[lower]}
-	default:
-		return apierr.New(apierr.Invalid, `%q stands for several time zones. Write an offset such as "+05:30", or a name such as "Asia/Kolkata".`, typed)
+// around returns the span that a moment stands for if its clock, or the time that it counts from, is at.
+func (o *moment) around(at int64) clock.Span {
+	at += o.shift.Milliseconds()
+	at -= at % minute
+	if o.lasts > 0 {
+		return clock.Span{From: at, To: at + int64(min(o.lasts+1, 60))*minute}
 	}
-	return nil
+	span := clock.Span{From: at - (margin + o.before).Milliseconds(), To: at + minute + (margin + o.after).Milliseconds()}
+	span.From = max(span.From, span.To-hour)
+	return span
 }
 
-// number reads digits that a pattern has matched, and none as 0.
-func number(digits string) int {
-	n, _ := strconv.Atoi(digits)
-	return n
+// namedDays returns the calendar days that fit all of the mentions. If they contradict each other, it is those that fit any.
+func namedDays(mentions []*day, today time.Time) (days []time.Time, agree bool) {
+	mentions = slices.DeleteFunc(slices.Clone(mentions), (*day).vague)
+	for _, d := range mentions {
+		for _, at := range d.on(today) {
+			if !slices.Contains(days, at) {
+				days = append(days, at)
+			}
+		}
+	}
+	dated := slices.ContainsFunc(mentions, func(d *day) bool { return len(d.weekdays) == 0 })
+	common := slices.DeleteFunc(slices.Clone(days), func(at time.Time) bool {
+		return slices.ContainsFunc(mentions, func(d *day) bool {
+			return !slices.Contains(d.on(today), at) && (!dated || !slices.Contains(d.weekdays, at.Weekday()))
+		})
+	})
+	if len(common) > 0 {
+		return common, true
+	}
+	return days, len(mentions) == 0
+}
+
+// daysOfStays returns the calendar days on which a time may fall into one of the stays, latest first.
+func daysOfStays(stays []clock.Span, zone *time.Location) (days []time.Time) {
+	for _, stay := range stays {
+		first := calendarDay(time.UnixMilli(stay.From).In(zone)).AddDate(0, 0, -1)
+		last := calendarDay(time.UnixMilli(stay.To).Add(margin).In(zone))
+		// No session is kept for longer than this.
+		for back := range 62 {
+			if d := last.AddDate(0, 0, -back); !d.Before(first) {
+				days = append(days, d)
+			} else {
+				break
+			}
+		}
+	}
+	slices.SortFunc(days, func(a, b time.Time) int { return b.Compare(a) })
+	return slices.CompactFunc(days, time.Time.Equal)
+}
+
+func joinsOn(d time.Time, stays []clock.Span, zone *time.Location) (joins []int64) {
+	for _, stay := range stays {
+		if calendarDay(time.UnixMilli(stay.From).In(zone)).Equal(d) {
+			joins = append(joins, stay.From)
+		}
+	}
+	return joins
+}
+
+// calendarDay returns t's day, as its midnight in UTC.
+func calendarDay(t time.Time) time.Time {
+	year, month, d := t.Date()
+	return time.Date(year, month, d, 0, 0, 0, 0, time.UTC)
+}
+
+// instants returns when the zone's clocks showed a time on a day: never if summer time skipped it, twice if its end repeated it.
+func instants(midnight time.Time, minutes int, zone *time.Location) (found []int64) {
+	shown := midnight.UnixMilli() + int64(minutes)*minute
+	for _, near := range [...]int64{shown - oneDay, shown + oneDay} {
+		_, offset := time.UnixMilli(near).In(zone).Zone()
+		at := shown - int64(offset)*1000
+		if _, then := time.UnixMilli(at).In(zone).Zone(); then == offset && !slices.Contains(found, at) {
+			found = append(found, at)
+		}
+	}
+	return found
+}
+
+// offers returns the times to choose from when the ticket's own is in doubt: those that it mentions, and then the stays, an hour at a time.
+func (t *Times) offers(stays []clock.Span, anyDay bool) (found []Span) {
+	options := t.options
+	if !anyDay {
+		options = slices.Concat(t.options, t.asides)
+	}
+	for _, widen := range [...]bool{false, anyDay} {
+		for i := range options {
+			spans, _ := t.spans(&options[i], stays, widen)
+			for _, s := range spans {
+				found = addSpan(found, s)
+			}
+		}
+	}
+	if anyDay && len(found) > 0 {
+		return found
+	}
+	for _, s := range t.hours(stays) {
+		found = addSpan(found, s)
+	}
+	return found
+}
+
+// hoursOf has the hours that each part of the day may cover.
+var hoursOf = [...][2]int{{0, 24}, morning: {4, 12}, afternoon: {12, 19}, evening: {16, 24}, night: {17, 24 + smallHours}}
+
+// hours cuts the stays on the ticket's day into hours, the latest stay first. If it names no day, or none fits, it takes them all.
+func (t *Times) hours(stays []clock.Span) (found []Span) {
+	stays = merge(stays)
+	if named := t.staysOnDay(stays); len(named) > 0 {
+		stays = named
+	}
+	for _, stay := range slices.Backward(stays) {
+		from := max(stay.From-stay.From%minute, stay.To-stay.To%minute-maxChoices*hour)
+		for end := stay.To + (minute-stay.To%minute)%minute; from < end && !t.afterWriting(from); from += hour {
+			found = append(found, Span{clock.Span{From: from, To: min(from+hour, end)}, t.written.Location()})
+		}
+	}
+	return found
+}
+
+// staysOnDay returns the parts of the stays that lie in the day, and the part of it, that the ticket names.
+func (t *Times) staysOnDay(stays []clock.Span) (found []clock.Span) {
+	days, _ := namedDays(t.days, calendarDay(t.written))
+	for _, stay := range stays {
+		for _, d := range days {
+			at := func(hour int) int64 {
+				return time.Date(d.Year(), d.Month(), d.Day(), hour, 0, 0, 0, t.written.Location()).UnixMilli()
+			}
+			if part := (clock.Span{From: max(stay.From, at(hoursOf[t.part][0])), To: min(stay.To, at(hoursOf[t.part][1]))}); !part.Empty() {
+				found = append(found, part)
+			}
+		}
+	}
+	return found
+}
+
+// merge joins the stays that a rejoin or a second device makes, and sorts them.
+func merge(stays []clock.Span) (merged []clock.Span) {
+	for _, s := range slices.SortedFunc(slices.Values(stays), func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) }) {
+		if last := len(merged) - 1; last >= 0 && s.From <= merged[last].To+5*minute {
+			merged[last] = merged[last].Cover(s)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
+}
+
+func (s Span) String() string {
+	return fmt.Sprintf("%s to %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan 15:04"), time.UnixMilli(s.To).In(s.Zone).Format("15:04 MST"))
 }

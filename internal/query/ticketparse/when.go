@@ -2,149 +2,355 @@ package ticketparse
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"time"
-
-	"example.com/freezeframe/internal/lane/clock"
+	"strings"
 )
 
-// Lengths of time in ms.
-const (
-	minute = 60_000
-	day    = 24 * 60 * minute
-	// margin is how far from the minute that they name people's trouble may lie.
-	margin = 2 * minute
-)
-
-// When is the time that a ticket gives. Which day it means can depend on when the person was in the room.
+// When is what a ticket says of the time. Which instant that is can depend on when the person was in the room.
 type When struct {
-	// Zone is a time zone that the text itself names, or nil.
-	Zone *Zone
+	// options are the times that it gives for the trouble, and asides the others, which are only offered.
+	options, asides []option
+	// days and part are the day and the part of it, for a ticket with no time of day.
+	days []*day
+	part int
 
+	// timeDoubt and dayDoubt say why the agent has to be asked.
+	timeDoubt, dayDoubt string
+	// unread has words near the time that may name a day in a way that we do not know, unless they are the person's name or the room.
+	unread []string
+	// sent is the time in the mail's header, which its days count from.
+	sent *option
+}
+
+// option is a moment with all that the rest of the message says of it.
+type option struct {
+	*moment
 	typed string
-
-	// Either a time before now: the minute that was ago, or all the time since.
-	relative bool
-	ago      time.Duration
-	since    bool
-
-	// Or a time of day, in minutes from midnight. "8:14" has a second meaning, for when the first finds nobody.
+	// minutes from midnight: two if it may be morning or evening.
 	minutes []int
-	lasts   int // the further minutes of a range
-
-	// With a time of day, at most one of these.
-	dates   []date // two if day and month can be read either way round
-	daysAgo *int
-	weekday *time.Weekday
+	part    int
+	days    []*day
+	// zones are those that it may be in. The agent's own is one of them unless the text gives this time's.
+	zones   []Zone
+	ownZone bool
 }
 
-// Zone is an IANA name or, if Offset is set or the name is UTC, a fixed offset.
-type Zone struct {
-	Name   string
-	Offset int // seconds east of UTC
+// readTimes reads all that the message says of times, days and zones.
+func (m *message) readTimes() (unknownZone string) {
+	m.takeDates()
+	m.takeMoments()
+	m.takeDays()
+	return m.takeZones()
 }
 
-type date struct{ year, month, day int } // year 0 is the latest that fits
-
-// Likely returns what w means for someone who has been in the room for the last day, or an empty span.
-func (w *When) Likely(now time.Time) clock.Span {
-	if spans := w.spans([]clock.Span{{From: now.UnixMilli() - day, To: now.UnixMilli()}}, now); len(spans) > 0 {
-		return spans[0]
+// troubled returns the moments that may be the trouble's.
+func (m *message) troubled() []*moment {
+	best := roleFaint
+	if slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role > roleFaint }) {
+		best = rolePlain
 	}
-	return clock.Span{}
+	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool { return o.role < best })
 }
 
-// spans returns the times that w can mean for someone who was in the room during the stays.
-// More than one is an ambiguity. The ticket's time zone is now's.
-func (w *When) spans(stays []clock.Span, now time.Time) []clock.Span {
-	absent := func(span clock.Span) bool { return !slices.ContainsFunc(stays, span.Overlaps) }
-	if w.relative {
-		then := now.Add(-w.ago).Truncate(time.Minute).UnixMilli()
-		span := around(then, 0)
-		if w.since {
-			span = clock.Span{From: then, To: now.Truncate(time.Minute).UnixMilli() + minute}
-			span.From = max(span.From, span.To-60*minute)
-		}
-		return slices.DeleteFunc([]clock.Span{span}, absent)
+// readWhen returns the time of a thread, and which of its messages gives it: the newest that has one.
+func readWhen(thread []*message) (w When, source int) {
+	unknownZones := make([]string, len(thread))
+	for i, m := range thread {
+		unknownZones[i] = m.readTimes()
 	}
-	days := w.days(stays, now)
-	for _, minutes := range w.minutes {
-		var found []clock.Span
-		for _, d := range days {
-			for _, at := range instants(d, minutes, now.Location()) {
-				if span := around(at, w.lasts); !absent(span) {
-					found = append(found, span)
-				}
-			}
-			if len(found) > 0 && w.dates == nil {
-				break
+	source = max(0, slices.IndexFunc(thread, func(m *message) bool { return len(m.troubled()) > 0 }))
+	m := thread[source]
+	if w.sent = readSent(m.sent); w.sent != nil && len(w.sent.zones) > 0 && w.sent.zones[0].Name != "UTC" {
+		m.hints = append(m.hints, w.sent.zones...)
+	}
+	troubled := m.troubled()
+	for _, o := range m.moments {
+		if slices.Contains(troubled, o) {
+			w.options = append(w.options, m.option(o))
+		} else if !m.tokens[o.first].signature {
+			w.asides = append(w.asides, m.option(o))
+		}
+	}
+	w.days, w.part = m.daysOf(nil), m.partOf(nil, nil)
+	w.timeDoubt = m.timeDoubt(&w, unknownZones[source])
+	w.dayDoubt = cmp.Or(m.dayDoubt(&w), threadDoubt(thread, source, &w))
+	if len(w.options) > 0 {
+		w.unread = m.unread(&w.options[0])
+	}
+	return w, source
+}
+
+// readSent reads a Date header, in any of the forms that mail programs show.
+func readSent(text string) *option {
+	if text == "" {
+		return nil
+	}
+	var m message
+	m.setText(text)
+	if m.readTimes(); len(m.moments) != 1 || m.moments[0].clock == nil {
+		return nil
+	}
+	sent := m.option(m.moments[0])
+	if sent.days = m.days; !slices.ContainsFunc(m.days, func(d *day) bool { return len(d.dates) > 0 }) {
+		return nil
+	}
+	if sent.clock.half < 0 {
+		sent.minutes = []int{sent.clock.hour*60 + sent.clock.minute}
+	}
+	return &sent
+}
+
+func (m *message) option(o *moment) option {
+	base := o
+	for base.anchor != nil {
+		base = base.anchor
+	}
+	found := option{moment: o, typed: m.quote(o.extent), days: m.daysOf(o), zones: base.zones}
+	if found.part = m.partOf(base, found.days); o.clock != nil {
+		found.minutes = o.clock.minutes(found.part)
+	}
+	if found.zones == nil {
+		found.zones = m.zones
+	}
+	if found.zones == nil {
+		found.ownZone, found.zones = true, slices.Clone(m.hints)
+		for _, other := range m.moments {
+			found.zones = append(found.zones, other.zones...)
+		}
+	}
+	return found
+}
+
+// daysOf returns the days that go with a time: those of its clause, or else of its sentence, or else of the message.
+func (m *message) daysOf(o *moment) []*day {
+	circles := []func(*day) bool{
+		func(d *day) bool { return d.role == roleFirm },
+		func(d *day) bool { return d.role > roleAside },
+	}
+	if m.find(correction) != nil {
+		circles = circles[1:]
+	} else if o != nil {
+		here, anchor := m.token(o.first), m.token(cmp.Or(o.anchor, o).first)
+		circles = append([]func(*day) bool{
+			func(d *day) bool { return m.token(d.first).clause == here.clause && d.role > roleAside },
+			func(d *day) bool { return m.token(d.first).clause == anchor.clause && !d.orName && o.anchor != nil },
+			func(d *day) bool { return m.token(d.first).sentence == here.sentence && d.role > roleAside },
+		}, circles...)
+	}
+	for _, within := range circles {
+		var found []*day
+		for i, d := range m.days {
+			// A comma does not part "Sunday, 3 January".
+			beside := i > 0 && within(m.days[i-1]) && d.first <= m.days[i-1].end+1 || i+1 < len(m.days) && within(m.days[i+1]) && m.days[i+1].first <= d.end+1
+			if within(d) || beside && d.role > roleAside {
+				found = append(found, d)
 			}
 		}
-		if len(found) > 0 {
+		if found != nil {
 			return found
 		}
 	}
 	return nil
 }
 
-func around(at int64, lasts int) clock.Span {
-	if lasts > 0 {
-		return clock.Span{From: at, To: at + int64(min(lasts+1, 60))*minute}
-	}
-	return clock.Span{From: at - margin, To: at + minute + margin}
-}
-
-// middle is the inverse of around.
-func (w *When) middle(span clock.Span, now time.Time) time.Time {
-	return time.UnixMilli(span.From - around(0, w.lasts).From).In(now.Location())
-}
-
-// days returns the calendar days that w can mean, latest first, each as its midnight in UTC.
-func (w *When) days(stays []clock.Span, now time.Time) (days []time.Time) {
-	today := calendarDay(now)
-	if w.daysAgo != nil {
-		return []time.Time{today.AddDate(0, 0, -*w.daysAgo)}
-	}
-	for _, d := range w.dates {
-		at := time.Date(cmp.Or(d.year, today.Year()), time.Month(d.month), d.day, 0, 0, 0, 0, time.UTC)
-		if d.year == 0 && at.After(today.AddDate(0, 0, 1)) {
-			at = time.Date(today.Year()-1, time.Month(d.month), d.day, 0, 0, 0, 0, time.UTC)
+// partOf returns the part of the day that stands nearest to a time, in its sentence or with its day, or 0.
+func (m *message) partOf(o *moment, days []*day) (part int) {
+	nearest := len(m.tokens)
+	for i := range m.tokens {
+		t := &m.tokens[i]
+		if !t.is(dayPart) || t.signature || t.is(unit) && m.prev(i).is(count) {
+			continue
 		}
-		if at.Day() == d.day {
-			days = append(days, at)
+		if o == nil {
+			return t.meaning[dayPart]
+		}
+		withDay := slices.ContainsFunc(days, func(d *day) bool { return d.first <= i && i <= d.end })
+		ofOtherDay := !withDay && (t.is(daysAgo) || m.prev(i).is(daysAgo, weekday))
+		if distance := max(o.first-i, i-o.end); distance < nearest && (withDay || t.sentence == m.tokens[o.first].sentence && !ofOtherDay) {
+			nearest, part = distance, t.meaning[dayPart]
 		}
 	}
-	if w.dates != nil {
-		return days
+	return part
+}
+
+func (m *message) timeDoubt(w *When, unknownZone string) string {
+	switch {
+	case max(len(m.moments), len(m.days)) > maxMentions:
+		return "The ticket gives too many times"
+	case len(w.options) > 0:
+	case len(w.asides) > 0:
+		return fmt.Sprintf("%q does not seem to be the time of the trouble", w.asides[0].typed)
+	default:
+		return "The ticket gives no time of day"
 	}
-	for _, stay := range stays {
-		first := calendarDay(time.UnixMilli(stay.From).In(now.Location())).AddDate(0, 0, -1)
-		last := calendarDay(time.UnixMilli(stay.To + margin).In(now.Location()))
-		// A stay of over a week holds every weekday and time, so its earlier days are never the latest.
-		for back := range 9 {
-			if d := last.AddDate(0, 0, -back); !d.Before(first) && (w.weekday == nil || d.Weekday() == *w.weekday) {
-				days = append(days, d)
+	if unknownZone != "" {
+		return fmt.Sprintf("%q is not a time zone that is known here", unknownZone)
+	}
+	for _, o := range w.options {
+		if o.doubt != "" {
+			return o.doubt
+		}
+		if t := m.find(zoneTalk); t != nil && o.ownZone && !o.relative {
+			return fmt.Sprintf("%q does not say which time zone", t.text)
+		}
+		if o.relative && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) {
+			return fmt.Sprintf("%q and %q do not go together", m.quote(o.days[0].extent), o.typed)
+		}
+		if doubt := cmp.Or(m.qualifier(o.moment), m.saidOfOther(&o)); doubt != "" {
+			return doubt
+		}
+	}
+	return ""
+}
+
+// qualifier looks for words that nothing has read, and that may move a time.
+func (m *message) qualifier(o *moment) string {
+	here := &m.tokens[o.first]
+	for i := range m.tokens {
+		t, e := &m.tokens[i], extent{i, i + 1}
+		if t.used || t.signature {
+			continue
+		}
+		follows, near := i > o.first && t.sentence == here.sentence, i < o.first && i+3 >= o.first && t.clause == here.clause
+		// In a language that we read only in part, any number or unit that is left over may be a qualifier.
+		moves := m.foreign && (t.is(unit, count, fraction, later, position) || isNumber(t.text) && len(t.text) <= 2) ||
+			t.is(fraction) && near || t.meaning[unit] == 60 && isNumber(m.next(i+1).text) ||
+			t.is(position) && (near && !t.is(later) || o.role < roleFirm && (follows || m.troubleNear(i)) || follows && t.clause == here.clause && !t.is(later))
+		// "For ten minutes" is how long it lasted. Beside the time, any other length may be how far it is from it.
+		if d, ok := m.durationAt(i); ok && d.length > margin && t.clause == here.clause && !m.lasting(i) && !m.next(d.end).is(trouble) {
+			moves, e.end = true, d.end
+		}
+		if moves {
+			return fmt.Sprintf("%q may change the time", m.quote(e))
+		}
+	}
+	return ""
+}
+
+// lasting reports whether the length of time at token i is that of the trouble.
+func (m *message) lasting(i int) bool {
+	return slices.ContainsFunc(m.tokens[max(0, i-4):i], func(t token) bool { return t.is(forWord, trouble, every) })
+}
+
+// saidOfOther notices a time whose clause tells of something else than the trouble, which another clause tells of.
+func (m *message) saidOfOther(o *option) string {
+	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble) == nil {
+		return ""
+	}
+	here, other := &m.tokens[o.first], ""
+	for i := range m.tokens {
+		switch t := &m.tokens[i]; {
+		case t.clause == here.clause && t.is(media, suffers, trouble) && !t.is(aside):
+			return ""
+		case t.clause == here.clause && other == "" && !t.used && small(t.text) && m.token(i+1).pause != colon && !t.is(grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on):
+			other = t.text
+		// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
+		case t.clause == here.clause+1 && t.sentence == here.sentence && t.is(trouble) && (o.clock == nil || o.clock.minute%30 != 0 || m.token(o.end).key == "when"):
+			return ""
+		}
+	}
+	// In a note with no capitals, a few such words are the name and the room.
+	if other == "" || !slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == here.clause && t.is(grammar, writer) && !t.is(at, in, on) }) {
+		return ""
+	}
+	return fmt.Sprintf("%q may not be the time of the trouble", o.typed)
+}
+
+func (m *message) dayDoubt(w *When) string {
+	for _, o := range w.options {
+		for _, d := range m.days {
+			typed, chosen := m.quote(d.extent), slices.Contains(o.days, d)
+			lead := m.prev(d.first).key
+			ahead := lead == "by" || lead == "next" || lead == "until" || lead == "till" || slices.Equal(d.back, []int{0})
+			switch {
+			case chosen && d.invalid:
+				return fmt.Sprintf("%q is not a date", typed)
+			case d.orName, o.relative, o.instant != 0:
+			case chosen && d.vague() && !slices.ContainsFunc(o.days, func(d *day) bool { return len(d.dates) > 0 }):
+				return fmt.Sprintf("%q does not say which day", typed)
+			case len(o.days) == 0 && !ahead && !m.tokens[d.first].signature:
+				return fmt.Sprintf("%q may or may not be the day of the trouble", typed)
+			case !chosen && d.role == roleFirm && len(o.days) > 0 && d.first < o.days[0].first && !d.sameAs(o.days[0]):
+				return fmt.Sprintf("The ticket gives two days, %q and %q", typed, m.quote(o.days[0].extent))
 			}
 		}
-	}
-	slices.SortFunc(days, func(a, b time.Time) int { return b.Compare(a) })
-	return slices.CompactFunc(days, time.Time.Equal)
-}
-
-func calendarDay(t time.Time) time.Time {
-	year, month, d := t.Date()
-	return time.Date(year, month, d, 0, 0, 0, 0, time.UTC)
-}
-
-// instants returns when the zone's clocks showed a time on a day: never if summer time skipped it, twice if its end repeated it.
-func instants(midnight time.Time, minutes int, zone *time.Location) (found []int64) {
-	shown := midnight.UnixMilli() + int64(minutes)*minute
-	for _, near := range [...]int64{shown - day, shown + day} {
-		_, offset := time.UnixMilli(near).In(zone).Zone()
-		at := shown - int64(offset)*1000
-		if _, then := time.UnixMilli(at).In(zone).Zone(); then == offset && !slices.Contains(found, at) {
-			found = append(found, at)
+		if t := m.find(month); t != nil && !t.is(alsoName) && len(o.days) == 0 {
+			return fmt.Sprintf("%q does not say which day", t.text)
+		}
+		counts := o.relative || !slices.ContainsFunc(o.days, func(d *day) bool { return len(d.dates) > 0 })
+		if counts && w.sent == nil && (m.quoted || m.sent != "") {
+			return "The quoted mail does not say on which day it was written"
 		}
 	}
-	return found
+	return ""
+}
+
+func (d *day) sameAs(other *day) bool {
+	return slices.Equal(d.dates, other.dates) && slices.Equal(d.back, other.back) && slices.Equal(d.weekdays, other.weekdays)
+}
+
+// threadDoubt notices a newer message that speaks of another occasion, and an older one that has the day.
+func threadDoubt(thread []*message, source int, w *When) string {
+	for i, m := range thread {
+		days := m.daysOf(nil)
+		switch {
+		case i < source && m.find(trouble) != nil && (len(days) > 0 || m.find(again) != nil):
+			return "The newest mail gives no time, and may be about another one than the mail that it quotes"
+		case i > source && len(days) > 0 && len(w.options) > 0 && len(w.options[0].days) == 0 && !w.options[0].relative:
+			return fmt.Sprintf("%q, in a quoted mail, may or may not be the day of the trouble", m.quote(days[0].extent))
+		}
+	}
+	return ""
+}
+
+// unread returns the unknown words that may be the day of a time that has none: its neighbours, or all in a text that is not English.
+func (m *message) unread(o *option) (words []string) {
+	if o.relative || o.instant != 0 || slices.ContainsFunc(o.days, func(d *day) bool { return !d.orName }) {
+		return nil
+	}
+	for _, d := range m.days {
+		if d.orName {
+			words = append(words, m.tokens[d.first].text)
+		}
+	}
+	var unknown []string
+	english := 0
+	for i := range m.tokens {
+		if t := &m.tokens[i]; t.unknown() && (m.foreign || !capital(t.text)) {
+			unknown = append(unknown, t.text)
+		} else if t.meaning != nil {
+			english++
+		}
+		// "The first lesson of the year", "on his birthday"
+		if t := &m.tokens[i]; t.is(ordinal) && !t.used && m.next(i+1).is(event, dayPart, on) ||
+			t.unknown() && t.clause == m.tokens[o.first].clause && (m.prev(i).is(on) || m.prev(i).is(determiner) && m.prev(i-1).is(on)) {
+			words = append(words, t.text)
+		}
+	}
+	if m.foreign || len(unknown) > english {
+		return append(words, unknown...)
+	}
+	left := o.first - 1
+	if m.token(left).is(at) && m.token(left-1).pause > space || m.token(left).is(at) && (m.token(left-2).used || m.token(left-2).is(on)) {
+		left--
+	}
+	for _, i := range [...]int{left, o.end} {
+		t := m.token(i)
+		if t.unknown() && t.sentence == m.tokens[o.first].sentence && (!capital(t.text) || i == o.first-1 || m.prev(i).is(on) || i == left && t.pause > space) {
+			words = append(words, t.text)
+		}
+	}
+	return words
+}
+
+// unreadBy returns the first unread word that is no part of the texts.
+func (w *When) unreadBy(texts ...string) string {
+	known := keyOf(strings.Join(texts, " "))
+	for _, word := range w.unread {
+		if slices.ContainsFunc(strings.Fields(keyOf(word)), func(part string) bool { return !strings.Contains(known, part) }) && !honorific.MatchString(word) {
+			return word
+		}
+	}
+	return ""
 }

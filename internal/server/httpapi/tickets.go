@@ -61,24 +61,54 @@ func (s *Server) judgeSpan(c *call, opt query.Options, send deliver) error {
 	})
 }
 
+// freeText is a ticket in free text, with what the ticket desk knows of it.
+type freeText struct {
+	Text        string `json:"q"`
+	Zone        string `json:"tz"`
+	At          int64  `json:"at"`
+	Participant string `json:"participant"`
+	Room        string `json:"room"`
+}
+
 func (s *Server) ask(w http.ResponseWriter, c *call) error {
+	at, err := c.millis("at", new(int64))
+	if err != nil {
+		return err
+	}
+	return s.judgeText(w, c, freeText{Text: c.param("q"), Zone: c.param("tz"), At: at, Participant: c.param("participant"), Room: c.param("room")})
+}
+
+// askInBody takes a whole mail, which is too long for an address and should not be in a proxy's log.
+func (s *Server) askInBody(w http.ResponseWriter, c *call) error {
+	var t freeText
+	// JSON may spell a byte in six.
+	release, err := s.bodies.decode(c.Request, 8*ticketparse.MaxBytes, &t)
+	defer release()
+	if err != nil {
+		return err
+	}
+	return s.judgeText(w, c, t)
+}
+
+func (s *Server) judgeText(w http.ResponseWriter, c *call, t freeText) error {
 	opt, err := c.ticketOptions()
 	if err != nil {
 		return err
 	}
-	opt.Participant = c.param("participant")
-	text := c.param("q")
-	if text == "" {
+	opt.Participant, opt.Room, opt.At = t.Participant, t.Room, t.At
+	if t.Text == "" {
 		return apierr.New(apierr.Invalid, `q is required, as in "Anna, room 7731, around 20:14"`)
 	}
-	// The ticket queues with the room that it most likely means. The desk settles which it is.
-	parsed, err := ticketparse.Parse(text)
+	parsed, err := ticketparse.Parse(t.Text)
 	if err != nil {
 		return err
 	}
-	c.subject.Room = parsed.Readings[0].Room
+	// The ticket queues with the room that it most likely means. The desk settles which it is.
+	if c.subject.Room = t.Room; t.Room == "" && len(parsed.Readings) > 0 {
+		c.subject.Room = parsed.Readings[0].Room
+	}
 	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
-		return s.desk.Ask(ctx, text, c.param("tz"), opt)
+		return s.desk.AskParsed(ctx, parsed, t.Zone, opt)
 	})
 }
 

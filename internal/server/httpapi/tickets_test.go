@@ -22,6 +22,33 @@ import (
 
 var ticketLine = "GET /v1/rooms/7731/verdict?participant=u-1&" + span
 
+func TestTimesInSecondsAreRefused(t *testing.T) {
+	b := newRig(t)
+	b.fillRoom()
+	seconds := fmt.Sprintf("participant=u-1&from=%d&to=%d&at=%[1]d", opened/1000, opened/1000+60)
+	for _, route := range []string{"verdict", "witnesses.csv", "timeline", "person", "episodes", "moment", "recording"} {
+		if got := b.want(http.StatusBadRequest, "GET /v1/rooms/7731/"+route+"?"+seconds, b.as(auth.Agent), ""); !strings.Contains(got.error("message"), "looks like seconds") {
+			t.Errorf("%s: %s", route, got.Body)
+		}
+	}
+}
+
+func TestAMailIsPostedAndReadAsOfItsWriting(t *testing.T) {
+	b := newRig(t)
+	b.fillRoom()
+	mail := func(day string) string {
+		return fmt.Sprintf(`{"q": "Hi,\r\n\r\nAnna's video froze in room 7731 %s.\r\n\r\nThanks,\r\nBo", "at": %d}`, day, opened+24*3_600_000)
+	}
+	reading := b.want(http.StatusOK, "POST /v1/verdict", b.as(auth.Agent), mail("yesterday at 20:12")).json["reading"].(map[string]any)
+	if !strings.HasPrefix(reading["name"].(string), "Bo") || int64(reading["from"].(float64)) != opened-120_000 {
+		t.Errorf("read as %v", reading)
+	}
+	asked := b.want(http.StatusBadRequest, "POST /v1/verdict", b.as(auth.Agent), mail("yesterday"))
+	if choices, _ := asked.json["error"].(map[string]any)["choices"].([]any); len(choices) != 1 {
+		t.Errorf("with no time of day: %s", asked.Body)
+	}
+}
+
 func TestAgentsRoutes(t *testing.T) {
 	b := newRig(t)
 	b.fillRoom()
@@ -39,6 +66,9 @@ func TestAgentsRoutes(t *testing.T) {
 		"/v1/verdict?q=Anna,+room+7731,+around+20:12&participant=u-2":  http.StatusOK,
 		"/v1/verdict?q=Bo,+room+7731,+around+20:12&tz=Mars":            http.StatusBadRequest,
 		"/v1/verdict?q=Zed,+room+7731,+around+20:12":                   http.StatusNotFound,
+		"/v1/verdict?q=Bo,+20:12&room=7731":                            http.StatusOK,
+		"/v1/verdict?q=Bo,+room+7731,+20:12&at=1799093640":             http.StatusBadRequest,
+		"/v1/verdict?q=Bo,+room+7731,+20:12&at=noon":                   http.StatusBadRequest,
 		"/v1/verdict":             http.StatusBadRequest,
 		"/v1/rooms/7731/timeline": http.StatusOK,
 		"/v1/rooms/7731/timeline?participant=u-1&step=5000&" + span: http.StatusOK,

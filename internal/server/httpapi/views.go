@@ -64,7 +64,7 @@ func (s *Server) episodes(w http.ResponseWriter, c *call) error {
 func (s *Server) moment(w http.ResponseWriter, c *call) error {
 	at, err := c.millis("at", nil)
 	c.subject.From = at
-	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return s.desk.Moment(ctx, room, at) })
+	return s.show(w, c, cmp.Or(err, query.CheckTime("at", at)), func(ctx context.Context, room string) (any, error) { return s.desk.Moment(ctx, room, at) })
 }
 
 func (s *Server) names(w http.ResponseWriter, c *call) error {
@@ -75,7 +75,7 @@ func (s *Server) recording(w http.ResponseWriter, c *call) error {
 	room, badRoom := c.room()
 	span, badSpan := c.openSpan()
 	write, badEvidence := s.exporter(c)
-	if err := cmp.Or(badRoom, badSpan, badEvidence); err != nil {
+	if err := cmp.Or(badRoom, badSpan, badEvidence, query.CheckUnit("from", span.From), query.CheckUnit("to", span.To)); err != nil {
 		return err
 	}
 	return s.gates.exports.pass(c.Context(), room, func() error {

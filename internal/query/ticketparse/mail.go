@@ -1,0 +1,261 @@
+package ticketparse
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// message is one writer's text: a whole ticket, or one mail of a thread.
+type message struct {
+	// sender and sent are the values of its From and Date headers, or of the line that quotes it.
+	sender, sent string
+	// quoted says that it stands below another, and forwarded that the other passes it on.
+	quoted, forwarded bool
+	foreign           bool
+	// tokens has the subject and the body.
+	tokens []token
+
+	moments []*moment
+	days    []*day
+	// zones are those that the text gives for all its times, and hints those that the writer may be in.
+	zones, hints []Zone
+}
+
+const (
+	fromHeader    = `from|von|de|da|van|od|от`
+	sentHeader    = `sent|date|gesendet|datum|envoyé|enviado(?: el)?|fecha|data|verzonden`
+	subjectHeader = `subject|betreff|objet|asunto|oggetto|onderwerp`
+	otherHeader   = `to|cc|bcc|an|à|para|aan|reply-to|received|message-id|in-reply-to|references|return-path|delivered-to|mime-version|content-[a-z-]+|x-[a-z-]+|importance|attachments`
+)
+
+var (
+	header = regexp.MustCompile(`(?i)^\*?(?:(` + fromHeader + `)|(` + sentHeader + `)|(` + subjectHeader + `)|` + otherHeader + `) ?:\*?\s*(.*)`)
+	// runOnHeader finds the headers of a mail that has lost its line breaks.
+	runOnHeader = regexp.MustCompile(`\s(Sent|Date|To|Cc|Subject): `)
+	divider     = regexp.MustCompile(`(?i)^[-_ ]*(?:begin )?(?:(forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado)|original message|ursprüngliche nachricht|message d'origine|mensaje original)[-_: ]*$`)
+	// attribution is "On DATE, NAME wrote:". The date ends with its time of day.
+	attribution = regexp.MustCompile(`(?i)(?:^|\s)(?:on|am|le|el) (.{0,40}\d{4}.{0,12}?\d:\d\d(?::\d\d)?(?:\s?[ap]m)?(?: [+-]\d{4})?|.{0,30}\d{4}),? (?:(.{1,120}?) (?:wrote|a écrit|escribió) ?|(?:uhr )?schrieb (.{1,120}?)):`)
+	forwardMark = regexp.MustCompile(`(?i)^(?:fwd?|wg|tr|rv):`)
+	anyClock    = regexp.MustCompile(`\d[:h]\d\d`)
+)
+
+// splitThread returns a ticket's messages, newest first.
+func splitThread(text string) []*message {
+	thread := []*message{{}}
+	bodies := []string{""}
+	open := func(forwarded bool) *message {
+		last := thread[len(thread)-1]
+		if last.sender != "" || strings.TrimSpace(bodies[len(bodies)-1]) != "" {
+			last = &message{quoted: true, forwarded: last.forwarded}
+			thread, bodies = append(thread, last), append(bodies, "")
+		}
+		last.forwarded = last.forwarded || forwarded
+		return last
+	}
+	lines, depths := unquote(text)
+	depth, passesOn := 0, false
+	for i := 0; i < len(lines); i++ {
+		line := lines[i]
+		if block := headerBlock(lines[i:]); len(block) > 0 {
+			m := open(passesOn)
+			for _, h := range block {
+				switch {
+				case h[1] != "":
+					m.sender = h[4]
+				case h[2] != "" && anyClock.MatchString(h[4]):
+					m.sent = h[4]
+				case h[2] != "", h[3] != "":
+					bodies[len(bodies)-1] += h[4] + ".\n"
+					passesOn = passesOn || forwardMark.MatchString(h[4])
+				}
+			}
+			i, depth = i+len(block)-1, depths[i]
+			continue
+		}
+		if mark := divider.FindStringSubmatch(line); mark != nil {
+			open(mark[1] != "")
+			continue
+		}
+		// A long attribution is broken before its last word.
+		if i+1 < len(lines) && strings.HasSuffix(lines[i+1], "wrote:") && strings.HasPrefix(line, "On ") && !strings.HasSuffix(line, ":") {
+			i++
+			line += " " + lines[i]
+		}
+		if quote := findAttribution(line); quote != nil {
+			bodies[len(bodies)-1] += line[:quote[0]] + "\n"
+			m := open(false)
+			m.sent, m.sender = line[quote[2]:quote[3]], line[max(quote[4], quote[6]):max(quote[5], quote[7])]
+			line, depth = line[quote[1]:], -1
+		} else if line != "" {
+			switch {
+			case depths[i] > depth && depth >= 0:
+				open(false).quoted = true
+			case depths[i] == 0 && depth > 0:
+				// An answer below the quotation is the newest message's.
+				if thread[0].quoted || thread[0].sent != "" && bodies[0] != "" && len(thread) == 1 {
+					thread[0].quoted = true
+					thread, bodies = slices.Insert(thread, 0, &message{}), slices.Insert(bodies, 0, "")
+				}
+				bodies[0] += line + "\n"
+				continue
+			}
+			depth = depths[i]
+		}
+		bodies[len(bodies)-1] += line + "\n"
+	}
+	for i, m := range thread {
+		m.setText(bodies[i])
+	}
+	return thread
+}
+
+func findAttribution(line string) []int {
+	lower := strings.ToLower(line)
+	if !slices.ContainsFunc([]string{"wrote", "schrieb", "écrit", "escribió"}, func(verb string) bool { return strings.Contains(lower, verb) }) {
+		return nil
+	}
+	return attribution.FindStringSubmatchIndex(line)
+}
+
+// unquote returns the lines without their quotation marks, and how many each had.
+func unquote(text string) (lines []string, depths []int) {
+	for line := range strings.Lines(text) {
+		bare := strings.TrimSpace(strings.TrimLeft(line, "> \t"))
+		depth := strings.Count(line[:len(line)-len(strings.TrimLeft(line, "> \t"))], ">")
+		if strings.HasPrefix(bare, "From: ") {
+			bare = runOnHeader.ReplaceAllString(bare, "\n$1: ")
+		}
+		for part := range strings.SplitSeq(bare, "\n") {
+			lines, depths = append(lines, part), append(depths, depth)
+		}
+	}
+	return lines, depths
+}
+
+// headerBlock returns the mail headers that the lines begin with. A form also has "Date:", so one of them must name a sender,
+// or there must be a subject and another.
+func headerBlock(lines []string) (block [][]string) {
+	var sender, subject bool
+	for _, line := range lines {
+		if !strings.Contains(line, ":") {
+			break
+		}
+		h := header.FindStringSubmatch(line)
+		if h == nil || h[1] != "" && (sender || anyClock.MatchString(h[4])) {
+			break
+		}
+		block, sender, subject = append(block, h), sender || h[1] != "", subject || h[3] != ""
+	}
+	if sender || subject && len(block) > 1 {
+		return block
+	}
+	return nil
+}
+
+// signatureMark is the line of dashes above a signature.
+var signatureMark = regexp.MustCompile(`(?m)^(?:--|__+|—)$`)
+
+func (m *message) setText(text string) {
+	body, signature := text, ""
+	if mark := signatureMark.FindStringIndex(text); mark != nil {
+		body, signature = text[:mark[0]], text[mark[1]:]
+	}
+	words := tokenize(body)
+	for _, t := range tokenize(signature) {
+		t.signature = true
+		words = append(words, t)
+	}
+	l := lexiconFor(words)
+	m.tokens, m.foreign = annotate(words, l), l.foreign
+	m.markSignature()
+}
+
+// markSignature marks the lines below a sign-off, but for a postscript and any that speak of trouble.
+func (m *message) markSignature() {
+	var told, below, resumed bool
+	for first := 0; first < len(m.tokens); {
+		end := first + 1
+		for end < len(m.tokens) && m.tokens[end].pause != newLine {
+			end++
+		}
+		line := m.tokens[first:end]
+		troubled := slices.ContainsFunc(line, func(t token) bool { return t.is(trouble) })
+		resumed = resumed || line[0].is(postscript)
+		for i := range line {
+			line[i].signature = (line[i].signature || below) && !troubled && !resumed
+		}
+		below = below || told && line[0].is(signOff) && (len(line) == 1 || !line[1].is(grammar))
+		told = told || troubled || slices.ContainsFunc(line, func(t token) bool { return hasDigit(t.text) })
+		first = end
+	}
+}
+
+// token returns the token at i, or an empty one on a line of its own if there is none.
+func (m *message) token(i int) *token {
+	if i < 0 || i >= len(m.tokens) {
+		return &token{pause: newLine, sentence: -1, clause: -1}
+	}
+	return &m.tokens[i]
+}
+
+// next returns the token at i if no more than a space parts it from the one before, and otherwise an empty one.
+func (m *message) next(i int) *token {
+	if t := m.token(i); t.pause <= space {
+		return t
+	}
+	return m.token(-1)
+}
+
+// prev returns the token before i if no more than a colon parts them, and otherwise an empty one.
+func (m *message) prev(i int) *token {
+	if m.token(i).pause <= colon {
+		return m.token(i - 1)
+	}
+	return m.token(-1)
+}
+
+// extent is the tokens from first up to end.
+type extent struct{ first, end int }
+
+func (m *message) use(e extent) {
+	for i := e.first; i < e.end; i++ {
+		m.tokens[i].used = true
+	}
+}
+
+// quote returns tokens much as they were typed.
+func (m *message) quote(e extent) string {
+	var text strings.Builder
+	for i := e.first; i < e.end; i++ {
+		switch t := &m.tokens[i]; {
+		case i == e.first || t.pause == glued:
+		case t.pause == dash:
+			text.WriteByte('-')
+		default:
+			text.WriteByte(' ')
+		}
+		text.WriteString(m.tokens[i].text)
+	}
+	return text.String()
+}
+
+// clauseHas reports whether a token of the kinds follows in the clause of the one at i, which counts too.
+func (m *message) clauseHas(i int, kinds ...kind) bool {
+	for clause := m.token(i).clause; i < len(m.tokens) && m.tokens[i].clause == clause; i++ {
+		if m.tokens[i].is(kinds...) {
+			return true
+		}
+	}
+	return false
+}
+
+// find returns the first unused token of the kinds above the signature, or nil.
+func (m *message) find(kinds ...kind) *token {
+	for i := range m.tokens {
+		if t := &m.tokens[i]; t.is(kinds...) && !t.used && !t.signature {
+			return t
+		}
+	}
+	return nil
+}

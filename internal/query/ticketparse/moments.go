@@ -1,0 +1,350 @@
+package ticketparse
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// role says what a time or a day is said of, from the least likely to be the trouble's.
+type role int8
+
+const (
+	roleAside role = iota // joining, leaving, writing, office hours
+	roleFaint             // may be something else, so it counts only if nothing is firm
+	rolePlain             // nothing says
+	roleFirm              // the trouble
+)
+
+// moment is one time that a message mentions.
+type moment struct {
+	extent
+	role role
+	// doubt says why it cannot be taken as it stands.
+	doubt string
+
+	// It is a time of day and the further minutes of a range; or the time of writing; or the person's joining; or an instant.
+	clock    *clockTime
+	lasts    int
+	relative bool
+	atJoin   bool
+	instant  int64
+	// shift is added to that, and the span reaches further than usual by before and after.
+	shift, before, after time.Duration
+	// anchor is the moment that a shift counts from, whose day and zone it shares.
+	anchor *moment
+	// shifted marks a shift that has no anchor yet. It is +1 or -1.
+	shifted int
+	// ofStart says that it counts from a start, as "20 minutes in" does, and not from the time last mentioned.
+	ofStart bool
+	zones   []Zone
+}
+
+// takeMoments reads every time in the message, and what it is said of.
+func (m *message) takeMoments() {
+	for i := 0; i < len(m.tokens) && len(m.moments) <= maxMentions; i++ {
+		if m.tokens[i].used {
+			continue
+		}
+		for _, read := range [...]func(int) *moment{m.relativeAt, m.timeOfDayAt, m.shiftAt, m.instantAt} {
+			if found := read(i); found != nil {
+				m.use(found.extent)
+				m.moments, i = append(m.moments, found), found.end-1
+				break
+			}
+		}
+	}
+	for _, found := range m.moments {
+		found.role = min(found.role, m.roleOf(found))
+	}
+	m.anchorShifts()
+}
+
+// leeway is how much further than usual a span reaches for a length that people round, such as "an hour ago".
+func leeway(d duration) time.Duration {
+	return max(0, min(d.length/6, 10*time.Minute)-margin).Truncate(time.Minute)
+}
+
+func (m *message) relativeAt(i int) *moment {
+	t := &m.tokens[i]
+	found := &moment{extent: extent{i, i + 1}, role: roleFirm, relative: true}
+	switch {
+	case t.is(justNow), t.is(present) && (m.troubleNear(i) || t.pause > space && m.next(i+1).text == ""):
+		found.role, found.shift = roleFaint, -margin
+		return found
+	case t.is(recent):
+		d, ok := m.durationAt(i + 1)
+		if size := m.next(i + 1).meaning[unit]; size > 0 {
+			d, ok = duration{length: time.Duration(size) * time.Second, end: i + 2}, true
+		}
+		if !ok || d.length >= 24*time.Hour || m.next(i+1).text == "" {
+			return nil
+		}
+		found.end = d.end
+		// "The last 10 minutes of the class" does not count from now.
+		if m.next(d.end).is(of) || d.length > time.Hour || m.find(daysAgo, weekday) != nil {
+			found.doubt = fmt.Sprintf("%q does not say when", m.quote(found.extent))
+		}
+		return found.since(d)
+	}
+	first := i
+	if t.is(agoFirst) {
+		first++
+	}
+	d, ok := m.durationAt(first)
+	if found.end = d.end; !ok || d.length >= 24*time.Hour || first == i && !m.next(d.end).is(ago) {
+		return nil
+	}
+	if first == i {
+		found.end++
+	}
+	if d.vague && d.length == time.Hour {
+		found.doubt = fmt.Sprintf("%q is too rough", m.quote(found.extent))
+	}
+	if d.vague {
+		return found.since(d)
+	}
+	found.shift, found.before, found.after = -d.length, leeway(d)+d.spread, leeway(d)
+	return found
+}
+
+// since makes a moment all the time of a length before now. "A few minutes" are ten, and "a few seconds" two minutes.
+func (o *moment) since(d duration) *moment {
+	if d.vague {
+		d.length = max(10*d.length, margin)
+	}
+	o.before, o.after = min(d.length+d.spread, 59*time.Minute)-margin, -margin
+	return o
+}
+
+func (m *message) troubleNear(i int) bool {
+	for clause := m.tokens[i].clause; m.token(i-1).clause == clause; {
+		i--
+	}
+	return m.clauseHas(i, trouble) && !slices.ContainsFunc(m.tokens[i:min(i+3, len(m.tokens))], func(t token) bool { return t.key == "fix" || t.key == "please" })
+}
+
+func (m *message) timeOfDayAt(i int) *moment {
+	c, ok := m.clockAt(i)
+	// After a time, "-05:00" is its offset from UTC.
+	if t, before := m.token(i), m.token(i-1); !ok || t.pause == dash && westOffset.MatchString(t.text) &&
+		(before.key == "utc" || before.key == "gmt" || len(m.moments) > 0 && m.moments[len(m.moments)-1].end == i && m.moments[len(m.moments)-1].clock != nil) {
+		return nil
+	}
+	found := &moment{extent: extent{i, c.end}, role: roleFirm, clock: &c}
+	loose := c.bare || c.dotted
+	if last, ok := m.rangeEnd(i, c); ok {
+		found.end, found.lasts, loose = last.end, c.until(last), loose && (last.bare || last.dotted)
+		if ends := last.minutes(0); len(ends) == 1 {
+			start := (ends[0] - found.lasts + 24*60) % (24 * 60)
+			found.clock = &clockTime{hour: start / 60 % 12, minute: start % 60, half: start / 60 / 12 * 12}
+		}
+	}
+	if m.next(found.end).is(figure) && loose || m.next(found.end).is(unit) && !m.next(found.end).is(dayPart) || loose && !m.looksLikeTime(found.extent, c) {
+		return nil
+	}
+	if loose {
+		found.role = roleFaint
+		if m.roleOf(found) == roleFirm {
+			found.role = rolePlain
+		}
+	}
+	if c.rough {
+		found.before, found.after = 8*time.Minute, 8*time.Minute
+	}
+	switch lead := m.prev(i); {
+	case !c.valid():
+		found.clock, found.doubt = nil, fmt.Sprintf("%q is not a time of day", m.quote(found.extent))
+	case found.lasts > 60:
+		found.role, found.doubt = min(found.role, roleFaint), fmt.Sprintf("%q is over an hour, and a verdict covers an hour at most", m.quote(found.extent))
+	case lead.used || !lead.is(after, before):
+	case !m.prev(i - 1).is(just):
+		found.first--
+		found.doubt = fmt.Sprintf("%q does not say when", m.quote(found.extent))
+	case lead.is(after):
+		found.first, found.after = i-2, 8*time.Minute
+	default:
+		found.first, found.before = i-2, 8*time.Minute
+	}
+	return found
+}
+
+// rangeEnd reads the second time of "8:10 to 8:25pm".
+func (m *message) rangeEnd(i int, c clockTime) (clockTime, bool) {
+	next := c.end
+	switch link := m.token(next); {
+	case link.pause <= space && (link.is(to) || link.is(conjunction) && m.prev(i).is(from) && m.prev(i).key != "from"):
+		if next++; m.next(next).is(at) {
+			next++
+		}
+	case link.pause != dash:
+		return c, false
+	}
+	last, ok := m.clockAt(next)
+	if !ok || !last.valid() || !c.valid() || c.bare && c.full && !last.bare {
+		return c, false
+	}
+	// "15:14-05:00" is a time and its offset from UTC.
+	offset := next == c.end && westOffset.MatchString(m.token(next).text) && last.end == next+1 && (c.until(last) > 4*60 || m.token(i).pause == glued)
+	return last, !offset && (!last.bare || c.bare || m.prev(i).is(from) && !m.next(last.end).is(unit)) && c.until(last) > 0
+}
+
+// looksLikeTime reports whether the words around "8" or "20.14" make it a time, and not a price, a version or a count.
+func (m *message) looksLikeTime(e extent, c clockTime) bool {
+	lead, follows := m.prev(e.first), m.next(e.end)
+	for back := 1; back <= 3 && m.token(e.first-back).sentence == m.token(e.first).sentence; back++ {
+		if t := m.token(e.first - back); t.is(trouble) || t.used || t.key == "at" {
+			break
+		} else if t.is(figure) {
+			return false
+		}
+	}
+	dated := lead.is(daysAgo, weekday, dayPart) || follows.is(daysAgo, weekday, dayPart) || m.zoneAt(e.end, true) != nil
+	if c.dotted {
+		return dated || lead.is(at, from, after, before, trouble) || lead.used || lead.text == "" || isNumber(lead.text) || m.token(e.first).opener == '@'
+	}
+	ends := follows.text == "" || follows.is(conjunction, in, on, determiner, writer, daysAgo, weekday, dayPart) || follows.key == "it" || follows.key == "at" || dated
+	// Without a word before it, "2014" is a year or a room.
+	return ends && !m.token(e.end).piece && (lead.is(at, after, before) || m.token(e.first).opener == '@' || lead.is(from) && e.end > c.end || dated && !c.full && lead.is(daysAgo, dayPart))
+}
+
+// shiftAt reads "20 minutes later", "half an hour into" and "after ten minutes".
+func (m *message) shiftAt(i int) *moment {
+	first := i
+	if m.tokens[i].is(after) {
+		if first++; m.next(first).is(at) {
+			first++
+		}
+	}
+	d, ok := m.durationAt(first)
+	if !ok || d.length >= 24*time.Hour || m.prev(i).is(forWord) {
+		return nil
+	}
+	found := &moment{extent: extent{i, d.end + 1}, role: roleFirm, shifted: 1, shift: d.length, before: leeway(d), after: leeway(d) + d.spread}
+	switch t, follows := m.next(d.end), m.next(d.end+1); {
+	case first > i:
+		found.end, found.ofStart = d.end, true
+	case t.is(later):
+		found.shifted = t.meaning[later]
+	case t.is(before):
+		found.shifted = -1
+	case t.is(into), t.key == "in" && (follows.text == "" || follows.key == "it" || follows.is(conjunction, suffers, writer) || m.clauseHas(d.end, trouble)):
+		found.ofStart = true
+	case t.is(offBy) && d.length >= margin:
+		found.doubt = fmt.Sprintf("%q may change the time", m.quote(found.extent))
+	case !t.is(after):
+		return nil
+	}
+	if d.vague && d.length > time.Second {
+		found.shift, found.before, found.after = 5*d.length, 3*time.Minute, 3*time.Minute
+		if d.length > time.Minute {
+			found.doubt = fmt.Sprintf("%q is too rough", m.quote(found.extent))
+		}
+	}
+	return found
+}
+
+// instantAt reads a Unix time, as a log gives it.
+func (m *message) instantAt(i int) *moment {
+	t := &m.tokens[i]
+	if !isNumber(t.text) || len(t.text) != 10 && len(t.text) != 13 || !m.prev(i).is(at) && m.prev(i).key != "ts" && m.prev(i).key != "timestamp" {
+		return nil
+	}
+	return &moment{extent: extent{i, i + 1}, role: roleFirm, instant: int64(number(t.text[:10])) * 1000}
+}
+
+// roleOf says what a time is said of, by the nearest telling word in its clause.
+func (m *message) roleOf(o *moment) role {
+	first, lead, follows := m.token(o.first), m.prev(o.first), m.next(o.end)
+	scheduled := o.clock != nil && o.clock.minute%30 == 0 && o.clock.early == 0
+	switch {
+	case first.signature, first.opener == '[' && first.pause == newLine, o.clock != nil && lead.is(forWord):
+		return roleAside
+	case o.clock == nil:
+	case follows.is(trouble):
+		return roleFirm
+	// "The 7pm class" and "the class at 7pm" say when the class began.
+	case lead.is(determiner) && !lead.is(dayPart), lead.owns && !lead.is(at), follows.is(event, starts) && !follows.used && !lead.is(at),
+		scheduled && (lead.is(event) || lead.is(at, from) && m.occasion(o.first-2)):
+		return roleAside
+	}
+	found := rolePlain
+	for i := o.first - 1; m.token(i).clause == first.clause; i-- {
+		switch t := m.token(i); {
+		case t.is(trouble):
+			return roleFirm
+		case t.is(to) && i >= o.first-2 && t.key != "to":
+			return rolePlain // "fine until 20:14"
+		case t.is(aside), t.is(errand) && o.first-i <= 3, found == roleFaint && t.is(event, writer):
+			return roleAside
+		case t.is(starts):
+			found = roleFaint
+		}
+	}
+	for i := o.end; m.token(i).clause == m.token(o.end-1).clause && o.shifted == 0; i++ {
+		switch t := m.token(i); {
+		case t.is(trouble):
+			return roleFirm
+		case t.is(aside), t.is(errand) && t.is(reports) && !m.clauseHas(i, trouble):
+			return roleAside
+		}
+	}
+	return found
+}
+
+// occasion reports whether the token at i may be what a time is the start of: "class", or "the yoga".
+func (m *message) occasion(i int) bool {
+	t := m.token(i)
+	return m.token(i+1).pause == space && (t.is(event) || t.unknown() && (m.prev(i).is(determiner) || m.prev(i).unknown() && m.prev(i-1).is(determiner)))
+}
+
+// anchorShifts gives each shift the time that it counts from.
+func (m *message) anchorShifts() {
+	for i, o := range slices.Clone(m.moments) {
+		if o.shifted == 0 || o.doubt != "" {
+			continue
+		}
+		var anchors []*moment
+		for _, earlier := range m.moments[:i] {
+			if earlier.clock != nil || earlier.relative {
+				anchors = append(anchors, earlier)
+			}
+		}
+		// "After", "before" and "into" have an object: a time, the joining or the start. "The break" is none that we know.
+		object := m.token(o.end-1).is(after, before, into) && m.next(o.end).text != ""
+		near := func(kinds ...kind) bool {
+			return object && slices.ContainsFunc(m.tokens[o.end:min(o.end+4, len(m.tokens))], func(t token) bool { return t.is(kinds...) })
+		}
+		switch {
+		case object && i+1 < len(m.moments) && m.moments[i+1].clock != nil && m.moments[i+1].first <= o.end+5 && !near(trouble):
+			anchors = []*moment{m.moments[i+1]}
+			anchors[0].role = roleAside
+		case near(position) || object && !near(joined, starts, event):
+			anchors = nil
+		case near(joined) && !slices.ContainsFunc(anchors, func(a *moment) bool {
+			return m.token(a.first-2).is(joined) || len(anchors) == 1 && m.find(event, starts) == nil
+		}):
+			o.atJoin, o.shift = true, o.shift*time.Duration(o.shifted)
+			continue
+		case !o.ofStart && !object:
+			anchors = anchors[max(0, len(anchors)-1):]
+		}
+		if len(anchors) == 0 {
+			o.atJoin, o.doubt = o.ofStart, fmt.Sprintf("%q does not say from when", m.quote(o.extent))
+			continue
+		}
+		shift := o.shift * time.Duration(o.shifted)
+		for n, a := range anchors {
+			if n > 1 {
+				break
+			} else if n > 0 {
+				o = new(*o)
+				m.moments = append(m.moments, o)
+			}
+			o.anchor, o.clock, o.relative, o.shift = a, a.clock, a.relative, a.shift+shift
+			if a.role < roleFirm && o.role > roleAside {
+				a.role = roleAside
+			}
+		}
+	}
+}

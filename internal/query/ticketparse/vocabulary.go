@@ -1,0 +1,205 @@
+package ticketparse
+
+import (
+	"embed"
+	"iter"
+	"strconv"
+	"strings"
+	"sync"
+
+	"example.com/freezeframe/internal/lane/name"
+)
+
+// kind is one thing that a word or a phrase can be in a ticket. The files in vocabulary/ list the words of each.
+type kind string
+
+// Numbers, and times of day. The value, where there is one, is in brackets.
+const (
+	count    kind = "count"    // eight (8)
+	article  kind = "article"  // the "an" of "an hour"
+	few      kind = "few"      // a few
+	unit     kind = "unit"     // minutes (60 s)
+	length   kind = "length"   // half an hour (1800 s)
+	meridiem kind = "meridiem" // pm (12 h)
+	oclock   kind = "oclock"
+	ish      kind = "ish"
+	noon     kind = "noon"     // midnight (0 h)
+	fraction kind = "fraction" // quarter (15 min); German "halb" counts back (-30)
+	past     kind = "past"     // ten past eight
+	to       kind = "to"       // ten to eight; 8:10 to 8:20
+	at       kind = "at"       // what stands before a time
+	from     kind = "from"     // what opens a range
+	just     kind = "just"     // shortly after
+	after    kind = "after"
+	before   kind = "before"
+	later    kind = "later" // earlier (-1)
+	into     kind = "into"
+	ago      kind = "ago"
+	agoFirst kind = "agofirst" // "ago" in the languages that put it first
+	recent   kind = "recent"   // the last 15 minutes
+	justNow  kind = "now"
+	present  kind = "present"  // "now", which is a time only beside a trouble
+	offBy    kind = "offset"   // six hours behind
+	position kind = "position" // a time that no clock gives: near the end
+	dayPart  kind = "daypart"  // evening (3)
+)
+
+// Days and zones.
+const (
+	daysAgo  kind = "daysago" // yesterday (1)
+	weekday  kind = "weekday" // Sunday (0)
+	month    kind = "month"
+	nth      kind = "nth"     // the "rd" of 3rd
+	ordinal  kind = "ordinal" // third (3)
+	holiday  kind = "holiday" // Christmas Day (1225)
+	weekend  kind = "weekend"
+	someDay  kind = "someday" // a day that cannot be worked out: the other day
+	on       kind = "on"      // what stands before a date
+	of       kind = "of"
+	timeWord kind = "time"     // Berlin time
+	timeOf   kind = "timeof"   // heure de Paris
+	zoneTalk kind = "zonetalk" // says that a zone matters, and not which
+	in       kind = "in"       // in London
+)
+
+// What a time or a day is said of.
+const (
+	trouble     kind = "trouble"
+	media       kind = "media"  // what a trouble befalls: picture, sound
+	aside       kind = "aside"  // joined, left, was fine: holds for its whole clause
+	errand      kind = "errand" // wrote, paid: holds for the next few words
+	joined      kind = "joined"
+	figure      kind = "figure" // marks a number as a price, a version or a measure
+	starts      kind = "starts"
+	event       kind = "event" // class, webinar
+	correction  kind = "correction"
+	conjunction kind = "conjunction" // opens a clause
+	determiner  kind = "determiner"
+	every       kind = "every"
+	again       kind = "again"
+)
+
+// Rooms and people.
+const (
+	roomLabel  kind = "room"
+	idLabel    kind = "id"        // room number
+	reference  kind = "reference" // its number is not a room: order, ticket
+	greeting   kind = "greeting"
+	signOff    kind = "signoff"
+	footer     kind = "footer" // sent from my phone
+	postscript kind = "postscript"
+	intro      kind = "intro" // my name is
+	here       kind = "here"
+	label      kind = "label" // customer, on behalf of
+	forWord    kind = "for"
+	title      kind = "title"
+	relation   kind = "relation"  // my colleague
+	presenter  kind = "presenter" // stands before someone who is not the complainant
+	perceives  kind = "perceives" // could not hear
+	presents   kind = "presents"  // was talking
+	reports    kind = "reports"   // follows the complainant
+	says       kind = "says"      // does so only if a trouble follows
+	too        kind = "too"
+	writer     kind = "writer"   // I, my
+	suffers    kind = "suffers"  // for me, my video
+	alsoName   kind = "alsoname" // a name when it has a capital
+	grammar    kind = "grammar"
+)
+
+// meaning has a word's kinds, with their values.
+type meaning map[kind]int
+
+// language is one file of the vocabulary, by key. A key that only begins a longer phrase has a nil meaning.
+type language map[string]meaning
+
+//go:embed vocabulary/*.txt places.txt
+var wordFiles embed.FS
+
+// languages has English first.
+var languages = sync.OnceValue(func() (all []language) {
+	for _, file := range [...]string{"en", "de", "fr", "es", "other"} {
+		words := language{}
+		for head, phrase := range entries("vocabulary/" + file + ".txt") {
+			k, value, _ := strings.Cut(head, "=")
+			if words[phrase] == nil {
+				words[phrase] = meaning{}
+			}
+			words[phrase][kind(k)], _ = strconv.Atoi(value)
+			for i, r := range phrase {
+				if r == ' ' && words[phrase[:i]] == nil {
+					words[phrase[:i]] = nil
+				}
+			}
+		}
+		all = append(all, words)
+	}
+	return all
+})
+
+// entries yields the head of each line of a file with the key of each of its phrases.
+func entries(file string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		text, _ := wordFiles.ReadFile(file) // it is compiled in
+		for line := range strings.Lines(string(text)) {
+			head, phrases, found := strings.Cut(line, ": ")
+			if !found || line[0] == '#' {
+				continue
+			}
+			for phrase := range strings.SplitSeq(phrases, ",") {
+				if !yield(head, keyOf(strings.ReplaceAll(phrase, "'s ", " "))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// keyOf returns words without case, accents or punctuation.
+func keyOf(text string) string { return strings.Join(name.Parts(text), " ") }
+
+// lexicon is the languages of one message.
+type lexicon struct {
+	english, other language
+	// foreign says that more of the message is in the other language than in English.
+	foreign bool
+}
+
+// shortestLoan is the fewest bytes of a foreign word that counts in an English ticket. Shorter ones are parts of names.
+const shortestLoan = 4
+
+func lexiconFor(tokens []token) lexicon {
+	all := languages()
+	hits := make([]int, len(all))
+	for _, t := range tokens {
+		english := all[0][t.key] != nil
+		for i, words := range all[1:] {
+			if words[t.key] != nil && english {
+				english = false
+				break
+			}
+			if words[t.key] != nil && (len(t.key) >= shortestLoan || !capital(t.text)) {
+				hits[i+1]++
+			}
+		}
+		if english {
+			hits[0]++
+		}
+	}
+	best := 1
+	for i := 2; i < len(hits); i++ {
+		if hits[i] > hits[best] {
+			best = i
+		}
+	}
+	return lexicon{english: all[0], other: all[best], foreign: hits[best] > hits[0]}
+}
+
+// lookUp also reports whether a longer phrase may begin with the key.
+func (l lexicon) lookUp(key string) (m meaning, listed bool) {
+	english, inEnglish := l.english[key]
+	other, inOther := l.other[key]
+	if other != nil && (l.foreign || english == nil && (len(key) >= shortestLoan || key == "um" || key == "uhr")) {
+		return other, true
+	}
+	return english, inEnglish || inOther
+}

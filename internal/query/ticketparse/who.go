@@ -1,0 +1,228 @@
+package ticketparse
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/lane/name"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// Person is someone in the room whom a ticket may mean.
+type Person struct {
+	apierr.Candidate
+	Fit   Fit
+	Stays []Stay
+}
+
+// fit says how well a phrase fits a person, in the words of the reading's Mention.
+func (p *phrase) fit(person *Person, parts []string) Fit {
+	var id uint64
+	for i := range p.words {
+		if !p.words[i].Filler && slices.Contains(p.words[i].ids(), person.Participant) {
+			id |= 1 << i
+		}
+	}
+	f := p.words.fit(parts, id)
+	full := f.ID || f.Whole && len(parts) > 1
+	partly := f.Words&p.words.meaningful() != p.words.meaningful()
+	// Prose has words that are also names, "info@" fits too many, and "Thanks, Anna smith" is not from Anna Kowalska.
+	if !full && (p.address || p.prose && p.standing >= inProse || partly && p.standing <= signed) {
+		return Fit{}
+	}
+	f.Words <<= p.offset
+	return f
+}
+
+// match is the people whom some phrases fit best, and the phrases that fit nobody.
+type match struct {
+	people        []Person
+	found, missed []*phrase
+}
+
+func (r *Reading) match(people []Person, wanted func(*phrase) bool) (m match) {
+	fits := make([]Fit, len(people))
+	parts := make([][]string, len(people))
+	for i := range r.phrases {
+		p, found := &r.phrases[i], false
+		if !wanted(p) {
+			continue
+		}
+		for j := range people {
+			if parts[j] == nil {
+				parts[j] = name.Parts(people[j].Name)
+			}
+			if f := p.fit(&people[j], parts[j]); f.Words != 0 {
+				found, fits[j] = true, Fit{Words: fits[j].Words | f.Words, ID: fits[j].ID || f.ID, Whole: fits[j].Whole || f.Whole}
+			}
+		}
+		if found {
+			m.found = append(m.found, p)
+		} else {
+			m.missed = append(m.missed, p)
+		}
+	}
+	var covers []uint64
+	for _, f := range fits {
+		if !slices.Contains(covers, f.Words) {
+			covers = append(covers, f.Words)
+		}
+	}
+	for j, f := range fits {
+		if f.Words != 0 && !slices.ContainsFunc(covers, func(c uint64) bool { return c != f.Words && c&f.Words == f.Words }) {
+			m.people = append(m.people, people[j])
+			m.people[len(m.people)-1].Fit = f
+		}
+	}
+	return m
+}
+
+func standingIn(least, most standing) func(*phrase) bool {
+	return func(p *phrase) bool { return p.standing >= least && p.standing <= most }
+}
+
+// Complainant returns those of the people, who all fit some of the Mention, who may be the one that the ticket is about.
+// Several who fit the same words are told apart by their stays. It is empty if the complainant is none of them, or is not named.
+func (r *Reading) Complainant(people []Person) []Person {
+	found := r.complainant(people)
+	relayers := r.match(people, standingIn(relayer, relayer))
+	switch {
+	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0:
+		return found
+	case len(relayers.people) > 0:
+		// A host who forwards a viewer's mail is asked about, and a customer who follows up her own is not.
+		if same := keep(found, func(p *Person) bool { return includes(relayers.people, p) }); len(same) > 0 {
+			return same
+		}
+		return append(found, relayers.people...)
+	case r.forwarded:
+		return found
+	}
+	return nil
+}
+
+func (r *Reading) complainant(people []Person) []Person {
+	writers, subjects := r.match(people, standingIn(introduced, trailing)), r.match(people, standingIn(declared, alone))
+	signedAtAll := len(writers.found)+len(writers.missed) > 0
+	switch {
+	case len(writers.people) > 0:
+		if !writers.certain() {
+			return nil
+		}
+		same := keep(subjects.people, func(p *Person) bool { return includes(writers.people, p) })
+		switch {
+		case len(same) > 0:
+			return same
+		case r.suffered:
+			return writers.people
+		case subjects.misses(declared):
+			return nil
+		}
+		return append(writers.people, subjects.people...)
+	case r.suffered && len(subjects.people) > 0:
+		// The writer had the trouble, so the subject must be the writer too.
+		if slices.ContainsFunc(subjects.found, func(p *phrase) bool { return p.afterWriter && p.standing == declared }) && !subjects.people[0].Fit.ID ||
+			!subjects.full() && subjects.found[0].standing == alone || signedAtAll && !subjects.people[0].Fit.ID && !subjects.agrees(writers.missed) {
+			return nil
+		}
+		return subjects.people
+	case len(subjects.people) > 0:
+		// A customer who is not found may well name another by a first name, where an agent's note gives more.
+		if subjects.misses(declared) && !subjects.full() || signedAtAll && !subjects.full() && (r.firstPerson || subjects.found[0].standing == alone) {
+			return nil
+		}
+		return subjects.people
+	case signedAtAll || r.firstPerson || subjects.misses(declared):
+		return nil
+	}
+	return r.inProse(people, subjects.missed)
+}
+
+// inProse returns whom a note is about that has no writer and marks no subject, as in "Anna joined room 7731 and it froze at 20:14".
+func (r *Reading) inProse(people []Person, unknown []*phrase) []Person {
+	m := r.match(people, standingIn(inProse, inProse))
+	if len(m.people) == 0 {
+		return nil
+	}
+	for _, p := range append(unknown, m.missed...) {
+		// An unknown name may be the complainant's.
+		if !p.prose && !hasDigit(p.String()) && (!m.full() || p.standing == inProse && p.offset < m.found[0].offset && capital(p.String())) {
+			return nil
+		}
+	}
+	// "Mark froze" and "Grace's video froze" are as likely to be said by one who watched them.
+	if !m.people[0].Fit.ID && (slices.ContainsFunc(m.people, func(p Person) bool { return p.Role == "host" }) || m.found[0].owns && !m.full()) {
+		return nil
+	}
+	return m.people
+}
+
+// full reports whether someone was found by an id, or by more than one word of their name.
+func (m *match) full() bool {
+	return slices.ContainsFunc(m.people, func(p Person) bool { return p.Fit.ID || p.Fit.Whole || bits.OnesCount64(p.Fit.Words) > 1 })
+}
+
+func (m *match) misses(s standing) bool {
+	return slices.ContainsFunc(m.missed, func(p *phrase) bool { return p.standing == s && !p.prose && !p.address && !hasDigit(p.String()) })
+}
+
+// certain reports whether the writer's names that fit nobody leave those that do in no doubt.
+// A mail from Anna Smith that is signed "Anna" is not Anna Kowalska's, and one from Mark that is signed "Ana" may not be his.
+func (m *match) certain() bool {
+	for _, p := range m.missed {
+		switch {
+		case p.address || p.standing == trailing:
+		case !m.full(), p.standing == signed && !m.agrees([]*phrase{p}):
+			return false
+		}
+	}
+	return true
+}
+
+// agrees reports whether each of the names may be a short form of the person's, as Kate is of Katherine.
+func (m *match) agrees(names []*phrase) bool {
+	parts := name.Parts(m.people[0].Name)
+	return !slices.ContainsFunc(names, func(p *phrase) bool {
+		typed := keyOf(p.String())
+		return !p.address && (len(parts) == 0 || len(typed) < 2 || !strings.HasPrefix(parts[0], typed[:2]) || strings.Contains(typed, " ") && !strings.HasSuffix(typed, parts[len(parts)-1]))
+	})
+}
+
+// Mentioned returns the people whom any of the ticket's words fit.
+func (r *Reading) Mentioned(people []Person) (all []Person) {
+	for _, wanted := range []func(*phrase) bool{standingIn(introduced, alone), standingIn(inProse, bystander)} {
+		all = append(all, keep(r.match(people, wanted).people, func(p *Person) bool { return !includes(all, p) })...)
+	}
+	return all
+}
+
+// Respelled returns the reading with "ue", "oe" and "ae" read as the letters that they stand in for, or nil if it has none.
+func (r *Reading) Respelled() *Reading {
+	other, changed := *r, false
+	other.phrases = slices.Clone(r.phrases)
+	for i := range other.phrases {
+		words := slices.Clone(other.phrases[i].words)
+		for j := range words {
+			parts := strings.Fields(umlauts.Replace(strings.Join(words[j].Parts, " ")))
+			changed = changed || !words[j].Filler && other.phrases[i].standing <= inProse && !slices.Equal(parts, words[j].Parts)
+			words[j].Parts = parts
+		}
+		other.phrases[i].words = words
+	}
+	if !changed {
+		return nil
+	}
+	other.Mention = other.mention()
+	return &other
+}
+
+var umlauts = strings.NewReplacer("ue", "u", "oe", "o", "ae", "a", "aa", "a")
+
+func includes(people []Person, p *Person) bool {
+	return slices.ContainsFunc(people, func(q Person) bool { return q.Participant == p.Participant })
+}
+
+func keep(people []Person, wanted func(*Person) bool) []Person {
+	return slices.DeleteFunc(slices.Clone(people), func(p Person) bool { return !wanted(&p) })
+}

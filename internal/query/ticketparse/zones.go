@@ -1,0 +1,174 @@
+package ticketparse
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+)
+
+// Zone is an IANA name or, if Offset is set or the name is UTC, a fixed offset.
+type Zone struct {
+	Name   string
+	Offset int // seconds east of UTC
+}
+
+// abbreviations stand for their places, as people write EST all year round. Where there are several, the person's stays decide.
+var abbreviations = func() map[string][]Zone {
+	all := map[string][]Zone{}
+	for typed, places := range map[string]string{
+		"z utc zulu": "UTC", "gmt": "UTC Europe/London", "bst": "Europe/London", "wet west": "Europe/Lisbon",
+		"cet cest mez mesz": "Europe/Berlin", "eet eest": "Europe/Athens", "msk мск": "Europe/Moscow",
+		"et est edt": "America/New_York", "ct cdt": "America/Chicago", "cst": "America/Chicago America/Mexico_City Asia/Shanghai",
+		"mt mdt": "America/Denver", "mst": "America/Denver America/Phoenix", "pt pst pdt": "America/Los_Angeles", "brt": "America/Sao_Paulo",
+		"ist": "Asia/Kolkata Europe/Dublin Asia/Jerusalem", "jst": "Asia/Tokyo", "kst": "Asia/Seoul", "sgt": "Asia/Singapore", "hkt": "Asia/Hong_Kong",
+		"aedt": "Australia/Sydney", "aest": "Australia/Sydney Australia/Brisbane", "awst": "Australia/Perth", "nzst nzdt": "Pacific/Auckland",
+		"sast": "Africa/Johannesburg", "wat": "Africa/Lagos", "pkt": "Asia/Karachi", "pht": "Asia/Manila", "wib": "Asia/Jakarta",
+	} {
+		for key := range strings.FieldsSeq(typed) {
+			for place := range strings.FieldsSeq(places) {
+				all[key] = append(all[key], Zone{Name: place})
+			}
+		}
+	}
+	return all
+}()
+
+var places = sync.OnceValue(func() map[string]string {
+	all := map[string]string{}
+	for zone, place := range entries("places.txt") {
+		all[place] = zone
+	}
+	return all
+})
+
+var (
+	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
+	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
+	westOffset = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
+)
+
+// typedZone is a zone in a message. It has no zones if it is none that we know.
+type typedZone struct {
+	extent
+	zones []Zone
+	// hint says that it only tells where someone is.
+	hint bool
+}
+
+// zoneAt reads a zone that starts at token i. afterTime says that a time of day stands just before it.
+func (m *message) zoneAt(i int, afterTime bool) *typedZone {
+	t := m.token(i)
+	found := &typedZone{extent: extent{i, i + 1}}
+	if t.used || t.text == "" {
+		return nil
+	}
+	typed := t.text
+	switch follows := m.token(i + 1); {
+	case (t.key == "utc" || t.key == "gmt") && follows.pause <= dash && zoneOffset.MatchString(withSign(follows)) && !follows.used && (follows.opener == '+' || follows.text[0] == '+' || len(follows.text) <= 2 || westOffset.MatchString(follows.text)):
+		typed, found.end = typed+withSign(follows), i+2
+	case afterTime && t.pause == dash && westOffset.MatchString(typed):
+		typed = "-" + typed
+	}
+	if g := zoneOffset.FindStringSubmatch(typed); g != nil && (g[1] != "" || afterTime) {
+		found.zones = fixedZone(g[2] == "+", number(g[3]), number(g[4]))
+		return found
+	}
+	if ianaZone.MatchString(typed) {
+		found.zones = []Zone{{Name: typed}}
+		return found
+	}
+	// In lower case, "et", "ist" and "west" are words.
+	if found.zones = abbreviations[t.key]; found.zones != nil && !m.next(i+1).is(timeWord) && m.next(i+1).key != "coast" &&
+		(!m.foreign || t.meaning == nil) && (afterTime && (!m.foreign || !small(typed)) || allCapitals(typed) && len(typed) > 2 || t.key == "utc" || t.key == "gmt") {
+		return found
+	}
+	return m.placeAt(i, afterTime)
+}
+
+func withSign(t *token) string {
+	if t.pause == dash {
+		return "-" + t.text
+	}
+	if t.opener == '+' {
+		return "+" + t.text
+	}
+	return t.text
+}
+
+func fixedZone(east bool, hours, minutes int) []Zone {
+	zone := Zone{Name: fmt.Sprintf("UTC+%02d:%02d", hours, minutes), Offset: hours*3600 + minutes*60}
+	switch {
+	case hours > 14 || minutes > 59:
+		return nil
+	case zone.Offset == 0:
+		zone.Name = "UTC"
+	case !east:
+		zone.Name, zone.Offset = strings.Replace(zone.Name, "+", "-", 1), -zone.Offset
+	}
+	return []Zone{zone}
+}
+
+// placeAt reads "Berlin time", "2pm Eastern" and "in London".
+func (m *message) placeAt(i int, afterTime bool) *typedZone {
+	t, lead := m.token(i), m.prev(i)
+	if lead.key == "the" {
+		lead = m.prev(i - 1)
+	}
+	found := &typedZone{extent: extent{i, i + 1}, zones: abbreviations[t.key]}
+	key := t.key
+	for end := i + 1; end <= i+3; end++ {
+		if zone := places()[key]; zone != "" {
+			found.end, found.zones = end, []Zone{{Name: zone}}
+		}
+		key += " " + m.next(end).key
+	}
+	follows := m.next(found.end)
+	switch place := found.zones != nil && (abbreviations[t.key] == nil || found.end > i+1); {
+	case follows.is(timeWord) && (found.zones != nil || t.unknown() && (capital(t.text) || afterTime) || allCapitals(t.text) && afterTime):
+		found.end++
+	case lead.is(timeOf), lead.is(zoneTalk) && lead.is(timeWord) && (place || t.unknown()):
+		found.first--
+	// "20:14 Sofia Rossi" and "20:14, Sofia" name a person.
+	case place && afterTime && !follows.unknown() && (t.pause == space || t.opener == '('):
+	case place && (lead.is(in) || t.opener == '(' || afterTime) && !follows.unknown():
+		found.hint = true
+	case afterTime && t.unknown() && allCapitals(t.text) && len(t.text) <= 5 && strings.HasSuffix(t.text, "T") && (t.pause == space || t.opener == '('):
+		found.zones = nil
+	default:
+		return nil
+	}
+	return found
+}
+
+// takeZones gives each zone to the time before it in its sentence, or else to the whole message. It returns any that it does not know.
+func (m *message) takeZones() (unknown string) {
+	for i := 0; i < len(m.tokens); i++ {
+		var owner *moment
+		for _, o := range m.moments {
+			if o.clock != nil && o.anchor == nil && o.end <= i && m.tokens[o.first].sentence == m.tokens[i].sentence {
+				owner = o
+			}
+		}
+		afterTime := owner != nil && (owner.end == i || m.token(i-1).used && i-owner.end <= 2 || m.token(i-1).is(timeWord) || strings.HasSuffix(m.token(i-1).key, " time"))
+		found := m.zoneAt(i, afterTime)
+		if found == nil {
+			continue
+		}
+		switch {
+		case found.zones == nil && !m.tokens[i].signature:
+			unknown = m.quote(found.extent)
+		case found.hint || m.tokens[i].signature:
+			m.hints = append(m.hints, found.zones...)
+		case owner != nil:
+			owner.zones = append(owner.zones, found.zones...)
+		default:
+			m.zones = append(m.zones, found.zones...)
+		}
+		// A place that is only a hint may be a name or a room too.
+		if i = found.end - 1; !found.hint {
+			m.use(found.extent)
+		}
+	}
+	return unknown
+}
