@@ -5,6 +5,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,8 +52,10 @@ func New(rooms Rooms, now func() time.Time) *Desk {
 type Options struct {
 	// AllWitnesses lists every witness, not just the first hundred.
 	AllWitnesses bool
-	// Participant settles whom a free-text ticket means, after it was refused as ambiguous.
-	Participant string
+	// Participant and Room are whom and which room a free-text ticket is about, whatever its text says.
+	Participant, Room string
+	// At is when a free-text ticket was written, in Unix ms, or 0 for now.
+	At int64
 }
 
 func (d *Desk) open(ctx context.Context, room string) (Room, error) {
@@ -73,9 +76,10 @@ func checkID(field, id string) error {
 const MaxSpan = 3_600_000
 
 func checkSpan(span clock.Span, limit int64) error {
+	if err := cmp.Or(CheckTime("from", span.From), CheckTime("to", span.To)); err != nil {
+		return err
+	}
 	switch {
-	case span.From < 0 || span.To >= report.MaxTime:
-		return apierr.New(apierr.Invalid, "from and to must be Unix milliseconds")
 	case span.Empty():
 		return apierr.New(apierr.Invalid, "from must be before to")
 	case span.Length() > limit:

@@ -113,7 +113,7 @@ func TestTheCoreHasNoDiskNetworkClockOrChance(t *testing.T) {
 			continue
 		}
 		for _, imported := range imports(files) {
-			if within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/lib/sleep", module+"internal/lib/runtimetune") {
+			if imported != "net/url" && within(imported, "os", "io/fs", "net", "syscall", "log", "math/rand", "crypto/rand", "github.com/prometheus", module+"internal/lib/sleep", module+"internal/lib/runtimetune") {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

@@ -35,6 +35,15 @@ type Candidate struct {
 	Role        string `json:"role,omitzero"`
 }
 
+// Choice is one thing that a ticket may mean, in the terms of an exact question.
+type Choice struct {
+	Text        string `json:"text"`
+	Room        string `json:"room"`
+	Participant string `json:"participant"`
+	From        int64  `json:"from"`
+	To          int64  `json:"to"`
+}
+
 // Error is a refusal with its reason, in words fit for the caller.
 type Error struct {
 	Code    Code   `json:"code"`
@@ -42,6 +51,8 @@ type Error struct {
 	// Candidates are the people that an ambiguous name fits, and Suggestions the near misses of an unknown one.
 	Candidates  []Candidate `json:"candidates,omitzero"`
 	Suggestions []Candidate `json:"suggestions,omitzero"`
+	// Choices are the rooms and times that a ticket may mean.
+	Choices []Choice `json:"choices,omitzero"`
 }
 
 func (e *Error) Error() string { return e.Message }

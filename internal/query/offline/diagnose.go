@@ -26,6 +26,7 @@ type Ticket struct {
 	To          *int64 `json:"to"`
 	Text        string `json:"text"`
 	Zone        string `json:"tz"`
+	At          int64  `json:"at"`
 
 	// malformed is why the line is no ticket. It keeps its place, so that answers line up with their tickets.
 	malformed error
@@ -59,7 +60,7 @@ func (t *Ticket) judge(ctx context.Context, d *query.Desk, opt query.Options) (*
 	case t.exact():
 		return d.Verdict(ctx, t.Room, t.Participant, clock.Span{From: *t.From, To: *t.To}, opt)
 	}
-	opt.Participant = t.Participant
+	opt.Participant, opt.Room, opt.At = t.Participant, t.Room, t.At
 	return d.Ask(ctx, t.Text, t.Zone, opt)
 }
 

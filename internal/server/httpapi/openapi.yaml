@@ -97,10 +97,35 @@ paths:
       operationId: ask
       summary: Judge a ticket in free text
       parameters:
-        - {name: q, in: query, required: true, schema: {type: string, maxLength: 2000}, example: "Anna, room 7731, around 20:14"}
+        - {name: q, in: query, required: true, schema: {type: string, maxLength: 32768}, example: "Anna, room 7731, around 20:14"}
         - {name: tz, in: query, schema: {type: string, default: UTC}, example: Europe/Berlin}
-        - {name: participant, in: query, description: The candidate meant by a ticket that got 409., schema: {type: string}}
+        - {name: at, in: query, description: When the ticket was written. The default is now., schema: {type: integer, format: int64}}
+        - {name: participant, in: query, description: "Whom the ticket is about, whatever names it has.", schema: {type: string}}
+        - {name: room, in: query, description: "The room, whatever rooms the ticket names.", schema: {type: string}}
         - {$ref: "#/components/parameters/witnesses"}
+      responses:
+        "200": {$ref: "#/components/responses/Verdict"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [tickets]
+      operationId: ask_in_body
+      summary: Judge a ticket in free text that is too long for an address, such as a whole mail
+      parameters:
+        - {$ref: "#/components/parameters/witnesses"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: The parameters of GET /v1/verdict.
+              required: [q]
+              properties:
+                q: {type: string, maxLength: 32768}
+                tz: {type: string, default: UTC}
+                at: {type: integer, format: int64}
+                participant: {type: string}
+                room: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Verdict"}
         default: {$ref: "#/components/responses/Error"}
@@ -544,6 +569,18 @@ components:
                   message: {type: string, minLength: 1}
                   candidates: {$ref: "#/components/schemas/Candidates"}
                   suggestions: {$ref: "#/components/schemas/Candidates"}
+                  choices:
+                    type: array
+                    description: What a free-text ticket may mean. Each has the parameters of an exact verdict.
+                    items:
+                      type: object
+                      required: [text, room, participant, from, to]
+                      properties:
+                        text: {type: string}
+                        room: {type: string}
+                        participant: {type: string}
+                        from: {type: integer, format: int64}
+                        to: {type: integer, format: int64}
               candidates: {$ref: "#/components/schemas/Candidates"}
     Verdict:
       description: The verdict.

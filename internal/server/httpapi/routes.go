@@ -38,6 +38,7 @@ func (s *Server) endpoints() []endpoint {
 		{method: post, path: room + "/sessions", name: "register", who: backends, handle: s.register},
 
 		{method: get, path: "/v1/verdict", name: "ask", who: agents, handle: s.ask, audited: true},
+		{method: post, path: "/v1/verdict", name: "ask_in_body", who: agents, handle: s.askInBody, audited: true},
 		{method: get, path: room + "/verdict", name: "verdict", who: agents, handle: s.verdict, audited: true},
 		{method: get, path: room + "/witnesses.csv", name: "witnesses", who: agents, handle: s.witnesses, audited: true},
 		{method: post, path: room + "/issued", name: "issue", who: agents, handle: s.issue, audited: true},
