@@ -44,12 +44,14 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			return inDir(cmd, func(dir string) error {
-				r.dir = dir
+				r.dir, r.port = dir, portOf(cmd)
 				return judge(r.execute(cmd.Context()))
 			})
 		},
 	}
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
+	cmd.PersistentFlags().Int("port", rig.DefaultPort, "the first of the 1000 ports on which local clusters may listen")
+	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of release 1.0.0, and upgrade it under load before the faults")
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
 	cmd.Flags().IntVar(&count, "faults", 57, "how many faults to inflict")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
@@ -120,6 +122,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&options.Binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose (default: the one beside the record)")
+	cmd.Flags().StringVar(&options.OldBinary, "upgrade-from", "", "the `binary` with which the run began, if it was an upgrade")
 	cmd.Flags().BoolVar(&options.Timed, "timed", true, timedUsage)
 	return cmd
 }
@@ -140,6 +143,11 @@ func newOverloadCommand() *cobra.Command {
 			})
 		},
 	}
+}
+
+func portOf(cmd *cobra.Command) int {
+	port, _ := cmd.Flags().GetInt("port") // every command has the flag
+	return port
 }
 
 // inDir runs work in the directory of --dir, or in a temporary one that is kept as evidence if work fails.

@@ -163,7 +163,7 @@ func newMutantsCommand() *cobra.Command {
 				for i, name := range names {
 					runs.Go(func() error {
 						m := mutants[name]
-						result, err := m.run(cmd.Context(), filepath.Join(dir, name), seed)
+						result, err := m.run(cmd.Context(), run{dir: filepath.Join(dir, name), seed: seed, port: portOf(cmd)})
 						if err == nil {
 							failures[i] = m.report(name, result)
 						}
@@ -179,12 +179,14 @@ func newMutantsCommand() *cobra.Command {
 	return cmd
 }
 
-func (m mutant) run(ctx context.Context, dir string, seed uint64) (*check.Result, error) {
+func (m mutant) run(ctx context.Context, r run) (*check.Result, error) {
+	dir := r.dir
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
 	if m.schedule[0] != flooded {
-		return run{dir: dir, seed: seed, schedule: m.schedule, patches: []rig.Patch{m.patch}, progress: io.Discard}.execute(ctx)
+		r.schedule, r.patches, r.progress = m.schedule, []rig.Patch{m.patch}, io.Discard
+		return r.execute(ctx)
 	}
 	binary, err := rig.Build(ctx, dir, m.patch)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/freezeframe/test/faults/check"
@@ -33,8 +34,11 @@ type run struct {
 	seed     uint64
 	schedule []string
 	patches  []rig.Patch
-	timed    bool
-	progress io.Writer
+	// oldBinary, if set, founds the cluster, and an upgrade comes before the schedule.
+	oldBinary string
+	port      int
+	timed     bool
+	progress  io.Writer
 }
 
 func (r run) execute(ctx context.Context) (*check.Result, error) {
@@ -50,12 +54,12 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 	if err := errors.Join(r.suffer(ctx, binary, events), events.Close(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return check.File(path, check.Options{Binary: binary, Dir: r.dir, Timed: r.timed})
+	return check.File(path, check.Options{Binary: binary, OldBinary: r.oldBinary, Dir: r.dir, Timed: r.timed})
 }
 
 func (r run) suffer(ctx context.Context, binary string, events *record.Writer) error {
 	config := rig.Config{
-		Binary: binary, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
+		Binary: binary, OldBinary: r.oldBinary, Port: r.port, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
 		// Rooms of a few people then have several lanes, and reports pass from the log into history all the time.
 		NodeFlags: []string{"--lane-size=4", "--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
 		EdgeFlags: []string{fmt.Sprint("--lane-size=", workload.WideLane)},
@@ -67,8 +71,14 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	if err != nil {
 		return err
 	}
+	var upgrading atomic.Bool
+	if r.oldBinary != "" {
+		// The calm lets the old release give final verdicts, and seal history.
+		r.schedule = slices.Concat([]string{rig.Calm, rig.Upgrade}, r.schedule)
+		upgrading.Store(true)
+	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events,
+		URLs: cluster.URLs, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
@@ -80,9 +90,13 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		if err != nil || ctx.Err() != nil {
 			break
 		}
+		if name == rig.Upgrade {
+			upgrading.Store(false)
+		}
 	}
 	load.Finish(ctx)
 	err = cluster.Stop()
+	config.OldBinary = ""
 	for _, backup := range nemesis.Backups {
 		err = errors.Join(err, restore(ctx, config, backup, load))
 	}

@@ -26,7 +26,9 @@ const (
 	FinalStands   Promise = "final-stands"    // finals agree, and no verdict's status goes back
 	SameAsOffline Promise = "same-as-offline" // a digest is the one that diagnose gives
 	UpToDate      Promise = "up-to-date"      // a verdict is the one on just what had been acknowledged
-	Timelines     Promise = "timelines"       // so are a timeline and a moment, and their counts are whole
+	Timelines     Promise = "timelines"       // so are a timeline, a moment, a person, episodes and names, and their counts are whole
+	OtherRooms    Promise = "other-rooms"     // other rooms decide a small call's verdict, stay anonymous, and are in its export
+	GoClient      Promise = "go-client"       // the Go client delivers each report once, and what it counts as saved is there
 	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names
 	Erased        Promise = "erased"          // an erased room or name is never served again
 	Expires       Promise = "expires"         // a span is refused once it has expired, and no sooner
@@ -41,7 +43,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, Understood, Erased, Expires, Restores,
+	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, GoClient, Understood, Erased, Expires, Restores,
 	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless,
 }
 
@@ -60,6 +62,8 @@ const (
 type Options struct {
 	// Binary is the freezeframe whose diagnose is the oracle, and Dir is for its input files.
 	Binary, Dir string
+	// OldBinary is the oracle for the verdicts of release 1.0.0, in a run that began with it.
+	OldBinary string
 	// Timed makes Prompt and Seamless promises. Otherwise they are only figures.
 	Timed bool
 }
@@ -99,6 +103,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 	c := &checker{h, &Result{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, map[string]*Latencies{}}, options}
 	c.calls()
 	c.availability()
+	c.library()
 	for _, id := range slices.Sorted(maps.Keys(h.rooms)) {
 		r := h.rooms[id]
 		c.acks(r)
@@ -109,8 +114,10 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.order(r)
 		c.watermarks(r)
 		c.lateReports(r)
+		c.otherRooms(r)
+		err = errors.Join(err, c.evidence(r))
 	}
-	return c.Result, errors.Join(c.digests(), c.replays())
+	return c.Result, errors.Join(err, c.digests(), c.replays())
 }
 
 // hold notes one test of a promise, at the call e.

@@ -42,7 +42,7 @@ func (h *history) mayHaveExpired(at int64, e *record.Event) bool {
 
 // readsFrom returns the earliest time that a call needs, and false if it needs no span.
 func readsFrom(e *record.Event) (int64, bool) {
-	if e.Kind == record.Ticket {
+	if e.Kind == record.Ticket || e.Kind == record.Witnesses {
 		return e.Question.From - readsBefore, true
 	}
 	return e.Question.From, e.Kind == record.Timeline || e.Kind == record.Moment

@@ -63,11 +63,13 @@ func (s *session) report(seq int64) *made {
 }
 
 type room struct {
-	id       string
+	id string
+	// fleet is the relay that it shares with other rooms, if any.
+	fleet    string
 	sessions map[string]*session
 	// The calls that succeeded, in the order in which they were recorded.
-	posts, tickets, views, exports, issued []*record.Event
-	erasure                                delivery
+	posts, tickets, views, exports, evidence, issued []*record.Event
+	erasure                                          delivery
 	// audited says that the room was exported after all was delivered.
 	audited bool
 }
@@ -78,7 +80,10 @@ type history struct {
 	lateness, retention int64
 	// rooms has one for each life of an id.
 	rooms  map[string]*room
+	fleets map[string][]*room
 	faults []*record.Event
+	// upgraded is when the last process of release 1.0.0 was surely gone, if there was one.
+	upgraded int64
 	// absences are the faults and steps in which one process alone was away.
 	absences []*record.Event
 	outages  []span
@@ -88,6 +93,7 @@ func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
 
 func index(events []*record.Event) (*history, error) {
 	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events)}
+	h.fleets = map[string][]*room{}
 	drained := false
 	for _, e := range events {
 		r := h.rooms[roomKey(e)]
@@ -98,7 +104,9 @@ func index(events []*record.Event) (*history, error) {
 		case record.Drained:
 			drained = true
 		case record.Fault:
-			h.faults = append(h.faults, e)
+			if h.faults = append(h.faults, e); e.Fault.Name == "upgrade" {
+				h.upgraded = e.End
+			}
 		case record.Register:
 			h.register(e)
 		case record.Made:
@@ -125,7 +133,11 @@ func index(events []*record.Event) (*history, error) {
 			if e.OK() {
 				r.tickets = append(r.tickets, e)
 			}
-		case record.Timeline, record.Moment:
+		case record.Evidence:
+			if e.OK() {
+				r.evidence = append(r.evidence, e)
+			}
+		case record.Timeline, record.Moment, record.Person, record.Episodes, record.Names, record.Witnesses:
 			if e.OK() {
 				r.views = append(r.views, e)
 			}
@@ -152,6 +164,9 @@ func (h *history) register(e *record.Event) {
 	if r == nil {
 		r, first = &room{id: e.Room, sessions: map[string]*session{}, erasure: undelivered()}, true
 		h.rooms[roomKey(e)] = r
+		if r.fleet = e.Fleet; r.fleet != "" {
+			h.fleets[r.fleet] = append(h.fleets[r.fleet], r)
+		}
 	}
 	for _, given := range e.Sessions {
 		s := r.sessions[given.ID]

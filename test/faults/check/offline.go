@@ -17,32 +17,66 @@ import (
 // A final verdict must be the one on all that was on time. Any verdict that was asked
 // once all that it reads had been acknowledged must be the one on everything.
 func (c *checker) digests() error {
-	onTime, err := c.diagnose("on-time", false)
-	if err != nil {
-		return err
+	for name, withLate := range map[string]bool{onTimeFile: false, allFile: true} {
+		var recording bytes.Buffer
+		for _, r := range c.rooms {
+			if err := r.write(&recording, withLate); err != nil {
+				return err
+			}
+		}
+		if err := os.WriteFile(filepath.Join(c.Dir, name), recording.Bytes(), 0o600); err != nil {
+			return err
+		}
 	}
-	all, err := c.diagnose("all", true)
-	if err != nil {
-		return err
-	}
+	byBinary := map[string][]*record.Event{}
 	for _, r := range c.rooms {
 		for _, e := range r.tickets {
-			q, v := e.Question, e.Verdict
-			if !r.audited || e.Restored {
-				continue
+			if r.audited && !e.Restored {
+				byBinary[c.binaryOf(e)] = append(byBinary[c.binaryOf(e)], e)
 			}
-			if v.Status == "final" {
-				c.hold(SameAsOffline, v.Digest == onTime[q], e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime[q])
-			}
-			complete, mustBeLate, mayBeLate := r.reading(e)
-			if complete {
-				c.hold(SameAsOffline, v.Digest == all[q], e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all[q])
-			}
-			c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)
-			c.hold(FinalStands, v.Status != "revised" || mayBeLate && v.Late > 0, e, "%+v is revised, with late = %d, though it reads nothing late", q, v.Late)
+		}
+	}
+	for binary, tickets := range byBinary {
+		onTime, err := c.diagnose(binary, filepath.Join(c.Dir, onTimeFile), tickets)
+		if err != nil {
+			return err
+		}
+		all, err := c.diagnose(binary, filepath.Join(c.Dir, allFile), tickets)
+		if err != nil {
+			return err
+		}
+		for _, e := range tickets {
+			c.digest(e, onTime[e.Question], all[e.Question])
 		}
 	}
 	return nil
+}
+
+// The recordings that the checker makes of the clients' copies.
+const onTimeFile, allFile = "on-time.jsonl", "all.jsonl"
+
+// binaryOf returns the release whose rules gave a verdict.
+func (c *checker) binaryOf(e *record.Event) string {
+	if c.OldBinary != "" && e.Verdict.RulesVersion == 1 {
+		return c.OldBinary
+	}
+	return c.Binary
+}
+
+func (c *checker) digest(e *record.Event, onTime, all string) {
+	r, q, v := c.rooms[roomKey(e)], e.Question, e.Verdict
+	complete, mustBeLate, mayBeLate := r.reading(e)
+	othersComplete, othersMayBeLate, mayBeErased := c.othersReading(r, e)
+	// Which of other rooms' reports were behind the relay's watermark is not known, and the replay stands in.
+	if v.Status == "final" && r.fleet == "" {
+		c.hold(SameAsOffline, v.Digest == onTime, e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime)
+	}
+	if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {
+		c.hold(SameAsOffline, v.Digest == all, e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all)
+	}
+	c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)
+	c.hold(FinalStands, v.Status != "revised" || (mayBeLate || othersMayBeLate) && v.Late > 0 || mayBeErased, e,
+		"%+v is revised, with late = %d, though it reads nothing late", q, v.Late)
 }
 
 // reading says whether all that a ticket's verdict reads was acknowledged before it, and whether any of that was late.
@@ -65,30 +99,23 @@ func (r *room) reading(e *record.Event) (complete, mustBeLate, mayBeLate bool) {
 	return complete, mustBeLate, mayBeLate
 }
 
-// diagnose returns the digest for each question that was answered.
-func (c *checker) diagnose(name string, withLate bool) (map[record.Question]string, error) {
-	var recording, tickets bytes.Buffer
+// diagnose returns a binary's digest, on a recording, for the question of each ticket.
+func (c *checker) diagnose(binary, recordingPath string, asked []*record.Event) (_ map[record.Question]string, err error) {
+	var tickets bytes.Buffer
 	var questions []record.Question
 	digests := map[record.Question]string{}
-	var err error
-	for _, r := range c.rooms {
-		if !r.audited {
-			continue
-		}
-		err = errors.Join(err, r.write(&recording, withLate))
-		for _, e := range r.tickets {
-			if _, listed := digests[e.Question]; !listed {
-				digests[e.Question], questions = "", append(questions, e.Question)
-				err = errors.Join(err, json.NewEncoder(&tickets).Encode(e.Question))
-			}
+	for _, e := range asked {
+		if _, listed := digests[e.Question]; !listed {
+			digests[e.Question], questions = "", append(questions, e.Question)
+			err = errors.Join(err, json.NewEncoder(&tickets).Encode(e.Question))
 		}
 	}
-	recordingPath, ticketsPath := filepath.Join(c.Dir, name+".jsonl"), filepath.Join(c.Dir, "tickets.jsonl")
-	if err = errors.Join(err, os.WriteFile(recordingPath, recording.Bytes(), 0o600), os.WriteFile(ticketsPath, tickets.Bytes(), 0o600)); err != nil || len(questions) == 0 {
+	ticketsPath := filepath.Join(c.Dir, "tickets.jsonl")
+	if err = errors.Join(err, os.WriteFile(ticketsPath, tickets.Bytes(), 0o600)); err != nil || len(questions) == 0 {
 		return nil, err
 	}
 	var complaint bytes.Buffer
-	command := exec.Command(c.Binary, "diagnose", recordingPath, "--tickets", ticketsPath)
+	command := exec.Command(binary, "diagnose", recordingPath, "--tickets", ticketsPath)
 	command.Stderr = &complaint
 	out, err := command.Output()
 	if err != nil {
@@ -107,7 +134,7 @@ func (c *checker) diagnose(name string, withLate bool) (map[record.Question]stri
 
 func (r *room) write(recording *bytes.Buffer, withLate bool) error {
 	for _, s := range r.sessions {
-		if s.late && !withLate {
+		if !r.audited || s.late && !withLate {
 			continue
 		}
 		line := struct {

@@ -25,29 +25,51 @@ type quiet struct {
 	since, until int64
 }
 
-func (r *room) quietAt(e *record.Event) (quiet, bool) {
-	q, still := quiet{e, 0, never}, true
-	see := func(d delivery, at int64) {
+func (h *history) quietAt(r *room, e *record.Event) (quiet, bool) {
+	q, still := quiet{e, 0, never}, !e.Verdict.Gap
+	// What was acknowledged within lag before the question is still in flight.
+	see := func(d delivery, at, lag int64) {
 		switch {
-		case at >= e.Question.To+readsAfter+placeSlack:
-		case d.mustShow(e):
+		case e.Kind != record.Names && at >= e.Question.To+readsAfter+placeSlack:
+		case d.acked < e.Start-lag:
 			q.since = max(q.since, d.acked)
 		default:
 			still, q.until = still && !d.mayShow(e), min(q.until, d.acked)
 		}
 	}
-	for _, s := range r.sessions {
-		see(s.delivery, s.joined)
-		see(s.nameErasure, 0)
-		for _, m := range s.reports {
-			see(m.delivery, m.end)
+	for _, each := range append(h.others(r), r) {
+		lag := int64(0)
+		if each != r {
+			if e.Verdict.Status != "final" && e.Verdict.Status != "revised" {
+				lag = othersLag
+			}
+			see(each.erasure, 0, lag)
 		}
-		// Without the closing export, the time that the cluster chose for a joiner is unknown.
-		if still = still && (s.joined != 0 || !s.mustShow(e)); !still {
-			break
+		for _, s := range each.sessions {
+			see(s.delivery, s.joined, lag)
+			see(s.nameErasure, 0, lag)
+			for _, m := range s.reports {
+				see(m.delivery, m.end, lag)
+			}
+			// Without the closing export, the time that the cluster chose for a joiner is unknown.
+			if still = still && (s.joined != 0 || !s.mustShow(e)); !still {
+				return q, false
+			}
 		}
 	}
 	return q, still
+}
+
+// replayable reports whether this build's offline desk is an oracle for an answer.
+func (c *checker) replayable(r *room, e *record.Event) bool {
+	switch {
+	case e.Kind == record.Ticket:
+		return c.binaryOf(e) == c.Binary
+	case e.Kind == record.Witnesses && r.fleet != "": // nothing says whether other rooms were out of reach
+		return false
+	}
+	// A timeline's episodes look further back than its span, at what may have expired.
+	return e.Start > c.upgraded && (e.Kind == record.Names || !c.mayHaveExpired(e.Question.From-readsBefore, e))
 }
 
 // replays holds each quiet answer against the offline desk. That finds a stale answer even if a later one makes it good.
@@ -61,12 +83,15 @@ func (c *checker) replays() error {
 				holding.Lock()
 				defer holding.Unlock()
 				promise := Timelines
-				if e.Kind == record.Ticket {
+				if e.Kind == record.Ticket || e.Kind == record.Witnesses {
 					promise = UpToDate
 				}
 				c.hold(promise, fault == "", e, "%+v %s", e.Question, fault)
+				if c.Counts["answers held against a replay: "+string(e.Kind)]++; len(e.Verdict.Strangers) > 0 {
+					c.Counts["answers held against a replay: tickets with other rooms as witnesses"]++
+				}
 				if len(r.sessions) > 1024 {
-					c.Counts["answers on keynotes that were held against a replay"]++
+					c.Counts["answers held against a replay: on keynotes"]++
 				}
 			})
 		})
@@ -74,11 +99,10 @@ func (c *checker) replays() error {
 	return rooms.Wait()
 }
 
-func (h *history) replay(r *room, found func(e *record.Event, fault string)) error {
+func (c *checker) replay(r *room, found func(e *record.Event, fault string)) error {
 	var answers []quiet
 	for _, e := range slices.Concat(r.tickets, r.views) {
-		// A timeline's episodes look further back than its span, at what may have expired.
-		if q, ok := r.quietAt(e); ok && (e.Kind == record.Ticket || !h.mayHaveExpired(e.Question.From-readsBefore, e)) {
+		if q, ok := c.quietAt(r, e); ok && c.replayable(r, e) {
 			answers = append(answers, q)
 		}
 	}
@@ -89,7 +113,7 @@ func (h *history) replay(r *room, found func(e *record.Event, fault string)) err
 	for _, q := range answers {
 		if oracle == nil || oracle.at <= q.since {
 			var err error
-			if oracle, err = r.oracleAt(q.until, parsed); err != nil {
+			if oracle, err = c.oracleAt(r, q.until, parsed); err != nil {
 				return err
 			}
 		}
@@ -105,8 +129,21 @@ type oracle struct {
 	answers map[asked]record.View
 }
 
-func (r *room) oracleAt(at int64, parsed map[*made]*report.Report) (*oracle, error) {
+func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (*oracle, error) {
 	rooms := offline.New(offline.Options{})
+	for _, each := range append(h.others(r), r) {
+		if each != r && each.erasure.acked < at {
+			continue
+		}
+		if err := each.addTo(rooms, at, parsed); err != nil {
+			return nil, err
+		}
+	}
+	return &oracle{at, rooms.Desk(), map[asked]record.View{}}, nil
+}
+
+// addTo adds what had been acknowledged before a moment.
+func (r *room) addTo(rooms *offline.Rooms, at int64, parsed map[*made]*report.Report) error {
 	for _, s := range r.sessions {
 		if s.acked >= at || s.joined == 0 {
 			continue
@@ -116,7 +153,7 @@ func (r *room) oracleAt(at int64, parsed map[*made]*report.Report) (*oracle, err
 			session.Name = ""
 		}
 		if err := rooms.AddSession(r.id, &session); err != nil {
-			return nil, err
+			return err
 		}
 		for _, m := range s.reports {
 			if m.acked >= at {
@@ -125,16 +162,16 @@ func (r *room) oracleAt(at int64, parsed map[*made]*report.Report) (*oracle, err
 			if parsed[m] == nil {
 				whole, err := report.ParseJSON(m.text)
 				if err != nil {
-					return nil, err
+					return err
 				}
 				parsed[m] = &whole
 			}
 			if err := rooms.AddReport(r.id, s.ID, parsed[m]); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return &oracle{at, rooms.Desk(), map[asked]record.View{}}, nil
+	return nil
 }
 
 // faultOf says how an answer differs from the oracle's, if it does.
@@ -142,15 +179,8 @@ func (o *oracle) faultOf(e *record.Event) string {
 	key := asked{e.Kind, e.Question, e.Step, e.All}
 	want, known := o.answers[key]
 	if !known {
-		answer, err := o.answer(key)
-		var text []byte
-		if err == nil {
-			text, err = json.Marshal(answer)
-		}
-		if err == nil {
-			want, err = record.ReadView(text)
-		}
-		if err != nil {
+		var err error
+		if want, err = o.view(key); err != nil {
 			return fmt.Sprint("is answered, and offline it is not: ", err)
 		}
 		o.answers[key] = want
@@ -170,6 +200,28 @@ type asked struct {
 	all  bool
 }
 
+func (o *oracle) view(a asked) (record.View, error) {
+	answer, err := o.answer(a)
+	if err != nil {
+		return record.View{}, err
+	}
+	text, err := json.Marshal(answer)
+	if err != nil {
+		return record.View{}, err
+	}
+	if a.kind != record.Witnesses {
+		return record.ReadView(text)
+	}
+	var v struct {
+		Digest    string           `json:"digest"`
+		Witnesses []record.Witness `json:"witnesses"`
+	}
+	if err := json.Unmarshal(text, &v); err != nil {
+		return record.View{}, err
+	}
+	return record.WitnessView(v.Digest, v.Witnesses)
+}
+
 func (o *oracle) answer(a asked) (any, error) {
 	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
 	switch a.kind {
@@ -177,6 +229,12 @@ func (o *oracle) answer(a asked) (any, error) {
 		return o.desk.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
 	case record.Moment:
 		return o.desk.Moment(ctx, a.Room, a.From)
+	case record.Person:
+		return o.desk.Person(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant})
+	case record.Episodes:
+		return o.desk.Episodes(ctx, a.Room, span)
+	case record.Names:
+		return o.desk.Names(ctx, a.Room)
 	}
-	return o.desk.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all})
+	return o.desk.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all || a.kind == record.Witnesses})
 }

@@ -47,11 +47,14 @@ func (c *checker) coverage(r *room) {
 // census checks that each step of a timeline counts all that was acknowledged before it, and nothing twice.
 func (c *checker) census(r *room) {
 	for _, e := range r.views {
+		if e.Step == 0 {
+			continue
+		}
 		q, got := e.Question, e.View.Reports
 		least, most := make([]int, (q.To-q.From)/e.Step), make([]int, (q.To-q.From)/e.Step)
 		for _, s := range r.sessions {
 			for _, m := range s.reports {
-				if m.end >= q.From && m.end < q.To && m.mayShow(e) {
+				if m.end >= q.From && m.end < q.To && m.mayShow(e) && (e.Kind != record.Person || s.Participant == q.Participant) {
 					step := (m.end - q.From) / e.Step
 					if most[step]++; m.mustShow(e) {
 						least[step]++
@@ -69,7 +72,9 @@ func (c *checker) census(r *room) {
 
 // answers returns the calls that gave the room's watermark. A restored cluster has a watermark of its own.
 func (r *room) answers() []*record.Event {
-	return slices.DeleteFunc(slices.Concat(r.tickets, r.views), func(e *record.Event) bool { return e.Restored })
+	return slices.DeleteFunc(slices.Concat(r.tickets, r.views), func(e *record.Event) bool {
+		return e.Restored || e.Kind == record.Person || e.Kind == record.Names || e.Kind == record.Witnesses
+	})
 }
 
 // stages are the statuses in the order that a question goes through them.
@@ -79,23 +84,33 @@ var stages = []string{"provisional", "final", "revised"}
 func (c *checker) order(r *room) {
 	asked := slices.SortedFunc(slices.Values(r.answers()), func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
 	answered := slices.SortedFunc(slices.Values(asked), func(a, b *record.Event) int { return cmp.Compare(a.End, b.End) })
-	stage, final := map[record.Question]int{}, map[record.Question]string{}
+	stage, final := map[versioned]int{}, map[versioned]string{}
 	var watermark int64
 	for _, e := range asked {
 		for ; answered[0].End < e.Start; answered = answered[1:] {
 			before := answered[0]
 			watermark = max(watermark, before.Verdict.Watermark)
-			stage[before.Question] = max(stage[before.Question], slices.Index(stages, before.Verdict.Status))
+			stage[versionOf(before)] = max(stage[versionOf(before)], slices.Index(stages, before.Verdict.Status))
 		}
-		q, v := e.Question, e.Verdict
+		q, v := versionOf(e), e.Verdict
 		c.hold(Monotonic, v.Watermark >= watermark, e, "the watermark is %d, and had been %d", v.Watermark, watermark)
 		if e.Kind != record.Ticket {
 			continue
 		}
-		c.hold(FinalStands, slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
+		// Late evidence of other rooms revises a verdict only while it changes the digest, and more of it may change that back.
+		undone := r.fleet != "" && v.Status == "final"
+		c.hold(FinalStands, undone || slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
 		if v.Status == "final" {
 			final[q] = cmp.Or(final[q], v.Digest)
 			c.hold(FinalStands, v.Digest == final[q], e, "%+v is final with the digest %s, and had been with %s", q, v.Digest, final[q])
 		}
 	}
 }
+
+// versioned is a question under one version of the rules.
+type versioned struct {
+	record.Question
+	rules int
+}
+
+func versionOf(e *record.Event) versioned { return versioned{e.Question, e.Verdict.RulesVersion} }

@@ -71,7 +71,7 @@ func (c *checker) watermarks(r *room) {
 	for _, e := range r.answers() {
 		v := e.Verdict
 		if passed := v.Watermark >= e.Question.To+readsAfter; e.Kind == record.Ticket {
-			c.hold(NotEarly, passed == (v.Status != "provisional"), e, "%+v is %s at the watermark %d", e.Question, v.Status, v.Watermark)
+			c.hold(NotEarly, (passed && len(v.Waiting.Relays) == 0) == (v.Status != "provisional"), e, "%+v is %s at the watermark %d", e.Question, v.Status, v.Watermark)
 		}
 		c.hold(NotEarly, v.Watermark <= e.End+clockSlack, e, "the watermark %d is in the future", v.Watermark)
 		for _, s := range r.sessions {

@@ -17,31 +17,38 @@ import (
 )
 
 // Version is that of the file's format.
-const Version = 1
+const Version = 2
 
 // Kind says what an event is.
 type Kind string
 
 // Calls, one event for each attempt at one process.
 const (
-	Register Kind = "register" // Sessions
-	Post     Kind = "post"     // Session, Seqs, Ack
-	Stream   Kind = "stream"   // the same over a WebSocket, whose Ack has no counts
-	Ticket   Kind = "ticket"   // Question, Verdict, View, All. With Text, that was asked, and Question is what it means
-	Timeline Kind = "timeline" // Question, Step, View, Verdict.Watermark
-	Moment   Kind = "moment"   // the same for the one second of Question
-	Erase    Kind = "erase"    // the name of Question.Participant, or else the room
-	Issue    Kind = "issue"    // Text is the id of the verdict that was kept, and Hash sums up its bytes
-	Recall   Kind = "recall"   // the same, as it was given later
-	Backup   Kind = "backup"   // Text is the path of its file
-	Export   Kind = "export"   // Sessions, Lines
-	Time     Kind = "time"     // Ack.Server
+	Register      Kind = "register"       // Sessions
+	Post          Kind = "post"           // Session, Seqs, Ack
+	Stream        Kind = "stream"         // the same over a WebSocket, whose Ack has no counts
+	Ticket        Kind = "ticket"         // Question, Verdict, View, All. With Text, that was asked, and Question is what it means
+	Timeline      Kind = "timeline"       // Question, Step, View, Verdict.Watermark
+	Moment        Kind = "moment"         // the same for the one second of Question
+	Person        Kind = "person"         // the same for Question.Participant
+	Episodes      Kind = "episodes"       // Question, View, Verdict.Watermark
+	Names         Kind = "names"          // View
+	Witnesses     Kind = "witnesses"      // Question, and a View of witnesses.csv
+	Evidence      Kind = "evidence"       // Text is the room's export with evidence=relays
+	LibraryExport Kind = "library-export" // an Export of a room whose sessions use the Go client
+	Erase         Kind = "erase"          // the name of Question.Participant, or else the room
+	Issue         Kind = "issue"          // Text is the id of the verdict that was kept, and Hash sums up its bytes
+	Recall        Kind = "recall"         // the same, as it was given later
+	Backup        Kind = "backup"         // Text is the path of its file
+	Export        Kind = "export"         // Sessions, Lines
+	Time          Kind = "time"           // Ack.Server
 )
 
 // Events that are no call.
 const (
 	Begin   Kind = "begin"   // Run
 	Made    Kind = "made"    // Session, Report. End is the true end of its interval
+	Library Kind = "library" // Session, Ack.Saved, Error: what the Go client had counted by End
 	Fault   Kind = "fault"   // Fault, from Start until the cluster was whole again
 	Step    Kind = "step"    // Fault: one restart of a rolling restart
 	Stuck   Kind = "stuck"   // Error: what did not happen although all faults had ended
@@ -60,6 +67,8 @@ type Event struct {
 	Room   string `json:"room,omitzero"`
 	// Life counts the rooms that had this id before, and were erased.
 	Life int `json:"life,omitzero"`
+	// Fleet is the relay that the room shares with others, if any.
+	Fleet string `json:"fleet,omitzero"`
 	// Restored says that the call went to a cluster founded from a backup. Start and End are then the backup's.
 	Restored bool `json:"restored,omitzero"`
 
@@ -84,6 +93,8 @@ type Event struct {
 	Hash     uint32           `json:"hash,omitzero"`
 	// All says that a Ticket asked for all its witnesses.
 	All bool `json:"all,omitzero"`
+	// Culprit is the true one, in a Ticket that was asked when all reports were in.
+	Culprit string `json:"culprit,omitzero"`
 	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.
 	Unowed bool `json:"unowed,omitzero"`
 }
@@ -129,17 +140,26 @@ type Question struct {
 
 // Verdict is the fields of a verdict that the promises speak of.
 type Verdict struct {
-	Side      string `json:"side"`
-	Status    string `json:"status"`
-	Watermark int64  `json:"watermark"`
-	Digest    string `json:"digest"`
-	Late      int    `json:"late,omitzero"`
-	Coverage  struct {
+	Side         string `json:"side"`
+	Culprit      string `json:"culprit,omitzero"`
+	Status       string `json:"status"`
+	RulesVersion int    `json:"rules_version"`
+	Watermark    int64  `json:"watermark"`
+	Digest       string `json:"digest"`
+	Late         int    `json:"late,omitzero"`
+	Coverage     struct {
 		Reports         int `json:"reports"`
 		Expected        int `json:"expected"`
 		MissingSessions int `json:"missing_sessions"`
 	} `json:"coverage"`
 	Reading Question `json:"reading,omitzero"`
+	Waiting struct {
+		Relays []string `json:"relays,omitzero"`
+	} `json:"waiting,omitzero"`
+	// Gap says that the sentence owns up to other rooms that were out of reach.
+	Gap bool `json:"gap,omitzero"`
+	// Strangers are the ids of the listed witnesses that are no sessions of the room.
+	Strangers []string `json:"strangers,omitzero"`
 }
 
 // Line stands for a line of an export. A session's has the Seq NoSeq.
@@ -148,6 +168,8 @@ type Line struct {
 	Seq     int64  `json:"n"`
 	Hash    uint32 `json:"h,omitzero"`
 	Late    bool   `json:"late,omitzero"`
+	// Mark is the uplink_kbps of a report in a LibraryExport.
+	Mark int64 `json:"mark,omitzero"`
 }
 
 // NoSeq marks a session's line.

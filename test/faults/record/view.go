@@ -1,8 +1,11 @@
 package record
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"strings"
+)
 
-// View stands for a verdict, a timeline or a moment.
+// View stands for an answer about a room: a verdict, a timeline, a list of names and so on.
 type View struct {
 	Reports []int `json:"reports,omitzero"`
 	// Fields has a hash of each field that depends on the sessions and reports alone.
@@ -20,7 +23,7 @@ func ReadView(text []byte) (View, error) {
 		return View{}, err
 	}
 	// These also depend on when or how one asks, on left_at, or on reports far from the span.
-	for _, name := range []string{"watermark", "expected", "present", "leaves", "extent", "status", "coverage", "late", "waiting", "earlier", "sentence", "reading"} {
+	for _, name := range []string{"watermark", "expected", "present", "leaves", "extent", "status", "coverage", "late", "waiting", "earlier", "sentence", "reading", "stays", "incident"} {
 		delete(fields, name)
 	}
 	if person, ok := fields["person"].(map[string]any); ok {
@@ -35,4 +38,38 @@ func ReadView(text []byte) (View, error) {
 		v.Fields[name] = hash
 	}
 	return v, nil
+}
+
+// Witness is one of a verdict's witnesses.
+type Witness struct {
+	Session     string `json:"session"`
+	Participant string `json:"participant"`
+	Affected    bool   `json:"affected"`
+}
+
+// WitnessView sums up what witnesses.csv and a verdict with all its witnesses have in common.
+func WitnessView(digest string, witnesses []Witness) (View, error) {
+	text, err := json.Marshal(map[string]any{"digest": digest, "witnesses": append([]Witness{}, witnesses...)})
+	if err != nil {
+		return View{}, err
+	}
+	return ReadView(text)
+}
+
+// ReadVerdict reads the JSON of a verdict on a room whose sessions' ids all begin with "s-".
+func ReadVerdict(text []byte) (v Verdict, err error) {
+	var whole struct {
+		Verdict
+		Sentence  string
+		Witnesses []Witness
+	}
+	err = json.Unmarshal(text, &whole)
+	v = whole.Verdict
+	v.Gap = strings.Contains(whole.Sentence, "out of reach")
+	for _, w := range whole.Witnesses {
+		if !strings.HasPrefix(w.Session, "s-") {
+			v.Strangers = append(v.Strangers, w.Session+" "+w.Participant)
+		}
+	}
+	return v, err
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/test/faults/hook"
-	"example.com/freezeframe/test/faults/record"
 )
 
 func (n *Nemesis) killOne() error {
@@ -116,21 +115,6 @@ func (n *Nemesis) outageRefusing() error {
 func (n *Nemesis) outageCutOff() error {
 	n.CutOffClients.Store(true)
 	return n.holdOutage()
-}
-
-// rollingRestart waits for nothing but /readyz, as the docs tell an operator to.
-func (n *Nemesis) rollingRestart() error {
-	for _, p := range n.all() {
-		step := &record.Event{Kind: record.Step, Start: record.Now(), Fault: record.Trouble{Name: "rolling-restart", Alone: p.URL, Graceful: true}}
-		end(syscall.SIGTERM, p)
-		n.start(p)
-		if err := eventually(n.ctx, func() error { return n.ready(n.ctx, p) }); err != nil {
-			return err
-		}
-		step.Fault.Until = record.Now()
-		n.Record.Add(step)
-	}
-	return nil
 }
 
 // grow adds a fourth node, and waits until it has its share.

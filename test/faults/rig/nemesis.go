@@ -21,55 +21,64 @@ type fault struct {
 }
 
 var faults = map[string]fault{
-	"kill":            {3, (*Nemesis).killOne},
-	"kill-edge":       {1, (*Nemesis).killEdge},
-	"kill-all":        {1, (*Nemesis).killAll},
-	"pause":           {3, (*Nemesis).pause},
-	"isolate":         {3, (*Nemesis).isolate},
-	"one-way":         {3, (*Nemesis).oneWay},
-	"bridge":          {2, (*Nemesis).bridge},
-	"clock":           {3, (*Nemesis).shiftClock},
-	"power-one":       {2, (*Nemesis).powerOne},
-	"power-all":       {3, (*Nemesis).powerAll},
-	"wipe":            {2, (*Nemesis).wipe},
-	"roll-back":       {2, (*Nemesis).rollBack},
-	"stale-majority":  {2, (*Nemesis).staleMajority},
-	"corrupt-log":     {2, (*Nemesis).corruptLog},
-	"corrupt-history": {2, (*Nemesis).corruptHistory},
-	"disk-full":       {1, func(n *Nemesis) error { return n.failDisks(diskFull, n.victim) }},
-	"disk-full-all":   {1, func(n *Nemesis) error { return n.failDisks(diskFull, n.Nodes...) }},
-	"fsync-fails":     {1, func(n *Nemesis) error { return n.failDisks(fsyncFails, n.victim) }},
-	"fsync-fails-all": {1, func(n *Nemesis) error { return n.failDisks(fsyncFails, n.Nodes...) }},
-	"outage-down":     {1, (*Nemesis).outageDown},
-	"outage-paused":   {1, (*Nemesis).outagePaused},
-	"outage-refusing": {1, (*Nemesis).outageRefusing},
-	"outage-cut-off":  {1, (*Nemesis).outageCutOff},
-	"rolling-restart": {1, (*Nemesis).rollingRestart},
-	"drain":           {1, (*Nemesis).drain},
-	"replace":         {1, (*Nemesis).replace},
-	"stay-dead":       {1, (*Nemesis).stayDead},
-	"overlap":         {4, (*Nemesis).overlap},
-	"mute":            {2, (*Nemesis).mute},
-	"relapse":         {2, (*Nemesis).relapse},
-	"troubled-drain":  {1, (*Nemesis).troubledDrain},
-	"backup":          {2, (*Nemesis).backUp},
+	"kill":                 {3, (*Nemesis).killOne},
+	"kill-edge":            {1, (*Nemesis).killEdge},
+	"kill-all":             {1, (*Nemesis).killAll},
+	"pause":                {3, (*Nemesis).pause},
+	"isolate":              {3, (*Nemesis).isolate},
+	"one-way":              {3, (*Nemesis).oneWay},
+	"bridge":               {2, (*Nemesis).bridge},
+	"clock":                {3, (*Nemesis).shiftClock},
+	"power-one":            {2, (*Nemesis).powerOne},
+	"power-all":            {3, (*Nemesis).powerAll},
+	"wipe":                 {2, (*Nemesis).wipe},
+	"roll-back":            {2, (*Nemesis).rollBack},
+	"stale-majority":       {2, (*Nemesis).staleMajority},
+	"corrupt-log":          {2, (*Nemesis).corruptLog},
+	"corrupt-history":      {2, (*Nemesis).corruptHistory},
+	"disk-full":            {1, func(n *Nemesis) error { return n.failDisks(diskFull, n.victim) }},
+	"disk-full-all":        {1, func(n *Nemesis) error { return n.failDisks(diskFull, n.Nodes...) }},
+	"fsync-fails":          {1, func(n *Nemesis) error { return n.failDisks(fsyncFails, n.victim) }},
+	"fsync-fails-all":      {1, func(n *Nemesis) error { return n.failDisks(fsyncFails, n.Nodes...) }},
+	"outage-down":          {1, (*Nemesis).outageDown},
+	"outage-paused":        {1, (*Nemesis).outagePaused},
+	"outage-refusing":      {1, (*Nemesis).outageRefusing},
+	"outage-cut-off":       {1, (*Nemesis).outageCutOff},
+	"rolling-restart":      {1, (*Nemesis).rollingRestart},
+	"drain":                {1, (*Nemesis).drain},
+	"replace":              {1, (*Nemesis).replace},
+	"stay-dead":            {1, (*Nemesis).stayDead},
+	"overlap":              {4, (*Nemesis).overlap},
+	"mute":                 {2, (*Nemesis).mute},
+	"relapse":              {2, (*Nemesis).relapse},
+	"troubled-drain":       {1, (*Nemesis).troubledDrain},
+	"restart-beside-dead":  {2, (*Nemesis).restartBesideDead},
+	"stale-clean-majority": {1, (*Nemesis).staleCleanMajority},
+	"stale-clean-disk":     {2, (*Nemesis).staleCleanDisk},
+	Upgrade:                {0, (*Nemesis).upgrade},
+	"backup":               {2, (*Nemesis).backUp},
 }
 
 // Calm stands in a schedule for a time without faults. Most faults pause the
 // lateness allowance, so without it no window would close on a silent client.
 const Calm = "calm"
 
+// Upgrade is the fault that a rig with an OldBinary needs first, as that has no hooks.
+const Upgrade = "upgrade"
+
 // calmEvery is the faults between two calms.
 const calmEvery = 10
 
-// Names lists the faults.
-func Names() []string { return slices.Sorted(maps.Keys(faults)) }
+// Names lists the faults that a Schedule can draw.
+func Names() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return faults[name].weight == 0 })
+}
 
 // Schedule draws count faults, in shuffled rounds that each hold all the named ones.
 func Schedule(seed uint64, count int, names []string) (schedule []string, err error) {
 	var round []string
 	for _, name := range names {
-		if faults[name].do == nil {
+		if faults[name].weight == 0 {
 			return nil, fmt.Errorf("there is no fault %q: choose from %v", name, Names())
 		}
 		round = append(round, slices.Repeat([]string{name}, faults[name].weight)...)

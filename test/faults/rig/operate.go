@@ -96,6 +96,21 @@ func (r *Rig) placed(ctx context.Context, nodes []*Process) (s status, err error
 	return s, nil
 }
 
+// led says why, as far as a process can see, not every shard has a leader.
+func (r *Rig) led(ctx context.Context, p *Process) error {
+	var s status
+	body, err := r.Call(ctx, http.MethodGet, p, "/v1/status")
+	if err := errors.Join(err, json.Unmarshal(body, &s)); err != nil {
+		return err
+	}
+	for _, shard := range s.Shards {
+		if shard.Leader == "" || shard.Current <= copiesEach/2 {
+			return fmt.Errorf("a shard has no majority: %+v", shard)
+		}
+	}
+	return nil
+}
+
 func (r *Rig) ready(ctx context.Context, p *Process) error {
 	_, err := r.Call(ctx, http.MethodGet, p, "/readyz")
 	return err

@@ -24,6 +24,8 @@ type Process struct {
 	// peer and dir are empty in an edge.
 	peer, dir  string
 	conditions hook.Conditions
+	// old says that it runs the rig's OldBinary.
+	old bool
 
 	cmd    *exec.Cmd
 	gone   chan struct{}
@@ -74,7 +76,11 @@ func (r *Rig) start(processes ...*Process) {
 		logPath := filepath.Join(r.Dir, p.Name+".log")
 		log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		r.must(err)
-		cmd, gone := exec.Command(r.Binary, r.arguments(p)...), make(chan struct{})
+		binary := r.Binary
+		if p.old {
+			binary = r.OldBinary
+		}
+		cmd, gone := exec.Command(binary, r.arguments(p)...), make(chan struct{})
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, slices.Concat(os.Environ(), r.Env, []string{hook.Env + "=" + r.conditionsPath(p)})
 		// If the power goes before it has begun its own journal, the last one's inodes may be other files by now.
 		r.must(os.WriteFile(r.conditionsPath(p)+hook.JournalSuffix, nil, 0o600))

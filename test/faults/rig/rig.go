@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,13 +20,17 @@ const (
 	founders = 3
 	// A rig claims a block of ports by holding the first. They lie below the ephemeral
 	// range, so that no outgoing connection takes the port of a node that is down.
-	firstPort, portBlocks, blockPorts = 30000, 20, 100
+	DefaultPort, portBlocks, blockPorts = 30000, 10, 100
 )
 
 // Config describes a cluster.
 type Config struct {
 	Binary, Dir string
-	Edges       int
+	// OldBinary, if set, is an earlier release, which founds the cluster and runs until the fault Upgrade.
+	OldBinary string
+	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
+	Port  int
+	Edges int
 	// Env goes into every process's environment.
 	EdgeFlags, NodeFlags, Env []string
 	// OnCrash hears of a process that ended without being told to.
@@ -68,14 +73,14 @@ func ReadKeys(path string) (Keys, error) {
 // Start founds a cluster, and waits until it is whole. The caller must Stop it.
 func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	r = &Rig{Config: config}
-	if out, err := exec.CommandContext(ctx, r.Binary, "keys", "init", "--keys", r.keysPath()).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, cmp.Or(r.OldBinary, r.Binary), "keys", "init", "--keys", r.keysPath()).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("keys init: %w: %s", err, out)
 	}
 	if r.Keys, err = ReadKeys(r.keysPath()); err != nil {
 		return nil, err
 	}
 	for block := 0; r.ports == nil; block++ {
-		if r.ports, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+block*blockPorts)); err != nil && block == portBlocks-1 {
+		if r.ports, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", cmp.Or(r.Port, DefaultPort)+block*blockPorts)); err != nil && block == portBlocks-1 {
 			return nil, err
 		}
 	}
@@ -84,6 +89,9 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	}
 	for range founders {
 		r.Nodes = append(r.Nodes, r.newProcess("node"))
+	}
+	for _, p := range r.all() {
+		p.old = r.OldBinary != ""
 	}
 	r.start(r.all()...)
 	r.publish()

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"bytes"
 	"context"
+	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,7 +26,11 @@ func spanQuery(q record.Question) url.Values {
 func (w *Workload) ticket(ctx context.Context, node string, r *room, q record.Question) *record.Event {
 	e := r.event(record.Ticket, node)
 	e.Question = q
-	return w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?"+spanQuery(q).Encode())
+	return w.exactly(ctx, e)
+}
+
+func (w *Workload) exactly(ctx context.Context, e *record.Event) *record.Event {
+	return w.verdict(ctx, e, "/v1/rooms/"+e.Room+"/verdict?"+spanQuery(e.Question).Encode())
 }
 
 func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q record.Question) *record.Event {
@@ -35,8 +41,33 @@ func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q rec
 
 func (w *Workload) verdict(ctx context.Context, e *record.Event, path string) *record.Event {
 	w.call(ctx, e, ticketPatience, w.AgentKey, path, nil, func(text []byte) (err error) {
-		e.View, err = record.ReadView(text)
-		return errors.Join(err, json.Unmarshal(text, &e.Verdict))
+		if e.View, err = record.ReadView(text); err == nil {
+			e.Verdict, err = record.ReadVerdict(text)
+		}
+		return err
+	})
+	return w.note(e)
+}
+
+// witnessTable fetches witnesses.csv, and finds its columns by their names.
+func (w *Workload) witnessTable(ctx context.Context, node string, r *room, q record.Question) *record.Event {
+	e := r.event(record.Witnesses, node)
+	e.Question = q
+	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+r.id+"/witnesses.csv?"+spanQuery(q).Encode(), nil, func(text []byte) error {
+		rows, err := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).ReadAll()
+		if err != nil || len(rows) == 0 {
+			return errors.Join(errors.New("no table"), err)
+		}
+		var witnesses []record.Witness
+		for _, row := range rows[1:] {
+			cells := map[string]string{}
+			for i, name := range rows[0] {
+				cells[name] = row[i]
+			}
+			witnesses = append(witnesses, record.Witness{Session: cells["session"], Participant: cells["participant"], Affected: cells["affected"] == "true"})
+		}
+		e.View, err = record.WitnessView(e.Verdict.Digest, witnesses)
+		return err
 	})
 	return w.note(e)
 }
@@ -90,6 +121,25 @@ func (w *Workload) moment(ctx context.Context, node string, r *room, second int6
 	return w.view(ctx, e, fmt.Sprint("/moment?at=", second))
 }
 
+func (w *Workload) person(ctx context.Context, node string, r *room, q record.Question) *record.Event {
+	q.From, q.To = q.From/1000*1000, q.To/1000*1000
+	e := r.event(record.Person, node)
+	e.Question, e.Step = q, 1000
+	return w.view(ctx, e, "/person?step=1000&"+spanQuery(q).Encode())
+}
+
+func (w *Workload) episodes(ctx context.Context, node string, r *room, q record.Question) *record.Event {
+	e := r.event(record.Episodes, node)
+	e.Question = record.Question{Room: r.id, From: q.From, To: q.To}
+	return w.view(ctx, e, fmt.Sprintf("/episodes?from=%d&to=%d", q.From, q.To))
+}
+
+func (w *Workload) names(ctx context.Context, node string, r *room) *record.Event {
+	e := r.event(record.Names, node)
+	e.Question = record.Question{Room: r.id}
+	return w.view(ctx, e, "/names")
+}
+
 func (w *Workload) view(ctx context.Context, e *record.Event, route string) *record.Event {
 	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+e.Room+route, nil, func(text []byte) (err error) {
 		var mark struct{ Watermark int64 }
@@ -103,7 +153,15 @@ func (w *Workload) view(ctx context.Context, e *record.Event, route string) *rec
 
 // otherRoute draws a way to ask about a question's span that is no plain ticket.
 func (w *Workload) otherRoute(ctx context.Context, r *room, q record.Question, rng *rand.Rand) asking {
-	switch rng.IntN(10) {
+	switch rng.IntN(14) {
+	case 10:
+		return func(node string) *record.Event { return w.person(ctx, node, r, q) }
+	case 11:
+		return func(node string) *record.Event { return w.episodes(ctx, node, r, q) }
+	case 12:
+		return func(node string) *record.Event { return w.names(ctx, node, r) }
+	case 13:
+		return func(node string) *record.Event { return w.witnessTable(ctx, node, r, q) }
 	case 0:
 		return func(node string) *record.Event { return w.allWitnesses(ctx, node, r, q) }
 	case 1:

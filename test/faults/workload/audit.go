@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -37,7 +38,7 @@ func (w *Workload) Finish(ctx context.Context) {
 		if !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, r, r.question(0, 0)).Verdict.Watermark >= ended }) {
 			return fmt.Errorf("the watermark of %s did not reach the end of the run", r.id)
 		}
-		return w.audit(ctx, r, turn, len(w.URLs()), ended)
+		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
 }
 

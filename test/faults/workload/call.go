@@ -44,6 +44,7 @@ func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Dura
 		e.Error = err.Error()
 		return
 	}
+	e.Verdict.Digest = response.Header.Get("Freezeframe-Digest")
 	if e.Status = response.StatusCode; e.Status/100 == 2 {
 		e.Status = http.StatusOK
 	}
@@ -129,22 +130,30 @@ func (w *Workload) time(ctx context.Context, node string) {
 }
 
 func (w *Workload) export(ctx context.Context, node string, r *room) *record.Event {
-	e := r.event(record.Export, node)
-	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+r.id+"/recording", nil, func(body []byte) error {
+	return w.exportAs(ctx, r.event(record.Export, node))
+}
+
+func (w *Workload) exportAs(ctx context.Context, e *record.Event) *record.Event {
+	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+e.Room+"/recording", nil, func(body []byte) error {
 		for text := range bytes.Lines(body) {
 			var line struct {
 				report.Session
 				Type string
 				Seq  int64
 				Late bool
+				Mark int64 `json:"uplink_kbps"`
 			}
 			if err := json.Unmarshal(text, &line); err != nil {
 				return err
 			}
-			if line.Type == "session" {
+			switch {
+			case line.Type == "session":
 				e.Sessions = append(e.Sessions, line.Session)
 				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: record.NoSeq, Late: line.Late})
-			} else {
+			case line.Type != "report":
+			case e.Kind == record.LibraryExport:
+				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: line.Seq, Mark: line.Mark})
+			default:
 				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: line.Seq, Hash: must(record.Hash(text)), Late: line.Late})
 			}
 		}

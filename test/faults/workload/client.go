@@ -48,6 +48,8 @@ type client struct {
 	lag    int64
 	stream *stream.Stream // nil if it posts JSON
 	turn   int
+	// current says that it sends the fields that release 1.0.0 did not have.
+	current bool
 
 	// firstEnd is the true end of seq 0.
 	firstEnd int64
@@ -65,6 +67,7 @@ func (w *Workload) newClient(r *room, seat int, s report.Session) *client {
 	if r.rough && seat < r.size {
 		c.habit = habit(seat) % habits
 	}
+	c.current = seat%3 > 0 && !w.Upgrading.Load()
 	if c.habit == sparse {
 		c.skew /= 30 // so that a report lies in the same second whether or not its neighbours have arrived
 	}
@@ -109,6 +112,9 @@ func (c *client) run(ctx context.Context, from int64) {
 		} else {
 			held.Reports = append(held.Reports, c.make(seq, last))
 		}
+		if last {
+			sleep(c.live, time.Until(time.UnixMilli(c.room.heldUntil)))
+		}
 		if last || !c.holds(end, len(held.Reports)) {
 			c.deliver(ctx, held)
 			held = batch{}
@@ -137,6 +143,8 @@ func (c *client) holds(end int64, reports int) bool {
 	switch {
 	case reports == 0, end+c.lag+1000 <= record.Now(): // the next is due already
 		return true
+	case c.room.heldUntil != 0 && end > c.room.start+spanLength:
+		return true
 	case c.habit == straggler:
 		return reports < stragglerBatch
 	}
@@ -149,6 +157,9 @@ func (c *client) make(seq int64, last bool) report.Report {
 	r.Seq, r.T, r.Dur, r.Last = seq, end+c.skew, report.N(1000), report.FlagIf(last)
 	if c.habit != sparse || seq%5 == 2 {
 		r.Clock = []report.Exchange{{Sent: r.T - 110, Server: end - 100, Received: r.T - 90}}
+	}
+	if c.current {
+		r.Connection, r.Responses, r.UnheardMs = report.Connected, report.N(seq%5%2), report.N(0)
 	}
 	e := c.room.event(record.Made, "")
 	e.End, e.Session, e.Report, e.Unowed = end, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq)

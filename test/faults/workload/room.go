@@ -31,6 +31,10 @@ type room struct {
 	size  int
 	// wide rooms have large lanes, and viewers with trouble of their own.
 	wide bool
+	// fleet is set if its odd seats share their relay with other rooms.
+	fleet *fleet
+	// heldUntil, if set, is when its clients deliver all but their first span.
+	heldUntil int64
 	// life counts the erased rooms that had this id.
 	life int
 	// registered is when its first registration was acknowledged.
@@ -41,7 +45,19 @@ type room struct {
 }
 
 func (r *room) event(kind record.Kind, node string) *record.Event {
-	return &record.Event{Kind: kind, Node: node, Room: r.id, Life: r.life}
+	e := &record.Event{Kind: kind, Node: node, Room: r.id, Life: r.life}
+	if r.fleet != nil && kind == record.Register {
+		e.Fleet = r.fleet.relay
+	}
+	return e
+}
+
+// relay names one of the room's relays. But for a fleet's, no other room is on it.
+func (r *room) relay(number int) string {
+	if r.fleet != nil && number == 1 {
+		return r.fleet.relay
+	}
+	return fmt.Sprintf("relay-%d-%x", number, r.seed)
 }
 
 // open registers a room's founders, and returns their clients, or nil if ctx ends first.
@@ -108,6 +124,9 @@ const troubledEvery = 37
 // frozen reports whether a seat's picture stood still in a second. Each span has one fault: the host's, a relay's, a viewer's, or none.
 func (r *room) frozen(seat int, second int64) (frozen, hostAtFault bool) {
 	since := second - r.start/1000
+	if r.fleet != nil {
+		return r.fleet.frozen(r, seat, since), false
+	}
 	if r.wide && seat%troubledEvery == troubledEvery-1 && (since+int64(seat))%13 < 2 {
 		return true, false
 	}
@@ -128,7 +147,7 @@ func (r *room) frozen(seat int, second int64) (frozen, hostAtFault bool) {
 // measure returns what a seat sent or received in a second.
 func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 	n := report.N[int]
-	m := report.Report{Relay: fmt.Sprint("relay-", seat%2), RTT: n(20 + rng.IntN(30))}
+	m := report.Report{Relay: r.relay(seat % 2), RTT: n(20 + rng.IntN(30))}
 	frozen, hostAtFault := r.frozen(seat, second)
 	if seat == 0 {
 		m.UplinkKbps = n(1800 + rng.IntN(100))
@@ -153,7 +172,7 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 		video.Freezes, video.FreezeMs = n(1), n(3000)
 	}
 	if m.Received = []report.Received{video, audio}; r.wide {
-		vary(&m, seat, second-r.start/1000, rng)
+		r.vary(&m, seat, second-r.start/1000, rng)
 	}
 	return m
 }
@@ -162,7 +181,7 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 const longFreezeSeat, speakerSeat = 45, WideLane + 2
 
 // vary gives a crowd a second sender, and some of its viewers the oddities that change a report's layout, or take it off a fast path.
-func vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
+func (r *room) vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
 	video, odd := &m.Received[0], (since+int64(seat))%9 < 3
 	if seat == speakerSeat {
 		m.Sent = []report.Sent{{Track: "slides", Kind: report.Video, Packets: report.N(60), Lost: report.N(0), Frames: report.N(15)}}
@@ -182,7 +201,7 @@ func vary(m *report.Report, seat int, since int64, rng *rand.Rand) {
 		video.Paused = report.FlagIf(odd)
 	case 30:
 		if odd {
-			m.Relay = "relay-2"
+			m.Relay = r.relay(2)
 		}
 	case 40:
 		if odd {

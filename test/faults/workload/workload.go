@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -40,6 +41,8 @@ type Config struct {
 	// Lateness and Retention are the cluster's. Without Retention, no room is old enough to expire.
 	Lateness, Retention time.Duration
 	Record              *record.Writer
+	// Upgrading is set while the cluster may hold processes of release 1.0.0. Until then, clients and agents keep to what that has.
+	Upgrading *atomic.Bool
 }
 
 // Workload is the running clients.
@@ -91,6 +94,7 @@ func (l *list[T]) any(rng *rand.Rand) (item T) {
 // Start starts the load. The caller must call Finish.
 func Start(ctx context.Context, config Config) *Workload {
 	w := &Workload{Config: config}
+	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)
 	w.http = &http.Client{Transport: &http.Transport{
@@ -104,7 +108,9 @@ func Start(ctx context.Context, config Config) *Workload {
 	}
 	w.agents.Go(func() { w.askAround(ctx) })
 	w.agents.Go(func() { w.askOtherwise(ctx) })
+	w.clients.Go(func() { w.openFleets(ctx) })
 	w.keepPlaying(ctx, 1, w.revisit)
+	w.keepPlaying(ctx, 6, w.libraryRoom)
 	w.keepPlaying(ctx, 2, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, shortRest) })
 	w.keepPlaying(ctx, 5, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, longRest) })
 	if w.WideURL != "" {

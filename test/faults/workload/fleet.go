@@ -1,0 +1,141 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+const (
+	fleetRooms = 10
+	// fleetEvery is the time between the openings of two fleets.
+	fleetEvery = 20 * time.Second
+	// In a fleet's first span all is well. In the next its relay fails, and in the last one viewer's downlink does.
+	relaySpan, downlinkSpan = 1, 2
+	fleetLength             = 3 * spanLength
+	fleetTicketEvery        = 100 * time.Millisecond
+	// lateRooms of a fleet may hold their reports until its verdicts are final.
+	lateRooms = 3
+)
+
+// fleet is small calls whose odd seats share a relay. No room alone can tell that relay from a viewer's downlink.
+type fleet struct {
+	relay string
+	rooms []*room
+}
+
+// openFleets takes turns among fleets that are on time, that have late rooms, that lose a room to erasure, and that began in the past.
+func (w *Workload) openFleets(ctx context.Context) {
+	rng := rand.New(rand.NewPCG(w.Seed, 1<<34))
+	for turn := w.Seed; w.live.Err() == nil; turn++ {
+		f := &fleet{relay: fmt.Sprintf("shared-%d-%d", w.Seed, record.Now())}
+		start := (record.Now()/1000 + 1) * 1000
+		if turn%4 == 3 {
+			start -= backfill
+		}
+		for i := range fleetRooms {
+			r := &room{
+				id: fmt.Sprintf("faults-%d-call%c-%d", w.Seed, 'a'+i, record.Now()), seed: rng.Uint64(), size: 2 + i%5/4*4,
+				start: start, end: start + fleetLength, fleet: f,
+			}
+			if turn%4 == 1 && i >= fleetRooms-lateRooms {
+				r.heldUntil = w.finalAt(r, relaySpan) + w.Lateness.Milliseconds()/2
+			}
+			f.rooms = append(f.rooms, r)
+		}
+		own, erases := rand.New(rand.NewPCG(rng.Uint64(), 0)), turn%4 == 2
+		w.clients.Go(func() { w.playFleet(ctx, f, erases, own) })
+		sleep(w.live, fleetEvery)
+	}
+}
+
+// finalAt is when a span's verdicts are final at the latest, if nothing pauses the allowance.
+func (w *Workload) finalAt(r *room, span int64) int64 {
+	return r.question(0, span).To + readsAfterSpan + w.Lateness.Milliseconds()
+}
+
+func (w *Workload) playFleet(ctx context.Context, f *fleet, erases bool, rng *rand.Rand) {
+	var opening sync.WaitGroup
+	for _, r := range f.rooms {
+		opening.Go(func() {
+			for _, c := range w.open(ctx, r, rand.New(rand.NewPCG(r.seed, 0))) {
+				w.clients.Go(func() { c.run(ctx, r.start) })
+			}
+		})
+	}
+	if opening.Wait(); ctx.Err() != nil {
+		return
+	}
+	first, doomed := f.rooms[0], f.rooms[len(f.rooms)-1]
+	askUntil := func(until int64) {
+		for record.Now() < until && sleep(w.live, fleetTicketEvery) {
+			r, node := f.rooms[rng.IntN(2)], w.node(rng.IntN(1000))
+			q := r.question(1, relaySpan+rng.Int64N(2))
+			ask := w.bothRoutes(ctx, r, q)[0]
+			if rng.IntN(5) == 0 {
+				ask = w.otherRoute(ctx, r, q, rng)
+			}
+			if q.From < record.Now() {
+				w.agents.Go(func() { ask(node) })
+			}
+		}
+	}
+	askUntil(w.finalAt(first, relaySpan))
+	// A registration in doubt could bring the room back.
+	if erases = erases && w.live.Err() == nil && !doomed.inDoubt.Load(); erases {
+		w.eraseAmid(ctx, doomed, "", w.bothRoutes(ctx, first, first.question(1, relaySpan))[:1], rng, time.Millisecond)
+		w.erased.add(doomed)
+	}
+	askUntil(w.finalAt(first, downlinkSpan) + 3000)
+	for _, r := range f.rooms {
+		if r != doomed || !erases {
+			w.replayed.add(r)
+		}
+	}
+}
+
+// frozen reports whether a seat's picture stood still, so many seconds after the rooms opened.
+func (f *fleet) frozen(r *room, seat int, since int64) bool {
+	switch {
+	case since%10 < 3 || since%10 > 6:
+		return false
+	case since/10 == relaySpan:
+		return seat%2 == 1
+	}
+	return since/10 == downlinkSpan && seat == 1 && r == f.rooms[0]
+}
+
+// auditFleet waits until the verdicts that rest on other rooms are final, and has the room exported with that evidence.
+// It follows the last report, and leaves out a fleet that the end of the run cut short.
+func (w *Workload) auditFleet(ctx context.Context, r *room, turn int, ended int64) error {
+	if r.fleet == nil || r != r.fleet.rooms[0] || r.end+readsAfterSpan > ended+w.Lateness.Milliseconds() {
+		return nil
+	}
+	for span, culprit := range map[int64]string{relaySpan: r.fleet.relay, downlinkSpan: participant(1)} {
+		var last *record.Event
+		if !w.insist(ctx, &turn, func(node string) bool {
+			last = r.event(record.Ticket, node)
+			last.Question, last.Culprit = r.question(1, span), culprit
+			return w.exactly(ctx, last).OK() && last.Verdict.Status != "provisional"
+		}) {
+			return fmt.Errorf("%+v did not turn final: %+v %s", last.Question, last.Verdict, last.Error)
+		}
+	}
+	if !w.insist(ctx, &turn, func(node string) bool { return w.exportEvidence(ctx, node, r).OK() }) {
+		return fmt.Errorf("%s was not exported with its evidence", r.id)
+	}
+	return nil
+}
+
+func (w *Workload) exportEvidence(ctx context.Context, node string, r *room) *record.Event {
+	e := r.event(record.Evidence, node)
+	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+r.id+"/recording?evidence=relays", nil, func(body []byte) error {
+		e.Text = string(body)
+		return nil
+	})
+	return w.note(e)
+}
