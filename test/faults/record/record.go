@@ -181,7 +181,7 @@ func Hash(text []byte) (uint32, error) {
 	if err := json.Unmarshal(text, &fields); err != nil {
 		return 0, err
 	}
-	for _, added := range []string{"type", "room", "session", "late"} {
+	for _, added := range []string{"type", "room", "session", "late", "export"} {
 		delete(fields, added)
 	}
 	return hashOf(fields)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/coder/websocket"
 
@@ -27,7 +28,7 @@ type Stream struct {
 	encoder wire.Encoder
 	items   uint64
 	// greeted is false while the channel needs a Hello, and refused says that the last refusal left the connection open.
-	greeted, refused bool
+	greeted, welcomed, refused bool
 }
 
 // Close hangs up. The next Send connects again.
@@ -59,13 +60,19 @@ func (s *Stream) exchange(ctx context.Context, client *http.Client, e *record.Ev
 		s.node = e.Node
 	}
 	if !s.greeted {
-		s.greeted, s.encoder, s.items = true, wire.Encoder{}, 0
+		s.greeted, s.welcomed, s.encoder, s.items = true, false, wire.Encoder{}, 0
 		hello := wire.Frame{Kind: wire.Hello, Number: wire.Version, Bytes: []byte(token)}
 		if err := s.conn.Write(ctx, websocket.MessageBinary, hello.Append(nil)); err != nil {
 			return err
 		}
 	}
 	e.Unread, s.used = s.used, e.Start
+	// Only the server's Welcome allows the fields that release 1.0.0 did not have.
+	for extended := slices.ContainsFunc(b.Reports, func(r report.Report) bool { return r.Extended() }); extended && !s.welcomed; {
+		if err := s.read(ctx, e); err != nil {
+			return err
+		}
+	}
 	message := (&wire.Frame{Kind: wire.AskTime, Number: uint64(e.Start)}).Append(nil)
 	for i := range b.Reports {
 		message = s.encoder.Append(message, &b.Reports[i])
@@ -78,23 +85,28 @@ func (s *Stream) exchange(ctx context.Context, client *http.Client, e *record.Ev
 		return err
 	}
 	for err == nil && !e.OK() {
-		if _, message, err = s.conn.Read(ctx); err == nil {
-			err = s.hear(message, e)
-		}
+		err = s.read(ctx, e)
 	}
 	return err
 }
 
-func (s *Stream) hear(message []byte, e *record.Event) (err error) {
+// read takes in one message of the server's.
+func (s *Stream) read(ctx context.Context, e *record.Event) error {
+	_, message, err := s.conn.Read(ctx)
+	if err != nil {
+		return err
+	}
 	for len(message) > 0 {
 		var f wire.Frame
 		if message, err = f.Decode(message); err != nil {
 			return err
 		}
 		switch {
+		case f.Kind == wire.Welcome:
+			s.welcomed, s.encoder.Layouts = true, f.Layouts
 		case f.Kind == wire.Time && f.Number == uint64(e.Start):
 			e.Ack.Server = int64(f.Millis)
-		case f.Kind == wire.Ack && f.Number >= s.items:
+		case f.Kind == wire.Ack && s.items > 0 && f.Number >= s.items:
 			e.Status = 200
 		case f.Kind == wire.Refusal && e.OK():
 			s.Close()
