@@ -125,7 +125,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Erased,
 	},
 	"expired-span-answered": {
-		patch("query/query.go", "if answer.Expired > max(reads.From, 0) {", "if answer.Expired > reads.To {"),
+		patch("query/query.go", "if expired > max(reads.From, 0) {", "if expired > reads.To {"),
 		[]string{rig.Calm}, check.Expires,
 	},
 	"early-expiry": {
