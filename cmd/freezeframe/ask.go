@@ -98,6 +98,9 @@ func explain(refused *apierr.Error) error {
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
 		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s", person.Participant, person.Name)))
 	}
+	for _, choice := range refused.Choices {
+		lines = append(lines, "  "+printable(choice.Text))
+	}
 	return errors.New(strings.Join(lines, "\n"))
 }
 

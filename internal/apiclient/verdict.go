@@ -41,6 +41,28 @@ func (c *Client) Ask(ctx context.Context, text, tz string, opt Options) (*verdic
 	return c.verdict(ctx, "/v1/verdict", opt.Query(url.Values{"q": {text}, "tz": {tz}}))
 }
 
+// Ticket is a free-text ticket with what a ticket desk knows of it. It may be a whole mail.
+type Ticket struct {
+	Text        string `json:"q"`
+	Zone        string `json:"tz,omitzero"`
+	At          int64  `json:"at,omitzero"`
+	Participant string `json:"participant,omitzero"`
+	Room        string `json:"room,omitzero"`
+}
+
+// AskTicket is Ask for a text that may not fit in a URL.
+func (c *Client) AskTicket(ctx context.Context, t Ticket) (*verdict.Verdict, error) {
+	body, err := json.Marshal(t)
+	if err == nil {
+		body, err = c.call(ctx, request{method: http.MethodPost, path: "/v1/verdict", key: c.config.AgentKey, body: body}, TicketPatience)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var v verdict.Verdict
+	return &v, json.Unmarshal(body, &v)
+}
+
 func (c *Client) verdict(ctx context.Context, path string, query url.Values) (*verdict.Verdict, error) {
 	var v verdict.Verdict
 	if err := c.Get(ctx, path, query, &v); err != nil {

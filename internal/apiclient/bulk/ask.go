@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -28,9 +26,9 @@ const (
 
 var answerColumns = []string{"verdict", "reply", "incident", "verdict_side", "verdict_culprit", "verdict_status", "verdict_reading", "verdict_problem"}
 
-// Asker gets a route of the API, as apiclient.Client does.
+// Asker judges a ticket, as apiclient.Client does.
 type Asker interface {
-	Get(ctx context.Context, path string, query url.Values, into any) error
+	AskTicket(ctx context.Context, t apiclient.Ticket) (*verdict.Verdict, error)
 }
 
 // Options say how to read what a row leaves open.
@@ -63,10 +61,10 @@ func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tall
 	group.SetLimit(atOnce)
 	for _, r := range tickets {
 		group.Go(func() error {
-			query, err := s.query(r, opt)
+			ticket, err := s.ticket(r, opt)
 			var v *verdict.Verdict
 			if err == nil {
-				if v, err = insist(ctx, cluster, query); endsTheRun(err) {
+				if v, err = insist(ctx, cluster, ticket); endsTheRun(err) {
 					return err
 				}
 			}
@@ -89,17 +87,17 @@ func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tall
 	return tally, err
 }
 
-// query writes a row as the mail that it came from.
-func (s *Sheet) query(r *row, opt Options) (url.Values, error) {
+// ticket writes a row as the mail that it came from.
+func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 	if r.broken != nil {
-		return nil, r.broken
+		return t, r.broken
 	}
 	if len(r.cells) > len(s.header) && strings.Join(r.cells[len(s.header):], "") != "" {
-		return nil, fmt.Errorf("the row has %d cells under %d headings", len(r.cells), len(s.header))
+		return t, fmt.Errorf("the row has %d cells under %d headings", len(r.cells), len(s.header))
 	}
 	field := func(name string) string { return s.columns.of(r, name) }
 	if field("text")+field("subject") == "" {
-		return nil, errors.New("the row has no text")
+		return t, errors.New("the row has no text")
 	}
 	var head strings.Builder
 	for _, header := range [][2]string{{"From", "name"}, {"Subject", "subject"}} {
@@ -107,32 +105,28 @@ func (s *Sheet) query(r *row, opt Options) (url.Values, error) {
 			fmt.Fprintf(&head, "%s: %s\n", header[0], strings.Join(strings.Fields(value), " "))
 		}
 	}
-	query := url.Values{"q": {strings.TrimSpace(head.String() + "\n" + field("text"))}, "tz": {cmp.Or(field("tz"), opt.Zone)}}
-	for _, name := range []string{"participant", "room"} {
-		if field(name) != "" {
-			query.Set(name, field(name))
-		}
+	t = apiclient.Ticket{
+		Text: strings.TrimSpace(head.String() + "\n" + field("text")), Zone: cmp.Or(field("tz"), opt.Zone), Participant: field("participant"), Room: field("room"),
 	}
 	if s.columns.has("at") {
 		zone, err := time.LoadLocation(opt.Zone) // the desk writes its times in one zone, whatever the customer's
 		if err != nil {
-			return nil, err
+			return t, err
 		}
 		at, err := parseTime(field("at"), opt.Dates, zone)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", s.header[s.columns["at"]], err)
+			return t, fmt.Errorf("%s: %w", s.header[s.columns["at"]], err)
 		}
-		query.Set("at", strconv.FormatInt(at.UnixMilli(), 10))
+		t.At = at.UnixMilli()
 	}
-	return query, nil
+	return t, nil
 }
 
-func insist(ctx context.Context, cluster Asker, query url.Values) (*verdict.Verdict, error) {
+func insist(ctx context.Context, cluster Asker, t apiclient.Ticket) (*verdict.Verdict, error) {
 	for try := 1; ctx.Err() == nil; try++ {
-		var v verdict.Verdict
-		err := cluster.Get(ctx, "/v1/verdict", query, &v)
+		v, err := cluster.AskTicket(ctx, t)
 		if err == nil || !apiclient.Temporary(err) || try == tries {
-			return &v, err
+			return v, err
 		}
 		wait := time.Second
 		if refused, ok := errors.AsType[*apiclient.Error](err); ok {
@@ -164,6 +158,9 @@ func reason(err error) string {
 	parts := []string{refused.Message}
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
 		parts = append(parts, strings.TrimSpace(person.Participant+" "+person.Name))
+	}
+	for _, choice := range refused.Choices {
+		parts = append(parts, choice.Text)
 	}
 	return strings.Join(parts, "; ")
 }

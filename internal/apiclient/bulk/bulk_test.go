@@ -3,7 +3,7 @@ package bulk
 import (
 	"context"
 	"net/http"
-	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,15 +20,14 @@ import (
 // echo answers with what it was asked.
 type echo struct{}
 
-func (echo) Get(_ context.Context, _ string, query url.Values, into any) error {
-	switch query.Get("q") {
+func (echo) AskTicket(_ context.Context, t apiclient.Ticket) (*verdict.Verdict, error) {
+	switch t.Text {
 	case "nobody":
-		return &apiclient.Error{Status: http.StatusNotFound, Refusal: apierr.New(apierr.UnknownParticipant, "who is that")}
+		return nil, &apiclient.Error{Status: http.StatusNotFound, Refusal: apierr.New(apierr.UnknownParticipant, "who is that")}
 	case "wrong key":
-		return &apiclient.Error{Status: http.StatusUnauthorized, Refusal: apierr.New(apierr.Unauthorized, "not a key")}
+		return nil, &apiclient.Error{Status: http.StatusUnauthorized, Refusal: apierr.New(apierr.Unauthorized, "not a key")}
 	}
-	*into.(*verdict.Verdict) = verdict.Verdict{Sentence: query.Get("q"), Reply: query.Get("at") + query.Get("participant")}
-	return nil
+	return &verdict.Verdict{Sentence: t.Text, Reply: strings.TrimPrefix(strconv.FormatInt(t.At, 10), "0") + t.Participant}, nil
 }
 
 func answered(text string, charset encoding.Encoding, named map[string]string) (*Sheet, error) {
