@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"runtime"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -127,14 +128,19 @@ func (g *Group) applyCommitted(cut <-chan time.Time) error {
 		}
 		return nil
 	}
+	turn, size := time.Now(), 0
 	entries, err := g.log.Entries(a.index+1, commit+1, appendBytes)
 	if errors.Is(err, wal.ErrDamaged) {
 		g.cut()
 		g.do(func() {}) // salvages the log
 	}
-	for _, e := range entries {
+	for i, e := range entries {
 		if err := g.applyOne(a.machine, e); err != nil {
 			return err
+		}
+		if size += len(e.GetData()); i == len(entries)-1 || time.Since(turn) >= applyTurn {
+			g.endTurn(turn, size)
+			turn, size = time.Now(), 0
 		}
 	}
 	select {
@@ -143,6 +149,22 @@ func (g *Group) applyCommitted(cut <-chan time.Time) error {
 	default:
 	}
 	return nil
+}
+
+// endTurn lets queued commands into the room that the machine has made. If it has more to do, it first lets all else
+// that waits for a core run. Go gives the others ten times as long, and that is what puts tickets before reports.
+func (g *Group) endTurn(began time.Time, size int) {
+	if time.Since(began) >= applyTurn {
+		runtime.Gosched()
+	}
+	g.mu.Lock()
+	g.admission.noteApplied(size, time.Since(began))
+	waiting := len(g.admission.queue) > 0
+	g.mu.Unlock()
+	if waiting {
+		g.do(g.serveQueue)
+		g.node.flush(prompt)
+	}
 }
 
 // stillBehind checks for a checkpoint since the last cut, which may spare a snapshot.

@@ -37,7 +37,7 @@ func (g *Group) hearsLeader() bool {
 	if g.lead != nil {
 		return !g.lead.deaf
 	}
-	return g.ticks-g.follow.heardAt < doubtTicks
+	return g.ticks-g.follow.heardAt < doubtTicks+g.node.strain.slackTicks()
 }
 
 // mayLead is false while the log may lack committed entries or cannot be written, or the machine is still opening.
@@ -75,7 +75,7 @@ func (g *Group) tickFollower() {
 	if g.follow.elections > 0 && g.node.syncing.Load() {
 		g.follow.campaignAt++
 	}
-	if g.ticks >= g.follow.campaignAt && g.mayLead() {
+	if g.ticks >= g.follow.campaignAt+g.node.strain.slackTicks() && g.mayLead() {
 		g.follow.campaignAt = g.ticks + staggerTicks + g.random.IntN(staggerTicks+1)
 		_ = g.raft.Campaign() // a pre-vote, which disturbs no one if the others have a leader
 	}

@@ -27,6 +27,8 @@ type leading struct {
 	quiet bool
 	// Nothing that may take a while is tried again before these ticks.
 	changeAt, handoverAt int
+	// tickAt is the first tick at which Raft is ticked again.
+	tickAt int
 }
 
 // standing is how well a follower could lead.
@@ -55,7 +57,7 @@ func (g *Group) changeRole(leads bool) {
 	}
 	if !leads {
 		g.lead, g.follow.leader, g.follow.elections = nil, g.id, 0
-		g.follow.heardAt = g.ticks - doubtTicks
+		g.follow.heardAt = g.ticks - doubtTicks - maxSlackTicks
 		g.follow.campaignAt = g.ticks + g.patience()
 		return
 	}
@@ -151,7 +153,7 @@ func (g *Group) tickLeader(beat bool) {
 	if g.ticks%syncedTicks == 0 {
 		l.overdue, l.due = l.due, g.state.Commit
 	}
-	hears := 0
+	hears, slack := 0, g.node.strain.slackTicks()
 	l.deputy = 0
 	var stuck []uint64
 	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
@@ -159,7 +161,7 @@ func (g *Group) tickLeader(beat bool) {
 		if id == uint64(g.id) {
 			f.heardAt = g.ticks
 		}
-		heard := g.ticks-f.heardAt < deafTicks
+		heard := g.ticks-f.heardAt < deafTicks+slack
 		if heard && kind == raft.ProgressTypePeer {
 			hears++
 			l.deputy = max(l.deputy, f.applied)
@@ -189,8 +191,14 @@ func (g *Group) tickLeader(beat bool) {
 		g.steerMembers()
 	}
 	g.steerLeadership()
-	if beat {
+	// Raft's own check for a majority counts its ticks, so a strained leader sends some heartbeats without one.
+	switch {
+	case !beat:
+	case g.ticks >= l.tickAt:
+		l.tickAt = g.ticks + 1 + heartbeatTicks*slack/quorumTicks
 		g.raft.Tick()
+	default:
+		g.heartbeat()
 	}
 }
 

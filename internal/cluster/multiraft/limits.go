@@ -44,7 +44,7 @@ const (
 	// appendBytes and inflightBytes bound one message, and all unacknowledged ones, to a follower.
 	appendBytes   = 1 << 20
 	inflightBytes = 8 << 20
-	// backlogBytes of a leader's log may wait to be committed or applied. A read waits behind them: about 150 ms of applying.
+	// backlogBytes of a leader's log, at most, may wait to be committed or applied. See admission.go.
 	backlogBytes = 8 << 20
 	// The best follower may be deputyFactor times as far behind, so that one can always take over quickly.
 	deputyFactor = 4
@@ -61,6 +61,8 @@ const (
 )
 
 const (
+	// applyTurn is how long a machine works before it lets others have its core.
+	applyTurn = time.Millisecond
 	// stallLimit is how long an fsync may take before the node gives up leading.
 	stallLimit = time.Second
 	// stuckLimit is when a disk that has not answered counts as one that has failed.
