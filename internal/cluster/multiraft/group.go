@@ -57,6 +57,7 @@ type Group struct {
 	knowledge knowledge
 	wariness  wariness
 	apply     applying
+	admission admission
 }
 
 // do runs one event.
@@ -136,6 +137,7 @@ func (g *Group) send(m message) {
 
 func (g *Group) tick(paused, beat bool) {
 	g.ticks++
+	g.tickAdmission()
 	if g.recovery != nil {
 		g.tickRecovery()
 	}

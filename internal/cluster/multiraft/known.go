@@ -84,6 +84,10 @@ func (g *Group) announce() {
 		return
 	}
 	g.lead.announced = g.state.Commit
+	g.heartbeat()
+}
+
+func (g *Group) heartbeat() {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id != uint64(g.id) && p.State == tracker.StateReplicate {
 			g.emit(message{kind: pb.MsgHeartbeat, to: placement.ReplicaID(id), term: g.state.Term})

@@ -79,6 +79,7 @@ type Node struct {
 	// syncing means that a change has waited for its fsync for all of the last tick.
 	syncing atomic.Bool
 
+	strain   strain
 	born     time.Time
 	tickedAt atomic.Int64 // since born
 
@@ -269,13 +270,13 @@ func (n *Node) Run(clockTrusted func() bool) {
 	n.ticking.Go(func() {
 		next := time.NewTimer(0)
 		defer next.Stop()
-		for beat := false; ctx.Err() == nil; {
+		for beat, due := false, time.Now(); ctx.Err() == nil; {
 			// Every other tick has all groups' heartbeats. An extra one gets the node into step with its peers.
 			beat = !beat || skew.UntilNext(heartbeatTicks*tick) > tick
 			stall, err := n.wal.Stall()
 			n.syncing.Store(stall > tick)
 			n.stuck.Store(err != nil || stall > stuckLimit)
-			n.fit.Store(err == nil && stall < stallLimit && !n.stopping.Load() && clockTrusted())
+			n.fit.Store(err == nil && stall < stallLimit+time.Duration(n.strain.slackTicks())*tick && !n.stopping.Load() && clockTrusted())
 			paused := n.paused()
 			for _, g := range n.Groups() {
 				g.do(func() { g.tick(paused, beat) })
@@ -288,7 +289,9 @@ func (n *Node) Run(clockTrusted func() bool) {
 			if n.syncing.Load() {
 				n.flush(withSync) // the followers can commit without this disk
 			}
-			next.Reset(skew.UntilNext(tick))
+			n.strain.note(due)
+			due = time.Now().Add(skew.UntilNext(tick))
+			next.Reset(time.Until(due))
 			select {
 			case <-ctx.Done():
 			case <-next.C:

@@ -59,21 +59,16 @@ const (
 // After refusal.Unavailable, the command may or may not be applied.
 func (g *Group) Submit(command []byte, fsync Fsync, answer func(result []byte, err error)) {
 	err := g.request(func() error {
-		if err := g.admit(len(command)); err != nil {
+		switch {
+		case len(command) == 0:
+			return apierr.New(apierr.Invalid, "an empty command")
+		case len(command) > MaxCommandBytes:
+			return apierr.New(apierr.TooLarge, "a command of %d bytes is over the limit of %d", len(command), MaxCommandBytes)
+		}
+		if err := g.mayPropose(); err != nil {
 			return err
 		}
-		if g.raft.Propose(command) != nil {
-			return g.unavailable("is handing over its leadership")
-		}
-		if g.haste = withSync; fsync == Own {
-			g.haste = rushed
-			defer g.node.wal.Rush()
-		}
-		g.pump()
-		g.haste = prompt
-		last := g.last()
-		g.apply.expect(last.index, proposal{last.term, answer}, g.notLeader)
-		return nil
+		return g.admit(queued{command: command, fsync: fsync, answer: answer})
 	})
 	if err != nil {
 		answer(nil, err)
@@ -95,16 +90,23 @@ func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
 	return result, failed
 }
 
-func (g *Group) admit(bytes int) error {
-	limit := int64(backlogBytes)
-	if bytes <= smallBytes {
-		limit *= 2
+func (g *Group) append(c queued) error {
+	if g.raft.Propose(c.command) != nil {
+		return g.unavailable("is handing over its leadership")
 	}
+	if g.haste = withSync; c.fsync == Own {
+		g.haste = rushed
+		defer g.node.wal.Rush()
+	}
+	g.pump()
+	g.haste = prompt
+	last := g.last()
+	g.apply.expect(last.index, proposal{last.term, c.answer}, g.notLeader)
+	return nil
+}
+
+func (g *Group) mayPropose() error {
 	switch {
-	case bytes == 0:
-		return apierr.New(apierr.Invalid, "an empty command")
-	case bytes > MaxCommandBytes:
-		return apierr.New(apierr.TooLarge, "a command of %d bytes is over the limit of %d", bytes, MaxCommandBytes)
 	case g.lead == nil:
 		return g.notLeader()
 	case g.lead.deaf:
@@ -113,10 +115,6 @@ func (g *Group) admit(bytes int) error {
 		return g.unavailable("cannot write its log")
 	case g.apply.machine == nil:
 		return g.unavailable("is being rebuilt")
-	case g.log.BytesAfter(g.apply.index) > limit, g.node.wal.Backlog() > diskBacklogBytes,
-		g.lead.deputy != 0 && g.log.BytesAfter(g.lead.deputy) > deputyFactor*limit:
-		overloads.Inc()
-		return apierr.New(apierr.Overloaded, "%s is taking in more than it can save", placement.GroupName(g.number))
 	}
 	return nil
 }
