@@ -2,14 +2,12 @@ package shard
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/sleep"
@@ -17,9 +15,6 @@ import (
 )
 
 const (
-	// sealBytes of log make a replica seal early. At twice that, it stops applying until
-	// the seal under way ends, and the log's bound on unapplied bytes refuses new reports.
-	sealBytes = 192 << 20
 	// expiryMargin, in ms, lets a ticket that began just before an expiry finish.
 	expiryMargin = 15_000
 	sweepEvery   = time.Hour
@@ -32,7 +27,8 @@ type changes struct {
 	erased []uint64
 	bytes  int
 	due    bool
-	purge  bool // something was erased, and must leave the disk soon
+	order  *command.Cut // takes effect at the next tick
+	purge  bool         // something was erased, and must leave the disk soon
 }
 
 // checkpoint is the shard as of one log index, as far as it differs from the one before.
@@ -43,7 +39,8 @@ type checkpoint struct {
 	lanes    []sealedLane
 	erased   []uint64
 	votes    *votes.Sealed
-	loan     *loan // nil if another replica codes the blocks
+	coder    string // as in command.Cut, or empty for the leader
+	loan     *loan  // nil if another replica codes the blocks
 }
 
 type sealedLane struct {
@@ -55,91 +52,19 @@ type sealedLane struct {
 	block    history.Coded // nil if the stretch is empty
 }
 
-// sealer paces checkpoints. One is written at a time, beside Apply.
-type sealer struct {
-	lastCut, sweepDue time.Time
-	loan              atomic.Pointer[loan] // of the last checkpoint, if this replica coded it
-	wanted            atomic.Bool
-	busy              atomic.Bool
-	running           sync.WaitGroup
-	durable           atomic.Uint64
-	failed            atomic.Pointer[error]
-	// unpurged says that erased bytes are still on disk, because the last purge failed.
-	unpurged atomic.Bool
-}
-
-// onTime reports whether the log's time has reached the next seal. That is a function of the log,
-// so a shard's replicas cut at the same index and can share their blocks.
-func (s *Shard) onTime() bool {
-	now, every, due := s.counters.Gauge.Tide.Now, max(1, s.opt.SealEvery.Milliseconds()), &s.counters.SealAt
-	switch {
-	case now == 0:
-	case *due == 0 || *due > now+2*every:
-		// The golden ratio spreads any set of shards evenly over the period, and with them the CPU that sealing takes.
-		phase := int64(s.id * 2654435769 >> 22)
-		*due = (now+every/4)/every*every + every*phase>>10
-		if *due <= now+every/4 {
-			*due += every
-		}
-	case now >= *due:
-		*due += ((now-*due)/every + 1) * every
-		return true
-	}
-	return false
-}
-
 // Durable is the log index up to which history holds everything.
 func (s *Shard) Durable() uint64 { return s.sealer.durable.Load() }
 
 // Snapshot streams the shard as of its last checkpoint.
 func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.store.Snapshot() }
 
-// Flush returns once history holds everything up to a log index.
-func (s *Shard) Flush(ctx context.Context, index uint64) error {
-	for s.Durable() < index {
-		s.sealer.wanted.Store(!s.sealer.busy.Load())
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.closing.Done():
-			return errClosed
-		}
-	}
-	return nil
-}
-
-func (s *Shard) checkpointIfDue(index uint64) error {
-	sealer := &s.sealer
-	if s.changed.bytes > 2*sealBytes {
-		sealer.running.Wait()
-	}
-	if err := sealer.failed.Load(); err != nil {
-		return *err
-	}
-	// The log's time stands still while no clock is trusted.
-	s.changed.due = s.onTime() || s.changed.due || time.Since(sealer.lastCut) > 2*s.opt.SealEvery
-	early := s.changed.bytes > sealBytes || s.changed.purge || sealer.wanted.Load()
-	if !early && !s.changed.due || sealer.busy.Load() {
-		return nil
-	}
-	sealer.wanted.Store(false)
-	sealer.busy.Store(true)
-	sealer.lastCut = time.Now()
-	c := s.cut(index)
-	cutSeconds.Observe(time.Since(sealer.lastCut).Seconds())
-	sealer.running.Go(func() {
-		if err := s.writeUntilDone(c); err != nil {
-			sealer.failed.Store(&err)
-		}
-		sealer.busy.Store(false)
-	})
-	return nil
-}
-
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {
-	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, votes: s.sealVotes(), loan: s.promise(index)}
+	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, votes: s.sealVotes()}
+	if s.changed.order != nil {
+		c.coder = s.changed.order.Coder
+	}
+	c.loan = s.promise(index, c.coder)
 	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.sealer.unpurged.Load()
 	s.mu.Lock()
 	s.evictIdle()
@@ -185,6 +110,7 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 			return err
 		}
 		sealFailures.Inc()
+		s.sealer.failing.Store(true)
 		s.log.Error("cannot write history; trying again", "error", err)
 		if !sleep.For(s.closing, retryEvery) {
 			return errClosed

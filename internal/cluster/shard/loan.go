@@ -3,10 +3,13 @@ package shard
 import (
 	"context"
 	"encoding/binary"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/internal/storage/history"
@@ -16,30 +19,63 @@ import (
 // same reports to code. So one codes them and the others borrow its bytes. No replica depends on that:
 // it takes a block only if it was made from reports with the same sum as its own, and codes any other itself.
 
-// borrowWithin is the most that a seal waits for a loan. It holds its reports in memory, and the log uncut, that much longer.
-const borrowWithin = 5 * time.Second
+const (
+	// borrowWithin is the most that a seal waits for a loan. It is long, because a coder that is late is short of CPU,
+	// and so are the others. The call to one that is dead or paused fails in seconds.
+	borrowWithin = 2 * time.Minute
+	// keptLoans are kept for a replica that is behind or away.
+	keptLoans = 4
+)
 
-// Lender is the way to the replica that codes a shard's blocks.
+// Lender is the way to a shard's other replicas. An empty coder stands for the leader.
 type Lender interface {
-	// Lends reports whether that is this one, as far as is known.
-	Lends(shard uint32) bool
-	// Borrow returns what that replica's Lend returns.
-	Borrow(ctx context.Context, shard uint32, index uint64) ([]byte, error)
+	// Codes reports whether coder is this replica, as far as is known.
+	Codes(shard uint32, coder string) bool
+	// Borrow returns what the coder's Lend returns.
+	Borrow(ctx context.Context, shard uint32, coder string, index uint64) ([]byte, error)
+	// ProposeCut puts a command.Cut in the log, with the leader as its coder.
+	ProposeCut(ctx context.Context, shard uint32, since uint64) error
 }
 
 // loan is the blocks of one checkpoint, for other replicas.
 type loan struct {
 	index uint64
 	ready chan struct{}
+	taken int // times; guarded by loans.mu
 	// bytes is, for each block, its lane, the sum of its reports and the block; then a hash of all that.
 	bytes []byte
 }
 
 const loanHashBytes = 8
 
+// loans are those that some replica has yet to take, oldest first.
+type loans struct {
+	mu   sync.Mutex
+	kept []*loan
+}
+
+func (all *loans) add(l *loan) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.kept = append(all.kept, l)
+	all.kept = slices.Delete(all.kept, 0, max(len(all.kept)-keptLoans, 0))
+}
+
+// take returns nil if there is no such loan. The newest stays, since a new replica may come to need it.
+func (all *loans) take(index uint64) (found *loan) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if i := slices.IndexFunc(all.kept, func(l *loan) bool { return l.index == index }); i >= 0 {
+		found = all.kept[i]
+		found.taken++
+	}
+	all.kept = slices.DeleteFunc(all.kept, func(l *loan) bool { return l.index < index && l.taken >= placement.Copies-1 })
+	return found
+}
+
 // Lend returns the blocks of the checkpoint at a log index that this replica has applied, once they are coded.
 func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
-	if l := s.sealer.loan.Load(); l != nil && l.index == index {
+	if l := s.sealer.loans.take(index); l != nil {
 		select {
 		case <-l.ready:
 		case <-ctx.Done():
@@ -53,11 +89,11 @@ func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
 }
 
 // promise decides, at the cut, whether this replica codes the checkpoint for others.
-func (s *Shard) promise(index uint64) (l *loan) {
-	if s.opt.Lender == nil || s.opt.Lender.Lends(s.id) {
+func (s *Shard) promise(index uint64, coder string) (l *loan) {
+	if s.opt.Lender == nil || s.opt.Lender.Codes(s.id, coder) {
 		l = &loan{index: index, ready: make(chan struct{})}
+		s.sealer.loans.add(l)
 	}
-	s.sealer.loan.Store(l)
 	return l
 }
 
@@ -67,11 +103,11 @@ type lent struct {
 	block history.Coded
 }
 
-// borrow returns the lender's blocks by lane, or none.
-func (s *Shard) borrow(index uint64) map[uint64]lent {
-	ctx, cancel := context.WithTimeout(s.closing, min(borrowWithin, s.opt.SealEvery/2))
+// borrow returns the coder's blocks by lane, or none.
+func (s *Shard) borrow(c *checkpoint) map[uint64]lent {
+	ctx, cancel := context.WithTimeout(s.closing, min(borrowWithin, 10*s.opt.SealEvery))
 	defer cancel()
-	bytes, err := s.opt.Lender.Borrow(ctx, s.id, index)
+	bytes, err := s.opt.Lender.Borrow(ctx, s.id, c.coder, c.index)
 	if err != nil {
 		s.log.Debug("cannot borrow blocks; coding them here", "error", err)
 		return nil
@@ -104,7 +140,7 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 		const usualBytes = 4 // a report
 		own = make([]byte, 0, usualBytes*reports)
 	} else if reports > 0 {
-		borrowed = s.borrow(c.index)
+		borrowed = s.borrow(c)
 	}
 	var coder blockCoder
 	for i := range c.lanes {

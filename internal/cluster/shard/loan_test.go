@@ -27,9 +27,11 @@ type way struct {
 	asked atomic.Int64
 }
 
-func (*way) Lends(uint32) bool { return false }
+func (*way) Codes(uint32, string) bool { return false }
 
-func (w *way) Borrow(ctx context.Context, _ uint32, index uint64) ([]byte, error) {
+func (*way) ProposeCut(context.Context, uint32, uint64) error { return nil }
+
+func (w *way) Borrow(ctx context.Context, _ uint32, _ string, index uint64) ([]byte, error) {
 	w.asked.Add(1)
 	return w.carry(ctx, index)
 }

@@ -1,39 +1,50 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 const methodBlocks = "blocks.v1"
 
+var errStarting = apierr.New(apierr.Unavailable, "the node is starting")
+
 type blocksRequest struct {
 	Shard uint32
 	Index uint64
 }
 
-// lender makes a shard's leader the copy that codes its blocks. It is the first to apply the log, and leaders are spread evenly.
+// lender is a node's way to the other copies of its shards. It makes a shard's leader the copy
+// that codes the blocks: that is the first to apply the log, and leaders are spread evenly.
 type lender struct{ node *Node }
 
-func (l lender) leader(id uint32) string {
-	if host := l.node.host.Load(); host != nil {
-		return host.Leader(id)
+// find returns the coder's address. A copy that knows of no leader takes itself for it.
+func (l lender) find(id uint32, coder string) string {
+	if host := l.node.host.Load(); host != nil && coder == "" {
+		coder = host.Leader(id)
 	}
-	return ""
+	return cmp.Or(coder, l.node.server.Addr())
 }
 
-func (l lender) Lends(id uint32) bool { return l.leader(id) == "" }
+func (l lender) Codes(id uint32, coder string) bool { return l.find(id, coder) == l.node.server.Addr() }
 
-func (l lender) Borrow(ctx context.Context, id uint32, index uint64) ([]byte, error) {
-	addr := l.leader(id)
-	if addr == "" {
-		return nil, apierr.New(apierr.Unavailable, "this copy of shard %d follows no other", id)
+func (l lender) Borrow(ctx context.Context, id uint32, coder string, index uint64) ([]byte, error) {
+	return l.node.Peers.CallAs(ctx, rpc.Bulk, l.find(id, coder), methodBlocks, cborenc.Marshal(blocksRequest{id, index}))
+}
+
+func (l lender) ProposeCut(ctx context.Context, id uint32, since uint64) error {
+	host := l.node.host.Load()
+	if host == nil {
+		return errStarting
 	}
-	return l.node.Peers.CallAs(ctx, rpc.Bulk, addr, methodBlocks, cborenc.Marshal(blocksRequest{id, index}))
+	_, err := host.Route().Propose(ctx, id, command.Encode(command.KindCut, &command.Cut{Since: since, Coder: l.find(id, "")}))
+	return err
 }
 
 func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {
@@ -43,7 +54,7 @@ func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	host := l.node.host.Load()
 	if host == nil {
-		return nil, apierr.New(apierr.Unavailable, "the node is starting")
+		return nil, errStarting
 	}
 	machine, err := host.Reach(ctx, request.Shard, request.Index)
 	if err != nil {

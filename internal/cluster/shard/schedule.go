@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
+
+// A checkpoint falls due by the log's time or size. The leader then waits until its last one is written, and
+// puts a Cut in the log. So all replicas cut at one index, however late they are. In a cluster of version 1 each cuts when it can.
+
+const (
+	// sealBytes of log make a checkpoint due. At twice that, a replica stops applying until
+	// the seal under way ends, and the log's bound on unapplied bytes holds back new reports.
+	sealBytes = 192 << 20
+	// catchUpWithin is how long a Cut waits for the checkpoint before it. A replica whose disk takes longer cuts later, and codes its own blocks.
+	catchUpWithin = 10 * time.Second
+	proposeWithin = 5 * time.Second
+)
+
+// sealer paces checkpoints. One is written at a time, beside Apply.
+type sealer struct {
+	lastCut, sweepDue time.Time
+	cutAt             uint64 // the index of the last checkpoint, written or not
+	loans             loans
+	wanted, proposing atomic.Bool
+	busy              atomic.Bool
+	// failing says that the checkpoint under way has met a write error, and is trying again.
+	failing atomic.Bool
+	running sync.WaitGroup
+	durable atomic.Uint64
+	failed  atomic.Pointer[error]
+	// unpurged says that erased bytes are still on disk, because the last purge failed.
+	unpurged atomic.Bool
+}
+
+// onTime reports whether the log's time has reached the next seal.
+func (s *Shard) onTime() bool {
+	now, every, due := s.counters.Gauge.Tide.Now, max(1, s.opt.SealEvery.Milliseconds()), &s.counters.SealAt
+	switch {
+	case now == 0:
+	case *due == 0 || *due > now+2*every:
+		// The golden ratio spreads any set of shards evenly over the period, and with them the CPU that sealing takes.
+		phase := int64(s.id * 2654435769 >> 22)
+		*due = (now+every/4)/every*every + every*phase>>10
+		if *due <= now+every/4 {
+			*due += every
+		}
+	case now >= *due:
+		*due += ((now-*due)/every + 1) * every
+		return true
+	}
+	return false
+}
+
+// Flush returns once history holds everything up to a log index.
+func (s *Shard) Flush(ctx context.Context, index uint64) error {
+	for s.Durable() < index {
+		switch {
+		case s.sealer.busy.Load():
+		case s.cutsInLog():
+			s.proposeCut(index)
+		default:
+			s.sealer.wanted.Store(true)
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.closing.Done():
+			return errClosed
+		}
+	}
+	return nil
+}
+
+func (s *Shard) cutsInLog() bool { return s.opt.Lender != nil && s.ClusterVersion() >= 2 }
+
+// proposeCut does not wait. One that is lost is proposed again, as its reason remains.
+func (s *Shard) proposeCut(since uint64) {
+	if s.sealer.proposing.Swap(true) {
+		return
+	}
+	go func() {
+		defer s.sealer.proposing.Store(false)
+		ctx, cancel := context.WithTimeout(s.closing, proposeWithin)
+		defer cancel()
+		if err := s.opt.Lender.ProposeCut(ctx, s.id, since); err != nil {
+			s.log.Debug("cannot propose a checkpoint", "error", err)
+		}
+	}()
+}
+
+func (s *Shard) orderCut(c *command.Cut) (command.Result, error) {
+	if c.Since > s.sealer.cutAt && s.changed.order == nil {
+		s.changed.order = c
+		s.awaitSeal()
+	}
+	return command.Result{}, nil
+}
+
+func (s *Shard) awaitSeal() {
+	for began := time.Now(); s.sealer.busy.Load() && !s.sealer.failing.Load() && time.Since(began) < catchUpWithin && s.closing.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s *Shard) checkpointIfDue(index uint64) error {
+	sealer := &s.sealer
+	full := s.changed.bytes > 2*sealBytes
+	if full {
+		sealer.running.Wait()
+	}
+	if err := sealer.failed.Load(); err != nil {
+		return *err
+	}
+	// The log's time stands still while no clock is trusted.
+	s.changed.due = s.onTime() || s.changed.due || time.Since(sealer.lastCut) > 2*s.opt.SealEvery
+	due := s.changed.due || s.changed.bytes > sealBytes || s.changed.purge || sealer.wanted.Load()
+	switch {
+	case sealer.busy.Load():
+	case s.changed.order != nil, full, due && !s.cutsInLog():
+		s.checkpoint(index)
+	case due && s.opt.Lender.Codes(s.id, ""):
+		s.proposeCut(sealer.cutAt + 1)
+	}
+	return nil
+}
+
+func (s *Shard) checkpoint(index uint64) {
+	sealer := &s.sealer
+	sealer.wanted.Store(false)
+	sealer.busy.Store(true)
+	sealer.lastCut, sealer.cutAt = time.Now(), index
+	c := s.cut(index)
+	cutSeconds.Observe(time.Since(sealer.lastCut).Seconds())
+	sealer.running.Go(func() {
+		if err := s.writeUntilDone(c); err != nil {
+			sealer.failed.Store(&err)
+		}
+		sealer.failing.Store(false)
+		sealer.busy.Store(false)
+	})
+}
