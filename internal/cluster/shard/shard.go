@@ -116,7 +116,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	s.tide.Store(&tide)
 	s.begun.Store(store.Index())
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.sealer.lastCut = time.Now()
+	s.sealer.lastCut, s.sealer.cutAt = time.Now(), store.Index()
 	s.sealer.durable.Store(store.Index())
 	go s.scrub()
 	return s, nil
@@ -157,6 +157,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.startRelays)
 	case command.KindReview:
 		return control(body, s.review)
+	case command.KindCut:
+		return control(body, s.orderCut)
 	case command.KindAssign:
 		return control(body, s.assign)
 	case command.KindRegister:
