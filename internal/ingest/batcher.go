@@ -3,7 +3,7 @@
 // Invariants:
 //   - An item counts as saved only once its shard has accepted it.
 //   - A queue has one entry in flight, so a stream's items reach the log, and settle, in order.
-//   - All that waits or is in flight is bounded, and what does not fit is refused at once.
+//   - All that waits or is in flight is bounded, in bytes and in time, and what does not fit is refused at once.
 package ingest
 
 import (
@@ -64,7 +64,7 @@ type Options struct {
 	// Linger is the longest that reports wait for others when no caller waits for them.
 	// By default it grows with the number of shards.
 	Linger time.Duration
-	// Timeout is how long an entry is tried before its reports are refused.
+	// Timeout is how long reports wait to be sent, and how long an entry is tried, before they are refused.
 	Timeout time.Duration
 }
 

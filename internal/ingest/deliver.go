@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 )
-
-// overloadPause is the mean wait before an entry is offered again to a shard that refused it.
-const overloadPause = 50 * time.Millisecond
 
 // deliver gets an outcome for each part of the entry.
 func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
@@ -26,12 +22,15 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
 	var again []int
 	resent := command.NewReports(nil)
+	end := headerBytes
 	for i, p := range e.parts {
+		start := end
+		end += int(p.size)
 		if outcomes[i].Status != command.NeedLayout || p.layout == nil {
 			continue
 		}
 		var decoded command.Part
-		if _, err := decoded.Decode(e.command[p.start:]); err != nil {
+		if _, err := decoded.Decode(e.command[start:end]); err != nil {
 			return nil, err
 		}
 		decoded.Layout = p.layout.encoded
@@ -41,7 +40,12 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 		return outcomes, nil
 	}
 	second := make([]command.Outcome, len(again))
-	if err := q.propose(ctx, resent, e.urgent, second); err != nil {
+	err := q.propose(ctx, resent, e.urgent, second)
+	// The rest of the entry is saved, so it is not given back to the queue.
+	for apierr.Is(err, apierr.Overloaded) && sleep.For(ctx, lastPause) {
+		err = q.propose(ctx, resent, e.urgent, second)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for j, outcome := range second {
@@ -50,46 +54,21 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	return outcomes, nil
 }
 
-// propose holds on to an entry that meets overload. The queue behind it then fills,
-// and admit refuses the heavy lanes, where giving up would refuse all alike.
 func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes []command.Outcome) error {
-	for {
-		result, err := q.try(ctx, entry, urgent)
-		switch {
-		case err == nil:
-			return readOutcomes(result, outcomes)
-		case apierr.Is(err, apierr.Unavailable):
-			return err
-		case !apierr.Is(err, apierr.Overloaded):
-			return apierr.New(apierr.Unavailable, "shard %d is out of reach: %v", q.shard, err)
-		}
-		q.noteOverload()
-		if !sleep.For(ctx, rand.N(2*overloadPause)) { //nolint:gosec // jitter
-			return err
-		}
-	}
-}
-
-func (q *queue) try(ctx context.Context, entry []byte, urgent bool) ([]byte, error) {
-	start := time.Now()
-	q.setSentAt(start)
-	defer q.setSentAt(time.Time{})
-	propose := q.batcher.proposer.Propose
+	start, propose := time.Now(), q.batcher.proposer.Propose
 	if urgent {
 		propose = q.batcher.proposer.ProposeNow
 	}
 	result, err := propose(ctx, q.shard, entry)
-	if err == nil {
+	switch {
+	case err == nil:
 		entrySeconds.Observe(time.Since(start).Seconds())
 		sentBytes.Add(float64(len(entry)))
+		return readOutcomes(result, outcomes)
+	case apierr.Is(err, apierr.Unavailable), apierr.Is(err, apierr.Overloaded):
+		return err
 	}
-	return result, err
-}
-
-func (q *queue) setSentAt(t time.Time) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.sentAt = t
+	return apierr.New(apierr.Unavailable, "shard %d is out of reach: %v", q.shard, err)
 }
 
 var errResult = apierr.New(apierr.Internal, "the shard's answer does not fit the reports that it was sent")

@@ -1,12 +1,15 @@
 package ingest
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/prefetch"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
@@ -15,50 +18,9 @@ const (
 	// laneBuckets is how many lanes are told apart for fairness. Lanes are numbered
 	// densely, and few are heavy, so a small lane seldom shares a heavy one's bucket.
 	laneBuckets = 1024
-	roomyRounds = 8
 	// coolOff is how long after a failed entry reports are refused without a try.
 	coolOff = 500 * time.Millisecond
 )
-
-// entry is a Reports command, with what it takes to settle its parts.
-type entry struct {
-	command  []byte
-	parts    []part
-	outcomes []command.Outcome
-	held     int
-	urgent   bool // a client sends nothing more until it is saved
-	roomy    int  // rounds in a row that used under a third of it
-}
-
-// newEntry reuses the queue's last entry, which has about the size that its shard needs.
-func (q *queue) newEntry() *entry {
-	e := q.spare
-	if q.spare = nil; e == nil {
-		e = new(entry)
-	}
-	e.command = command.NewReports(e.command)
-	return e
-}
-
-// keep lets go of an entry that has been far too large for several rounds, as after a backlog.
-func (q *queue) keep(e *entry) {
-	if e.roomy++; 3*len(e.command) >= cap(e.command) {
-		e.roomy = 0
-	}
-	clear(e.parts)
-	e.parts, e.held, e.urgent = e.parts[:0], 0, false
-	if e.roomy < roomyRounds && cap(e.command) <= 2*entryBytes {
-		q.spare = e
-	}
-}
-
-type part struct {
-	stream *Stream
-	layout *Layout
-	start  int32 // in the command
-	items  int32
-	held   int32
-}
 
 // queue is what waits for one shard.
 type queue struct {
@@ -72,17 +34,21 @@ type queue struct {
 	spare        *entry
 	held         int
 	laneHeld     [laneBuckets]int32
+	congestion   congestion
+	turns        turns
 	sentAt       time.Time // of the proposal in flight
 	overloadedAt time.Time
-	failedAt     time.Time // zero after a success
-	failure      error
-	closed       bool
+	// failingSince and failedAt are the first and the last of the failures in a row, and zero after a success.
+	failingSince, failedAt time.Time
+	failure                error
+	closed                 bool
 }
 
 func newQueue(b *Batcher, shard uint32) *queue {
 	return &queue{
 		batcher: b, shard: shard, ready: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		errFull: apierr.New(apierr.Overloaded, "reports for shard %d come faster than it saves them, and this room's share of its queue is full", shard),
+		congestion: congestion{entryBytes: entryBytes},
+		errFull:    apierr.New(apierr.Overloaded, "reports for shard %d come faster than it saves them, and this room's share of its queue is full", shard),
 	}
 }
 
@@ -104,7 +70,7 @@ func (q *queue) checkSize(size int) error {
 // admit lets a lane hold no more than is still free in its shard, and a shard no
 // more than is still free in all. So n heavy lanes get 1/(n+1) each, and the last
 // share stays free for the light ones (Choudhury and Hahne's dynamic threshold).
-func (q *queue) admit(now time.Time, lane uint64, size int) error {
+func (q *queue) admit(now time.Time, s *Stream, size int) error {
 	switch {
 	case q.closed:
 		return errClosed
@@ -113,12 +79,22 @@ func (q *queue) admit(now time.Time, lane uint64, size int) error {
 	}
 	limits := &q.batcher.options
 	free := min(limits.ShardBytes, limits.MaxBytes-int(q.batcher.held.Load())) - q.held
-	if int(q.laneHeld[lane%laneBuckets])+size > free {
+	laneHeld, capacity := int(q.laneHeld[s.at.Lane%laneBuckets]), q.capacity()
+	// The bound in time is soft: a batch that is larger than it must still get its chance.
+	late := laneHeld+min(size, capacity/8) > capacity-q.held-q.turns.promised
+	if now.Before(s.turn.until) {
+		q.turns.use(s, size)
+		late = q.held > 2*capacity
+	}
+	if late || laneHeld+size > free {
 		q.overloadedAt = now
 		return q.errFull
 	}
 	return nil
 }
+
+// capacity is how much may wait, so that it is saved in time.
+func (q *queue) capacity() int { return min(q.congestion.queueBytes(), q.batcher.options.ShardBytes) }
 
 func (q *queue) noteOverload() {
 	q.mu.Lock()
@@ -132,7 +108,7 @@ func (q *queue) hold(s *Stream, size int) {
 	q.laneHeld[s.at.Lane%laneBuckets] += int32(size)
 }
 
-func (q *queue) append(s *Stream, runs []Run, size int) {
+func (q *queue) append(now time.Time, s *Stream, runs []Run, size int) {
 	if n := len(q.waiting); n == 0 || q.waiting[n-1].held >= entryBytes {
 		q.waiting = append(q.waiting, q.newEntry())
 		signal(q.ready)
@@ -147,8 +123,9 @@ func (q *queue) append(s *Stream, runs []Run, size int) {
 				p.Layout, s.allowance.layout = run.Layout.encoded, p.LayoutHash
 			}
 		}
-		e.parts = append(e.parts, part{stream: s, layout: run.Layout, start: int32(len(e.command)), items: int32(run.Items())})
+		start := len(e.command)
 		e.command = command.AppendPart(e.command, &p)
+		e.parts = append(e.parts, part{stream: s, layout: run.Layout, at: now.Sub(q.batcher.started), size: int32(len(e.command) - start), items: int32(run.Items())})
 		s.added += run.Items()
 	}
 	e.parts[len(e.parts)-1].held = int32(size)
@@ -157,7 +134,7 @@ func (q *queue) append(s *Stream, runs []Run, size int) {
 	// The entry was last used a round ago. The next part is likely to be as large as this one.
 	prefetch.After(e.command, uintptr(min(size, 1<<10))).Fetch()
 	prefetch.After(e.parts, partBytes).Fetch()
-	if e.held += size; e.held >= entryBytes {
+	if e.held += size; e.held >= q.congestion.entryBytes {
 		signal(q.hurry)
 	}
 }
@@ -183,20 +160,25 @@ func (q *queue) run() {
 			return
 		}
 		if e := q.take(); e != nil {
-			outcomes, err := q.deliver(e)
-			q.finish(e, outcomes, err)
+			if pause := q.send(e); pause > 0 {
+				sleep.For(b.ctx, pause)
+			}
 		}
 	}
 }
 
+// take returns the next entry, of no more than this front's share.
 func (q *queue) take() *entry {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) == 0 {
 		return nil
 	}
-	e := q.waiting[0]
-	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	e := q.split(q.waiting[0], q.congestion.entryBytes)
+	if e == nil {
+		e = q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+	}
 	if len(q.waiting) > 0 {
 		signal(q.ready)
 		signal(q.hurry)
@@ -206,28 +188,64 @@ func (q *queue) take() *entry {
 		default:
 		}
 	}
+	q.sentAt = time.Now()
 	return e
 }
 
-// finish settles an entry. If it failed, so do those behind it, rather than each after its own timeout.
-func (q *queue) finish(e *entry, outcomes []command.Outcome, err error) {
+// send offers an entry to the shard once, and returns how long to wait before the next.
+//
+// One that meets overload goes back to the head of the queue. The queue behind it then
+// fills, and admit refuses the heavy lanes, where giving up would refuse all alike.
+func (q *queue) send(e *entry) (pause time.Duration) {
+	outcomes, err := q.deliver(e)
 	q.mu.Lock()
-	wake := q.settle(nil, e, outcomes, err)
-	q.keep(e)
-	q.failure, q.failedAt = nil, time.Time{}
-	if err != nil {
-		for _, behind := range q.waiting {
-			wake = q.settle(wake, behind, nil, err)
-		}
-		q.waiting = nil
-		if !apierr.Is(err, apierr.Overloaded) {
-			q.failure, q.failedAt = err, time.Now()
-		}
+	now := time.Now()
+	took := now.Sub(q.sentAt)
+	q.sentAt = time.Time{}
+	var wake []*Stream
+	switch {
+	case err == nil:
+		q.congestion.saved(took, len(q.waiting)+len(q.turns.waiting) > 0)
+		q.turns.credit = min(q.turns.credit+e.held/rotation, q.capacity()/rotation)
+		q.failure, q.failingSince, q.failedAt = nil, time.Time{}, time.Time{}
+		wake = q.settle(nil, e, outcomes, nil)
+		q.keep(e)
+	case apierr.Is(err, apierr.Overloaded):
+		pause = q.congestion.refused(took, e.held)
+		q.failure, q.failingSince, q.failedAt, q.overloadedAt = nil, time.Time{}, time.Time{}, now
+		q.waiting = slices.Insert(q.waiting, 0, e)
+		signal(q.ready)
+		signal(q.hurry)
+	default:
+		// Those behind it fail too, rather than each after its own timeout.
+		q.congestion.restart()
+		q.failure, q.failingSince, q.failedAt = err, cmp.Or(q.failingSince, now), now
+		wake = q.refuseWaiting(q.settle(nil, e, nil, err), err)
 	}
+	if q.overdue(now) {
+		q.overloadedAt = now
+		wake = q.refuseWaiting(wake, q.errFull)
+	}
+	wake = q.giveTurns(wake, now)
 	q.mu.Unlock()
-	for _, s := range wake {
-		s.wake()
+	wakeAll(wake)
+	return pause
+}
+
+// overdue reports whether reports have waited for so long that their clients must be told. None of them is in a log yet.
+func (q *queue) overdue(now time.Time) bool {
+	if len(q.waiting) == 0 || len(q.waiting[0].parts) == 0 {
+		return false
 	}
+	return now.Sub(q.batcher.started)-q.waiting[0].parts[0].at > q.batcher.options.Timeout
+}
+
+func (q *queue) refuseWaiting(wake []*Stream, why error) []*Stream {
+	for _, e := range q.waiting {
+		wake = q.settle(wake, e, nil, why)
+	}
+	q.waiting = nil
+	return wake
 }
 
 func (q *queue) settle(wake []*Stream, e *entry, outcomes []command.Outcome, failure error) []*Stream {
@@ -237,6 +255,8 @@ func (q *queue) settle(wake []*Stream, e *entry, outcomes []command.Outcome, fai
 		err := failure
 		if failure == nil {
 			outcome, err = outcomes[i], explain(outcomes[i].Status)
+		} else {
+			p.stream.allowance.layout = 0 // it may have been in this entry
 		}
 		if p.stream.settle(int(p.items), outcome, err) {
 			wake = append(wake, p.stream)
@@ -253,6 +273,7 @@ func (q *queue) settle(wake []*Stream, e *entry, outcomes []command.Outcome, fai
 func (q *queue) close() {
 	q.mu.Lock()
 	q.closed = true
+	wake := q.refuseWaiting(nil, errClosed)
 	q.mu.Unlock()
-	q.finish(&entry{}, nil, errClosed)
+	wakeAll(wake)
 }

@@ -44,8 +44,9 @@ type allowance struct {
 	streams atomic.Int32 // changed under the lock of sessions
 
 	// The lock of its queue guards the rest.
-	held   int
-	layout uint64 // the hash of the last layout sent
+	held    int
+	refused bool   // for want of room or of a shard, since its last turn
+	layout  uint64 // the hash of the last layout sent
 }
 
 func (a *allowance) take(now time.Duration, size, surcharge int) error {

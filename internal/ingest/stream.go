@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
@@ -52,10 +53,11 @@ type Stream struct {
 	saved, duplicate int  // reports
 	broken           bool // an item failed, so later ones do not extend accepted
 	err              error
+	turn             turn
 }
 
 // Open starts a stream. Wake, which must not block, is called from another
-// goroutine when Progress has a refusal, or has what Await asked for.
+// goroutine when Progress has a refusal, or has what Await or AwaitTurn asked for.
 func (b *Batcher) Open(at command.Address, wake func()) (*Stream, error) {
 	q, err := b.queue(at.Shard)
 	if err != nil {
@@ -69,7 +71,10 @@ func (b *Batcher) Open(at command.Address, wake func()) (*Stream, error) {
 }
 
 // Close must be called once. Items that were added still go to the shard.
-func (s *Stream) Close() { s.queue.batcher.sessions.leave(s.at) }
+func (s *Stream) Close() {
+	s.SkipTurn()
+	s.queue.batcher.sessions.leave(s.at)
+}
 
 // Footprint is the session's memory that Add reads, for a caller that fetches it ahead.
 func (s *Stream) Footprint() (stream, allowance prefetch.Span) {
@@ -107,14 +112,26 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 		err = s.allowance.take(now.Sub(q.batcher.started), size, surcharge)
 	}
 	if err == nil {
-		err = q.admit(now, s.at.Lane, size)
+		err = q.admit(now, s, size)
 	}
 	if err != nil {
-		s.err = countRefusal(err)
+		s.refuse(err)
 		return false
 	}
-	q.append(s, runs, size)
+	q.append(now, s, runs, size)
 	return true
+}
+
+func (s *Stream) refuse(why error) {
+	s.err = countRefusal(why)
+	s.allowance.refused = apierr.Is(why, apierr.Overloaded) || apierr.Is(why, apierr.Unavailable)
+}
+
+// OutOfReachSince is since when no entry has reached the stream's shard, and zero if the last one did.
+func (s *Stream) OutOfReachSince() time.Time {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	return s.queue.failingSince
 }
 
 // Await asks for a wake as the items so far settle. Unless many streams do so, the items go without lingering.
@@ -154,6 +171,8 @@ type Progress struct {
 	Accepted int
 	// Pending is how many are on their way.
 	Pending int
+	// Waiting says that the stream's turn has not come yet.
+	Waiting bool
 	// Refusal is why the stream has ended. It is given only once nothing is
 	// pending, so that the client need not send again what was saved.
 	Refusal error
@@ -163,7 +182,7 @@ type Progress struct {
 func (s *Stream) Progress() Progress {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	p := Progress{Accepted: s.accepted, Pending: s.added - s.settled}
+	p := Progress{Accepted: s.accepted, Pending: s.added - s.settled, Waiting: s.turn.waiting}
 	if p.Pending == 0 {
 		p.Refusal = s.err
 	}
@@ -177,7 +196,8 @@ func (s *Stream) settle(items int, outcome command.Outcome, err error) (wake boo
 	switch {
 	case s.broken:
 	case err != nil:
-		s.broken, s.err = true, countRefusal(err)
+		s.broken = true
+		s.refuse(err)
 	default:
 		s.accepted += items
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +17,7 @@ type following struct {
 	campaignAt int
 	// elections counts those since a leader was last heard.
 	elections int
+	stood     bool // likewise
 	// commit is the leader's commit index, and keep the index that all its followers have.
 	commit, keep uint64
 	// announced is the last commit index in a heartbeat, with its term. It may have overtaken the entries.
@@ -76,6 +78,10 @@ func (g *Group) tickFollower() {
 		g.follow.campaignAt++
 	}
 	if g.ticks >= g.follow.campaignAt+g.node.strain.slackTicks() && g.mayLead() {
+		if silent := g.ticks - g.follow.heardAt; g.follow.leader != 0 && !g.follow.stood {
+			g.follow.stood = true
+			g.logger.Info("the leader is silent; standing for election", "leader", g.node.addrOf(g.follow.leader), "for", time.Duration(silent)*tick)
+		}
 		g.follow.campaignAt = g.ticks + staggerTicks + g.random.IntN(staggerTicks+1)
 		_ = g.raft.Campaign() // a pre-vote, which disturbs no one if the others have a leader
 	}
@@ -103,7 +109,7 @@ func (g *Group) fromLeader(m *message) {
 		return
 	}
 	changed := f.leader != m.from
-	f.leader, f.heardAt, f.elections = m.from, g.ticks, 0
+	f.leader, f.heardAt, f.elections, f.stood = m.from, g.ticks, 0, false
 	f.campaignAt = g.ticks + g.patience()
 	theirs := m.commit
 	switch m.kind {

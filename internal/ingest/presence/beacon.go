@@ -80,6 +80,9 @@ func (c *Contact) Err() error {
 	return nil
 }
 
+// LostFor is about how long no node has answered.
+func (c *Contact) LostFor() time.Duration { return time.Duration(c.unanswered.Load()) * beaconEvery }
+
 // CutOff reports whether most nodes are out of reach. A node always reaches itself, so only this shows that it is alone.
 func (c *Contact) CutOff() bool { return c.outvoted.Load() >= lostAfter }
 

@@ -122,7 +122,7 @@ func (f *front) serve(ctx context.Context, socket net.Listener, member *node.Nod
 	routes := httpapi.New(f.api)
 	defer routes.Close()
 	port := listener.New(listener.Config{
-		Batcher: batcher, Handler: routes, Ready: state.contact.Err, CutOff: state.contact.CutOff,
+		Batcher: batcher, Handler: routes, Ready: state.takesStreams, CutOff: state.contact.CutOff, Edge: member.Watch == nil,
 		Extended: f.api.Extended, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
 		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/server/listener"
 	"example.com/freezeframe/internal/server/node"
 )
 
@@ -51,6 +52,15 @@ func (h *health) ready() error {
 		return cmp.Or(h.member.Ready(), errClockUnknown)
 	}
 	return cmp.Or(h.member.Ready(), h.contact.Err())
+}
+
+// takesStreams sends new clients elsewhere at the start of a cut. In a long one all edges may be
+// cut off, and the clients that they have let go would dial without end, so they are taken in to wait.
+func (h *health) takesStreams() error {
+	if h.contact.LostFor() >= listener.StrandedAfter {
+		return nil
+	}
+	return h.contact.Err()
 }
 
 func (h *health) watch(ctx context.Context) {

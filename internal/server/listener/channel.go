@@ -12,11 +12,13 @@ import (
 
 // channel is one session on a link, from its Hello to its refusal.
 type channel struct {
-	link         *link
-	stream       *ingest.Stream
-	layout       *ingest.Layout
-	number       uint64
-	expires      time.Time
+	link    *link
+	stream  *ingest.Stream
+	layout  *ingest.Layout
+	number  uint64
+	expires time.Time
+	// welcomeBy is set while the client waits for its turn, and has not been welcomed.
+	welcomeBy    time.Time
 	added, acked int
 	pace         uint64
 	hurry        bool // the run in the workspace has a last report
@@ -33,6 +35,27 @@ var (
 type stay struct{ error }
 
 func (s stay) Unwrap() error { return s.error }
+
+func (c *channel) welcome(w *workspace) {
+	c.pace, c.welcomeBy = c.link.server.pace(), time.Time{}
+	w.say(c.number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(c.link.ackDelay.Milliseconds()), Layouts: c.link.server.config.layouts()})
+}
+
+// tendTurn welcomes a client whose turn has come, and reports whether it must wait on.
+func (c *channel) tendTurn(w *workspace) (waiting bool) {
+	if !w.now.Before(c.welcomeBy) || c.link.server.cutOffNode() {
+		c.stream.GiveUp()
+	}
+	switch p := c.stream.Progress(); {
+	case c.ending != nil, p.Refusal != nil:
+	case p.Waiting:
+		c.link.dueBy(c.welcomeBy)
+		return true
+	default:
+		c.welcome(w)
+	}
+	return false
+}
 
 // addRow checks a row and adds it to the workspace's run. A closed channel, which is nil, ignores it.
 func (c *channel) addRow(w *workspace, row []byte) {
@@ -57,6 +80,10 @@ func (c *channel) submit(w *workspace) {
 	items := w.run.Items()
 	if items == 0 {
 		return
+	}
+	if !c.welcomeBy.IsZero() {
+		c.stream.SkipTurn()
+		c.welcome(w)
 	}
 	run := w.run
 	w.run = ingest.Run{Rows: run.Rows[:0]}
@@ -116,6 +143,9 @@ func (c *channel) tend(w *workspace) {
 		c.end(w, errExpired)
 		return
 	}
+	if !c.welcomeBy.IsZero() && c.tendTurn(w) {
+		return
+	}
 	p := c.stream.Progress()
 	if p.Accepted > c.acked {
 		c.acked = p.Accepted
@@ -123,7 +153,7 @@ func (c *channel) tend(w *workspace) {
 	}
 	// The stream's refusal comes first: it is about an earlier item.
 	why := p.Refusal
-	if apierr.Is(why, apierr.Unavailable) && c.link.ending == nil && !c.link.server.sendsAway(w.now) {
+	if apierr.Is(why, apierr.Unavailable) && c.link.ending == nil && !c.link.server.sendsAway(c, w.now) {
 		c.stream.NoteOverload() // so that the lateness allowance does not run against a client that is kept waiting
 		why = stay{why}
 	}

@@ -5,11 +5,17 @@ import (
 	"time"
 )
 
+// StrandedAfter is how long a front keeps clients whose shard it cannot reach. Most often no other front could do better, and the
+// handshakes of all who moved would drown the cluster. But the fault may be this front's alone, so they move in time for the lateness allowance.
+const StrandedAfter = 90 * time.Second
+
 type timeouts struct {
 	hello      time.Duration // for a handshake, a request's header, and a connection with no open channel
 	idle       time.Duration
 	ack        time.Duration // the longest that an ack is put off
 	crowdedAck time.Duration // the same for a connection that joins a crowd
+	turn       time.Duration // the longest that a Welcome is put off
+	stranded   time.Duration // how long a client is kept at a front that cannot reach its shard
 	close      time.Duration // for the client to read a refusal, which closing first could lose to a reset
 }
 
@@ -21,6 +27,8 @@ var defaultTimeouts = timeouts{
 	// exchanges, so acks ride on those. The price is that a client takes this much longer to notice a server that hangs.
 	crowdedAck: 35 * time.Second,
 	close:      2 * time.Second,
+	turn:       7 * time.Second, // a client gives a Welcome 10 s
+	stranded:   StrandedAfter,
 }
 
 const (
@@ -32,7 +40,7 @@ const (
 	retryAfter = time.Second
 
 	// leaversPerSecond about doubles a full front's usual handshakes. It moves the clients
-	// of one node in twelve within a minute, which is well inside the lateness allowance.
+	// of one node in twelve within a minute. The lateness allowance is paused meanwhile.
 	leaversPerSecond, leaversBurst = 20, 100
 
 	// busyPace more than halves the CPU per report. It holds for busyPaceFor after an overload.

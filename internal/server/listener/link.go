@@ -19,6 +19,7 @@ type link struct {
 
 	due      time.Time
 	heard    time.Time
+	born     time.Time
 	ackDelay time.Duration // the longest that an ack is put off
 	helloBy  time.Time     // while no channel is open
 	credit   int           // bytes that the client may still send
@@ -59,7 +60,7 @@ func (w *workspace) takeReply() []byte {
 
 func (l *link) start(s *Server, now time.Time) {
 	helloBy := now.Add(s.config.timeouts.hello)
-	*l = link{server: s, due: helloBy, heard: now, helloBy: helloBy, credit: linkBurst, ackDelay: s.config.timeouts.ack}
+	*l = link{server: s, due: helloBy, heard: now, born: now, helloBy: helloBy, credit: linkBurst, ackDelay: s.config.timeouts.ack}
 	if s.streams.Load() > crowd {
 		l.ackDelay = s.config.timeouts.crowdedAck
 	}
@@ -190,11 +191,20 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 		l.refuse(w, number, err)
 		return
 	}
-	c := &channel{link: l, number: number, stream: stream, expires: expires, pace: l.server.pace()}
+	c := &channel{link: l, number: number, stream: stream, expires: expires}
 	l.add(c)
-	w.say(number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(l.ackDelay.Milliseconds()), Layouts: config.layouts()})
-	if next := l.nextAck(w.now); next.Before(l.due) {
-		l.due = next
+	l.dueBy(l.nextAck(w.now))
+	if stream.AwaitTurn(w.now) {
+		c.welcomeBy = w.now.Add(config.timeouts.turn)
+		c.tend(w)
+	} else {
+		c.welcome(w)
+	}
+}
+
+func (l *link) dueBy(t time.Time) {
+	if t.Before(l.due) {
+		l.due = t
 	}
 }
 
@@ -237,9 +247,9 @@ func (l *link) tend(w *workspace) {
 	case w.now.Sub(l.heard) > l.server.config.timeouts.idle, l.channels() == 0 && !w.now.Before(l.helloBy):
 		l.end(w, errSilent)
 	}
-	l.each(func(c *channel) { c.tend(w) })
-	if l.due = l.nextAck(w.now); l.channels() == 0 && l.helloBy.Before(l.due) {
-		l.due = l.helloBy
+	l.due = l.nextAck(w.now)
+	if l.each(func(c *channel) { c.tend(w) }); l.channels() == 0 {
+		l.dueBy(l.helloBy)
 	}
 }
 

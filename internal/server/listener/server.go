@@ -45,6 +45,8 @@ type Config struct {
 	Ready func() error
 	// CutOff says that most nodes do not answer this process, so that a shard out of reach is likely its own fault.
 	CutOff func() bool
+	// Edge says that this process is no node.
+	Edge bool
 
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
@@ -87,6 +89,9 @@ func New(config Config) *Server {
 	config.Pace = max(config.Pace, 1)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections())
 	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
+	if config.CutOff == nil {
+		config.CutOff = func() bool { return false }
+	}
 	s := &Server{config: config, leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	if config.carrier == nil {
@@ -144,11 +149,20 @@ func (s *Server) Trouble() presence.Trouble {
 	return trouble
 }
 
-// sendsAway decides for one client whose shard is out of reach. Most often no other front could do better, and
-// the handshakes of all who moved would drown the healthy. But the fault may lie on the way from here, so a few do move.
-func (s *Server) sendsAway(now time.Time) bool {
-	return s.config.CutOff != nil && s.config.CutOff() || s.leavers.AllowN(now, 1)
+// sendsAway decides for one client whose shard is out of reach.
+func (s *Server) sendsAway(c *channel, now time.Time) bool {
+	since := c.stream.OutOfReachSince()
+	switch {
+	case s.cutOffNode():
+		return true
+	case since.IsZero(), min(now.Sub(since), now.Sub(c.link.born)) < s.config.timeouts.stranded:
+		return false
+	}
+	return s.config.CutOff() || s.leavers.AllowN(now, 1)
 }
+
+// cutOffNode reports whether this is a node in a minority. An edge cannot tell whether the other edges are better off.
+func (s *Server) cutOffNode() bool { return !s.config.Edge && s.config.CutOff() }
 
 func (s *Server) pace() uint64 {
 	if s.overloaded.within(busyPaceFor) {

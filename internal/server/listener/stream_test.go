@@ -175,8 +175,10 @@ func TestOverloadKeepsTheConnectionAndRaisesThePace(t *testing.T) {
 	})
 }
 
-func TestAShardOutOfReachSendsOnlyAFewClientsElsewhere(t *testing.T) {
-	everyWay(t, Config{}, defaults, func(r *rig) {
+func TestAShardLongOutOfReachSendsOnlyAFewClientsElsewhere(t *testing.T) {
+	config := Config{timeouts: never}
+	config.timeouts.stranded = 0
+	everyWay(t, config, defaults, func(r *rig) {
 		r.leavers.SetLimit(0)
 		r.leavers.SetBurst(1)
 		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
@@ -199,7 +201,7 @@ func TestAShardOutOfReachSendsOnlyAFewClientsElsewhere(t *testing.T) {
 	})
 }
 
-func TestAFrontThatIsCutOffSendsAllClientsElsewhere(t *testing.T) {
+func TestANodeThatIsCutOffSendsAllClientsElsewhere(t *testing.T) {
 	everyWay(t, Config{CutOff: func() bool { return true }}, defaults, func(r *rig) {
 		r.leavers.SetBurst(0)
 		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
@@ -207,6 +209,37 @@ func TestAFrontThatIsCutOffSendsAllClientsElsewhere(t *testing.T) {
 		c.send(rows(reports("a", 0, 1)))
 		c.wantRefusal(apierr.Unavailable, wire.Elsewhere)
 		c.wantClosed()
+	})
+}
+
+func TestAnEdgeThatIsCutOffKeepsItsClientsAndAsksForReportsWhenItIsBack(t *testing.T) {
+	everyWay(t, Config{Edge: true, CutOff: func() bool { return true }}, defaults, func(r *rig) {
+		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
+		c, want := r.join("1"), reports("a", 0, 2)
+		c.send(rows(want))
+		c.wantRefusal(apierr.Unavailable, wire.Retry)
+		c.send(message(hello("1")))
+		c.sync() // so no Welcome has come
+		r.shards.Before(nil)
+		c.want(wire.Welcome)
+		c.send(rows(want), message(flush))
+		c.wantAck(2)
+		r.wantSaved(1, want)
+	})
+}
+
+func TestAClientWhoseTurnDoesNotComeIsToldBeforeItGivesUp(t *testing.T) {
+	config := Config{timeouts: never}
+	config.timeouts.turn, config.timeouts.ack = 100*time.Millisecond, time.Second
+	everyWay(t, config, defaults, func(r *rig) {
+		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
+		c := r.join("1")
+		c.send(rows(reports("a", 0, 2)))
+		c.wantRefusal(apierr.Unavailable, wire.Retry)
+		for range 2 {
+			c.send(message(hello("1")))
+			c.wantRefusal(apierr.Unavailable, wire.Retry)
+		}
 	})
 }
 

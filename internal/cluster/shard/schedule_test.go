@@ -1,0 +1,76 @@
+package shard_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
+)
+
+// proposer is a leader's way to its log.
+type proposer struct {
+	way
+	cuts chan uint64
+}
+
+func (*proposer) Codes(uint32, string) bool { return true }
+
+func (p *proposer) ProposeCut(_ context.Context, _ uint32, since uint64) error {
+	p.cuts <- since
+	return nil
+}
+
+// The follower applies a log of three cuts long after the leader, and each loan is slow to come.
+func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		with := func(lender shard.Lender) *shard.Shard {
+			return must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Lender: lender, Windows: shard.NewWindowCache(1 << 20)}))
+		}
+		own := &proposer{cuts: make(chan uint64, 1)}
+		leader := with(own)
+		var asked []uint64
+		follower := with(&way{carry: func(ctx context.Context, index uint64) ([]byte, error) {
+			time.Sleep(8 * time.Second)
+			asked = append(asked, index)
+			return leader.Lend(ctx, index)
+		}})
+		defer func() { _, _ = leader.Close(), follower.Close() }()
+		from := places(leader)[0].Address
+		log := [][]byte{assign}
+		apply := func(entry []byte) {
+			log = append(log, entry)
+			must(leader.Apply(uint64(len(log)), entry))
+			leader.WaitForSeal()
+			synctest.Wait()
+		}
+		apply(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: 2}))
+		cuts := 0
+		for seq := int64(0); cuts < 3; seq++ {
+			at := start + seq*5000
+			apply(reports(from, &report.Report{Seq: seq, T: at, Clock: []report.Exchange{{Sent: at - 40, Server: at - 20, Received: at}}}))
+			if apply(tick(at)); len(own.cuts) > 0 {
+				cut := command.Encode(command.KindCut, &command.Cut{Since: <-own.cuts})
+				for _, entry := range [][]byte{cut, tick(at), cut, tick(at)} { // a repeat does nothing
+					apply(entry)
+				}
+				cuts++
+			}
+		}
+		sealed, borrowed := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
+		for i, entry := range log {
+			must(follower.Apply(uint64(i+1), entry))
+		}
+		follower.WaitForSeal()
+		sealed, borrowed = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-borrowed
+		if len(asked) != cuts || follower.Durable() != leader.Durable() || borrowed == 0 || borrowed != sealed {
+			t.Errorf("it cut at %v, where the leader's last cut is %d, and borrowed %v of %v reports", asked, leader.Durable(), borrowed, sealed)
+		}
+	})
+}

@@ -1,0 +1,164 @@
+package ingest_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/ingesttest"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+// leader is one shard that saves so many bytes a second, and refuses an entry that would wait over half a second.
+type leader struct {
+	perSecond       atomic.Int64
+	received, saved atomic.Int64
+
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+func (*leader) Shards() int { return 1 }
+
+func (l *leader) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	return l.Propose(ctx, shard, entry)
+}
+
+func (l *leader) Propose(ctx context.Context, _ uint32, entry []byte) (result []byte, err error) {
+	const patience, commit = 500 * time.Millisecond, 50 * time.Millisecond
+	perSecond := l.perSecond.Load()
+	if perSecond == 0 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	l.received.Add(int64(len(entry)))
+	l.mu.Lock()
+	wait := max(time.Until(l.freeAt), 0)
+	done := time.Now().Add(wait + time.Duration(len(entry))*time.Second/time.Duration(perSecond))
+	if wait <= patience {
+		l.freeAt = done
+	}
+	l.mu.Unlock()
+	if wait > patience {
+		time.Sleep(patience)
+		return nil, apierr.New(apierr.Overloaded, "busy")
+	}
+	time.Sleep(time.Until(done) + commit)
+	l.saved.Add(int64(len(entry)))
+	var part command.Part
+	for rest := entry[2:]; len(rest) > 0 && err == nil; result = command.AppendOutcome(result, command.Outcome{}) {
+		rest, err = part.Decode(rest)
+	}
+	return result, err
+}
+
+// clients each make a row a second, and behave as the client libraries do. They count rows.
+type clients struct{ made, sent, acked atomic.Int64 }
+
+func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Address, row ingest.Run, rng *rand.Rand) {
+	woken, held := make(chan struct{}, 1), 0
+	sleep.For(ctx, time.Duration(rng.Int64N(int64(time.Second))))
+	began, made := time.Now(), 0
+	tick := time.Tick(time.Second)
+	for ; ctx.Err() == nil; sleep.For(ctx, time.Second+time.Duration(rng.Int64N(int64(5*time.Second)))) {
+		s, err := b.Open(at, func() {
+			select {
+			case woken <- struct{}{}:
+			default:
+			}
+		})
+		if err != nil {
+			return
+		}
+		s.AwaitTurn(time.Now())
+		giveUp := time.After(7 * time.Second)
+		for sent, acked := 0, 0; ctx.Err() == nil; {
+			due := int(time.Since(began)/time.Second) - made
+			made, held = made+due, held+due
+			all.made.Add(int64(due))
+			p := s.Progress()
+			all.acked.Add(int64(p.Accepted - acked))
+			if held, acked = held-(p.Accepted-acked), p.Accepted; p.Refusal != nil {
+				break
+			}
+			if count := min(held, 256) - (sent - acked); count > 0 && !p.Waiting {
+				run := ingest.Run{Layout: row.Layout, Count: count}
+				for range count {
+					run.Rows = append(run.Rows, row.Rows...)
+				}
+				sent += count
+				all.sent.Add(int64(count))
+				s.Add(time.Now(), run)
+				continue
+			}
+			select {
+			case <-woken:
+			case <-tick:
+			case <-giveUp:
+				s.GiveUp()
+			case <-ctx.Done():
+			}
+		}
+		s.Close()
+	}
+}
+
+// Twenty fronts share a shard, which loses most or all of its speed for a minute.
+func TestOverloadDoesNotFeedItself(t *testing.T) {
+	const fronts, clientsEach = 20, 100
+	wide := ingesttest.Reports("a", 0, 1)
+	for len(wide[0].Received) < 200 {
+		wide[0].Received = append(wide[0].Received, wide[0].Received[0])
+	}
+	row := toRun(wide)
+	demand := int64(fronts * clientsEach * len(row.Rows))
+	for name, during := range map[string]int64{"a third of the demand": demand / 3, "an outage": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				var shard leader
+				var all clients
+				var running sync.WaitGroup
+				defer running.Wait()
+				defer time.Sleep(time.Minute) // for the leader's sleeps
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				shard.perSecond.Store(2 * demand)
+				for front := range uint32(fronts) {
+					b := ingest.New(&shard, ingest.Options{})
+					context.AfterFunc(ctx, b.Close)
+					for i := range uint32(clientsEach) {
+						at := command.Address{Lane: uint64(i / 5), Slot: front*clientsEach + i}
+						running.Go(func() { all.run(ctx, b, at, row, rand.New(rand.NewPCG(1, uint64(at.Slot)))) })
+					}
+				}
+				wantBusy := func(when string, seconds, perSecond int64) {
+					saved, received := shard.saved.Load(), shard.received.Load()
+					time.Sleep(time.Duration(seconds) * time.Second)
+					saved, received = shard.saved.Load()-saved, shard.received.Load()-received
+					if saved < seconds*perSecond*9/10 || received > saved*5/3 {
+						t.Errorf("%s the shard could save %d bytes, saved %d and received %d", when, seconds*perSecond, saved, received)
+					}
+				}
+				time.Sleep(5 * time.Second)
+				shard.perSecond.Store(during)
+				wantBusy("in the overload", 60, during)
+				shard.perSecond.Store(2 * demand)
+				time.Sleep(10 * time.Second)
+				wantBusy("10 s after it", 20, 2*demand)
+				time.Sleep(50 * time.Second)
+				made, sent, acked := all.made.Load(), all.sent.Load(), all.acked.Load()
+				if made-acked > 2*fronts*clientsEach || sent > made*5/4 {
+					t.Errorf("of %d rows, %d are acknowledged; %d were sent", made, acked, sent)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package ingest
+
+import (
+	"cmp"
+	"time"
+)
+
+// A client that was refused comes back with all that it holds. Taking that only to refuse it again would cost
+// more with each round, so such a client waits for a turn, and is asked for its reports when the queue has room.
+
+const (
+	// turnLength is how long a client has to send its backlog.
+	turnLength = time.Second
+	turnsEvery = 50 * time.Millisecond
+	// firstGuess is the size of a backlog until some have been seen.
+	firstGuess = 8 << 10
+	// One in rotation of the bytes that a full queue saves goes to turns, so that those who are in cannot keep the others out for good.
+	rotation = 4
+)
+
+// turns are the streams that wait for room in a queue, and those that have been promised some.
+type turns struct {
+	waiting, begun []*Stream // oldest first
+	promised       int
+	credit         int
+	// bytes and count are of the last few dozen turns.
+	bytes, count float64
+	timed        bool
+}
+
+// turn is a stream's part in that.
+type turn struct {
+	waiting bool
+	until   time.Time
+	promise int
+}
+
+// AwaitTurn is called before a client is asked for its reports. If it returns true,
+// the client should not be asked until Progress no longer says Waiting.
+func (s *Stream) AwaitTurn(now time.Time) (waiting bool) {
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case !s.allowance.refused && q.failure == nil:
+		return false
+	case len(q.turns.waiting) == 0 && q.hasRoomForTurn():
+		q.beginTurn(s, now)
+	default:
+		s.turn.waiting, q.turns.waiting = true, append(q.turns.waiting, s)
+	}
+	q.timeTurns()
+	return s.turn.waiting
+}
+
+// SkipTurn ends the wait, for a client that sends without being asked.
+func (s *Stream) SkipTurn() {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	s.turn.waiting = false
+}
+
+// GiveUp ends a stream that is still waiting, with the reason for the wait as its refusal.
+func (s *Stream) GiveUp() {
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if s.turn.waiting {
+		s.turn.waiting = false
+		s.refuse(cmp.Or(q.failure, q.errFull))
+	}
+}
+
+func (q *queue) hasRoomForTurn() bool {
+	return q.failure == nil && q.held+q.turns.promised < q.capacity()/2
+}
+
+func (q *queue) beginTurn(s *Stream, now time.Time) {
+	t, promise := &q.turns, firstGuess
+	if t.count > 0 {
+		promise = int(t.bytes / t.count)
+	}
+	s.turn, s.allowance.refused = turn{until: now.Add(turnLength), promise: promise}, false
+	t.begun, t.promised, t.credit = append(t.begun, s), t.promised+promise, max(t.credit-promise, -q.capacity()/rotation)
+}
+
+// use notes what a stream sends in its turn.
+func (t *turns) use(s *Stream, size int) {
+	const memory = 32 // turns
+	if s.turn.promise > 0 {
+		t.bytes, t.count = t.bytes*(1-1.0/memory), t.count*(1-1.0/memory)+1
+		t.promised, s.turn.promise = t.promised-s.turn.promise, 0
+	}
+	t.bytes += float64(size)
+}
+
+// giveTurns appends the streams whose turn has come to wake.
+func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
+	t := &q.turns
+	for ; len(t.begun) > 0 && now.After(t.begun[0].turn.until); t.begun[0], t.begun = nil, t.begun[1:] {
+		t.promised, t.begun[0].turn.promise = t.promised-t.begun[0].turn.promise, 0
+	}
+	for ; len(t.waiting) > 0; t.waiting[0], t.waiting = nil, t.waiting[1:] {
+		s := t.waiting[0]
+		if !s.turn.waiting {
+			continue
+		}
+		if !q.hasRoomForTurn() && (t.credit <= 0 || q.failure != nil) {
+			q.overloadedAt = now
+			break
+		}
+		q.beginTurn(s, now)
+		wake = append(wake, s)
+	}
+	// With all its clients waiting, only an empty entry can show that the shard is back.
+	if len(t.waiting) > 0 && q.failure != nil && len(q.waiting) == 0 && q.sentAt.IsZero() && now.Sub(q.failedAt) >= coolOff {
+		q.waiting = append(q.waiting, q.newEntry())
+		signal(q.ready)
+	}
+	q.timeTurns()
+	return wake
+}
+
+func (q *queue) timeTurns() {
+	if t := &q.turns; t.timed || q.closed || len(t.waiting)+len(t.begun) == 0 {
+		return
+	}
+	q.turns.timed = true
+	time.AfterFunc(turnsEvery, func() {
+		q.mu.Lock()
+		q.turns.timed = false
+		wake := q.giveTurns(nil, time.Now())
+		q.mu.Unlock()
+		wakeAll(wake)
+	})
+}
+
+func wakeAll(streams []*Stream) {
+	for _, s := range streams {
+		s.wake()
+	}
+}
