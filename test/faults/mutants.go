@@ -137,7 +137,7 @@ var mutants = map[string]mutant{
 		slices.Repeat([]string{rig.Calm}, 5), check.Once, // until so many have left that each lies unvisited for an allowance
 	},
 	"shed-reports-acknowledged": {
-		patch("ingest/stream.go", "err = q.admit(now, s.at.Lane, size)", "if q.admit(now, s.at.Lane, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
+		patch("ingest/stream.go", "err = q.admit(now, s, size)", "if q.admit(now, s, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
 		[]string{flooded}, check.Durable,
 	},
 	"backup-of-last-seal": {
