@@ -17,6 +17,20 @@ Binary won, at the price of a decoder that only the JSON path uses. The wire vec
 which at one report a second is nothing. Most of a small report's memory is the objects around its row, so the outbox charges 300 bytes for those.
 That makes its own count 376 and 658 bytes, a little over the truth.
 
+## Reports that outlast a reload
+
+A frozen viewer reloads the page, often while still offline, and the reports on the freeze died with it.
+IndexedDB cannot be relied on to finish a write in `pagehide`. `localStorage` would also survive a closed tab, but it would leave a token on a shared computer,
+and every tab would race to deliver it. `sessionStorage` is synchronous, belongs to one tab and ends with it. The price is that someone who closes the tab while offline loses the reports.
+
+An entry has its own token and addresses, and gets its own outbox and courier, so nothing is ever sent under the next user's token.
+The last post used to declare what it could not carry as dropped. With an entry written it does not, or the reports would arrive behind a watermark that had stopped waiting for them.
+
+## An error page for a token
+
+The guide's `renewToken` returned any response's text, so a proxy's 502 page was sent as the token and the session ended.
+The example now checks the status. Apps have copied the old one, so the client also refuses text that cannot be a token, and asks again.
+
 ## Retry-After, which a WebSocket cannot see
 
 A full server answers the handshake with 503 and `Retry-After`, but a page learns only that the socket closed. A fixed wait after each failed handshake
@@ -58,3 +72,10 @@ Its own late timer, a `dur` of 1,460 ms in a visible page, is what tells the two
 
 The rule that came of it asked for most reports to be late. It passed on those recordings and on the next run, and failed on the third: by then readings were due on a grid,
 so each interval of 1,450 ms was followed by one of 750. Any app that uses `setInterval` does the same. The rule now weighs reports by their time.
+
+### mediasoup
+
+The Pion relay adapts to nothing and forwards everything, so it never showed what simulcast, withheld silence or a stopped process do to reports.
+mediasoup's installer downloads its dependencies, so the test compiles the worker's 165 sources against Debian's libraries. As one unit they do not compile,
+since several use the same private names. Dealt into 8, 9, 10 or 11 units some still met. In 13 none do, and 8 or 9 took about 40 s of CPU without optimisation.
+On its first run the rules of release 1.0.0 got 8 of its 9 tickets wrong, while they got all of the Pion rooms right.
