@@ -110,3 +110,30 @@ The command above then gave a p50 of 41 against 91, in one pair on the busy mach
 | Seconds only for the relays that the sums by ten show in trouble | It is the one way that I see to a tenth. It adds a round, which costs more than a lane's 3 ms, and a second's surge is 3% of ten, which is hardly above the usual |
 | Merged grids kept at the desk | Stragglers change the last two of the five minutes, and a first request gains nothing |
 | Folds on disk | They would save about a third of a first hour, and need expiry and erasure of their own. That third is spread over all nodes |
+
+# One meaning of "hit"
+
+## The problem
+
+Three parts of the page counted in three ways. The rows had the windows' sums, an average over the second on the worst track. The panel had the windows' marks,
+which are dated back by up to 3 s so that a probe misses nobody. A person's own row had the rules' reading. In 5 of the 22 seconds with loss in the demo's
+first room, a row said "fine" beside a list that had the same person as hit, or 43 of 59 beside 59 of 60.
+
+## Options
+
+| the one meaning | why not, or why |
+| --- | --- |
+| The marks, for the person's row too | Cheap at any size, but the row would turn red seconds before the verdict's start, and for a wait for a key frame that the verdict calls no fault. Not built |
+| The sums, for the list too | The same contradiction with the verdict, and a freeze shows only in the report that books it. Not built |
+| The rules' reading, in every lane | 60,000 viewers for five minutes are 27 million reports to read for one page. Not built |
+| **The rules' reading at the desk, while the room is small; in a large one, an estimate that says so, and a list of which each is checked** | chosen |
+
+It needs no new question to the lanes, so it works during an upgrade. At the bound, 190 viewers of 6 tracks for five minutes, a timeline takes 200 ms of CPU and a moment 11 ms
+(`go test ./internal/query/offline -run xxx -bench 'Keynote/(timeline|moment)' -viewers 190`).
+
+The first version also gave up on a room of over four lanes, to spare a large roster. The test that splits one room into lanes in different ways caught that: no answer may depend on lanes.
+
+## What is left
+
+A verdict's `affected` still comes from the marks, as it must for a keynote. In four simulated rooms of 40, 32 of 4,992 affected witnesses had a row with no loss
+in the episode (`TestAVerdictAgreesWithItsWitnessesRowsAndSeats`, which fails above 1%).

@@ -119,7 +119,7 @@ type inquiry struct {
 // outcome is what a ticket comes to in one room: a subject, or the refusal that rules the room out or asks back.
 type outcome struct {
 	subject *subject
-	choice  apierr.Choice
+	choices []apierr.Choice
 	refused *apierr.Error
 }
 
@@ -128,9 +128,10 @@ func (o *outcome) holdsPerson() bool {
 	return o.refused == nil || len(o.refused.Choices)+len(o.refused.Candidates) > 0
 }
 
-// settle tries the ids that may be the room, likeliest first.
+// settle tries the ids that may be the room, likeliest first, and then the rooms that the person was in.
 func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
-	var unknownRoom, noPerson error
+	var unknown []unknownRoom
+	var noPerson error
 	readings := q.ticket.Readings
 	for len(readings) > 0 {
 		rank, equal := readings[0].Rank, 1
@@ -142,14 +143,12 @@ func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
 			o, err := d.identify(ctx, q, &readings[i])
 			switch {
 			case apierr.Is(err, apierr.UnknownRoom):
-				if rank < ticketparse.Unlikely && readings[i].Room != q.chosen {
-					unknownRoom = cmp.Or(unknownRoom, err)
-				}
+				unknown = append(unknown, unknownRoom{&readings[i], err})
 			case err != nil:
 				return nil, err
 			case o.holdsPerson() || rank == ticketparse.Named:
 				outcomes = append(outcomes, o)
-			default:
+			case rank < ticketparse.Unlikely:
 				noPerson = cmp.Or(noPerson, error(o.refused))
 			}
 		}
@@ -158,7 +157,10 @@ func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
 		}
 		readings = readings[equal:]
 	}
-	return nil, cmp.Or(noPerson, unknownRoom, ticketparse.NoRoom())
+	if noPerson != nil {
+		return nil, noPerson
+	}
+	return d.anywhere(ctx, q, unknown)
 }
 
 // oneOf returns the subject of the one room that fits. If the ticket names them all as rooms, another that does not fit is still a doubt.
@@ -174,7 +176,7 @@ func oneOf(outcomes []outcome, named bool) (*subject, error) {
 	for _, o := range open {
 		switch {
 		case o.refused == nil:
-			refused.Choices = append(refused.Choices, o.choice)
+			refused.Choices = append(refused.Choices, o.choices...)
 		case len(o.refused.Candidates) > 0:
 			return nil, o.refused
 		default:

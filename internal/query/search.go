@@ -67,7 +67,7 @@ func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 					return err
 				}
 			}
-			found[i], err = rules.SharedEpisodes(room, stretch)
+			found[i], err = rules.SharedEpisodesAmong(s.others(stretch), room, stretch)
 			return err
 		})
 	}

@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/panics"
@@ -31,6 +33,8 @@ type visit struct {
 	id   string
 	grid timeline.Grid
 	ask  rounds
+	// others returns the other rooms on the relays, so that a shared episode gets the blame that its tickets do.
+	others func(clock.Span) *others
 }
 
 func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error) {
@@ -60,12 +64,15 @@ func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error
 	if v.grid, err = timeline.NewGrid(span, view.Step); err != nil {
 		return nil, err
 	}
+	v.others = func(span clock.Span) *others {
+		return &others{ctx: ctx, relays: d.relays, room: room, reads: rules.Reads(span), read: map[relayvote.Want][]relayvote.Tally{}}
+	}
 	v.ask = func(q *scan.Question) (*scan.Answer, error) {
 		answer, err := opened.Ask(ctx, q)
 		if err != nil {
 			return nil, err
 		}
-		answer.Watermark = d.shownWatermark(answer.Watermark, v.grid.To)
+		answer.Watermark = d.shownWatermark(answer.Watermark, v.grid.To+readsAfter)
 		return answer, checkKept(answer, v.grid.Span)
 	}
 	return v, nil
@@ -88,8 +95,8 @@ func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.
 		t.Census, t.Extent, t.Watermark = s.census, s.extent, s.watermark
 		parts.Go(func() (err error) {
 			defer panics.Panic("the timeline", &err)
-			t.Media = s.Media(s.senders, view.ByRelay)
-			return nil
+			t.Media, _, err = v.media(s, view.ByRelay)
+			return err
 		})
 		stretches := s.Stretches(s.senders)
 		if t.EpisodesOmitted = !s.Affords(stretches); !t.EpisodesOmitted {
@@ -118,7 +125,8 @@ type sight struct {
 	extent    clock.Span
 	watermark int64
 	// room is for a search for shared episodes.
-	room foreseen
+	room   foreseen
+	others func(clock.Span) *others
 }
 
 // needs is what a sight must serve besides its crowd.
@@ -141,7 +149,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	}
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
-	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask}}
+	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask}, others: v.others}
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}
@@ -168,12 +176,15 @@ func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Mom
 	if err != nil {
 		return nil, err
 	}
-	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: s.watermark, Census: s.census, Media: s.Media(s.senders, true)}
-	answer, err := v.ask.Ask(s.MomentQuery(s.senders))
+	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: s.watermark, Census: s.census}
+	var count *timeline.Headcount
+	if m.Media, count, err = v.media(s, true); err == nil && count == nil {
+		count, err = v.sample(s)
+	}
 	if err != nil {
 		return nil, err
 	}
-	m.SetHit(answer)
+	count.List(m)
 	return m, nil
 }
 
@@ -209,7 +220,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 	}
 	// The rules read more than the grid shows, and the same round serves both.
 	room := foreseen{rounds: v.ask, people: []string{participant}, ends: rules.Reads(v.grid.Span)}
-	answer, err := v.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
+	answer, err := v.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}, Late: &room.ends})
 	if err != nil {
 		return nil, err
 	}
@@ -227,6 +238,14 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 	}
 	newest := latest(answer.People)
 	p := &timeline.Person{Room: v.id, Participant: participant, Name: newest.Name, Role: newest.Role, Grid: v.grid, Episodes: episodes}
+	switch p.Watermark = answer.Watermark; {
+	case p.Watermark < room.ends.To:
+		p.Status = verdict.Provisional
+	case answer.Late > 0:
+		p.Status = verdict.Revised
+	default:
+		p.Status = verdict.Final
+	}
 	for _, m := range answer.People {
 		stay := timeline.Stay{Session: m.Session, Joined: m.From}
 		if !m.Open {

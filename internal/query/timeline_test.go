@@ -124,7 +124,13 @@ func hostOutage(who string, second int64, line *recording.Line) bool {
 func countedTimeline(t *testing.T, rooms *offline.Rooms, step int64) (*timeline.Timeline, int32) {
 	t.Helper()
 	var rounds atomic.Int32
-	counted := tampered{rooms, func(*scan.Question, *scan.Answer) error { rounds.Add(1); return nil }}
+	counted := tampered{rooms, func(q *scan.Question, _ *scan.Answer) error {
+		// Only a small room is counted session by session, which takes the roster and then everyone's reports.
+		if !q.Everyone && (q.Accounts == nil || len(q.Accounts.Participants) < 4) {
+			rounds.Add(1)
+		}
+		return nil
+	}}
 	got, err := query.New(counted, rooms.End).Timeline(t.Context(), "1", query.View{Span: clock.Span{From: start, To: at(100)}, Step: step})
 	if err != nil {
 		t.Fatal(err)

@@ -106,7 +106,7 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) []sending {
 // With byRelay, each track has its audience on each relay too, which is most of a keynote's answer.
 func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
 	relays, moreRelays := c.listedRelays()
-	m, here := Media{MoreTracks: len(c.more), MoreRelays: moreRelays, Senders: senders}, newAudience(c.grid)
+	m, here := Media{Everyone: newAudience(c.grid), Estimated: true, MoreTracks: len(c.more), MoreRelays: moreRelays, Senders: senders}, newAudience(c.grid)
 	for _, stream := range c.streams {
 		track := Track{Track: stream[0].Track, From: stream[0].From, Kind: stream[0].Kind, Audience: newAudience(c.grid)}
 		if i := slices.IndexFunc(senders, func(u Uplink) bool { return u.Participant == track.From }); i >= 0 {
@@ -127,6 +127,7 @@ func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
 			}
 		}
 		track.toViewers(c.grid)
+		m.Everyone.keepWorse(track.Audience)
 		m.Tracks = append(m.Tracks, track)
 	}
 	for _, relay := range slices.Sorted(maps.Keys(relays)) {
@@ -149,12 +150,12 @@ func (c *Crowd) listedRelays() (listed map[string]Audience, more int) {
 	return listed, len(names) - len(listed)
 }
 
-// maxSufferers bounds the sessions that a Moment lists.
-const maxSufferers = 100
+// maxListedSessions bounds the sessions that a Moment lists.
+const maxListedSessions = 100
 
-// MomentQuery asks who was hit in the middle of a grid of one step.
+// MomentQuery asks who may have been hit in the middle of a grid of one step.
 func (c *Crowd) MomentQuery(senders []Uplink) *window.Query {
-	moment := window.Moment{At: c.grid.From + c.grid.Step/2, Limit: maxSufferers}
+	moment := window.Moment{At: c.grid.From + c.grid.Step/2, Limit: maxListedSessions}
 	for _, series := range c.streams {
 		switch stream := series[0].Stream; c.sending(stream, senders)[0] {
 		case on:
@@ -165,18 +166,4 @@ func (c *Crowd) MomentQuery(senders []Uplink) *window.Query {
 		}
 	}
 	return &window.Query{Moments: []window.Moment{moment}}
-}
-
-// SetHit takes the answer to a MomentQuery.
-func (m *Moment) SetHit(answer *window.Answer) {
-	for _, found := range answer.Moments {
-		m.HitCount = found.Hit
-		for _, s := range found.Sufferers {
-			w := Witness{Session: s.Session, Participant: s.Participant, Name: s.Name, Relay: s.Relay}
-			for _, stream := range s.Streams {
-				w.Tracks = append(w.Tracks, stream.Track)
-			}
-			m.Hit = append(m.Hit, w)
-		}
-	}
 }

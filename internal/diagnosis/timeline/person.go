@@ -73,7 +73,7 @@ func (p *Person) addReport(streams map[window.Stream]*Stream, r *account.Placed)
 // addLoss spreads a loss evenly over its time.
 func (s *Stream) addLoss(g Grid, loss rules.Loss) {
 	for step, end := g.touching(loss.Span); step < end; step++ {
-		share := loss.LostMs * g.Between(step, step+1).Intersect(loss.Span).Length() / loss.Span.Length()
+		share := max(1, loss.LostMs*g.Between(step, step+1).Intersect(loss.Span).Length()/loss.Span.Length())
 		s.LostMs[step] = report.N(min(s.LostMs[step].Int()+share, g.Step))
 	}
 }

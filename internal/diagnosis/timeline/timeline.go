@@ -28,18 +28,23 @@ type Timeline struct {
 
 // Media is how a room's tracks fared, at both their ends.
 type Media struct {
+	// Everyone is the audience of any track.
+	Everyone Audience `json:"everyone"`
+	// Estimated says that the room is too large to be counted session by session. Each audience is then an average over
+	// the step, by what single reports show, and Everyone and each relay have that of the track that fared worst.
+	Estimated bool `json:"estimated"`
 	// Tracks has the most watched first. MoreTracks counts those left out.
 	Tracks     []Track `json:"tracks"`
 	MoreTracks int     `json:"more_tracks,omitzero"`
 	// MoreRelays counts those that are not listed. Their viewers are in the tracks' own columns.
 	MoreRelays int `json:"more_relays,omitzero"`
-	// Relays has, in each step, the audience of the track that fared worst on that relay.
+	// Relays has the audience of any track on each relay.
 	Relays []Relay `json:"relays"`
 	// Senders has each session of the people whose tracks are listed.
 	Senders []Uplink `json:"senders"`
 }
 
-// Audience counts viewers, on average over each step. Where Watching is 0, nothing is known.
+// Audience counts the sessions that were watching in each step, and those of them that were hit. Where Watching is 0, nothing is known.
 type Audience struct {
 	Watching []int `json:"watching"`
 	Hit      []int `json:"hit"`
@@ -93,6 +98,9 @@ type Person struct {
 	Name        string      `json:"name,omitzero"`
 	Role        report.Role `json:"role,omitzero"`
 	Grid
+	// Status is that of a verdict on the same span.
+	Status    verdict.Status `json:"status"`
+	Watermark int64          `json:"watermark"`
 	// Stays has all their sessions in the room.
 	Stays []Stay `json:"stays"`
 	// Reports counts those that end in the step, from all their sessions.
@@ -131,12 +139,15 @@ type Moment struct {
 	Watermark int64 `json:"watermark"`
 	Census
 	Media
-	// HitCount counts the sessions that were hit, and Hit lists the first of them by session id.
-	HitCount int       `json:"hit_count"`
-	Hit      []Witness `json:"hit"`
+	// HitCount counts the sessions that were hit, and Hit lists the first of them by session id. So it is with the fine,
+	// which are not listed if the counts are estimated.
+	HitCount  int       `json:"hit_count"`
+	Hit       []Witness `json:"hit"`
+	FineCount int       `json:"fine_count"`
+	Fine      []Witness `json:"fine"`
 }
 
-// Witness is a session that was hit in a Moment, and the tracks that it lost.
+// Witness is a session that was watching in a Moment, and any tracks that it lost.
 type Witness struct {
 	Session     string   `json:"session"`
 	Participant string   `json:"participant"`

@@ -23,6 +23,8 @@ type Stay struct {
 	clock.Span
 	// Open says that nothing tells when it ended: it may still be there, or have crashed.
 	Open bool
+	// Room is set if the ticket names none.
+	Room string
 }
 
 // presence returns when a person was in the room. If unheard, it is when they may have been.
@@ -89,7 +91,7 @@ func (r *Reading) Choose(people []Person, t *Times) (Person, Span, error) {
 func (r *Reading) chooseTime(p *Person, t *Times, unheard bool) (Span, error) {
 	stays := t.presence(p, unheard)
 	ask := func(spans []Span, format string, args ...any) (Span, error) {
-		return Span{}, r.offer(apierr.New(apierr.Invalid, format+` Choose a time, or write one such as "4 Jan 20:14".`, args...), p, spans)
+		return Span{}, r.offer(apierr.New(apierr.Invalid, format+` Choose a time, or write one such as "4 Jan 20:14".`, args...), t, p, spans)
 	}
 	switch {
 	case t.timeDoubt != "":
@@ -123,16 +125,28 @@ func (r *Reading) named(p *Person) string {
 	return r.Sought().String()
 }
 
-func (r *Reading) offer(err *apierr.Error, p *Person, spans []Span) *apierr.Error {
+func (r *Reading) offer(err *apierr.Error, t *Times, p *Person, spans []Span) *apierr.Error {
 	for _, s := range spans[:min(len(spans), maxChoices)] {
-		err.Choices = append(err.Choices, r.Choice(p, s))
+		err.Choices = append(err.Choices, r.Choices(t, p, s)...)
 	}
 	return err
 }
 
-// Choice returns a person and a time in the reading's room, for the agent to choose.
-func (r *Reading) Choice(p *Person, s Span) apierr.Choice {
-	return apierr.Choice{Text: fmt.Sprintf("%s, room %s, %s", cmp.Or(p.Name, p.Participant), r.Room, s), Room: r.Room, Participant: p.Participant, From: s.From, To: s.To}
+// Choices returns a time for the agent to choose, once for each room that the person was in then.
+func (r *Reading) Choices(t *Times, p *Person, s Span) (choices []apierr.Choice) {
+	for _, unheard := range [...]bool{false, true} {
+		for i, stay := range t.presence(p, unheard) {
+			room := cmp.Or(r.Room, p.Stays[i].Room)
+			if stay.Overlaps(s.Span) && !slices.ContainsFunc(choices, func(c apierr.Choice) bool { return c.Room == room }) {
+				text := fmt.Sprintf("%s, room %s, %s", cmp.Or(p.Name, p.Participant), room, s)
+				choices = append(choices, apierr.Choice{Text: text, Room: room, Participant: p.Participant, From: s.From, To: s.To})
+			}
+		}
+		if choices != nil {
+			break
+		}
+	}
+	return choices
 }
 
 // Ambiguous returns the refusal for a mention that fits several people. More says that they are only some.
@@ -146,6 +160,9 @@ func (r *Reading) Ambiguous(people []Person, more bool) error {
 		count = "over " + count
 	}
 	err := apierr.New(apierr.Ambiguous, "%q fits %s people%s. Choose one, or give the full name or the participant id.", r.Mention.quote(words), count, r.inRoom())
+	if len(people) == 1 {
+		err.Message = fmt.Sprintf("%q may be %s. Confirm that, or give the full name or the participant id.", r.Mention.quote(words), people[0].label())
+	}
 	err.Candidates = Candidates(people)
 	return err
 }
@@ -206,13 +223,16 @@ func (r *Reading) Unknown(mentioned []Person, suggestions []apierr.Candidate) *a
 
 func (r *Reading) absent(p *Person, t *Times) error {
 	last := slices.MaxFunc(p.Stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
-	given := "on that day"
+	given, where, there := "on that day", "room "+r.Room, "there"
+	if r.Room == "" {
+		where, there = "any room", "in room "+last.Room+" on"
+	}
 	if len(t.options) > 0 {
 		given = fmt.Sprintf("at the time given (%s, %s)", t.options[0].typed, t.zonesOf(&t.options[0])[0])
 	}
-	err := apierr.New(apierr.NotFound, "%s was not in room %s %s. They were last there %s. Check the time and its zone.",
-		p.label(), r.Room, given, Span{last.Span, t.written.Location()})
-	return r.offer(err, p, t.offers(t.presence(p, false), true))
+	err := apierr.New(apierr.NotFound, "%s was not in %s %s. They were last %s %s. Check the time and its zone.",
+		p.label(), where, given, there, Span{last.Span, t.written.Location()})
+	return r.offer(err, t, p, t.offers(t.presence(p, false), true))
 }
 
 func (p *Person) label() string {

@@ -65,6 +65,9 @@ type Fit struct {
 	ID, Whole bool
 }
 
+// Full reports whether the fit is by an id, by the whole name, or by more than one word of it.
+func (f Fit) Full() bool { return f.ID || f.Whole || bits.OnesCount64(f.Words) > 1 }
+
 // Rank is higher for a better fit.
 func (f Fit) Rank() int {
 	rank := 4 * bits.OnesCount64(f.Words)

@@ -114,5 +114,5 @@ func (t *Ticket) InRoom(room string) *Ticket {
 
 // NoRoom returns the refusal for a ticket in which no word is a room.
 func NoRoom() error {
-	return apierr.New(apierr.Invalid, "The ticket names no room. Give the person, the room and the time, %s.", example)
+	return apierr.New(apierr.Invalid, "The ticket names no person and no room. Give at least the person, %s.", example)
 }

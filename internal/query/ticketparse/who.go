@@ -1,12 +1,12 @@
 package ticketparse
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/lane/name"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
 )
 
 // Person is someone in the room whom a ticket may mean.
@@ -160,7 +160,7 @@ func (r *Reading) inProse(people []Person, unknown []*phrase) []Person {
 
 // full reports whether someone was found by an id, or by more than one word of their name.
 func (m *match) full() bool {
-	return slices.ContainsFunc(m.people, func(p Person) bool { return p.Fit.ID || p.Fit.Whole || bits.OnesCount64(p.Fit.Words) > 1 })
+	return slices.ContainsFunc(m.people, func(p Person) bool { return p.Fit.Full() })
 }
 
 func (m *match) misses(s standing) bool {
@@ -195,6 +195,38 @@ func (r *Reading) Mentioned(people []Person) (all []Person) {
 		all = append(all, keep(r.match(people, wanted).people, func(p *Person) bool { return !includes(all, p) })...)
 	}
 	return all
+}
+
+// maxSearches bounds the ids, and the names, that a ticket with no room has the index of people searched for.
+const maxSearches = 3
+
+// Searches returns the participant ids and the names that may be the complainant's, likeliest first.
+func (r *Reading) Searches() (ids, names []string) {
+	for _, p := range r.phrases {
+		if p.standing == bystander || p.prose && p.standing >= inProse {
+			continue
+		}
+		var parts []string
+		for _, w := range p.words {
+			// In "Anna 7713", the number is a room that does not exist.
+			if !w.Filler && !isNumber(w.Typed) {
+				parts = append(parts, slices.DeleteFunc(slices.Clone(w.Parts), isInitial)...)
+			}
+		}
+		typed := p.String()
+		if !strings.Contains(typed, " ") && (hasDigit(typed) || p.address) && len(typed) <= report.MaxIDBytes {
+			ids = append(ids, (&Word{Typed: typed}).ids()...)
+		} else if typed = strings.Join(parts, " "); typed != "" && !slices.Contains(names, typed) {
+			names = append(names, typed)
+		}
+	}
+	return ids[:min(len(ids), maxSearches)], names[:min(len(names), maxSearches)]
+}
+
+// Doubts reports whether the reading's room, which does not exist, was meant as a room all the same.
+func (r *Reading) Doubts(p *Person) bool {
+	own := strings.EqualFold(r.Room, p.Participant) || strings.Contains(keyOf(p.Name), keyOf(r.Room))
+	return r.Rank <= respelled || r.Rank < Unlikely && !own && len(r.Room) > 2 && (r.Rank == numbered || p.Participant != "")
 }
 
 // Respelled returns the reading with "ue", "oe" and "ae" read as the letters that they stand in for, or nil if it has none.

@@ -7,12 +7,12 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cell"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
@@ -143,28 +143,31 @@ func (s *Server) judge(c *call, room string, patience time.Duration, send delive
 }
 
 func (s *Server) witnesses(w http.ResponseWriter, c *call) error {
-	return s.judgeSpan(c, query.Options{AllWitnesses: true}, func(_ context.Context, a answer) error {
+	return s.judgeSpan(c, query.Options{AllWitnesses: true}, func(ctx context.Context, a answer) error {
+		seats, err := s.desk.Seats(ctx, a.Verdict)
+		if err != nil {
+			return err
+		}
 		w.Header().Set("Content-Disposition", `attachment; filename="witnesses.csv"`)
 		w.Header().Set("Freezeframe-Digest", a.Digest)
-		return writeSized(w, "text/csv; charset=utf-8", func(out io.Writer) error { return writeWitnesses(out, a.Witnesses) })
+		w.Header().Set("Freezeframe-Status", string(a.Status))
+		return writeSized(w, "text/csv; charset=utf-8", func(out io.Writer) error { return writeWitnesses(out, a.Verdict, seats) })
 	})
 }
 
-func writeWitnesses(out io.Writer, witnesses []verdict.Witness) error {
+// writeWitnesses repeats the status in each row, as a saved file has no headers.
+func writeWitnesses(out io.Writer, v *verdict.Verdict, seats map[string]query.Seat) error {
 	table := csv.NewWriter(out)
 	// The writer keeps its first error for Error.
-	_ = table.Write([]string{"session", "participant", "affected"})
-	for _, witness := range witnesses {
-		_ = table.Write([]string{inert(witness.Session), inert(witness.Participant), strconv.FormatBool(witness.Affected)})
+	_ = table.Write([]string{"session", "participant", "affected", "compared", "role", "relay", "status"})
+	for _, w := range v.Witnesses {
+		seat := seats[w.Session]
+		if w.OtherRoom {
+			seat = query.Seat{Role: "other room"}
+		}
+		affected, compared := strconv.FormatBool(w.Affected), strconv.FormatBool(!w.NotCompared && !w.OtherRoom)
+		_ = table.Write(cell.Texts([]string{w.Session, w.Participant, affected, compared, string(seat.Role), seat.Relay, string(v.Status)}))
 	}
 	table.Flush()
 	return table.Error()
-}
-
-// inert keeps a spreadsheet from running an id as a formula.
-func inert(cell string) string {
-	if trimmed := strings.TrimLeft(cell, " "); strings.IndexAny(trimmed, "=+-@\t\r\n＝＋－＠") == 0 {
-		return "'" + cell
-	}
-	return cell
 }

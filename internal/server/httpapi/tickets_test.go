@@ -94,7 +94,7 @@ func TestAgentsRoutes(t *testing.T) {
 		t.Errorf("two Annas: %s", two.Body)
 	}
 	table := b.want(http.StatusOK, "GET /v1/rooms/7731/witnesses.csv?participant=u-1&"+span, b.as(auth.Agent), "").Body.String()
-	if !strings.HasPrefix(table, "session,participant,affected\n'=1+1,'=1+1,true\n") {
+	if !strings.HasPrefix(table, "session,participant,affected,compared,role,relay,status\n'=1+1,'=1+1,true,true,,fra-3,final\nhost,host,false,false,,fra-3,final\n") {
 		t.Errorf("the witnesses:\n%s", table)
 	}
 }

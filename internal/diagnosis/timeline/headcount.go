@@ -1,0 +1,168 @@
+package timeline
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// A room is counted session by session while that reads no more than this. It is 600 viewers of a host's two tracks for five minutes.
+const (
+	mostTracksAtOnce = 1200
+	mostTrackSeconds = 600_000
+)
+
+// Countable reports whether the room is small enough for a Headcount.
+func (c *Crowd) Countable() bool {
+	watchedMs := make([]int64, c.grid.Steps())
+	for _, series := range slices.Concat(slices.Concat(c.streams, c.more)...) {
+		for _, cell := range series.Cells {
+			watchedMs[cell.Step-c.first] += cell.WatchedMs
+		}
+	}
+	tracks := slices.Max(watchedMs) / c.grid.Step
+	return tracks <= mostTracksAtOnce && tracks*rules.Reads(c.grid.Span).Length()/second <= mostTrackSeconds
+}
+
+// AllSenders returns everyone whose tracks were watched, shown or not.
+func (c *Crowd) AllSenders() (participants []string) {
+	for _, series := range slices.Concat(c.streams, c.more) {
+		participants = append(participants, series[0].From)
+	}
+	slices.Sort(participants)
+	return slices.Compact(participants)
+}
+
+// state is how a session fared in one step.
+type state uint8
+
+const (
+	notWatching state = iota
+	fine
+	hit
+)
+
+// Headcount counts sessions by the rules' own reading of their reports. A session is hit in a step if one of its losses
+// overlaps it, which is just when its own row shows a loss.
+type Headcount struct {
+	grid Grid
+	// counts has an audience for each stream on each relay. With no stream it is for any, and so with no relay.
+	counts map[place]Audience
+	// Hit and Fine are the sessions that were watching in the first step.
+	Hit, Fine []Witness
+}
+
+type place struct {
+	stream  window.Stream
+	relay   string
+	onRelay bool
+}
+
+// NewHeadcount returns a count of nobody.
+func NewHeadcount(g Grid) *Headcount { return &Headcount{grid: g, counts: map[place]Audience{}} }
+
+// Add counts one session.
+func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
+	relays, overall := make([]string, h.grid.Steps()), make([]state, h.grid.Steps())
+	streams := map[window.Stream][]state{{}: overall}
+	mark := func(stream window.Stream, first, end int, s state) {
+		if streams[stream] == nil {
+			streams[stream] = make([]state, len(overall))
+		}
+		own := streams[stream]
+		for step := first; step < end; step++ {
+			own[step], overall[step] = max(own[step], s), max(overall[step], s)
+		}
+	}
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		first, end := h.grid.touching(r.Interval())
+		for step := first; step < end; step++ {
+			relays[step] = r.Relay
+		}
+		for j := 0; j < len(r.Received) && first < end; j++ {
+			if t := &r.Received[j]; symptom.Watched(t, r.Hidden.On()) && symptom.Legible(t) {
+				mark(window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}, first, end, fine)
+			}
+		}
+	}
+	for _, loss := range losses {
+		first, end := h.grid.touching(loss.Span)
+		mark(loss.Stream, first, end, hit)
+	}
+	w := Witness{Session: a.Session.ID, Participant: a.Session.Participant, Name: a.Session.Name, Relay: relays[0]}
+	for stream, states := range streams {
+		if h.count(stream, states, relays); states[0] == hit && stream != (window.Stream{}) {
+			w.Tracks = append(w.Tracks, stream.Track)
+		}
+	}
+	slices.Sort(w.Tracks)
+	switch overall[0] {
+	case hit:
+		h.Hit = append(h.Hit, w)
+	case fine:
+		h.Fine = append(h.Fine, w)
+	case notWatching:
+	}
+}
+
+func (h *Headcount) count(stream window.Stream, states []state, relays []string) {
+	anywhere := h.at(place{stream: stream})
+	var here Audience
+	for step, s := range states {
+		if step == 0 || relays[step] != relays[step-1] {
+			here = h.at(place{stream, relays[step], true})
+		}
+		for _, a := range [...]Audience{anywhere, here} {
+			tally(&a.Watching[step], s != notWatching)
+			tally(&a.Hit[step], s == hit)
+		}
+	}
+}
+
+func (h *Headcount) at(p place) Audience {
+	if _, known := h.counts[p]; !known {
+		h.counts[p] = newAudience(h.grid)
+	}
+	return h.counts[p]
+}
+
+// Recount puts the count in place of the media's estimates.
+func (h *Headcount) Recount(m *Media) {
+	set := func(a Audience, p place) {
+		copy(a.Watching, h.at(p).Watching)
+		copy(a.Hit, h.at(p).Hit)
+		for step := range a.Quiet {
+			a.Quiet[step] = min(a.Quiet[step], a.Watching[step]-a.Hit[step])
+		}
+	}
+	m.Estimated = false
+	set(m.Everyone, place{})
+	for _, r := range m.Relays {
+		set(r.Audience, place{relay: r.Relay, onRelay: true})
+	}
+	for _, t := range m.Tracks {
+		stream := window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}
+		set(t.Audience, place{stream: stream})
+		for _, r := range t.Relays {
+			set(r.Audience, place{stream, r.Relay, true})
+		}
+	}
+}
+
+// List puts the sessions that were hit, and those that were fine, on a moment whose media are set.
+// If those are estimated, the count is of a sample of the hit, and so says nothing of who was fine.
+func (h *Headcount) List(m *Moment) {
+	first := func(list []Witness, most int) []Witness {
+		slices.SortFunc(list, func(a, b Witness) int { return strings.Compare(a.Session, b.Session) })
+		return list[:min(len(list), most, maxListedSessions)]
+	}
+	m.HitCount, m.FineCount = m.Everyone.Hit[0], m.Everyone.Watching[0]-m.Everyone.Hit[0]
+	if m.Hit = first(h.Hit, m.HitCount); !m.Estimated {
+		m.Fine = first(h.Fine, m.FineCount)
+	}
+}

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// daysSearched is how far back a ticket with neither a room nor a day is looked for.
+const daysSearched = 30
+
+// anywhere finds the room of a ticket that names none, from the person's stays. unknown has the ids in it that are no room:
+// if one looks like a room all the same, the stays are only offered.
+func (d *Desk) anywhere(ctx context.Context, q *inquiry, unknown []unknownRoom) (*subject, error) {
+	r := &q.ticket.Anywhere
+	person, span, err := d.chooseAnywhere(ctx, q)
+	var choices []apierr.Choice
+	if err == nil {
+		choices = r.Choices(q.times, &person, span)
+	}
+	if i := slices.IndexFunc(unknown, func(u unknownRoom) bool { return u.Doubts(&person) }); i >= 0 {
+		refused := *apierr.From(unknown[i].err)
+		if refused.Choices = choices; err != nil {
+			refused.Choices = apierr.From(err).Choices
+		}
+		return nil, &refused
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(choices) > 1 {
+		refused := apierr.New(apierr.Invalid, "%s was in more than one room then. Choose one.", cmp.Or(person.Name, person.Participant))
+		refused.Choices = choices
+		return nil, refused
+	}
+	room, err := d.rooms.Open(ctx, choices[0].Room)
+	return &subject{room: room, id: choices[0].Room, participant: person.Participant, span: span.Span, zone: span.Zone}, err
+}
+
+// unknownRoom is a reading whose room does not exist.
+type unknownRoom struct {
+	*ticketparse.Reading
+	err error
+}
+
+func (d *Desk) chooseAnywhere(ctx context.Context, q *inquiry) (person ticketparse.Person, span ticketparse.Span, err error) {
+	r := &q.ticket.Anywhere
+	ids, names := []string{q.chosen}, []string(nil)
+	if q.chosen == "" {
+		ids, names = r.Searches()
+	}
+	var questions []scan.StaysQuestion
+	for _, id := range ids {
+		questions = append(questions, scan.StaysQuestion{Participant: id})
+	}
+	for _, name := range names {
+		questions = append(questions, scan.StaysQuestion{Name: name})
+	}
+	var people []ticketparse.Person
+	more := false
+	for _, question := range questions {
+		question.Span = q.times.Within(daysSearched)
+		stays, err := d.Stays(ctx, question)
+		if err != nil {
+			return person, span, err
+		}
+		// One person's newest stays are the ones that count. With a name, the rest may be somebody else's.
+		people, more = addStays(people, stays.List), more || stays.More && question.Name != ""
+	}
+	found := people
+	if q.chosen == "" {
+		found = r.Complainant(people)
+	}
+	switch {
+	case len(questions) == 0:
+		return person, span, ticketparse.NoRoom()
+	case len(people) == 0:
+		return person, span, apierr.New(apierr.UnknownParticipant, "The ticket names no room, and %q was in none at about that time.", cmp.Or(append(names, ids...)...))
+	case len(found) == 0:
+		return person, span, r.Unknown(r.Mentioned(people), nil)
+	// Among all users, a first name that happens to fit one is no proof.
+	case more || q.chosen == "" && !found[0].Fit.Full():
+		likely := q.times.Present(found)
+		if len(likely) == 0 {
+			likely = found
+		}
+		return person, span, r.Ambiguous(likely, more)
+	}
+	return r.Choose(found, q.times)
+}
+
+// addStays gives each stay to its person.
+func addStays(people []ticketparse.Person, stays []scan.Stay) []ticketparse.Person {
+	for i := range stays {
+		m, stay := &stays[i].Member, stays[i].Member.Stay()
+		known := slices.IndexFunc(people, func(p ticketparse.Person) bool { return p.Participant == m.Participant })
+		if known < 0 {
+			known, people = len(people), append(people, ticketparse.Person{Candidate: candidate(m)})
+		}
+		stay.Room = stays[i].Room
+		people[known].Stays = append(people[known].Stays, stay)
+	}
+	return people
+}

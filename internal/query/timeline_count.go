@@ -1,0 +1,77 @@
+package query
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// media returns how the room's tracks fared: counted session by session if it is small enough, and otherwise estimated.
+func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcount, error) {
+	m := s.Media(s.senders, byRelay)
+	if len(m.Tracks) == 0 {
+		m.Estimated = false
+		return m, timeline.NewHeadcount(v.grid), nil
+	}
+	if !s.Countable() {
+		return m, nil, nil
+	}
+	answer, err := v.ask(&scan.Question{Everyone: true})
+	if err != nil {
+		return m, nil, err
+	}
+	var present []string
+	for i := range answer.People {
+		// A client's clock may put its reports a little before its joining.
+		if stay := answer.People[i].Stay(); stay.Widen(timeline.Context, 0).Overlaps(v.grid.Span) {
+			present = append(present, answer.People[i].Participant)
+		}
+	}
+	count, err := v.headcount(present, s.AllSenders())
+	if apierr.Is(err, apierr.TooLarge) {
+		return m, nil, nil
+	}
+	if err == nil {
+		count.Recount(&m)
+	}
+	return m, count, err
+}
+
+// headcount reads the people's reports as a verdict would.
+func (v *visit) headcount(people, senders []string) (*timeline.Headcount, error) {
+	people = slices.Compact(slices.Sorted(slices.Values(people)))
+	room := foreseen{rounds: v.ask, people: slices.Concat(people, senders), ends: rules.Reads(v.grid.Span)}
+	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
+	if err != nil {
+		return nil, err
+	}
+	room.accounts = answer.Accounts
+	reader, err := episode.NewLossReader(room, senders, v.grid.Span)
+	count := timeline.NewHeadcount(v.grid)
+	for i := 0; i < len(people) && err == nil; i++ {
+		err = reader.Each(people[i], count.Add)
+	}
+	return count, err
+}
+
+// sample returns some of those whom a large room's windows show as hit in the visit's one step, counted as a small room is.
+func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
+	answer, err := v.ask.Ask(s.MomentQuery(s.senders))
+	if err != nil {
+		return nil, err
+	}
+	var people, senders []string
+	for _, moment := range answer.Moments {
+		for _, sufferer := range moment.Sufferers {
+			people = append(people, sufferer.Participant)
+			for _, stream := range sufferer.Streams {
+				senders = append(senders, stream.From)
+			}
+		}
+	}
+	return v.headcount(people, slices.Compact(slices.Sorted(slices.Values(append(senders, s.Senders()...)))))
+}
