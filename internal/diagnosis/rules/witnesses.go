@@ -38,6 +38,7 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	if viewer := f.facts.Viewer; viewer != nil {
 		called.add(&viewer.Session, true)
 	}
+	called.notCompared = true
 	for _, s := range own {
 		if source := q.Senders[s.From]; source != nil {
 			if a := source.SessionAt(s.CoreSpan()); len(a.Reports) > 0 {
@@ -96,13 +97,15 @@ type roll struct {
 	verdict *verdict.Verdict
 	sum     verdict.WitnessSum
 	known   []verdict.Witness
+	// notCompared marks the sessions that are added from now on.
+	notCompared bool
 }
 
 func (r *roll) add(s *report.Session, affected bool) {
 	if slices.ContainsFunc(r.known, func(w verdict.Witness) bool { return w.Session == s.ID }) {
 		return
 	}
-	w := verdict.Witness{Session: s.ID, Participant: s.Participant, Affected: affected}
+	w := verdict.Witness{Session: s.ID, Participant: s.Participant, Affected: affected, NotCompared: r.notCompared}
 	r.known, r.verdict.Witnesses = append(r.known, w), append(r.verdict.Witnesses, w)
 	r.verdict.WitnessCount++
 	r.sum.Add(roster.Hash(s.ID, s.Participant), affected)

@@ -104,6 +104,8 @@ type Witness struct {
 	Affected    bool     `json:"affected"`
 	// OtherRoom says that it is another room on the same relay, as a whole. Its ids are then opaque.
 	OtherRoom bool `json:"other_room,omitzero" cbor:"-"`
+	// NotCompared marks a sender, or a session whose link was read, that is not among the verdict's compared.
+	NotCompared bool `json:"not_compared,omitzero" cbor:"-"`
 }
 
 // Figure is one number behind a verdict. Name is for programs and Label is for people.

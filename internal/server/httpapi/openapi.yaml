@@ -155,9 +155,10 @@ paths:
         - {$ref: "#/components/parameters/to"}
       responses:
         "200":
-          description: The columns session, participant and affected. An id that a spreadsheet would run gets a leading apostrophe.
+          description: The columns session, participant, affected, compared, role, relay and status. An id that a spreadsheet would run gets a leading apostrophe.
           headers:
             Freezeframe-Digest: {description: The verdict's digest., required: true, schema: {type: string}}
+            Freezeframe-Status: {description: The verdict's status., required: true, schema: {type: string}}
           content: {text/csv: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/issued:
@@ -234,12 +235,12 @@ paths:
                 allOf:
                   - $ref: "#/components/schemas/RoomSteps"
                   - type: object
-                    required: [hit_count, hit]
+                    required: [hit_count, hit, fine_count, fine]
                     properties:
                       hit_count: {type: integer}
-                      hit:
-                        type: array
-                        items: {type: object, properties: {session: {type: string}, participant: {type: string}, name: {type: string}}}
+                      hit: {$ref: "#/components/schemas/Watchers"}
+                      fine_count: {type: integer}
+                      fine: {$ref: "#/components/schemas/Watchers"}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/episodes:
     get:
@@ -776,7 +777,12 @@ components:
               items:
                 type: object
                 required: [session, participant, affected]
-                properties: {session: {type: string}, participant: {type: string}, affected: {type: boolean}}
+                properties:
+                  session: {type: string}
+                  participant: {type: string}
+                  affected: {type: boolean}
+                  other_room: {type: boolean, description: "Another room on the same relay, as a whole. Its ids are opaque."}
+                  not_compared: {type: boolean, description: "A sender, or a session whose link was read, that is not among the compared."}
             rules_version: {type: integer}
             digest: {type: string, description: A hash of the finding and its witnesses. It does not depend on when or where one asks.}
             rule: {type: string}
@@ -834,12 +840,25 @@ components:
         limited: {$ref: "#/components/schemas/Counts"}
         muted: {$ref: "#/components/schemas/Counts"}
         hidden: {$ref: "#/components/schemas/Counts"}
+    Watchers:
+      type: array
+      description: The first 100 at most, by session.
+      items:
+        type: object
+        properties:
+          session: {type: string}
+          participant: {type: string}
+          name: {type: string}
+          relay: {type: string}
+          tracks: {type: array, items: {type: string}, description: Those that it lost.}
     RoomSteps:
       allOf:
         - $ref: "#/components/schemas/Grid"
         - type: object
-          required: [watermark, reports, expected, tracks, relays, senders]
+          required: [watermark, reports, expected, everyone, estimated, tracks, relays, senders]
           properties:
+            everyone: {$ref: "#/components/schemas/Audience"}
+            estimated: {type: boolean, description: "The room is too large to be counted session by session, so each audience is an estimate."}
             watermark: {$ref: "#/components/schemas/Time"}
             reports: {$ref: "#/components/schemas/Counts"}
             expected: {$ref: "#/components/schemas/Counts"}
@@ -876,8 +895,10 @@ components:
       allOf:
         - $ref: "#/components/schemas/Grid"
         - type: object
-          required: [participant, reports, lost_ms, streams]
+          required: [participant, status, watermark, reports, lost_ms, streams]
           properties:
+            status: {type: string, enum: [provisional, final, revised]}
+            watermark: {$ref: "#/components/schemas/Time"}
             participant: {type: string}
             name: {type: string}
             role: {$ref: "#/components/schemas/Role"}
