@@ -100,6 +100,9 @@ func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
 	return p
 }
 
+// ViewersAnswers is of the viewer's own reports in which they got no media at all.
+func (s *Episode) ViewersAnswers() Answers { return answersOf(s.Viewer, s.CoreSpan(), gotNothing) }
+
 // Watches reports whether the session ever listed a track of one of these senders.
 func (p *PeerLink) Watches(senders []string) bool {
 	return slices.ContainsFunc(p.account.Reports, func(r account.Placed) bool {

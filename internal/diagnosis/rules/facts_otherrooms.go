@@ -12,9 +12,7 @@ import (
 
 // otherRoomsOn returns what other rooms show of a relay. It is nil if they are not asked, or have not answered yet.
 func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
-	// What an audience on another relay lost there is no episode of the sender's.
-	concerns := f.Viewer != nil || relay == f.sender.Relay || everybodyHit(f)
-	if relay == "" || !concerns || f.settles(relay) {
+	if relay == "" || f.settles(relay) {
 		return nil
 	}
 	return f.roomsOn(relay)
@@ -39,22 +37,25 @@ func (f *facts) settles(relay string) bool {
 // convicts reports whether other rooms show a failure of a relay that accounts for the episode.
 func (f *facts) convicts(relay string) bool { return f.failedAsAWhole(relay) || f.failedInPart(relay) }
 
-// failedAsAWhole reports whether most of its rooms were hit. A blip does not explain a long fault that happened to begin in it,
-// and two rooms do not outvote the ticket's own.
+// failedAsAWhole reports whether most of its rooms were hit. Two rooms do not outvote the ticket's own.
 func (f *facts) failedAsAWhole(relay string) bool {
 	rooms, core := f.otherRoomsOn(relay), f.CoreSpan()
-	if rooms == nil || rooms.Standing != relayvote.Failed {
+	if rooms == nil || rooms.Standing != relayvote.Failed || rooms.RoomsHit < episode.Several && f.servedOn(relay) > 0 {
 		return false
 	}
+	// A blip does not explain a long fault that happened to begin in it.
 	covered := rooms.Failure.Intersect(core).Length()
-	return (2*covered >= core.Length() || covered+lingersMs >= core.Length()) && (rooms.RoomsHit >= episode.Several || f.servedOn(relay) == 0)
+	explains := 2*covered >= core.Length() || covered+lingersMs >= core.Length()
+	// Loss spares some for a while by luck, but an outage lasts as long for all whom it hits.
+	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+lingersMs
+	return explains && !(f.Outage && outlasts)
 }
 
 // failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers
 // fails, or its link to another relay. The more of this room's witnesses it served well, the more rooms that takes.
 func (f *facts) failedInPart(relay string) bool {
 	rooms := f.otherRoomsOn(relay)
-	if rooms == nil || rooms.Alike < episode.Several {
+	if rooms == nil || rooms.Alike < episode.Several || rooms.Standing == relayvote.Failed && 2*rooms.Alike < rooms.RoomsHit {
 		return false
 	}
 	served := f.servedOn(relay)
@@ -86,6 +87,9 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 	switch {
 	case !f.convicts(home):
 		return false
+	case !f.failedInPart(home) && sendersRelayLetOthersOut(f):
+		// What it failed was its own viewers, at some other time than this stream.
+		return false
 	case !f.failedAsAWhole(home) && senderLostPackets(f) && f.senderReceivedWell():
 		// It was not on a part that failed, or it would have lost what it took in too.
 		return false
@@ -101,7 +105,11 @@ func (f *facts) senderReceivedWell() bool {
 	return f.anyOther(func(from string) bool { return f.count(from, by(f.From)).cleared() })
 }
 
-func otherRoomsConvictViewersRelay(f *facts) bool { return f.convicts(f.Link.Relay) }
+// otherRoomsConvictViewersRelay: they were hit on it at the same time.
+// A sender's ticket need not know that of another relay than theirs, unless they could be blamed in its place.
+func otherRoomsConvictViewersRelay(f *facts) bool {
+	return (!f.ownTicket() || f.Link.Relay == f.sender.Relay || everybodyHit(f)) && f.convicts(f.Link.Relay)
+}
 
 func otherRoomsClearViewersRelay(f *facts) bool { return f.otherRoomsClear(f.Link.Relay) }
 

@@ -10,6 +10,12 @@ import (
 // viewerQueued: the viewer's round trip rose, as it does when packets wait in line on their own link.
 func viewerQueued(f *facts) bool { return f.Link.Queued() }
 
+// viewerAnswered: the viewer's round trip went on changing while nothing arrived, so their link was up.
+func viewerAnswered(f *facts) bool {
+	answers := f.ViewersAnswers()
+	return answered(answers) && answers.Seen >= 1000*tellingAnswers
+}
+
 func viewerMoved(f *facts) bool { return f.Link.Moved }
 
 func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }
@@ -64,6 +70,9 @@ func playedTooSlowly(f *facts) bool {
 	networkFailed := f.Lossy && !slightLoss || f.Outage || f.Speech && f.Short[report.Audio] || viewerQueued(f)
 	return !networkFailed && (f.Lagging || allPacketsCame(f) && senderUntroubled(f) && !othersFrozeToo(f))
 }
+
+// deviceFellBehind: frames arrived and were not decoded, or the app itself ran late.
+func deviceFellBehind(f *facts) bool { return f.Lagging || f.Link.TimerLate }
 
 // allPacketsCame: without a count of frames that arrived, the packets must vouch for them.
 func allPacketsCame(f *facts) bool {

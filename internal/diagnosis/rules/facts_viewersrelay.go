@@ -14,6 +14,8 @@ func viewersRelayServedOthers(f *facts) bool { return f.serves(f.Link.Relay) }
 
 func senderOnSameRelay(f *facts) bool { return f.sender.Relay == f.Link.Relay && f.sender.Reported }
 
+func senderOnOtherRelay(f *facts) bool { return f.sender.Relay != f.Link.Relay && f.sender.Relay != "" }
+
 // peers counts the others on the viewer's relay. A viewer who lost everyone can be compared on any
 // sender, which brings in this sender as a witness, and escapes a sender with a fault of their own.
 func (f *facts) peers() votes {

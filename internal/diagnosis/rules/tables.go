@@ -6,7 +6,7 @@ import "slices"
 // and stops at the first part that the evidence convicts.
 var viewerTable = slices.Concat(
 	table{{nil, []row{
-		{"decoder", all{playedTooSlowly, not(crowdHit)}, blame(viewersDevice), ruleDecoder},
+		{"decoder", all{playedTooSlowly, not(crowdHit), anyOf(deviceFellBehind, not(otherRoomsConvictViewersRelay))}, blame(viewersDevice), ruleDecoder},
 	}}},
 	senderDevice, upstream,
 	table{
@@ -42,6 +42,7 @@ var viewerTable = slices.Concat(
 			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets}, blame(viewersDownlink), ruleBothWays},
 			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
 			{"viewer-moved", all{viewerMoved, outage}, blame(viewersRelay), ruleRelayDied},
+			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
 			{"sender-kept-pace", all{senderOnSameRelay, outage, senderSteady}, blame(viewersDownlink), ruleRelayServedOthers},
