@@ -93,7 +93,7 @@ func (v *viewing) excusePauses(from *Sender) {
 			pauseMs = paused.most(b.span)
 		case b.picture == pictureFine && b.Loss() == symptom.Fine && paused.most(b.span) > 0:
 			pauseMs, v.booksPause = paused.most(b.span), true
-		case !from.ReportedOn(b.span) && v.soundsLikePause(i):
+		case !from.ReportedOn(clock.Instant(b.span.To)) && v.soundsLikePause(i):
 			pauseMs = b.Dur
 		}
 		if pauseMs > 0 {

@@ -27,6 +27,8 @@ type facts struct {
 	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
 	further *furtherEvidence
 	waits   waits
+	// found is the result that is being challenged.
+	found result
 }
 
 // vantage is how an episode was seen: in one viewer's own reports, or in an audience's counts.
@@ -70,7 +72,11 @@ func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group) *facts {
 
 func (f *facts) decide() result {
 	f.waits = waits{}
-	found := f.table().decide(f)
+	f.found = f.table().decide(f)
+	if challenged := challengeTable.decide(f); challenged.branch != "" {
+		return challenged
+	}
+	found := f.found
 	if found.rule == ruleSenderRelay && f.Link.Relay == f.sender.Relay && !f.elsewhere().any() {
 		// With everybody on it, that the sender is too is beside the point.
 		found.rule = ruleRelay

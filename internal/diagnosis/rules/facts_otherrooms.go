@@ -59,7 +59,7 @@ func (f *facts) failedInPart(relay string) bool {
 		return false
 	}
 	served := f.servedOn(relay)
-	return rooms.Alike >= episode.Several+min(served, 1) && stat.Percent(rooms.Alike, rooms.Rooms) >= min(alikePercent*(1+served), mostAlikePercent)
+	return rooms.Alike >= episode.Several+min(served, 1) && alikeShare(rooms) >= min(alikePercent*(1+served), mostAlikePercent)
 }
 
 // servedOn counts the witnesses on a relay who got some one sender well, and so speak for it.
@@ -90,8 +90,10 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 	case !f.failedInPart(home) && sendersRelayLetOthersOut(f):
 		// What it failed was its own viewers, at some other time than this stream.
 		return false
-	case !f.failedAsAWhole(home) && senderLostPackets(f) && f.senderReceivedWell():
-		// It was not on a part that failed, or it would have lost what it took in too.
+	case !f.failedAsAWhole(home) && senderLostPackets(f) && (f.senderReceivedWell() || alikeShare(there) < troubledPercent):
+		// On a part that failed, it would have lost what it took in too. And a few rooms do not outweigh its own loss.
+		return false
+	case senderOnOtherRelay(f) && viewerQueued(f) && !senderLostPackets(f) && f.failedAsAWhole(f.Link.Relay):
 		return false
 	case f.failedAsAWhole(home) && (hitOnSeveralRelays(f) && everybodyHit(f) || senderLostPackets(f)):
 		return true
@@ -114,3 +116,5 @@ func otherRoomsConvictViewersRelay(f *facts) bool {
 func otherRoomsClearViewersRelay(f *facts) bool { return f.otherRoomsClear(f.Link.Relay) }
 
 func hitShare(rooms *relayvote.Finding) int { return stat.Percent(rooms.RoomsHit, rooms.Rooms) }
+
+func alikeShare(rooms *relayvote.Finding) int { return stat.Percent(rooms.Alike, rooms.Rooms) }

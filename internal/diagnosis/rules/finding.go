@@ -129,7 +129,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		return f.suspects[0].Side == verdict.Sender
+		return f.suspects[0].Side == verdict.Sender || f.rule == ruleContested && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
 }

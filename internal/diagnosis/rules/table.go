@@ -41,6 +41,7 @@ type result struct {
 	suspects []verdict.Blame
 }
 
+// decide returns the result of the first row that fits, and the zero result if none does.
 func (t table) decide(f *facts) result {
 	for _, s := range t {
 		if !s.when.hold(f) {
@@ -54,7 +55,7 @@ func (t table) decide(f *facts) result {
 			}
 		}
 	}
-	panic("rules: a table must end in a row with no facts")
+	return result{}
 }
 
 func (a all) hold(f *facts) bool {
@@ -62,6 +63,8 @@ func (a all) hold(f *facts) bool {
 }
 
 func not(holds fact) fact { return func(f *facts) bool { return !holds(f) } }
+
+func allOf(some ...fact) fact { return all(some).hold }
 
 func anyOf(some ...fact) fact {
 	return func(f *facts) bool { return slices.ContainsFunc(some, func(holds fact) bool { return holds(f) }) }
@@ -81,6 +84,9 @@ func suspect(parts ...part) conclusion {
 }
 
 // The parts, from the sender to the viewer.
+
+// blamed is, for a challenge, the part that the first table blamed.
+func blamed(f *facts) verdict.Blame { return f.found.Blame }
 
 func sendersDevice(f *facts) verdict.Blame {
 	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Device, Culprit: f.From}

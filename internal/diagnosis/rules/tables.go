@@ -131,3 +131,19 @@ var viewersRelayFailed = table{
 		{"relay-one-stream", nil, blame(viewersRelay), ruleRelayStream},
 	}},
 }
+
+// challengeTable has the last word. It takes back a blame that has a rival which the evidence does not rule out.
+// An episode that is not seen to end is the usual case: its end is what best tells two causes apart.
+var challengeTable = table{
+	{all{blamesUplink}, []row{
+		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
+	}},
+	{all{blamesCustomersLink, unfinished}, []row{
+		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
+	}},
+	{all{blamesRelay, unfinished}, []row{
+		{"two-relays", all{bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"relay-or-uplink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(senderClean)}, suspect(sendersUplink, blamed), ruleContested},
+		{"relay-or-downlink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(severalHit)}, suspect(blamed, viewersDownlink), ruleContested},
+	}},
+}

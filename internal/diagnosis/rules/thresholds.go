@@ -49,6 +49,8 @@ const (
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10
 	mostAlikePercent = 35
+	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.
+	troubledPercent = 30
 	// An episode can go on for lingersMs after the relay is back, and a relay's failure is known only to the second.
 	lingersMs = 3000
 )

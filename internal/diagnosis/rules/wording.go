@@ -49,6 +49,11 @@ var (
 		sentence: "Inconclusive: either part of relay {here} or a network that {viewer} shares with others, because only {on relay} were hit, and the reports do not say what those have in common.",
 		missing:  "what the viewers who were hit have in common",
 	}
+	ruleContested = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media} while other rooms on the way were hit too, and the reports fit both.",
+		missing:  "the reports on the episode's end, or the relay's own record of which clients it failed",
+	}
 	rulePeersMissing = rule{
 		name:     "peers-missing",
 		sentence: "Inconclusive: either relay {here} or {viewer}'s downlink, because most of the others on {here} have not reported on that time.",
