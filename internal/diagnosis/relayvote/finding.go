@@ -101,7 +101,7 @@ func alike(votes []Vote, first, seconds int) bool {
 	if onset < 0 || around+onset > 0 && votes[around+onset-1] == WasHit {
 		return false
 	}
-	if after := first + seconds + recoveryMs/1000 - 1; after < len(votes) && !slices.Contains(votes[first+seconds-1:after+1], WasFine) {
+	if after := first + seconds + recoveryMs/1000 - 1; after < len(votes) && votes[after] == WasHit && !slices.Contains(votes[first+seconds-1:after], WasFine) {
 		return false // its trouble outlasted the episode
 	}
 	var times [WasHit + 1]int
