@@ -142,7 +142,7 @@ func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 			episodes = append(episodes, s)
 		}
 		if g.Span.To >= s.Span.To {
-			s.Cut = !g.ended
+			s.Cut, s.Unfinished = !g.ended, !g.ended
 		}
 		s.add(g.Loss)
 		s.slideshow = s.slideshow && g.slideshow
@@ -161,6 +161,9 @@ func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 		}
 	}
 	for _, s := range episodes {
+		// Speech that stops alone may be a pause which the relay did not forward.
+		onlySpeech := s.Outage && len(s.streams) == 1 && s.Speech && slices.ContainsFunc(senders[s.From].streams(s.Span.Widen(leadMs, -s.Span.Length())), notAudio)
+		s.Doubtful = s.Doubtful || onlySpeech && !senders[s.From].ReportedOn(s.Span)
 		// Speech may have paused while the fault went on.
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {
 			s.core = spans{s.Span}
@@ -195,3 +198,5 @@ func secondOf(grid *window.Grid, c window.Cell) clock.Span {
 	from := grid.Origin() + c.Step*1000
 	return clock.Span{From: from, To: from + 1000}
 }
+
+func notAudio(s window.Stream) bool { return s.Kind != report.Audio }

@@ -71,6 +71,8 @@ type Damage struct {
 	darkBy int64
 	// Cut says that the reports stop, or stop watching, before the episode is seen to end.
 	Cut bool
+	// Unfinished says that it may still go on where the reports end.
+	Unfinished bool
 }
 
 func (s *Episode) CoreSpan() clock.Span {
@@ -270,6 +272,8 @@ func (s *Episode) describe(watched []*viewing) {
 	for _, v := range viewings {
 		s.Damage.add(v.Kind, slices.DeleteFunc(v.within(fault), func(b *sample) bool { return b.excused }), fault)
 	}
+	last := &s.Viewer.Reports[len(s.Viewer.Reports)-1]
+	s.Unfinished = !last.Last.On() && last.At.End < s.Span.To+LullMs
 	s.Cut, s.Midway = true, true
 	before := clock.Span{From: s.Span.From - leadMs, To: s.Span.From - gapMs}
 	for _, v := range viewings {

@@ -247,7 +247,9 @@ func (v *viewing) findDoubt(from *Sender) {
 	v.eachRun(func(run []sample) {
 		span := run[0].span.Cover(run[len(run)-1].span)
 		opening := run[:min(len(run), 2)]
-		quiet := slices.ContainsFunc(run, func(b sample) bool { return b.sign == symptom.Quiet || b.Dark() && b.picture == pictureFine })
+		quiet := slices.ContainsFunc(run, func(b sample) bool {
+			return b.sign == symptom.Quiet || b.picture == pictureFine && b.Loss() == symptom.Fine
+		})
 		proven := slices.ContainsFunc(opening, func(b sample) bool {
 			if b.Kind == report.Audio {
 				// A relay that drops a pause leaves the picture alone.
@@ -255,7 +257,7 @@ func (v *viewing) findDoubt(from *Sender) {
 			}
 			return b.Loss() != symptom.Fine || speechSign(b.report, v.From) >= symptom.Lossy
 		})
-		if quiet && !proven && !from.ReportedOn(opening[len(opening)-1].span) {
+		if quiet && !proven && !from.ReportedOn(clock.Instant(opening[len(opening)-1].span.To)) {
 			doubtful = append(doubtful, span)
 		}
 	})

@@ -3,7 +3,6 @@ package rules
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
-	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 )
 
@@ -20,7 +19,7 @@ func blamesRelay(f *facts) bool { return f.found.Side == verdict.Relay }
 func restsOnOtherRooms(f *facts) bool { return f.found.rule == ruleRelayRooms }
 
 // unfinished: the reports stop before the episode is seen to end, as they do while it goes on.
-func unfinished(f *facts) bool { return f.Cut && f.Span.To < f.search.Span.To+episode.LullMs }
+func unfinished(f *facts) bool { return f.Unfinished && f.Span.To < f.search.Span.To+episode.LullMs }
 
 // troubled reports whether so many of a relay's other rooms were hit that it may be failing, whether or not that fits this episode.
 func (f *facts) troubled(relay string) bool {
@@ -34,16 +33,29 @@ func viewersRelayTroubled(f *facts) bool {
 	return (f.Viewer != nil || !severalHit(f)) && f.troubled(f.Link.Relay) && (f.found.Side == verdict.Viewer || !senderLostPackets(f))
 }
 
+// bothRelaysTroubled: the stream crossed two relays, and the one that is not blamed may be failing no less.
 func bothRelaysTroubled(f *facts) bool {
-	return senderOnOtherRelay(f) && f.troubled(f.sender.Relay) && f.troubled(f.Link.Relay) &&
-		stat.Distance(int64(hitShare(f.otherRoomsOn(f.sender.Relay))), int64(hitShare(f.otherRoomsOn(f.Link.Relay)))) < troubledPercent ||
-		senderOnOtherRelay(f) && f.found.Culprit == f.Link.Relay && !f.troubled(f.Link.Relay) && f.troubled(f.sender.Relay)
+	blamed, other := f.sender.Relay, f.Link.Relay
+	if f.found.Culprit == other {
+		blamed, other = other, blamed
+	}
+	if !senderOnOtherRelay(f) || !f.troubled(other) {
+		return false
+	}
+	rooms := f.otherRoomsOn(blamed)
+	return rooms == nil || hitShare(rooms) < hitShare(f.otherRoomsOn(other))+troubledPercent
 }
 
 // sendersRelayFailedSomeRooms: a few of its rooms suffered for the same seconds. One of its workers may have failed,
 // or they lost another relay's senders. The sender took in nothing that would tell.
 func sendersRelayFailedSomeRooms(f *facts) bool {
-	return f.failedInPart(f.sender.Relay) && !f.senderReceivedWell() && !sendersRelayLetOthersOut(f)
+	home := f.sender.Relay
+	return f.failedInPart(home) && !f.senderReceivedWell() && (!sendersRelayLetOthersOut(f) || f.troubled(home))
+}
+
+// fewRoomsConvict: most of the blamed relay's other rooms were fine.
+func fewRoomsConvict(f *facts) bool {
+	return !f.troubled(f.found.Culprit) && alikeShare(f.otherRoomsOn(f.found.Culprit)) < troubledPercent
 }
 
 // blamedRelayFitsClosely: most of its other rooms began to suffer in the same second as this one.

@@ -46,9 +46,9 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	// A blip does not explain a long fault that happened to begin in it.
 	covered := rooms.Failure.Intersect(core).Length()
 	explains := 2*covered >= core.Length() || covered+lingersMs >= core.Length()
-	// Loss spares some for a while by luck, but an outage lasts as long for all whom it hits.
+	// A mild fault spares some for a while by luck, but a severe one lasts as long for all whom it hits.
 	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+lingersMs
-	return explains && !(f.Outage && outlasts)
+	return explains && !(outlasts && (f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several))
 }
 
 // failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers
@@ -56,6 +56,10 @@ func (f *facts) failedAsAWhole(relay string) bool {
 func (f *facts) failedInPart(relay string) bool {
 	rooms := f.otherRoomsOn(relay)
 	if rooms == nil || rooms.Alike < episode.Several || rooms.Standing == relayvote.Failed && 2*rooms.Alike < rooms.RoomsHit {
+		return false
+	}
+	if alikeShare(rooms) < troubledPercent && !senderOnOtherRelay(f) && f.onRelay().hit < 2 {
+		// A worker serves whole rooms, and no link is on this way. Those few rooms lost some other relay's senders.
 		return false
 	}
 	served := f.servedOn(relay)
@@ -83,23 +87,41 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 	if !everybodyHit(f) && !senderLostPackets(f) && !f.sender.Queued() && !lostBeyond {
 		return false
 	}
+	// Both are named before either is read, as other rooms are asked only once.
 	there, here := f.otherRoomsOn(home), f.otherRoomsOn(f.Link.Relay)
 	switch {
-	case !f.convicts(home):
+	case !f.convicts(home), (senderLostPackets(f) || f.sender.Queued()) && f.senderSingledOut(there):
 		return false
-	case !f.failedInPart(home) && sendersRelayLetOthersOut(f):
-		// What it failed was its own viewers, at some other time than this stream.
+	case senderLostPackets(f):
+		return true
+	case senderOnOtherRelay(f) && viewerQueued(f) && f.failedAsAWhole(f.Link.Relay):
 		return false
-	case !f.failedAsAWhole(home) && senderLostPackets(f) && (f.senderReceivedWell() || alikeShare(there) < troubledPercent):
-		// On a part that failed, it would have lost what it took in too. And a few rooms do not outweigh its own loss.
-		return false
-	case senderOnOtherRelay(f) && viewerQueued(f) && !senderLostPackets(f) && f.failedAsAWhole(f.Link.Relay):
-		return false
-	case f.failedAsAWhole(home) && (hitOnSeveralRelays(f) && everybodyHit(f) || senderLostPackets(f)):
+	case f.failedAsAWhole(home) && hitOnSeveralRelays(f) && everybodyHit(f):
 		return true
 	}
 	// Rooms that span two relays are hit on both when one fails, so the viewer's must not be the worse.
 	return !f.convicts(f.Link.Relay) || hitShare(here) <= hitShare(there)
+}
+
+// senderSingledOut reports whether a sender's loss was its own, although its relay was failing other rooms at that time.
+func (f *facts) senderSingledOut(rooms *relayvote.Finding) bool {
+	home := f.sender.Relay
+	switch {
+	case !f.failedAsAWhole(home) && (f.senderReceivedWell() || alikeShare(rooms) < troubledPercent):
+		// On a part that failed, it would have lost what it took in too. And a few rooms do not outweigh its own loss.
+		return true
+	case sendersRelayLetOthersOut(f):
+		return !f.failedInPart(home)
+	case f.Outage:
+		// The relay's own trouble was a lesser one, if it went on answering the others as usual.
+		all, _ := f.peerAnswers()
+		return all.Due >= 1000*convictingAnswers && stat.Percent(all.Seen, all.Due) >= usualAnswersPercent
+	}
+	delays := votes{}
+	if f.sender.Queued() {
+		delays = f.peerDelays()
+	}
+	return delays.hit == 0 && delays.spared >= episode.Several
 }
 
 // senderReceivedWell reports whether the sender, as a viewer, got some other sender well.

@@ -44,10 +44,10 @@ func stoppedAfterSender(f *facts) bool {
 	return !f.Lossy && !f.sender.BackedOff && (oneTrack || f.Outage && senderSteady(f))
 }
 
-// lossNotYetBooked: a sender learns of an outage once it is over, so its next reports will tell.
+// lossNotYetBooked: a sender learns of loss a second or two later, and of an outage once it is over, so its next reports will tell.
 func lossNotYetBooked(f *facts) bool {
 	outlasts := f.Span.To >= f.search.Reads.To-window.Reach-episode.LullMs
-	return f.Outage && f.sender.CountsLoss && senderSteady(f) && !outlasts
+	return f.sender.CountsLoss && (f.Outage && senderSteady(f) || f.sender.Reported && unfinished(f) && !f.Dark[report.Audio]) && !outlasts
 }
 
 // senderUnanswered: the sender's own round trip stood still, or its connection went down. That shows an outage

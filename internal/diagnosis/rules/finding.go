@@ -198,6 +198,9 @@ func (f *finding) covers(other *finding) bool {
 		return f.Culprit == other.Culprit && (f.Side == verdict.Relay) == (other.Side == verdict.Relay)
 	case f.Side == verdict.Inconclusive:
 		return f.rule == other.rule && slices.Equal(f.suspects, other.suspects)
+	case other.span.Length() > 2*(f.span.Length()+lingersMs):
+		// A blip does not settle a long episode beside it.
+		return false
 	}
 	return slices.ContainsFunc(other.suspects, func(b verdict.Blame) bool { return b.Culprit == f.Culprit }) ||
 		f.Side != verdict.Sender && f.facts.Viewer != nil && other.rule == ruleSenderUnheard

@@ -141,6 +141,9 @@ var challengeTable = table{
 	{all{blamesCustomersLink, unfinished}, []row{
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
 	}},
+	{all{blamesRelay, restsOnOtherRooms}, []row{
+		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
+	}},
 	{all{blamesRelay, unfinished}, []row{
 		{"two-relays", all{bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
 		{"relay-or-uplink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(senderClean)}, suspect(sendersUplink, blamed), ruleContested},

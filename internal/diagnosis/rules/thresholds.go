@@ -51,6 +51,8 @@ const (
 	mostAlikePercent = 35
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.
 	troubledPercent = 30
+	// Whoever loses plainHarmPercent sees it in every report.
+	plainHarmPercent = 30
 	// An episode can go on for lingersMs after the relay is back, and a relay's failure is known only to the second.
 	lingersMs = 3000
 )
@@ -62,4 +64,6 @@ const (
 	convictingAnswers = 4
 	// Up to one in strayAnswerShare of those due may be measured at an outage's very edge.
 	strayAnswerShare = 5
+	// With usualAnswersPercent of those due, no large part of the relay had stopped.
+	usualAnswersPercent = 70
 )
