@@ -80,7 +80,8 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 		if vote == Abstains {
 			continue
 		}
-		if alike(table.Votes[r], int(episode.First-reads.First), episode.Len()) {
+		first := int(episode.First - reads.First)
+		if alike(table.Votes[r], first, episode.Len()) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len()) {
 			f.Alike, vote = f.Alike+1, WasHit
 		}
 		id := WitnessPrefix + table.Rooms[r].Room.String()
@@ -89,6 +90,19 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 		f.Sum.Add([2]uint64{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, vote == WasHit)
 	}
 	return f
+}
+
+// minorityVotes are a room's votes if a quarter of its sessions were enough, as when a relay fails only some of its clients.
+func minorityVotes(counts []Counts) []Vote {
+	votes := make([]Vote, len(counts))
+	for i, c := range counts {
+		if votes[i] = WasFine; c.Total() == 0 {
+			votes[i] = Abstains
+		} else if troubled := int(c[Hit]) + int(c[Dark]); 4*troubled >= c.Total() {
+			votes[i] = WasHit
+		}
+	}
+	return votes
 }
 
 // alike reports whether a room was fine until an episode's first second, give or take one, and hit in most of those in which it then voted.
