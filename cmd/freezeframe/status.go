@@ -60,7 +60,7 @@ func fetchStatus(ctx context.Context, client *apiclient.Client) (*dispatch.Statu
 
 func printStatus(out io.Writer, status *dispatch.Status) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tCOPIES\tLEADS\tLOG\tCLOCK\tHEALTH")
+	fmt.Fprintln(table, "NODE\tZONE\tSTATE\tCOPIES\tLEADS\tLOAD\tLOG\tCLOCK\tHEALTH")
 	for _, n := range status.Nodes {
 		clock := fmt.Sprintf("%+d ms", n.ClockOffsetMs)
 		if !n.Reachable {
@@ -68,7 +68,7 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 		} else if !n.ClockTrusted {
 			clock += ", distrusted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d MiB\t%s\t%s\n", n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Copies, n.Leads, n.LogBytes>>20, clock, cmp.Or(n.Problem, "ready"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d%%\t%d MiB\t%s\t%s\n", n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Copies, n.Leads, n.LoadPercent, n.LogBytes>>20, clock, cmp.Or(n.Problem, "ready"))
 	}
 	var leaderless, behind, moving int
 	for _, shard := range status.Shards {

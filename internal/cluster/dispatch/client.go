@@ -301,7 +301,7 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 	for pause := firstRetry; ctx.Err() == nil && c.ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		addrs, likely, reign := c.aim(group)
 		if len(addrs) == 0 && c.Shards() > 0 {
-			return apierr.New(apierr.Invalid, "the cluster has no shard %d", group)
+			return apierr.New(apierr.Unavailable, "this process has not heard of shard %d yet", group)
 		}
 		if len(addrs) > 0 {
 			attempt, cancel := context.WithCancel(ctx)

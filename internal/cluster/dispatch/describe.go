@@ -29,6 +29,21 @@ type CopyDescription struct {
 	KeptUnder placement.Settings
 	// KnownShards is how many shards its log has told it of.
 	KnownShards int
+	// BytesPerSecond is how fast its log has grown of late.
+	BytesPerSecond float64
+}
+
+// LoadOf returns each shard's load as its copies describe it.
+func LoadOf(m *placement.Map, nodes []*Description) placement.Load {
+	load := make(placement.Load, len(m.Shards))
+	for _, d := range nodes {
+		for shard := range load {
+			if d != nil {
+				load[shard] = max(load[shard], d.Copies[uint32(shard)].BytesPerSecond)
+			}
+		}
+	}
+	return load
 }
 
 // Describe asks each of a map's nodes. It gives nil for one that does not answer in time, or runs release 1.0.0.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -50,6 +51,8 @@ type NodeStatus struct {
 	Copies        int   `json:"copies"`
 	Leads         int   `json:"leads"`
 	LogBytes      int64 `json:"log_bytes"`
+	// LoadPercent compares the load that the map gives the node with the mean.
+	LoadPercent int `json:"load_percent"`
 	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
 	NeedsVouch bool `json:"needs_vouch,omitzero"`
 	// Warnings are what an operator should put right, though the node serves.
@@ -67,6 +70,8 @@ type ShardStatus struct {
 	// Current counts the copies that follow the leader closely.
 	Current int  `json:"current"`
 	Moving  bool `json:"moving,omitzero"`
+	// BytesPerSecond is how fast its log has grown of late.
+	BytesPerSecond int64 `json:"bytes_per_second"`
 }
 
 // Status asks every node how it is.
@@ -99,11 +104,16 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if s := m.Settings; s != (placement.Settings{}) {
 		status.Settings = &SettingsStatus{s.Lateness.Milliseconds(), s.Retention.Milliseconds(), s.LaneSize}
 	}
+	load := LoadOf(m, described)
+	loads, mean := m.NodeLoads(load)
 	for i, d := range described {
+		if mean > 0 {
+			status.Nodes[i].LoadPercent = int(math.Round(100 * loads[m.Nodes[i].ID] / mean))
+		}
 		status.Nodes[i].advise(m, d)
 	}
-	for number := range m.Shards {
-		shard := ShardStatus{Shard: uint32(number), Moving: m.Shards[number].Moving()}
+	for number := range m.RunningShards() {
+		shard := ShardStatus{Shard: uint32(number), Moving: m.Shards[number].Moving(), BytesPerSecond: int64(load[number])}
 		var leading *NodeStatus
 		for i, node := range m.Nodes {
 			if m.Shards[number].On(node.ID) == 0 {

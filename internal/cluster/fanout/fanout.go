@@ -1,6 +1,6 @@
 // Package fanout finds the lanes of a room, from any process, and works on all of them as one.
 //
-// A room's home shard is a hash of its id, and its lane k is k shards further on.
+// A room's home shard follows from a hash of its id (locate.go), and knows the shards of its other lanes.
 // An answer covers every lane or is an error.
 package fanout
 
@@ -9,7 +9,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
@@ -22,7 +21,8 @@ import (
 // DefaultLaneSize is the number of sessions in a lane.
 const DefaultLaneSize = placement.DefaultLaneSize
 
-const largeRooms = 4096
+// largeRooms has room for many small ones too, as they gain a lane when shards are added.
+const largeRooms = 32 << 10
 
 // urgentBytes is a registration of some 500 sessions, which is worth an fsync of its own.
 const urgentBytes = 32 << 10
@@ -34,20 +34,17 @@ type Router struct {
 	laneSize int
 	now      func() time.Time
 	// large is what was last heard of rooms with several lanes. Each answer checks it.
-	large  *lru.Cache[string, command.Room]
-	hedges allowance
+	large *lru.Cache[string, command.Room]
+	// located has the homes of rooms in a cluster that has added shards. No earlier home can have the room again.
+	located *lru.Cache[string, uint32]
+	hedges  allowance
 }
 
 // New returns a router that gives new rooms lanes of laneSize sessions, until the cluster has its own setting.
 func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() time.Time) *Router {
 	large, _ := lru.New[string, command.Room](largeRooms)
-	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large}
-}
-
-// shardOf is part of the stored format: it can never change for a cluster that holds data.
-func (r *Router) shardOf(room string, lane int) uint32 {
-	shards := uint64(max(1, r.cluster.Shards()))
-	return uint32((xxhash.Sum64String(room)%shards + uint64(lane)) % shards)
+	located, _ := lru.New[string, uint32](locatedRooms)
+	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located}
 }
 
 func laneName(room string, info command.Room, number int) command.LaneName {

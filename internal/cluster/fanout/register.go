@@ -29,8 +29,7 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if err != nil {
 		return nil, err
 	}
-	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
-	assigned, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindAssign, assign)
+	assigned, err := r.assign(ctx, &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize})
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +90,7 @@ func (r *Router) registrationTime(ctx context.Context, sessions []report.Session
 }
 
 func (r *Router) register(ctx context.Context, room string, info command.Room, number int, sessions []report.Session, now int64) ([]command.Place, error) {
-	result, err := r.propose(ctx, r.shardOf(room, number), command.KindRegister, &command.Register{
+	result, err := r.propose(ctx, r.laneShard(room, info, number), command.KindRegister, &command.Register{
 		Lane: laneName(room, info, number), Sessions: sessions, Now: now, Floor: info.Watermark,
 	})
 	return result.Places, err

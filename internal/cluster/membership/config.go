@@ -41,6 +41,8 @@ type Config struct {
 	BeforeJoin func(addr string) error
 	// Shards is read only at founding. The default is placement.DefaultShards.
 	Shards int
+	// FoundingShards is that of the cluster that Seed's snapshots come from, if it had added shards.
+	FoundingShards int
 	// Zone names the node's failure domain. A shard's copies spread over zones.
 	Zone string
 	// DeadAfter is how long a node may be silent before its copies are rebuilt elsewhere.
@@ -51,7 +53,7 @@ type Config struct {
 	Seed func(shard uint32) (io.ReadCloser, error)
 	// Flags are the settings that the node was given. They count only toward the cluster's first.
 	Flags placement.Settings
-	// Describe, if set, adds what a shard's machine knows to the description of its copy.
+	// Describe, if set, adds what a shard's machine knows to the description of its copy. Without it no shards are added.
 	Describe func(Machine, *dispatch.CopyDescription)
 	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
 	FirstCommand []byte

@@ -156,6 +156,7 @@ func (h *Host) pollAll(m *placement.Map) {
 func (h *Host) direct(ctx context.Context) {
 	// watchedSince keeps a node from being given up for a silence that no one was listening to.
 	watchedSince := map[placement.NodeID]time.Time{}
+	var surveyed survey
 	for pause := directStarting; ; {
 		if !sleep.For(ctx, pause) {
 			return
@@ -166,10 +167,14 @@ func (h *Host) direct(ctx context.Context) {
 		}
 		if g, err := h.group(placement.Directory); err != nil || !g.State().Leads {
 			clear(watchedSince)
+			surveyed = survey{}
 			continue
 		}
+		surveyed.refresh(ctx, h.route)
 		m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) {
-			next := m.Plan(h.observe(m, watchedSince))
+			facts := h.observe(m, watchedSince)
+			surveyed.inform(&facts, m)
+			next := m.Plan(facts)
 			if next == nil && m.Settings == (placement.Settings{}) {
 				next = h.settle(ctx, m)
 			}
@@ -179,14 +184,15 @@ func (h *Host) direct(ctx context.Context) {
 			continue // leadership has moved, or will
 		}
 		h.pollAll(m)
-		if m.Moving() {
+		if m.Moving() || m.Growing() {
 			pause = directBusy
 		}
 	}
 }
 
 func (h *Host) observe(m *placement.Map, watchedSince map[placement.NodeID]time.Time) placement.Facts {
-	facts := placement.Facts{Live: map[placement.NodeID]bool{}, Dead: map[placement.NodeID]bool{}, Settled: map[uint32]uint64{}}
+	facts := placement.Facts{Live: map[placement.NodeID]bool{}, Dead: map[placement.NodeID]bool{}, Settled: map[uint32]uint64{}, Led: map[uint32]uint64{}}
+	facts.MayGrow = h.config.Describe != nil && m.Settings != placement.Settings{}
 	for _, n := range m.Nodes {
 		if watchedSince[n.ID].IsZero() {
 			watchedSince[n.ID] = time.Now()
@@ -198,6 +204,9 @@ func (h *Host) observe(m *placement.Map, watchedSince map[placement.NodeID]time.
 		if health != nil {
 			for _, c := range health.Copies {
 				facts.Settled[c.Group] = max(facts.Settled[c.Group], c.Settled)
+				if c.Leads {
+					facts.Led[c.Group] = max(facts.Led[c.Group], c.Settled)
+				}
 			}
 		}
 	}

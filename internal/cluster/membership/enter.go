@@ -225,6 +225,9 @@ func (e *entry) found(ctx context.Context, answers []*hello) (*placement.Map, er
 		founders[i] = placement.Node{Addr: e.seeds[i], Zone: a.Zone}
 	}
 	genesis := placement.Genesis(founders, e.shards)
+	if founding := h.config.FoundingShards; founding != 0 && founding < e.shards {
+		genesis.Growth = &placement.Growth{FoundingShards: founding, RoomShards: e.shards}
+	}
 	if h.identity.Load().Nonce == 0 {
 		if h.node.Used() {
 			return nil, fmt.Errorf("%s holds a log, but %s is missing or damaged and no peer knows the cluster", h.config.Dir, h.identityPath())

@@ -267,7 +267,7 @@ func (h *Host) Ready() error {
 		return apierr.New(apierr.Unavailable, "node %s cannot write its log: %v", h.addr, err)
 	}
 	for number, want := range m.Groups {
-		if id := want.On(self.ID); id == 0 {
+		if id := want.On(self.ID); id == 0 || want.Forming {
 			continue
 		} else if g, err := h.group(number); err == nil {
 			if err := g.Ready(); err != nil {

@@ -22,7 +22,7 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	for number, g := range h.node.Groups() {
 		d.NeedsVouch = d.NeedsVouch || g.NeedsVouch()
 		if machine, current := g.Machine(); number != placement.Directory && machine != nil && current {
-			var described dispatch.CopyDescription
+			described := dispatch.CopyDescription{BytesPerSecond: g.BytesPerSecond()}
 			if h.config.Describe != nil {
 				h.config.Describe(machine, &described)
 			}

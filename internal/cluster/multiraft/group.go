@@ -49,6 +49,7 @@ type Group struct {
 	haste   haste // of the messages that Raft is giving out
 
 	recovery  *recovery // nil once the log is known to hold all that this replica ever promised
+	rate      rate
 	anchoring anchoring
 	eras      eraCheck
 	follow    following
@@ -138,6 +139,7 @@ func (g *Group) send(m message) {
 func (g *Group) tick(paused, beat bool) {
 	g.ticks++
 	g.tickAdmission()
+	g.rate.tick(g.ticks, g.current())
 	if g.recovery != nil {
 		g.tickRecovery()
 	}
@@ -235,6 +237,7 @@ func (g *Group) store(m *pb.Message) {
 		g.knowledge.refresher = g.reads.join() // those members may be ahead of the log
 	}
 	for _, e := range m.GetEntries() {
+		g.rate.bytes += len(e.GetData())
 		if e.GetType() == pb.EntryConfChange {
 			g.knowledge.changeAt = max(g.knowledge.changeAt, e.GetIndex())
 		}

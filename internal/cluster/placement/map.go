@@ -20,7 +20,7 @@ const (
 	LatestClusterVersion = 2
 )
 
-// DefaultShards leaves a new cluster room to grow to about four times its size with a leader on each node.
+// DefaultShards lets a new cluster double before it needs more.
 func DefaultShards(nodes int) int { return min(max(12, 4*nodes), MaxShards) }
 
 // NodeID numbers a node. It is never used again after the node is removed.
@@ -71,7 +71,7 @@ type Group struct {
 }
 
 // Moving reports whether Raft has yet to catch up with the wanted members.
-func (g *Group) Moving() bool { return g.Joining != 0 || len(g.Leaving) > 0 }
+func (g *Group) Moving() bool { return g.Joining != 0 || len(g.Leaving) > 0 || g.Forming }
 
 // Replicas returns every copy that exists or should.
 func (g *Group) Replicas() []ReplicaID { return slices.Concat(g.Members, g.Leaving) }
@@ -103,6 +103,8 @@ type Map struct {
 	Upgraded int `cbor:",omitempty"`
 	// Settings are zero until the directory has first set them.
 	Settings Settings `cbor:",omitzero"`
+	// Founders is how many nodes founded the cluster, or 0 if release 1.0.0 did.
+	Founders int `cbor:",omitempty"`
 	// Growth is nil until a shard is added.
 	Growth *Growth `cbor:",omitempty"`
 }
@@ -178,7 +180,7 @@ func (m *Map) Next() *Map {
 // A shard's copies are on neighbours in a ring of the nodes. Each node then
 // replicates with about four others at any cluster size, so messages share packets.
 func Genesis(founders []Node, shards int) *Map {
-	m := &Map{Version: 1, Upgraded: LatestClusterVersion, Shards: make([]Group, shards)}
+	m := &Map{Version: 1, Upgraded: LatestClusterVersion, Founders: len(founders), Shards: make([]Group, shards)}
 	for _, n := range slices.SortedFunc(slices.Values(founders), func(a, b Node) int { return cmp.Compare(a.Addr, b.Addr) }) {
 		m.LastNode++
 		m.Nodes = append(m.Nodes, Node{ID: m.LastNode, Addr: n.Addr, Zone: n.Zone, State: Active})

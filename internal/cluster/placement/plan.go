@@ -15,6 +15,14 @@ type Facts struct {
 	Live, Dead map[NodeID]bool
 	// Settled is, for each group, the last epoch that Raft's members have reached.
 	Settled map[uint32]uint64
+	// Led is, for each group that has a leader, the epoch that it has reached.
+	Led map[uint32]uint64
+	// MayGrow allows shards to be added, and KnownShards is how many every shard's log has been told of.
+	MayGrow     bool
+	KnownShards int
+	// Load may be nil. Uneven says that it has been uneven for long enough to act.
+	Load   Load
+	Uneven bool
 }
 
 // Moving reports whether any group is.
@@ -28,7 +36,7 @@ func (m *Map) Moving() bool {
 }
 
 // Plan returns the next map, or nil if nothing should change now. A group moves one
-// copy at a time. Missing copies come first, then the spread over zones, then even load.
+// copy at a time. Missing copies come first, then the spread over zones, then even numbers, then even load.
 func (m *Map) Plan(facts Facts) *Map {
 	p := &planner{Map: m.Next(), facts: facts, copies: map[NodeID]int{}, arrivals: map[NodeID]int{}}
 	for number, g := range p.Groups {
@@ -47,10 +55,15 @@ func (m *Map) Plan(facts Facts) *Map {
 			}
 		}
 	}
+	p.grow()
 	p.balance()
 	p.release()
-	for p.balanceLeaders() {
-		p.changed = true
+	if _, mean := p.NodeLoads(facts.Load); mean < idleBytes {
+		for p.balanceLeaders() {
+			p.changed = true
+		}
+	} else if facts.Uneven {
+		p.relieve()
 	}
 	if !p.changed {
 		return nil
@@ -68,6 +81,9 @@ type planner struct {
 // keeps reports whether a node should go on holding copies.
 func (p *planner) keeps(id NodeID) bool { return p.Node(id).State == Active && !p.facts.Dead[id] }
 
+// usable reports whether a node may be given a copy.
+func (p *planner) usable(id NodeID) bool { return p.keeps(id) && p.facts.Live[id] }
+
 func (p *planner) hasMajority(g *Group) bool {
 	live := 0
 	for _, r := range g.Members {
@@ -81,6 +97,7 @@ func (p *planner) hasMajority(g *Group) bool {
 // finish ends a move that Raft has made, and turns back one whose target has been lost.
 func (p *planner) finish(number uint32, g *Group) {
 	switch {
+	case g.Forming:
 	case g.Moving() && p.facts.Settled[number] >= g.Epoch:
 		g.Joining, g.Leaving, p.changed = 0, nil, true
 	case g.Joining != 0 && !p.keeps(g.Joining.Node()):
@@ -99,7 +116,7 @@ func (p *planner) target(g *Group, from ReplicaID) *Node {
 	var best *Node
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		if !p.keeps(n.ID) || !p.facts.Live[n.ID] || g.On(n.ID) != 0 {
+		if !p.usable(n.ID) || g.On(n.ID) != 0 {
 			continue
 		}
 		if n.ID == heir {
@@ -145,7 +162,7 @@ func (p *planner) repair(number uint32, g *Group) {
 
 // whole reports whether all of a group's copies are where they may stay, and up.
 func (p *planner) whole(g *Group) bool {
-	return len(g.Members) == Copies && !slices.ContainsFunc(g.Members, func(r ReplicaID) bool { return !p.keeps(r.Node()) || !p.facts.Live[r.Node()] })
+	return len(g.Members) == Copies && !slices.ContainsFunc(g.Members, func(r ReplicaID) bool { return !p.usable(r.Node()) })
 }
 
 // crowding is how many more of the group's copies would share a zone after a move.

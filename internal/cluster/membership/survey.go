@@ -1,0 +1,53 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+const (
+	// surveyEvery is how often the directory's leader asks all nodes for their load, unless shards are being added.
+	surveyEvery = 5 * time.Second
+	// unevenFor is how long load must have been uneven before anything moves because of it.
+	unevenFor = 30 * time.Second
+)
+
+// survey is what the directory's leader has learned from the nodes' descriptions.
+type survey struct {
+	at    time.Time
+	nodes []*dispatch.Description
+	load  placement.Load
+	// evenAt is when load was last seen to be even.
+	evenAt time.Time
+}
+
+func (s *survey) refresh(ctx context.Context, route *dispatch.Client) {
+	m, _ := route.Map()
+	if time.Since(s.at) < surveyEvery && !m.Growing() || m.ClusterVersion() < 2 {
+		return
+	}
+	s.at, s.nodes = time.Now(), route.Describe(ctx, m)
+	s.load = dispatch.LoadOf(m, s.nodes)
+	if s.evenAt.IsZero() || !m.Uneven(s.load, s.uneven()) {
+		s.evenAt = s.at
+	}
+}
+
+func (s *survey) uneven() bool { return s.at.Sub(s.evenAt) >= unevenFor }
+
+func (s *survey) inform(facts *placement.Facts, m *placement.Map) {
+	facts.Load, facts.Uneven = s.load, s.uneven()
+	known := make([]int, m.RunningShards())
+	for _, d := range s.nodes {
+		for number := range known {
+			if d != nil {
+				known[number] = max(known[number], d.Copies[uint32(number)].KnownShards)
+			}
+		}
+	}
+	facts.KnownShards = slices.Min(known)
+}

@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
+
+// Nothing moves when shards are added. A room stays on the shard that made it, and two rules send new load to the new shards.
+//
+// A shard makes no room that has a later home among placement.Homes. It never takes that back, so
+// a room's home is the first of its list that has it or has no later one, and no two shards can both make it.
+//
+// A room that has a later home gives its next sessions a new lane there. Its load follows as people come and go.
+
+// placedLane is a further lane that was opened after shards were added. Earlier ones are where command.Room says.
+type placedLane struct {
+	_      struct{} `cbor:",toarray"`
+	Number int
+	// First is its first session's place in the overflow.
+	First int
+	Shard uint32
+	// Latest is the room's latest home when it was opened.
+	Latest uint32
+}
+
+// latestHome returns the shard on which a room would be made now, as far as the log has told.
+func (s *Shard) latestHome(room string) uint32 {
+	known := s.Settings()
+	if known.RoomShards == 0 {
+		return s.id
+	}
+	return max(s.id, slices.Max(placement.Homes(room, known.FoundingShards, known.RoomShards)))
+}
+
+// Location is a shard's answer to whether it is a room's home.
+type Location int
+
+// The answers.
+const (
+	// Later means that the room is not here, and never will be again.
+	Later Location = iota
+	// Vacant means that the room is not here, and would be made here unless an earlier home has it.
+	Vacant
+	// Here means that the shard has the room, or the record of its erasure.
+	Here
+)
+
+func (s *Shard) locate(room string) (Location, error) {
+	// The settings are read first: a room can be made only before they change.
+	later := s.latestHome(room) > s.id
+	home, err := s.byName(command.LaneName{Room: room})
+	if home != nil || err != nil {
+		return Here, err
+	}
+	switch erasedAt, err := s.roomErasedAt(room); {
+	case erasedAt != 0 || err != nil:
+		return Here, err
+	case later:
+		return Later, nil
+	}
+	return Vacant, nil
+}
+
+// Locate says whether the shard is a room's home.
+func (s *Shard) Locate(room string) (found Location, err error) {
+	err = s.read(func() error {
+		found, err = s.locate(room)
+		return err
+	})
+	return found, err
+}
+
+// passesOn reports whether a registration must go to a later home.
+func (s *Shard) passesOn(room string) (bool, error) {
+	if s.latestHome(room) == s.id {
+		return false, nil
+	}
+	found, err := s.locate(room)
+	return found == Later, err
+}
+
+// room describes the room of a home lane, under the lane's lock.
+func (s *Shard) room(home *held) command.Room {
+	room := command.Room{Home: home.id, Lanes: 1, Watermark: home.lane.Watermark(s.Tide())}
+	if home.head.Overflow > 0 {
+		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
+	}
+	founding := s.Settings().FoundingShards
+	if added := founding != 0 && int(s.id) >= founding; added {
+		// Lane ids are a shard's own, and a room of this name may have had its home on another.
+		room.Home |= uint64(s.id) << 48
+	} else if len(home.head.Placed) == 0 {
+		return room
+	}
+	room.Shards = s.laneShards(&home.head, room.Lanes)
+	return room
+}
+
+func (s *Shard) laneShards(home *head, lanes int) []uint32 {
+	shards := make([]uint32, lanes)
+	for number := range shards {
+		shards[number] = (s.id + uint32(number)) % uint32(s.Settings().FoundingShards)
+	}
+	shards[0] = s.id
+	for _, placed := range home.Placed {
+		shards[placed.Number] = placed.Shard
+	}
+	return shards
+}
+
+// laneAt returns the lane of a place in the overflow.
+func (h *head) laneAt(place int) int {
+	for _, placed := range slices.Backward(h.Placed) {
+		if placed.First <= place {
+			return placed.Number
+		}
+	}
+	return 1 + place/h.LaneSize
+}
+
+// known returns the lane that a home lane has given to a session.
+func (h *held) known(session string) (number int, known bool) {
+	if h.lane.Has(session) {
+		return 0, true
+	}
+	place, known := h.overflow.place(session)
+	return h.head.laneAt(place), known
+}
+
+// homeTakes reports whether the home lane itself would take so many more sessions.
+func (s *Shard) homeTakes(home *held, sessions int) bool {
+	return home.head.Overflow == 0 && home.lane.Len()+sessions <= home.head.LaneSize && s.latestHome(home.head.Name.Room) == s.id
+}
+
+// number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
+func (s *Shard) number(home *held, session string) int {
+	if number, known := home.known(session); known {
+		return number
+	}
+	if s.homeTakes(home, 1) {
+		return 0
+	}
+	s.openLaneIfDue(&home.head)
+	home.overflow.add(idHash(session))
+	home.head.Overflow++
+	return home.head.laneAt(home.head.Overflow - 1)
+}
+
+// openLaneIfDue opens a lane for the next session if the last is full, or the room has a later home than it had then.
+func (s *Shard) openLaneIfDue(home *head) {
+	known := s.Settings()
+	shards := max(known.RoomShards, int(s.id)+1)
+	if known.RoomShards == 0 || shards == known.FoundingShards {
+		return
+	}
+	lanes, full, openedFor := 1, home.Overflow%home.LaneSize == 0, s.id
+	if home.Overflow > 0 {
+		lanes += home.laneAt(home.Overflow - 1)
+	}
+	if n := len(home.Placed); n > 0 {
+		full, openedFor = home.Overflow-home.Placed[n-1].First == home.LaneSize, home.Placed[n-1].Latest
+	}
+	latest := s.latestHome(home.Name.Room)
+	if !full && latest == openedFor {
+		return
+	}
+	// It goes to the first shard, from that home on, that has the fewest of the room's lanes.
+	held := make([]int, shards)
+	for _, shard := range s.laneShards(home, lanes) {
+		held[shard]++
+	}
+	held = slices.Concat(held[latest:], held[:latest])
+	shard := (int(latest) + slices.Index(held, slices.Min(held))) % shards
+	// A checkpoint may share the list.
+	home.Placed = append(slices.Clip(home.Placed), placedLane{Number: lanes, First: home.Overflow, Shard: uint32(shard), Latest: latest})
+}
