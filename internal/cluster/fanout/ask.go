@@ -32,8 +32,11 @@ type room struct {
 func (r *Router) Open(_ context.Context, id string) (query.Room, error) { return r.open(id), nil }
 
 func (r *Router) open(id string) *room {
-	guess, _ := r.large.Get(id)
-	guess.Lanes = max(1, guess.Lanes)
+	guess, known := r.large.Get(id)
+	if !known {
+		home, _ := r.likelyHome(id)
+		guess = command.Room{Lanes: 1, Shards: []uint32{home}}
+	}
 	return &room{router: r, id: id, info: guess, seen: map[int]uint64{}, order: map[uint32][]string{}}
 }
 
@@ -42,7 +45,7 @@ func (m *room) lanes(info command.Room, from int) (lanes []laneRef) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for number := from; number < info.Lanes; number++ {
-		lanes = append(lanes, laneRef{Shard: m.router.shardOf(m.id, number), Name: laneName(m.id, info, number), After: m.seen[number]})
+		lanes = append(lanes, laneRef{Shard: m.router.laneShard(m.id, info, number), Name: laneName(m.id, info, number), After: m.seen[number]})
 	}
 	return lanes
 }
@@ -58,7 +61,10 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 	asked := m.known()
 	all, err := m.read(ctx, q, m.lanes(asked, 0))
 	if err != nil {
-		return nil, err
+		if err := m.relocate(ctx, asked, err); err != nil {
+			return nil, err
+		}
+		return m.Ask(ctx, q)
 	}
 	if all.Room == nil {
 		return nil, erased(m.id)
@@ -85,6 +91,23 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 	// A lane that the room gains from now on starts from the home lane's watermark, so no more than that is promised.
 	all.Answer.Watermark = min(all.Answer.Watermark, info.Watermark)
 	return &all.Answer, m.learn(info, all.Seen)
+}
+
+// relocate returns nil if a read failed only because the guess of the room's home was wrong, and there is a better one.
+func (m *room) relocate(ctx context.Context, asked command.Room, failure error) error {
+	tried := m.router.laneShard(m.id, asked, 0)
+	home, err := m.router.relocate(ctx, m.id, tried, failure)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case err != nil:
+		return err
+	case !m.answered:
+		m.info = command.Room{Lanes: 1, Shards: []uint32{home}}
+	case m.router.laneShard(m.id, m.info, 0) == tried:
+		return failure
+	}
+	return nil
 }
 
 // learn takes in what the home lane says of the room, and how far each lane has been read.
@@ -119,7 +142,7 @@ func (m *room) create(ctx context.Context, info command.Room, absent []int) (lan
 		return nil, nil
 	}
 	// An erased room's lanes are absent too, and what is left of it must not be judged.
-	home, err := m.read(ctx, &scan.Question{}, []laneRef{{Shard: m.router.shardOf(m.id, 0), Name: laneName(m.id, info, 0)}})
+	home, err := m.read(ctx, &scan.Question{}, []laneRef{{Shard: m.router.laneShard(m.id, info, 0), Name: laneName(m.id, info, 0)}})
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +151,7 @@ func (m *room) create(ctx context.Context, info command.Room, absent []int) (lan
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, number := range absent {
-		lanes = append(lanes, laneRef{Shard: m.router.shardOf(m.id, number), Name: laneName(m.id, info, number)})
+		lanes = append(lanes, laneRef{Shard: m.router.laneShard(m.id, info, number), Name: laneName(m.id, info, number)})
 		group.Go(func() error {
 			_, err := m.router.register(ctx, m.id, *home.Room, number, nil, m.router.cluster.TrustedNow())
 			return err

@@ -18,7 +18,7 @@ func (r *Router) EraseRoom(ctx context.Context, room string) error {
 		return err
 	}
 	home.Begin = false
-	_, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindErase, home)
+	_, err := r.eraseAtHome(ctx, home)
 	return err
 }
 
@@ -35,10 +35,18 @@ func (r *Router) EraseName(ctx context.Context, room, participant string) error 
 	return r.eraseAll(ctx, &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Now: r.cluster.TrustedNow()})
 }
 
+func (r *Router) eraseAtHome(ctx context.Context, c *command.Erase) (command.Result, error) {
+	home, err := r.locate(ctx, c.Lane.Room)
+	if err != nil {
+		return command.Result{}, err
+	}
+	return r.proposeThawed(ctx, home, command.KindErase, c)
+}
+
 // eraseAll applies the command to the home lane, and then its like to every other.
 func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	room := home.Lane.Room
-	found, err := r.proposeThawed(ctx, r.shardOf(room, 0), command.KindErase, home)
+	found, err := r.eraseAtHome(ctx, home)
 	if err != nil {
 		return err
 	}
@@ -49,7 +57,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	for number := 1; number < found.Room.Lanes; number++ {
 		group.Go(func() error {
 			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant}
-			_, err := r.proposeThawed(ctx, r.shardOf(room, number), command.KindErase, erase)
+			_, err := r.proposeThawed(ctx, r.laneShard(room, found.Room, number), command.KindErase, erase)
 			return err
 		})
 	}

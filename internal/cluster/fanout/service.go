@@ -32,7 +32,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, askMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod}
+var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -113,6 +113,7 @@ type Gate func(cluster uint64) error
 func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(knownMethod, answering(gate, logs.known))
 	on.Handle(askMethod, answering(gate, replicas.ask))
+	on.Handle(locateMethod, answering(gate, replicas.locate))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, replicas.stays))

@@ -14,7 +14,7 @@ func (r *Router) SignOut(ctx context.Context, id string, until time.Time) error 
 	if r.cluster.ClusterVersion() < 2 {
 		return nil
 	}
-	_, err := r.propose(ctx, r.shardOf(id, 0), command.KindSignOut, &command.SignOut{ID: id, Until: until.UnixMilli()})
+	_, err := r.propose(ctx, r.keyShard(id), command.KindSignOut, &command.SignOut{ID: id, Until: until.UnixMilli()})
 	return err
 }
 
@@ -23,7 +23,7 @@ func (r *Router) SignedOut(ctx context.Context, id string) (bool, error) {
 	if r.cluster.ClusterVersion() < 2 {
 		return false, nil
 	}
-	return readShard[bool](ctx, r, r.shardOf(id, 0), signedOutMethod, id)
+	return readShard[bool](ctx, r, r.keyShard(id), signedOutMethod, id)
 }
 
 func (replicas Replicas) signedOut(ctx context.Context, request *shardRequest[string]) (bool, error) {

@@ -17,7 +17,7 @@ func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
 		kept = append(kept, *c)
 	}
 	s.counters.Freezes = kept
-	return command.Result{}, nil
+	return command.Result{RoomShards: s.Settings().RoomShards}, nil
 }
 
 func (s *Shard) holds(f command.Freeze) bool { return s.counters.Gauge.Tide.Now < f.Until }

@@ -29,6 +29,7 @@ type head struct {
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
+	Placed             []placedLane `cbor:",omitempty"`
 }
 
 func (h *head) expired(tide watermark.Tide) bool { return h.Active < tide.Expired-tokenLife }

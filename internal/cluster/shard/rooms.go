@@ -21,17 +21,11 @@ func UnknownRoom(room string) *apierr.Error {
 	return apierr.New(apierr.UnknownRoom, "room %q is unknown, or has expired", room)
 }
 
-// room describes the room of a home lane, under the lane's lock.
-func (s *Shard) room(home *held) command.Room {
-	lanes := 1
-	if home.head.LaneSize > 0 {
-		lanes += (home.head.Overflow + home.head.LaneSize - 1) / home.head.LaneSize
-	}
-	return command.Room{Home: home.id, Lanes: lanes, Watermark: home.lane.Watermark(s.Tide())}
-}
-
 func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Gauge.Tide.Now)
+	if result.Later, err = s.passesOn(c.Room); result.Later || err != nil {
+		return result, err
+	}
 	home, err := s.byName(name)
 	if err != nil {
 		return result, err
@@ -69,7 +63,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 		return command.Result{Refusal: why}, nil
 	}
 	for _, session := range c.Sessions {
-		place := command.Place{Number: home.number(session.ID)}
+		place := command.Place{Number: s.number(home, session.ID)}
 		if place.Number == 0 {
 			place.Address = s.admit(home, session, now)
 		}
@@ -90,7 +84,7 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error 
 	switch {
 	case total > MaxRoomSessions:
 		return apierr.New(apierr.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
-	case total > max(before, home.head.LaneSize) && s.frozen():
+	case total > before && s.frozen() && !s.homeTakes(home, total-before):
 		return apierr.New(apierr.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
@@ -123,28 +117,6 @@ func Conflict(first, again *report.Session) *apierr.Error {
 		return apierr.New(apierr.Conflict, "session %q is already registered for another participant: "+advice, first.ID, "participant")
 	}
 	return nil
-}
-
-// known returns the lane that a home lane has given to a session.
-func (h *held) known(session string) (number int, known bool) {
-	if h.lane.Has(session) {
-		return 0, true
-	}
-	place, known := h.overflow.place(session)
-	return 1 + place/h.head.LaneSize, known
-}
-
-// number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
-func (h *held) number(session string) int {
-	if number, known := h.known(session); known {
-		return number
-	}
-	if h.lane.Len() < h.head.LaneSize {
-		return 0
-	}
-	h.overflow.add(idHash(session))
-	h.head.Overflow++
-	return 1 + (h.head.Overflow-1)/h.head.LaneSize
 }
 
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {

@@ -26,7 +26,7 @@ func tombstoneExpired(erasedAt int64, tide watermark.Tide) bool {
 func (s *Shard) roomErasedAt(room string) (at int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err = s.table.get(tombstoneKey(room), &at); tombstoneExpired(at, s.counters.Gauge.Tide) {
+	if _, err = s.table.get(tombstoneKey(room), &at); tombstoneExpired(at, s.Tide()) {
 		at = 0
 	}
 	return at, err

@@ -956,6 +956,7 @@ components:
               copies: {type: integer}
               leads: {type: integer}
               log_bytes: {type: integer}
+              load_percent: {type: integer, description: "Its shards' load, where the mean node has 100."}
               warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
               needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}
         shards:
@@ -970,3 +971,4 @@ components:
               replicas: {type: array, items: {type: string}}
               current: {type: integer, description: The copies that follow the leader closely.}
               moving: {type: boolean}
+              bytes_per_second: {type: integer, description: How fast its log has grown of late.}

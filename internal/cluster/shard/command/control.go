@@ -59,6 +59,8 @@ type Room struct {
 	Home      uint64
 	Lanes     int
 	Watermark int64 // the home lane's
+	// Shards has each lane's shard. Without it, lane k is k founding shards on from the one that the room's id hashes to.
+	Shards []uint32 `cbor:",omitempty"`
 }
 
 // Place is where a session is registered. Address is set once the lane has taken it.
@@ -75,6 +77,10 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
+	// Later says that an Assign did nothing, as the room belongs on a shard that was added later.
+	Later bool `cbor:",omitempty"`
+	// RoomShards is, for a Freeze, how many shards take rooms while it holds.
+	RoomShards int `cbor:",omitempty"`
 	// Repeated says that an Erase found no room because it has been erased already.
 	Repeated bool `cbor:",omitempty"`
 }
