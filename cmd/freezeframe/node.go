@@ -62,7 +62,7 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	f.Var((*days)(&c.Retention), "retention", "how long a new cluster keeps reports, such as 36h or 30d")
 	f.DurationVar(&c.SealEvery, "seal-every", node.DefaultSealEvery, "how often reports move from memory and the log into history")
 	f.DurationVar(&c.DeadAfter, "dead-after", node.DefaultDeadAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
-	f.IntVar(&c.Shards, "shards", 0, "the number of shards, fixed when the cluster is founded (default: by the number of founders)")
+	f.IntVar(&c.Shards, "shards", 0, "the number of shards to found a cluster with (default: by the number of founders)")
 	f.Var((*absolutePath)(&c.Restore), "restore", "found the cluster from this backup, which every founder needs a copy of")
 	addLaneSizeFlag(f, c)
 	return f

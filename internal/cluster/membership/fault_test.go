@@ -239,7 +239,7 @@ func TestBadProposals(t *testing.T) {
 	}{
 		"empty":         {0, 0, apierr.Invalid},
 		"too large":     {0, multiraft.MaxCommandBytes + 1, apierr.TooLarge},
-		"no such shard": {1, 1, apierr.Invalid},
+		"no such shard": {1, 1, apierr.Unavailable},
 	} {
 		if _, err := c.route.Propose(c.ctx(patience), bad.shard, make([]byte, bad.bytes)); !apierr.Is(err, bad.want) {
 			t.Errorf("%s: got %v, want %s", name, err, bad.want)

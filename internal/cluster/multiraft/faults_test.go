@@ -218,6 +218,30 @@ func TestACopyOfACleanlyStoppedDiskIsNotTrustedTwice(t *testing.T) {
 	})
 }
 
+// The anchor says where the log ended, and the peer that holds it has not got that far.
+func TestAnAnchorDoesNotExcuseADiskThatLacksWhatItRecords(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		a, b, c := s.cast()
+		old := b.disk.clone()
+		a.node.config.anchorTicks, b.node.config.anchorTicks = anchorTicks, anchorTicks
+		s.isolate(c)
+		before := len(s.acks)
+		s.until("the two have gone on", func() bool { return len(s.acks) > before+5 })
+		s.crash(a)
+		s.run(2 * quorumTicks)
+		s.heal()
+		s.stop(b)
+		s.until("it has stopped", func() bool { return b.node == nil })
+		b.disk, before = old, len(s.acks)
+		s.start(b)
+		if s.run(100); len(s.acks) > before {
+			s.t.Fatal("it went on without the only copy of some commands")
+		}
+		s.mend()
+		s.expectProgress()
+	})
+}
+
 func TestACopyThatReturnsAfterAMistakenVouchCatchesUp(t *testing.T) {
 	simulate(t, func(s *simulation) {
 		a, b, c := s.cast()

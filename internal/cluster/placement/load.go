@@ -75,8 +75,8 @@ func (p *planner) relieve() {
 		busy := slices.DeleteFunc(slices.Clone(p.Nodes), func(n Node) bool { return loads[n.ID] <= mean })
 		slices.SortStableFunc(busy, func(a, b Node) int { return cmp.Compare(loads[b.ID], loads[a.ID]) })
 		r := relief{p, loads, seats, leastGain * mean}
-		step = slices.ContainsFunc(busy, r.passLeadership) ||
-			slices.ContainsFunc(busy, func(n Node) bool { return loads[n.ID] > evenBelow*mean && r.swapCopies(n) })
+		tooBusy := slices.DeleteFunc(slices.Clone(busy), func(n Node) bool { return loads[n.ID] <= evenBelow*mean })
+		step = slices.ContainsFunc(busy, r.passLeadership) || slices.ContainsFunc(tooBusy, r.swapCopies)
 		p.changed = p.changed || step
 	}
 }

@@ -31,8 +31,13 @@ func factsOf(m *Map, dead ...NodeID) Facts {
 // settle plans until nothing changes, with every move succeeding, and returns how many copies moved.
 func settle(t *testing.T, m *Map, dead ...NodeID) (_ *Map, moves int) {
 	t.Helper()
+	return settleOn(t, m, func(m *Map) Facts { return factsOf(m, dead...) })
+}
+
+func settleOn(t *testing.T, m *Map, observe func(*Map) Facts) (_ *Map, moves int) {
+	t.Helper()
 	for range 10_000 {
-		facts := factsOf(m, dead...)
+		facts := observe(m)
 		for number, g := range m.Groups {
 			facts.Settled[number] = g.Epoch
 		}
@@ -41,6 +46,9 @@ func settle(t *testing.T, m *Map, dead ...NodeID) (_ *Map, moves int) {
 			return m, moves
 		}
 		for number, g := range next.Groups {
+			if g.Forming {
+				continue
+			}
 			arrived := slices.DeleteFunc(slices.Clone(g.Members), func(r ReplicaID) bool { return slices.Contains(m.Group(number).Members, r) })
 			if moves += len(arrived); len(arrived) > 1 || len(g.Members) < len(m.Group(number).Members) {
 				t.Fatalf("%s went from %+v to %+v", GroupName(number), m.Group(number), g)

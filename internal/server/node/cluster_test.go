@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,6 +20,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/report"
 )
@@ -49,21 +50,26 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// freeAddress returns an address that no other test is given, even while its node is down.
+func freeAddress(t *testing.T) string {
+	address, release, err := launch.Reserve(netip.MustParseAddrPort("127.0.0.1:0"))
+	check(t, err)
+	t.Cleanup(release)
+	return address.String()
+}
+
 func start(t *testing.T, size int, config node.Config) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx}
-	var reserved []net.Listener
 	for range size {
-		reserved = append(reserved, must(net.Listen("tcp", "127.0.0.1:0")))
-		config.Peers = append(config.Peers, reserved[len(reserved)-1].Addr().String())
+		config.Peers = append(config.Peers, freeAddress(t))
 	}
 	config.Secrets, config.Shards = []string{"a secret for tests only"}, 4
 	dir := t.TempDir()
-	for i, listener := range reserved {
+	for i := range size {
 		config.Dir, config.Address = filepath.Join(dir, fmt.Sprint(i)), config.Peers[i]
 		c.configs = append(c.configs, config)
-		check(t, listener.Close())
 	}
 	c.up()
 	t.Cleanup(c.down)
@@ -88,7 +94,9 @@ func (c *cluster) up() {
 func (c *cluster) down() {
 	var group errgroup.Group
 	for _, n := range c.nodes {
-		group.Go(n.Close)
+		if n != nil { // or its start failed
+			group.Go(n.Close)
+		}
 	}
 	c.nodes = nil
 	check(c.t, group.Wait())

@@ -155,7 +155,7 @@ func (n *Node) join(ctx context.Context, config Config) error {
 			return err
 		}
 		n.closers = append(n.closers, archive)
-		hosting.Shards, hosting.Seed = archive.Shards, archive.Snapshot
+		hosting.Shards, hosting.FoundingShards, hosting.Seed = archive.Shards, archive.FoundingShards, archive.Snapshot
 	}
 	lone, err := newLoneFounder(&config)
 	if lone != nil && err == nil {

@@ -21,15 +21,9 @@ import (
 
 const day = 24 * time.Hour
 
-func freeAddress() string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // join starts one more node, with nothing but config's flags.
 func (c *cluster) join(config node.Config) {
-	config.Dir, config.Address, config.Secrets = c.t.TempDir(), freeAddress(), c.configs[0].Secrets
+	config.Dir, config.Address, config.Secrets = c.t.TempDir(), freeAddress(c.t), c.configs[0].Secrets
 	config.Peers = []string{c.configs[0].Address}
 	c.configs, c.nodes = append(c.configs, config), append(c.nodes, must(node.Start(c.ctx, config)))
 }
@@ -139,12 +133,12 @@ func TestAWipedFirstNodeWaitsForItsCluster(t *testing.T) {
 func TestNobodyJoinsANodeThatCouldForgetIt(t *testing.T) {
 	t.Parallel()
 	// The founder's name is not a loopback address, though it is reached on one.
-	listen, secrets := freeAddress(), []string{"a secret for tests only"}
+	listen, secrets := freeAddress(t), []string{"a secret for tests only"}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", strings.Replace(addr, "first.invalid:7700", listen, 1))
 	}
 	first := node.Config{Dir: t.TempDir(), Address: "first.invalid:7700", Listen: listen, Secrets: secrets, Shards: 1, Dial: dial}
-	second := node.Config{Dir: t.TempDir(), Address: freeAddress(), Peers: []string{first.Address}, Secrets: secrets, Dial: dial}
+	second := node.Config{Dir: t.TempDir(), Address: freeAddress(t), Peers: []string{first.Address}, Secrets: secrets, Dial: dial}
 	founder := must(node.Start(t.Context(), first))
 	if _, err := node.Start(t.Context(), second); err == nil || !strings.Contains(err.Error(), "restart it with --peers "+second.Address) {
 		t.Fatalf("joining gave %v", err)

@@ -97,7 +97,7 @@ func (c *Config) addresses(earlier *Manifest, held *ports) (addresses []string, 
 		} else if c.Port != 0 {
 			wanted = netip.AddrPortFrom(loopback, uint16(c.Port+offset))
 		}
-		address, release, err := reserve(wanted)
+		address, release, err := Reserve(wanted)
 		if err != nil && kept {
 			return nil, fmt.Errorf("%s: %w (the cluster in %s keeps its peer addresses, whatever the port; is it running there already?)", wanted, err, c.Dir)
 		} else if err != nil {

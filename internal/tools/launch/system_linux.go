@@ -10,9 +10,9 @@ import (
 // endWithParent leaves no process behind even if the launcher is killed outright.
 func endWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// reserve returns the address, with a free port in place of 0. It binds it without listening: then a server
+// Reserve returns the address, with a free port in place of 0. It binds it without listening: then a server
 // that names the port can still have it, but the system gives it to nobody else, as it might while a node is down.
-func reserve(address netip.AddrPort) (netip.AddrPort, func(), error) {
+func Reserve(address netip.AddrPort) (netip.AddrPort, func(), error) {
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return address, nil, err

@@ -11,8 +11,8 @@ import (
 // endWithParent has no means outside Linux. There, only Stop ends the processes.
 func endWithParent() *syscall.SysProcAttr { return nil }
 
-// reserve returns the address, with a free port in place of 0. Outside Linux it cannot be held for another process.
-func reserve(address netip.AddrPort) (netip.AddrPort, func(), error) {
+// Reserve returns the address, with a free port in place of 0. Outside Linux it cannot be held for another process.
+func Reserve(address netip.AddrPort) (netip.AddrPort, func(), error) {
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return address, nil, err
