@@ -34,9 +34,10 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	// between, the lane could hold it while the room's directory does not.
 	// Were a room erased, it could be restored with some of its lanes.
 	began, id := r.now(), rand.Uint64()
-	err := r.freeze(ctx, id, began.Add(freezeFor).UnixMilli())
+	shards := len(snapshots)
+	err := r.freeze(ctx, shards, id, began.Add(freezeFor).UnixMilli())
 	if err == nil {
-		err = r.eachShard(func(shard uint32) error {
+		err = forEachShard(shards, func(shard uint32) error {
 			snapshot, err := r.stream(ctx, shard, freezeFor/3, snapshotMethod, laneRef{Shard: shard})
 			if err == nil {
 				snapshots[shard] = snapshot
@@ -47,18 +48,21 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	if err == nil && (r.now().Sub(began) > freezeFor-time.Second || !r.cluster.ClockTrusted()) {
 		err = apierr.New(apierr.Unavailable, "the shards could not be cut together in time; try again")
 	}
-	_ = r.freeze(context.WithoutCancel(ctx), id, 0) // or else it lapses
+	_ = r.freeze(context.WithoutCancel(ctx), shards, id, 0) // or else it lapses
 	if err != nil {
 		return err
 	}
-	return backup.Write(w, began, snapshots)
+	return backup.Write(w, began, r.cluster.FoundingShards(), snapshots)
 }
 
-func (r *Router) freeze(ctx context.Context, id uint64, until int64) error {
+func (r *Router) freeze(ctx context.Context, shards int, id uint64, until int64) error {
 	ctx, cancel := context.WithTimeout(ctx, reachWithin)
 	defer cancel()
-	return r.eachShard(func(shard uint32) error {
-		_, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Backup: id, Until: until})
+	return forEachShard(shards, func(shard uint32) error {
+		result, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Backup: id, Until: until})
+		if result.RoomShards > shards {
+			return apierr.New(apierr.Unavailable, "shards are being added; try again")
+		}
 		return err
 	})
 }
@@ -73,9 +77,9 @@ func (r *Router) proposeThawed(ctx context.Context, shard uint32, kind command.K
 	}
 }
 
-func (r *Router) eachShard(do func(shard uint32) error) error {
+func forEachShard(shards int, do func(shard uint32) error) error {
 	var group errgroup.Group
-	for shard := range uint32(r.cluster.Shards()) {
+	for shard := range uint32(shards) {
 		group.Go(func() error { return do(shard) })
 	}
 	return group.Wait()

@@ -116,7 +116,7 @@ type Votes struct {
 
 // Votes answers wants.
 func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
-	all := new(Votes)
+	all := &Votes{Shards: s.Settings().RoomShards}
 	for _, want := range wants {
 		reading := s.votes.Read(want)
 		if err := s.read(func() error { return s.readVoteBlocks(&reading, want) }); err != nil {

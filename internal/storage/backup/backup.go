@@ -20,18 +20,20 @@ type Manifest struct {
 	Version int       `json:"version"`
 	Shards  int       `json:"shards"`
 	Taken   time.Time `json:"taken"`
+	// FoundingShards is 0 in a backup of release 1.0.0, which added none.
+	FoundingShards int `json:"founding_shards"`
 }
 
 func shardName(shard uint32) string { return fmt.Sprintf("shard-%d", shard) }
 
 // Write writes the archive of the shards' snapshots. One that was cut short does not open.
-func Write(w io.Writer, taken time.Time, snapshots []io.Reader) error {
+func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Reader) error {
 	archive := zip.NewWriter(w)
 	manifest, err := archive.Create(manifestName)
 	if err != nil {
 		return err
 	}
-	if err := json.MarshalWrite(manifest, Manifest{Version: version, Shards: len(snapshots), Taken: taken.UTC()}); err != nil {
+	if err := json.MarshalWrite(manifest, Manifest{Version: version, Shards: len(snapshots), FoundingShards: foundingShards, Taken: taken.UTC()}); err != nil {
 		return err
 	}
 	for shard, snapshot := range snapshots {
