@@ -68,9 +68,7 @@ func Read(in io.Reader, charset encoding.Encoding, named map[string]string) (*Sh
 		}
 	}
 	s := &Sheet{crlf: bytes.Contains(text, []byte("\r\n")), excelUTF: !bytes.Equal(raw, text)}
-	if !bytes.Contains(text, []byte("\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
+	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	if err := s.findHeader(text, named); err != nil {
 		return nil, err
 	}
