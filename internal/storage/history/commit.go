@@ -89,7 +89,7 @@ func (c *Commit) write() error {
 		s.appends++
 	}
 	for _, lane := range slices.Sorted(maps.Keys(c.dropped)) {
-		if err := s.drop(lane, e, changed); err != nil {
+		if err := s.drop(lane, c.index, e, changed); err != nil {
 			return err
 		}
 	}
@@ -97,21 +97,28 @@ func (c *Commit) write() error {
 		return err
 	}
 	s.moveMark()
+	s.abandonCatchUp()
 	return nil
 }
 
-func (s *Store) drop(lane uint64, e edit, changed map[uint64]segment) error {
-	return s.catalog.scan(numberKey(blockPrefix, lane), func(key, value []byte) error {
-		b, err := parseBlock(key, value)
-		if err != nil {
-			return err
-		}
-		seg, ok := changed[b.segment]
-		if !ok {
-			seg = s.segments[b.segment]
-		}
-		seg.dropped++
-		e[string(key)], changed[b.segment] = nil, seg
+// drop removes a lane's blocks from the segments, and has the archiver overwrite those in packs.
+func (s *Store) drop(lane, index uint64, e edit, changed map[uint64]segment) error {
+	until, all := clock.Always.From, s.packs.Load()
+	err := s.catalog.eachBlockOf(lane, func(b stored) error {
+		s.forget(&b, e, changed)
+		until = max(until, b.Ends.To)
 		return nil
 	})
+	err = errors.Join(err, s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
+		e[string(x.key())] = nil
+		if p, known := all.byID[x.pack]; known {
+			x.state, until = erased, max(until, p.due)
+			e[string(x.key())] = x.value()
+		}
+		return nil
+	}))
+	if until > s.expired.Load() {
+		e[string(numberKey(droppedPrefix, lane))] = droppedLane{index, until}.value()
+	}
+	return err
 }

@@ -14,11 +14,13 @@ const (
 	// A store's directory holds one generation. Restore builds the next beside it, and renames it into place.
 	generationName = "generation-"
 	restoringDir   = "restoring"
+	catchingUpDir  = "catching-up"
 
 	// These are in a generation.
 	catalogDir   = "catalog"
 	segmentName  = "segment-"
 	snapshotName = "snapshot-"
+	damagedName  = "damaged-"
 	// The mark is an empty file named format-VERSION-reached-INDEX.
 	markName    = "format-"
 	reachedName = "-reached-"
@@ -89,8 +91,16 @@ func currentGeneration(disk vfs.FS, dir string) (string, error) {
 	return disk.PathJoin(dir, numbered(generationName, n)), err
 }
 
-func markFile(index uint64) string {
-	return numbered(markName+strconv.Itoa(formatVersion)+reachedName, index)
+func markPrefix(version int) string { return markName + strconv.Itoa(version) + reachedName }
+
+func (s *Store) markFile() string { return numbered(markPrefix(s.version()), s.Index()) }
+
+// version is the least that has all that the store holds.
+func (s *Store) version() int {
+	if s.packs.Load().last > 0 {
+		return archiveVersion
+	}
+	return formatVersion
 }
 
 // readMark checks the format version, and returns a commit that is known to have been made.
@@ -101,9 +111,12 @@ func (s *Store) readMark() (reached uint64, found bool, err error) {
 		if !strings.HasPrefix(name, markName) {
 			continue
 		}
-		index, ok := numberOf(name, markName+strconv.Itoa(formatVersion)+reachedName)
+		index, ok := numberOf(name, markPrefix(formatVersion))
 		if !ok {
-			return 0, false, fmt.Errorf("%w: found %s, and this release reads version %d", ErrVersion, name, formatVersion)
+			index, ok = numberOf(name, markPrefix(archiveVersion))
+		}
+		if !ok {
+			return 0, false, fmt.Errorf("%w: found %s, and this release reads up to version %d", ErrVersion, name, archiveVersion)
 		}
 		if !found || index > reached {
 			reached, found, s.mark = index, true, name
@@ -113,7 +126,7 @@ func (s *Store) readMark() (reached uint64, found bool, err error) {
 }
 
 func (s *Store) createMark() error {
-	s.mark = markFile(s.Index())
+	s.mark = s.markFile()
 	f, err := s.fs.Create(s.fs.PathJoin(s.dir, s.mark), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -123,13 +136,28 @@ func (s *Store) createMark() error {
 
 // moveMark needs no sync and may fail: a mark that is behind only detects less.
 func (s *Store) moveMark() {
-	name := markFile(s.Index())
+	name := s.markFile()
 	if name != s.mark && s.fs.Rename(s.fs.PathJoin(s.dir, s.mark), s.fs.PathJoin(s.dir, name)) == nil {
 		s.mark = name
 	}
 }
 
 func (s *Store) segmentPath(id uint64) string { return s.fs.PathJoin(s.dir, numbered(segmentName, id)) }
+
+// fillInMissing gives each segment that has no file an empty one, in which every block is damaged.
+func (s *Store) fillInMissing() error {
+	for id := range s.segments {
+		if _, err := s.fs.Stat(s.segmentPath(id)); errors.Is(err, fs.ErrNotExist) {
+			_ = s.noteDamage(id, ErrDamaged)
+			file, err := s.fs.Create(s.segmentPath(id), vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_ = file.Close()
+		}
+	}
+	return nil
+}
 
 // removeStrays removes what a crash or a failed change left, and checks that no segment is missing.
 func (s *Store) removeStrays(snapshotsToo bool) error {

@@ -10,12 +10,20 @@ import (
 
 // The first byte of a catalog key says what it holds.
 const (
+	extentPrefix   = 'a' // lane, pack: the lane's part of a pack
 	blockPrefix    = 'b' // lane, class, end, commit: the block's place
 	contentsPrefix = 'c' // segment, offset: the blocks that were appended there
+	droppedPrefix  = 'd' // lane: that it was erased
+	lastPackPrefix = 'l'
+	packPrefix     = 'p'
 	segmentPrefix  = 's'
 	statePrefix    = 't'
 	valuePrefix    = 'v' // the caller's key
+	wantedPrefix   = 'x' // commit, lane: the key of a block that a catch-up has yet to fetch
 )
+
+// archivePrefixes start the records that say what the archive holds.
+var archivePrefixes = []byte{extentPrefix, droppedPrefix, lastPackPrefix, packPrefix}
 
 var stateKey = []byte{statePrefix}
 
@@ -63,7 +71,14 @@ func (b *stored) value() []byte {
 	for _, v := range [...]int64{b.Ends.Length(), int64(b.Reports), int64(b.rowBytes), int64(b.summaryBytes), int64(b.segment), b.offset} {
 		value = binary.AppendUvarint(value, uint64(v))
 	}
+	if b.pack != 0 {
+		value = binary.AppendUvarint(value, b.pack)
+	}
 	return value
+}
+
+func (b Block) wantedKey() []byte {
+	return binary.BigEndian.AppendUint64(numberKey(wantedPrefix, b.Index), b.Lane)
 }
 
 func parseBlock(key, value []byte) (b stored, err error) {
@@ -75,7 +90,9 @@ func parseBlock(key, value []byte) (b stored, err error) {
 	f := varint.NewReader(value)
 	b.Ends.From = b.Ends.To - f.UpTo(clock.Always.Length())
 	b.Reports, b.rowBytes, b.summaryBytes = int(f.UpTo(maxPartBytes)), int(f.UpTo(maxPartBytes)), int(f.UpTo(maxPartBytes))
-	b.segment, b.offset = f.Uint(), f.UpTo(1<<62)
+	if b.segment, b.offset = f.Uint(), f.UpTo(1<<62); f.More() {
+		b.pack = f.Uint()
+	}
 	return b, end(f)
 }
 
@@ -111,7 +128,11 @@ func (s segment) value() []byte {
 	if s.size == 0 {
 		return nil
 	}
-	return binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(nil, uint64(s.size)), s.due), s.dropped)
+	value := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(nil, uint64(s.size)), s.due), s.dropped)
+	if s.archived != 0 {
+		value = binary.AppendUvarint(value, uint64(s.archived))
+	}
+	return value
 }
 
 func parseSegment(key, value []byte) (id uint64, s segment, err error) {
@@ -119,7 +140,9 @@ func parseSegment(key, value []byte) (id uint64, s segment, err error) {
 		return 0, s, errRecord
 	}
 	f := varint.NewReader(value)
-	s = segment{size: f.UpTo(1 << 62), due: f.Int(), dropped: f.Uint()}
+	if s = (segment{size: f.UpTo(1 << 62), due: f.Int(), dropped: f.Uint()}); f.More() {
+		s.archived = f.UpTo(s.size)
+	}
 	return binary.BigEndian.Uint64(key[1:]), s, end(f)
 }
 

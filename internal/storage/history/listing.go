@@ -26,6 +26,8 @@ type listings struct {
 type listing struct {
 	blocks  []stored // by commit
 	tooLong bool
+	// remote is the lane's extents that are read from the archive. It is listed whatever the lane's length.
+	remote []extent
 }
 
 var errTooLong = errors.New("the lane has too many blocks to list")
@@ -53,11 +55,23 @@ func (s *Store) listing(lane uint64) (listing, error) {
 	} else if err != nil {
 		return l, err
 	}
+	// After the blocks, so that one which is leaving the disk is seen twice rather than not at all.
+	if s.packs.Load().last > 0 {
+		err = s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
+			if x.state == remote {
+				l.remote = append(l.remote, x)
+			}
+			return nil
+		})
+		if err != nil {
+			return l, err
+		}
+	}
 	slices.SortFunc(l.blocks, func(a, b stored) int { return cmp.Compare(a.Index, b.Index) })
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.size += 1 + len(l.blocks); all.lanes == nil || all.size > maxListings {
-		all.lanes, all.size = map[uint64]listing{}, 1+len(l.blocks)
+	if all.size += 1 + len(l.blocks) + len(l.remote); all.lanes == nil || all.size > maxListings {
+		all.lanes, all.size = map[uint64]listing{}, 1+len(l.blocks)+len(l.remote)
 	}
 	all.lanes[lane] = l
 	return l, nil

@@ -23,8 +23,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type stored struct {
 	Block
 	rowBytes, summaryBytes int
-	segment                uint64
-	offset                 int64
+	// segment is 0 for a block that is read from its pack, and for one that a catch-up has yet to fetch.
+	segment uint64
+	offset  int64
+	// pack is 0 unless the archive has been found to hold the block.
+	pack uint64
 }
 
 func (b *stored) contentBytes() int { return b.rowBytes + b.summaryBytes }
@@ -45,6 +48,20 @@ func (b *stored) appendPages(dst, content []byte) []byte {
 		page++
 	}
 	return dst
+}
+
+// unpage checks pages, from the one with a number on, and returns their content in the same memory.
+func (b *stored) unpage(paged []byte, page int) ([]byte, error) {
+	content := paged[:0]
+	for part := range slices.Chunk(paged, pageBytes+checksumBytes) {
+		end := len(part) - checksumBytes
+		if b.checksum(page, part[:end]) != binary.LittleEndian.Uint32(part[end:]) {
+			return nil, fmt.Errorf("page %d fails its checksum", page)
+		}
+		content = append(content, part[:end]...)
+		page++
+	}
+	return content, nil
 }
 
 // blockReader reads and checks parts of one block. As a column.Source it gives the rows.
@@ -75,24 +92,30 @@ func (r *blockReader) fetch(space []byte, page, to int) error {
 	from := page * pageBytes
 	paged := slices.Grow(space[:0], pagedBytes(to-from))[:pagedBytes(to-from)]
 	if n, err := r.file.ReadAt(paged, r.offset+int64(pagedBytes(from))); n < len(paged) {
-		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		if !errors.Is(err, ErrArchive) && (errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)) {
 			return r.damaged(err)
 		}
 		return err
 	}
-	content := paged[:0]
-	for part := range slices.Chunk(paged, pageBytes+checksumBytes) {
-		end := len(part) - checksumBytes
-		if r.checksum(page, part[:end]) != binary.LittleEndian.Uint32(part[end:]) {
-			return r.damaged(fmt.Errorf("page %d fails its checksum", page))
-		}
-		content = append(content, part[:end]...)
-		page++
+	content, err := r.unpage(paged, page)
+	if err != nil {
+		return r.damaged(err)
 	}
 	r.held, r.heldAt = content, from
 	return nil
 }
 
+// whole returns all the content, in space if that is large enough.
+func (r *blockReader) whole(space []byte) ([]byte, error) {
+	if err := r.fetch(space, 0, r.contentBytes()); err != nil {
+		return space, err
+	}
+	return r.held, nil
+}
+
 func (r *blockReader) damaged(cause error) error {
+	if pack, archived := r.file.(*packFile); archived {
+		return pack.failed(fmt.Errorf("the block of lane %d at offset %d: %w", r.Lane, r.offset, cause))
+	}
 	return fmt.Errorf("%w: the block of lane %d at offset %d of segment %d: %w", ErrDamaged, r.Lane, r.offset, r.segment, cause)
 }

@@ -18,28 +18,69 @@ type Block struct {
 	Lane    uint64
 	Ends    clock.Span
 	Reports int
+	// Archived says that reading it waits for the archive.
+	Archived bool
 }
 
 // Blocks lists the lane's blocks whose span overlaps ends, oldest commit first.
 // It may list those of a commit whose Finish is about to return.
+// It never waits for the archive: where it would have to, it fails with a *NotListed.
 func (s *Store) Blocks(lane uint64, ends clock.Span) ([]Block, error) {
+	return s.blocks(lane, ends, false)
+}
+
+// AllBlocks is Blocks for a caller who can wait.
+func (s *Store) AllBlocks(lane uint64, ends clock.Span) ([]Block, error) {
+	return s.blocks(lane, ends, true)
+}
+
+func (s *Store) blocks(lane uint64, ends clock.Span, wait bool) (blocks []Block, err error) {
 	if ends = ends.Intersect(clock.Always); ends.Empty() {
 		return nil, nil
 	}
 	earliest := max(ends.From, s.expired.Load()) + 1
-	l, err := s.listing(lane)
-	if l.tooLong {
-		return s.search(lane, earliest, ends.To)
-	} else if err != nil {
-		return nil, err
-	}
-	var blocks []Block
-	for i := range l.blocks {
-		if b := &l.blocks[i].Block; b.Ends.To >= earliest && b.Ends.From < ends.To {
-			blocks = append(blocks, *b)
+	wanted := func(span clock.Span) bool { return span.To >= earliest && span.From < ends.To }
+	add := func(listed []stored) {
+		for i := range listed {
+			if wanted(listed[i].Ends) {
+				blocks = append(blocks, listed[i].Block)
+			}
 		}
 	}
-	return blocks, nil
+	l, err := s.listing(lane)
+	if l.tooLong && err == nil {
+		if blocks, err = s.search(lane, earliest, ends.To); err == nil {
+			l, err = s.listing(lane) // blocks may have left the disk since
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if add(l.blocks); len(l.remote) == 0 {
+		return blocks, nil
+	}
+	unlisted := &NotListed{store: s}
+	for i := range l.remote {
+		if x := &l.remote[i]; !wanted(x.ends) {
+			continue
+		} else if listed, found := s.listed(x); found {
+			add(listed)
+		} else {
+			unlisted.extents = append(unlisted.extents, x)
+		}
+	}
+	if len(unlisted.extents) > 0 && !wait {
+		return nil, unlisted
+	}
+	lists, err := unlisted.fetch()
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range lists {
+		add(listed)
+	}
+	slices.SortStableFunc(blocks, func(a, b Block) int { return cmp.Compare(a.Index, b.Index) })
+	return slices.CompactFunc(blocks, func(a, b Block) bool { return a.Index == b.Index }), nil
 }
 
 // search finds a long lane's blocks that end at earliest or later, and start before a time.
@@ -109,7 +150,9 @@ func (s *Store) withBlock(b Block, read func(*blockReader) error) error {
 	var tried uint64
 	for {
 		at, err := s.locate(b)
-		if err != nil {
+		if errors.Is(err, ErrGone) {
+			return s.withArchived(b, read)
+		} else if err != nil {
 			return err
 		}
 		file, err := s.fs.Open(s.segmentPath(at.segment))
@@ -118,25 +161,30 @@ func (s *Store) withBlock(b Block, read func(*blockReader) error) error {
 			tried = at.segment
 			continue
 		} else if err != nil {
-			return damagedIfMissing(err)
+			return s.noteDamage(at.segment, damagedIfMissing(err))
 		}
 		err = read(&blockReader{stored: at, file: file})
 		_ = file.Close()
-		return err
+		return s.noteDamage(at.segment, err)
 	}
 }
 
-// Verify reads every stored byte from the disk. It runs beside commits.
+// Verify reads every byte that is stored on the disk, and notes all the segments that are damaged. It runs beside commits.
 func (s *Store) Verify() error {
-	v, err := s.freeze()
+	v, err := s.freeze(true)
 	if err != nil {
 		return err
 	}
+	var damage error
 	err = v.catalog.scan(nil, func(_, _ []byte) error { return nil })
 	if err == nil {
-		err = v.eachSegment(func(id uint64) error {
-			return v.eachBlock(id, func(stored, []byte) error { return nil })
+		err = v.eachSegment(func(id uint64, blocks []stored) error {
+			err := v.eachBlock(id, blocks, func(stored, []byte) error { return nil })
+			if errors.Is(err, ErrDamaged) {
+				damage, err = err, nil
+			}
+			return err
 		})
 	}
-	return errors.Join(err, v.discard())
+	return errors.Join(damage, err, v.discard())
 }

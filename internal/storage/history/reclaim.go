@@ -30,7 +30,23 @@ func (s *Store) Expire(before int64) error {
 			return fmt.Errorf("expire history: %w", err)
 		}
 	}
-	return nil
+	return s.forgetDroppedLanes()
+}
+
+// forgetDroppedLanes forgets the erased lanes that no pack can hold any more.
+func (s *Store) forgetDroppedLanes() error {
+	dropped, err := s.catalog.droppedLanes()
+	e := edit{}
+	for lane, d := range dropped {
+		// A pack outlives one of its blocks by the time that it covers, and by that of a stray.
+		if d.until+2*(packTime+strayTime) < s.expired.Load() {
+			e[string(numberKey(droppedPrefix, lane))] = nil
+		}
+	}
+	if err != nil || len(e) == 0 {
+		return err
+	}
+	return s.change(func() error { return s.apply(e, s.Index(), nil) })
 }
 
 func (s *Store) segmentsWhere(match func(uint64, segment) (bool, error)) (ids []uint64, err error) {
@@ -67,8 +83,12 @@ func (s *Store) expire(id uint64) error {
 
 // rewrite moves a segment's live blocks, if it has any, to a new one, and removes it.
 func (s *Store) rewrite(id uint64) error {
-	blocks, keys, err := s.catalog.contents(id)
-	if err != nil || len(blocks) == 0 {
+	_, keys, err := s.catalog.contents(id)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	blocks, err := s.named(id)
+	if err != nil {
 		return err
 	}
 	e, changed := edit{}, map[uint64]segment{id: {}}
@@ -79,7 +99,8 @@ func (s *Store) rewrite(id uint64) error {
 		e[string(b.key())] = nil
 	}
 	var live batch
-	err = s.eachBlock(id, func(b stored, content []byte) error {
+	blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To <= s.expired.Load() })
+	err = s.eachBlock(id, blocks, func(b stored, content []byte) error {
 		live.add(b, content)
 		return nil
 	})

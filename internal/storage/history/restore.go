@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/freezeframe/internal/lib/varint"
 )
@@ -34,13 +35,20 @@ func (o Options) restore(dir string, stream io.Reader) error {
 		return err
 	}
 	staging := o.FS.PathJoin(dir, restoringDir)
-	s, err := openGeneration(staging, o)
+	s, err := openGeneration(staging, o, false)
 	if err == nil {
 		err = errors.Join(s.fill(&frameReader{in: stream}), s.Close())
 	}
 	if err == nil {
-		err = o.FS.Rename(staging, o.FS.PathJoin(dir, numbered(generationName, old+1)))
+		return o.install(dir, staging, old)
 	}
+	_, cleanup := newestGeneration(o.FS, dir)
+	return errors.Join(err, cleanup)
+}
+
+// install makes a directory the generation after old, and removes that.
+func (o Options) install(dir, staging string, old uint64) error {
+	err := o.FS.Rename(staging, o.FS.PathJoin(dir, numbered(generationName, old+1)))
 	if err == nil {
 		err = syncDir(o.FS, dir)
 	}
@@ -55,8 +63,8 @@ func (s *Store) fill(r *frameReader) error {
 		return err
 	case string(magic[:len(snapshotMagic)]) != snapshotMagic:
 		return fmt.Errorf("%w: this is not a snapshot", ErrDamaged)
-	case magic[len(snapshotMagic)] != formatVersion:
-		return fmt.Errorf("%w: the snapshot has version %d, and this release reads %d", ErrVersion, magic[len(snapshotMagic)], formatVersion)
+	case magic[len(snapshotMagic)] != formatVersion && magic[len(snapshotMagic)] != archiveVersion:
+		return fmt.Errorf("%w: the snapshot has version %d, and this release reads up to %d", ErrVersion, magic[len(snapshotMagic)], archiveVersion)
 	}
 	f := filler{store: s, edit: edit{}, segment: 1}
 	for {
@@ -123,6 +131,12 @@ func (f *filler) item(items *varint.Reader) (err error) {
 		err = end(state)
 	case itemValue:
 		key, value := valueKey(items.Bytes()), items.Bytes()
+		f.edit[string(key)], f.valueBytes = append([]byte{}, value...), f.valueBytes+len(key)+len(value)
+	case itemRecord:
+		key, value := items.Bytes(), items.Bytes()
+		if len(key) == 0 || !slices.Contains(archivePrefixes, key[0]) {
+			return errRecord
+		}
 		f.edit[string(key)], f.valueBytes = append([]byte{}, value...), f.valueBytes+len(key)+len(value)
 	case itemSegment:
 		err = f.writeBlocks()

@@ -22,8 +22,10 @@ type segment struct {
 	size int64
 	// due is a time of expiry before which the segment need not be looked at.
 	due int64
-	// dropped counts the blocks that were erased but are still in the file.
+	// dropped counts the blocks that the catalog has forgotten but that are still in the file.
 	dropped uint64
+	// archived is an offset before which no block waits for the archive.
+	archived int64
 }
 
 // batch is blocks on their way into a segment. Their offsets count from its start.
@@ -84,21 +86,11 @@ func (c *catalog) contents(id uint64) (blocks []Block, keys []string, err error)
 	return blocks, keys, err
 }
 
-// places finds the blocks of a segment that have neither expired nor been dropped, in the order of the file.
-// In the order of their keys, a lane's blocks are neighbours, which makes finding them ten times cheaper.
-func (s *Store) places(id uint64) (places []stored, err error) {
-	blocks, _, err := s.catalog.contents(id)
-	if err != nil {
-		return nil, err
-	}
-	var keys [][]byte
-	for _, b := range blocks {
-		if b.Ends.To > s.expired.Load() {
-			keys = append(keys, b.key())
-		}
-	}
+// lookUp visits those of some blocks, given by their keys, that are in the catalog. It sorts the keys.
+// In that order a lane's blocks are neighbours, which makes finding them ten times cheaper.
+func (c *catalog) lookUp(keys [][]byte, visit func(stored)) error {
 	slices.SortFunc(keys, bytes.Compare)
-	err = s.catalog.iterate([]byte{blockPrefix}, func(it *pebble.Iterator) error {
+	return c.iterate([]byte{blockPrefix}, func(it *pebble.Iterator) error {
 		for _, key := range keys {
 			if !it.SeekGE(key) {
 				break
@@ -113,35 +105,76 @@ func (s *Store) places(id uint64) (places []stored, err error) {
 			if err != nil {
 				return err
 			}
-			places = append(places, at)
+			visit(at)
 		}
 		return nil
 	})
-	slices.SortFunc(places, func(a, b stored) int { return cmp.Compare(a.offset, b.offset) })
-	return places, err
 }
 
-// eachBlock reads and checks the blocks that places finds. The content is valid only during the visit.
-func (s *Store) eachBlock(id uint64, visit func(b stored, content []byte) error) error {
-	places, err := s.places(id)
+// named finds the blocks that the catalog places in a segment, in the order of the file.
+func (s *Store) named(id uint64) (named []stored, err error) {
+	blocks, _, err := s.catalog.contents(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	keys := make([][]byte, len(blocks))
+	for i, b := range blocks {
+		keys[i] = b.key()
+	}
+	err = s.catalog.lookUp(keys, func(b stored) {
+		if b.segment == id {
+			named = append(named, b)
+		}
+	})
+	slices.SortFunc(named, func(a, b stored) int { return cmp.Compare(a.offset, b.offset) })
+	return named, err
+}
+
+// places is named without the blocks that have expired.
+func (s *Store) places(id uint64) ([]stored, error) {
+	named, err := s.named(id)
+	return slices.DeleteFunc(named, func(b stored) bool { return b.Ends.To <= s.expired.Load() }), err
+}
+
+func sortByCommit(blocks []stored) {
+	slices.SortFunc(blocks, func(a, b stored) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Lane, b.Lane)) })
+}
+
+// eachBlock reads and checks some blocks of a segment. The content is valid only during the visit.
+func (s *Store) eachBlock(id uint64, blocks []stored, visit func(b stored, content []byte) error) error {
 	file, err := s.fs.Open(s.segmentPath(id))
 	if err != nil {
-		return damagedIfMissing(err)
+		return s.noteDamage(id, damagedIfMissing(err))
 	}
 	defer func() { _ = file.Close() }()
 	var space []byte
-	for _, at := range places {
-		space = slices.Grow(space[:0], pagedBytes(at.contentBytes()))
+	for _, at := range blocks {
 		r := blockReader{stored: at, file: file}
-		if err := r.fetch(space, 0, at.contentBytes()); err != nil {
-			return err
+		if space, err = r.whole(space); err != nil {
+			return s.noteDamage(id, err)
 		}
-		if err := visit(at, r.held); err != nil {
+		if err := visit(at, space); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// segmentIn returns a segment as the changes that go with an edit leave it.
+func (s *Store) segmentIn(changed map[uint64]segment, id uint64) segment {
+	if seg, ok := changed[id]; ok {
+		return seg
+	}
+	return s.segments[id]
+}
+
+// forget takes a block out of the catalog. Its bytes stay in its segment until that is freed or purged.
+func (s *Store) forget(b *stored, e edit, changed map[uint64]segment) {
+	if e[string(b.key())] = nil; b.segment == 0 {
+		e[string(b.wantedKey())] = nil
+		return
+	}
+	seg := s.segmentIn(changed, b.segment)
+	seg.dropped++
+	changed[b.segment] = seg
 }

@@ -25,13 +25,16 @@ const (
 	itemValue   = 'v'
 	itemSegment = 's' // the blocks that follow expire together
 	itemBlock   = 'b'
+	itemRecord  = 'r' // of the catalog, as portable gives it
+	itemSame    = '=' // runs of records that a copy which is catching up has already
 )
 
 // frozen is a read-only store made of hard links, which later changes leave alone.
 type frozen struct{ *Store }
 
-func (s *Store) freeze() (frozen, error) {
-	v := &Store{fs: s.fs}
+// freeze without withSegments gives only the catalog.
+func (s *Store) freeze(withSegments bool) (frozen, error) {
+	v := &Store{fs: s.fs, notesDir: s.notesDir}
 	err := s.change(func() error {
 		if v.dir != "" { // from a first attempt
 			if err := s.fs.RemoveAll(v.dir); err != nil {
@@ -39,13 +42,16 @@ func (s *Store) freeze() (frozen, error) {
 			}
 		}
 		s.snapshots++
-		v.dir, v.segments = s.fs.PathJoin(s.dir, numbered(snapshotName, s.snapshots)), maps.Clone(s.segments)
+		if v.dir = s.fs.PathJoin(s.dir, numbered(snapshotName, s.snapshots)); withSegments {
+			v.segments = maps.Clone(s.segments)
+		}
+		v.packs.Store(s.packs.Load())
 		v.index.Store(s.Index())
 		v.expired.Store(s.expired.Load())
 		if err := s.fs.MkdirAll(v.dir, 0o700); err != nil {
 			return err
 		}
-		for id := range s.segments {
+		for id := range v.segments {
 			if err := vfs.LinkOrCopy(s.fs, s.segmentPath(id), v.segmentPath(id)); err != nil {
 				return damagedIfMissing(err)
 			}
@@ -85,30 +91,39 @@ func (v frozen) discard() error {
 	return v.fs.RemoveAll(v.dir)
 }
 
-func (v frozen) eachSegment(visit func(id uint64) error) error {
+// eachSegment visits each segment with its blocks that have not expired.
+func (v frozen) eachSegment(visit func(id uint64, blocks []stored) error) error {
 	for _, id := range slices.Sorted(maps.Keys(v.segments)) {
-		if err := visit(id); err != nil {
+		blocks, err := v.places(id)
+		if err == nil {
+			err = visit(id, blocks)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Snapshot streams the store as of its last commit, for Restore. Commits go on
-// meanwhile. The stream must be closed. Reading it fails with ErrDamaged on damage.
+// Snapshot streams the store as of its last commit, for Restore, without the blocks that the archive holds.
+// Commits go on meanwhile. The stream must be closed. Reading it fails with ErrDamaged on damage.
 func (s *Store) Snapshot() (index uint64, stream io.ReadCloser, err error) {
-	v, err := s.freeze()
+	v, err := s.freeze(true)
 	if err != nil {
 		return 0, nil, fmt.Errorf("snapshot history: %w", err)
 	}
+	return v.Index(), streamOf(func(w *frameWriter) error { return errors.Join(v.stream(w), v.discard()) }), nil
+}
+
+// streamOf returns what write writes, and then its error.
+func streamOf(write func(*frameWriter) error) io.ReadCloser {
 	r, w := io.Pipe()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		err := v.stream(&frameWriter{out: w})
-		_ = w.CloseWithError(errors.Join(err, v.discard()))
+		_ = w.CloseWithError(write(&frameWriter{out: w}))
 	}()
-	return v.Index(), &snapshotStream{r, done}, nil
+	return &snapshotStream{r, done}
 }
 
 type snapshotStream struct {
@@ -123,7 +138,7 @@ func (s *snapshotStream) Close() error {
 }
 
 func (v frozen) stream(w *frameWriter) error {
-	if _, err := w.out.Write(append([]byte(snapshotMagic), formatVersion)); err != nil {
+	if _, err := w.out.Write(append([]byte(snapshotMagic), byte(v.version()))); err != nil {
 		return err
 	}
 	if err := w.item(itemState, appendState(nil, v.Index(), v.expired.Load())); err != nil {
@@ -132,22 +147,39 @@ func (v frozen) stream(w *frameWriter) error {
 	if err := v.Scan(nil, func(key, value []byte) error { return w.item(itemValue, key, value) }); err != nil {
 		return err
 	}
-	err := v.eachSegment(func(id uint64) error {
+	if err := v.streamArchiveRecords(w); err != nil {
+		return err
+	}
+	err := v.eachSegment(func(id uint64, blocks []stored) error {
 		if err := w.item(itemSegment); err != nil {
 			return err
 		}
-		return v.eachBlock(id, func(b stored, content []byte) error {
+		blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.pack != 0 })
+		return v.eachBlock(id, blocks, func(b stored, content []byte) error {
 			b.segment, b.offset = 0, 0
 			return w.item(itemBlock, b.key(), b.value(), content)
 		})
 	})
-	if err == nil && len(w.frame) > 0 {
-		err = w.flush()
-	}
 	if err != nil {
 		return err
 	}
-	return w.flush()
+	return w.finish()
+}
+
+func (v frozen) streamArchiveRecords(w *frameWriter) (err error) {
+	for _, prefix := range archivePrefixes {
+		if err != nil || v.version() < archiveVersion {
+			break
+		}
+		err = v.catalog.scan([]byte{prefix}, func(key, value []byte) error {
+			value, err := portable(key, value)
+			if err != nil {
+				return err
+			}
+			return w.item(itemRecord, key, value)
+		})
+	}
+	return err
 }
 
 // frameWriter's checksums each cover the whole stream so far, so frames cannot be lost or swapped.
@@ -164,6 +196,16 @@ func (w *frameWriter) item(kind byte, parts ...[]byte) error {
 	}
 	if len(w.frame) < frameBytes {
 		return nil
+	}
+	return w.flush()
+}
+
+// finish writes what is left, and the empty frame.
+func (w *frameWriter) finish() error {
+	if len(w.frame) > 0 {
+		if err := w.flush(); err != nil {
+			return err
+		}
 	}
 	return w.flush()
 }

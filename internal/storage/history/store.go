@@ -3,7 +3,8 @@
 // docs/formats/history.md describes the files.
 //
 // Blocks are appended to segment files. Everything else, and where each block
-// lies, is in the catalog, a Pebble database. The invariants:
+// lies, is in the catalog, a Pebble database. With an Archive, an Archiver later
+// moves them to packs in an object store. The invariants:
 //
 //   - A change takes effect by one atomic edit of the catalog.
 //   - Bytes are synced to a segment before the catalog names them, and a segment
@@ -13,6 +14,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,8 +29,12 @@ import (
 	"example.com/freezeframe/internal/storage/column"
 )
 
-// formatVersion covers the directory, the catalog's records, segments and snapshots.
-const formatVersion = 1
+const (
+	// formatVersion covers the directory, the catalog's records, segments and snapshots.
+	formatVersion = 1
+	// archiveVersion is that of a directory or snapshot that refers to packs.
+	archiveVersion = 2
+)
 
 var (
 	// ErrDamaged means that stored bytes are missing or fail their checksum.
@@ -57,6 +63,9 @@ type Options struct {
 	FS     vfs.FS       // the real disk if nil
 	Cache  *Cache       // one that the whole process shares if nil
 	Logger *slog.Logger // slog.Default if nil
+	// Archive, if it is not nil, has the packs of the shard with the number Shard.
+	Archive *Archive
+	Shard   uint32
 }
 
 func (o Options) withDefaults() Options {
@@ -78,6 +87,14 @@ type Store struct {
 	fs      vfs.FS
 	dir     string // of the current generation
 	catalog *catalog
+	// notesDir is where damage is noted: dir, or that of the store that this is a frozen view of.
+	notesDir string
+
+	archive     *Archive
+	shard       uint32
+	packs       atomic.Pointer[packs]
+	waiting     context.Context
+	stopWaiting context.CancelFunc
 
 	index        atomic.Uint64
 	expired      atomic.Int64
@@ -95,6 +112,7 @@ type Store struct {
 	nextSegment uint64
 	snapshots   uint64 // taken so far, to name their directories
 	mark        string
+	movingOn    bool // no catch-up's files are left
 }
 
 // Open opens the store in dir, and creates it if there is none.
@@ -104,15 +122,18 @@ func Open(dir string, opt Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open history in %s: %w", dir, err)
 	}
-	s, err := openGeneration(current, opt)
+	s, err := openGeneration(current, opt, false)
 	if err != nil {
 		return nil, fmt.Errorf("open history in %s: %w", dir, err)
 	}
 	return s, nil
 }
 
-func openGeneration(dir string, opt Options) (*Store, error) {
-	s := &Store{fs: opt.FS, dir: dir, segments: map[uint64]segment{}, nextSegment: 1}
+// openGeneration, with salvage, also opens a store that has lost segment files.
+func openGeneration(dir string, opt Options, salvage bool) (*Store, error) {
+	s := &Store{fs: opt.FS, dir: dir, notesDir: dir, archive: opt.Archive, shard: opt.Shard, segments: map[uint64]segment{}, nextSegment: 1}
+	s.waiting, s.stopWaiting = context.WithCancel(context.Background())
+	s.packs.Store(&packs{byID: map[uint64]pack{}})
 	s.expired.Store(clock.Always.From)
 	s.listings.Store(new(listings))
 	if err := makeDir(s.fs, dir); err != nil {
@@ -128,6 +149,9 @@ func openGeneration(dir string, opt Options) (*Store, error) {
 	err = s.load()
 	if err == nil && s.Index() < reached {
 		err = fmt.Errorf("%w: the catalog ends at commit %d, but %d was made", ErrDamaged, s.Index(), reached)
+	}
+	if err == nil && salvage {
+		err = s.fillInMissing()
 	}
 	if err == nil {
 		err = s.removeStrays(true)
@@ -156,6 +180,11 @@ func (s *Store) load() error {
 	if err := end(f); err != nil {
 		return err
 	}
+	all, err := s.catalog.loadPacks()
+	if err != nil {
+		return err
+	}
+	s.packs.Store(all)
 	return s.catalog.scan([]byte{segmentPrefix}, func(key, value []byte) error {
 		id, seg, err := parseSegment(key, value)
 		s.segments[id] = seg
@@ -167,6 +196,7 @@ func (s *Store) load() error {
 
 // Close waits for calls that are under way. An open snapshot stream goes on working.
 func (s *Store) Close() error {
+	s.stopWaiting()
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.closed {
@@ -219,6 +249,9 @@ func (s *Store) apply(e edit, index uint64, changed map[uint64]segment) error {
 		e[string(segmentKey(id))] = seg.value()
 	}
 	err := s.catalog.apply(e)
+	if err == nil {
+		s.packs.Store(s.packs.Load().after(e))
+	}
 	if s.listings.Store(new(listings)); err != nil {
 		return err
 	}

@@ -1,0 +1,240 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"example.com/freezeframe/internal/lib/ttlcache"
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+const (
+	// chunkBytes of a pack are read at a time. That is an hour of a small room, and a third of a full lane's block.
+	chunkBytes      = 256 << 10
+	chunkCacheBytes = 128 << 20
+	indexCacheBytes = 16 << 20
+	// cacheLife, in ms, outlasts an agent's pause between two looks at a room.
+	cacheLife = 120_000
+	// maxReads bounds a node's requests for tickets, and readWithin each one, with its wait for a turn.
+	maxReads   = 256
+	readWithin = 5 * time.Second
+)
+
+// ErrArchive means that blocks are only in the archive, and could not be read from it. This copy is not at fault.
+var ErrArchive = errors.New("the archive did not give the blocks")
+
+// Archive is the object store that a node's stores share, with what was last read from it.
+type Archive struct {
+	objects   objectstore.Store
+	keepLocal time.Duration
+
+	chunks  *ttlcache.Cache[place, []byte]
+	indexes *ttlcache.Cache[place, []stored]
+	reading singleflight.Group
+	turns   *semaphore.Weighted
+}
+
+// place is an offset in an object.
+type place struct {
+	key    string
+	offset int64
+}
+
+// NewArchive returns an archive whose blocks also stay on the disks for keepLocal.
+func NewArchive(objects objectstore.Store, keepLocal time.Duration) *Archive {
+	return &Archive{
+		objects: objects, keepLocal: keepLocal, turns: semaphore.NewWeighted(maxReads),
+		chunks: ttlcache.New[place, []byte](chunkCacheBytes), indexes: ttlcache.New[place, []stored](indexCacheBytes),
+	}
+}
+
+// Age tells the time, and frees what has not been read of late.
+func (a *Archive) Age(now int64) {
+	if a != nil {
+		a.chunks.Age(now, cacheLife)
+		a.indexes.Age(now, cacheLife)
+	}
+}
+
+// chunk returns the chunk that starts at a place. Callers who want the same one share a request.
+func (a *Archive) chunk(ctx context.Context, at place) ([]byte, error) {
+	if chunk, _ := a.chunks.Get(at); chunk != nil {
+		return chunk, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	select {
+	case result := <-a.reading.DoChan(fmt.Sprint(at), func() (any, error) { return a.fetch(at) }):
+		return result.Val.([]byte), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (a *Archive) fetch(at place) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), readWithin)
+	defer cancel()
+	if err := a.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.turns.Release(1)
+	chunk, err := a.objects.GetRange(ctx, at.key, at.offset, chunkBytes)
+	if err == nil {
+		a.chunks.Put(at, chunk, cap(chunk))
+	}
+	return chunk, err
+}
+
+// packFile reads one pack through the cache.
+type packFile struct {
+	store *Store
+	key   string
+	read  []place
+}
+
+func (s *Store) folder(cluster uint64) string { return fmt.Sprintf("%016x/shard-%d", cluster, s.shard) }
+
+func (s *Store) packKey(cluster, id uint64) string {
+	return fmt.Sprintf("%s/%012d%s", s.folder(cluster), id, packSuffix)
+}
+
+const packSuffix = ".pack"
+
+func (s *Store) openPack(id uint64) (*packFile, error) {
+	p, known := s.packs.Load().byID[id]
+	switch {
+	case !known:
+		return nil, ErrGone
+	case s.archive == nil:
+		return nil, fmt.Errorf("%w: this node was started without --archive", ErrArchive)
+	}
+	return &packFile{store: s, key: s.packKey(p.cluster, id)}, nil
+}
+
+func (f *packFile) ReadAt(p []byte, offset int64) (int, error) {
+	var reads errgroup.Group
+	for end, start := offset+int64(len(p)), offset/chunkBytes*chunkBytes; start < end; start += chunkBytes {
+		at, from, to := place{f.key, start}, max(offset, start), min(end, start+chunkBytes)
+		f.read = append(f.read, at)
+		reads.Go(func() error {
+			chunk, err := f.store.archive.chunk(f.store.waiting, at)
+			if err == nil && int64(len(chunk)) < to-start {
+				err = io.ErrUnexpectedEOF
+			}
+			if err == nil {
+				copy(p[from-offset:], chunk[from-start:to-start])
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return 0, f.failed(err)
+	}
+	return len(p), nil
+}
+
+// failed forgets what was read, so that a fault that passes is not kept.
+func (f *packFile) failed(cause error) error {
+	for _, at := range f.read {
+		f.store.archive.chunks.Put(at, nil, int(unsafe.Sizeof(at))+len(at.key))
+	}
+	return fmt.Errorf("%w: %s: %w", ErrArchive, f.key, cause)
+}
+
+// listed returns an extent's blocks if they are in memory.
+func (s *Store) listed(x *extent) (blocks []stored, found bool) {
+	if p, known := s.packs.Load().byID[x.pack]; known && s.archive != nil {
+		return s.archive.indexes.Get(place{s.packKey(p.cluster, x.pack), x.offset})
+	}
+	return nil, false
+}
+
+// list returns an extent's blocks.
+func (s *Store) list(x *extent) ([]stored, error) {
+	if blocks, found := s.listed(x); found {
+		return blocks, nil
+	}
+	file, err := s.openPack(x.pack)
+	if err != nil {
+		return nil, err
+	}
+	index := make([]byte, x.indexBytes)
+	if _, err := file.ReadAt(index, x.offset); err != nil {
+		return nil, err
+	}
+	_, blocks, err := parseIndex(index, x.pack, x.offset)
+	if err != nil || crc32.Checksum(index, castagnoli) != x.sum {
+		return nil, file.failed(errPack)
+	}
+	s.archive.indexes.Put(place{file.key, x.offset}, blocks, cap(blocks)*int(unsafe.Sizeof(stored{})))
+	return blocks, nil
+}
+
+// NotListed is the error of Blocks if the archive must first be asked which blocks it has.
+type NotListed struct {
+	store   *Store
+	extents []*extent
+}
+
+func (*NotListed) Error() string { return "the archive has not been asked for the lane's blocks" }
+
+// listsAtOnce is all the extents of an hour of one lane, as a rule.
+const listsAtOnce = 16
+
+// Fetch asks it, so that Blocks can answer.
+func (n *NotListed) Fetch() error {
+	_, err := n.fetch()
+	return err
+}
+
+func (n *NotListed) fetch() ([][]stored, error) {
+	lists := make([][]stored, len(n.extents))
+	var reads errgroup.Group
+	reads.SetLimit(listsAtOnce)
+	for i, x := range n.extents {
+		reads.Go(func() (err error) {
+			lists[i], err = n.store.list(x)
+			return err
+		})
+	}
+	return lists, reads.Wait()
+}
+
+// withArchived is withBlock for a block that is in no segment.
+func (s *Store) withArchived(b Block, read func(*blockReader) error) error {
+	l, err := s.listing(b.Lane)
+	if err != nil {
+		return err
+	}
+	for i := range l.remote {
+		x := &l.remote[i]
+		if x.ends.Cover(b.Ends) != x.ends {
+			continue
+		}
+		blocks, err := s.list(x)
+		if err != nil {
+			return err
+		}
+		if at := slices.IndexFunc(blocks, func(listed stored) bool { return listed.Index == b.Index }); at >= 0 {
+			file, err := s.openPack(x.pack)
+			if err != nil {
+				return err
+			}
+			return read(&blockReader{stored: blocks[at], file: file})
+		}
+	}
+	return ErrGone
+}
+
+// StopWaiting makes every read of the archive fail from now on, so that Close need not wait for one.
+func (s *Store) StopWaiting() { s.stopWaiting() }

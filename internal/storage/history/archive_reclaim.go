@@ -1,0 +1,173 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+// deleteAfter, in ms, lets the shard's other copies hide a pack's blocks before it goes.
+const deleteAfter = 15_000
+
+// expire deletes the packs whose blocks have all expired.
+func (a *Archiver) expire(ctx context.Context, now int64) error {
+	s, all := a.store, a.store.packs.Load()
+	gone := edit{}
+	var err error
+	for _, id := range all.ids() {
+		p := all.byID[id]
+		if err != nil || p.due+deleteAfter > s.expired.Load() {
+			continue
+		}
+		err = a.step(ctx, func(ctx context.Context) error {
+			// If another cluster owns it, it is that one's to delete. The record stays in case that one stops first.
+			owns, err := a.owners.claim(ctx, p.cluster, now, false)
+			if err != nil {
+				return err
+			}
+			key := s.packKey(p.cluster, id)
+			info, err := s.archive.objects.Stat(ctx, key)
+			// One of another size is not the pack that this copy knows, and may be in use.
+			if err == nil && info.Size == p.size {
+				if !owns {
+					return nil
+				}
+				err = s.archive.objects.Delete(ctx, key)
+			}
+			if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+				return err
+			}
+			gone[string(numberKey(packPrefix, id))] = nil
+			return nil
+		})
+	}
+	if len(gone) == 0 {
+		return err
+	}
+	a.forgotten += len(gone)
+	return errors.Join(err, s.change(func() error { return s.apply(gone, s.Index(), nil) }), a.sweepExtents())
+}
+
+// sweepShare bounds the extents of forgotten packs to about one in so many. Finding them reads them all.
+const sweepShare = 32
+
+func (a *Archiver) sweepExtents() error {
+	s, all := a.store, a.store.packs.Load()
+	if a.forgotten*sweepShare < len(all.byID) {
+		return nil
+	}
+	a.forgotten = 0
+	e := edit{}
+	err := s.catalog.eachExtent([]byte{extentPrefix}, func(x extent) error {
+		if _, known := all.byID[x.pack]; !known {
+			e[string(x.key())] = nil
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.change(func() error { return s.apply(e, s.Index(), nil) })
+}
+
+// erase overwrites the extents of dropped lanes with zeros. Nothing else in a pack moves, so other copies and backups still fit it.
+func (a *Archiver) erase(ctx context.Context, now int64) error {
+	s, all := a.store, a.store.packs.Load()
+	byPack, err := s.unerased()
+	a.status.Unerased = 0
+	for _, extents := range byPack {
+		a.status.Unerased += len(extents)
+	}
+	for _, id := range slices.Sorted(maps.Keys(byPack)) {
+		failed := a.step(ctx, func(ctx context.Context) error {
+			p, extents := all.byID[id], byPack[id]
+			if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
+				return err
+			}
+			if err := s.blank(ctx, s.packKey(p.cluster, id), extents); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+				return err
+			}
+			e := edit{}
+			for _, x := range extents {
+				e[string(x.key())] = nil
+			}
+			a.status.Unerased -= len(extents)
+			return s.change(func() error { return s.apply(e, s.Index(), nil) })
+		})
+		if !errors.Is(failed, objectstore.ErrConflict) { // another copy is doing the same
+			err = cmp.Or(err, failed)
+		}
+	}
+	return err
+}
+
+// unerased returns the extents that wait to be overwritten, by pack and in order of offset.
+func (s *Store) unerased() (byPack map[uint64][]extent, err error) {
+	dropped, err := s.catalog.droppedLanes()
+	byPack, all := map[uint64][]extent{}, s.packs.Load()
+	for _, lane := range slices.Sorted(maps.Keys(dropped)) {
+		err = errors.Join(err, s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
+			if _, known := all.byID[x.pack]; known && x.state == erased {
+				byPack[x.pack] = append(byPack[x.pack], x)
+			}
+			return nil
+		}))
+	}
+	return byPack, err
+}
+
+// blank writes a pack again without the blocks of some extents, unless another copy has.
+func (s *Store) blank(ctx context.Context, key string, extents []extent) error {
+	done := true
+	for _, x := range extents {
+		// An extent is overwritten whole or not at all, so its start tells.
+		start, err := s.archive.objects.GetRange(ctx, key, x.offset, x.indexBytes+min(x.blockBytes, pageBytes))
+		if err != nil {
+			return err
+		}
+		index := start[:min(x.indexBytes, int64(len(start)))]
+		if there, _, err := parseIndex(index, x.pack, x.offset); err == nil && there.lane != x.lane {
+			return fmt.Errorf("%s is not the pack that was written under that name", key)
+		}
+		done = done && isBlank(start[len(index):])
+	}
+	if done {
+		return nil
+	}
+	info, body, err := s.archive.objects.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return s.put(ctx, key, info.Version, info.Size, func(out io.Writer) error {
+		var at int64
+		for _, x := range extents {
+			from := min(info.Size, x.offset+x.indexBytes)
+			to := min(info.Size, from+x.blockBytes)
+			_, err := io.CopyN(out, body, from-at)
+			if err == nil {
+				_, err = io.CopyN(out, zeroing{body}, to-from)
+			}
+			if at = to; err != nil {
+				return err
+			}
+		}
+		_, err := io.CopyN(out, body, info.Size-at)
+		return err
+	})
+}
+
+// zeroing gives a zero for each byte that it reads.
+type zeroing struct{ io.Reader }
+
+func (z zeroing) Read(p []byte) (int, error) {
+	n, err := z.Reader.Read(p)
+	clear(p[:n])
+	return n, err
+}

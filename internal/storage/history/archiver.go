@@ -1,0 +1,223 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+const (
+	// transferWithin bounds one step, which moves a pack at most.
+	transferWithin = 15 * time.Minute
+	// surveyEvery, in ms, is how often the archive's list of packs is compared with the catalog's.
+	surveyEvery = 3_600_000
+	// standInAfter periods with no new pack, a follower does the leader's work.
+	standInAfter = 3
+)
+
+// Archiver moves a store's blocks to the archive, and later has them expire or be erased there.
+//
+// A shard's copies agree on its packs through the archive alone. Each pack takes the next number, by a write that fails if
+// the number is taken. Each copy reads every pack, and lets go of only those blocks that it has itself found there, twice:
+// when the pack is new, and just before they leave the disk. What a pack lacks, or has lost by then, goes into a later one.
+type Archiver struct {
+	store   *Store
+	cluster uint64
+	// waitingSince is when this copy last saw a new pack, or had nothing to archive. It is the log's time, like the next.
+	waitingSince, surveyed int64
+	// reach is the latest commit in the packs that this archiver has seen.
+	reach uint64
+	// tried is the key of the last pack that was written, or found to be taken.
+	tried string
+	// forgotten packs still have extents in the catalog.
+	forgotten int
+	owners    owners
+	status    ArchiveStatus
+}
+
+// ArchiveStatus is what an Archiver knows after a round.
+type ArchiveStatus struct {
+	// Bytes are in the archive, and BacklogBytes are waiting to go there.
+	Bytes, BacklogBytes int64
+	// Damaged counts the packs that have failed their check so far, and Missing those that the last survey did not find whole.
+	Damaged, Missing int
+	// Unerased counts the extents that have yet to be overwritten.
+	Unerased int
+}
+
+// NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
+func (s *Store) NewArchiver(cluster uint64) *Archiver {
+	return &Archiver{store: s, cluster: cluster, owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}}}
+}
+
+// period is how long blocks wait for a pack that is not full. It is a small part of the time that they stay on the disks.
+func (a *Archive) period() time.Duration { return min(time.Hour, max(time.Second, a.keepLocal/4)) }
+
+// RoundEvery is how often to call Archiver.Round.
+func (a *Archive) RoundEvery() time.Duration { return min(time.Minute, a.period()/4) }
+
+// Round does all that is due at a time of the log. What fails is tried again by the next round.
+func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveStatus, error) {
+	err := a.step(ctx, func(ctx context.Context) error { return a.owners.enter(ctx, now) })
+	if err == nil {
+		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now), a.expire(ctx, now), a.survey(ctx, now))
+	}
+	a.status.Bytes, a.status.BacklogBytes = 0, 0
+	for _, p := range a.store.packs.Load().byID {
+		a.status.Bytes += p.size
+	}
+	_, closed := a.store.segmentsWhere(func(_ uint64, seg segment) (bool, error) {
+		a.status.BacklogBytes += seg.size - seg.archived
+		return false, nil
+	})
+	return a.status, errors.Join(err, closed)
+}
+
+func (*Archiver) step(ctx context.Context, do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transferWithin)
+	defer cancel()
+	return do(ctx)
+}
+
+// fill takes turns at writing packs and freeing the disk, until neither is due.
+func (a *Archiver) fill(ctx context.Context, now int64, leads bool) error {
+	for more := true; more; {
+		err := a.discover(ctx, now)
+		if errors.Is(err, errAhead) {
+			return a.release(ctx, now)
+		}
+		if err = errors.Join(err, a.release(ctx, now)); err == nil {
+			more, err = a.uploadIfDue(ctx, now, leads)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discover links the packs that are new to this copy. It stops at one that is damaged.
+func (a *Archiver) discover(ctx context.Context, now int64) error {
+	s := a.store
+	var listed []objectstore.Info
+	err := a.step(ctx, func(ctx context.Context) (err error) {
+		listed, err = s.archive.objects.List(ctx, s.folder(a.cluster), s.packKey(a.cluster, s.packs.Load().last))
+		return err
+	})
+	for i := 0; err == nil && i < len(listed); i++ {
+		id, isPack := numberOf(strings.TrimSuffix(path.Base(listed[i].Key), packSuffix), "")
+		if !isPack {
+			continue
+		}
+		err = a.withPack(ctx, a.cluster, id, func(r *reading) error {
+			for _, f := range r.extents {
+				a.reach = max(a.reach, f.blocks[len(f.blocks)-1].Index)
+			}
+			a.waitingSince = now
+			return s.link(a.cluster, id, r, now)
+		})
+	}
+	return err
+}
+
+// withPack reads a pack for use, and reports any damage after that.
+func (a *Archiver) withPack(ctx context.Context, cluster, id uint64, use func(*reading) error) error {
+	return a.step(ctx, func(ctx context.Context) error {
+		r, err := a.store.readPack(ctx, cluster, id)
+		if err == nil {
+			err = use(&r)
+		}
+		if err == nil && r.damage != nil {
+			a.status.Damaged++
+			err = fmt.Errorf("%w; what it lacks stays on the disks, and goes into another pack", r.damage)
+		}
+		return err
+	})
+}
+
+func (a *Archiver) release(ctx context.Context, now int64) error {
+	s, all := a.store, a.store.packs.Load()
+	for _, id := range all.ids() {
+		if p := all.byID[id]; p.linked == 0 || now < p.linked+s.archive.keepLocal.Milliseconds() || p.due <= s.expired.Load() {
+			continue
+		}
+		if err := a.withPack(ctx, all.byID[id].cluster, id, func(r *reading) error { return s.release(id, r) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uploadIfDue reports whether there is a new pack, by this copy or by one that was quicker.
+func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool, error) {
+	s := a.store
+	b, err := s.backlog(now)
+	if len(b.blocks) == 0 || a.waitingSince == 0 {
+		a.waitingSince = now
+	}
+	if err != nil || len(b.blocks) == 0 {
+		return false, err
+	}
+	switch waited := time.Duration(now-a.waitingSince) * time.Millisecond; {
+	case leads && (b.full || waited >= s.archive.period()), waited >= standInAfter*s.archive.period():
+	case leads:
+		return false, nil
+	default:
+		// The leader has passed these by, because it has cut them differently.
+		if b.blocks = slices.DeleteFunc(b.blocks, func(b stored) bool { return b.Index > a.reach }); len(b.blocks) == 0 {
+			return false, nil
+		}
+	}
+	key := s.packKey(a.cluster, s.packs.Load().last+1)
+	if key == a.tried {
+		a.tried = ""
+		return false, fmt.Errorf("the archive does not list %s, which it has taken", key)
+	}
+	err = a.step(ctx, func(ctx context.Context) error { return s.upload(ctx, key, b.blocks) })
+	if err != nil && !errors.Is(err, objectstore.ErrConflict) {
+		return false, err
+	}
+	a.tried = key
+	return true, nil
+}
+
+// survey looks for packs that the archive has lost.
+func (a *Archiver) survey(ctx context.Context, now int64) error {
+	if now < a.surveyed+min(surveyEvery, a.store.archive.period().Milliseconds()*10) {
+		return nil
+	}
+	s, all := a.store, a.store.packs.Load()
+	clusters, sizes := map[uint64]bool{}, map[string]int64{}
+	for _, p := range all.byID {
+		clusters[p.cluster] = true
+	}
+	for cluster := range maps.Keys(clusters) {
+		err := a.step(ctx, func(ctx context.Context) error {
+			listed, err := s.archive.objects.List(ctx, s.folder(cluster), "")
+			for _, object := range listed {
+				sizes[object.Key] = object.Size
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	var missing []string
+	for id, p := range all.byID {
+		if key := s.packKey(p.cluster, id); sizes[key] != p.size && p.due > s.expired.Load() {
+			missing = append(missing, key)
+		}
+	}
+	if a.surveyed, a.status.Missing = now, len(missing); len(missing) > 0 {
+		return fmt.Errorf("%d packs are missing from the archive or have the wrong size, such as %s", len(missing), slices.Min(missing))
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+// errAhead means that a pack holds a commit that this copy has not made yet.
+var errAhead = errors.New("the pack is ahead of this copy")
+
+// reading is what a pack was found to hold.
+type reading struct {
+	extents []found
+	size    int64
+	// damage is what is wrong with the pack, if anything. Unless complete, that has hidden some extents.
+	damage   error
+	complete bool
+}
+
+// readPack reads all of a pack. It fails only if the archive does not answer, or with errAhead.
+func (s *Store) readPack(ctx context.Context, cluster, id uint64) (r reading, err error) {
+	key := s.packKey(cluster, id)
+	info, body, err := s.archive.objects.Get(ctx, key)
+	if err == nil {
+		defer body.Close()
+		in := newPackReader(body, id, info.Size)
+		var lastCommit uint64
+		if lastCommit, err = in.head(); err == nil && lastCommit > s.Index() {
+			return r, errAhead
+		} else if err == nil {
+			r.extents, err = in.extents()
+		}
+	}
+	if r.size, r.complete = info.Size, err == nil; r.complete && slices.ContainsFunc(r.extents, func(f found) bool { return !f.sound && !f.blank }) {
+		err = errPack
+	}
+	if errors.Is(err, errPack) || errors.Is(err, objectstore.ErrNotFound) {
+		r.damage, err = fmt.Errorf("%s: %w", key, err), nil
+	}
+	return r, err
+}
+
+// link records a new pack, and marks the blocks of this copy that it has been found to hold.
+func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
+	return s.change(func() error {
+		dropped, err := s.catalog.droppedLanes()
+		if err != nil {
+			return err
+		}
+		e, p := edit{string(lastPackKey): binary.AppendUvarint(nil, id)}, pack{cluster: cluster, size: r.size, due: s.expired.Load(), linked: now}
+		if !r.complete {
+			p.due = now + strayTime // another copy may have read more of it
+		}
+		own, err := s.copiesOf(r.extents)
+		if err != nil {
+			return err
+		}
+		for _, f := range r.extents {
+			p.due = max(p.due, f.ends.To)
+			copies, same := s.match(&f, own, 0)
+			switch {
+			case f.blank:
+				continue
+			case dropped[f.lane].index > f.blocks[0].Index:
+				f.state = erased
+			case f.sound && same:
+				f.state = mirrored
+				for _, b := range copies {
+					b.pack = id
+					e[string(b.key())] = b.value()
+				}
+			}
+			e[string(f.key())] = f.value()
+		}
+		e[string(numberKey(packPrefix, id))] = p.value()
+		if err := s.apply(e, s.Index(), nil); err != nil {
+			return err
+		}
+		s.moveMark()
+		return nil
+	})
+}
+
+// copiesOf looks up the blocks of some extents among those in segments.
+func (s *Store) copiesOf(extents []found) (map[string]stored, error) {
+	var keys [][]byte
+	for _, f := range extents {
+		for _, b := range f.blocks {
+			keys = append(keys, b.key())
+		}
+	}
+	copies := make(map[string]stored, len(keys))
+	return copies, s.catalog.lookUp(keys, func(b stored) { copies[string(b.key())] = b })
+}
+
+// match returns this copy's blocks of an extent that are marked with a pack, and whether those are all that have not expired.
+//
+// A block holds what its lane took in since the copy's commit before. So of two copies' blocks of one commit,
+// one holds all that the other does, and if they have as many reports they have the same.
+func (s *Store) match(f *found, own map[string]stored, pack uint64) (copies []stored, all bool) {
+	all = true
+	for _, b := range f.blocks {
+		if mine, has := own[string(b.key())]; has && mine.pack == pack && mine.same(&b) {
+			copies = append(copies, mine)
+		} else if b.Ends.To > s.expired.Load() {
+			all = false
+		}
+	}
+	return copies, all
+}
+
+// release takes a pack's blocks off this copy's disk, as far as a fresh reading has found them whole.
+// The others lose their mark, and so go into a later pack.
+func (s *Store) release(id uint64, r *reading) error {
+	// A reader who misses a block in the segments must by then find it in the archive, so these are two edits.
+	var leaving []found
+	err := s.change(func() (err error) {
+		leaving, err = s.turnRemote(id, r)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	changed := map[uint64]segment{}
+	err = s.change(func() error {
+		own, err := s.copiesOf(leaving)
+		if err != nil {
+			return err
+		}
+		clear(changed)
+		e, p := edit{}, s.packs.Load().byID[id]
+		for _, b := range own {
+			if b.pack == id {
+				s.forget(&b, e, changed)
+			}
+		}
+		p.linked = 0
+		e[string(numberKey(packPrefix, id))] = p.value()
+		return s.apply(e, s.Index(), changed)
+	})
+	for _, segment := range slices.Sorted(maps.Keys(changed)) {
+		if err == nil {
+			err = s.change(func() error { return s.freeIfSparse(segment) })
+		}
+	}
+	return err
+}
+
+// turnRemote has the sound extents of a pack read from the archive from now on, and returns them.
+func (s *Store) turnRemote(id uint64, r *reading) (leaving []found, err error) {
+	e, changed, sound := edit{}, map[uint64]segment{}, map[uint64]*found{}
+	visit := func(x extent) error {
+		if x.pack != id || x.state != mirrored && x.state != remote {
+			return nil
+		}
+		if f := sound[x.lane]; f != nil && f.offset == x.offset && f.sum == x.sum {
+			x.state, leaving = remote, append(leaving, *f)
+		} else if x.state == mirrored {
+			x.state = unused
+			if err := s.unmark(&x, e, changed); err != nil {
+				return err
+			}
+		}
+		e[string(x.key())] = x.value()
+		return nil
+	}
+	for i := range r.extents {
+		if f := &r.extents[i]; f.sound {
+			sound[f.lane] = f
+		}
+	}
+	if r.complete && r.size == s.packs.Load().byID[id].size {
+		for i := 0; err == nil && i < len(r.extents); i++ {
+			err = s.catalog.eachExtent(r.extents[i].key(), visit)
+		}
+	} else {
+		// The pack no longer says which lanes it had.
+		err = s.catalog.eachExtent([]byte{extentPrefix}, visit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return leaving, s.apply(e, s.Index(), changed)
+}
+
+// unmark puts an extent's blocks back among those that the archive lacks.
+func (s *Store) unmark(x *extent, e edit, changed map[uint64]segment) error {
+	return s.catalog.eachBlockOf(x.lane, func(b stored) error {
+		if b.pack == x.pack {
+			seg := s.segmentIn(changed, b.segment)
+			b.pack, seg.archived = 0, min(seg.archived, b.offset)
+			e[string(b.key())], changed[b.segment] = b.value(), seg
+		}
+		return nil
+	})
+}
+
+// freeIfSparse frees a segment of which less than a quarter is still in use.
+func (s *Store) freeIfSparse(id uint64) error {
+	blocks, err := s.places(id)
+	var used int64
+	for _, b := range blocks {
+		used += int64(pagedBytes(b.contentBytes()))
+	}
+	if err != nil || 4*used >= s.segments[id].size {
+		return err
+	}
+	return s.rewrite(id)
+}
+
+// same reports whether two records are of one block, wherever each lies.
+func (b *stored) same(other *stored) bool {
+	return bytes.Equal(b.key(), other.key()) && b.Ends == other.Ends && b.Reports == other.Reports &&
+		b.rowBytes == other.rowBytes && b.summaryBytes == other.summaryBytes
+}

@@ -1,0 +1,149 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/storage/durable"
+)
+
+const (
+	// uploadPrefix starts the name of a file that is still being written.
+	uploadPrefix = ".upload-"
+	// abandonedAfter is how long such a file has been left alone when List removes it.
+	abandonedAfter = time.Hour
+)
+
+// directory keeps each object as a file. Its calls cannot be cancelled.
+type directory string
+
+func (d directory) path(key string) string { return filepath.Join(string(d), filepath.FromSlash(key)) }
+
+func describe(key string, file fs.FileInfo) Info {
+	return Info{Key: key, Size: file.Size(), Version: fmt.Sprint(file.ModTime().UnixNano(), "-", file.Size())}
+}
+
+func notFound(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	return err
+}
+
+func (d directory) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
+	target := d.path(key)
+	folder := filepath.Dir(target)
+	if err := durable.MakeDir(vfs.Default, folder); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, uploadPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = io.CopyN(file, body, size)
+	// The kernel's own stamp is too coarse to tell two versions apart.
+	if err = errors.Join(err, os.Chtimes(file.Name(), time.Time{}, time.Now()), file.Sync(), file.Close(), ctx.Err()); err != nil {
+		return err
+	}
+	if version == Absent {
+		err = os.Link(file.Name(), target)
+	} else {
+		err = d.replace(ctx, key, version, file.Name())
+	}
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, ErrNotFound) {
+		return ErrConflict
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, folder)
+}
+
+// replace renames a file over an object, under a lock that other processes and machines respect too.
+func (d directory) replace(ctx context.Context, key, version, with string) error {
+	lock, err := vfs.Default.Lock(filepath.Join(filepath.Dir(d.path(key)), ".lock"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	defer lock.Close()
+	if now, err := d.Stat(ctx, key); err != nil {
+		return err
+	} else if now.Version != version {
+		return ErrConflict
+	}
+	return os.Rename(with, d.path(key))
+}
+
+func (d directory) Get(_ context.Context, key string) (Info, io.ReadCloser, error) {
+	file, err := os.Open(d.path(key))
+	if err != nil {
+		return Info{}, nil, notFound(err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return Info{}, nil, errors.Join(err, file.Close())
+	}
+	return describe(key, info), file, nil
+}
+
+func (d directory) GetRange(_ context.Context, key string, offset, size int64) ([]byte, error) {
+	file, err := os.Open(d.path(key))
+	if err != nil {
+		return nil, notFound(err)
+	}
+	defer file.Close()
+	part := make([]byte, size)
+	n, err := file.ReadAt(part, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return part[:n], err
+}
+
+func (d directory) Stat(_ context.Context, key string) (Info, error) {
+	info, err := os.Stat(d.path(key))
+	if err != nil {
+		return Info{}, notFound(err)
+	}
+	return describe(key, info), nil
+}
+
+func (d directory) List(_ context.Context, folder, after string) (objects []Info, err error) {
+	entries, err := os.ReadDir(d.path(folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		key, upload := path.Join(folder, entry.Name()), strings.HasPrefix(entry.Name(), uploadPrefix)
+		if !upload && (key <= after || strings.HasPrefix(entry.Name(), ".")) {
+			continue
+		}
+		switch info, err := entry.Info(); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case !upload:
+			objects = append(objects, Info{Key: key, Size: info.Size()})
+		case time.Since(info.ModTime()) > abandonedAfter:
+			_ = os.Remove(d.path(key)) // or the next List does
+		}
+	}
+	return objects, err
+}
+
+func (d directory) Delete(_ context.Context, key string) error {
+	if err := os.Remove(d.path(key)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

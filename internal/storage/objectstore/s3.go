@@ -1,0 +1,138 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+// idleConnections are kept, as one ticket on an old keynote makes about so many requests at once.
+const idleConnections = 256
+
+type bucket struct {
+	client       *s3.Client
+	name, prefix string
+}
+
+// openS3 takes its credentials from the environment alone. The SDK's default chain would also ask a metadata address.
+func openS3(name, prefix string, getenv func(string) string) (Store, error) {
+	credentials := aws.Credentials{
+		AccessKeyID: getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: getenv("AWS_SESSION_TOKEN"),
+	}
+	if !credentials.HasKeys() {
+		return nil, errors.New("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	}
+	options := s3.Options{
+		Region:      cmp.Or(getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION"), "us-east-1"),
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
+		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
+		}),
+		// Packs carry their own checksums, and are read back.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	}
+	if endpoint := cmp.Or(getenv("AWS_ENDPOINT_URL_S3"), getenv("AWS_ENDPOINT_URL")); endpoint != "" {
+		if u, err := url.Parse(endpoint); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, errors.New("AWS_ENDPOINT_URL must start with https:// or http://")
+		}
+		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
+	}
+	return &bucket{client: s3.New(options), name: name, prefix: prefix}, nil
+}
+
+func (b *bucket) key(key string) *string { return new(path.Join(b.prefix, key)) }
+
+// explain gives the failures that callers act on their names. A missing bucket is not a missing object.
+func explain(err error) error {
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
+		switch refusal.ErrorCode() {
+		case "NoSuchKey", "NotFound":
+			return fmt.Errorf("%w: %w", ErrNotFound, err)
+		case "PreconditionFailed", "ConditionalRequestConflict":
+			return fmt.Errorf("%w: %w", ErrConflict, err)
+		}
+	}
+	return err
+}
+
+func (b *bucket) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
+	in := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(key), ContentLength: &size, Body: io.LimitReader(body, size)}
+	if version == Absent {
+		in.IfNoneMatch = new("*")
+	} else {
+		in.IfMatch = &version
+	}
+	// The body is a stream, so it can be neither hashed first nor sent twice.
+	_, err := b.client.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
+		func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	if err = explain(err); errors.Is(err, ErrNotFound) {
+		return ErrConflict
+	}
+	return err
+}
+
+func (b *bucket) Get(ctx context.Context, key string) (Info, io.ReadCloser, error) {
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key)})
+	if err != nil {
+		return Info{}, nil, explain(err)
+	}
+	return Info{Key: key, Size: aws.ToInt64(out.ContentLength), Version: aws.ToString(out.ETag)}, out.Body, nil
+}
+
+func (b *bucket) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1))})
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && refusal.ErrorCode() == "InvalidRange" {
+		return nil, nil
+	} else if err != nil {
+		return nil, explain(err)
+	}
+	defer out.Body.Close()
+	part := make([]byte, max(0, min(size, aws.ToInt64(out.ContentLength))))
+	_, err = io.ReadFull(out.Body, part)
+	return part, err
+}
+
+func (b *bucket) Stat(ctx context.Context, key string) (Info, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.key(key)})
+	if err != nil {
+		return Info{}, explain(err)
+	}
+	return Info{Key: key, Size: aws.ToInt64(out.ContentLength), Version: aws.ToString(out.ETag)}, nil
+}
+
+func (b *bucket) List(ctx context.Context, folder, after string) (objects []Info, err error) {
+	in := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(*b.key(folder) + "/")}
+	if after != "" {
+		in.StartAfter = b.key(after)
+	}
+	for pages := s3.NewListObjectsV2Paginator(b.client, in); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
+			objects = append(objects, Info{Key: path.Join(folder, path.Base(aws.ToString(object.Key))), Size: aws.ToInt64(object.Size)})
+		}
+	}
+	return objects, nil
+}
+
+func (b *bucket) Delete(ctx context.Context, key string) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(key)})
+	if err = explain(err); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
