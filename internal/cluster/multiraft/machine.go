@@ -27,3 +27,16 @@ type Machines interface {
 	// Restore fills dir, which exists and is empty, from a snapshot, and syncs it. The directory is renamed before it is opened.
 	Restore(dir string, stream io.Reader) error
 }
+
+// Incremental is Machines whose copies can fetch only what they lack. Each of its machines is an Answerer.
+type Incremental interface {
+	// CatchUp makes the machine in dir, which is closed, the same as a peer's, whose Answer ask calls.
+	// After an error or a crash the machine is the old one or the new one, and the next call resumes.
+	CatchUp(dir string, ask func(request []byte) (io.ReadCloser, error), damaged bool) error
+}
+
+// Answerer is a Machine that peers can catch up from.
+type Answerer interface {
+	// Answer is like Snapshot, for the part that a request names.
+	Answer(request []byte) (index uint64, stream io.ReadCloser, err error)
+}

@@ -31,6 +31,8 @@ type snapshotRequest struct {
 	Group   uint32
 	// Reaching is the least index that is of use.
 	Reaching uint64
+	// Part is a request for Answerer, in place of the whole.
+	Part []byte `cbor:",omitempty"`
 }
 
 type repairPace struct {
@@ -98,7 +100,7 @@ func (g *Group) repair(cause error) error {
 		g.logger.Error("the machine has failed, and will be fetched from a peer", "err", cause)
 		g.closeMachine()
 	}
-	if err := g.pullFromAny(); err != nil && g.ctx.Err() == nil {
+	if err := g.pullFromAny(!behind); err != nil && g.ctx.Err() == nil {
 		g.logger.Warn("no peer has given a snapshot", "err", err)
 	}
 	g.mu.Lock()
@@ -112,7 +114,7 @@ func (g *Group) repair(cause error) error {
 	return g.openMachine()
 }
 
-func (g *Group) pullFromAny() error {
+func (g *Group) pullFromAny(damaged bool) error {
 	select {
 	case g.node.pulls <- struct{}{}:
 		defer func() { <-g.node.pulls }()
@@ -120,7 +122,7 @@ func (g *Group) pullFromAny() error {
 		return g.ctx.Err()
 	}
 	g.mu.Lock()
-	request := snapshotRequest{g.node.view.Load().layout.Cluster, g.number, max(g.state.Base, g.apply.needs)}
+	request := snapshotRequest{Cluster: g.node.view.Load().layout.Cluster, Group: g.number, Reaching: max(g.state.Base, g.apply.needs)}
 	// The leader is first because it then keeps its log for this replica.
 	peers := slices.Concat([]placement.ReplicaID{g.follow.leader}, g.want.Replicas())
 	g.mu.Unlock()
@@ -129,26 +131,33 @@ func (g *Group) pullFromAny() error {
 		if peer == 0 || peer == g.id || slices.Contains(peers[:i], peer) {
 			continue
 		}
-		if failed = g.pull(g.node.addrOf(peer), request); failed == nil {
+		addr, start := g.node.addrOf(peer), time.Now()
+		if failed = g.pull(addr, request, damaged); failed == nil {
+			snapshots.Inc()
+			g.logger.Info("fetched a snapshot", "from", addr, "took", time.Since(start).Round(time.Millisecond))
 			break
 		}
+		failed = fmt.Errorf("from %s: %w", addr, failed)
 	}
 	return failed
 }
 
-func (g *Group) pull(addr string, request snapshotRequest) error {
-	start := time.Now()
-	stream, err := g.node.config.Peers.Stream(g.ctx, addr, methodSnapshot, cborenc.Marshal(request))
+func (g *Group) pull(addr string, request snapshotRequest, damaged bool) error {
+	n := g.node
+	ask := func(part []byte) (io.ReadCloser, error) {
+		request.Part = part
+		return n.config.Peers.Stream(g.ctx, addr, methodSnapshot, cborenc.Marshal(request))
+	}
+	if machines, can := n.config.Machines(g.number).(Incremental); can && n.view.Load().layout.ClusterVersion() >= 2 {
+		g.closeMachine()
+		return machines.CatchUp(n.machineDir(g.number), ask, damaged)
+	}
+	stream, err := ask(nil)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if err := g.node.restoreMachine(g.number, stream, g.closeMachine); err != nil {
-		return fmt.Errorf("from %s: %w", addr, err)
-	}
-	snapshots.Inc()
-	g.logger.Info("fetched a snapshot", "from", addr, "took", time.Since(start).Round(time.Millisecond))
-	return nil
+	return n.restoreMachine(g.number, stream, g.closeMachine)
 }
 
 func (n *Node) machineDir(number uint32) string {
@@ -183,7 +192,7 @@ func (n *Node) restoreMachine(number uint32, stream io.Reader, release func()) e
 	return durable.Rename(fs, fresh, dir)
 }
 
-func (n *Node) serveSnapshot(_ context.Context, body []byte, w io.Writer) error {
+func (n *Node) serveSnapshot(ctx context.Context, body []byte, w io.Writer) error {
 	var request snapshotRequest
 	if err := cborenc.Unmarshal(body, &request); err != nil {
 		return err
@@ -201,7 +210,11 @@ func (n *Node) serveSnapshot(_ context.Context, body []byte, w io.Writer) error 
 	if machine == nil {
 		return g.unavailable("is being rebuilt")
 	}
-	index, stream, err := machine.Snapshot()
+	open := machine.Snapshot
+	if answerer, can := machine.(Answerer); can && request.Part != nil {
+		open = func() (uint64, io.ReadCloser, error) { return answerer.Answer(request.Part) }
+	}
+	index, stream, err := open()
 	if err != nil {
 		return err
 	}
@@ -210,10 +223,9 @@ func (n *Node) serveSnapshot(_ context.Context, body []byte, w io.Writer) error 
 		return g.unavailable("has no checkpoint that is recent enough")
 	}
 	for {
-		sent, err := io.Copy(w, io.LimitReader(stream, countEvery))
-		if err != nil || sent < countEvery {
+		sent, err := io.Copy(throttled{ctx, w, n.copyLimit}, io.LimitReader(stream, countEvery))
+		if g.do(func() { g.apply.pin.sent += sent }); err != nil || sent < countEvery {
 			return err
 		}
-		g.do(func() { g.apply.pin.sent += sent })
 	}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -69,6 +71,8 @@ func keysOf(id uint64) []string {
 	return []string{laneKey(headPrefix, id), laneKey(statePrefix, id)}
 }
 
+var errTooYoung = errors.New("the lane cannot have expired")
+
 // sweep finds the keys of the stored lanes that have expired. They already count as absent, so any replica may remove them at any time.
 func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []uint64, keys []string, err error) {
 	stored := table{store: s.store}
@@ -76,12 +80,15 @@ func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []u
 	err = s.store.Scan([]byte(headPrefix), func(key, value []byte) error {
 		var h head
 		err := cborenc.Unmarshal(value, &h)
+		if h.Created != 0 && h.Created >= tide.Expired-tokenLife {
+			return errTooYoung // and so are all after it, which is most of them
+		}
 		if id := laneOfKey(key); err == nil && h.expired(tide) && !rewritten[id] {
 			names[id] = nameKey(h.Name)
 		}
 		return err
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, errTooYoung) {
 		keys, err = s.expiredTombstones(tide)
 	}
 	if err != nil {

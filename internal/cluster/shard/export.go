@@ -17,11 +17,12 @@ import (
 
 // contents is all of a lane at one moment. It is read without the lane's lock.
 type contents struct {
-	sessions  []report.Session
-	late      map[uint32]bool
-	blocks    []history.Block
-	stretches []*lane.Stretch
-	waiting   [][]lane.Saved // by slot
+	sessions []report.Session
+	late     map[uint32]bool
+	// The rest is in the lane's blocks up to the commit sealed.
+	lane, sealed uint64
+	stretches    []*lane.Stretch
+	waiting      [][]lane.Saved // by slot
 }
 
 func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, err error) {
@@ -47,16 +48,26 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	for slot := range c.waiting {
 		h.lane.Waiting(uint32(slot), func(saved *lane.Saved) { c.waiting[slot] = append(c.waiting[slot], *saved) })
 	}
-	c.blocks, err = h.blocks(s.store, ends)
-	return c, err
+	c.lane, c.sealed = h.id, h.sealed
+	return c, nil
 }
 
 // Export writes a lane's sessions, and each of its reports that ends in a span, once, as a recording.
 func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Span, w io.Writer) error {
 	var c contents
+	var blocks []history.Block
 	err := s.read(func() (err error) {
-		c, err = s.contents(name, ends)
-		return err
+		if c, err = s.contents(name, ends); err != nil {
+			return err
+		}
+		if blocks, err = s.store.AllBlocks(c.lane, ends); err != nil {
+			return err
+		}
+		// A lane that has been erased since has no blocks, and would look like one without reports.
+		if h, err := s.byName(name); h == nil || h.id != c.lane {
+			return cmp.Or(err, ErrNoLane)
+		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -75,7 +86,7 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 	}
 
 	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, ends: ends}
-	for _, block := range c.blocks {
+	for _, block := range slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > c.sealed }) {
 		if err := s.exportBlock(ctx, block, &batch); err != nil {
 			return err
 		}

@@ -26,17 +26,13 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 			continue
 		}
 		err = a.step(ctx, func(ctx context.Context) error {
-			// If another cluster owns it, it is that one's to delete. The record stays in case that one stops first.
-			owns, err := a.owners.claim(ctx, p.cluster, now, false)
-			if err != nil {
-				return err
-			}
 			key := s.packKey(p.cluster, id)
 			info, err := s.archive.objects.Stat(ctx, key)
 			// One of another size is not the pack that this copy knows, and may be in use.
 			if err == nil && info.Size == p.size {
-				if !owns {
-					return nil
+				// If another cluster owns it, it is that one's to delete. The record stays in case that one stops first.
+				if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
+					return err
 				}
 				err = s.archive.objects.Delete(ctx, key)
 			}

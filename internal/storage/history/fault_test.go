@@ -212,13 +212,13 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	s := open(t, disk)
 	stream := snapshot(t, s)
 	must(t, s.Close())
-	stream[bytes.IndexByte(stream, '\n')+1]++
+	stream[bytes.IndexByte(stream, '\n')+1] = 3
 	if err := options(disk).Restore(dir, bytes.NewReader(stream)); !errors.Is(err, history.ErrVersion) {
 		t.Errorf("Restore gave %v", err)
 	}
 	for path := range files(t, disk, dir) {
 		if strings.Contains(path, "format-1") {
-			must(t, disk.Rename(path, strings.Replace(path, "format-1", "format-2", 1)))
+			must(t, disk.Rename(path, strings.Replace(path, "format-1", "format-3", 1)))
 		}
 	}
 	if _, err := history.Open(dir, options(disk)); !errors.Is(err, history.ErrVersion) {

@@ -79,8 +79,8 @@ func readAll(s *history.Store) (contents, error) {
 	if err != nil {
 		return c, err
 	}
-	for lane := range uint64(lanes) {
-		blocks, err := s.Blocks(lane, clock.Always)
+	for lane := range uint64(lanes + 1) {
+		blocks, err := s.AllBlocks(lane, clock.Always)
 		if err != nil {
 			return c, err
 		}
@@ -96,6 +96,7 @@ func readAll(s *history.Store) (contents, error) {
 			if err != nil {
 				return c, err
 			}
+			b.Archived = false
 			c.Blocks[b] = string(text)
 		}
 	}

@@ -35,7 +35,9 @@ func (o *owners) key(folder uint64) string { return o.store.folder(folder) + "/o
 func (o *owners) enter(ctx context.Context, now int64) error {
 	folders := map[uint64]bool{}
 	for _, p := range o.store.packs.Load().byID {
-		folders[p.cluster] = true
+		if p.due > o.store.expired.Load() {
+			folders[p.cluster] = true
+		}
 	}
 	for folder := range folders {
 		if _, err := o.claim(ctx, folder, now, false); err != nil {

@@ -14,7 +14,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-func TestABackupThatMeetsDamageHasItRepaired(t *testing.T) {
+func TestASnapshotThatMeetsDamageHasItRepaired(t *testing.T) {
 	dir, told := t.TempDir(), make(chan error, 8)
 	s := must(shard.Open(0, dir, shard.Options{
 		SealEvery: time.Microsecond, Now: time.Now, Windows: shard.NewWindowCache(1 << 20), Damaged: func(_ uint32, err error) { told <- err },
@@ -28,9 +28,12 @@ func TestABackupThatMeetsDamageHasItRepaired(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	backUp := func() error {
-		stream := must(s.Backup())
+		_, stream, err := s.Snapshot()
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer stream.Close()
-		_, err := io.Copy(io.Discard, stream)
+		_, err = io.Copy(io.Discard, stream)
 		return err
 	}
 	if err := backUp(); err != nil || len(told) > 0 {

@@ -1,0 +1,42 @@
+package multiraft
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// DefaultCopyRate, in bytes a second, is a fifth of what an ordinary disk reads, and so leaves room for the log and for tickets.
+	DefaultCopyRate = 64 << 20
+	throttleBytes   = 256 << 10
+)
+
+var copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "freezeframe_raft_copy_sent_bytes_total", Help: "Bytes of history that this node has sent to copies that were catching up.",
+})
+
+// throttled writes at the rate that all of a node's transfers share.
+type throttled struct {
+	ctx   context.Context
+	out   io.Writer
+	limit *rate.Limiter
+}
+
+func (t throttled) Write(p []byte) (written int, err error) {
+	for part := range slices.Chunk(p, throttleBytes) {
+		if err := t.limit.WaitN(t.ctx, len(part)); err != nil {
+			return written, err
+		}
+		n, err := t.out.Write(part)
+		copiedBytes.Add(float64(n))
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+func archiveGauge(name, help string) *prometheus.GaugeVec {
+	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "freezeframe_archive_" + name, Help: help}, []string{"shard"})
+}
+
+func archiveCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_archive_" + name, Help: help})
+}
+
+var (
+	archiveBytes    = archiveGauge("bytes", "Size of the shard's packs in the archive.")
+	archiveBacklog  = archiveGauge("backlog_bytes", "Sealed history on this copy's disk that the archive does not hold yet.")
+	archiveMissing  = archiveGauge("missing_packs", "Packs that the archive has lost, or that have the wrong size.")
+	archiveUnerased = archiveGauge("unerased", "Parts of erased rooms that have yet to be overwritten in the archive.")
+	archiveFailing  = archiveGauge("failing", "1 if this copy's last round of work on the archive failed.")
+	archiveDamaged  = archiveCounter("damaged_packs_total", "Packs that failed their check while this node still had their blocks.")
+	archiveUnread   = archiveCounter("read_failures_total", "Questions that failed because the archive did not give their blocks.")
+
+	archiveGauges = []*prometheus.GaugeVec{archiveBytes, archiveBacklog, archiveMissing, archiveUnerased, archiveFailing}
+
+	errArchive = apierr.New(apierr.Unavailable, "the reports for that time are in the archive, which did not answer or is damaged")
+
+	// archiveLog keeps an archive that is down from filling the log.
+	archiveLog = rate.Sometimes{First: 3, Interval: 10 * time.Second}
+)
+
+// archiving is a replica's work on the archive, of which one round runs at a time.
+type archiving struct {
+	sync.Mutex
+	archiver *history.Archiver
+	damaged  int
+}
+
+// TendArchive does a round of the work on the archive, unless the last is still under way. Nothing else waits for it, not even Close.
+func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
+	a, now := &s.archiving, s.Tide().Now
+	if now == 0 || s.ClusterVersion() < 2 || !a.TryLock() {
+		return
+	}
+	defer a.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+	if a.archiver == nil {
+		a.archiver = s.store.NewArchiver(cluster)
+	}
+	status, err := a.archiver.Round(ctx, now, leads)
+	if ctx.Err() != nil {
+		return
+	}
+	archiveDamaged.Add(float64(status.Damaged - a.damaged))
+	a.damaged = status.Damaged
+	failing := 0.0
+	if err != nil {
+		failing = 1
+		archiveLog.Do(func() { s.log.Error("cannot keep the archive up to date; trying again", "error", err) })
+		if errors.Is(err, history.ErrDamaged) {
+			go s.opt.Damaged(s.id, err)
+		}
+	}
+	for gauge, value := range map[*prometheus.GaugeVec]float64{
+		archiveBytes: float64(status.Bytes), archiveBacklog: float64(status.BacklogBytes), archiveFailing: failing,
+		archiveMissing: float64(status.Missing), archiveUnerased: float64(status.Unerased),
+	} {
+		gauge.WithLabelValues(s.label()).Set(value)
+	}
+}
+
+// explainArchive keeps the cause, which names objects and addresses, for the operator.
+func (s *Shard) explainArchive(err error) error {
+	archiveUnread.Inc()
+	archiveLog.Do(func() { s.log.Error("cannot read from the archive", "error", err) })
+	return errArchive
+}

@@ -1,0 +1,29 @@
+package shard
+
+import "io"
+
+// Snapshot streams the shard as of its last checkpoint, for a backup or a peer.
+func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.sending(s.store.Snapshot()) }
+
+// Answer streams a part of that for a peer that is catching up.
+func (s *Shard) Answer(request []byte) (uint64, io.ReadCloser, error) {
+	return s.sending(s.store.Answer(request))
+}
+
+// sending has damage that a stream meets repaired, or every later attempt would meet it too.
+func (s *Shard) sending(index uint64, stream io.ReadCloser, err error) (uint64, io.ReadCloser, error) {
+	if err != nil {
+		return 0, nil, s.explain(err)
+	}
+	return index, explainedStream{stream, s}, nil
+}
+
+type explainedStream struct {
+	io.ReadCloser
+	shard *Shard
+}
+
+func (e explainedStream) Read(p []byte) (int, error) {
+	n, err := e.ReadCloser.Read(p)
+	return n, e.shard.explain(err)
+}

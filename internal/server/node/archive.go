@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+// DefaultKeepLocal covers most tickets, and a night in which the archive is down.
+const DefaultKeepLocal = 24 * time.Hour
+
+// archiveWorkers is how many of a node's shards work on the archive at once.
+const archiveWorkers = 3
+
+// OpenArchive returns the archive that the configuration names, or nil. It makes no request.
+func (c *Config) OpenArchive() (*history.Archive, error) {
+	if c.Archive == "" {
+		return nil, nil
+	}
+	getenv := c.Getenv
+	if getenv == nil {
+		getenv = os.Getenv
+	}
+	objects, err := objectstore.Open(c.Archive, getenv)
+	if err != nil {
+		return nil, fmt.Errorf("--archive: %w", err)
+	}
+	return history.NewArchive(objects, c.KeepLocal), nil
+}
+
+// tendArchive gives each of the node's shards its rounds. It does not wait for them, as a mount that hangs would keep the node from stopping.
+func tendArchive(ctx context.Context, host *membership.Host, archive *history.Archive) {
+	workers := make(chan struct{}, archiveWorkers)
+	for archive != nil && sleep.For(ctx, archive.RoundEvery()) {
+		for id := range uint32(host.Route().Shards()) {
+			machine, current := host.Machine(id)
+			if !current {
+				continue
+			}
+			select {
+			case workers <- struct{}{}:
+			case <-ctx.Done():
+				return
+			}
+			go func() {
+				defer func() { <-workers }()
+				machine.(*shard.Shard).TendArchive(ctx, host.Route().Cluster(), slices.Contains(host.Leading(), id))
+			}()
+		}
+	}
+}
+
+// CatchUp makes machines a multiraft.Incremental.
+func (machines) CatchUp(dir string, ask func(request []byte) (io.ReadCloser, error), damaged bool) error {
+	return history.Options{}.CatchUp(dir, ask, damaged)
+}

@@ -1,0 +1,382 @@
+package history_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+const (
+	keepLocal = time.Hour
+	// epoch is after all the blocks that the tests make, but for those from a wild clock.
+	epoch = 1 << 32
+)
+
+var errDown = errors.New("the archive is down")
+
+// shelf is an archive in a directory, which can be made to fail.
+type shelf struct {
+	objectstore.Store
+	dir   string
+	fails atomic.Pointer[func() bool]
+	now   int64
+}
+
+func newShelf(t *testing.T) *shelf {
+	s := &shelf{dir: t.TempDir(), now: epoch}
+	var err error
+	s.Store, err = objectstore.Open((&url.URL{Scheme: "file", Path: s.dir}).String(), nil)
+	must(t, err)
+	s.failWhen(func() bool { return false })
+	return s
+}
+
+func (s *shelf) failWhen(fails func() bool) { s.fails.Store(&fails) }
+
+func (s *shelf) fault() error {
+	if (*s.fails.Load())() {
+		return errDown
+	}
+	return nil
+}
+
+// Put may fail before it has written, and also after.
+func (s *shelf) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
+	if err := s.fault(); err != nil {
+		return err
+	}
+	if err := s.Store.Put(ctx, key, version, size, body); err != nil {
+		return err
+	}
+	return s.fault()
+}
+
+func (s *shelf) Get(ctx context.Context, key string) (objectstore.Info, io.ReadCloser, error) {
+	if err := s.fault(); err != nil {
+		return objectstore.Info{}, nil, err
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func (s *shelf) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	if err := s.fault(); err != nil {
+		return nil, err
+	}
+	return s.Store.GetRange(ctx, key, offset, size)
+}
+
+func (s *shelf) packs() []string {
+	paths, _ := filepath.Glob(s.dir + "/*/*/*.pack")
+	return paths
+}
+
+func (s *shelf) holders(t *testing.T, text string) []string {
+	return slices.DeleteFunc(s.packs(), func(path string) bool { return !bytes.Contains(files(t, vfs.Default, path)[path], []byte(text)) })
+}
+
+// replica is one copy of a shard, with a cache of its own.
+type replica struct {
+	*history.Store
+	t        *testing.T
+	disk     vfs.FS
+	shelf    *shelf
+	cluster  uint64
+	archiver *history.Archiver
+}
+
+func (s *shelf) replica(t *testing.T) *replica {
+	r := &replica{t: t, disk: vfs.NewMem(), shelf: s, cluster: 1}
+	r.open()
+	t.Cleanup(func() { must(t, r.Close()) })
+	return r
+}
+
+func (r *replica) open() {
+	opt := options(r.disk)
+	opt.Archive = history.NewArchive(r.shelf, keepLocal)
+	var err error
+	r.Store, err = history.Open(dir, opt)
+	must(r.t, err)
+	r.archiver = r.NewArchiver(r.cluster)
+}
+
+func (r *replica) restart() {
+	must(r.t, r.Close())
+	r.open()
+}
+
+func (r *replica) round(leads bool) (history.ArchiveStatus, error) {
+	return r.archiver.Round(r.t.Context(), r.shelf.now, leads)
+}
+
+// pass lets so many quarters of keepLocal go by. The first replica leads.
+func (s *shelf) pass(quarters int, replicas ...*replica) (failed error) {
+	for range quarters {
+		s.now += keepLocal.Milliseconds() / 4
+		for i, r := range replicas {
+			_, err := r.round(i == 0)
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
+}
+
+func (r *replica) segmentBytes() (size int) {
+	for path, content := range files(r.t, r.disk, dir) {
+		if strings.Contains(path, "segment-") {
+			size += len(content)
+		}
+	}
+	return size
+}
+
+func TestBlocksLeaveTheDisksForTheArchive(t *testing.T) {
+	archive := newShelf(t)
+	leader, follower := archive.replica(t), archive.replica(t)
+	want := grow(t, leader.Store, empty(), 40)
+	grow(t, follower.Store, empty(), 40)
+	whole := len(snapshot(t, leader.Store))
+
+	must(t, archive.pass(2, leader, follower))
+	archive.failWhen(func() bool { return true })
+	for _, r := range []*replica{leader, follower} {
+		r.restart()
+		if expect(t, r.Store, want); len(archive.packs()) != 1 || 5*len(snapshot(t, r.Store)) > whole {
+			t.Errorf("there are %d packs, and a snapshot has %d bytes of %d", len(archive.packs()), len(snapshot(t, r.Store)), whole)
+		}
+	}
+	if archive.pass(8, leader, follower) == nil || leader.segmentBytes() == 0 {
+		t.Fatal("blocks have left the disk while the archive was down")
+	}
+	archive.failWhen(func() bool { return false })
+	must(t, archive.pass(1, leader, follower))
+	for _, r := range []*replica{leader, follower} {
+		r.restart()
+		if _, err := r.Blocks(0, clock.Always); !errors.As(err, new(*history.NotListed)) {
+			t.Errorf("Blocks has waited for the archive: %v", err)
+		}
+		if expect(t, r.Store, want); r.segmentBytes() > 0 {
+			t.Errorf("%d bytes are left on the disk", r.segmentBytes())
+		}
+	}
+
+	must(t, leader.Expire(stretch(20).To))
+	must(t, archive.pass(1, leader))
+	want.expire(stretch(20).To)
+	expect(t, leader.Store, want)
+	must(t, leader.Expire(stretch(42).To))
+	must(t, archive.pass(1, leader))
+	if left := archive.packs(); len(left) > 0 {
+		t.Errorf("%v outlives the retention", left)
+	}
+}
+
+func TestADamagedPackNeverGivesAWrongAnswerOrLosesABlock(t *testing.T) {
+	damages := map[string]func(pack []byte) []byte{
+		"gone":  func([]byte) []byte { return nil },
+		"short": func(pack []byte) []byte { return pack[:len(pack)/2] },
+	}
+	for _, at := range []int{0, 20, 26, 28, 37, 60, 300, 3000} {
+		damages[fmt.Sprint("byte ", at)] = func(pack []byte) []byte { pack[at] ^= 4; return pack }
+	}
+	for name, damage := range damages {
+		for _, after := range []int{0, 1, 5} { // before the follower's first reading, between its two, and after them
+			archive := newShelf(t)
+			leader, follower := archive.replica(t), archive.replica(t)
+			want := fill(t, leader.Store, empty(), 10)
+			fill(t, follower.Store, empty(), 10)
+			must(t, archive.pass(2, leader))
+			must(t, archive.pass(after, leader, follower))
+			path := archive.packs()[0]
+			pack, err := os.ReadFile(path)
+			if must(t, errors.Join(err, os.Remove(path))); name != "gone" {
+				must(t, os.WriteFile(path, damage(bytes.Clone(pack)), 0o600))
+			}
+			if after == 5 {
+				// The damage may be in a part that only a check reads.
+				if _, err := readAll(follower.Store); err != nil && (!errors.Is(err, history.ErrArchive) || errors.Is(err, history.ErrDamaged)) {
+					t.Errorf("%s: reading gives %v", name, err)
+				} else if err != nil {
+					must(t, os.WriteFile(path, pack, 0o600))
+				}
+				expect(t, follower.Store, want)
+				continue
+			}
+			if archive.pass(16, leader, follower) == nil {
+				t.Errorf("%s after %d: no round has reported it", name, after)
+			}
+			for _, r := range []*replica{leader, follower} {
+				if expect(t, r.Store, want); r.segmentBytes() > 0 {
+					t.Errorf("%s after %d: %d bytes have not gone into another pack", name, after, r.segmentBytes())
+				}
+			}
+		}
+	}
+}
+
+func TestErasureReachesTheArchive(t *testing.T) {
+	secret := noise(rand.New(rand.NewPCG(1, 1)), 40)
+	for _, after := range []int{2, 8} {
+		archive := newShelf(t)
+		leader, late := archive.replica(t), archive.replica(t)
+		var want contents
+		each := func(edit func(*change), replicas ...*replica) {
+			before := want
+			for _, r := range replicas {
+				c := begin(r.Store, before)
+				edit(c)
+				want = c.finish(t)
+			}
+		}
+		want = empty()
+		each(func(c *change) {
+			c.add(t, 0, stretch(1), "before")
+			c.add(t, 1, stretch(1), secret)
+			c.add(t, 2, stretch(1), "after")
+		}, leader, late)
+		must(t, archive.pass(after, leader))
+		if len(archive.holders(t, secret)) != 1 {
+			t.Fatal("the search cannot find the lane in the archive")
+		}
+		each(func(c *change) { c.drop(1) }, leader, late)
+		// The copy that wrote the pack is lost, and the other has never seen it.
+		if after == 2 {
+			leader = late
+		}
+		must(t, errors.Join(archive.pass(1, leader), leader.Purge()))
+		if found := slices.Concat(archive.holders(t, secret), holders(t, leader.disk, secret)); len(found) > 0 {
+			t.Errorf("the lane is still in %v", found)
+		}
+		must(t, archive.pass(8, leader, late))
+		if expect(t, late.Store, want); late.segmentBytes() > 0 || len(archive.packs()) != 1 {
+			t.Error("the pack no longer serves the other lanes")
+		}
+	}
+}
+
+func TestARestoredClusterLeavesThePacksOfOneThatRuns(t *testing.T) {
+	archive := newShelf(t)
+	live, drill := archive.replica(t), archive.replica(t)
+	want := fill(t, live.Store, empty(), 10)
+	must(t, archive.pass(8, live))
+	must(t, drill.Close())
+	must(t, options(drill.disk).Restore(dir, bytes.NewReader(snapshot(t, live.Store))))
+	drill.cluster = 2
+	drill.open()
+	expect(t, drill.Store, want)
+
+	c := begin(drill.Store, want)
+	c.drop(0)
+	fill(t, drill.Store, c.finish(t), 3)
+	must(t, drill.Expire(stretch(11).To))
+	must(t, archive.pass(16, live, drill))
+	live.restart()
+	expect(t, live.Store, want)
+	must(t, archive.pass(6, drill))
+	if left := archive.packs(); len(left) != 1 || !strings.Contains(left[0], "0002/") {
+		t.Errorf("once the first cluster has stopped, the archive has %v", left)
+	}
+}
+
+func TestAnotherArchiveIsNotUsed(t *testing.T) {
+	archive, other := newShelf(t), newShelf(t)
+	r := archive.replica(t)
+	want := fill(t, r.Store, empty(), 5)
+	must(t, archive.pass(2, r))
+	want = fill(t, r.Store, want, 5)
+	r.shelf, other.now = other, archive.now
+	r.restart()
+	if err := other.pass(12, r); err == nil || len(other.packs()) > 0 {
+		t.Errorf("got %v, and %v", err, other.packs())
+	}
+	expect(t, r.Store, want)
+}
+
+// Copies cut at different commits, lead in turn, restart and are rebuilt from each other, while the archive fails and readers run.
+func TestCopiesKeepEveryBlockWhateverHappens(t *testing.T) {
+	for seed := range uint64(6) {
+		rng, archive := rand.New(rand.NewPCG(seed, 9)), newShelf(t)
+		copies := []*replica{archive.replica(t), archive.replica(t), archive.replica(t)}
+		wants := []contents{empty(), empty(), empty()}
+		for step := range uint64(60) {
+			for i, r := range copies {
+				c := randomChange(t, rand.New(rand.NewPCG(seed, step)), r.Store, wants[i])
+				if rng.IntN(3) > 0 {
+					c.add(t, lanes, stretch(c.after.Index), strings.Repeat("x", 1+i)) // each copy's own cut
+				}
+				wants[i] = c.finish(t)
+			}
+			one, other := rng.IntN(3), rng.IntN(3)
+			switch rng.IntN(8) {
+			case 0:
+				copies[one].restart()
+			case 1:
+				if one != other {
+					must(t, copies[one].catchUp(copies[other].peer(-1), false))
+					wants[one] = wants[other]
+				}
+			case 2:
+				for i, r := range copies {
+					must(t, r.Expire(stretch(step/2).To))
+					wants[i].expire(stretch(step / 2).To)
+				}
+			}
+			var reading sync.WaitGroup
+			if rng.IntN(2) == 0 {
+				archive.failWhen(func() bool { return rand.IntN(6) == 0 })
+			} else {
+				reading.Go(func() {
+					if got, err := readAll(copies[one].Store); err != nil || len(got.Blocks) != len(wants[one].Blocks) {
+						t.Errorf("seed %d: a reader got %d blocks of %d: %v", seed, len(got.Blocks), len(wants[one].Blocks), err)
+					}
+				})
+			}
+			_ = archive.pass(1, copies[one], copies[(one+1)%3], copies[(one+2)%3])
+			reading.Wait()
+			archive.failWhen(func() bool { return false })
+			expect(t, copies[other].Store, wants[other])
+		}
+		must(t, archive.pass(24, copies...))
+		for i, r := range copies {
+			must(t, r.Purge())
+			if expect(t, r.Store, wants[i]); r.segmentBytes() > 0 {
+				t.Errorf("seed %d: copy %d has kept %d bytes", seed, i, r.segmentBytes())
+			}
+		}
+	}
+}
+
+func FuzzNoPackStopsACopy(f *testing.F) {
+	f.Add([]byte("freezeframe pack\n\x01"), 0)
+	f.Add([]byte{0xff, 0xff, 0xff, 0x7f}, 27)
+	f.Fuzz(func(t *testing.T, patch []byte, at int) {
+		archive := newShelf(t)
+		leader, follower := archive.replica(t), archive.replica(t)
+		fill(t, leader.Store, empty(), 2)
+		want := fill(t, follower.Store, empty(), 2)
+		must(t, archive.pass(2, leader))
+		pack, err := os.ReadFile(archive.packs()[0])
+		copy(pack[uint(at)%uint(len(pack)):], patch)
+		must(t, errors.Join(err, os.WriteFile(archive.packs()[0], pack, 0o600)))
+		_ = archive.pass(12, follower)
+		expect(t, follower.Store, want)
+	})
+}
