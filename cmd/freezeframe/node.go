@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -64,6 +65,10 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	f.DurationVar(&c.DeadAfter, "dead-after", node.DefaultDeadAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
 	f.IntVar(&c.Shards, "shards", 0, "the number of shards to found a cluster with (default: by the number of founders)")
 	f.Var((*absolutePath)(&c.Restore), "restore", "found the cluster from this backup, which every founder needs a copy of")
+	f.StringVar(&c.Archive, "archive", "", "keep sealed history at this `URL`: s3://bucket/prefix, with the AWS_* variables, or file:///dir")
+	c.KeepLocal = node.DefaultKeepLocal
+	f.Var((*days)(&c.KeepLocal), "keep-local", "how long history that the archive holds also stays on the nodes' disks")
+	f.IntVar(&c.CopyMiB, "copy-rate", multiraft.DefaultCopyRate>>20, "the `MiB` a second that a node may send to copies that are catching up")
 	addLaneSizeFlag(f, c)
 	return f
 }
@@ -76,10 +81,13 @@ func validateStorage(c *node.Config) error {
 	switch {
 	case min(c.Lateness, c.Retention, c.SealEvery, c.DeadAfter) < time.Millisecond:
 		return errors.New("--lateness, --retention, --seal-every and --dead-after must be at least 1ms")
+	case c.KeepLocal < 0 || c.CopyMiB < 1 || c.CopyMiB > 1<<20:
+		return errors.New("--keep-local must not be negative, and --copy-rate must be from 1 to 1048576")
 	case c.Shards < 0 || c.Shards > placement.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", placement.MaxShards)
 	}
-	return validateLaneSize(c)
+	_, badArchive := c.OpenArchive()
+	return cmp.Or(badArchive, validateLaneSize(c))
 }
 
 func validateLaneSize(c *node.Config) error {

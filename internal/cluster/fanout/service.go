@@ -182,11 +182,18 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 var crowdWork = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
 
 func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (*askResponse, error) {
+	pause := func(wait func() error) error { return wait() }
 	if lane.Number > 0 && (q.Windows != nil || q.Crowd != nil) {
 		if crowdWork.Acquire(ctx, 1) != nil {
 			return nil, apierr.New(apierr.Overloaded, "questions on large rooms come faster than this node can answer them")
 		}
 		defer crowdWork.Release(1)
+		// A slow archive must not keep the places from tickets on recent rooms.
+		pause = func(wait func() error) error {
+			crowdWork.Release(1)
+			defer func() { _ = crowdWork.Acquire(context.WithoutCancel(ctx), 1) }()
+			return wait()
+		}
 	}
 	var one askResponse
 	if lane.Number == 0 {
@@ -196,7 +203,7 @@ func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q
 		}
 		one.Room = &room
 	}
-	answer, err := replica.Ask(lane, q)
+	answer, err := replica.AskPausing(lane, q, pause)
 	if errors.Is(err, shard.ErrNoLane) {
 		return &askResponse{Absent: []int{lane.Number}}, nil
 	}
@@ -229,7 +236,7 @@ func (replicas Replicas) snapshot(ctx context.Context, request *laneRef, w io.Wr
 	if err := replica.Flush(ctx, replica.Begun()); err != nil {
 		return err
 	}
-	snapshot, err := replica.Backup()
+	_, snapshot, err := replica.Snapshot()
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	FirstCommand []byte
 	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.
 	RetainBytes int64
+	// CopyRate bounds the bytes a second that are sent to copies that are catching up.
+	CopyRate int
 	// Now is the wall clock. The default is time.Now.
 	Now func() time.Time
 	// FS holds the log and the directories. The default is the operating system's.

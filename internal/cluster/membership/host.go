@@ -81,7 +81,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	}
 	h.node, err = multiraft.Open(multiraft.Config{
 		FS: config.FS, Dir: config.Dir, Server: config.Server, Peers: config.Peers, Machines: h.machines, RetainBytes: config.RetainBytes,
-		RetainErased: config.DeadAfter, FirstCommand: config.FirstCommand,
+		CopyRate: config.CopyRate, RetainErased: config.DeadAfter, FirstCommand: config.FirstCommand,
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -50,6 +51,8 @@ type Config struct {
 	Machines func(group uint32) Machines
 	// RetainBytes of each group's log are kept for a follower that is away.
 	RetainBytes int64
+	// CopyRate bounds the bytes a second that the node sends to copies that are catching up.
+	CopyRate int
 	// RetainErased is how long after an erasure the log before it may be kept for one.
 	RetainErased time.Duration
 	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
@@ -72,6 +75,7 @@ type Node struct {
 	// following lets the replicas be started or stopped by one caller at a time.
 	following sync.Mutex
 	pulls     chan struct{}
+	copyLimit *rate.Limiter
 	// fit means that nothing about the node speaks against its leading.
 	fit, stopping atomic.Bool
 	// stuck means that the log cannot be written. Nothing more is taken for it, so that its queue stays bounded.
@@ -114,6 +118,7 @@ func Open(config Config) (*Node, error) {
 func open(config Config) (*Node, error) {
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
 	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
+	n.copyLimit = rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, DefaultCopyRate)), throttleBytes)
 	n.view.Store(&view{})
 	var err error
 	hooks := wal.Options{Syncing: func() { n.flush(withSync) }, Synced: func() { n.flush(prompt) }, Stepped: config.simulated != nil}
@@ -202,11 +207,12 @@ func (n *Node) Follow(layout *placement.Map) error {
 				g.close()
 				delete(groups, number)
 			}
-			if err := durable.RemoveDir(n.config.FS, n.machineDir(number)); err != nil {
+			if err := errors.Join(n.config.FS.RemoveAll(n.machineDir(number)+".new"), durable.RemoveDir(n.config.FS, n.machineDir(number))); err != nil {
 				failed = errors.Join(failed, err)
 				continue
 			}
 			log.Drop()
+			n.wal.Scrub(0) // no erasure will reach its entries any more
 			delete(logs, number)
 		}
 	}

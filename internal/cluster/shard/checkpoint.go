@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -54,9 +53,6 @@ type sealedLane struct {
 
 // Durable is the log index up to which history holds everything.
 func (s *Shard) Durable() uint64 { return s.sealer.durable.Load() }
-
-// Snapshot streams the shard as of its last checkpoint.
-func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.store.Snapshot() }
 
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {

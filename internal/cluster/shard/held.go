@@ -21,9 +21,11 @@ const idleSeals = 10
 
 // head is the part of a lane that the sweep for expired ones reads.
 type head struct {
-	Name    command.LaneName
-	Active  int64 // when the lane last changed
-	Weeded  int64 // when it was made, or last rid of expired names and notes
+	Name   command.LaneName
+	Active int64 // when the lane last changed
+	Weeded int64 // when it was made, or last rid of expired names and notes
+	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
+	Created int64 `cbor:",omitempty"`
 	Erasing bool
 	// ErasedNames has, in a home lane, when each was erased, by the hash of the participant's id.
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
@@ -115,7 +117,7 @@ func (s *Shard) load(id uint64) (*held, error) {
 
 func (s *Shard) create(name command.LaneName, floor, now int64) *held {
 	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, Weeded: now}, lane: lane.New(floor, now)}
+	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, Weeded: now, Created: s.counters.Gauge.Tide.Now}, lane: lane.New(floor, now)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lanes[h.id], s.ids[name] = h, h.id
@@ -151,6 +153,8 @@ func (s *Shard) explain(err error) error {
 	case errors.Is(err, history.ErrDamaged):
 		go s.opt.Damaged(s.id, err)
 		return errDamaged
+	case errors.Is(err, history.ErrArchive):
+		return s.explainArchive(err)
 	case errors.Is(err, history.ErrGone):
 		return errGone
 	}

@@ -43,7 +43,7 @@ var (
 func (s *Shard) label() string { return strconv.Itoa(int(s.id)) }
 
 func (s *Shard) forgetMetrics() {
-	for _, gauge := range []*prometheus.GaugeVec{watermarkLag, lanesHeld, historyBytes} {
+	for _, gauge := range append([]*prometheus.GaugeVec{watermarkLag, lanesHeld, historyBytes}, archiveGauges...) {
 		gauge.DeleteLabelValues(s.label())
 	}
 }

@@ -82,8 +82,9 @@ type Shard struct {
 	saver    saver
 	postings postings
 
-	votes  relayVotes
-	sealer sealer
+	votes     relayVotes
+	sealer    sealer
+	archiving archiving
 	// open counts readers, so that Close does not pull the store from under one.
 	open    sync.RWMutex
 	closing context.Context
@@ -92,6 +93,7 @@ type Shard struct {
 
 // Open opens the replica whose sealed state is in dir.
 func Open(id uint32, dir string, opt Options) (*Shard, error) {
+	opt.History.Shard = id
 	store, err := history.Open(dir, opt.History)
 	if err != nil {
 		return nil, err
@@ -118,6 +120,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.sealer.lastCut, s.sealer.cutAt = time.Now(), store.Index()
 	s.sealer.durable.Store(store.Index())
+	context.AfterFunc(s.closing, store.StopWaiting)
 	go s.scrub()
 	return s, nil
 }
@@ -195,6 +198,7 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.advanceRelays(tide, false)
 	s.opt.Windows.age(tide.Now)
 	s.series.Age(tide.Now, unusedLife)
+	s.opt.History.Archive.Age(tide.Now)
 	s.tide.Store(&tide)
 	if due := s.counters.PurgeAt; due != 0 && tide.Now >= due {
 		s.changed.purge, s.counters.PurgeAt = true, 0

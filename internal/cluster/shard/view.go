@@ -36,7 +36,12 @@ var (
 // Apply waits for the lane's readers, so no block is read under the lock. A pass
 // that meets a block that is not in memory notes it and goes on without; that
 // pass's answer is thrown away, the blocks are read, and the question is put again.
-func (s *Shard) Ask(name command.LaneName, q *scan.Question) (answer *scan.Answer, err error) {
+func (s *Shard) Ask(name command.LaneName, q *scan.Question) (*scan.Answer, error) {
+	return s.AskPausing(name, q, func(wait func() error) error { return wait() })
+}
+
+// AskPausing is Ask for a caller who holds something that others need. Each wait for the archive is made by pause, which can let go of it.
+func (s *Shard) AskPausing(name command.LaneName, q *scan.Question, pause func(wait func() error) error) (answer *scan.Answer, err error) {
 	err = s.read(func() error {
 		h, err := s.byName(name)
 		if h == nil {
@@ -47,7 +52,12 @@ func (s *Shard) Ask(name command.LaneName, q *scan.Question) (answer *scan.Answe
 			if answer, err = v.ask(q); len(v.wanted) == 0 {
 				return err
 			}
-			if err := v.load(); err != nil {
+			if v.archived {
+				err = pause(v.load)
+			} else {
+				err = v.load()
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -55,12 +65,14 @@ func (s *Shard) Ask(name command.LaneName, q *scan.Question) (answer *scan.Answe
 	return answer, err
 }
 
-// loaders is how many blocks one question reads at once.
-const loaders = 4
+// loaders is how many blocks one question reads at once, and archiveLoaders how many if it waits for the archive.
+const loaders, archiveLoaders = 4, 32
 
 func (v *view) load() error {
 	var group errgroup.Group
-	group.SetLimit(loaders)
+	if group.SetLimit(loaders); v.archived {
+		group.SetLimit(archiveLoaders)
+	}
 	for _, load := range v.wanted {
 		group.Go(func() (err error) {
 			defer panics.Panic("reading a block", &err)
@@ -82,6 +94,8 @@ type view struct {
 	counts  map[countsKey]**window.Counts
 	series  map[seriesKey]*account.Rows
 	wanted  []func() error
+	// archived says that the question has met blocks that are only in the archive.
+	archived bool
 }
 
 func (v *view) ask(q *scan.Question) (*scan.Answer, error) {
@@ -126,7 +140,12 @@ func (h *held) stretches(ends clock.Span) []*lane.Stretch {
 
 func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) error {
 	blocks, err := v.held.blocks(v.shard.store, ends)
+	if unlisted, is := errors.AsType[*history.NotListed](err); is {
+		v.wanted, v.archived = append(v.wanted, unlisted.Fetch), true
+		return nil
+	}
 	for _, b := range blocks {
+		v.archived = v.archived || b.Archived
 		visit(b)
 	}
 	return err

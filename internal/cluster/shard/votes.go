@@ -140,7 +140,7 @@ func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
 
 func (s *Shard) readVoteBlocks(reading *votes.Reading, want relayvote.Want) error {
 	for _, lane := range votes.Lanes(want) {
-		blocks, err := s.store.Blocks(lane, want.Seconds.Span())
+		blocks, err := s.store.AllBlocks(lane, want.Seconds.Span())
 		if err != nil {
 			return err
 		}

@@ -60,6 +60,13 @@ type Config struct {
 
 	SealEvery, DeadAfter time.Duration
 
+	// Archive is the URL of the object store, if there is one. KeepLocal has no default here, and Getenv gives S3's settings.
+	Archive   string
+	KeepLocal time.Duration
+	Getenv    func(string) string
+	// CopyMiB bounds the MiB a second that the node sends to copies that are catching up.
+	CopyMiB int
+
 	Now  func() time.Time
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
@@ -81,6 +88,7 @@ type Node struct {
 
 	host    atomic.Pointer[membership.Host] // nil in an edge
 	server  *rpc.Server                     // nil in an edge
+	archive *history.Archive                // nil if there is none
 	closers []io.Closer                     // closed last to first
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -117,6 +125,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Route = host.Route()
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
+	n.running.Go(func() { tendArchive(background, host, n.archive) })
 	n.running.Go(func() { watchDisk(background, config.Dir) })
 	n.running.Go(func() { n.runMonitor(background, host, config) })
 	n.running.Go(func() { warnOfIgnoredFlags(background, n.Route, config.settings()) })
@@ -124,7 +133,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) join(ctx context.Context, config Config) error {
+func (n *Node) join(ctx context.Context, config Config) (err error) {
+	if n.archive, err = config.OpenArchive(); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return err
 	}
@@ -145,9 +157,12 @@ func (n *Node) join(ctx context.Context, config Config) error {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
-		Machines: machines{SealEvery: config.SealEvery, Lender: blocks, Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged},
+		Machines: machines{
+			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Lender: blocks,
+			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
+		},
 	}
 	if config.Restore != "" {
 		archive, err := backup.Open(config.Restore)
