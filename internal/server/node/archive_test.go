@@ -62,7 +62,7 @@ func TestHistoryInADirectory(t *testing.T) {
 	t.Parallel()
 	archive := t.TempDir()
 	config := node.Config{LaneSize: 8, SealEvery: 200 * time.Millisecond, Archive: "file://" + archive, KeepLocal: time.Second}
-	kept, doomed := simulate(31, 20, time.Minute, time.Hour), simulate(32, 20, time.Minute, time.Hour)
+	kept, doomed := simulate(31, 20, 5*time.Minute, time.Hour), simulate(32, 20, 5*time.Minute, time.Hour)
 	c := start(t, 3, config)
 	c.play(kept)
 	c.play(doomed)

@@ -73,12 +73,16 @@ func (a *Archiver) sweepExtents() error {
 }
 
 // erase overwrites the extents of dropped lanes with zeros. Nothing else in a pack moves, so other copies and backups still fit it.
-func (a *Archiver) erase(ctx context.Context, now int64) error {
+func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	s, all := a.store, a.store.packs.Load()
 	byPack, err := s.unerased()
+	waited := a.status.Unerased > 0
 	a.status.Unerased = 0
 	for _, extents := range byPack {
 		a.status.Unerased += len(extents)
+	}
+	if !leads && !waited {
+		return err // the leader has a round in which to do it
 	}
 	for _, id := range slices.Sorted(maps.Keys(byPack)) {
 		failed := a.step(ctx, func(ctx context.Context) error {

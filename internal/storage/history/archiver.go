@@ -65,9 +65,10 @@ func (a *Archive) RoundEvery() time.Duration { return min(time.Minute, a.period(
 
 // Round does all that is due at a time of the log. What fails is tried again by the next round.
 func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveStatus, error) {
-	err := a.step(ctx, func(ctx context.Context) error { return a.owners.enter(ctx, now) })
+	a.owners.leads = leads
+	err := a.step(ctx, func(ctx context.Context) error { return a.owners.renew(ctx, now) })
 	if err == nil {
-		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now), a.expire(ctx, now), a.survey(ctx, now))
+		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now, leads), a.expire(ctx, now), a.survey(ctx, now))
 	}
 	a.status.Bytes, a.status.BacklogBytes = 0, 0
 	for _, p := range a.store.packs.Load().byID {
@@ -180,7 +181,12 @@ func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool
 		a.tried = ""
 		return false, fmt.Errorf("the archive does not list %s, which it has taken", key)
 	}
-	err = a.step(ctx, func(ctx context.Context) error { return s.upload(ctx, key, b.blocks) })
+	err = a.step(ctx, func(ctx context.Context) error {
+		if err := a.owners.prepare(ctx, now); err != nil {
+			return err
+		}
+		return s.upload(ctx, key, b.blocks)
+	})
 	if err != nil && !errors.Is(err, objectstore.ErrConflict) {
 		return false, err
 	}

@@ -25,14 +25,15 @@ type owners struct {
 	// claimed is when this cluster last claimed each folder, by the cluster that the folder is named after.
 	claimed map[uint64]int64
 	checked bool
+	leads   bool
 }
 
 const ownerFormat = "cluster %016x at %d\n"
 
 func (o *owners) key(folder uint64) string { return o.store.folder(folder) + "/owner" }
 
-// enter checks that the archive is the one that has the store's packs and that it is fit for use, and keeps up the claims.
-func (o *owners) enter(ctx context.Context, now int64) error {
+// renew keeps up the claims, and so checks that the archive is the one that has the store's packs.
+func (o *owners) renew(ctx context.Context, now int64) error {
 	folders := map[uint64]bool{}
 	for _, p := range o.store.packs.Load().byID {
 		if p.due > o.store.expired.Load() {
@@ -44,6 +45,11 @@ func (o *owners) enter(ctx context.Context, now int64) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// prepare must come before a pack is written. It makes the cluster's own folder, and checks once that the archive is fit for use.
+func (o *owners) prepare(ctx context.Context, now int64) error {
 	if _, err := o.claim(ctx, o.cluster, now, true); err != nil || o.checked {
 		return err
 	}
@@ -80,7 +86,8 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64, create boo
 	if owner != o.cluster && now < since+takeOverAfter {
 		return false, nil
 	}
-	if owner != o.cluster || now >= since+renewEvery {
+	// A follower gives the leader time, as some stores are slow to settle between two writers.
+	if age := now - since; owner != o.cluster || age >= renewEvery && o.leads || age >= 3*renewEvery {
 		if err := o.write(ctx, folder, info.Version, now); errors.Is(err, objectstore.ErrConflict) {
 			return false, nil // most likely another copy of this shard; the next call reads who it was
 		} else if err != nil {

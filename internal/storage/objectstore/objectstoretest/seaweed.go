@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ const (
 		"credentials": [{"accessKey": "` + accessKey + `", "secretKey": "` + secret + `"}]}]}`
 	startWithin = 2 * time.Minute
 )
+
+var attributes *syscall.SysProcAttr
 
 // Server is a running SeaweedFS.
 type Server struct {
@@ -87,6 +90,7 @@ func Start(ctx context.Context, weed, dir string) (*Server, error) {
 	}
 	s := &Server{URL: fmt.Sprint("http://127.0.0.1:", ports[0]), process: exec.Command(weed, args...)}
 	s.process.Dir, s.process.Env, s.process.Stdout, s.process.Stderr = dir, []string{"HOME=" + dir}, output, output
+	s.process.SysProcAttr = attributes
 	if err := s.process.Start(); err != nil {
 		return nil, err
 	}
