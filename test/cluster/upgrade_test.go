@@ -69,7 +69,17 @@ func (r *room) unanchored(seq int) report.Report {
 	return made
 }
 
-func (r *room) lines() []string { return slices.Sorted(strings.Lines(r.recording())) }
+// lines returns the recording in order, without the marks of its start and end, which release 1.0.0 does not write.
+func (r *room) lines() []string {
+	text := r.recording()
+	for _, mark := range []string{`,"export":"start"`, `,"export":"end"`} {
+		if *releaseBinary == "" && strings.Count(text, mark) != 1 {
+			r.t.Errorf("the recording has %s %d times", mark, strings.Count(text, mark))
+		}
+		text = strings.Replace(text, mark, "", 1)
+	}
+	return slices.Sorted(strings.Lines(text))
+}
 
 // issue calls a route of issued verdicts, for which apiclient has no method.
 func (r *room) issue(method, rest string) []byte {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 )
 
 // Behind a proxy that speaks HTTP/1.0 upstream, a body that breaks off looks whole. So an export says where it
@@ -14,8 +15,7 @@ const (
 )
 
 // ErrCutShort means that an export's start was read, and its end was not.
-var ErrCutShort = errors.New(`the export was cut off: its last line, which has "export":"end", is missing. ` +
-	`Download it again or, if lines were removed on purpose, remove "export":"start" from the first`)
+var ErrCutShort = errors.New(`the export was cut off: its last line, which has "export":"end", is missing; download it again`)
 
 // Export marks the first and last line of the recording that is written to it.
 //
@@ -88,10 +88,15 @@ func (e *Export) Finish() error {
 // Exports may be joined, and their lines reordered.
 func Whole(r io.Reader) io.Reader { return &wholeReader{in: r} }
 
+// wholeOrSubset is Whole for a file, from which people may have removed lines on purpose.
+// If it ends with a whole line, as a cut-off export hardly ever does, it gets only a warning.
+func wholeOrSubset(file string, r io.Reader) io.Reader { return &wholeReader{in: r, subset: file} }
+
 type wholeReader struct {
-	in   io.Reader
-	open int    // exports that have started, less those that have ended
-	tail []byte // of what was read, as a mark may lie across two reads
+	in     io.Reader
+	subset string // the file's name, if it may be one
+	open   int    // exports that have started, less those that have ended
+	tail   []byte // of what was read, as a mark may lie across two reads
 }
 
 func (w *wholeReader) Read(p []byte) (int, error) {
@@ -105,9 +110,14 @@ func (w *wholeReader) Read(p []byte) (int, error) {
 		seam = read
 	}
 	w.tail = append(w.tail[:0], seam[max(0, len(seam)-overlap):]...)
-	if errors.Is(err, io.EOF) && w.open > 0 {
-		err = ErrCutShort
+	if !errors.Is(err, io.EOF) || w.open <= 0 {
+		return n, err
 	}
+	if w.subset == "" || !bytes.HasSuffix(bytes.TrimSpace(w.tail), []byte("}")) {
+		return n, ErrCutShort
+	}
+	slog.Warn("this is only part of an export: unless lines were removed on purpose, it was cut off", "file", w.subset)
+	w.open = 0
 	return n, err
 }
 

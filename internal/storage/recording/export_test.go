@@ -44,8 +44,10 @@ func TestEveryCutOfAnExportIsNoticed(t *testing.T) {
 				t.Errorf("%q: %v", text, err)
 			}
 			for cut := 1; cut < len(text)-1; cut++ {
-				if read(text[:cut]) == nil {
-					t.Errorf("%q passes for whole", text[:cut])
+				// A file that ends with a whole line may be a subset, and a download may not.
+				_, download := io.ReadAll(recording.Whole(strings.NewReader(text[:cut])))
+				if subset := strings.HasSuffix(strings.TrimSpace(text[:cut]), "}"); (read(text[:cut]) == nil) != subset || subset && download == nil {
+					t.Errorf("%q gives %v, and as a download %v", text[:cut], read(text[:cut]), download)
 				}
 			}
 			if strings.Contains(plain, line(1, "")) {
