@@ -65,7 +65,7 @@ func newChunker(file string, r io.Reader) (*chunker, error) {
 	case "\xff\xfe", "\xfe\xff": // UTF-16, as Windows PowerShell writes it
 		r = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewDecoder().Reader(buffered)
 	}
-	return &chunker{in: Whole(r), next: Position{file, 1}}, nil
+	return &chunker{in: wholeOrSubset(file, r), next: Position{file, 1}}, nil
 }
 
 // read fills buffer with the next chunk. After the last one it returns io.EOF.
