@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
+	timerate "golang.org/x/time/rate"
 )
 
 const (
@@ -20,11 +20,18 @@ var copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "freezeframe_raft_copy_sent_bytes_total", Help: "Bytes of history that this node has sent to copies that were catching up.",
 })
 
-// throttled writes at the rate that all of a node's transfers share.
+// throttle is the rate that all of a node's transfers share.
+type throttle struct{ *timerate.Limiter }
+
+func newThrottle(bytesASecond int) throttle {
+	return throttle{timerate.NewLimiter(timerate.Limit(bytesASecond), throttleBytes)}
+}
+
+// throttled writes at that rate.
 type throttled struct {
 	ctx   context.Context
 	out   io.Writer
-	limit *rate.Limiter
+	limit throttle
 }
 
 func (t throttled) Write(p []byte) (written int, err error) {
