@@ -23,7 +23,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -75,7 +74,7 @@ type Node struct {
 	// following lets the replicas be started or stopped by one caller at a time.
 	following sync.Mutex
 	pulls     chan struct{}
-	copyLimit *rate.Limiter
+	copyLimit throttle
 	// fit means that nothing about the node speaks against its leading.
 	fit, stopping atomic.Bool
 	// stuck means that the log cannot be written. Nothing more is taken for it, so that its queue stays bounded.
@@ -118,7 +117,7 @@ func Open(config Config) (*Node, error) {
 func open(config Config) (*Node, error) {
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
 	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
-	n.copyLimit = rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, DefaultCopyRate)), throttleBytes)
+	n.copyLimit = newThrottle(cmp.Or(config.CopyRate, DefaultCopyRate))
 	n.view.Store(&view{})
 	var err error
 	hooks := wal.Options{Syncing: func() { n.flush(withSync) }, Synced: func() { n.flush(prompt) }, Stepped: config.simulated != nil}
