@@ -16,8 +16,10 @@ const (
 	// locatedRooms is how many rooms' homes a process remembers: all that are live at the peak.
 	locatedRooms = 1 << 17
 	// mapWait is how long a process waits to hear of shards that others already know.
-	mapWait = 2 * time.Second
+	mapWait = 1500 * time.Millisecond
 )
+
+var errShardsAdded = apierr.New(apierr.Unavailable, "shards have been added, and this process has not heard of them yet")
 
 // homes lists the shards on which a room may have its home, as far as the map tells.
 func homes(m *placement.Map, room string) []uint32 {
@@ -69,9 +71,9 @@ func (r *Router) locate(ctx context.Context, room string) (uint32, error) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return 0, errShardsAdded
 		case <-time.After(mapWait):
-			return 0, apierr.New(apierr.Unavailable, "shards have been added, and this process has not heard of them yet")
+			return 0, errShardsAdded
 		}
 	}
 }

@@ -3,16 +3,21 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
@@ -101,6 +106,33 @@ func TestAGrownClusterFindsEveryRoomAndUsesEveryShard(t *testing.T) {
 	}
 	if idle := slices.IndexFunc(c.status().Nodes, func(n dispatch.NodeStatus) bool { return n.Copies != 4 }); idle >= 0 {
 		t.Errorf("copies are uneven: %+v", c.status().Nodes)
+	}
+}
+
+func TestAProcessWithAnOldMapRefusesRatherThanLeaveAShardOut(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, node.Config{})
+	old, _ := c.nodes[0].Route.Map()
+	frozen := dispatch.New(dispatch.Config{Peers: c.nodes[0].Peers, Map: old})
+	check(t, frozen.Close()) // it polls no more
+	stale := fanout.New(frozen, c.nodes[0].Peers, 0, time.Now)
+	c.grow(4, 6)
+
+	var room string
+	session := []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}}
+	for i := 0; room == "" || must(c.nodes[0].Router.Register(c.ctx, room, session))[0].Shard < 4; i++ {
+		room = fmt.Sprint("room-", i)
+	}
+	_, stays := stale.Stays(c.ctx, &scan.StaysQuestion{Participant: "u", Span: clock.Span{From: session[0].JoinedAt - 1, To: session[0].JoinedAt + 1}, Limit: 1000})
+	_, notes := stale.Notes(c.ctx, room, "")
+	for what, err := range map[string]error{
+		"stays": stays, "notes": notes,
+		"votes":  must(stale.Votes(c.ctx, &query.VotesQuestion{Whole: true})).Gap,
+		"export": stale.Export(c.ctx, room, clock.Always, io.Discard),
+	} {
+		if !apierr.Is(err, apierr.Unavailable) || !strings.Contains(err.Error(), "added") {
+			t.Errorf("%s: %v", what, err)
+		}
 	}
 }
 
