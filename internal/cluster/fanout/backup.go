@@ -61,7 +61,7 @@ func (r *Router) freeze(ctx context.Context, shards int, id uint64, until int64)
 	return forEachShard(shards, func(shard uint32) error {
 		result, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Backup: id, Until: until})
 		if result.RoomShards > shards {
-			return apierr.New(apierr.Unavailable, "shards are being added; try again")
+			return errShardsAdded
 		}
 		return err
 	})

@@ -12,6 +12,12 @@ import (
 
 const staysMethod = "stays.v1"
 
+type staysReply struct {
+	Stays scan.Stays
+	// RoomShards shows whether the asker has left out a shard that was added.
+	RoomShards int
+}
+
 // Stays asks every shard for a person's sessions.
 func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Stays, err error) {
 	if r.cluster.ClusterVersion() < 2 {
@@ -19,12 +25,16 @@ func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Sta
 	}
 	var merging sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for shard := range uint32(r.cluster.Shards()) {
+	shards := r.cluster.Shards()
+	for shard := range uint32(shards) {
 		group.Go(func() error {
-			found, err := readShard[scan.Stays](ctx, r, shard, staysMethod, q)
+			found, err := readShard[staysReply](ctx, r, shard, staysMethod, q)
+			if found.RoomShards > shards {
+				return errShardsAdded
+			}
 			merging.Lock()
 			defer merging.Unlock()
-			all.Add(found, q.Limit)
+			all.Add(found.Stays, q.Limit)
 			return err
 		})
 	}
@@ -34,10 +44,12 @@ func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Sta
 	return all, nil
 }
 
-func (replicas Replicas) stays(ctx context.Context, request *shardRequest[scan.StaysQuestion]) (scan.Stays, error) {
+func (replicas Replicas) stays(ctx context.Context, request *shardRequest[scan.StaysQuestion]) (reply staysReply, err error) {
 	replica, err := replicas(ctx, request.Shard, request.After)
 	if err != nil {
-		return scan.Stays{}, err
+		return reply, err
 	}
-	return replica.Stays(ctx, &request.Question)
+	reply.RoomShards = replica.Settings().RoomShards
+	reply.Stays, err = replica.Stays(ctx, &request.Question)
+	return reply, err
 }
