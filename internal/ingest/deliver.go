@@ -3,12 +3,19 @@ package ingest
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 )
+
+// compressFrom is the size of the entries that are compressed. They shrink by two fifths, and each byte is sent, encrypted and
+// written three times. Smaller ones would gain little, and might pass for the small commands that a leader lets jump its queue.
+const compressFrom = 8 << 10
+
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // deliver gets an outcome for each part of the entry.
 func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
@@ -58,6 +65,12 @@ func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes
 	start, propose := time.Now(), q.batcher.proposer.Propose
 	if urgent {
 		propose = q.batcher.proposer.ProposeNow
+	}
+	if len(entry) >= compressFrom && q.batcher.proposer.ClusterVersion() >= 2 {
+		buf := spareBuffers.Get().(*[]byte)
+		defer spareBuffers.Put(buf)
+		*buf = command.Compress(*buf, entry)
+		entry = *buf
 	}
 	result, err := propose(ctx, q.shard, entry)
 	switch {

@@ -27,6 +27,8 @@ type leader struct {
 
 func (*leader) Shards() int { return 1 }
 
+func (*leader) ClusterVersion() int { return 1 }
+
 func (l *leader) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
 	return l.Propose(ctx, shard, entry)
 }

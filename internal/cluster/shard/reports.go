@@ -13,7 +13,10 @@ import (
 // groupSize parts are looked up together, and so are the lanes of a tick.
 const groupSize = 128
 
-const usualPartBytes = 96
+const (
+	usualPartBytes = 96
+	keptBodyBytes  = 1 << 20
+)
 
 // recentLanes is several times the live lanes of a shard at the peak.
 const recentLanes = 4096
@@ -25,8 +28,20 @@ type saver struct {
 	targets [groupSize]lane.Target
 	row     report.Row
 	late    int
+	body    []byte // of the last compressed command
 	// recent spares most parts the shard's lock and its map. It is emptied when lanes are evicted.
 	recent [recentLanes]*held
+}
+
+func (s *Shard) saveCompressed(compressed []byte) ([]byte, error) {
+	body, err := command.Decompress(s.saver.body, compressed)
+	if err != nil {
+		return command.AppendOutcome(nil, command.Outcome{Status: command.Malformed}), nil //nolint:nilerr // an error would mean a damaged disk
+	}
+	if cap(body) <= keptBodyBytes {
+		s.saver.body = body
+	}
+	return s.saveReports(body)
 }
 
 func (s *Shard) saveReports(body []byte) (result []byte, err error) {

@@ -55,6 +55,9 @@ func (s *Shards) Hold() (release func()) {
 // Shards is the number of shards.
 func (s *Shards) Shards() int { return 4 }
 
+// ClusterVersion allows compressed entries.
+func (s *Shards) ClusterVersion() int { return 2 }
+
 // ProposeNow is Propose, and is counted in Urgent.
 func (s *Shards) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
 	s.Urgent.Add(1)
@@ -74,7 +77,12 @@ func (s *Shards) Propose(ctx context.Context, shard uint32, entry []byte) (resul
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.entries++
-	for rest := entry[len(command.NewReports(nil)):]; len(rest) > 0; {
+	rest := entry[len(command.NewReports(nil)):]
+	if command.Kind(entry[1]) == command.KindCompressedReports {
+		rest, err = command.Decompress(nil, rest)
+		check(err)
+	}
+	for len(rest) > 0 {
 		part := command.Part{Address: command.Address{Shard: shard}}
 		rest, err = part.Decode(rest)
 		check(err)

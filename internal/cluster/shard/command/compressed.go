@@ -1,0 +1,31 @@
+package command
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// KindCompressedReports is a Reports command whose body is one S2 block. It needs cluster version 2.
+const KindCompressedReports Kind = 9
+
+// maxReportsBytes is far above what a front puts in one command.
+const maxReportsBytes = 32 << 20
+
+var errInflated = errors.New("the reports are too large")
+
+// Compress returns a Reports command in its compressed form, in buf's memory.
+func Compress(buf, reports []byte) []byte {
+	const header = 2
+	buf = append(slices.Grow(buf[:0], header+s2.MaxEncodedLen(len(reports))), Version, byte(KindCompressedReports))
+	return buf[:header+len(s2.Encode(buf[header:cap(buf)], reports[header:]))]
+}
+
+// Decompress returns the body of the Reports command, given that of its compressed form. It uses buf's memory if that is enough.
+func Decompress(buf, body []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(body); err == nil && size > maxReportsBytes {
+		return nil, errInflated
+	}
+	return s2.Decode(buf[:cap(buf)], body)
+}
