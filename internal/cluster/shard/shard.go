@@ -152,6 +152,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 	switch command.Kind(entry[1]) {
 	case command.KindReports:
 		return s.saveReports(body)
+	case command.KindCompressedReports:
+		return s.saveCompressed(body)
 	case command.KindTick:
 		return control(body, func(t *watermark.Tick) (command.Result, error) { return command.Result{}, s.tick(index, t) })
 	case command.KindSettings:
