@@ -57,9 +57,9 @@ func newGates() gates {
 		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
 		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
 		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),
-		// A post holds its turn until it is committed, which takes 150 ms when tickets fill the cores. With fewer
-		// turns, a flood of tickets would starve reports. They queue by lane, as a token names no room.
-		posts: newGate("posts of reports", admission{turns: 192 * cores, queue: 128 * cores, wait: 1300 * time.Millisecond}),
+		// A post holds its turn until it is committed, which takes 150 ms when a flood fills the cores. The turns must be enough
+		// to fill a core meanwhile, or it goes to refusals: a client whose post is waiting sends no other. They queue by lane, as a token names no room.
+		posts: newGate("posts of reports", admission{turns: 704 * cores, queue: 16 * cores, wait: 1300 * time.Millisecond}),
 		// An export keeps a core busy, so they get at most half of them.
 		exports: newGate("exports", admission{turns: max(2, cores/2), queue: 32, wait: 5 * time.Second}),
 		// One backup at a time, and beside it one other change.
