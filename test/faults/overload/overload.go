@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +50,7 @@ type trial struct {
 	caller
 	cluster  *rig.Rig
 	out      io.Writer
+	mu       sync.Mutex
 	failures []error
 	// Tickets go to keynote, and reports to crowd, so that a ticket's cost does not grow.
 	keynote, crowd, small *room
@@ -62,27 +65,45 @@ type load struct {
 }
 
 // Scenarios lists what Run can do.
-var Scenarios = []string{"liar", "tickets", "exports", "runaway", "reports", "both", "streams"}
+var Scenarios = []string{"liar", "tickets", "exports", "runaway", "reports", "both", "streams", "triple", "quarter", "cut"}
 
-// Run starts three nodes of one core each, and returns the ways in which they fall short in the scenarios.
+// Run returns the ways in which three nodes fall short in the scenarios. The floods share a cluster, and each live scenario has its own.
 func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Writer) (err error) {
-	cluster, err := rig.Start(ctx, rig.Config{
-		Binary: binary, Dir: dir, Env: []string{"GOMAXPROCS=1"}, NodeFlags: []string{"--shards=6", "--seal-every=5s", "--lateness=" + lateness.String()},
-		OnCrash: func(_ *rig.Process, why string) { fmt.Fprintln(out, why) },
-	})
+	if floods := slices.DeleteFunc(slices.Clone(scenarios), func(name string) bool { return liveScenarios[name] != nil }); len(floods) > 0 {
+		config := rig.Config{Binary: binary, Dir: dir, Env: []string{"GOMAXPROCS=1"}, NodeFlags: []string{"--shards=6", "--seal-every=5s", "--lateness=" + lateness.String()}}
+		err = onCluster(ctx, config, out, func(t *trial, ctx context.Context) error { return t.floods(ctx, floods) })
+	}
+	for _, name := range scenarios {
+		if scenario := liveScenarios[name]; scenario != nil {
+			fmt.Fprintln(out, name)
+			config := rig.Config{Binary: binary, Dir: filepath.Join(dir, name), Edges: 1, NodeFlags: []string{"--shards=6", "--seal-every=10s"}}
+			err = errors.Join(err, os.Mkdir(config.Dir, 0o700), onCluster(ctx, config, out, scenario))
+		}
+	}
+	return err
+}
+
+func onCluster(ctx context.Context, config rig.Config, out io.Writer, run func(*trial, context.Context) error) error {
+	config.OnCrash = func(_ *rig.Process, why string) { fmt.Fprintln(out, why) }
+	cluster, err := rig.Start(ctx, config)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
 	t := &trial{cluster: cluster, out: out}
 	t.http, t.urls = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxInFlight}}, cluster.URLs()
+	err = run(t, ctx)
+	return errors.Join(err, errors.Join(t.failures...), cluster.Stop())
+}
+
+// floods are offered to nodes of one core each.
+func (t *trial) floods(ctx context.Context, scenarios []string) (err error) {
 	if err := t.prepare(ctx); err != nil {
 		return err
 	}
 	tickets := sync.OnceValue(func() load { return t.measure(ctx, "tickets", t.keynote.ticket, 24) })
 	reports := sync.OnceValue(func() load { return t.measure(ctx, "batches", t.crowd.post(batchReports), 192) })
 	for _, scenario := range scenarios {
-		fmt.Fprintln(out, scenario)
+		fmt.Fprintln(t.out, scenario)
 		switch scenario {
 		case "liar":
 			err = t.liar(ctx)
@@ -103,7 +124,7 @@ func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Wri
 			break
 		}
 	}
-	return errors.Join(err, errors.Join(t.failures...))
+	return err
 }
 
 func (t *trial) prepare(ctx context.Context) (err error) {
@@ -122,6 +143,8 @@ func (t *trial) prepare(ctx context.Context) (err error) {
 
 func (t *trial) require(kept bool, format string, args ...any) {
 	if !kept {
+		t.mu.Lock()
+		defer t.mu.Unlock()
 		fmt.Fprintf(t.out, "  BROKEN: "+format+"\n", args...)
 		t.failures = append(t.failures, fmt.Errorf(format, args...))
 	}
