@@ -124,7 +124,7 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 }
 
 // audienceEpisodes joins the spikes of each sender on each relay into episodes.
-func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
+func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, senders map[string]*Sender) []*Episode {
 	slices.SortStableFunc(spikes, func(a, b spike) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	type key struct {
 		from, relay string
@@ -137,7 +137,7 @@ func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 		k := key{g.From, g.relay, g.quiet && !senders[g.From].ReportedOn(opening)}
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
-			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, slideshow: true}
+			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true}
 			latest[k] = s
 			episodes = append(episodes, s)
 		}
@@ -145,7 +145,7 @@ func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 			s.Cut, s.Unfinished = !g.ended, !g.ended
 		}
 		s.add(g.Loss)
-		s.slideshow = s.slideshow && g.slideshow
+		s.Slideshow = s.Slideshow && g.slideshow
 		if g.Kind == report.Audio {
 			// Speech comes back with the network, so it dates the fault best.
 			if !s.Speech {
@@ -161,8 +161,9 @@ func audienceEpisodes(spikes []spike, senders map[string]*Sender) []*Episode {
 		}
 	}
 	for _, s := range episodes {
+		s.SiblingIntact = slices.ContainsFunc(all, func(series window.Series) bool { return s.sparedSibling(grid, &series) })
 		// Speech that stops alone may be a pause which the relay did not forward.
-		onlySpeech := s.Outage && len(s.streams) == 1 && s.Speech && slices.ContainsFunc(senders[s.From].streams(s.Span.Widen(leadMs, -s.Span.Length())), notAudio)
+		onlySpeech := s.Outage && s.Speech && s.SiblingIntact
 		s.Doubtful = s.Doubtful || onlySpeech && !senders[s.From].ReportedOn(s.Span)
 		// Speech may have paused while the fault went on.
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {
@@ -199,4 +200,19 @@ func secondOf(grid *window.Grid, c window.Cell) clock.Span {
 	return clock.Span{From: from, To: from + 1000}
 }
 
-func notAudio(s window.Stream) bool { return s.Kind != report.Audio }
+// sparedSibling reports whether a series is another track of the episode's sender, which the same viewers got throughout.
+func (s *Episode) sparedSibling(grid *window.Grid, series *window.Series) bool {
+	if series.From != s.From || series.Relay != s.Link.Relay || slices.Contains(s.streams, series.Stream) {
+		return false
+	}
+	var ms int64
+	for _, c := range series.Cells {
+		// Where pauses are booked as lost, speech that is heard half of the time is whole.
+		if during := secondOf(grid, c).Intersect(s.Span).Length(); !spiking(c) {
+			ms += during
+		} else if series.Kind == report.Audio && 10*c.LostMs < 9*c.WatchedMs {
+			ms += during / 2
+		}
+	}
+	return 2*ms > s.Span.Length()
+}

@@ -32,8 +32,8 @@ type Episode struct {
 	Doubtful bool
 	// Hint says that it is an episode only if the room bears it out.
 	Hint bool
-	// slideshow says that it is a very low frame rate, which no counter books.
-	slideshow bool
+	// Slideshow says that it is a very low frame rate, which no counter books.
+	Slideshow bool
 	Damage
 	part part
 
@@ -254,7 +254,7 @@ func (s *Episode) describe(watched []*viewing) {
 			s.Coarse = s.Coarse || b.Dur > vagueDurMs
 		}
 	}
-	s.slideshow = 2*slides > len(s.Losses)
+	s.Slideshow = 2*slides > len(s.Losses)
 	fault := s.Span
 	if network := unite(network); len(network) > 0 {
 		// A stall that outlasts the network's trouble by this much is not waiting for a key frame.

@@ -112,7 +112,6 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 			lost[stream] = false
 		}
 	}
-	p.Slideshow = lead.slideshow
 	for _, stream := range slices.SortedFunc(maps.Keys(lost), window.Stream.Compare) {
 		p.Streams = append(p.Streams, window.Probed{Stream: stream, Lost: lost[stream], Idle: q.idleTicks(stream, &p, lost[stream])})
 	}
@@ -130,9 +129,7 @@ func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (id
 		idle |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
 	}
 	if q.bookPauses[stream] {
-		for _, pause := range q.Senders[stream.From].pausesOf(stream) {
-			idle |= p.Ruler.Ticks(pause.Span.Widen(2*report.DefaultDur, report.DefaultDur))
-		}
+		idle |= q.pauseTicks(stream, p, lost)
 	}
 	withSparse := idle
 	for _, span := range sparse {
@@ -144,6 +141,24 @@ func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (id
 		return idle
 	}
 	return withSparse
+}
+
+// pauseTicks is when witnesses may book a sender's pauses as lost. Their reports straddle each pause, and an empty one's mark reaches back.
+// If that leaves little to compare of speech that stopped while the picture went on, only the pauses themselves are left out.
+func (q *Search) pauseTicks(stream window.Stream, p *window.Probe, lost bool) window.Ticks {
+	var narrow, wide window.Ticks
+	for _, pause := range q.Senders[stream.From].pausesOf(stream) {
+		if wide |= p.Ruler.Ticks(pause.Span.Widen(2*report.DefaultDur, report.DefaultDur)); 2*pause.LostMs > report.DefaultDur {
+			narrow |= p.Ruler.Ticks(pause.Span.Widen(-switchMs/2, -switchMs/2))
+		}
+	}
+	stoppedAlone := slices.ContainsFunc(q.Episodes, func(e *Episode) bool {
+		return e.SiblingIntact && e.Outage && slices.Contains(e.streams, stream) && e.Span.Overlaps(p.Ruler.Span)
+	})
+	if lost && stoppedAlone && 4*(p.Core&wide).Len() > p.Core.Len() {
+		return narrow
+	}
+	return wide
 }
 
 // Reported is the time of the viewer's reports that hold the episode's core, or of the first of them.
@@ -172,6 +187,18 @@ func (h *Group) Onset() (at int64, known bool) {
 	}
 	return 0, false
 }
+
+// Shift is how much later than its viewer's own reports the witnesses place the group, where those are too vague to date it.
+func (h *Group) Shift() int64 {
+	lead := h.Episodes[0]
+	if onset, known := h.Onset(); known && (lead.Coarse || lead.ErrMs > VagueErrMs) {
+		return onset - lead.Span.From
+	}
+	return 0
+}
+
+// Time is when the group's fault was, as well as is known.
+func (h *Group) Time() clock.Span { return h.Episodes[0].CoreSpan().Widen(-h.Shift(), h.Shift()) }
 
 // Middle is the middle of the witnesses' trouble, if they are enough to average their clocks' errors out.
 func (h *Group) Middle() (at int64, known bool) {
@@ -215,10 +242,10 @@ func Ask(room Room, q *window.Query) (*window.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) || len(answer.Attached) != len(q.Attached) {
+	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) || len(answer.Moments) != len(q.Moments) {
 		return &window.Answer{
 			Grids: make([]window.GridAnswer, len(q.Grids)), Probes: make([]window.ProbeAnswer, len(q.Probes)),
-			Attached: make([]window.AttachedAnswer, len(q.Attached)),
+			Moments: make([]window.MomentAnswer, len(q.Moments)),
 		}, nil
 	}
 	return answer, nil

@@ -1,6 +1,7 @@
 package episode
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -11,21 +12,12 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// Peers is what the room's sessions on one relay say of their own way to it during an episode.
-// A sender cannot tell its uplink from its relay. They can: a relay that is overloaded delays them too,
+// PeerLink is what another session on a relay says of its own way to it during an episode.
+// A sender cannot tell its uplink from its relay. Its peers can: a relay that is overloaded delays them too,
 // and one that has stopped answers none of them.
-type Peers struct {
-	// Attached counts those that were reporting from the relay just before the episode.
-	Attached int
-	// Links has the first few by session id, so that everybody who asks about an episode gets the same.
-	Links []PeerLink
-}
-
-// PeerLink is one session's way to the relay.
 type PeerLink struct {
 	Link
 	Session *report.Session
-	account *account.Account
 	// Timed says that its reports have a round trip from before the episode and one from during it.
 	Timed bool
 	// Answers is of the reports in which it got no media at all.
@@ -40,60 +32,71 @@ type Answers struct {
 	Ms int64
 }
 
-// PeersQuestion names a relay and an episode's time.
-type PeersQuestion struct {
-	Relay string
-	Span  clock.Span
-	// CountOnly leaves out the links, and saves a round.
-	CountOnly bool
-}
-
-// PeersOn answers each question, in at most two rounds.
-func (q *Search) PeersOn(questions []PeersQuestion) ([]Peers, error) {
-	var query window.Query
-	limits := q.Reads.Widen(-window.Blur, -window.Reach)
-	for _, asked := range questions {
-		attached := window.Attached{Relay: asked.Relay, At: min(max(asked.Span.From-gapMs, limits.From), limits.To), Until: q.Reads.To}
-		if !asked.CountOnly {
-			attached.Limit = sampledPeers
+// PeersOn returns the links of the first few sessions, by id, that were hit on a relay in the thick of a group's time.
+// So nearly everybody who asks about one episode gets the same. It takes two rounds.
+func (q *Search) PeersOn(relay string, g *Group) ([]PeerLink, error) {
+	span := g.Time().Intersect(q.Reads.Widen(-window.Blur, -window.Reach))
+	if span.To = min(span.To, span.From+PeersMs); span.Empty() {
+		return nil, nil
+	}
+	worst := span
+	if runs := g.Episodes[0].core.within(spans{span}); len(runs) > 0 && g.Shift() == 0 {
+		worst = slices.MaxFunc(runs, func(a, b clock.Span) int { return cmp.Compare(a.Length(), b.Length()) })
+	}
+	moment := window.Moment{At: (worst.From + worst.To) / 2, Limit: sampledPeers, Relay: relay, Until: q.Reads.To}
+	for _, probed := range g.Probe.Streams {
+		if probed.Lost {
+			moment.Sending = append(moment.Sending, probed.Stream)
 		}
-		query.Attached = append(query.Attached, attached)
 	}
-	answer, err := Ask(q.Room, &query)
-	if err != nil {
-		return nil, err
+	var hit []window.Sufferer
+	for complete := false; !complete; moment.Limit *= sampledPeers {
+		answer, err := Ask(q.Room, &window.Query{Moments: []window.Moment{moment}})
+		if err != nil {
+			return nil, err
+		}
+		listed := answer.Moments[0].Sufferers
+		hit = slices.DeleteFunc(slices.Clone(listed), func(s window.Sufferer) bool { return s.Relay != relay })
+		complete = len(hit) >= sampledPeers || len(listed) < moment.Limit
 	}
+	hit = hit[:min(len(hit), sampledPeers)]
 	var people []string
-	var ends clock.Span
-	for i, attached := range answer.Attached {
-		for _, a := range attached.First {
-			people, ends = append(people, a.Participant), ends.Cover(questions[i].watched().Widen(baselineMs, feedbackMs))
-		}
+	for _, s := range hit {
+		people = append(people, s.Participant)
 	}
 	slices.Sort(people)
-	accounts, err := q.fetch(slices.Compact(people), ends)
+	accounts, err := q.fetch(slices.Compact(people), span.Widen(baselineMs, feedbackMs))
+	var links []PeerLink
+	for i := range accounts {
+		if a := &accounts[i]; slices.ContainsFunc(hit, func(s window.Sufferer) bool { return s.Session == a.Session.ID }) {
+			links = append(links, peerLinkOf(a, span))
+		}
+	}
+	return links, err
+}
+
+// ViewersBefore returns, for each sender of a group, how many on a relay were taking them in just before its time. It takes one round.
+func (q *Search) ViewersBefore(relay string, g *Group) (map[string]int, error) {
+	at := max(g.Episodes[0].Span.From-leadGapMs, q.Reads.From+report.DefaultDur)
+	grid := window.Grid{Span: clock.Instant(min(at, q.Reads.To-window.Reach-report.DefaultDur))}
+	for _, e := range g.Episodes {
+		grid.From = append(grid.From, e.From)
+	}
+	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
 	if err != nil {
 		return nil, err
 	}
-	all := make([]Peers, len(questions))
-	for i, attached := range answer.Attached {
-		all[i].Attached = attached.Count
-		for j := range accounts {
-			if a := &accounts[j]; slices.ContainsFunc(attached.First, func(at window.Attendee) bool { return at.Session == a.Session.ID }) {
-				all[i].Links = append(all[i].Links, peerLinkOf(a, questions[i].watched()))
-			}
+	viewers := map[string]int{}
+	for _, series := range answer.Grids[0].Series() {
+		if series.Relay == relay && len(series.Cells) > 0 {
+			viewers[series.From] = max(viewers[series.From], int((series.Cells[0].WatchedMs+500)/1000))
 		}
 	}
-	return all, nil
-}
-
-// watched is as much of the episode as the links are read for.
-func (p PeersQuestion) watched() clock.Span {
-	return clock.Span{From: p.Span.From, To: min(p.Span.To, p.Span.From+PeersMs)}
+	return viewers, nil
 }
 
 func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
-	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, account: a, Answers: answersOf(a, span, gotNothing)}
+	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, Answers: answersOf(a, span, gotNothing)}
 	p.Timed = slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
 		return r.Interval().Overlaps(span) && (r.RTT.Known() && p.UsualRTT > 0 || r.Responses.Known())
 	})
@@ -102,13 +105,6 @@ func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
 
 // ViewersAnswers is of the viewer's own reports in which they got no media at all.
 func (s *Episode) ViewersAnswers() Answers { return answersOf(s.Viewer, s.CoreSpan(), gotNothing) }
-
-// Watches reports whether the session ever listed a track of one of these senders.
-func (p *PeerLink) Watches(senders []string) bool {
-	return slices.ContainsFunc(p.account.Reports, func(r account.Placed) bool {
-		return slices.ContainsFunc(r.Received, func(t report.Received) bool { return slices.Contains(senders, t.From) })
-	})
-}
 
 // answersOf counts the answers in those of a span's reports that pass the test. The usual pace is that of the earlier ones that do not.
 func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed) bool) (found Answers) {

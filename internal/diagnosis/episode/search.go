@@ -149,7 +149,7 @@ func (q *Search) FindInAudience() error {
 			spikes = append(spikes, g)
 		}
 	}
-	q.Episodes = append(q.Episodes, costliest(audienceEpisodes(spikes, q.Senders), q.Span)...)
+	q.Episodes = append(q.Episodes, costliest(audienceEpisodes(&grid, series, spikes, q.Senders), q.Span)...)
 	q.Unwitnessed = q.Senders[q.Person].lostUnwitnessed(&grid, series, q.Span)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // facts is all that the tables may know of one episode. The functions in the facts_*.go files read it.
@@ -120,6 +121,11 @@ func (f *facts) anyOther(test func(from string) bool) bool {
 }
 
 func outage(f *facts) bool { return f.Outage }
+
+// oneTrackStopped: nothing came of one of the sender's tracks, and all of another.
+func oneTrackStopped(f *facts) bool {
+	return f.SiblingIntact && (f.Outage || f.Dark[report.Video]) && (f.Viewer != nil || f.WorstMs >= withheldMs)
+}
 
 func maybeSwitchedOff(f *facts) bool { return f.Doubtful }
 

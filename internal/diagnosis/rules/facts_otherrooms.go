@@ -21,8 +21,8 @@ func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
 // settles reports whether the room has so many witnesses on a relay, and they agree so well, that other rooms could add nothing.
 func (f *facts) settles(relay string) bool {
 	spared := func(from string) bool {
-		v := f.countWithOwn(from, on(relay))
-		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent)
+		v := f.count(from, on(relay))
+		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) || v.spared >= unanimousWitnesses && v.hit == 0
 	}
 	if spared(f.From) || f.anyOther(spared) {
 		return true
@@ -39,7 +39,8 @@ func (f *facts) convicts(relay string) bool { return f.failedAsAWhole(relay) || 
 
 // failedAsAWhole reports whether most of its rooms were hit. Two rooms do not outvote the ticket's own.
 func (f *facts) failedAsAWhole(relay string) bool {
-	rooms, core := f.otherRoomsOn(relay), f.CoreSpan()
+	shift := f.group.Shift()
+	rooms, core := f.otherRoomsOn(relay), f.CoreSpan().Widen(-shift, shift)
 	if rooms == nil || rooms.Standing != relayvote.Failed || rooms.RoomsHit < episode.Several && f.servedOn(relay) > 0 {
 		return false
 	}
@@ -47,7 +48,7 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	covered := rooms.Failure.Intersect(core).Length()
 	explains := 2*covered >= core.Length() || covered+lingersMs >= core.Length()
 	// A mild fault spares some for a while by luck, but a severe one lasts as long for all whom it hits.
-	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+lingersMs
+	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+shift+f.ErrMs+lingersMs
 	return explains && !(outlasts && (f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several))
 }
 

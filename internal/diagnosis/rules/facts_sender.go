@@ -40,8 +40,7 @@ func senderSentIt(f *facts) bool {
 
 // stoppedAfterSender: the stream stopped while the sender, which would have backed off or lost packets, went on as before.
 func stoppedAfterSender(f *facts) bool {
-	oneTrack := f.Dark[report.Audio] != (f.Dark[report.Video] || f.Dark[report.Screen])
-	return !f.Lossy && !f.sender.BackedOff && (oneTrack || f.Outage && senderSteady(f))
+	return !f.Lossy && !f.sender.BackedOff && (oneTrackStopped(f) || f.Outage && senderSteady(f))
 }
 
 // lossNotYetBooked: a sender learns of loss a second or two later, and of an outage once it is over, so its next reports will tell.

@@ -172,7 +172,7 @@ func (f *facts) neighbours() (senders []string) {
 
 // peerLinks returns the sampled sessions on the sender's relay, but for the sender's own.
 func (f *facts) peerLinks() []episode.PeerLink {
-	return slices.DeleteFunc(slices.Clone(f.peersOn(f.sender.Relay, false).Links), func(p episode.PeerLink) bool {
+	return slices.DeleteFunc(slices.Clone(f.peersOn(f.sender.Relay)), func(p episode.PeerLink) bool {
 		return p.Session.Participant == f.From || !p.Timed
 	})
 }

@@ -68,14 +68,11 @@ func muchOfRelayHit(f *facts) bool {
 // Those who struggle are the last to report.
 func missingPeersCouldConvict(f *facts) bool {
 	all := f.onRelay()
-	if all.spared >= settlingWitnesses || f.otherRoomsClear(f.Link.Relay) {
+	if f.settles(f.Link.Relay) || f.otherRoomsClear(f.Link.Relay) {
 		return false
 	}
 	compared := max(all.hit+all.spared, f.turnout(f.Link.Relay).Compared+1)
-	missing := f.peersOn(f.Link.Relay, true).Attached - compared
-	if f.sender.Relay == f.Link.Relay {
-		missing--
-	}
+	missing := f.viewersBefore(f.Link.Relay) - compared
 	return missing > 1 && inDoubt(all.plus(votes{hit: missing}))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -140,7 +141,7 @@ func (f *finding) date() {
 	t := f.facts
 	onset, known := f.group.Onset()
 	switch {
-	case f.Side != verdict.Sender && f.Side != verdict.Relay && f.rule != ruleOffice:
+	case f.Side != verdict.Sender && f.Side != verdict.Relay && f.rule != ruleOffice && f.rule != ruleUplinkOrRelay:
 	case !known:
 		if middle, known := f.group.Middle(); known && t.ErrMs > episode.VagueErrMs && f.span.Length() < episode.ProbeMs {
 			f.span = clock.Span{From: middle - f.span.Length()/2, To: middle + f.span.Length()/2}
@@ -214,6 +215,9 @@ func (f *finding) bearsOut() bool {
 	case verdict.Sender:
 		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU
 	case verdict.Relay:
+		if f.rule == ruleRelayWithheld {
+			return t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs
+		}
 		elsewhere := t.count(t.From, beside(t.Link.Relay))
 		confined := elsewhere.any() && !elsewhere.atLeast(2*privatePercent)
 		return t.peers().hit >= episode.Several && (confined || t.sender.LossExplains(t.HarmPercent) || t.forestalled())

@@ -7,29 +7,29 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 )
 
-// furtherEvidence is what most tickets can do without: the round trips of others on a relay, and other rooms.
+// furtherEvidence is what most tickets can do without: the round trips of others on a relay, how many were there before, and other rooms.
 //
 // A fact that needs some notes the question, and goes on as if nothing were known. The questions of all episodes
 // are then put together, and those episodes are decided again. Other rooms are asked only once,
 // so whether they are read, and on which relays, follows from the ticket's own room alone.
 type furtherEvidence struct {
 	// others is nil if there are no other rooms to ask, or they have been asked.
-	others relayvote.Others
-	rooms  map[subject]*relayvote.Finding
-	peers  map[subject]*episode.Peers
+	others  relayvote.Others
+	rooms   map[subject]*relayvote.Finding
+	peers   map[subject][]episode.PeerLink
+	viewers map[subject]map[string]int
 
-	wantedRooms, wantedPeers []subject
+	wantedRooms, wantedPeers, wantedViewers []subject
 }
 
 // subject is a relay during a group's time.
 type subject struct {
-	group     *episode.Group
-	relay     string
-	countOnly bool
+	group *episode.Group
+	relay string
 }
 
 // waits says which answers an episode's decision has gone without.
-type waits struct{ rooms, peers bool }
+type waits struct{ rooms, own bool }
 
 func (f *facts) roomsOn(relay string) *relayvote.Finding {
 	e, key := f.further, subject{group: f.group, relay: relay}
@@ -39,16 +39,23 @@ func (f *facts) roomsOn(relay string) *relayvote.Finding {
 	return e.rooms[key]
 }
 
-func (f *facts) peersOn(relay string, countOnly bool) *episode.Peers {
-	e, key := f.further, subject{f.group, relay, countOnly}
-	if found := e.peers[key]; found != nil {
-		return found
+func (f *facts) peersOn(relay string) []episode.PeerLink {
+	return fromOwnRoom(f, f.further.peers, &f.further.wantedPeers, relay)
+}
+
+// viewersBefore is how many on the relay were taking in the sender just before the episode.
+func (f *facts) viewersBefore(relay string) int {
+	return fromOwnRoom(f, f.further.viewers, &f.further.wantedViewers, relay)[f.From]
+}
+
+// fromOwnRoom looks up an answer from the ticket's own room. It is not wanted while other rooms may yet make it needless.
+func fromOwnRoom[T any](f *facts, answers map[subject]T, wanted *[]subject, relay string) T {
+	key := subject{f.group, relay}
+	answer, known := answers[key]
+	if !known && !f.waits.rooms && relay != "" {
+		f.waits.own, *wanted = true, want(*wanted, key)
 	}
-	// The other rooms' answer may make this needless.
-	if !f.waits.rooms && relay != "" {
-		f.waits.peers, e.wantedPeers = true, want(e.wantedPeers, key)
-	}
-	return new(episode.Peers)
+	return answer
 }
 
 func want(wanted []subject, key subject) []subject {
@@ -62,13 +69,13 @@ func want(wanted []subject, key subject) []subject {
 func (q *evaluation) decideAll(findings []*finding) error {
 	e := &q.further
 	for pending := slices.Clone(findings); len(pending) > 0; {
-		e.wantedRooms, e.wantedPeers = nil, nil
+		e.wantedRooms, e.wantedPeers, e.wantedViewers = nil, nil, nil
 		for _, f := range pending {
 			f.decide()
 		}
 		pending = slices.DeleteFunc(pending, func(f *finding) bool { return f.facts.waits == waits{} })
-		fetch := q.fetchPeers
-		if len(e.wantedPeers) == 0 {
+		fetch := q.fetchFromOwnRoom
+		if len(e.wantedPeers)+len(e.wantedViewers) == 0 {
 			fetch = e.fetchRooms
 		}
 		if err := fetch(); err != nil {
@@ -78,17 +85,19 @@ func (q *evaluation) decideAll(findings []*finding) error {
 	return nil
 }
 
-func (q *evaluation) fetchPeers() error {
+func (q *evaluation) fetchFromOwnRoom() (err error) {
 	e := &q.further
-	var questions []episode.PeersQuestion
 	for _, key := range e.wantedPeers {
-		questions = append(questions, episode.PeersQuestion{Relay: key.relay, Span: key.group.Episodes[0].CoreSpan(), CountOnly: key.countOnly})
+		if e.peers[key], err = q.PeersOn(key.relay, key.group); err != nil {
+			return err
+		}
 	}
-	answers, err := q.PeersOn(questions)
-	for i := range answers {
-		e.peers[e.wantedPeers[i]] = &answers[i]
+	for _, key := range e.wantedViewers {
+		if e.viewers[key], err = q.ViewersBefore(key.relay, key.group); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (e *furtherEvidence) fetchRooms() error {
@@ -97,7 +106,7 @@ func (e *furtherEvidence) fetchRooms() error {
 	}
 	var questions []relayvote.Question
 	for _, key := range e.wantedRooms {
-		questions = append(questions, relayvote.Question{Relay: key.relay, Episode: key.group.Episodes[0].CoreSpan()})
+		questions = append(questions, relayvote.Question{Relay: key.relay, Episode: key.group.Time()})
 	}
 	answers, err := e.others.Ask(questions...)
 	for i := range answers {

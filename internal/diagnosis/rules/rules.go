@@ -171,5 +171,7 @@ type evaluation struct {
 }
 
 func newEvaluation(room Room, person string, span clock.Span) *evaluation {
-	return &evaluation{episode.NewSearch(room, person, span), furtherEvidence{rooms: map[subject]*relayvote.Finding{}, peers: map[subject]*episode.Peers{}}}
+	return &evaluation{episode.NewSearch(room, person, span), furtherEvidence{
+		rooms: map[subject]*relayvote.Finding{}, peers: map[subject][]episode.PeerLink{}, viewers: map[subject]map[string]int{},
+	}}
 }

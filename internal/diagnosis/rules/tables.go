@@ -61,6 +61,7 @@ var audienceTable = slices.Concat(
 	}}},
 	viewersRelayFailed,
 	table{{nil, []row{
+		{"audience-stream-withheld", all{oneTrackStopped, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},
 )
@@ -101,6 +102,7 @@ var upstream = table{
 		{"uplink-backed-off", all{senderClean, backedOffForUplink}, blame(sendersUplink), ruleUplink},
 		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
 		{"sender-denies", all{senderClean}, suspect(sendersUplink, sharedRelay), ruleDenied},
+		{"uplink-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
 		{"several-relays-unproven", all{anyOf(not(sendersRelayWorked), lossNotYetBooked)}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"several-relays-device", all{nothingMissingInTransit, not(outage)}, blame(sendersDevice), ruleAllRelays},
 		{"several-relays", nil, blame(sendersUplink), ruleAllRelays},

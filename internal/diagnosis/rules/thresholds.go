@@ -41,10 +41,11 @@ const (
 
 // What the room must show before other rooms are left unasked.
 const (
-	// A relay that fails in part spares up to 60% of its clients. It spares settlingWitnesses, with under
-	// settledHitPercent hit, a few times in a hundred, and the rest of the room then has its say.
-	settlingWitnesses = 10
-	settledHitPercent = 20
+	// A relay that fails half of its clients spares all of unanimousWitnesses once in 64 times, and
+	// settlingWitnesses, with under settledHitPercent hit, about as seldom.
+	unanimousWitnesses = 6
+	settlingWitnesses  = 10
+	settledHitPercent  = 20
 	// alikePercent of a relay's rooms, and several, hit from the same second on are no coincidence.
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10

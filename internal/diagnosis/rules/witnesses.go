@@ -17,7 +17,8 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	h := f.group
 	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
 	probe := q.ProbeFor(h.Episodes[0], own)
-	if probe.Witnesses = listed; h.Probe.Witnesses != listed || !slices.Equal(probe.Streams, h.Probe.Streams) {
+	probe.Slideshow = f.facts.Slideshow && f.facts.fates(f.facts.From, anywhere)[window.Grazed] > 0
+	if probe.Witnesses = listed; h.Probe.Witnesses != listed || probe.Slideshow || !slices.Equal(probe.Streams, h.Probe.Streams) {
 		h = &episode.Group{Episodes: own, Probe: probe}
 		if err := episode.Compare(q.Room, []*episode.Group{h}); err != nil {
 			return verdict.WitnessSum{}, err
@@ -43,14 +44,6 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 		if source := q.Senders[s.From]; source != nil {
 			if a := source.SessionAt(s.CoreSpan()); len(a.Reports) > 0 {
 				called.add(&a.Session, false)
-			}
-		}
-	}
-	if f.rule == ruleRelayOverloaded || f.rule == ruleRelayStopped || f.sign == answeredPeers || f.sign == peersNotDelayed {
-		// Those who took in the lost streams have been counted.
-		for _, peer := range f.facts.peerLinks() {
-			if !peer.Watches(f.senders()) {
-				called.add(peer.Session, false)
 			}
 		}
 	}

@@ -18,6 +18,10 @@ type Moment struct {
 	Sending []Stream `cbor:",omitempty"`
 	// Off lists the streams that nobody can have lost, because their senders had them off.
 	Off []Stream `cbor:",omitempty"`
+	// Relay, if set, lists only those on it. A node of release 1.0.0 lists all, so the asker must check.
+	Relay string `cbor:",omitempty"`
+	// Until, if set, is the first report end that must not be read. It is at least Reach after At.
+	Until int64 `cbor:",omitempty"`
 }
 
 // MomentAnswer is the room at one instant.
@@ -35,7 +39,11 @@ type Sufferer struct {
 	Streams                           []Stream
 }
 
-func (m *Moment) reads() clock.Span { return clock.Instant(m.At).Widen(Blur, longestMs+seamMs) }
+func (m *Moment) reads() clock.Span {
+	ends := clock.Instant(m.At).Widen(Blur, longestMs+seamMs)
+	ends.To = min(ends.To, cmp.Or(m.Until, ends.To))
+	return ends
+}
 
 func compareSufferers(a, b *Sufferer) int { return cmp.Compare(a.Session, b.Session) }
 
@@ -75,7 +83,7 @@ func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
 		if len(streams) == 0 {
 			continue
 		}
-		if a.Hit++; len(a.Sufferers) < a.Limit {
+		if a.Hit++; len(a.Sufferers) < a.Limit && (m.Relay == "" || m.Relay == *relays[slot]) {
 			s := r.Session(slot)
 			slices.SortFunc(streams, Stream.Compare)
 			a.Sufferers = append(a.Sufferers, Sufferer{s.ID, s.Participant, s.Name, *relays[slot], slices.Compact(streams)})
