@@ -25,13 +25,12 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v; the evidence is in %s", err, dir)
 	}
-	delete(result.Broken, check.OtherRooms) // the cluster does not read other rooms yet
 	if result.Print(t.Output()); len(result.Broken) > 0 {
 		t.Fatalf("a promise was broken; the evidence is in %s", dir)
 	}
 	for _, p := range []check.Promise{
 		check.Durable, check.Once, check.Whole, check.FinalStands, check.SameAsOffline, check.Monotonic, check.NotEarly, check.RightTime,
-		check.UpToDate, check.Timelines, check.GoClient, check.Understood, check.Erased, check.Expires, check.Restores,
+		check.UpToDate, check.Timelines, check.OtherRooms, check.GoClient, check.Understood, check.Erased, check.Expires, check.Restores,
 	} {
 		if result.Checked[p] == 0 {
 			t.Errorf("the run never put %s to the test", p)

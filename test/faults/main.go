@@ -101,7 +101,7 @@ func newDriveCommand() *cobra.Command {
 	f.StringVar(&binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose")
 	f.DurationVar(&config.Lateness, "lateness", 0, "the cluster's allowance, best about 8s")
 	f.DurationVar(&config.Retention, "retention", 0, "the cluster's retention, best under 20h; with it, some rooms expire")
-	f.StringVar(&config.WideURL, "wide-url", "", fmt.Sprintf("the `URL`, among the others, of a process with --lane-size %d; with it, there are keynotes", workload.WideLane))
+	f.BoolVar(&config.Keynotes, "keynotes", false, fmt.Sprintf("add keynotes, which change the cluster's lane size and leave it at %d", workload.NarrowLane))
 	f.DurationVar(&length, "for", 2*time.Minute, "how long to keep up the load; all faults must end within 2 minutes after it")
 	f.Uint64Var(&config.Seed, "seed", 1, "fixes the clients' habits")
 	for _, name := range []string{"url", "keys", "binary", "lateness"} {

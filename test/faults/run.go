@@ -61,11 +61,13 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	config := rig.Config{
 		Binary: binary, OldBinary: r.oldBinary, Port: r.port, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
 		// Rooms of a few people then have several lanes, and reports pass from the log into history all the time.
-		NodeFlags: []string{"--lane-size=4", "--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
-		EdgeFlags: []string{fmt.Sprint("--lane-size=", workload.WideLane)},
+		NodeFlags: []string{fmt.Sprint("--lane-size=", workload.NarrowLane), "--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
 		OnCrash: func(p *rig.Process, why string) {
 			events.Add(&record.Event{Kind: record.Crash, End: record.Now(), Node: p.URL, Error: why})
 		},
+	}
+	if r.oldBinary != "" {
+		config.EdgeFlags = []string{fmt.Sprint("--lane-size=", workload.WideLane)}
 	}
 	cluster, err := rig.Start(ctx, config)
 	if err != nil {
@@ -78,7 +80,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		upgrading.Store(true)
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading,
+		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)

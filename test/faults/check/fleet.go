@@ -61,7 +61,7 @@ func (c *checker) otherRooms(r *room) {
 		}
 		_, _, ownMayBeLate := r.reading(e)
 		_, _, mayBeErased := c.othersReading(r, e)
-		if final := finals[versionOf(e)]; final != nil && v.Status == "revised" && !ownMayBeLate && !mayBeErased && !e.Restored {
+		if final := finals[versionOf(e)]; r.audited && final != nil && v.Status == "revised" && !ownMayBeLate && !mayBeErased && !e.Restored {
 			c.hold(OtherRooms, v.Digest != final.Verdict.Digest, e, "%+v is revised by other rooms, and has the digest that it had when it was final", e.Question)
 		}
 	}

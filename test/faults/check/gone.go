@@ -40,6 +40,17 @@ func (h *history) mayHaveExpired(at int64, e *record.Event) bool {
 	return h.retention > 0 && at < e.End-h.retention+clockSlack
 }
 
+// stayMayHaveExpired reports whether all that a session had surely reported can have been past retention. Its name then goes too.
+func (h *history) stayMayHaveExpired(s *session, e *record.Event) bool {
+	end := s.joined
+	for _, m := range s.reports {
+		if m.mustShow(e) {
+			end = m.end
+		}
+	}
+	return h.mayHaveExpired(end, e)
+}
+
 // readsFrom returns the earliest time that a call needs, and false if it needs no span.
 func readsFrom(e *record.Event) (int64, bool) {
 	if e.Kind == record.Ticket || e.Kind == record.Witnesses {

@@ -77,7 +77,7 @@ func (c *checker) sessions(r *room, e *record.Event) {
 		if s.nameErasure.mustShow(e) {
 			c.hold(Erased, got.Name == "", e, "%s still has its name", s.ID)
 		}
-		if s.nameErasure.mustShow(e) || s.nameErasure.mayShow(e) && got.Name == "" {
+		if s.nameErasure.mustShow(e) || got.Name == "" && (s.nameErasure.mayShow(e) || c.stayMayHaveExpired(s, e)) {
 			want.Name = ""
 		}
 		if want.JoinedAt == 0 {

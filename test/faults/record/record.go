@@ -41,6 +41,7 @@ const (
 	Recall        Kind = "recall"         // the same, as it was given later
 	Backup        Kind = "backup"         // Text is the path of its file
 	Export        Kind = "export"         // Sessions, Lines
+	Setting       Kind = "setting"        // a change of the lane size
 	Time          Kind = "time"           // Ack.Server
 )
 

@@ -53,6 +53,8 @@ var faults = map[string]fault{
 	"relapse":              {2, (*Nemesis).relapse},
 	"troubled-drain":       {1, (*Nemesis).troubledDrain},
 	"restart-beside-dead":  {2, (*Nemesis).restartBesideDead},
+	"crash-beside-dead":    {1, (*Nemesis).crashBesideDead},
+	"wrong-flags":          {1, (*Nemesis).wrongFlags},
 	"stale-clean-majority": {1, (*Nemesis).staleCleanMajority},
 	"stale-clean-disk":     {2, (*Nemesis).staleCleanDisk},
 	Upgrade:                {0, (*Nemesis).upgrade},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"syscall"
 	"time"
 
@@ -93,6 +94,34 @@ func (n *Nemesis) restartBesideDead() error {
 			return fmt.Errorf("after a clean restart of %s beside a dead node: %w", p.Name, err)
 		}
 		n.hold(time.Second, 2*time.Second)
+	}
+	return nil
+}
+
+// longDead is how long a node must have been silent before the loss of one of the other two needs no operator.
+const longDead = 65 * time.Second
+
+// crashBesideDead kills or wipes one of the two nodes that have run without the victim for a long time.
+func (n *Nemesis) crashBesideDead() error {
+	kill(n.victim)
+	n.hold(longDead, longDead)
+	p := n.anyOf(n.others(n.victim))
+	if n.cutPower(p); n.coin() {
+		n.must(os.RemoveAll(p.dir))
+	}
+	n.start(p)
+	if err := eventually(n.ctx, func() error { return errors.Join(n.ready(n.ctx, p), n.led(n.ctx, p)) }); err != nil {
+		return fmt.Errorf("after a crash of %s beside a node that was long dead: %w", p.Name, err)
+	}
+	n.hold(time.Second, 2*time.Second)
+	return nil
+}
+
+// wrongFlags gives the victim, from now on, flags that would expire data and close windows early if they counted.
+func (n *Nemesis) wrongFlags() error {
+	n.victim.flags = []string{"--retention=1h", "--lateness=1s", "--lane-size=2"}
+	if kill(n.victim); n.coin() {
+		n.must(os.RemoveAll(n.victim.dir))
 	}
 	return nil
 }

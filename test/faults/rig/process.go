@@ -26,6 +26,8 @@ type Process struct {
 	conditions hook.Conditions
 	// old says that it runs the rig's OldBinary.
 	old bool
+	// flags come after the rig's NodeFlags, and override them.
+	flags []string
 
 	cmd    *exec.Cmd
 	gone   chan struct{}
@@ -64,7 +66,7 @@ func (r *Rig) arguments(p *Process) []string {
 	if p.dir == "" {
 		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
 	}
-	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.NodeFlags)
+	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.NodeFlags, p.flags)
 }
 
 // start starts those of the processes that are not running.

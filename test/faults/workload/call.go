@@ -95,8 +95,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // register returns the sessions' tokens, or nil if ctx ends first.
 func (w *Workload) register(ctx context.Context, turn int, r *room, sessions ...report.Session) (tokens []string) {
 	w.insist(ctx, &turn, func(node string) bool {
-		// The process that takes a room's first registration chooses the size of its lanes.
-		if first := r.registered == 0; first && r.wide {
+		// In release 1.0.0, the process that takes a room's first registration chooses the size of its lanes.
+		if first := r.registered == 0 && w.Upgrading.Load(); first && r.wide {
 			node = w.WideURL
 		} else if first && node == w.WideURL {
 			turn++

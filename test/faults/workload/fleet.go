@@ -40,15 +40,15 @@ func (w *Workload) openFleets(ctx context.Context) {
 		for i := range fleetRooms {
 			r := &room{
 				id: fmt.Sprintf("faults-%d-call%c-%d", w.Seed, 'a'+i, record.Now()), seed: rng.Uint64(), size: 2 + i%5/4*4,
-				start: start, end: start + fleetLength, fleet: f,
+				start: start, end: start + fleetLength, fleet: f, doomed: turn%4 == 2 && i == fleetRooms-1,
 			}
 			if turn%4 == 1 && i >= fleetRooms-lateRooms {
 				r.heldUntil = w.finalAt(r, relaySpan) + w.Lateness.Milliseconds()/2
 			}
 			f.rooms = append(f.rooms, r)
 		}
-		own, erases := rand.New(rand.NewPCG(rng.Uint64(), 0)), turn%4 == 2
-		w.clients.Go(func() { w.playFleet(ctx, f, erases, own) })
+		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		w.clients.Go(func() { w.playFleet(ctx, f, own) })
 		sleep(w.live, fleetEvery)
 	}
 }
@@ -58,19 +58,20 @@ func (w *Workload) finalAt(r *room, span int64) int64 {
 	return r.question(0, span).To + readsAfterSpan + w.Lateness.Milliseconds()
 }
 
-func (w *Workload) playFleet(ctx context.Context, f *fleet, erases bool, rng *rand.Rand) {
+func (w *Workload) playFleet(ctx context.Context, f *fleet, rng *rand.Rand) {
 	var opening sync.WaitGroup
 	for _, r := range f.rooms {
 		opening.Go(func() {
 			for _, c := range w.open(ctx, r, rand.New(rand.NewPCG(r.seed, 0))) {
-				w.clients.Go(func() { c.run(ctx, r.start) })
+				r.sending.Add(1)
+				w.clients.Go(func() { c.run(ctx, r.start); r.sending.Add(-1) })
 			}
 		})
 	}
 	if opening.Wait(); ctx.Err() != nil {
 		return
 	}
-	first, doomed := f.rooms[0], f.rooms[len(f.rooms)-1]
+	first, last := f.rooms[0], f.rooms[len(f.rooms)-1]
 	askUntil := func(until int64) {
 		for record.Now() < until && sleep(w.live, fleetTicketEvery) {
 			r, node := f.rooms[rng.IntN(2)], w.node(rng.IntN(1000))
@@ -86,13 +87,14 @@ func (w *Workload) playFleet(ctx context.Context, f *fleet, erases bool, rng *ra
 	}
 	askUntil(w.finalAt(first, relaySpan))
 	// A registration in doubt could bring the room back.
-	if erases = erases && w.live.Err() == nil && !doomed.inDoubt.Load(); erases {
-		w.eraseAmid(ctx, doomed, "", w.bothRoutes(ctx, first, first.question(1, relaySpan))[:1], rng, time.Millisecond)
-		w.erased.add(doomed)
+	erases := last.doomed && w.live.Err() == nil && !last.inDoubt.Load() && last.sending.Load() == 0
+	if erases {
+		w.eraseAmid(ctx, last, "", w.bothRoutes(ctx, first, first.question(1, relaySpan))[:1], rng, time.Millisecond)
+		w.erased.add(last)
 	}
 	askUntil(w.finalAt(first, downlinkSpan) + 3000)
 	for _, r := range f.rooms {
-		if r != doomed || !erases {
+		if r != last || !erases {
 			w.replayed.add(r)
 		}
 	}

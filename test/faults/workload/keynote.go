@@ -15,7 +15,12 @@ import (
 const (
 	// WideLane is over the 1,024 sessions from which a lane keeps its windows as reports arrive.
 	WideLane = 1100
+	// NarrowLane gives rooms of a few people several lanes.
+	NarrowLane = 4
+	// settingTakes is how long a changed setting needs to reach the shards. If it needs longer, a keynote has more lanes.
+	settingTakes = 700 * time.Millisecond
 	// keynoteSize leaves a second lane of a middle size, which stores its windows only when it is sealed.
+	// Every other keynote is larger by two more lanes.
 	keynoteSize = WideLane + 150
 	// replayLength is the ms of reports in a replayed room, and keynoteAge makes all that its verdicts read lie in the past.
 	replayLength = 2 * spanLength
@@ -80,10 +85,12 @@ func deliverAll(ctx context.Context, parcels []parcel) {
 // keynote has a storm of tickets race with waves of stragglers, in a room with faults that hit everyone.
 // Between two waves no report is in flight, so the checker knows exactly what each answer there must be.
 func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
-	r := w.pastRoom("keynote", keynoteSize, keynoteAge, rng)
+	w.setLaneSize(ctx, WideLane, rng)
+	sleep(ctx, settingTakes)
+	r := w.pastRoom("keynote", keynoteSize+2*WideLane*rng.IntN(2), keynoteAge, rng)
 	r.wide = true
 	clients := w.open(ctx, r, rng)
-	if clients == nil {
+	if w.setLaneSize(ctx, NarrowLane, rng); clients == nil {
 		return
 	}
 	w.replayed.add(r)
@@ -133,9 +140,19 @@ func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
 	sleep(w.live, keynoteRest)
 }
 
+func (w *Workload) setLaneSize(ctx context.Context, size int, rng *rand.Rand) {
+	if turn := rng.IntN(1000); !w.Upgrading.Load() {
+		w.insist(ctx, &turn, func(node string) bool {
+			e := &record.Event{Kind: record.Setting, Node: node}
+			w.call(ctx, e, ticketPatience, w.OperatorKey, fmt.Sprint("/v1/settings?lane_size=", size), struct{}{}, func([]byte) error { return nil })
+			return w.note(e).OK()
+		})
+	}
+}
+
 // storm asks nearly the same thing again and again: a few people, and spans a second or two apart.
 func (w *Workload) storm(ctx, until context.Context, r *room, rng *rand.Rand) {
-	seats := []int{0, 1, 2, troubledEvery - 1, longFreezeSeat, WideLane - 1, WideLane, speakerSeat, keynoteSize - 1, rng.IntN(keynoteSize)}
+	seats := []int{0, 1, 2, troubledEvery - 1, longFreezeSeat, WideLane - 1, WideLane, speakerSeat, r.size - 1, rng.IntN(r.size)}
 	for sleep(until, stormEvery) {
 		q, node := r.question(seats[rng.IntN(len(seats))], rng.Int64N(2)), w.node(rng.IntN(1000))
 		q.From, q.To = q.From+1000*rng.Int64N(3), q.To+1000*rng.Int64N(2)

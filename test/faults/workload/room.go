@@ -35,6 +35,10 @@ type room struct {
 	fleet *fleet
 	// heldUntil, if set, is when its clients deliver all but their first span.
 	heldUntil int64
+	// doomed says that it may be erased once its clients have left, so that they must not come back.
+	doomed bool
+	// sending counts its clients in a fleet that have not yet delivered all.
+	sending atomic.Int32
 	// life counts the erased rooms that had this id.
 	life int
 	// registered is when its first registration was acknowledged.

@@ -33,7 +33,9 @@ var roomSizes = []int{22, 14, 9, 7, 3}
 type Config struct {
 	// URLs returns the processes that clients know of at the moment.
 	URLs func() []string
-	// WideURL is the one of them whose lanes hold WideLane sessions. Without it there are no keynotes.
+	// Keynotes adds large rooms. The cluster's lane size is WideLane while one opens, and NarrowLane afterwards.
+	Keynotes bool
+	// WideURL is, while Upgrading, the process that was started with a lane size of WideLane.
 	WideURL                           string
 	BackendKey, AgentKey, OperatorKey string
 	TLS                               *tls.Config
@@ -113,7 +115,7 @@ func Start(ctx context.Context, config Config) *Workload {
 	w.keepPlaying(ctx, 6, w.libraryRoom)
 	w.keepPlaying(ctx, 2, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, shortRest) })
 	w.keepPlaying(ctx, 5, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, longRest) })
-	if w.WideURL != "" {
+	if w.Keynotes {
 		w.keepPlaying(ctx, 3, w.keynote)
 	}
 	if w.Retention > 0 {
