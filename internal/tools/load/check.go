@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -133,10 +135,12 @@ func (c *conductor) checkCoverage(ctx context.Context) error {
 }
 
 // closed returns a verdict that has seen every report of the run. A lone part knows that they are all
-// acknowledged. One of several learns it of the others from the watermark.
+// acknowledged, and only other rooms that were out of reach can be missing. One of several learns it of the others from the watermark.
 func (c *conductor) closed(ctx context.Context, t truth.Ticket) (*verdict.Verdict, error) {
 	patience := max(time.Until(c.plan.Closes().Add(c.plan.Drain+closingTime)), probePatience)
-	return c.await(ctx, t, time.Second, patience, func(v *verdict.Verdict) bool { return c.plan.Parts == 1 || settled(v) })
+	return c.await(ctx, t, time.Second, patience, func(v *verdict.Verdict) bool {
+		return settled(v) || c.plan.Parts == 1 && !strings.Contains(v.Sentence, "out of reach")
+	})
 }
 
 // roomsToJudge picks the rooms to be judged offline, each with the final verdicts that it got in the run.
@@ -157,7 +161,7 @@ func (c *conductor) roomsToJudge(sampled map[*mix.Room][]crowd.Sample) map[*mix.
 	return chosen
 }
 
-// checkDigests judges a room offline, on reports that the simulator makes again, so nothing comes from the cluster.
+// checkDigests judges a room offline, on reports that the simulator makes again, so only other rooms' votes come from the cluster.
 // Of a large room only the first stretch is affordable.
 func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*ticket) error {
 	known := room.Open
@@ -170,7 +174,16 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*
 	if known.Length() < 2*liveLag {
 		return fmt.Errorf("room %s needs more than %d reports", room.ID, c.plan.CheckReports)
 	}
-	oracle, err := regenerate(room, until)
+	fresh := c.freshTickets(room, known)
+	verdicts := make([]*verdict.Verdict, len(fresh))
+	for i, t := range fresh {
+		var err error
+		if verdicts[i], err = c.closed(ctx, t); err != nil {
+			return err
+		}
+	}
+	// The evidence is fetched last, when all that those verdicts read of other parts' rooms is in.
+	oracle, err := c.oracle(ctx, room, until)
 	if err != nil {
 		return err
 	}
@@ -199,16 +212,31 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*
 			t.outcome = tally.Differs
 		}
 	}
-	for _, t := range c.freshTickets(room, known) {
-		v, err := c.closed(ctx, t)
-		if err == nil {
-			_, err = same(t.Participant, clock.Span{From: t.From, To: t.To}, v.Digest, v.Status == verdict.Final)
-		}
-		if err != nil {
+	for i, t := range fresh {
+		if _, err := same(t.Participant, clock.Span{From: t.From, To: t.To}, verdicts[i].Digest, verdicts[i].Status == verdict.Final); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// oracle returns a desk on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
+func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64) (*query.Desk, error) {
+	rooms, err := regenerate(room, until)
+	if err != nil {
+		return nil, err
+	}
+	span := clock.Always
+	if until != span.To {
+		span = clock.Span{From: room.Open.From - readsAfter, To: until}
+	}
+	evidence, err := c.api.ExportWith(ctx, room.ID, span, apiclient.OnlyEvidence)
+	if err != nil {
+		return nil, err
+	}
+	defer evidence.Close()
+	err = rooms.Load(ctx, "the evidence of room "+room.ID, evidence)
+	return rooms.Desk(), err
 }
 
 // freshTickets spreads tickets over the room's seats, from the host on, and over the span.
@@ -227,8 +255,8 @@ func (c *conductor) freshTickets(room *mix.Room, within world.Span) (tickets []t
 	return tickets
 }
 
-// regenerate returns a desk on all the room's sessions, and their reports that end before a time.
-func regenerate(room *mix.Room, until int64) (*query.Desk, error) {
+// regenerate returns all the room's sessions, and their reports that end before a time.
+func regenerate(room *mix.Room, until int64) (*offline.Rooms, error) {
 	rooms := offline.New(offline.Options{})
 	var seats errgroup.Group
 	seats.SetLimit(runtime.GOMAXPROCS(0))
@@ -249,5 +277,5 @@ func regenerate(room *mix.Room, until int64) (*query.Desk, error) {
 			return err
 		})
 	}
-	return rooms.Desk(), seats.Wait()
+	return rooms, seats.Wait()
 }

@@ -29,7 +29,7 @@ const (
 	Timelines     Promise = "timelines"       // so are a timeline, a moment, a person, episodes and names, and their counts are whole
 	OtherRooms    Promise = "other-rooms"     // other rooms decide a small call's verdict, stay anonymous, and are in its export
 	GoClient      Promise = "go-client"       // the Go client delivers each report once, and what it counts as saved is there
-	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names
+	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names, and a person is found among all rooms
 	Erased        Promise = "erased"          // an erased room or name is never served again
 	Expires       Promise = "expires"         // a span is refused once it has expired, and no sooner
 	Restores      Promise = "restores"        // a cluster restored from a backup keeps all these promises, as of the backup
@@ -109,6 +109,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.acks(r)
 		c.exports(r)
 		c.recalls(r)
+		c.stays(r)
 		c.coverage(r)
 		c.census(r)
 		c.order(r)

@@ -85,7 +85,7 @@ func (h *history) isGone(e *record.Event) bool {
 // stillThere checks that a call that succeeded was not about something that had been erased or had expired.
 func (c *checker) stillThere(e *record.Event) {
 	r := c.rooms[roomKey(e)]
-	if r == nil || e.Kind == record.Erase {
+	if r == nil || e.Kind == record.Erase || e.Kind == record.Stays {
 		return
 	}
 	if r.erasure.sent != never || r.nameErasure(e).sent != never {

@@ -68,8 +68,8 @@ type room struct {
 	fleet    string
 	sessions map[string]*session
 	// The calls that succeeded, in the order in which they were recorded.
-	posts, tickets, views, exports, evidence, issued []*record.Event
-	erasure                                          delivery
+	posts, tickets, views, exports, evidence, stays, issued []*record.Event
+	erasure                                                 delivery
 	// audited says that the room was exported after all was delivered.
 	audited bool
 }
@@ -132,6 +132,10 @@ func index(events []*record.Event) (*history, error) {
 		case record.Ticket:
 			if e.OK() {
 				r.tickets = append(r.tickets, e)
+			}
+		case record.Stays:
+			if e.OK() {
+				r.stays = append(r.stays, e)
 			}
 		case record.Evidence:
 			if e.OK() {

@@ -63,6 +63,8 @@ func (h *history) quietAt(r *room, e *record.Event) (quiet, bool) {
 // replayable reports whether this build's offline desk is an oracle for an answer.
 func (c *checker) replayable(r *room, e *record.Event) bool {
 	switch {
+	case c.predatesVotes(r):
+		return false
 	case e.Kind == record.Ticket:
 		return c.binaryOf(e) == c.Binary
 	case e.Kind == record.Witnesses && r.fleet != "": // nothing says whether other rooms were out of reach
@@ -185,10 +187,16 @@ func (o *oracle) faultOf(e *record.Event) string {
 		}
 		o.answers[key] = want
 	}
-	if maps.Equal(e.View.Fields, want.Fields) {
+	var differing []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Keys(want.Fields)), slices.Collect(maps.Keys(e.View.Fields)))))) {
+		// A provisional verdict's reply says that it is, and offline no verdict is.
+		if e.View.Fields[name] != want.Fields[name] && (name != "reply" || e.Verdict.Status != "provisional") {
+			differing = append(differing, name)
+		}
+	}
+	if differing == nil {
 		return ""
 	}
-	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(want.Fields)), func(name string) bool { return e.View.Fields[name] == want.Fields[name] })
 	return fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing)
 }
 

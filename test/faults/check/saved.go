@@ -30,6 +30,22 @@ func (c *checker) recalls(r *room) {
 	}
 }
 
+// stays checks that the search of all rooms for a founder finds this room's session once, until the room is erased.
+func (c *checker) stays(r *room) {
+	for _, e := range r.stays {
+		if r.erasure.mustShow(e) {
+			c.hold(Erased, len(e.Sessions) == 0, e, "%s is still listed in the room", e.Question.Participant)
+		} else if !r.erasure.mayShow(e) {
+			c.hold(Understood, len(e.Sessions) == 1, e, "%s has %d sessions in the room, and had one", e.Question.Participant, len(e.Sessions))
+		}
+		for _, got := range e.Sessions {
+			if s := r.sessions[got.ID]; s != nil && s.nameErasure.mustShow(e) {
+				c.hold(Erased, got.Name == "", e, "%s still has its name", s.ID)
+			}
+		}
+	}
+}
+
 type identity struct {
 	session string
 	seq     int64

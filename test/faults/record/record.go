@@ -34,6 +34,7 @@ const (
 	Episodes      Kind = "episodes"       // Question, View, Verdict.Watermark
 	Names         Kind = "names"          // View
 	Witnesses     Kind = "witnesses"      // Question, and a View of witnesses.csv
+	Stays         Kind = "stays"          // Question.Participant, and those of their Sessions in all rooms that are in Room
 	Evidence      Kind = "evidence"       // Text is the room's export with evidence=relays
 	LibraryExport Kind = "library-export" // an Export of a room whose sessions use the Go client
 	Erase         Kind = "erase"          // the name of Question.Participant, or else the room

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 )
 
@@ -140,6 +141,35 @@ func (w *Workload) names(ctx context.Context, node string, r *room) *record.Even
 	return w.view(ctx, e, "/names")
 }
 
+// stays looks a founder up among all rooms, through every page. In a cluster of release 1.0.0, it lists the room's names.
+func (w *Workload) stays(ctx context.Context, node string, r *room, seat int) *record.Event {
+	if w.Upgrading.Load() {
+		return w.names(ctx, node, r)
+	}
+	e, began := r.event(record.Stays, node), record.Now()
+	e.Question = record.Question{Room: r.id, Participant: participant(seat), From: r.start + 1000, To: r.start + 2000}
+	for query := (url.Values{"from": {fmt.Sprint(e.Question.From)}, "to": {fmt.Sprint(e.Question.To)}}); ; {
+		var page struct {
+			Sessions []struct {
+				report.Session
+				Room string
+			}
+			Next string
+		}
+		e.Status = 0
+		w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/people/"+participant(seat)+"/sessions?"+query.Encode(), nil, into(&page))
+		for _, s := range page.Sessions {
+			if s.Room == r.id {
+				e.Sessions = append(e.Sessions, s.Session)
+			}
+		}
+		if query.Set("next", page.Next); page.Next == "" {
+			e.Start = began
+			return w.note(e)
+		}
+	}
+}
+
 func (w *Workload) view(ctx context.Context, e *record.Event, route string) *record.Event {
 	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+e.Room+route, nil, func(text []byte) (err error) {
 		var mark struct{ Watermark int64 }
@@ -153,7 +183,9 @@ func (w *Workload) view(ctx context.Context, e *record.Event, route string) *rec
 
 // otherRoute draws a way to ask about a question's span that is no plain ticket.
 func (w *Workload) otherRoute(ctx context.Context, r *room, q record.Question, rng *rand.Rand) asking {
-	switch rng.IntN(14) {
+	switch rng.IntN(15) {
+	case 14:
+		return func(node string) *record.Event { return w.stays(ctx, node, r, 1) }
 	case 10:
 		return func(node string) *record.Event { return w.person(ctx, node, r, q) }
 	case 11:

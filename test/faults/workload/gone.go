@@ -37,6 +37,7 @@ func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand, rest time.Dur
 		calls := append(w.bothRoutes(ctx, r, r.question(1, 0)),
 			func(node string) *record.Event { return w.freeText(ctx, node, r, seat, r.start) },
 			func(node string) *record.Event { return w.names(ctx, node, r) },
+			func(node string) *record.Event { return w.stays(ctx, node, r, seat) },
 			func(node string) *record.Event { return w.export(ctx, node, r) })
 		w.eraseAmid(ctx, r, participant(seat), calls, rng, rest)
 		// A registration in doubt could bring the room back, and would be within its rights.
