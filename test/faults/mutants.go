@@ -32,6 +32,9 @@ func patch(file, old, replacement string) rig.Patch {
 // flooded in place of a schedule runs the overload trial's flood of streams.
 const flooded = "flooded"
 
+// untilFleetsClose outlasts the first fleet, which has late rooms, and the second, which loses one to erasure.
+var untilFleetsClose = slices.Repeat([]string{rig.Calm}, 6)
+
 // withCache gives a patch the function kept, which returns the value that came with the same key the time before.
 func withCache(p rig.Patch) rig.Patch {
 	p.Appendix = `
@@ -139,6 +142,45 @@ var mutants = map[string]mutant{
 	"shed-reports-acknowledged": {
 		patch("ingest/stream.go", "err = q.admit(now, s, size)", "if q.admit(now, s, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
 		[]string{flooded}, check.Durable,
+	},
+	"anchor-not-binding": {
+		patch("cluster/multiraft/anchor.go", "g.release()\n\treturn true", "return false"),
+		slices.Repeat([]string{"stale-clean-disk"}, 4), check.Durable,
+	},
+	"node-flags-count": {
+		patch("server/node/tick.go", "wanted, behind := settingsFor(replica, m); behind {", `wanted, behind := settingsFor(replica, m); func() bool {
+			wanted.Lateness = config.settings().Lateness.Milliseconds()
+			wanted.MapVersion = replica.Settings().MapVersion + 1
+			return behind || wanted.Lateness != replica.Settings().Lateness }() {`),
+		[]string{"wrong-flags", "wrong-flags", rig.Calm, rig.Calm}, check.NotEarly,
+	},
+	"shard-of-votes-skipped": {
+		patch("cluster/fanout/votes.go", "all.Evidence[i].Merge(&got.reply.Evidence[i])", "if got.shard != 1 { all.Evidence[i].Merge(&got.reply.Evidence[i]) }"),
+		untilFleetsClose, check.UpToDate,
+	},
+	"late-votes-not-revised": {
+		patch("query/others.go", "o.late, o.erased = max(o.late, late), ", "o.late, o.erased = 0, "),
+		untilFleetsClose, check.FinalStands,
+	},
+	"erased-witness-not-revised": {
+		patch("query/others.go", "max(o.erased, erased)", "0"),
+		untilFleetsClose, check.FinalStands,
+	},
+	"evidence-not-exported": {
+		patch("server/httpapi/evidence.go", `case "":`, `case "", "relays"[:len(evidence)*0+6]:`),
+		untilFleetsClose, check.OtherRooms,
+	},
+	"shard-of-people-skipped": {
+		patch("cluster/fanout/people.go", "all.Add(found, q.Limit)", "if shard != 1 { all.Add(found, q.Limit) }"),
+		[]string{rig.Calm}, check.Understood,
+	},
+	"names-kept": {
+		withCache(patch("server/httpapi/views.go", "return s.desk.Names(ctx, room)", "names, err := s.desk.Names(ctx, room); if err == nil { names = kept(room, names) }; return names, err")),
+		[]string{rig.Calm}, check.Timelines,
+	},
+	"witness-table-inverted": {
+		patch("server/httpapi/tickets.go", "strconv.FormatBool(w.Affected)", "strconv.FormatBool(!w.Affected)"),
+		[]string{rig.Calm}, check.UpToDate,
 	},
 	"backup-of-last-seal": {
 		patch("cluster/fanout/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),

@@ -149,11 +149,16 @@ func (n *Nemesis) staleCleanMajority() error {
 }
 
 // staleCleanDisk has a node come back from a clean stop, acknowledge reports with one other node, and go back to the disk of that stop.
-// The third node is cut off from the moment of the stop, so it knows of the stop and of nothing since.
+// The third node knows of the stop. It is cut off from then on, or every other time from when the node is back.
 func (n *Nemesis) staleCleanDisk() error {
 	keeper, laggard := n.others(n.victim)[0], n.others(n.victim)[1]
 	end(syscall.SIGTERM, n.victim)
 	restore := n.keepCopy()
+	if n.count%2 == 0 {
+		if err := n.waitWhole(n.ctx); err != nil {
+			return err
+		}
+	}
 	signal(syscall.SIGSTOP, laggard)
 	n.part(laggard, n.rest(laggard)...)
 	n.start(n.victim)

@@ -28,10 +28,10 @@ type fleet struct {
 	rooms []*room
 }
 
-// openFleets takes turns among fleets that are on time, that have late rooms, that lose a room to erasure, and that began in the past.
+// openFleets takes turns among fleets that have late rooms, that lose a room to erasure, that began in the past, and that are on time.
 func (w *Workload) openFleets(ctx context.Context) {
 	rng := rand.New(rand.NewPCG(w.Seed, 1<<34))
-	for turn := w.Seed; w.live.Err() == nil; turn++ {
+	for turn := 1; w.live.Err() == nil; turn++ {
 		f := &fleet{relay: fmt.Sprintf("shared-%d-%d", w.Seed, record.Now())}
 		start := (record.Now()/1000 + 1) * 1000
 		if turn%4 == 3 {
