@@ -120,7 +120,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"free-text-misread": {
-		patch("query/ask.go", "person.Participant, span\n", "person.Participant, span.Widen(0, 60_000)\n"),
+		patch("query/ask.go", "if err := checkSpan(s.span, MaxSpan);", "s.span = s.span.Widen(0, 60_000)\nif err := checkSpan(s.span, MaxSpan);"),
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {
