@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,7 +33,7 @@ func main() {
 	}
 }
 
-const timedUsage = "also require tickets within 2 s while one process is away, and no refusal in a rolling restart"
+const timedUsage = "also require tickets within 2 s while one process or the archive is away, and no refusal in a rolling restart"
 
 func newRunCommand() *cobra.Command {
 	r := run{progress: os.Stdout}
@@ -40,6 +42,12 @@ func newRunCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "faults", Short: "Build and start a local cluster, inflict faults under load, and check the record", Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if !r.archive {
+				names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, rig.ArchivePrefix) })
+			}
+			if len(names) == 0 {
+				return errors.New("the faults of the archive need --archive")
+			}
 			if r.schedule, err = rig.Schedule(r.seed, count, names); err != nil {
 				return err
 			}
@@ -52,10 +60,12 @@ func newRunCommand() *cobra.Command {
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
 	cmd.PersistentFlags().Int("port", rig.DefaultPort, "the first of the 1000 ports on which local clusters may listen")
 	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of release 1.0.0, and upgrade it under load before the faults")
+	cmd.Flags().BoolVar(&r.archive, "archive", false, fmt.Sprintf("move history to an archive after %s, and add its faults", keepLocal))
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
 	cmd.Flags().IntVar(&count, "faults", 57, "how many faults to inflict")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
 	cmd.Flags().BoolVar(&r.timed, "timed", true, timedUsage)
+	cmd.MarkFlagsMutuallyExclusive("archive", "upgrade-from")
 	return cmd
 }
 
@@ -78,7 +88,7 @@ func newDriveCommand() *cobra.Command {
 			config.BackendKey, config.AgentKey, config.OperatorKey = keys["backend"], keys["agent"], keys["operator"]
 			return inDir(cmd, func(dir string) error {
 				path := filepath.Join(dir, recordName)
-				if config.Record, err = record.Create(path, config.Seed, config.Lateness, config.Retention); err != nil {
+				if config.Record, err = record.Create(path, config.Seed, config.Lateness, config.Retention, 0); err != nil {
 					return err
 				}
 				load := workload.Start(cmd.Context(), config)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/test/faults/bucket"
 	"example.com/freezeframe/test/faults/check"
 	"example.com/freezeframe/test/faults/record"
 	"example.com/freezeframe/test/faults/rig"
@@ -23,6 +25,8 @@ const (
 	lateness = 8 * time.Second
 	// retention outlasts any run, so only the rooms that are made to expire do.
 	retention = 12 * time.Hour
+	// keepLocal is shorter than a room, so that most verdicts on one that has closed read the archive.
+	keepLocal = 20 * time.Second
 	// warmUp lets the rooms fill and the first history be sealed.
 	warmUp     = 4 * time.Second
 	recordName = "record.jsonl"
@@ -37,6 +41,7 @@ type run struct {
 	// oldBinary, if set, founds the cluster, and an upgrade comes before the schedule.
 	oldBinary string
 	port      int
+	archive   bool
 	timed     bool
 	progress  io.Writer
 }
@@ -47,7 +52,7 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 		return nil, err
 	}
 	path := filepath.Join(r.dir, recordName)
-	events, err := record.Create(path, r.seed, lateness, retention)
+	events, err := record.Create(path, r.seed, lateness, retention, keepLocal)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +70,14 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		OnCrash: func(p *rig.Process, why string) {
 			events.Add(&record.Event{Kind: record.Crash, End: record.Now(), Node: p.URL, Error: why})
 		},
+	}
+	archive := new(bucket.Server)
+	if r.archive {
+		server := httptest.NewServer(archive)
+		defer server.Close()
+		defer func() { fmt.Fprintf(r.progress, "%9d reads of a part of the archive\n", archive.RangeReads.Load()) }()
+		config.Env = append(config.Env, bucket.Environment(server.URL)...)
+		config.NodeFlags = append(config.NodeFlags, "--archive="+bucket.Location, "--keep-local="+keepLocal.String())
 	}
 	if r.oldBinary != "" {
 		config.EdgeFlags = []string{fmt.Sprint("--lane-size=", workload.WideLane)}
@@ -84,7 +97,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
-	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff}
+	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, Bucket: archive}
 	for i, name := range r.schedule {
 		began := time.Now()
 		victim, err := nemesis.Inflict(ctx, name)

@@ -40,11 +40,12 @@ const (
 	Recovers      Promise = "recovers"        // no process crashes, and service resumes when the faults end
 	Prompt        Promise = "prompt"          // with one process away, tickets are answered within 2 s
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
+	Archive       Promise = "archive"         // an archive that fails stops neither reports nor recent tickets
 )
 
 var promises = []Promise{
 	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, GoClient, Understood, Erased, Expires, Restores,
-	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless,
+	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Archive,
 }
 
 // All in ms.
@@ -64,7 +65,7 @@ type Options struct {
 	Binary, Dir string
 	// OldBinary is the oracle for the verdicts of release 1.0.0, in a run that began with it.
 	OldBinary string
-	// Timed makes Prompt and Seamless promises. Otherwise they are only figures.
+	// Timed makes Prompt, Seamless and Archive promises. Otherwise the first two are only figures.
 	Timed bool
 }
 
@@ -104,6 +105,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 	c.calls()
 	c.availability()
 	c.library()
+	c.archive()
 	for _, id := range slices.Sorted(maps.Keys(h.rooms)) {
 		r := h.rooms[id]
 		c.acks(r)

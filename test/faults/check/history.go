@@ -76,8 +76,8 @@ type room struct {
 
 // history is a record, sorted by what it is about.
 type history struct {
-	events              []*record.Event
-	lateness, retention int64
+	events                         []*record.Event
+	lateness, retention, keepLocal int64
 	// rooms has one for each life of an id.
 	rooms  map[string]*room
 	fleets map[string][]*room
@@ -93,7 +93,7 @@ func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
 
 func index(events []*record.Event) (*history, error) {
 	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events)}
-	h.fleets = map[string][]*room{}
+	h.fleets, h.keepLocal = map[string][]*room{}, events[0].Run.KeepLocal
 	drained := false
 	for _, e := range events {
 		r := h.rooms[roomKey(e)]

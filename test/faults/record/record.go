@@ -111,6 +111,8 @@ type Run struct {
 	Lateness int64  `json:"lateness"`
 	// Retention is 0 if nothing in the run is old enough to expire.
 	Retention int64 `json:"retention,omitzero"`
+	// KeepLocal is for how long sealed history stays on the nodes, if there is an archive.
+	KeepLocal int64 `json:"keep_local,omitzero"`
 }
 
 // Trouble is a fault that the harness caused.
@@ -121,6 +123,8 @@ type Trouble struct {
 	Until int64  `json:"until,omitzero"`
 	// Graceful says that Alone was restarted in good order.
 	Graceful bool `json:"graceful,omitzero"`
+	// Archive says that from Start to Until the archive failed, and nothing else did.
+	Archive bool `json:"archive,omitzero"`
 	// Restarted holds the URLs of the processes that ended during a Fault and were started again.
 	Restarted []string `json:"restarted,omitzero"`
 }
@@ -207,13 +211,13 @@ type Writer struct {
 }
 
 // Create starts a record.
-func Create(path string, seed uint64, lateness, retention time.Duration) (*Writer, error) {
+func Create(path string, seed uint64, lateness, retention, keepLocal time.Duration) (*Writer, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	w := &Writer{file: file, buffer: bufio.NewWriter(file)}
-	w.Add(&Event{Kind: Begin, Start: Now(), Run: Run{Version, seed, lateness.Milliseconds(), retention.Milliseconds()}})
+	w.Add(&Event{Kind: Begin, Start: Now(), Run: Run{Version, seed, lateness.Milliseconds(), retention.Milliseconds(), keepLocal.Milliseconds()}})
 	return w, nil
 }
 

@@ -157,6 +157,10 @@ func (n *Nemesis) drain() error {
 	if _, err := n.grow(); err != nil {
 		return err
 	}
+	return n.drainVictim()
+}
+
+func (n *Nemesis) drainVictim() error {
 	if err := n.member(n.ctx, n.victim, "drain"); err != nil {
 		return err
 	}

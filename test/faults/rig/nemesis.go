@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/freezeframe/test/faults/bucket"
 	"example.com/freezeframe/test/faults/record"
 )
 
@@ -54,6 +55,14 @@ var faults = map[string]fault{
 	"troubled-drain":       {1, (*Nemesis).troubledDrain},
 	"restart-beside-dead":  {2, (*Nemesis).restartBesideDead},
 	"crash-beside-dead":    {1, (*Nemesis).crashBesideDead},
+	"growth":               {1, (*Nemesis).growth},
+	"archive-slow":         {1, failArchive(bucket.Slow)},
+	"archive-hangs":        {1, failArchive(bucket.Hanging)},
+	"archive-refuses":      {1, failArchive(bucket.Refusing)},
+	"archive-flaky":        {1, failArchive(bucket.Flaky)},
+	"archive-garbles":      {1, failArchive(bucket.Garbling)},
+	"archive-rots":         {1, failArchive(bucket.Rotting)},
+	"archive-and-wipe":     {2, (*Nemesis).wipeWithoutArchive},
 	"wrong-flags":          {1, (*Nemesis).wrongFlags},
 	"stale-clean-majority": {1, (*Nemesis).staleCleanMajority},
 	"stale-clean-disk":     {2, (*Nemesis).staleCleanDisk},
@@ -104,6 +113,8 @@ type Nemesis struct {
 	Record   *record.Writer
 	// CutOffClients parts all clients from the cluster while it is set.
 	CutOffClients *atomic.Bool
+	// Bucket is the cluster's archive, if it has one.
+	Bucket *bucket.Server
 	// Backups are those that faults have taken.
 	Backups []*record.Event
 

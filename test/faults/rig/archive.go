@@ -1,0 +1,35 @@
+package rig
+
+import (
+	"os"
+	"time"
+
+	"example.com/freezeframe/test/faults/bucket"
+	"example.com/freezeframe/test/faults/record"
+)
+
+// ArchivePrefix starts the names of the faults that need a Nemesis with a Bucket.
+const ArchivePrefix = "archive-"
+
+// failArchive holds a condition of the archive for several seals, while all else is well.
+func failArchive(c bucket.Condition) func(*Nemesis) error {
+	return func(n *Nemesis) error {
+		n.Bucket.Set(c)
+		defer n.Bucket.Set(bucket.Healthy)
+		n.hold(6*time.Second, 12*time.Second)
+		n.event.Fault.Archive, n.event.Fault.Until = true, record.Now()
+		return nil
+	}
+}
+
+// wipeWithoutArchive has a node fetch its data while the archive is in any bad condition.
+func (n *Nemesis) wipeWithoutArchive() error {
+	n.Bucket.Set(bucket.Slow + bucket.Condition(n.rng.Int32N(int32(bucket.Rotting))))
+	defer n.Bucket.Set(bucket.Healthy)
+	n.hold(0, 4*time.Second)
+	kill(n.victim)
+	n.must(os.RemoveAll(n.victim.dir))
+	n.start(n.victim)
+	n.hold(4*time.Second, 8*time.Second)
+	return nil
+}
