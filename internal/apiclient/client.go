@@ -22,6 +22,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/retrybudget"
 )
 
 const (
@@ -48,6 +49,9 @@ type Client struct {
 	config Config
 	http   *http.Client
 	turn   atomic.Uint64
+	// answers counts each node's lasting answers.
+	answers map[string]*atomic.Uint64
+	repeats retrybudget.Budget
 }
 
 // New returns a client.
@@ -55,7 +59,11 @@ func New(config Config) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = config.TLS.Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxIdleConns
-	return &Client{config: config, http: &http.Client{Transport: transport}}
+	c := &Client{config: config, http: &http.Client{Transport: transport}, answers: map[string]*atomic.Uint64{}}
+	for _, node := range config.URLs {
+		c.answers[node] = new(atomic.Uint64)
+	}
+	return c
 }
 
 // Close drops the idle connections.
@@ -153,6 +161,9 @@ func (c *Client) nodes() []string {
 var errNoNodes = errors.New("no node's URL is known")
 
 // call returns the first lasting answer. It adds a node whenever one fails, or patience runs out.
+//
+// A node that is overloaded, or slow but answering other calls, is as a rule no worse than the rest. A repeat would then
+// only add to the load, so it needs the budget. One that has answered none for all that time is passed over freely.
 func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -163,18 +174,28 @@ func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([
 	nodes := c.nodes()
 	outcomes := make(chan outcome, len(nodes))
 	var refused, unreached error
-	for waiting := 0; waiting+len(nodes) > 0; {
-		var impatient <-chan time.Time
-		if len(nodes) > 0 {
-			node := nodes[0]
+	var latest *atomic.Uint64 // the answers of the node that was asked last
+	var answers uint64
+	c.repeats.Earn()
+	for waiting, another := 0, true; waiting > 0 || another && len(nodes) > 0; {
+		if another && len(nodes) > 0 {
+			node, answered := nodes[0], c.answers[nodes[0]]
 			go func() {
 				body, err := c.fetch(ctx, node, r)
+				if err == nil || !Temporary(err) {
+					answered.Add(1)
+				}
 				outcomes <- outcome{body, err}
 			}()
-			nodes, waiting, impatient = nodes[1:], waiting+1, time.After(patience)
+			nodes, waiting, latest = nodes[1:], waiting+1, answered
+		}
+		var impatient <-chan time.Time
+		if len(nodes) > 0 {
+			impatient, answers = time.After(patience), latest.Load()
 		}
 		select {
 		case <-impatient:
+			another = latest.Load() == answers || c.repeats.Spend()
 		case o := <-outcomes:
 			if o.err == nil || !Temporary(o.err) {
 				return o.body, o.err
@@ -185,6 +206,7 @@ func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([
 			} else {
 				unreached = o.err
 			}
+			another = len(nodes) > 0 && (!apierr.Is(o.err, apierr.Overloaded) || c.repeats.Spend())
 		}
 	}
 	// A node's reason says more than a dead node's silence.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,5 +53,28 @@ func TestCallsOutliveAnyNodeThatDoesNotAnswer(t *testing.T) {
 				t.Errorf("got %#v", err)
 			}
 		})
+	}
+}
+
+func TestAnOverloadedClusterGetsFewRepeats(t *testing.T) {
+	const asked = 500
+	var config Config
+	var calls atomic.Int64
+	for range maxTries {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			calls.Add(1)
+			refusing(http.StatusTooManyRequests, apierr.Overloaded)(w, r)
+		}))
+		defer server.Close()
+		config.URLs = append(config.URLs, server.URL)
+	}
+	client := New(config)
+	for range asked {
+		if _, err := client.Time(t.Context()); !apierr.Is(err, apierr.Overloaded) {
+			t.Fatal(err)
+		}
+	}
+	if calls.Load() > asked*5/4 {
+		t.Errorf("%d questions took %d calls", asked, calls.Load())
 	}
 }

@@ -81,7 +81,7 @@ func TestEveryShardGoesToOneOfItsCopies(t *testing.T) {
 
 func TestACopyThatLagsIsNotAskedFirst(t *testing.T) {
 	replies := []reply{{"a", multiraft.Known{Applied: 100}}, {"b", multiraft.Known{Applied: 500}}, {"c", multiraft.Known{Applied: 499}}}
-	if got := current(replies); !slices.Equal(got, []string{"b", "c"}) {
+	if got := new(health).current(0, replies); !slices.Equal(got, []string{"b", "c"}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -2,35 +2,26 @@ package fanout
 
 import (
 	"context"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/retrybudget"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
 	// hedgeAfter is how long a copy may take before the next is asked too. A paused node never says no.
 	hedgeAfter = 100 * time.Millisecond
-	// hedgeEarly replaces it for up to one call in hedgeShare. A keynote's round waits for the
+	// hedgeEarly replaces it while retries are to spare. A keynote's round waits for the
 	// slowest of many nodes, so one that stalls for a moment would hold up every ticket.
-	hedgeEarly             = 20 * time.Millisecond
-	hedgeShare, hedgeBurst = 20, 100
+	hedgeEarly = 20 * time.Millisecond
 	// retryAfter spaces the rounds through a shard's copies while none can answer, as in an election.
 	retryAfter = 25 * time.Millisecond
 )
-
-// allowance rations early hedges, which would only add to an overload.
-type allowance struct{ spent atomic.Int64 }
-
-func (a *allowance) earn() {
-	if a.spent.Load() > 0 {
-		a.spent.Add(-1)
-	}
-}
-
-func (a *allowance) spend() bool {
-	return a.spent.Load() < hedgeBurst*hedgeShare && a.spent.Add(hedgeShare) > 0
-}
 
 // settled reports whether another copy would give the same error.
 func settled(err error) bool {
@@ -38,45 +29,103 @@ func settled(err error) bool {
 	return code != apierr.Unavailable && code != apierr.Internal && code != apierr.Overloaded
 }
 
+// attempt is one call to one node.
+type attempt struct {
+	// number counts the copies that were tried before.
+	number int
+	budget *retrybudget.Budget
+	// stuck reports whether the node is not working on the call, so that asking another repeats no work. It may take hedgeAfter.
+	// A node that is merely behind with its log counts only if lagging is set.
+	stuck func(ctx context.Context, lagging bool) bool
+}
+
+// attempt describes a call that needs a node to have applied each of some shards up to an index, as in laneRef.
+func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64) attempt {
+	return attempt{number, &r.health.budget, func(ctx context.Context, lagging bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+		defer cancel()
+		after, began := needs(), time.Now()
+		known, err := r.askKnown(ctx, addr, slices.Collect(maps.Keys(after)))
+		if err != nil {
+			return !r.health.heardSince(addr, began)
+		}
+		for shard, index := range after {
+			if k, counts := known[shard]; lagging && (!counts || index == 0 || k.Applied < index) {
+				return true
+			}
+		}
+		return false
+	}}
+}
+
+func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (map[uint32]multiraft.Known, error) {
+	known, err := rpc.Ask[map[uint32]multiraft.Known](ctx, r.peers, addr, knownMethod, r.address(shards))
+	if err != nil {
+		return nil, err
+	}
+	r.health.noteHeard(addr)
+	return *known, nil
+}
+
+// awaitHedge returns once a second copy may be asked too, and says whether that is because the first is stuck.
+// A node that is slow and at work is as a rule busy, as the others then are too, so that hedge needs the budget.
+func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
+	// Waiting longer each time bounds the extra work that a slow question causes.
+	wait := hedgeAfter << min(a.number, 6)
+	if a.number == 0 {
+		if wait -= hedgeEarly; !sleep.For(ctx, hedgeEarly) || a.budget.SpendSpare() {
+			return false
+		}
+	}
+	for lagging := a.number > 0; sleep.For(ctx, wait) && !a.budget.Spend(); lagging, wait = true, 2*wait {
+		if a.stuck(ctx, lagging) {
+			return true
+		}
+	}
+	return false
+}
+
 // hedge runs first and, if that is slow or fails, also second, which tries on until ctx ends. It returns the earlier success.
-func hedge[T any](ctx context.Context, early *allowance, attempt int, first, second func(context.Context) (T, error)) (T, error) {
+// A refusal for overload is never a reason to try elsewhere.
+func hedge[T any](ctx context.Context, a attempt, first, second func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		value T
 		err   error
 	}
-	outcomes := make(chan outcome, 2)
+	outcomes, running := make(chan outcome, 2), 1
 	run := func(try func(context.Context) (T, error)) {
 		value, err := try(ctx)
 		outcomes <- outcome{value, err}
 	}
-	go run(first)
-	// Waiting longer each time bounds the extra work that a slow question causes.
-	next := time.NewTimer(hedgeAfter << min(attempt, 6))
-	defer next.Stop()
-	var soon <-chan time.Time
-	if attempt == 0 {
-		early.earn()
-		soon = time.After(hedgeEarly)
+	if a.number == 0 {
+		a.budget.Earn()
 	}
+	go run(first)
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	due := make(chan bool, 1)
+	go func() { due <- a.awaitHedge(waiting) }()
 	var failed outcome
-	for waiting := next.C; ; {
+	for hedged, stuck := false, false; ; {
 		select {
-		case <-soon:
-			if waiting != nil && early.spend() {
-				next.Reset(0)
+		case stuck = <-due:
+			if ctx.Err() == nil && (failed.err == nil || a.number == 0 || sleep.For(ctx, retryAfter)) {
+				hedged, running = true, running+1
+				go run(second)
 			}
-		case <-waiting:
-			waiting = nil
-			go run(second)
 		case o := <-outcomes:
 			if o.err == nil || settled(o.err) {
 				return o.value, o.err
 			}
-			if failed = o; waiting != nil {
-				next.Reset(time.Duration(min(attempt, 1)) * retryAfter)
+			if running--; !apierr.Is(failed.err, apierr.Overloaded) {
+				failed = o
 			}
+			if apierr.Is(failed.err, apierr.Overloaded) && (running == 0 || stuck) || hedged && running == 0 {
+				return failed.value, failed.err
+			}
+			stopWaiting()
 		case <-ctx.Done():
 			if failed.err == nil {
 				failed.err = ctx.Err()

@@ -22,13 +22,14 @@ func readShard[Reply, Q any](ctx context.Context, r *Router, shard uint32, metho
 func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method string, request func(after uint64) any) (none Reply, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	poll := r.poll(ctx, []uint32{shard})
-	order := poll.order()[shard]
+	quorum := r.readQuorum(ctx, []uint32{shard})
+	order := quorum.order()[shard]
 	var from func(attempt int) func(context.Context) (*Reply, error)
 	from = func(attempt int) func(context.Context) (*Reply, error) {
 		return func(ctx context.Context) (*Reply, error) {
-			return hedge(ctx, &r.hedges, attempt, func(ctx context.Context) (*Reply, error) {
-				return rpc.Ask[Reply](ctx, r.peers, r.copyToTry(shard, order, attempt), method, r.address(request(poll.index(shard))))
+			addr := r.copyToTry(shard, order, attempt)
+			return hedge(ctx, r.attempt(attempt, addr, func() map[uint32]uint64 { return quorum.indexes(shard) }), func(ctx context.Context) (*Reply, error) {
+				return rpc.Ask[Reply](ctx, r.peers, addr, method, r.address(request(quorum.index(shard))))
 			}, from(attempt+1))
 		}
 	}

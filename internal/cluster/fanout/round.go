@@ -4,20 +4,22 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // round is one question on its way to some of a room's lanes.
 type round struct {
 	room     *room
 	question *scan.Question
-	// poll covers the lanes that no earlier round has read.
-	poll  *poll
-	order map[uint32][]string
+	// quorum covers the lanes that no earlier round has read.
+	quorum *quorumRead
+	order  map[uint32][]string
 }
 
 // read puts a question to some lanes. Those without an index to start from answer with all that was acknowledged before the call.
@@ -30,9 +32,9 @@ func (m *room) read(ctx context.Context, q *scan.Question, lanes []laneRef) (*as
 			unread = append(unread, lane.Shard)
 		}
 	}
-	r := round{room: m, question: q, poll: m.router.poll(ctx, unread)}
+	r := round{room: m, question: q, quorum: m.router.readQuorum(ctx, unread)}
 	m.mu.Lock()
-	maps.Copy(m.order, r.poll.order())
+	maps.Copy(m.order, r.quorum.order())
 	r.order = maps.Clone(m.order)
 	m.mu.Unlock()
 	return r.gather(ctx, lanes, 0)
@@ -51,7 +53,7 @@ func (r *round) gather(ctx context.Context, lanes []laneRef, attempt int) (*askR
 	group, ctx := errgroup.WithContext(ctx)
 	for addr, lanes := range byNode {
 		group.Go(func() error {
-			got, err := hedge(ctx, &router.hedges, attempt, func(ctx context.Context) (*askResponse, error) {
+			got, err := hedge(ctx, router.attempt(attempt, addr, func() map[uint32]uint64 { return r.needs(lanes) }), func(ctx context.Context) (*askResponse, error) {
 				return r.call(ctx, addr, lanes)
 			}, func(ctx context.Context) (*askResponse, error) {
 				return r.gather(ctx, lanes, attempt+1)
@@ -71,15 +73,33 @@ func (r *round) gather(ctx context.Context, lanes []laneRef, attempt int) (*askR
 	return &all, group.Wait()
 }
 
+// after returns the log index that a lane's answer must include.
+func (r *round) after(lane laneRef) uint64 {
+	if lane.After != 0 {
+		return lane.After
+	}
+	return r.quorum.index(lane.Shard)
+}
+
+func (r *round) needs(lanes []laneRef) map[uint32]uint64 {
+	needs := map[uint32]uint64{}
+	for _, lane := range lanes {
+		needs[lane.Shard] = max(needs[lane.Shard], r.after(lane))
+	}
+	return needs
+}
+
 func (r *round) call(ctx context.Context, addr string, lanes []laneRef) (*askResponse, error) {
 	m, request := r.room, askRequest{Question: r.question}
 	for _, lane := range lanes {
-		if lane.After == 0 {
-			lane.After = r.poll.index(lane.Shard)
-		}
+		lane.After = r.after(lane)
 		request.Lanes = append(request.Lanes, lane)
 	}
+	began := time.Now()
 	response, err := rpc.Ask[askResponse](ctx, m.router.peers, addr, askMethod, m.router.address(request))
+	if time.Since(began) > slowAnswer || apierr.Is(err, apierr.Overloaded) {
+		m.router.health.noteSlow(addr)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -20,6 +20,7 @@ import (
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/fairqueue"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -82,7 +83,7 @@ type exportRequest struct {
 // Replicas gives a node's copy of a shard once it has applied the log up to an index or, with 0, all that is committed.
 type Replicas func(ctx context.Context, shard uint32, after uint64) (*shard.Shard, error)
 
-// Logs says how far a node's copy of a shard is committed, if that copy may count in a poll.
+// Logs says how far a node's copy of a shard is committed, if that copy may count towards a read index.
 type Logs func(shard uint32) (multiraft.Known, bool)
 
 func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]multiraft.Known, error) {
@@ -164,7 +165,7 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 			if err != nil {
 				return err
 			}
-			one, err := askLane(ctx, replica, lane.Name, request.Question)
+			one, err := queueForLane(ctx, replica, lane.Name, request.Question)
 			if err != nil {
 				return err
 			}
@@ -177,24 +178,26 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 	return &all, group.Wait()
 }
 
-// crowdWork has a place for each core that may go through the windows of large rooms, which is most of what tickets cost.
-// The rest stay free for reports and small rooms, and a question that another copy has answered meanwhile is never started.
-var crowdWork = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
+// laneWork is the queue of every question to a lane, by room. One room may take three quarters of the cores, which leaves
+// the rest to reports and other rooms. There are more places than cores because a question keeps its own while it reads the disk.
+//
+// A ticket's later rounds go first and only its first is refused for waiting, so the work that is done under overload ends in verdicts.
+var laneWork = fairqueue.New(fairqueue.Limits{
+	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
+})
 
-func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (*askResponse, error) {
-	pause := func(wait func() error) error { return wait() }
-	if lane.Number > 0 && (q.Windows != nil || q.Crowd != nil) {
-		if crowdWork.Acquire(ctx, 1) != nil {
-			return nil, apierr.New(apierr.Overloaded, "questions on large rooms come faster than this node can answer them")
-		}
-		defer crowdWork.Release(1)
-		// A slow archive must not keep the places from tickets on recent rooms.
-		pause = func(wait func() error) error {
-			crowdWork.Release(1)
-			defer func() { _ = crowdWork.Acquire(context.WithoutCancel(ctx), 1) }()
-			return wait()
-		}
+func queueForLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (one *askResponse, err error) {
+	err = laneWork.Do(ctx, lane.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
+		one, err = askLane(ctx, replica, lane, q, pause)
+		return err
+	})
+	if errors.Is(err, fairqueue.ErrFull) {
+		return nil, apierr.New(apierr.Overloaded, "questions on room %q come faster than a node can answer them", lane.Room)
 	}
+	return one, err
+}
+
+func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question, pause fairqueue.Pause) (*askResponse, error) {
 	var one askResponse
 	if lane.Number == 0 {
 		room, err := replica.Room(lane.Room)
@@ -203,7 +206,7 @@ func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q
 		}
 		one.Room = &room
 	}
-	answer, err := replica.AskPausing(lane, q, pause)
+	answer, err := replica.AskPausing(ctx, lane, q, pause)
 	if errors.Is(err, shard.ErrNoLane) {
 		return &askResponse{Absent: []int{lane.Number}}, nil
 	}

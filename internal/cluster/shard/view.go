@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"slices"
@@ -37,17 +38,18 @@ var (
 // that meets a block that is not in memory notes it and goes on without; that
 // pass's answer is thrown away, the blocks are read, and the question is put again.
 func (s *Shard) Ask(name command.LaneName, q *scan.Question) (*scan.Answer, error) {
-	return s.AskPausing(name, q, func(wait func() error) error { return wait() })
+	return s.AskPausing(context.Background(), name, q, func(wait func() error) error { return wait() })
 }
 
 // AskPausing is Ask for a caller who holds something that others need. Each wait for the archive is made by pause, which can let go of it.
-func (s *Shard) AskPausing(name command.LaneName, q *scan.Question, pause func(wait func() error) error) (answer *scan.Answer, err error) {
+// Once ctx ends, it reads no more blocks and starts no more parts of the question.
+func (s *Shard) AskPausing(ctx context.Context, name command.LaneName, q *scan.Question, pause func(wait func() error) error) (answer *scan.Answer, err error) {
 	err = s.read(func() error {
 		h, err := s.byName(name)
 		if h == nil {
 			return cmp.Or(err, ErrNoLane)
 		}
-		v := &view{shard: s, held: h, windows: map[uint64]**window.Set{}, counts: map[countsKey]**window.Counts{}, series: map[seriesKey]*account.Rows{}}
+		v := &view{givenUp: ctx.Err, shard: s, held: h, windows: map[uint64]**window.Set{}, counts: map[countsKey]**window.Counts{}, series: map[seriesKey]*account.Rows{}}
 		for {
 			if answer, err = v.ask(q); len(v.wanted) == 0 {
 				return err
@@ -76,6 +78,9 @@ func (v *view) load() error {
 	for _, load := range v.wanted {
 		group.Go(func() (err error) {
 			defer panics.Panic("reading a block", &err)
+			if err := v.givenUp(); err != nil {
+				return err
+			}
 			return load()
 		})
 	}
@@ -83,11 +88,13 @@ func (v *view) load() error {
 	return group.Wait()
 }
 
-// view is a lane as survey sees it: history, the stretch on its way there, the open stretch, and the waiting reports.
+// view is a lane as scan sees it: history, the stretch on its way there, the open stretch, and the waiting reports.
 type view struct {
 	shard *Shard
 	held  *held
 	tide  watermark.Tide
+	// givenUp says why nobody waits for the answer any more, if so.
+	givenUp func() error
 
 	// What has been read for this question. Loads run together, so each fills a place of its own.
 	windows map[uint64]**window.Set // by the block's index
@@ -139,6 +146,9 @@ func (h *held) stretches(ends clock.Span) []*lane.Stretch {
 }
 
 func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) error {
+	if err := v.givenUp(); err != nil {
+		return err
+	}
 	blocks, err := v.held.blocks(v.shard.store, ends)
 	if unlisted, is := errors.AsType[*history.NotListed](err); is {
 		v.wanted, v.archived = append(v.wanted, unlisted.Fetch), true

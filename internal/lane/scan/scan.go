@@ -62,6 +62,9 @@ type Question struct {
 	Everyone bool `cbor:"11,keyasint,omitempty"`
 }
 
+// FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.
+func (q *Question) FollowsUp() bool { return q.Late != nil && q.Coverage == nil }
+
 // Answer is what some lanes say to a Question. The zero value is that of no lanes.
 type Answer struct {
 	Lanes int `cbor:"1,keyasint,omitempty"`

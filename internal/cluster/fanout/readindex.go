@@ -8,16 +8,12 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
-	"example.com/freezeframe/internal/cluster/rpc"
 )
 
-// lagEntries is how far a copy may have applied less than another and still be asked first. It is about 100 ms of a busy log.
-const lagEntries = 12
-
-// poll asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
+// quorumRead asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
 // that covers all that was acknowledged or read before, so no ticket waits for one node, not even for the leader.
 // The order of the replies also shows which nodes are quick just now.
-type poll struct {
+type quorumRead struct {
 	router *Router
 
 	mu      sync.Mutex
@@ -31,9 +27,9 @@ type reply struct {
 	multiraft.Known
 }
 
-// poll returns once each shard has a majority or cannot get one soon. Later replies come in until ctx ends.
-func (r *Router) poll(ctx context.Context, shards []uint32) *poll {
-	p := &poll{router: r, replies: map[uint32][]reply{}, awaited: map[uint32]int{}, changed: make(chan struct{}, 1)}
+// readQuorum returns once each shard has a majority or cannot get one soon. Later replies come in until ctx ends.
+func (r *Router) readQuorum(ctx context.Context, shards []uint32) *quorumRead {
+	p := &quorumRead{router: r, replies: map[uint32][]reply{}, awaited: map[uint32]int{}, changed: make(chan struct{}, 1)}
 	byNode := map[string][]uint32{}
 	for _, shard := range shards {
 		if _, listed := p.awaited[shard]; listed {
@@ -61,15 +57,15 @@ func (r *Router) poll(ctx context.Context, shards []uint32) *poll {
 	return p
 }
 
-func (p *poll) ask(ctx context.Context, addr string, shards []uint32) {
-	known, err := rpc.Ask[map[uint32]multiraft.Known](ctx, p.router.peers, addr, knownMethod, p.router.address(shards))
+func (p *quorumRead) ask(ctx context.Context, addr string, shards []uint32) {
+	known, err := p.router.askKnown(ctx, addr, shards)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, shard := range shards {
 		if p.awaited[shard]--; err != nil {
 			continue
 		}
-		if k, ok := (*known)[shard]; ok {
+		if k, ok := known[shard]; ok {
 			p.replies[shard] = append(p.replies[shard], reply{addr, k})
 		}
 	}
@@ -79,7 +75,7 @@ func (p *poll) ask(ctx context.Context, addr string, shards []uint32) {
 	}
 }
 
-func (p *poll) settled() bool {
+func (p *quorumRead) settled() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for shard, awaited := range p.awaited {
@@ -91,10 +87,19 @@ func (p *poll) settled() bool {
 }
 
 // index returns the log index that a read of a shard must include, or 0 if only a read barrier can tell. It may fall as replies come in.
-func (p *poll) index(shard uint32) uint64 {
+func (p *quorumRead) index(shard uint32) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return readIndex(p.replies[shard])
+}
+
+// indexes returns the index of each of some shards.
+func (p *quorumRead) indexes(shards ...uint32) map[uint32]uint64 {
+	indexes := make(map[uint32]uint64, len(shards))
+	for _, shard := range shards {
+		indexes[shard] = p.index(shard)
+	}
+	return indexes
 }
 
 func readIndex(replies []reply) uint64 {
@@ -107,7 +112,7 @@ func readIndex(replies []reply) uint64 {
 }
 
 // order returns each shard's copies in the order in which to ask them.
-func (p *poll) order() map[uint32][]string {
+func (p *quorumRead) order() map[uint32][]string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	order, quick := map[uint32][]string{}, map[uint32][]string{}
@@ -115,7 +120,7 @@ func (p *poll) order() map[uint32][]string {
 		order[shard] = p.router.cluster.Replicas(shard)
 		// Without an index the leader is best, as a barrier goes through it.
 		if replies := p.replies[shard]; readIndex(replies) != 0 {
-			quick[shard] = current(replies)
+			quick[shard] = p.router.health.current(shard, replies)
 		}
 	}
 	for shard, first := range choose(order, quick) {
@@ -126,13 +131,14 @@ func (p *poll) order() map[uint32][]string {
 	return order
 }
 
-// current returns the copies that are not behind with applying.
-func current(replies []reply) (addrs []string) {
+// current returns the copies that are not behind with applying, nor busy if others are not.
+func (h *health) current(shard uint32, replies []reply) (addrs []string) {
 	best := slices.MaxFunc(replies, func(a, b reply) int { return cmp.Compare(a.Applied, b.Applied) }).Applied
+	lag := h.lagEntries(shard, best)
 	for _, r := range replies {
-		if r.Applied+lagEntries >= best {
+		if r.Applied+lag >= best {
 			addrs = append(addrs, r.addr)
 		}
 	}
-	return addrs
+	return h.idle(addrs)
 }

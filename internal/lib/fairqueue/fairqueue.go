@@ -1,0 +1,170 @@
+// Package fairqueue shares a few places for work between tenants, by the time for which each has held them.
+//
+// It is start-time fair queueing: a free place goes to the waiting tenant that has used the least.
+// So a tenant with dear work waits for its own, and one with little work hardly waits at all.
+package fairqueue
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// ErrFull says that work was refused, because the tenant or all tenants have too much waiting.
+var ErrFull = errors.New("too much work is waiting")
+
+// Limits is the size of a queue.
+type Limits struct {
+	// Places is how much work runs at once, and TenantPlaces how much of one tenant's.
+	Places, TenantPlaces int
+	// Waiting is how much of one tenant's work may wait. All tenants together may have four times as much.
+	Waiting int
+	// Wait is how long work that is not urgent may wait.
+	Wait time.Duration
+}
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	limits Limits
+
+	mu               sync.Mutex
+	tenants          map[string]*tenant // those with work that runs or waits
+	backlogged       map[*tenant]bool   // those with work that waits
+	running, waiting int
+	// virtual is the use of the tenant that last got a place. A newcomer starts there, with neither credit nor debt.
+	virtual time.Duration
+}
+
+type tenant struct {
+	name           string
+	used           time.Duration
+	running        int
+	urgent, normal list.List // of chan struct{}, which is closed to give a place
+}
+
+func (t *tenant) waiting() int { return t.urgent.Len() + t.normal.Len() }
+
+// New returns an empty queue.
+func New(limits Limits) *Queue {
+	return &Queue{limits: limits, tenants: map[string]*tenant{}, backlogged: map[*tenant]bool{}}
+}
+
+// Pause gives up the work's place while it waits for something slow, and then queues for another, as urgent.
+// If it fails, the work must return.
+type Pause = func(wait func() error) error
+
+// Do runs work once it has a place. Urgent work goes before the same tenant's other work.
+// If ctx ends first, the work never starts, and the error is ctx's.
+func (q *Queue) Do(ctx context.Context, name string, urgent bool, work func(Pause) error) error {
+	t, err := q.enter(ctx, name, urgent)
+	began := time.Now()
+	leave := func() {
+		if t != nil {
+			q.release(t, time.Since(began))
+			t = nil
+		}
+	}
+	defer leave()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	return work(func(wait func() error) (err error) {
+		leave()
+		if err = wait(); err == nil {
+			t, err = q.enter(ctx, name, true)
+			began = time.Now()
+		}
+		return err
+	})
+}
+
+func (q *Queue) enter(ctx context.Context, name string, urgent bool) (*tenant, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := q.tenants[name]
+	if t == nil {
+		t = &tenant{name: name, used: q.virtual}
+		q.tenants[name] = t
+	}
+	if q.running < q.limits.Places && t.running < q.limits.TenantPlaces {
+		q.start(t)
+		return t, nil
+	}
+	// A tenant holds no more than is still free, so that several floods together leave room for a newcomer.
+	if t.waiting() >= min(q.limits.Waiting, 4*q.limits.Waiting-q.waiting) {
+		q.forget(t)
+		return nil, ErrFull
+	}
+	line, placed := &t.urgent, make(chan struct{})
+	var late <-chan time.Time
+	if !urgent {
+		line, late = &t.normal, time.After(q.limits.Wait)
+	}
+	waiter := line.PushBack(placed)
+	q.waiting, q.backlogged[t] = q.waiting+1, true
+
+	q.mu.Unlock()
+	err := ErrFull
+	select {
+	case <-placed:
+	case <-late:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	q.mu.Lock()
+
+	select {
+	case <-placed:
+		return t, nil
+	default:
+		q.remove(t, line, waiter)
+		q.forget(t)
+		return nil, err
+	}
+}
+
+func (q *Queue) start(t *tenant) {
+	q.running, t.running = q.running+1, t.running+1
+	t.used = max(t.used, q.virtual)
+	q.virtual = t.used
+}
+
+func (q *Queue) remove(t *tenant, line *list.List, waiter *list.Element) {
+	line.Remove(waiter)
+	if q.waiting--; t.waiting() == 0 {
+		delete(q.backlogged, t)
+	}
+}
+
+func (q *Queue) forget(t *tenant) {
+	if t.running+t.waiting() == 0 {
+		delete(q.tenants, t.name)
+	}
+}
+
+// release passes a place on. Only one more piece of work can start, as all that could had started before.
+func (q *Queue) release(done *tenant, held time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	done.used += held
+	q.running, done.running = q.running-1, done.running-1
+	var next *tenant
+	for t := range q.backlogged {
+		if t.running < q.limits.TenantPlaces && (next == nil || t.used < next.used) {
+			next = t
+		}
+	}
+	if next != nil {
+		line := &next.urgent
+		if line.Len() == 0 {
+			line = &next.normal
+		}
+		close(line.Front().Value.(chan struct{}))
+		q.remove(next, line, line.Front())
+		q.start(next)
+	}
+	q.forget(done)
+}
