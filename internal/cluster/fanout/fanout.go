@@ -37,7 +37,7 @@ type Router struct {
 	large *lru.Cache[string, command.Room]
 	// located has the homes of rooms in a cluster that has added shards. No earlier home can have the room again.
 	located *lru.Cache[string, uint32]
-	hedges  allowance
+	health  health
 }
 
 // New returns a router that gives new rooms lanes of laneSize sessions, until the cluster has its own setting.

@@ -32,16 +32,13 @@ func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method st
 	for i := range all {
 		all[i] = uint32(i)
 	}
-	poll := r.poll(ctx, all)
-	order := poll.order()
+	quorum := r.readQuorum(ctx, all)
+	order := quorum.order()
 	// A shard's first answer is passed on at once, so that one that is out of reach holds up none that shares its nodes.
 	answered := make([]sync.Once, shards)
 	var ask func(ctx context.Context, shards []uint32, attempt int) error
 	call := func(ctx context.Context, addr string, shards []uint32) error {
-		request := scatterRequest[Q]{Question: question, After: map[uint32]uint64{}}
-		for _, shard := range shards {
-			request.After[shard] = poll.index(shard)
-		}
+		request := scatterRequest[Q]{Question: question, After: quorum.indexes(shards...)}
 		got, err := rpc.Ask[map[uint32]*Reply](ctx, r.peers, addr, method, r.address(request))
 		if err != nil {
 			return err
@@ -59,7 +56,7 @@ func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method st
 		targets := map[target][]uint32{}
 		for _, shard := range shards {
 			t := target{addr: r.copyToTry(shard, order[shard], attempt)}
-			if poll.index(shard) == 0 { // it has no majority just now
+			if quorum.index(shard) == 0 { // it has no majority just now
 				t.alone = 1 + shard
 			}
 			targets[t] = append(targets[t], shard)
@@ -67,7 +64,7 @@ func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method st
 		var group errgroup.Group
 		for t, shards := range targets {
 			group.Go(func() error {
-				_, err := hedge(ctx, &r.hedges, attempt,
+				_, err := hedge(ctx, r.attempt(attempt, t.addr, func() map[uint32]uint64 { return quorum.indexes(shards...) }),
 					func(ctx context.Context) (any, error) { return nil, call(ctx, t.addr, shards) },
 					func(ctx context.Context) (any, error) { return nil, ask(ctx, shards, attempt+1) })
 				for _, shard := range shards {
