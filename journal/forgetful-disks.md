@@ -47,11 +47,12 @@ Each guard was taken out in turn, to see that a test notices:
 The first round of tests had nothing for the floor: with the leader dead, the quarantine alone gave the right result. That test
 needs a leader that answers but cannot pass its entries on, which a full disk provides.
 
-## The price, and why it stays
+## The price
 
 With one node down, a second one's restart stops their shards until the first returns or an operator vouches. We looked for a way
 around it when the survivor C has been the leader throughout. There is none: between C's last contact with B and B's return, A and
 B may have elected a leader and committed, and C sees the same as if they had not.
+That holds only if B is free to work with A, which [an anchor](anchors.md) rules out beforehand.
 
 When a majority of copies know that they have lost data, the shard also waits for an operator. Going on with the best log left
 would nearly always be right, and would be silent when it was not.
