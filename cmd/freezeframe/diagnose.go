@@ -4,13 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime/debug"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
@@ -19,11 +24,13 @@ func init() { commands = append(commands, newDiagnoseCommand) }
 
 func newDiagnoseCommand() *cobra.Command {
 	var tickets, witnesses string
+	var incidents bool
 	cmd := &cobra.Command{
-		Use:   "diagnose RECORDING --tickets FILE",
-		Short: "Judge tickets on a recording, with no cluster",
+		Use:   "diagnose RECORDING (--tickets FILE | --incidents)",
+		Short: "Judge tickets on a recording, or list its incidents, with no cluster",
 		Long: `Diagnose judges tickets on a recording with the cluster's own rules, and prints one
-verdict or error a line, as JSON, in the tickets' order.
+verdict or error a line, as JSON, in the tickets' order. With --incidents it prints the
+recording's incidents in their place, one a line, newest first.
 
 Both files are JSON Lines, plain or gzipped, and one of them may be - for standard input.
 A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
@@ -31,8 +38,12 @@ A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
+			case incidents && tickets+witnesses != "":
+				return usagef("--incidents takes neither --tickets nor --witnesses")
+			case incidents:
+				return listIncidents(cmd, args[0])
 			case tickets == "":
-				return usagef("--tickets is required")
+				return usagef("--tickets is required, or else --incidents")
 			case tickets == "-" && args[0] == "-":
 				return usagef("only one of the recording and the tickets can be standard input")
 			case witnesses != "" && witnesses != "all":
@@ -43,16 +54,44 @@ A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
 	}
 	cmd.Flags().StringVar(&tickets, "tickets", "", "the `file` of tickets")
 	cmd.Flags().StringVar(&witnesses, "witnesses", "", "list `all` witnesses, not only the first 100")
+	cmd.Flags().BoolVar(&incidents, "incidents", false, "list the incidents, and judge no tickets")
 	return cmd
 }
 
 // diagnoseGCPercent suits a heap that is nearly all rows, which stay to the end and hold no pointers.
 const diagnoseGCPercent = 30
 
-func diagnose(cmd *cobra.Command, recordingPath, ticketsPath string, opt query.Options) error {
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(diagnoseGCPercent))
+// collectOften returns what undoes it.
+func collectOften() (undo func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
 	}
+	before := debug.SetGCPercent(diagnoseGCPercent)
+	return func() { debug.SetGCPercent(before) }
+}
+
+func listIncidents(cmd *cobra.Command, recordingPath string) error {
+	defer collectOften()()
+	progress, rooms := &progressLine{out: cmd.ErrOrStderr(), shown: time.Now()}, offline.New(offline.Options{})
+	err := readInput(cmd, recordingPath, progress, rooms.Load)
+	if progress.clear(); err != nil {
+		return err
+	}
+	found, err := rooms.Incidents(cmd.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})
+	if err != nil {
+		return err
+	}
+	lines := jsontext.NewEncoder(cmd.OutOrStdout())
+	for i := range found {
+		if err := json.MarshalEncode(lines, &found[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func diagnose(cmd *cobra.Command, recordingPath, ticketsPath string, opt query.Options) error {
+	defer collectOften()()
 	progress := &progressLine{out: cmd.ErrOrStderr(), shown: time.Now()}
 	defer progress.clear()
 

@@ -5,15 +5,16 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
-	"time"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // that its reports name, around the times of those reports. Export writes the room as a recording.
 func (d *Desk) ExportEvidence(ctx context.Context, room string, export func(io.Writer) error, w io.Writer) error {
 	used, err := usageOf(ctx, export)
-	if err != nil || d.relays == nil {
+	if err != nil {
 		return err
 	}
 	lines := recording.NewWriter(w)
@@ -49,6 +50,9 @@ func (d *Desk) ExportEvidence(ctx context.Context, room string, export func(io.W
 
 // wholeVotes returns all that is wanted, or an error.
 func (d *Desk) wholeVotes(ctx context.Context, q *VotesQuestion) (*Votes, error) {
+	if d.relays == nil {
+		return nil, apierr.New(apierr.Internal, "these rooms keep no votes")
+	}
 	ctx, cancel := context.WithTimeout(ctx, evidenceWait)
 	defer cancel()
 	q.Whole = true

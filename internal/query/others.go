@@ -24,6 +24,8 @@ type VotesQuestion struct {
 	Until int64
 	// Whole says that part of the answer is of no use, so that it should wait for as long as it may.
 	Whole bool
+	// Passive leaves the watermarks that have not started as they are.
+	Passive bool
 }
 
 // Votes answers a VotesQuestion.
@@ -42,7 +44,8 @@ type others struct {
 	room   string
 	reads  clock.Span
 	// closed says that the ticket's own room has passed all that the verdict reads.
-	closed bool
+	closed  bool
+	passive bool
 
 	read map[relayvote.Want][]relayvote.Tally
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
@@ -52,6 +55,10 @@ type others struct {
 	late, erased int
 	// asFirstClosed makes Ask answer as it would have when the watermarks passed: without late reports, and with erased rooms.
 	asFirstClosed bool
+}
+
+func (d *Desk) othersOf(ctx context.Context, h *hearing) *others {
+	return &others{ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), read: map[relayvote.Want][]relayvote.Tally{}}
 }
 
 func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
@@ -70,7 +77,7 @@ func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, erro
 }
 
 func (o *others) fetch(wants []relayvote.Want) error {
-	var q VotesQuestion
+	q := VotesQuestion{Passive: o.passive}
 	for _, want := range wants {
 		if _, known := o.read[want]; !known && want.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(q.Wants, want) {
 			q.Wants = append(q.Wants, want)

@@ -34,9 +34,10 @@ type Room interface {
 // Desk answers questions about rooms. No answer depends on an earlier one. It is safe for concurrent use.
 // The errors that a caller can act on are refusals.
 type Desk struct {
-	rooms  Rooms
-	relays Relays // may be nil
-	now    func() time.Time
+	rooms     Rooms
+	relays    Relays    // may be nil
+	incidents Incidents // likewise
+	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
 	stages *lru.Cache[string, []string]
 }
@@ -45,7 +46,8 @@ type Desk struct {
 func New(rooms Rooms, now func() time.Time) *Desk {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
 	relays, _ := rooms.(Relays)
-	return &Desk{rooms: rooms, relays: relays, now: now, stages: stages}
+	incidents, _ := rooms.(Incidents)
+	return &Desk{rooms: rooms, relays: relays, incidents: incidents, now: now, stages: stages}
 }
 
 // Options adjust a verdict.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
@@ -84,7 +83,7 @@ func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verd
 		}
 		return h.ask(ctx, q)
 	}}
-	h.others = &others{ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), read: map[relayvote.Want][]relayvote.Tally{}}
+	h.others = d.othersOf(ctx, h)
 	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses, Others: h.others})
 	if err == nil {
 		err = h.checkOthers(room, v)
@@ -94,6 +93,7 @@ func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verd
 	}
 	v.Watermark, v.Reading = d.shownWatermark(h.first.Watermark, h.reads().To), h.reading()
 	h.setStatus(v)
+	d.link(ctx, h.id, v)
 	return v, nil
 }
 

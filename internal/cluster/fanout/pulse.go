@@ -2,9 +2,12 @@ package fanout
 
 import (
 	"context"
+	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
 )
 
 const pulseMethod = "pulse.v1"
@@ -28,4 +31,16 @@ func (r *Router) Review(ctx context.Context, id uint32, review *command.Review) 
 	return err
 }
 
-var pulseOf = (*shard.Shard).Pulse
+// RelaysNow counts the rooms on each relay in the last few seconds.
+func (r *Router) RelaysNow(ctx context.Context) (*query.RelayList, error) {
+	if err := r.checkIncidentsKept(); err != nil {
+		return nil, err
+	}
+	const recentSeconds = 3
+	seconds := query.RecentSeconds(r.now(), recentSeconds)
+	pulses := r.Pulse(ctx, &shard.PulseQuestion{Seconds: seconds})
+	if silent := slices.Index(pulses, nil); silent >= 0 {
+		return nil, apierr.New(apierr.Unavailable, "some rooms are out of reach: no copy of shard %d answered in time", silent)
+	}
+	return query.ListRelays(seconds, shard.SumRelays(pulses)), nil
+}

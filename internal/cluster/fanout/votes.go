@@ -32,7 +32,7 @@ func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 		}, nil
 	}
 	votes, unstarted := r.gatherVotes(ctx, q)
-	if q.Until == 0 || votes.Gap != nil || len(unstarted) == 0 {
+	if q.Until == 0 || q.Passive || votes.Gap != nil || len(unstarted) == 0 {
 		return votes, nil
 	}
 	starting, cancel := context.WithTimeout(ctx, startWait)

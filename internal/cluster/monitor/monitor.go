@@ -1,6 +1,7 @@
-// Package monitor watches all shards from one node: the leader of shard 0.
+// Package monitor watches all shards from one node, the leader of shard 0. It lets the relays' watermarks
+// move, judges incidents where the shards have noted trouble, and has their events delivered.
 //
-// It keeps nothing that matters in memory, and two at once do no harm, so it needs no election of its own.
+// All that must outlast it is in the shards' logs, and two at once only repeat work, so it needs no election of its own.
 package monitor
 
 import (
@@ -11,19 +12,23 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/internal/query"
 )
 
 const (
 	roundEvery = 2 * time.Second
+	// stepWait bounds each of a round's steps: the pulse, the wait for judgements, and the review.
+	stepWait = time.Second
 	// idleEvery is how often a node looks whether it is its turn.
 	idleEvery = 200 * time.Millisecond
 	// leaseMs lets the relays' watermarks run on through a missed round and a change of monitor.
 	leaseMs = 8000
-	// pulseSeconds are counted in each round. The last lies pulseLag behind the clock, when most reports on it have come.
-	pulseSeconds, pulseLag = 6, 2
-	// startAfter a relay was first seen in use, its watermark is started, so that no ticket has to wait for that.
+	// pulseSeconds are counted in each round.
+	pulseSeconds = 4
+	// startAfter a relay or a case was first seen, it may start a relay's watermark. Till then, past rooms may still be arriving.
 	startAfter = 10 * time.Second
 )
 
@@ -31,19 +36,28 @@ const (
 type Cluster interface {
 	Pulse(ctx context.Context, q *shard.PulseQuestion) []*shard.Pulse
 	Review(ctx context.Context, id uint32, review *command.Review) error
+	ShardOfIncidents(subject incident.Subject) uint32
 }
 
 // Config is what a monitor is made of.
 type Config struct {
 	Cluster Cluster
+	Judge   func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error)
+	// Deliver, if set, makes one attempt to tell a webhook of an event. Audience says of which.
+	Deliver  func(context.Context, *incident.Event) error
+	Audience incident.Audience
 	// OnDuty reports whether this node is the one to watch.
 	OnDuty func() bool
 	Now    func() time.Time
 }
 
-// monitor is one turn of duty.
+// monitor is one turn of duty. Only its rounds use its fields.
 type monitor struct {
 	Config
+	running sync.WaitGroup
+	cases   *docket
+	events  *courier
+	series  *series
 	// inUse has the relays that several rooms are using.
 	inUse map[string]*usedRelay
 }
@@ -57,34 +71,52 @@ type usedRelay struct {
 // Run watches whenever it is this node's turn, until ctx ends.
 func Run(ctx context.Context, config Config) {
 	for sleep.For(ctx, idleEvery) {
-		if !config.OnDuty() {
-			continue
-		}
-		m := &monitor{Config: config}
-		for ctx.Err() == nil && config.OnDuty() {
-			next := time.Now().Add(roundEvery)
-			m.round(ctx)
-			sleep.For(ctx, time.Until(next))
+		if config.OnDuty() {
+			watch(ctx, config)
 		}
 	}
 }
 
-func (m *monitor) round(ctx context.Context) {
-	last := m.Now().Unix() - pulseLag
-	seconds := relayvote.Seconds{First: last - pulseSeconds, Next: last}
-	asking, cancel := context.WithTimeout(ctx, roundEvery/2)
-	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds})
-	cancel()
-	start := m.toStart(sumRelays(pulses), len(pulses))
-
-	telling, cancel := context.WithTimeout(ctx, roundEvery/2)
+func watch(ctx context.Context, config Config) {
+	m := &monitor{Config: config, series: newSeries()}
+	m.cases, m.events = newDocket(m), newCourier(m)
+	defer m.series.close()
+	defer m.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	review, failed := &command.Review{Lease: leaseOf(pulses), Start: start}, make([]bool, len(pulses))
+	for ctx.Err() == nil && config.OnDuty() {
+		next := time.Now().Add(roundEvery)
+		m.round(ctx)
+		sleep.For(ctx, time.Until(next))
+	}
+}
+
+func (m *monitor) round(ctx context.Context) {
+	seconds := query.RecentSeconds(m.Now(), pulseSeconds)
+	asking, cancel := context.WithTimeout(ctx, stepWait)
+	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true})
+	cancel()
+	relays := shard.SumRelays(pulses)
+
+	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
+	m.events.step(ctx, pulses, reviews)
+	m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
+	m.series.show(relays, m.cases.openRelays())
+
+	telling, cancel := context.WithTimeout(ctx, stepWait)
+	defer cancel()
+	lease, failed := leaseOf(pulses), make([]bool, len(pulses))
 	var told sync.WaitGroup
-	for id := range pulses {
+	for id := range reviews {
+		review := &reviews[id]
+		if review.Lease, review.Start = lease, start; m.Deliver != nil {
+			review.Audience = m.Audience
+		}
 		told.Go(func() { failed[id] = pulses[id] == nil || m.Cluster.Review(telling, uint32(id), review) != nil })
 	}
-	if told.Wait(); !slices.Contains(failed, true) {
+	told.Wait()
+	m.cases.stored(reviews, failed)
+	if !slices.Contains(failed, true) {
 		for _, name := range start {
 			m.inUse[name].started = len(pulses)
 		}
@@ -99,25 +131,22 @@ func leaseOf(pulses []*shard.Pulse) int64 {
 	return slices.MinFunc(pulses, func(a, b *shard.Pulse) int { return int(a.Now - b.Now) }).Now + leaseMs
 }
 
-func sumRelays(pulses []*shard.Pulse) map[string][]relayvote.Result {
-	sums := map[string][]relayvote.Result{}
-	for _, p := range pulses {
-		if p == nil {
+// failing returns the cases of the relays that look as if they have just failed.
+func failing(relays map[string][]relayvote.Result, seconds relayvote.Seconds) (cases []incident.Case) {
+	for name, results := range relays {
+		i := slices.IndexFunc(results, func(r relayvote.Result) bool { return r.Standing() == relayvote.Failed })
+		if i < 0 {
 			continue
 		}
-		for name, results := range p.Relays {
-			if sums[name] == nil {
-				sums[name] = make([]relayvote.Result, len(results))
-			}
-			for i, r := range results {
-				sums[name][i].Add(r)
-			}
+		for slice, last := incident.SlicesNear(seconds.First+int64(i), seconds.First+int64(i)); slice <= last; slice++ {
+			cases = append(cases, incident.Case{Subject: incident.Subject{Relay: name}, Slice: slice})
 		}
 	}
-	return sums
+	return cases
 }
 
 // toStart returns the relays that have been in use for a while, and that some shard may not have started.
+// Starting them here spares the first ticket on each a write to every shard.
 func (m *monitor) toStart(relays map[string][]relayvote.Result, shards int) (start []string) {
 	before := m.inUse
 	m.inUse = map[string]*usedRelay{}

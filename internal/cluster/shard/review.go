@@ -1,13 +1,28 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
+)
+
+const (
+	// A pulse lists so many troubles whose time the allowance has passed, so many of the others, and so many events.
+	overdueInPulse, earlyInPulse, eventsInPulse = 256, 48, 128
+	// readAfterSlice, in ms, is what a case reads after its slice, as a rule.
+	readAfterSlice = 30_000
 )
 
 // PulseQuestion is what the cluster's monitor asks every shard.
 type PulseQuestion struct {
 	Seconds relayvote.Seconds
+	// Work asks for the suspects and the events too.
+	Work bool
 }
 
 // Pulse answers a PulseQuestion.
@@ -15,15 +30,90 @@ type Pulse struct {
 	// Now is the time of the shard's last tick.
 	Now int64
 	// Relays has a result for each of the seconds.
-	Relays map[string][]relayvote.Result
+	Relays   map[string][]relayvote.Result
+	Suspects []Suspect
+	// Events are those that no webhook has taken yet, oldest first.
+	Events []PendingEvent
+}
+
+// Suspect is a case that should be judged.
+type Suspect struct {
+	_       struct{} `cbor:",toarray"`
+	Case    incident.Case
+	Trouble command.Settled
+	Weight  int
+	// Overdue says that no live session holds its time open any more.
+	Overdue bool
 }
 
 // Pulse says how the shard's rooms are faring.
 func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
-	return &Pulse{Now: s.Tide().Now, Relays: s.votes.Pulse(q.Seconds)}, nil
+	p := &Pulse{Now: s.Tide().Now, Relays: s.votes.Pulse(q.Seconds)}
+	if !q.Work {
+		return p, nil
+	}
+	return p, s.read(func() (err error) {
+		if p.Suspects, err = s.suspects(); err == nil {
+			p.Events, err = s.pendingEvents()
+		}
+		return err
+	})
 }
 
-func (s *Shard) review(c *command.Review) (command.Result, error) {
+// SumRelays adds up the relays of those shards that answered.
+func SumRelays(pulses []*Pulse) map[string][]relayvote.Result {
+	sums := map[string][]relayvote.Result{}
+	for _, p := range pulses {
+		for name, results := range cmp.Or(p, new(Pulse)).Relays {
+			if sums[name] == nil {
+				sums[name] = make([]relayvote.Result, len(results))
+			}
+			for i, r := range results {
+				sums[name][i].Add(r)
+			}
+		}
+	}
+	return sums
+}
+
+func (s *Shard) suspects() (suspects []Suspect, _ error) {
+	troubles, tide := s.votes.Troubles(), s.Tide()
+	slices.SortFunc(troubles, func(a, b votes.Trouble) int { return cmp.Compare(b.Weight(), a.Weight()) })
+	places := map[bool]int{true: overdueInPulse, false: earlyInPulse}
+	for _, t := range troubles {
+		c := incident.Case{Subject: incident.Subject{Relay: t.Key.Relay}, Slice: t.Key.Slice}
+		overdue := c.Span().To+readAfterSlice <= tide.Overdue
+		if places[overdue]--; places[overdue] < 0 {
+			continue
+		}
+		if c.Relay == "" {
+			// That of an erased room has no subject, and is settled at once.
+			var err error
+			if c.Room, _, err = s.roomOfLane(t.Key.Lane); err != nil {
+				return nil, err
+			}
+		}
+		suspects = append(suspects, Suspect{Case: c, Trouble: command.Settled{Key: t.Key, Reports: t.Reports}, Weight: t.Weight(), Overdue: overdue})
+	}
+	return suspects, nil
+}
+
+func (s *Shard) review(c *command.Review) (result command.Result, err error) {
 	s.votes.Permit(c.Lease, c.Start, s.counters.Gauge.Tide)
-	return command.Result{}, nil
+	for _, settled := range c.Settled {
+		s.votes.Judged(settled.Key, settled.Reports)
+	}
+	for i := range c.Judged {
+		if err := s.storeCase(&c.Judged[i], i, c.Audience); err != nil {
+			return result, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range c.Delivered {
+		if strings.HasPrefix(string(key), eventPrefix) {
+			s.table.delete(string(key))
+		}
+	}
+	return result, s.expireIncidents()
 }

@@ -47,7 +47,7 @@ func (s *Shard) voterOf(h *held) (none votes.Voter) {
 	if !s.voting() {
 		return none
 	}
-	return s.votes.Voter(h.id)
+	return s.votes.Voter(h.id, h.head.Name.Number > 0 || h.head.Overflow > 0)
 }
 
 // holdRelays books the claim of a lane that has changed since the last tick, and has been advanced.
@@ -95,7 +95,7 @@ func putVotes(commit *history.Commit, sealed *votes.Sealed) error {
 	for _, block := range sealed.Blocks() {
 		coded, err := history.Code(nil, slices.Values([]history.Series(nil)), block.Bytes)
 		if err == nil {
-			err = commit.AddBlock(block.Lane, block.Span, 0, coded)
+			err = commit.AddBlock(block.Lane, block.Span, block.Reports, coded)
 		}
 		if err != nil {
 			return err
@@ -123,10 +123,7 @@ func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
 			return nil, err
 		}
 		evidence := relayvote.Evidence{Watermark: reading.Watermark}
-		if err := s.read(func() (err error) {
-			evidence.Tallies, err = s.nameRooms(want.Relay, reading.Counted)
-			return err
-		}); err != nil {
+		if err := s.read(func() error { return s.nameRooms(&evidence, want, reading.Counted) }); err != nil {
 			return nil, err
 		}
 		if !reading.Started {
@@ -177,25 +174,30 @@ func (s *Shard) voteBlock(b history.Block) ([]byte, error) {
 }
 
 // nameRooms gives each lane's tallies its room's id. Those of a lane that is gone are the mark that its erasure leaves.
-func (s *Shard) nameRooms(relay string, counted []votes.Counted) (tallies []relayvote.Tally, _ error) {
+func (s *Shard) nameRooms(evidence *relayvote.Evidence, want relayvote.Want, counted []votes.Counted) error {
+	if want.Named {
+		evidence.Names = map[relayvote.RoomID]string{}
+	}
 	named := map[uint64]relayvote.Tally{}
 	for _, c := range counted {
 		owner, known := named[c.Lane]
 		if !known {
 			room, found, err := s.roomOfLane(c.Lane)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if !found {
 				room = fmt.Sprintf("\xff%d/%d", s.id, c.Lane) // no room's id, as it is not UTF-8
 			}
-			owner = relayvote.Tally{Room: relayvote.IDOf(relay, room), Erased: !found}
-			named[c.Lane] = owner
+			owner = relayvote.Tally{Room: relayvote.IDOf(want.Relay, room), Erased: !found}
+			if named[c.Lane] = owner; want.Named && found {
+				evidence.Names[owner.Room] = room
+			}
 		}
 		c.Room, c.Erased = owner.Room, owner.Erased
-		tallies = append(tallies, c.Tally)
+		evidence.Tallies = append(evidence.Tallies, c.Tally)
 	}
-	return tallies, nil
+	return nil
 }
 
 // roomOfLane does not load the lane.

@@ -2,6 +2,8 @@
 package relaysign
 
 import (
+	"math"
+
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
@@ -15,21 +17,22 @@ const (
 	mostLost = 50_000
 )
 
-// Votes reports whether reports of this layout can show anything of a relay. One that has no symptom is then Fine.
+// Votes reports whether reports of this layout can show anything. One that has no symptom is then Fine.
 func Votes(layout *report.Layout) bool {
 	for i := range layout.Shape.Received {
 		if t := &layout.Shape.Received[i]; symptom.Watched(t, false) && symptom.Legible(t) {
-			return layout.Shape.Relay != ""
+			return true
 		}
 	}
 	return false
 }
 
-// Of reads one report of a layout that Votes.
-func Of(layout *report.Layout, row *report.Row) relayvote.Sign {
+// Of reads one report of a layout that Votes. If any track was hurt, or all were dark,
+// it also returns for how many seconds that had gone on, up to and including the report's own.
+func Of(layout *report.Layout, row *report.Row) (_ relayvote.Sign, hurtSeconds uint8) {
 	dur := row.Duration()
 	if dur > longestReportMs {
-		return relayvote.NoSign
+		return relayvote.NoSign, 0
 	}
 	var fine, hit, quiet int
 	for i := range layout.Shape.Received {
@@ -49,27 +52,33 @@ func Of(layout *report.Layout, row *report.Row) relayvote.Sign {
 		if sample.Lost.Int() > mostLost {
 			sample.Lost = 0
 		}
-		switch sign, _ := sample.Read(); {
+		sign, lostMs := sample.Read()
+		switch {
 		case sign == symptom.Fine:
 			fine++
+			continue
 		case !symptom.Watched(t, row.Hidden.On()) || t.EverPaused():
+			continue
 		case sample.Lost.Int() <= 0 && (sample.Dark() || t.Kind == report.Audio && sign == symptom.Hurt):
 			quiet++ // a decoder also invents audio when a relay does not forward silence
 		case sign == symptom.Hurt || sample.Loss() != symptom.Fine:
 			hit++
 		}
+		if silence := t.Kind == report.Audio && sample.Lost.Int() <= 0 && !sample.Dark(); sign == symptom.Lossy || sign == symptom.Hurt && !silence {
+			hurtSeconds = max(hurtSeconds, uint8(min(1+lostMs/1000, math.MaxUint8)))
+		}
 	}
 	switch {
 	case hit > 0 && hit >= fine:
-		return relayvote.Hit
+		return relayvote.Hit, hurtSeconds
 	case fine > 0:
-		return relayvote.Fine
+		return relayvote.Fine, hurtSeconds
 	case quiet > 0 && layout.Shape.Connection >= report.Disconnected:
-		return relayvote.Hit
+		return relayvote.Hit, max(1, hurtSeconds)
 	case quiet > 0:
-		return relayvote.Dark
+		return relayvote.Dark, max(1, hurtSeconds)
 	}
-	return relayvote.NoSign
+	return relayvote.NoSign, 0
 }
 
 // Second returns the second, counted from 1970, in which a report is counted: that of the middle of its interval.

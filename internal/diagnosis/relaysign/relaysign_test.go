@@ -41,7 +41,7 @@ func TestSigns(t *testing.T) {
 		}
 		var row report.Row
 		row.Set(&c.report)
-		if got := Of(layout, &row); got != c.want || !Votes(layout) {
+		if got, _ := Of(layout, &row); got != c.want || !Votes(layout) {
 			t.Errorf("%s: sign %d, want %d", name, got, c.want)
 		}
 	}

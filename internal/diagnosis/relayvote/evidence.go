@@ -1,12 +1,17 @@
 package relayvote
 
-import "math"
+import (
+	"maps"
+	"math"
+)
 
 // Want names the tallies of one relay in some seconds.
 type Want struct {
 	_       struct{} `cbor:",toarray"`
 	Relay   string
 	Seconds Seconds
+	// Named asks for the rooms' own ids too.
+	Named bool
 }
 
 // Evidence is what some of the data holds for a Want.
@@ -15,6 +20,7 @@ type Evidence struct {
 	Tallies Tallies
 	// Watermark is the relay's: the least over all that was read.
 	Watermark int64
+	Names     map[RoomID]string `cbor:",omitempty"`
 }
 
 // BeginAt makes the evidence that of a part of the data that began at a time: all that it has of earlier seconds is late.
@@ -30,4 +36,9 @@ func (e *Evidence) BeginAt(t int64) {
 // Merge adds the evidence of other parts.
 func (e *Evidence) Merge(other *Evidence) {
 	e.Tallies, e.Watermark = append(e.Tallies, other.Tallies...), min(e.Watermark, other.Watermark)
+	if e.Names == nil {
+		e.Names = other.Names
+	} else {
+		maps.Copy(e.Names, other.Names)
+	}
 }

@@ -1,5 +1,10 @@
 package relayvote
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// A relay has failed in a second if, without one of the rooms that were hit, so many percent of the rest still were.
 	// So no single room convicts it, be that a keynote that lost its host or a client that names a relay which it is not on.
@@ -45,6 +50,11 @@ type Result struct {
 // Add adds the votes of other rooms.
 func (r *Result) Add(o Result) {
 	r.Rooms, r.RoomsHit, r.Compared, r.Affected = r.Rooms+o.Rooms, r.RoomsHit+o.RoomsHit, r.Compared+o.Compared, r.Affected+o.Affected
+}
+
+// Worst returns the result with most rooms hit, and of those the one with most rooms. There must be one.
+func Worst(results []Result) Result {
+	return slices.MaxFunc(results, func(a, b Result) int { return cmp.Or(a.RoomsHit-b.RoomsHit, a.Rooms-b.Rooms) })
 }
 
 // CountRoughly adds one room to the results of the same seconds, with no look at any other.

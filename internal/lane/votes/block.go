@@ -28,9 +28,10 @@ var errBlock = errors.New("a block of votes is malformed, or has an unknown vers
 
 // Block is the sealed pages of one made-up lane.
 type Block struct {
-	Lane  uint64
-	Span  clock.Span
-	Bytes []byte
+	Lane    uint64
+	Span    clock.Span
+	Reports int
+	Bytes   []byte
 }
 
 func laneOf(relay string, second int64) uint64 {
@@ -60,7 +61,7 @@ func (s *Sealed) Blocks() []Block {
 			body = body[:0]
 			for _, p := range pages {
 				t := p.tally()
-				t = t.Within(t.Seconds())
+				t, block.Reports = t.Within(t.Seconds()), block.Reports+t.Total()
 				body, block.Span = t.Append(binary.AppendUvarint(body, p.lane)), block.Span.Cover(t.Seconds().Span())
 			}
 			blocks[lane], block.Bytes = block, varint.AppendBytes(varint.AppendBytes(block.Bytes, name), body)

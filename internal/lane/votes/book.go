@@ -35,7 +35,9 @@ type Book struct {
 	mu     sync.Mutex
 	relays map[string]*relay
 	// rest is the watermark of every relay that is not in relays.
-	rest progress
+	rest     progress
+	troubles map[TroubleKey]*Trouble
+	overdue  int64
 	// born is the first tide's time, and lease how far the watermarks may go.
 	born, lease int64
 	// sealed is the log index of the last block that holds what is not in memory.
@@ -69,7 +71,7 @@ func (p *page) tally() relayvote.Tally {
 
 // NewBook returns the book of a shard that has counted nothing.
 func NewBook() *Book {
-	return &Book{epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{}}
+	return &Book{epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{}, troubles: map[TroubleKey]*Trouble{}}
 }
 
 // relay runs under mu.
@@ -84,12 +86,19 @@ func (b *Book) relay(name string) *relay {
 
 // Voter counts one lane's reports. The zero value counts none.
 type Voter struct {
-	book *Book
-	lane uint64
+	book       *Book
+	lane       uint64
+	partOfRoom bool
 }
 
-// Voter returns a lane's.
-func (b *Book) Voter(lane uint64) Voter { return Voter{b, lane} }
+// Voter returns a lane's, which may be only part of its room.
+func (b *Book) Voter(lane uint64, partOfRoom bool) Voter { return Voter{b, lane, partOfRoom} }
+
+// Reporter is a session's slot, and about how many its lane has.
+type Reporter struct {
+	Slot   uint32
+	Seated int
+}
 
 // Cursor is where the last report of a layout was counted, which is where nearly every next one goes.
 type Cursor struct {
@@ -97,24 +106,43 @@ type Cursor struct {
 	relay *relay
 	first int64
 	epoch uint32
-	votes bool
+	// legible says that the layout's reports can show anything, and votes that they name their relay too.
+	legible, votes bool
 }
 
 // CursorOf returns a new cursor for a layout.
-func CursorOf(layout *report.Layout) Cursor { return Cursor{votes: relaysign.Votes(layout)} }
+func CursorOf(layout *report.Layout) Cursor {
+	legible := relaysign.Votes(layout)
+	return Cursor{legible: legible, votes: legible && layout.Shape.Relay != ""}
+}
 
-// Count counts a new report, as of the next Flush. Row is nil if the report is known to have no symptom.
-func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *report.Row) {
-	b, sign := v.book, relayvote.Fine
-	if b == nil || !c.votes {
+// CountPlain counts a new report that has no symptom, as of the next Flush.
+func (v Voter) CountPlain(c *Cursor, layout *report.Layout, stamp *clock.Stamp) {
+	if v.book != nil && c.votes {
+		v.count(c, layout, relaysign.Second(stamp), relayvote.Fine)
+	}
+}
+
+// Count is CountPlain for any other.
+func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *report.Row, who Reporter) {
+	if v.book == nil || !c.legible {
 		return
 	}
-	if row != nil {
-		if sign = relaysign.Of(layout, row); sign == relayvote.NoSign {
-			return
-		}
+	sign, hurt := relaysign.Of(layout, row)
+	second := relaysign.Second(stamp)
+	if hurt > 0 {
+		v.book.noteTrouble(TroubleKey{Lane: v.lane}, second+1-int64(hurt), second, who, v.partOfRoom)
 	}
-	second, p := relaysign.Second(stamp), c.page
+	if sign == relayvote.NoSign || !c.votes {
+		return
+	}
+	if v.count(c, layout, second, sign); sign != relayvote.Fine {
+		v.book.noteTrouble(TroubleKey{Relay: layout.Shape.Relay}, second, second, Reporter{Seated: relaySeats}, true)
+	}
+}
+
+func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayvote.Sign) {
+	b, p := v.book, c.page
 	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || c.relay.isLate(second) {
 		if p = v.pageOf(layout.Shape.Relay, second); !p.late {
 			c.page, c.relay, c.first, c.epoch = p, p.relay, p.first, b.epoch

@@ -8,10 +8,11 @@ import (
 
 // State is a book, but for its pages, as plain values to store.
 type State struct {
-	Advanced, Pruned, Born, Lease int64
-	Rest                          progress
-	Relays                        []relayState
-	Lanes                         []laneState
+	Advanced, Pruned, Born, Lease, Overdue int64
+	Rest                                   progress
+	Relays                                 []relayState
+	Lanes                                  []laneState
+	Troubles                               []Trouble
 }
 
 type relayState struct {
@@ -40,7 +41,7 @@ func (b *Book) Seal() *Sealed {
 	b.epoch++
 	clear(b.open)
 	s := &Sealed{pages: map[string][]*page{}, State: State{
-		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Rest: b.rest, Lanes: make([]laneState, 0, len(b.lanes)),
+		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Overdue: b.overdue, Rest: b.rest, Lanes: make([]laneState, 0, len(b.lanes)),
 	}}
 	numbers := make(map[*relay]int64, len(b.relays))
 	b.mu.Lock()
@@ -49,6 +50,9 @@ func (b *Book) Seal() *Sealed {
 		if r.sealing, r.open = r.open, nil; len(r.sealing) > 0 {
 			s.pages[name] = r.sealing
 		}
+	}
+	for _, t := range b.troubles {
+		s.State.Troubles = append(s.State.Troubles, *t)
 	}
 	b.mu.Unlock()
 	for lane, h := range b.lanes {
@@ -75,6 +79,10 @@ func (b *Book) Stored(index uint64) {
 func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
+	b.overdue = s.Overdue
+	for _, t := range s.Troubles {
+		b.troubles[t.Key] = &t
+	}
 	for _, r := range s.Relays {
 		b.relay(r.Name).progress = r.Progress
 	}

@@ -117,7 +117,7 @@ func (b *Book) Advance(tide watermark.Tide, now bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.born == 0 {
+	if b.overdue = tide.Overdue; b.born == 0 {
 		b.born = tide.Now
 	}
 	move := func(p *progress, limit int64) {
@@ -155,6 +155,7 @@ func (b *Book) prune(tide watermark.Tide) {
 	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.pruneTroubles(tide)
 	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
 		used := r.held || len(r.open)+len(r.sealing) > 0
 		r.held = false

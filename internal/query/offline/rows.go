@@ -23,6 +23,7 @@ type entry struct {
 	late    bool
 	anchors bool
 	sign    relayvote.Sign
+	hurt    uint8 // seconds, up to and including that one
 }
 
 const pageBytes = 1 << 20
@@ -136,7 +137,8 @@ func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 		e.end, e.anchors = stamp.Own.End, true
 	}
 	if e.sign = relayvote.NoSign; layout.votes {
-		e.sign, e.second = relaysign.Of(layout.Layout, &b.row), relaysign.Second(&stamp)
+		e.sign, e.hurt = relaysign.Of(layout.Layout, &b.row)
+		e.second = relaysign.Second(&stamp)
 	}
 	return layout.Layout
 }
@@ -160,7 +162,7 @@ func (b *batch) Commit() {
 		rs.rows.put(&p.entry, rows[:p.entry.size])
 		rows = rows[p.entry.size:]
 		s.reports = append(s.reports, p.entry)
-		if p.entry.sign != relayvote.NoSign && p.relay != s.relay {
+		if p.entry.sign != relayvote.NoSign && p.relay != s.relay && p.relay != "" {
 			s.relay, rs.relay(p.relay).rooms[s.room] = p.relay, true
 		}
 		if rs.claimedEnd = max(rs.claimedEnd, p.entry.end); p.entry.anchors {

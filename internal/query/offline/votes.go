@@ -15,7 +15,14 @@ const pageSeconds = 64
 func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	votes := new(query.Votes)
 	for _, want := range q.Wants {
-		votes.Evidence = append(votes.Evidence, relayvote.Evidence{Tallies: rs.tallies(want), Watermark: clock.Always.To})
+		evidence := relayvote.Evidence{Tallies: rs.tallies(want, true), Watermark: clock.Always.To}
+		if on := rs.relays[want.Relay]; want.Named && on != nil {
+			evidence.Names = map[relayvote.RoomID]string{}
+			for r := range on.rooms {
+				evidence.Names[relayvote.IDOf(want.Relay, r.id)] = r.id
+			}
+		}
+		votes.Evidence = append(votes.Evidence, evidence)
 	}
 	return votes, ctx.Err()
 }
@@ -36,7 +43,8 @@ func (rs *Rooms) relay(name string) *relay {
 	return r
 }
 
-func (rs *Rooms) tallies(want relayvote.Want) (tallies []relayvote.Tally) {
+// tallies returns what is wanted. Unless once is set, a room's second may be in several of them.
+func (rs *Rooms) tallies(want relayvote.Want, once bool) (tallies []relayvote.Tally) {
 	on := rs.relays[want.Relay]
 	if on == nil {
 		return nil
@@ -44,10 +52,11 @@ func (rs *Rooms) tallies(want relayvote.Want) (tallies []relayvote.Tally) {
 	for r := range on.rooms {
 		tallies = relayvote.AppendWithin(tallies, want.Seconds, rs.talliesOf(r)[want.Relay]...)
 	}
-	if exported := relayvote.AppendWithin(nil, want.Seconds, on.exported...); len(exported) > 0 {
+	exported := relayvote.AppendWithin(nil, want.Seconds, on.exported...)
+	if once && len(exported) > 0 {
 		return fullest(want.Seconds, tallies, exported)
 	}
-	return tallies
+	return append(tallies, exported...)
 }
 
 // talliesOf returns a room's tallies by relay.

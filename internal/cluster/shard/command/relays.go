@@ -1,5 +1,10 @@
 package command
 
+import (
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/votes"
+)
+
 // The kinds of StartRelays and Review.
 const (
 	KindStartRelays Kind = 16
@@ -17,4 +22,25 @@ type Review struct {
 	Lease int64 `cbor:",omitempty"`
 	// Start is as in StartRelays.
 	Start []string `cbor:",omitempty"`
+	// Judged has cases whose incidents this shard keeps, and Audience says which of those give events.
+	Judged   []Judged `cbor:",omitempty"`
+	Audience incident.Audience
+	// Settled has the shard's troubles whose cases are judged for good, and stored.
+	Settled []Settled `cbor:",omitempty"`
+	// Delivered has the keys of events that need no more attempts.
+	Delivered [][]byte `cbor:",omitempty"`
+}
+
+// Judged replaces a case's incidents, unless those were judged later.
+type Judged struct {
+	Case      incident.Case
+	At        int64
+	Incidents []incident.Incident
+}
+
+// Settled names a trouble, and how many reports had shown it before its case was judged.
+type Settled struct {
+	_       struct{} `cbor:",toarray"`
+	Key     votes.TroubleKey
+	Reports int
 }

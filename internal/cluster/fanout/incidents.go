@@ -1,0 +1,109 @@
+package fanout
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	incidentsMethod       = "incidents.v1"
+	incidentsDuringMethod = "incidents-during.v1"
+	// A storm's tickets share one look-up for so long. None waits longer than linkWait for it.
+	linkLife, linkWait = time.Second, 50 * time.Millisecond
+	linksKept          = 1024
+)
+
+// links is the incidents that recent verdicts have looked for.
+type links struct {
+	recent  *lru.Cache[incident.Case, link]
+	looking singleflight.Group
+}
+
+type link struct {
+	at    time.Time
+	found []incident.Incident
+}
+
+func newLinks() *links {
+	recent, _ := lru.New[incident.Case, link](linksKept) // fails only for a size of zero
+	return &links{recent: recent}
+}
+
+// ShardOfIncidents returns the shard that keeps a subject's incidents.
+func (r *Router) ShardOfIncidents(subject incident.Subject) uint32 {
+	if subject.Room == "" {
+		return 0
+	}
+	return r.shardOf(subject.Room, 0)
+}
+
+func (r *Router) checkIncidentsKept() error {
+	if r.cluster.ClusterVersion() < shard.VotesVersion {
+		return apierr.New(apierr.Unavailable, "incidents and relays are judged once every node and edge runs this release")
+	}
+	return nil
+}
+
+// Incidents returns a page from all shards, or an error.
+func (r *Router) Incidents(ctx context.Context, f *incident.Filter) (found []incident.Incident, _ error) {
+	if err := r.checkIncidentsKept(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	shards := r.cluster.Shards()
+	replies := scatter[[]incident.Incident](ctx, r, shards, incidentsMethod, f)
+	for range shards {
+		got := <-replies
+		if got.err != nil {
+			return nil, apierr.New(apierr.Unavailable, "some incidents are out of reach: no copy of shard %d answered in time (%v)", got.shard, got.err)
+		}
+		if got.reply != nil {
+			found = append(found, *got.reply...)
+		}
+	}
+	return f.Page(found), nil
+}
+
+// IncidentsAt returns a subject's incidents around the start of a span.
+func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span clock.Span) ([]incident.Incident, error) {
+	c := incident.Case{Subject: subject, Slice: span.From / incident.SliceMs}
+	if known, _ := r.links.recent.Get(c); time.Since(known.at) < linkLife {
+		return known.found, nil
+	}
+	if err := r.checkIncidentsKept(); err != nil {
+		return nil, err
+	}
+	looked := r.links.looking.DoChan(fmt.Sprintf("%#v", c), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkLife)
+		defer cancel()
+		found, err := readShard[[]incident.Incident](ctx, r, r.ShardOfIncidents(subject), incidentsDuringMethod, c)
+		if err == nil {
+			r.links.recent.Add(c, link{time.Now(), found})
+		}
+		return found, err
+	})
+	select {
+	case got := <-looked:
+		return got.Val.([]incident.Incident), got.Err
+	case <-time.After(linkWait):
+		return nil, context.DeadlineExceeded
+	}
+}
+
+func (replicas Replicas) incidentsDuring(ctx context.Context, request *shardRequest[incident.Case]) ([]incident.Incident, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return nil, err
+	}
+	return replica.IncidentsDuring(request.Question)
+}

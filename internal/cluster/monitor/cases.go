@@ -1,0 +1,247 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+)
+
+// Every case is judged once its reports are in. Before that, only so many are in each round, the weightiest first.
+// So a large fault opens within seconds, and the cost of keeping up with small ones has a bound.
+const (
+	earlyInRound = 24
+	// So many judgements of each kind run at once, and so many may be under way or waiting.
+	earlyAtOnce, overdueAtOnce = 8, 12
+	mostPending                = 1024
+	judgeWait                  = 10 * time.Second
+	// A case that shows nothing new is judged again after a pause that doubles.
+	shortestPause, longestPause = roundEvery / 2, 30 * time.Second
+	// forgetAfter no shard has listed a case, what is known of it goes.
+	forgetAfter = time.Minute
+)
+
+// docket is the monitor's cases.
+type docket struct {
+	*monitor
+	all            map[incident.Case]*openCase
+	early, overdue chan struct{}
+	results        chan result
+	pending        int
+}
+
+// troubleAt is a trouble on a shard.
+type troubleAt struct {
+	shard int
+	key   votes.TroubleKey
+}
+
+type openCase struct {
+	incident.Case
+	first, listed time.Time
+	// As of the last round that listed it. Troubles has their numbers of reports.
+	troubles map[troubleAt]int
+	weight   int
+	isDue    bool // overdue on every shard that lists it
+
+	judging bool
+	due     time.Time
+	pause   time.Duration
+	// last is the latest judgement. It is kept to be sent again until its shard has stored it.
+	last   *result
+	stored bool
+}
+
+type result struct {
+	of *openCase
+	query.Judgement
+	at       int64
+	troubles map[troubleAt]int
+	// gone says that the reports have expired or been erased.
+	gone bool
+	err  error
+}
+
+func newDocket(m *monitor) *docket {
+	return &docket{
+		monitor: m, all: map[incident.Case]*openCase{}, results: make(chan result, mostPending),
+		early: make(chan struct{}, earlyAtOnce), overdue: make(chan struct{}, overdueAtOnce),
+	}
+}
+
+func (d *docket) list(c incident.Case, now time.Time) *openCase {
+	o := d.all[c]
+	if o == nil {
+		o = &openCase{Case: c, first: now}
+		d.all[c] = o
+	}
+	if o.listed != now {
+		o.listed, o.troubles, o.weight, o.isDue = now, map[troubleAt]int{}, 0, true
+	}
+	return o
+}
+
+// step takes in a round's suspects, judges those that are due, and adds what there is to say to the reviews.
+func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []incident.Case, reviews []command.Review) {
+	now := time.Now()
+	for id, p := range pulses {
+		for _, s := range cmp.Or(p, new(shard.Pulse)).Suspects {
+			o := d.list(s.Case, now)
+			o.troubles[troubleAt{id, s.Trouble.Key}], o.weight, o.isDue = s.Trouble.Reports, o.weight+s.Weight, o.isDue && s.Overdue
+		}
+	}
+	for _, c := range failing {
+		if o := d.list(c, now); !o.lasts() {
+			o.weight, o.isDue, o.due = math.MaxInt32, false, now
+		}
+	}
+	d.collect(ctx, 0)
+	d.collect(ctx, d.launch(ctx, now))
+
+	for c, o := range d.all {
+		switch home := int(d.Cluster.ShardOfIncidents(c.Subject)); {
+		case o.last != nil && !o.stored && home < len(reviews):
+			reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Incidents: o.last.Incidents})
+		case o.listed == now && o.last != nil && o.last.Closed:
+			for at := range o.troubles {
+				if reports, judged := o.last.troubles[at]; judged {
+					reviews[at.shard].Settled = append(reviews[at.shard].Settled, command.Settled{Key: at.key, Reports: reports})
+				}
+			}
+		case !o.judging && !o.lasts() && now.Sub(o.listed) > forgetAfter:
+			delete(d.all, c)
+		}
+	}
+}
+
+// lasts reports whether the case has an incident that has not ended.
+func (o *openCase) lasts() bool {
+	return o.last != nil && slices.ContainsFunc(o.last.Incidents, func(i incident.Incident) bool { return i.End == 0 })
+}
+
+// wanted reports whether the case should be judged now.
+func (o *openCase) wanted(now time.Time) bool {
+	if o.judging || o.listed != now && !o.lasts() {
+		return false
+	}
+	if o.last == nil {
+		return !now.Before(o.due)
+	}
+	var reports, before int
+	for at, n := range o.troubles {
+		reports, before = reports+n, before+min(n, o.last.troubles[at])
+	}
+	if o.last.Closed {
+		return reports > before && !now.Before(o.due)
+	}
+	return !now.Before(o.due) || 2*reports >= 3*before && reports > before
+}
+
+// launch starts judgements, and returns how many of them are early.
+func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
+	wanted := slices.DeleteFunc(slices.Collect(maps.Values(d.all)), func(o *openCase) bool { return !o.wanted(now) })
+	slices.SortFunc(wanted, func(a, b *openCase) int { return cmp.Compare(b.weight, a.weight) })
+	for _, o := range wanted {
+		turns := d.overdue
+		switch {
+		case !o.isDue && early < earlyInRound && d.pending < mostPending:
+			turns, early = d.early, early+1
+		case !o.isDue || d.pending >= mostPending-earlyInRound:
+			continue
+		}
+		o.judging, d.pending = true, d.pending+1
+		r, mayClose := result{of: o, troubles: o.troubles}, now.Sub(o.first) >= startAfter
+		d.running.Go(func() {
+			select {
+			case turns <- struct{}{}:
+				d.judge(ctx, &r, mayClose)
+				<-turns
+				d.results <- r
+			case <-ctx.Done():
+			}
+		})
+	}
+	return early
+}
+
+func (d *docket) judge(ctx context.Context, r *result, mayClose bool) {
+	if r.gone = r.of.Subject == (incident.Subject{}); !r.gone {
+		ctx, cancel := context.WithTimeout(ctx, judgeWait)
+		defer cancel()
+		r.at = d.Now().UnixMilli()
+		r.Judgement, r.err = d.Judge(ctx, r.of.Case, mayClose)
+		r.gone = apierr.Is(r.err, apierr.UnknownRoom) || apierr.Is(r.err, apierr.Expired) || apierr.Is(r.err, apierr.TooLarge)
+	}
+	if r.gone {
+		r.Judgement, r.err = query.Judgement{Closed: true}, nil
+	}
+}
+
+// collect takes the results that are there, and waits a little for so many early ones.
+func (d *docket) collect(ctx context.Context, early int) {
+	patience := time.After(stepWait / 2)
+	for early > 0 || len(d.results) > 0 {
+		select {
+		case r := <-d.results:
+			if d.take(ctx, &r); !r.of.isDue {
+				early--
+			}
+		case <-patience:
+			early = 0
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *docket) take(ctx context.Context, r *result) {
+	o := r.of
+	o.judging, d.pending, o.pause = false, d.pending-1, min(max(2*o.pause, shortestPause), longestPause)
+	switch {
+	case r.err == nil:
+		judgements.WithLabelValues("judged").Inc()
+		d.series.count(o.last, r)
+		o.last, o.stored = r, r.gone
+	case ctx.Err() == nil:
+		judgements.WithLabelValues("failed").Inc()
+		slog.Debug("cannot judge incidents yet", "room", o.Room, "relay", o.Relay, "error", r.err)
+	}
+	if o.lasts() {
+		// Each judgement reads an incident from its start, so a long one is followed less closely.
+		o.pause = min(time.Duration(d.Now().UnixMilli()-o.Span().From)*time.Millisecond/100, longestPause)
+	}
+	o.due = time.Now().Add(o.pause)
+}
+
+// stored notes which shards have taken their reviews.
+func (d *docket) stored(reviews []command.Review, failed []bool) {
+	for id := range reviews {
+		for _, judged := range reviews[id].Judged {
+			d.all[judged.Case].stored = !failed[id]
+		}
+	}
+}
+
+// openRelays returns the relays that an incident blames now.
+func (d *docket) openRelays() map[string]bool {
+	open := map[string]bool{}
+	for _, o := range d.all {
+		for _, i := range cmp.Or(o.last, new(result)).Incidents {
+			if i.End == 0 && i.Side == verdict.Relay {
+				open[i.Culprit] = true
+			}
+		}
+	}
+	return open
+}

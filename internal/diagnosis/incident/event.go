@@ -1,0 +1,66 @@
+package incident
+
+import "slices"
+
+// EventType says what happened to an incident.
+type EventType string
+
+// The types.
+const (
+	Opened    EventType = "incident.opened"
+	Ended     EventType = "incident.ended"
+	Withdrawn EventType = "incident.withdrawn"
+)
+
+// Event is what a webhook is told.
+type Event struct {
+	// ID is the same in every attempt to deliver it.
+	ID       string
+	Type     EventType
+	At       int64
+	Incident Incident
+}
+
+// Record is an incident as it is kept.
+type Record struct {
+	Incident
+	// Announced says that a webhook has been, or is being, told of it.
+	Announced bool `cbor:",omitempty"`
+}
+
+// Audience says which incidents a webhook is told of. The zero value is none.
+type Audience struct {
+	// LeastRoom is the fewest viewers for whose sender's fault it is told. Of a relay's, it always is.
+	LeastRoom int
+}
+
+func (a Audience) hears(i *Incident) bool {
+	return a.LeastRoom > 0 && (i.Room == "" || i.Compared >= a.LeastRoom)
+}
+
+// Replace returns the records that a case has after a new judgement, and the events that this gives, without their ids and times.
+func Replace(before []Record, judged []Incident, audience Audience) (records []Record, events []Event) {
+	for _, old := range before {
+		if old.Announced && !slices.ContainsFunc(judged, func(i Incident) bool { return i.ID == old.ID }) {
+			events = append(events, Event{Type: Withdrawn, Incident: old.Incident})
+		}
+	}
+	for _, i := range judged {
+		var old Record
+		if at := slices.IndexFunc(before, func(r Record) bool { return r.ID == i.ID }); at >= 0 {
+			old = before[at]
+		}
+		now := Record{Incident: i, Announced: old.Announced || audience.hears(&i)}
+		if records = append(records, now); !now.Announced {
+			continue
+		}
+		wasOpen := old.Announced && old.End == 0
+		if !old.Announced || !wasOpen && i.End == 0 {
+			events, wasOpen = append(events, Event{Type: Opened, Incident: i}), true
+		}
+		if wasOpen && i.End != 0 {
+			events = append(events, Event{Type: Ended, Incident: i})
+		}
+	}
+	return records, events
+}

@@ -1,0 +1,35 @@
+package incident
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Filter chooses a page of incidents, newest first. All but Span and Limit may be left out.
+type Filter struct {
+	// Span is a time that they must overlap.
+	Span clock.Span
+	Side verdict.Side
+	// Room is the one that they were judged in, and Relay the one that they blame.
+	Room, Relay string
+	ID          string
+	Open        bool
+	// After is the last of the page before. Only its start and id are read.
+	After *Incident
+	Limit int
+}
+
+// Takes reports whether an incident belongs on the page, or a later one.
+func (f *Filter) Takes(i *Incident) bool {
+	return i.Span().Overlaps(f.Span) && (f.After == nil || Newest(*f.After, *i) < 0) &&
+		(f.Side == "" || i.Side == f.Side) && (f.Room == "" || i.Room == f.Room) && (f.ID == "" || i.ID == f.ID) &&
+		(f.Relay == "" || i.Side == verdict.Relay && i.Culprit == f.Relay) && (!f.Open || i.End == 0)
+}
+
+// Page sorts what several parts have found, and keeps the first.
+func (f *Filter) Page(found []Incident) []Incident {
+	slices.SortFunc(found, Newest)
+	return found[:min(len(found), f.Limit)]
+}

@@ -1,0 +1,92 @@
+package votes
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+const (
+	// forgetAfter the allowance has passed a slice, in ms, trouble that hit too few is forgotten.
+	forgetAfter = 60_000
+	// relaySeats is about how many of a shard's sessions use one relay.
+	relaySeats = 200
+	// farFuture, in ms, is where only a wrong clock puts a report.
+	farFuture = 300_000
+)
+
+// TroubleKey names a slice of a lane, or else of a relay.
+type TroubleKey struct {
+	_     struct{} `cbor:",toarray"`
+	Lane  uint64
+	Relay string
+	Slice int64
+}
+
+// Trouble is a note that a slice may hold the start of an incident. It stays until the slice has been judged for good.
+type Trouble struct {
+	_   struct{} `cbor:",toarray"`
+	Key TroubleKey
+	// Reports counts those that showed it, and Seated is about how many sessions the lane had.
+	Reports, Seated int
+	// Slots has the first few sessions, plus one. Once it is full, enough were hit to look.
+	Slots [incident.LeastHit]uint32
+}
+
+func (t *Trouble) enough() bool { return t.Slots[len(t.Slots)-1] != 0 }
+
+// Weight is greater the likelier the trouble is to be a large incident. Some of a large lane always have trouble of their own.
+func (t *Trouble) Weight() int { return t.Reports * t.Reports / max(1, t.Seated) }
+
+// noteTrouble notes a session's trouble from one second to another. If alone is set, one session is enough.
+func (b *Book) noteTrouble(key TroubleKey, from, to int64, who Reporter, alone bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// What the others showed of an old slice may have been judged and forgotten.
+	alone = alone || to*1000 < b.overdue
+	for slice, last := incident.SlicesNear(from, to); slice <= last; slice++ {
+		key.Slice = slice
+		t := b.troubles[key]
+		if t == nil {
+			t = &Trouble{Key: key}
+			b.troubles[key] = t
+		}
+		t.Reports, t.Seated = t.Reports+1, who.Seated
+		if free := slices.Index(t.Slots[:], 0); alone {
+			t.Slots[len(t.Slots)-1] = who.Slot + 1
+		} else if free >= 0 && !slices.Contains(t.Slots[:], who.Slot+1) {
+			t.Slots[free] = who.Slot + 1
+		}
+	}
+}
+
+// Troubles returns those that should be judged, in no order.
+func (b *Book) Troubles() (all []Trouble) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, t := range b.troubles {
+		if t.enough() {
+			all = append(all, *t)
+		}
+	}
+	return all
+}
+
+// Judged forgets a trouble, unless more reports than that have shown it.
+func (b *Book) Judged(key TroubleKey, reports int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if t := b.troubles[key]; t != nil && t.Reports <= reports {
+		delete(b.troubles, key)
+	}
+}
+
+// pruneTroubles runs under mu.
+func (b *Book) pruneTroubles(tide watermark.Tide) {
+	maps.DeleteFunc(b.troubles, func(key TroubleKey, t *Trouble) bool {
+		span := incident.Case{Slice: key.Slice}.Span()
+		return span.To < tide.Expired || span.From > tide.Now+farFuture || !t.enough() && span.To+forgetAfter < tide.Overdue
+	})
+}

@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+)
+
+const defaultIncidents, mostIncidents = 100, 1000
+
+// Overview is what is known over all rooms.
+type Overview interface {
+	Incidents(ctx context.Context, f *incident.Filter) ([]incident.Incident, error)
+	RelaysNow(ctx context.Context) (*query.RelayList, error)
+}
+
+// overview answers with what a look at all rooms finds. Such looks queue together, so they hold up no room's.
+func (s *Server) overview(w http.ResponseWriter, c *call, look func(context.Context) (any, error)) error {
+	ctx, cancel := context.WithTimeout(c.Context(), longWait)
+	defer cancel()
+	return s.gates.timelines.pass(ctx, "", func() error {
+		found, err := look(ctx)
+		if err != nil {
+			return err
+		}
+		return writeLarge(w, c, found)
+	})
+}
+
+func (c *call) incidentFilter() (*incident.Filter, error) {
+	f := &incident.Filter{Side: verdict.Side(c.param("side")), Room: c.param("room"), Relay: c.param("relay"), Open: c.param("open") == "true"}
+	c.subject.Room = f.Room
+	var err error
+	if f.Limit, err = strconv.Atoi(cmp.Or(c.param("limit"), strconv.Itoa(defaultIncidents))); err != nil || f.Limit < 1 || f.Limit > mostIncidents {
+		return nil, apierr.New(apierr.Invalid, "limit must be from 1 to %d", mostIncidents)
+	}
+	if f.Side != "" && f.Side != verdict.Relay && f.Side != verdict.Sender {
+		return nil, apierr.New(apierr.Invalid, "side must be relay, sender or absent")
+	}
+	if open := c.param("open"); open != "" && !f.Open {
+		return nil, apierr.New(apierr.Invalid, "open must be true, or absent")
+	}
+	if next := c.param("next"); next != "" {
+		f.After = new(incident.Incident)
+		if _, err := fmt.Sscanf(next, "%d.%s", &f.After.Start, &f.After.ID); err != nil {
+			return nil, apierr.New(apierr.Invalid, "next must be that of an earlier page")
+		}
+	}
+	f.Span, err = c.openSpan()
+	return f, err
+}
+
+func (s *Server) incidents(w http.ResponseWriter, c *call) error {
+	f, err := c.incidentFilter()
+	if err != nil {
+		return err
+	}
+	return s.overview(w, c, func(ctx context.Context) (_ any, err error) {
+		var page struct {
+			Incidents []incident.Incident `json:"incidents"`
+			Next      string              `json:"next,omitzero"`
+		}
+		size := f.Limit
+		f.Limit++
+		if page.Incidents, err = s.Rooms.Incidents(ctx, f); len(page.Incidents) > size {
+			last := page.Incidents[size-1]
+			page.Incidents, page.Next = page.Incidents[:size], fmt.Sprintf("%d.%s", last.Start, last.ID)
+		}
+		return &page, err
+	})
+}
+
+func (s *Server) incident(w http.ResponseWriter, c *call) error {
+	id, err := c.id("id", new(string))
+	if err != nil {
+		return err
+	}
+	return s.overview(w, c, func(ctx context.Context) (any, error) {
+		found, err := s.Rooms.Incidents(ctx, &incident.Filter{ID: id, Span: incident.StartOf(id), Limit: 1})
+		if len(found) == 0 {
+			return nil, cmp.Or[error](err, apierr.New(apierr.NotFound, "there is no incident with that id; it may have been withdrawn, or have expired"))
+		}
+		return &found[0], nil
+	})
+}
+
+func (s *Server) relays(w http.ResponseWriter, c *call) error {
+	return s.overview(w, c, func(ctx context.Context) (any, error) { return s.Rooms.RelaysNow(ctx) })
+}
+
+func (s *Server) relayTimeline(w http.ResponseWriter, c *call) error {
+	relay, err := c.id("relay", new(string))
+	var span clock.Span
+	if err == nil && c.param("from")+c.param("to") != "" {
+		span, err = c.span()
+	}
+	if err != nil {
+		return err
+	}
+	return s.overview(w, c, func(ctx context.Context) (any, error) { return s.desk.Relay(ctx, relay, span) })
+}

@@ -1,0 +1,114 @@
+// Package webhook posts incidents' events to a URL, signed as Standard Webhooks.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+)
+
+// DefaultLeastRoom is the fewest viewers in a room whose sender's incidents are posted.
+const DefaultLeastRoom = 50
+
+const (
+	postWait = 15 * time.Second
+	// answerBytes of an answer are read, so that its connection can be used again.
+	answerBytes = 64 << 10
+)
+
+// Secret returns the secret by which a receiver checks the posts of a cluster. It does not give the cluster's own away.
+func Secret(clusterSecret string) string {
+	mac := hmac.New(sha256.New, []byte(clusterSecret))
+	mac.Write([]byte("freezeframe webhook"))
+	return "whsec_" + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// CheckURL says what is wrong with a webhook's URL, if anything. It does not repeat it, as URLs often hold tokens.
+func CheckURL(address string) error {
+	if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
+		return errors.New("--webhook must be a whole URL, such as https://alerts.example.com/freezeframe")
+	}
+	return nil
+}
+
+// Sender is safe for concurrent use.
+type Sender struct {
+	url     string
+	signers []*standard.Webhook
+	client  *http.Client
+}
+
+// New returns a sender that signs with the Secret of each of the cluster's, so that one can be rotated with no post refused.
+func New(address string, clusterSecrets []string) (*Sender, error) {
+	// A redirect would turn the post into a GET, or send it where the operator did not.
+	s := &Sender{url: address, client: &http.Client{Timeout: postWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+	for _, secret := range clusterSecrets {
+		signer, err := standard.NewWebhook(Secret(secret))
+		if err != nil {
+			return nil, err
+		}
+		s.signers = append(s.signers, signer)
+	}
+	return s, CheckURL(address)
+}
+
+// Payload is a post's body.
+type Payload struct {
+	Type      incident.EventType `json:"type"`
+	Timestamp time.Time          `json:"timestamp"`
+	Data      incident.Incident  `json:"data"`
+}
+
+// Deliver makes one attempt.
+func (s *Sender) Deliver(ctx context.Context, e *incident.Event) error {
+	body, err := json.Marshal(Payload{e.Type, time.UnixMilli(e.At).UTC(), e.Incident})
+	if err != nil {
+		return err
+	}
+	now, signatures := time.Now(), make([]string, len(s.signers))
+	for i, signer := range s.signers {
+		if signatures[i], err = signer.Sign(e.ID, now, body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
+	if err != nil {
+		return withoutURL(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standard.HeaderWebhookID, e.ID)
+	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standard.HeaderWebhookSignature, strings.Join(signatures, " "))
+	response, err := s.client.Do(request)
+	if err != nil {
+		return withoutURL(err)
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, answerBytes)
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered with status %d", response.StatusCode)
+	}
+	return nil
+}
+
+func withoutURL(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	}
+	return err
+}
