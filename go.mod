@@ -31,6 +31,7 @@ require (
 	github.com/rs/cors v1.11.1
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9
+	github.com/standard-webhooks/standard-webhooks/libraries v1.4.2
 	go.etcd.io/raft/v3 v3.7.0
 	golang.org/x/oauth2 v0.38.0
 	golang.org/x/sync v0.25.0

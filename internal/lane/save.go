@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -61,9 +62,9 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 	saved.Layout, saved.Row, saved.At.End, saved.At.Err, saved.Loose = s.form.layout, encoded, stamp.Own.End, stamp.Own.Err, !stamp.Anchored
 	if plain && stamp.Dur <= window.PlainDur {
 		saved.plain, saved.hidden, saved.dur = true, row.Hidden.On(), uint16(stamp.Dur)
-		l.voter.Count(&s.form.vote, s.form.layout, &stamp, nil)
+		l.voter.CountPlain(&s.form.vote, s.form.layout, &stamp)
 	} else if !plain || row.DecodeValues(values, s.form.layout.Columns) == nil {
-		l.voter.Count(&s.form.vote, s.form.layout, &stamp, row)
+		l.voter.Count(&s.form.vote, s.form.layout, &stamp, row, votes.Reporter{Slot: slot, Seated: len(l.sessions)})
 	}
 	switch inOrder := stamp.Anchored && stamp.Seq == s.ledger.Next(); {
 	case inOrder && s.steady && !stamp.Last:

@@ -37,6 +37,7 @@ type Router struct {
 	large *lru.Cache[string, command.Room]
 	// located has the homes of rooms in a cluster that has added shards. No earlier home can have the room again.
 	located *lru.Cache[string, uint32]
+	links   *links
 	health  health
 }
 
@@ -44,7 +45,7 @@ type Router struct {
 func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() time.Time) *Router {
 	large, _ := lru.New[string, command.Room](largeRooms)
 	located, _ := lru.New[string, uint32](locatedRooms)
-	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located}
+	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks()}
 }
 
 func laneName(room string, info command.Room, number int) command.LaneName {

@@ -33,7 +33,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod}
+var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -119,7 +119,9 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, replicas.stays))
 	on.Handle(votesMethod, answering(gate, eachShard(replicas, votesOf)))
-	on.Handle(pulseMethod, answering(gate, eachShard(replicas, pulseOf)))
+	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
+	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))
+	on.Handle(incidentsDuringMethod, answering(gate, replicas.incidentsDuring))
 	on.HandleStream(exportMethod, streaming(gate, replicas.export))
 	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
 }

@@ -63,6 +63,7 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		delete(s.lanes, h.id)
 		delete(s.ids, c.Lane)
 		h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
+		err = errors.Join(err, s.eraseIncidents(h))
 	}
 	return result, err
 }

@@ -57,6 +57,8 @@ type Verdict struct {
 	Late      int      `json:"late,omitzero"`
 	Waiting   *Waiting `json:"waiting,omitzero"`
 	Reading   *Reading `json:"reading,omitzero"`
+	// Incident is the id of the one that blames the same culprit at the same time.
+	Incident string `json:"incident,omitzero"`
 
 	WitnessCount int       `json:"witness_count"`
 	Witnesses    []Witness `json:"witnesses"`

@@ -49,6 +49,10 @@ func (s *Server) endpoints() []endpoint {
 		{method: get, path: room + "/person", name: "person", who: agents, handle: s.person, audited: true},
 		{method: get, path: room + "/names", name: "names", who: agents, handle: s.names, audited: true},
 		{method: get, path: room + "/recording", name: "recording", who: agents, handle: s.recording, audited: true},
+		{method: get, path: "/v1/incidents", name: "incidents", who: agents, handle: s.incidents, audited: true},
+		{method: get, path: "/v1/incidents/{id}", name: "incident", who: agents, handle: s.incident, audited: true},
+		{method: get, path: "/v1/relays", name: "relays", who: agents, handle: s.relays},
+		{method: get, path: "/v1/relays/{relay}/timeline", name: "relay_timeline", who: agents, handle: s.relayTimeline, audited: true},
 
 		{method: get, path: "/v1/people/{participant}/sessions", name: "sessions", who: agents, handle: s.sessionsOfPerson, audited: true},
 

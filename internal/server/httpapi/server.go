@@ -25,6 +25,7 @@ import (
 // Rooms is the cluster's data, wherever it lies.
 type Rooms interface {
 	query.Rooms
+	Overview
 	Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error)
 	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
 	EraseRoom(ctx context.Context, room string) error

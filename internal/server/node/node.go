@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -66,6 +67,9 @@ type Config struct {
 	Getenv    func(string) string
 	// CopyMiB bounds the MiB a second that the node sends to copies that are catching up.
 	CopyMiB int
+	// Webhook is the URL that is told of incidents: every relay's, and those of rooms with WebhookLeastRoom viewers.
+	Webhook          string
+	WebhookLeastRoom int
 
 	Now  func() time.Time
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -127,7 +131,11 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
 	n.running.Go(func() { tendArchive(background, host, n.archive) })
 	n.running.Go(func() { watchDisk(background, config.Dir) })
-	n.running.Go(func() { n.runMonitor(background, host, config) })
+	monitoring, err := n.monitoring(config)
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.running.Go(func() { monitor.Run(background, monitoring) })
 	n.running.Go(func() { warnOfIgnoredFlags(background, n.Route, config.settings()) })
 	n.running.Go(func() { tick(background, host, serving, config) })
 	return n, nil
