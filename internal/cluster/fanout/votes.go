@@ -61,7 +61,7 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 	patience := time.NewTimer(provisionalWait)
 	defer patience.Stop()
 	shards := r.cluster.Shards()
-	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, q.Wants)
+	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards()})
 	for awaited, waited := shards, false; awaited > 0; {
 		select {
 		case <-patience.C:
@@ -88,8 +88,4 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 		}
 	}
 	return all, unstarted
-}
-
-func votesOf(replica *shard.Shard, wants *[]relayvote.Want) (*shard.Votes, error) {
-	return replica.Votes(*wants)
 }

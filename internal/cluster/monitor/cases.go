@@ -68,6 +68,7 @@ type result struct {
 	query.Judgement
 	at       int64
 	troubles map[troubleAt]int
+	mayClose bool
 	// gone says that the reports have expired or been erased.
 	gone bool
 	err  error
@@ -161,11 +162,11 @@ func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 			continue
 		}
 		o.judging, d.pending = true, d.pending+1
-		r, mayClose := result{of: o, troubles: o.troubles}, now.Sub(o.first) >= startAfter
+		r := result{of: o, troubles: o.troubles, mayClose: now.Sub(o.first) >= startAfter}
 		d.running.Go(func() {
 			select {
 			case turns <- struct{}{}:
-				d.judge(ctx, &r, mayClose)
+				d.judge(ctx, &r)
 				<-turns
 				d.results <- r
 			case <-ctx.Done():
@@ -175,12 +176,12 @@ func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 	return early
 }
 
-func (d *docket) judge(ctx context.Context, r *result, mayClose bool) {
+func (d *docket) judge(ctx context.Context, r *result) {
 	if r.gone = r.of.Subject == (incident.Subject{}); !r.gone {
 		ctx, cancel := context.WithTimeout(ctx, judgeWait)
 		defer cancel()
 		r.at = d.Now().UnixMilli()
-		r.Judgement, r.err = d.Judge(ctx, r.of.Case, mayClose)
+		r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose)
 		r.gone = apierr.Is(r.err, apierr.UnknownRoom) || apierr.Is(r.err, apierr.Expired) || apierr.Is(r.err, apierr.TooLarge)
 	}
 	if r.gone {
@@ -221,7 +222,9 @@ func (d *docket) take(ctx context.Context, r *result) {
 		// Each judgement reads an incident from its start, so a long one is followed less closely.
 		o.pause = min(time.Duration(d.Now().UnixMilli()-o.Span().From)*time.Millisecond/100, longestPause)
 	}
-	o.due = time.Now().Add(o.pause)
+	if o.due = time.Now().Add(o.pause); !r.mayClose && o.due.After(o.first.Add(startAfter)) {
+		o.due = o.first.Add(startAfter)
+	}
 }
 
 // stored notes which shards have taken their reviews.

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
@@ -104,6 +106,12 @@ func putVotes(commit *history.Commit, sealed *votes.Sealed) error {
 	return nil
 }
 
+// VotesQuestion asks every shard for its part of some wants.
+type VotesQuestion struct {
+	Wants          []relayvote.Want
+	FoundingShards int
+}
+
 // Votes is what one shard holds of some wants.
 type Votes struct {
 	Evidence []relayvote.Evidence
@@ -115,9 +123,12 @@ type Votes struct {
 }
 
 // Votes answers wants.
-func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
+//
+// Before a shard was added to the cluster, verdicts were final without it. So
+// its watermarks begin when it was made, and whatever it holds of earlier times is late.
+func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	all := &Votes{Shards: s.Settings().RoomShards}
-	for _, want := range wants {
+	for _, want := range q.Wants {
 		reading := s.votes.Read(want)
 		if err := s.read(func() error { return s.readVoteBlocks(&reading, want) }); err != nil {
 			return nil, err
@@ -125,6 +136,9 @@ func (s *Shard) Votes(wants []relayvote.Want) (*Votes, error) {
 		evidence := relayvote.Evidence{Watermark: reading.Watermark}
 		if err := s.read(func() error { return s.nameRooms(&evidence, want, reading.Counted) }); err != nil {
 			return nil, err
+		}
+		if int(s.id) >= q.FoundingShards {
+			evidence.BeginAt(cmp.Or(reading.Born, clock.Always.To))
 		}
 		if !reading.Started {
 			all.Unstarted = append(all.Unstarted, want.Relay)

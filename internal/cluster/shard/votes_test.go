@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
 
@@ -69,7 +70,7 @@ func heard(seq int64, relay string, lost int) *report.Report {
 }
 
 func evidence(s *shard.Shard, relay string) relayvote.Evidence {
-	return must(s.Votes([]relayvote.Want{{Relay: relay, Seconds: votedSeconds}})).Evidence[0]
+	return must(s.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{{Relay: relay, Seconds: votedSeconds}}, FoundingShards: 1})).Evidence[0]
 }
 
 func only(tallies []relayvote.Tally, keep func(relayvote.Tally) bool) []relayvote.Tally {
@@ -209,6 +210,18 @@ func TestAnErasedRoomLeavesAnAnonymousMark(t *testing.T) {
 			t.Errorf("after the erasure: %v", got)
 		}
 		v.seal(v.now)
+	}
+}
+
+func TestAnAddedShardChangesNoFinalVerdict(t *testing.T) {
+	added := must(shard.Open(1, "/added", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Hour}))
+	defer added.Close()
+	v := &voting{testLog: testLog{shard: added}, now: start + 100_000}
+	v.do(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: 2}))
+	v.runTo(start + 101_000)
+	v.do(reports(v.join("a", "s", start), heard(0, "r1", 0)))
+	if got := evidence(added, "r1"); got.Watermark < start+100_000 || reportsIn(only(got.Tallies, isLate)) != 1 {
+		t.Errorf("want a watermark from the shard's beginning and one late report, got %v", got)
 	}
 }
 
