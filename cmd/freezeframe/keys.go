@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/webhook"
 )
 
 func init() { commands = append(commands, newKeysCommand) }
@@ -63,6 +64,10 @@ The roles are backend, agent, operator, monitor, signing and cluster.`,
 				return fmt.Errorf("there is no %s key", args[0])
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), secret)
+			return err
+		}),
+		withFile("webhook-secret", "Print the secret with which a receiver checks the posts of --webhook", 0, func(cmd *cobra.Command, file *auth.File, _ []string) error {
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), webhook.Secret(file.Secret(auth.Cluster)))
 			return err
 		}),
 		withFile("add ROLE NAME", "Add a random key and print its secret", 2, func(cmd *cobra.Command, file *auth.File, args []string) error {

@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/server/webhook"
 )
 
 func init() { commands = append(commands, newNodeCommand) }
@@ -69,6 +70,8 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	c.KeepLocal = node.DefaultKeepLocal
 	f.Var((*days)(&c.KeepLocal), "keep-local", "how long history that the archive holds also stays on the nodes' disks")
 	f.IntVar(&c.CopyMiB, "copy-rate", multiraft.DefaultCopyRate>>20, "the `MiB` a second that a node may send to copies that are catching up")
+	f.StringVar(&c.Webhook, "webhook", "", "post each incident to this `URL` as it opens and ends; give every node the same")
+	f.IntVar(&c.WebhookLeastRoom, "webhook-min-viewers", webhook.DefaultLeastRoom, "post a sender's incident only from a room with this many `viewers`")
 	addLaneSizeFlag(f, c)
 	return f
 }
@@ -85,6 +88,10 @@ func validateStorage(c *node.Config) error {
 		return errors.New("--keep-local must not be negative, and --copy-rate must be from 1 to 1048576")
 	case c.Shards < 0 || c.Shards > placement.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", placement.MaxShards)
+	case c.WebhookLeastRoom < 1:
+		return errors.New("--webhook-min-viewers must be at least 1")
+	case c.Webhook != "" && webhook.CheckURL(c.Webhook) != nil:
+		return webhook.CheckURL(c.Webhook)
 	}
 	_, badArchive := c.OpenArchive()
 	return cmp.Or(badArchive, validateLaneSize(c))

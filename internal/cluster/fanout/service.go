@@ -118,7 +118,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, replicas.stays))
-	on.Handle(votesMethod, answering(gate, eachShard(replicas, votesOf)))
+	on.Handle(votesMethod, answering(gate, eachShard(replicas, (*shard.Shard).Votes)))
 	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
 	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))
 	on.Handle(incidentsDuringMethod, answering(gate, replicas.incidentsDuring))

@@ -20,6 +20,8 @@ type Manifest struct {
 	BackendKey  string `json:"backend_key"`
 	AgentKey    string `json:"agent_key"`
 	OperatorKey string `json:"operator_key"`
+	// WebhookSecret checks the posts of --webhook.
+	WebhookSecret string `json:"webhook_secret"`
 	// CAFile is the certificate that clients must trust, if the cluster uses TLS.
 	CAFile string    `json:"ca_file,omitzero"`
 	Nodes  []Process `json:"nodes"`

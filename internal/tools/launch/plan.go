@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/webhook"
 )
 
 // A cluster's ports, as offsets from its first. Nodes serve HTTP from offset 0.
@@ -128,6 +129,7 @@ func (c *Config) plan(held *ports) (*Manifest, error) {
 		return nil, err
 	}
 	m := &Manifest{BackendKey: keys.Secret(auth.Backend), AgentKey: keys.Secret(auth.Agent), OperatorKey: keys.Secret(auth.Operator)}
+	m.WebhookSecret = webhook.Secret(keys.Secret(auth.Cluster))
 	peers := addresses[c.Nodes : 2*c.Nodes]
 	keysOf := map[string]string{"node": keysPath, "edge": auth.EdgePath(keysPath)}
 	scheme, shared := "http://", []string{"--peers=" + strings.Join(peers, ",")}
