@@ -35,6 +35,8 @@ type Votes struct {
 	Expired int64
 	// Gap says why some rooms could not be read. The watermarks are then those of the rest, and the true ones may be lower.
 	Gap error
+	// Uncounted says that no votes are counted yet, as during an upgrade. The watermarks have then not begun.
+	Uncounted bool
 }
 
 // others is the relayvote.Others of one verdict. It remembers what it has read, to say how far the verdict can be trusted.
@@ -46,11 +48,14 @@ type others struct {
 	// closed says that the ticket's own room has passed all that the verdict reads.
 	closed  bool
 	passive bool
+	// revised says that it has late reports too. A final verdict may then have been given that read no other room, so this one cannot be provisional.
+	revised bool
 
 	read map[relayvote.Want][]relayvote.Tally
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
-	open []string
-	gap  error
+	open      []string
+	gap       error
+	uncounted bool
 	// late and erased count the reports and marks that changed a finding.
 	late, erased int
 	// asFirstClosed makes Ask answer as it would have when the watermarks passed: without late reports, and with erased rooms.
@@ -58,7 +63,10 @@ type others struct {
 }
 
 func (d *Desk) othersOf(ctx context.Context, h *hearing) *others {
-	return &others{ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), read: map[relayvote.Want][]relayvote.Tally{}}
+	return &others{
+		ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), revised: h.closed() && h.first.Late > 0,
+		read: map[relayvote.Want][]relayvote.Tally{},
+	}
 }
 
 func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
@@ -77,7 +85,7 @@ func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, erro
 }
 
 func (o *others) fetch(wants []relayvote.Want) error {
-	q := VotesQuestion{Passive: o.passive}
+	q := VotesQuestion{Passive: o.passive, Whole: o.revised}
 	for _, want := range wants {
 		if _, known := o.read[want]; !known && want.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(q.Wants, want) {
 			q.Wants = append(q.Wants, want)
@@ -96,7 +104,7 @@ func (o *others) fetch(wants []relayvote.Want) error {
 	if err := checkExpiry(votes.Expired, o.reads); err != nil {
 		return err
 	}
-	if votes.Gap != nil {
+	if o.uncounted = votes.Uncounted; votes.Gap != nil {
 		o.gap = votes.Gap
 	}
 	for i, want := range q.Wants {

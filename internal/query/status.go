@@ -22,7 +22,7 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	defer func() { v.SetStatus(v.Status) }()
 	var clause string
 	switch {
-	case !h.others.final():
+	case !h.others.final() && !h.others.revised:
 		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
 		clause = "provisional: " + h.waitingClause(v.Waiting)
 	case v.Late+h.others.late+h.others.erased > 0:
@@ -50,13 +50,20 @@ func (h *hearing) waitingClause(w *verdict.Waiting) string {
 	if !h.closed() {
 		parts = append(parts, awaitedClause(w))
 	}
+	return strings.Join(append(parts, h.others.lacks()...), "; ")
+}
+
+// lacks says what is missing of the other rooms, if anything is that the ticket's own room does not explain.
+func (o *others) lacks() []string {
 	switch {
-	case h.others.gap != nil:
-		parts = append(parts, "other rooms on the relay are out of reach, in whole or in part")
-	case len(w.Relays) > 0 && h.closed():
-		parts = append(parts, "reports from other rooms on relay "+strings.Join(w.Relays, " and ")+" can still come")
+	case o.uncounted:
+		return []string{"other rooms cannot be read until the cluster's upgrade is done"}
+	case o.gap != nil:
+		return []string{"other rooms on the relay are out of reach, in whole or in part"}
+	case len(o.open) > 0 && o.closed:
+		return []string{"reports from other rooms on relay " + strings.Join(o.open, " and ") + " can still come"}
 	}
-	return strings.Join(parts, "; ")
+	return nil
 }
 
 func (h *hearing) revisedClause() string {
@@ -70,7 +77,7 @@ func (h *hearing) revisedClause() string {
 	if h.others.erased > 0 {
 		parts = append(parts, "a room that was a witness has been erased")
 	}
-	return strings.Join(parts, "; ")
+	return strings.Join(append(parts, h.others.lacks()...), "; ")
 }
 
 func awaitedClause(w *verdict.Waiting) string {

@@ -101,11 +101,9 @@ func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verd
 func (h *hearing) checkOthers(room rules.Room, v *verdict.Verdict) error {
 	o := h.others
 	switch {
-	case !o.final():
-		return nil
-	case o.gap != nil:
+	case o.gap != nil && (o.final() || o.revised):
 		return o.gap
-	case o.late+o.erased == 0:
+	case !o.final() || o.late+o.erased == 0:
 		return nil
 	}
 	o.asFirstClosed = true

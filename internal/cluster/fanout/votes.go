@@ -26,10 +26,7 @@ const (
 // Votes gathers the votes on some relays from every shard, as any may have a room that uses them.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	if r.cluster.ClusterVersion() < shard.VotesVersion {
-		return &query.Votes{
-			Evidence: make([]relayvote.Evidence, len(q.Wants)),
-			Gap:      apierr.New(apierr.Unavailable, "other rooms cannot be read until every node and edge runs this release"),
-		}, nil
+		return &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants)), Uncounted: true}, nil
 	}
 	votes, unstarted := r.gatherVotes(ctx, q)
 	if q.Until == 0 || q.Passive || votes.Gap != nil || len(unstarted) == 0 {

@@ -21,17 +21,23 @@ const (
 	seriesLife = 15 * time.Minute
 )
 
-func relayGauge(name, help string) *prometheus.GaugeVec {
-	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"relay"})
-}
-
 var (
-	relayRooms       = relayGauge("freezeframe_relay_rooms", "Rooms whose viewers reported on the relay in a recent second.")
-	relayRoomsHit    = relayGauge("freezeframe_relay_rooms_hit", "Those in which half of them or more lost media, or got none.")
-	relaySessions    = relayGauge("freezeframe_relay_sessions", "Viewers who reported on the relay in that second.")
-	relaySessionsHit = relayGauge("freezeframe_relay_sessions_hit", "Those who lost half of their tracks or more.")
-	relayOpen        = relayGauge("freezeframe_relay_incident_open", "1 while an incident blames the relay.")
-	relayIncidents   = promauto.NewCounterVec(prometheus.CounterOpts{
+	relayRooms = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_relay_rooms", Help: "Rooms whose viewers reported on the relay in a recent second.",
+	}, []string{"relay"})
+	relayRoomsHit = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_relay_rooms_hit", Help: "Those in which half of them or more lost media, or got none.",
+	}, []string{"relay"})
+	relaySessions = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_relay_sessions", Help: "Viewers who reported on the relay in that second.",
+	}, []string{"relay"})
+	relaySessionsHit = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_relay_sessions_hit", Help: "Those who lost half of their tracks or more.",
+	}, []string{"relay"})
+	relayOpen = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_relay_incident_open", Help: "1 while an incident blames the relay.",
+	}, []string{"relay"})
+	relayIncidents = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "freezeframe_relay_incidents_total", Help: "Incidents that blame the relay, found by this node.",
 	}, []string{"relay"})
 	judgements = promauto.NewCounterVec(prometheus.CounterOpts{

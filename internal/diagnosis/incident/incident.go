@@ -29,6 +29,9 @@ const (
 // LeastHit sessions of a room make its fault an incident.
 const LeastHit = 3
 
+// leastRoomSeconds of failure make a relay's. Two or three rooms have a bad second together by chance, and nobody should be woken for that.
+const leastRoomSeconds = 4
+
 // Incident is one shared fault, as the API gives it.
 type Incident struct {
 	ID string `json:"id"`
@@ -99,6 +102,9 @@ func OfRelay(c Case, votes *relayvote.Table) (incidents []Incident) {
 			continue
 		}
 		t := votes.Turnout(failure, func(r relayvote.Result) bool { return r.Standing() == relayvote.Failed })
+		if t.RoomsHit*failure.Len() < leastRoomSeconds {
+			continue
+		}
 		i := Incident{
 			Blame: verdict.Blame{Side: verdict.Relay, Cause: verdict.RelayFault, Culprit: c.Relay},
 			Start: span.From, End: span.To, Rooms: t.RoomsHit, Affected: t.Affected, Compared: t.Compared,

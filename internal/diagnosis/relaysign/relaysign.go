@@ -13,6 +13,8 @@ import (
 const (
 	// longestReportMs is the longest interval that says when its trouble was.
 	longestReportMs = 5000
+	// joiningReports may wait for a connection and a key frame. Rooms open on the hour together, so only loss counts in those.
+	joiningReports = symptom.KeyFrameMs / report.DefaultDur
 	// mostLost packets fit in one. More is a counter that has wrapped.
 	mostLost = 50_000
 )
@@ -58,6 +60,8 @@ func Of(layout *report.Layout, row *report.Row) (_ relayvote.Sign, hurtSeconds u
 			fine++
 			continue
 		case !symptom.Watched(t, row.Hidden.On()) || t.EverPaused():
+			continue
+		case row.Seq < joiningReports && sample.Loss() == symptom.Fine:
 			continue
 		case sample.Lost.Int() <= 0 && (sample.Dark() || t.Kind == report.Audio && sign == symptom.Hurt):
 			quiet++ // a decoder also invents audio when a relay does not forward silence
