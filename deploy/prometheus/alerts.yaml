@@ -88,3 +88,14 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log. The entries are in its own log."
+      - alert: FreezeframeRelayIncident
+        expr: max by (relay) (freezeframe_relay_incident_open) > 0 or sum by (relay) (increase(freezeframe_relay_incidents_total[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Viewers on relay {{ $labels.relay }} are losing audio or video together, or were in the last 5 minutes. See /v1/incidents."
+      - alert: FreezeframeWebhookFails
+        expr: sum(freezeframe_webhook_events_waiting) > 0 and sum(increase(freezeframe_webhook_posts_total{outcome="delivered"}[5m])) == 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "The webhook is not taking incidents' events. The log of the node that leads shard 0 says why."

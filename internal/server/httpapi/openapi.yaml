@@ -296,10 +296,114 @@ paths:
         - {$ref: "#/components/parameters/room"}
         - {$ref: "#/components/parameters/optionalFrom"}
         - {$ref: "#/components/parameters/optionalTo"}
+        - name: evidence
+          in: query
+          description: Adds, or gives only, lines of type `evidence`, with what the room's verdicts read of other rooms.
+          schema: {type: string, enum: [relays, only]}
       responses:
         "200":
           description: JSON Lines. Each is a Session or a Report with `type` and `room`, a report also with `session`, and with `late` if it was saved behind the watermark.
           content: {application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents:
+    get:
+      tags: [tickets]
+      operationId: incidents
+      summary: The shared faults that overlap a span, newest first
+      parameters:
+        - {$ref: "#/components/parameters/optionalFrom"}
+        - {$ref: "#/components/parameters/optionalTo"}
+        - {name: side, in: query, schema: {type: string, enum: [relay, sender]}}
+        - {name: relay, in: query, description: Only those that blame this relay., schema: {$ref: "#/components/schemas/Id"}}
+        - {name: room, in: query, description: Only those that were judged in this room., schema: {$ref: "#/components/schemas/Id"}}
+        - {name: open, in: query, description: Only those that have not ended., schema: {type: string, enum: ["true"]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: next, in: query, description: That of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [incidents]
+                properties:
+                  incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents/{id}:
+    get:
+      tags: [tickets]
+      operationId: incident
+      summary: One incident
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The incident. One that was withdrawn gives 404.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/relays:
+    get:
+      tags: [tickets]
+      operationId: relays
+      summary: A rough count of each relay's rooms just now, the most hit first
+      responses:
+        "200":
+          description: For each relay, the worst of the three seconds before `at`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [at, relays]
+                properties:
+                  at: {$ref: "#/components/schemas/Time"}
+                  relays:
+                    type: array
+                    items:
+                      type: object
+                      required: [relay, rooms, rooms_hit, sessions, sessions_hit]
+                      properties: {relay: {type: string}, rooms: {type: integer}, rooms_hit: {type: integer}, sessions: {type: integer}, sessions_hit: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/relays/{relay}/timeline:
+    get:
+      tags: [tickets]
+      operationId: relay_timeline
+      summary: A relay's rooms over up to an hour, by default the last ten minutes
+      parameters:
+        - {name: relay, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {$ref: "#/components/parameters/optionalFrom"}
+        - {$ref: "#/components/parameters/optionalTo"}
+      responses:
+        "200":
+          description: Up to 600 steps. Each count is that of the step's second in which most rooms were hit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [relay, from, to, step, watermark, rooms, rooms_hit, sessions, sessions_hit, failed, room_count, rows]
+                properties:
+                  relay: {type: string}
+                  from: {$ref: "#/components/schemas/Time"}
+                  to: {$ref: "#/components/schemas/Time"}
+                  step: {type: integer}
+                  watermark: {$ref: "#/components/schemas/Time"}
+                  rooms: {$ref: "#/components/schemas/Counts"}
+                  rooms_hit: {$ref: "#/components/schemas/Counts"}
+                  sessions: {$ref: "#/components/schemas/Counts"}
+                  sessions_hit: {$ref: "#/components/schemas/Counts"}
+                  failed: {type: array, items: {type: boolean}}
+                  room_count: {type: integer}
+                  rows:
+                    type: array
+                    description: The 200 rooms that were hit longest.
+                    items:
+                      type: object
+                      required: [room, sessions, hit_ms, steps]
+                      properties:
+                        room: {type: string}
+                        sessions: {type: integer}
+                        hit_ms: {type: integer}
+                        steps: {type: string, description: "A character for each step: x for hit, a dot for fine, a space for no vote."}
         default: {$ref: "#/components/responses/Error"}
 
   /auth/session:
@@ -736,6 +840,22 @@ components:
       allOf:
         - $ref: "#/components/schemas/Finding"
         - {type: object, properties: {rule: {type: string}, senders: {type: array, items: {type: string}}}}
+    Incident:
+      description: One shared fault. It is also the `data` of a webhook's post.
+      allOf:
+        - $ref: "#/components/schemas/Blame"
+        - type: object
+          required: [id, start, rooms, affected, compared, status, sentence]
+          properties:
+            id: {type: string}
+            room: {type: string, description: Absent for a relay's that was judged over all its rooms.}
+            start: {$ref: "#/components/schemas/Time"}
+            end: {type: integer, format: int64, description: Absent while it lasts.}
+            rooms: {type: integer, description: The rooms that were hit.}
+            affected: {type: integer}
+            compared: {type: integer}
+            status: {type: string, enum: [provisional, final, revised]}
+            sentence: {type: string}
     Party:
       type: object
       properties: {participant: {type: string}, name: {type: string}, relay: {type: string}, state: {$ref: "#/components/schemas/PartState"}}
@@ -760,6 +880,8 @@ components:
                 until: {$ref: "#/components/schemas/Time"}
                 sessions: {type: integer}
                 people: {type: array, items: {type: object, properties: {session: {type: string}, participant: {type: string}, name: {type: string}}}}
+                relays: {type: array, description: Those whose other rooms it reads and whose watermarks have not passed., items: {type: string}}
+            incident: {type: string, description: The id of the incident that blames the same culprit at the same time. It is not in the digest.}
             earlier:
               description: On a revised verdict, the final one that was given before, if it had another digest.
               allOf:

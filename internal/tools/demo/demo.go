@@ -155,6 +155,9 @@ func (d *Demo) perform(ctx context.Context, config Config) error {
 				early = v
 			}
 		}
+		if err := d.printIncidents(ctx, config.Out); err != nil {
+			return err
+		}
 		if config.Once {
 			return errShown
 		}

@@ -34,11 +34,11 @@ func testConfig(t *testing.T) Config {
 }
 
 func TestStoriesAreTrueAtAnyTimeOfDay(t *testing.T) {
-	want := []string{"sender u-1", "relay sin-1", "viewer u-5", "none", "none", "viewer u-6"}
+	want := []string{"sender u-1", "relay sin-1", "viewer u-5", "none", "none", "relay sin-1", "viewer u-6"}
 	for now := int64(1_799_107_000_000); now < 1_799_107_400_000; now += 37_000 {
 		_, tickets := stage(now)
 		for i, ticket := range tickets {
-			if got := blame(ticket.Truth.Side, ticket.Truth.Culprit); got != want[i] || !ticket.Truth.Decidable {
+			if got := blame(ticket.Truth.Side, ticket.Truth.Culprit); got != want[i] || !ticket.Truth.Decidable && ticket.Who != "Mei" { // whose room alone cannot tell
 				t.Errorf("at %d, %q is truly %+v, want %s", now, ticket.Text(time.UTC), ticket.Truth, want[i])
 			}
 		}
@@ -63,6 +63,11 @@ func TestFreeTextTicketsGetTheirTrueCausesOnThreeNodes(t *testing.T) {
 		case v.Status != verdict.Final || !ticket.Truth.Accepts(string(v.Side), v.Culprit):
 			t.Errorf("%s: %s %+v, want %+v: %s", ticket.Text(d.zone), v.Status, v.Blame, ticket.Truth.Blame, v.Sentence)
 		}
+	}
+
+	found, err := d.Incidents(t.Context(), time.Now().Add(5*time.Minute))
+	if err != nil || len(found) != sharedFaults || found[0].Culprit != "sin-1" || found[0].Rooms != 5 || found[1].Room != "7731" {
+		t.Errorf("the incidents are %+v (%v)", found, err)
 	}
 
 	twoAnnas := d.Tickets[2]

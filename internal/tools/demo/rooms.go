@@ -17,9 +17,9 @@ import (
 // Times are in ms.
 const (
 	minute = 60_000
-	// A free-text ticket covers its minute and two on either side, and is final half a minute later.
+	// A free-text ticket covers its minute and two on either side, and is final half a minute later, unless a late room holds its relay.
 	ticketBefore, ticketAfter = 2 * minute, 3 * minute
-	finalAfter                = ticketAfter + 40_000
+	finalAfter                = ticketAfter + 50_000
 	// Each room's fault comes back at this interval, which leaves one in any ticket.
 	faultGap = 6 * minute
 	openFor  = 8 * 60 * minute
@@ -108,6 +108,15 @@ func stage(now int64) ([]*room, []Ticket) {
 	tomas, ingrid := class.named(5, "Tomás Reyes"), class.named(4, "Ingrid Holm")
 	class.suffer(world.Fault{Site: world.RelayOut, Effect: world.Loss, Permille: 450, Relay: tomas.Relay}, at+9000, 10_000)
 
+	// These calls share the class's relay. None can tell its fault from their own links, but together they do.
+	var calls []*room
+	for id := 6001; id <= 6004; id++ {
+		call := newRoom(strconv.Itoa(id), opens, 2, 1, tomas.Relay)
+		call.suffer(world.Fault{Site: world.RelayOut, Effect: world.Loss, Permille: 450, Relay: tomas.Relay}, at+9000, 10_000)
+		calls = append(calls, call)
+	}
+	mei := calls[0].named(1, "Mei Tanaka")
+
 	panel := newRoom("2208", opens, 9, 3, "iad-1", "iad-2")
 	weber := panel.named(4, "Anna Weber")
 	panel.named(7, "Anna Silva")
@@ -128,12 +137,13 @@ func stage(now int64) ([]*room, []Ticket) {
 	early := standup.ticket("Pavel", pavel, lately, "Pavel's own link lost half its packets just now, and his reports are still stuck behind it")
 	early.Early = true
 
-	return []*room{webinar, class, panel, talk, standup}, []Ticket{
+	return append(calls, webinar, class, panel, talk, standup), []Ticket{
 		webinar.ticket("Anna", anna, at, "the host's upload was capped for 12 s"),
 		class.ticket("Tomás", tomas, at, "relay sin-1 lost 45% of its packets for 10 s"),
 		panel.ticket("Anna Weber", weber, at, "Anna Weber's own link was out for 8 s"),
 		class.ticket("Ingrid", ingrid, at, "Ingrid was on another relay, and was fine"),
 		talk.ticket("Kofi", kofi, at, "the host switched the camera off, which browsers book as an 11 s freeze"),
+		calls[0].ticket("Mei", mei, at, "the same relay failed a call of two, which only the other rooms on it can show"),
 		early,
 	}
 }
