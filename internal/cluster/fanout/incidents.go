@@ -39,11 +39,14 @@ func newLinks() *links {
 }
 
 // ShardOfIncidents returns the shard that keeps a subject's incidents.
-func (r *Router) ShardOfIncidents(subject incident.Subject) uint32 {
+func (r *Router) ShardOfIncidents(ctx context.Context, subject incident.Subject) (uint32, error) {
 	if subject.Room == "" {
-		return 0
+		return 0, nil
 	}
-	return r.shardOf(subject.Room, 0)
+	if home, settled := r.likelyHome(subject.Room); settled {
+		return home, nil
+	}
+	return r.locate(ctx, subject.Room)
 }
 
 func (r *Router) checkIncidentsKept() error {
@@ -86,7 +89,11 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 	looked := r.links.looking.DoChan(fmt.Sprintf("%#v", c), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkLife)
 		defer cancel()
-		found, err := readShard[[]incident.Incident](ctx, r, r.ShardOfIncidents(subject), incidentsDuringMethod, c)
+		var found []incident.Incident
+		home, err := r.ShardOfIncidents(ctx, subject)
+		if err == nil {
+			found, err = readShard[[]incident.Incident](ctx, r, home, incidentsDuringMethod, c)
+		}
 		if err == nil {
 			r.links.recent.Add(c, link{time.Now(), found})
 		}

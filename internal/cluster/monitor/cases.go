@@ -67,6 +67,7 @@ type result struct {
 	of *openCase
 	query.Judgement
 	at       int64
+	home     uint32
 	troubles map[troubleAt]int
 	mayClose bool
 	// gone says that the reports have expired or been erased.
@@ -111,9 +112,11 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 	d.collect(ctx, d.launch(ctx, now))
 
 	for c, o := range d.all {
-		switch home := int(d.Cluster.ShardOfIncidents(c.Subject)); {
-		case o.last != nil && !o.stored && home < len(reviews):
-			reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Incidents: o.last.Incidents})
+		switch {
+		case o.last != nil && !o.stored:
+			if home := int(o.last.home); home < len(reviews) {
+				reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Incidents: o.last.Incidents})
+			}
 		case o.listed == now && o.last != nil && o.last.Closed:
 			for at := range o.troubles {
 				if reports, judged := o.last.troubles[at]; judged {
@@ -181,7 +184,9 @@ func (d *docket) judge(ctx context.Context, r *result) {
 		ctx, cancel := context.WithTimeout(ctx, judgeWait)
 		defer cancel()
 		r.at = d.Now().UnixMilli()
-		r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose)
+		if r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose); r.err == nil {
+			r.home, r.err = d.Cluster.ShardOfIncidents(ctx, r.of.Subject)
+		}
 		r.gone = apierr.Is(r.err, apierr.UnknownRoom) || apierr.Is(r.err, apierr.Expired) || apierr.Is(r.err, apierr.TooLarge)
 	}
 	if r.gone {

@@ -36,7 +36,7 @@ const (
 type Cluster interface {
 	Pulse(ctx context.Context, q *shard.PulseQuestion) []*shard.Pulse
 	Review(ctx context.Context, id uint32, review *command.Review) error
-	ShardOfIncidents(subject incident.Subject) uint32
+	ShardOfIncidents(ctx context.Context, subject incident.Subject) (uint32, error)
 }
 
 // Config is what a monitor is made of.
