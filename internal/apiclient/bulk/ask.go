@@ -148,7 +148,7 @@ func answer(v *verdict.Verdict) []string {
 	if v.Reading != nil {
 		reading = v.Reading.Text
 	}
-	return []string{v.Sentence, v.Reply, "", string(v.Side), v.Culprit, string(v.Status), reading, ""}
+	return []string{v.Sentence, v.Reply, v.Incident, string(v.Side), v.Culprit, string(v.Status), reading, ""}
 }
 
 func problem(why string) []string { return append(make([]string, len(answerColumns)-1), why) }
