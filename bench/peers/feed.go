@@ -27,10 +27,14 @@ type client struct {
 	nth    int
 	at     command.Address
 	layout *report.Layout
+	// alter, if set, changes each report before it is sent.
+	alter func(*report.Report)
 }
 
-func newFeed(seats, keynote int) (*feed, error) {
-	m, err := mix.New(mix.Config{Seed: *seed, Start: opening, Length: 2 * time.Hour, Seats: seats, Keynote: keynote})
+func newFeed(seats, keynote int) (*feed, error) { return newFeedAt(opening, seats, keynote) }
+
+func newFeedAt(start int64, seats, keynote int) (*feed, error) {
+	m, err := mix.New(mix.Config{Seed: *seed, Start: start, Length: 2 * time.Hour, Seats: seats, Keynote: keynote})
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +81,9 @@ func (c *client) deliver(now int64, a *arrival, visit func()) (done bool) {
 			return !more
 		}
 		delivery, _ := c.Next(&a.Report)
+		if c.alter != nil {
+			c.alter(&a.Report)
+		}
 		a.row.Set(&a.Report)
 		a.encoded, a.scratch = a.row.Append(a.encoded[:0]), report.AppendLayout(a.scratch[:0], &a.Report)
 		if a.newLayout = c.layout == nil || c.layout.Encoded != string(a.scratch); a.newLayout {

@@ -100,9 +100,15 @@ func (s *storm) ask(n int, t mix.Ticket) (*verdict.Verdict, error) {
 	}
 	minute := time.UnixMilli(max((t.From+t.To)/2, t.Person.JoinedAt)).UTC().Format("15:04")
 	text := fmt.Sprintf("%s, room %s, around %s", t.Person.Name, t.Room, minute)
+	return askAgain(d, text, t.Participant)
+}
+
+// askAgain asks in free text and, as an agent would, chooses the participant if several fit.
+func askAgain(d *query.Desk, text, participant string) (*verdict.Verdict, error) {
+	ctx := context.Background()
 	v, err := d.Ask(ctx, text, "UTC", query.Options{})
 	if apierr.Is(err, apierr.Ambiguous) {
-		return d.Ask(ctx, text, "UTC", query.Options{Participant: t.Participant})
+		return d.Ask(ctx, text, "UTC", query.Options{Participant: participant})
 	}
 	return v, err
 }

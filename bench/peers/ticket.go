@@ -52,8 +52,8 @@ func compareTickets(dir string, t *table) error {
 	if err != nil {
 		return err
 	}
-	t.compare("first ticket on live lanes, ms of CPU", ms(ours.live.cpu), "DuckDB", theirs, atMost(0.1))
-	t.compare("first ticket from history, ms of CPU", ms(ours.history.cpu), "DuckDB", theirs, atMost(0.1))
+	t.compare("first ticket on live lanes, ms of CPU", ms(ours.live.cpu), "DuckDB", theirs, atMost(0.05))
+	t.compare("first ticket from history, ms of CPU", ms(ours.history.cpu), "DuckDB", theirs, atMost(0.05))
 	t.compare("the same ticket again, ms of CPU", ms(ours.warm.cpu), "DuckDB", theirs, target{})
 	t.note("Ticket: %d reports of %d viewers. DuckDB agrees on the time hit in all %d seconds of a track on a relay.", k.reports(), *viewers, len(want))
 	return nil

@@ -21,6 +21,7 @@ type canvass struct {
 	whole, aftermath Ticks
 	keyFrameTicks    int
 
+	limit    trackLimit
 	senders  []string
 	tracks   int
 	relays   map[string]*relay
@@ -63,6 +64,7 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
 	}
 	sets = p.setsOf(sets)
+	c.limit = p.limitTracks(sets, r.Len())
 	all := c.cursors(c.translate(sets))
 	c.dossiers = newDossiers(c.tracks)
 	defer c.dossiers.release()
@@ -74,7 +76,7 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 	} else {
 		polled = slices.DeleteFunc(slices.Clone(all), func(k cursor) bool { return k.of.memo != memo })
 	}
-	crowd := memo.poll(p, sets, func() *poll { return c.pollAll(polled) })
+	crowd := memo.poll(p, sets, c.limit.over, func() *poll { return c.pollAll(polled) })
 	return c.amend(crowd, polled, all, news)
 }
 

@@ -54,6 +54,11 @@ func (c *canvass) gather(cursors []cursor, first, end uint32) {
 			k.rest = k.rest[ordinary:]
 		}
 	}
+	for _, slot := range c.limit.over {
+		if first <= slot && slot < end {
+			c.dossiers.files[slot-first] = file{}
+		}
+	}
 }
 
 func (c *canvass) fileOpen(k *cursor, first, end uint32) {
@@ -70,7 +75,7 @@ func (c *canvass) file(k *cursor, s *stretch) {
 	d, ticks := c.dossiers, c.Ruler.Ticks(s.span())
 	session := s.slot - d.first
 	switch {
-	case ticks == 0 || session >= uint32(len(d.files)) || s.traits&alone != 0 && !c.admits(s):
+	case ticks == 0 || session >= uint32(len(d.files)) || c.limit.excludes(s.slot) || s.traits&alone != 0 && !c.admits(s):
 	case k.marks && s.id < uint32(len(k.of.tracks)):
 		d.mark(session, k.of.tracks[s.id], s.traits, ticks)
 	case !k.marks && s.id < uint32(len(k.of.views)):

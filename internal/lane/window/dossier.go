@@ -94,6 +94,9 @@ func (d *dossiers) begin(first uint32) {
 }
 
 func (d *dossiers) mark(session uint32, t *track, mark traits, ticks Ticks) {
+	if t == nil {
+		return
+	}
 	at := (session*d.tracks+t.index)*signKinds + uint32(kindOfSign[mark%(1<<traitBits)])
 	d.signs[at] |= ticks
 	d.files[session].marked |= senderBit(t.sender)

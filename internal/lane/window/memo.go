@@ -41,11 +41,11 @@ func memoOf(sets []*Set) *Memo {
 }
 
 // poll returns a probe's poll of those of the sets that the memo has adopted. A nil memo remembers nothing.
-func (m *Memo) poll(p *Probe, sets []*Set, take func() *poll) *poll {
+func (m *Memo) poll(p *Probe, sets []*Set, excluded []uint32, take func() *poll) *poll {
 	if m == nil {
 		return take()
 	}
-	key := m.key(p, sets)
+	key := m.key(p, sets, excluded)
 	if known, found := m.polls.Get(key); found {
 		return known
 	}
@@ -57,7 +57,7 @@ func (m *Memo) poll(p *Probe, sets []*Set, take func() *poll) *poll {
 }
 
 // key is all that a poll depends on.
-func (m *Memo) key(p *Probe, sets []*Set) string {
+func (m *Memo) key(p *Probe, sets []*Set, excluded []uint32) string {
 	key := append(appendSpan(make([]byte, 0, 256), p.Ruler.Span), p.Ruler.Shift)
 	if key = append(key, 0); p.Slideshow {
 		key[len(key)-1] = 1
@@ -70,6 +70,10 @@ func (m *Memo) key(p *Probe, sets []*Set) string {
 		if key = append(key, byte(s.Kind), 0); s.Lost {
 			key[len(key)-1] = 1
 		}
+	}
+	key = appendNumbers(key, len(excluded))
+	for _, slot := range excluded {
+		key = appendNumbers(key, int(slot))
 	}
 	for _, s := range sets {
 		if s.memo == m {

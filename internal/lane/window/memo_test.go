@@ -43,7 +43,7 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 			}
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
-				if _, found := memo.polls.Get(memo.key(&p, p.setsOf(live.sets))); found {
+				if _, found := memo.polls.Get(memo.key(&p, p.setsOf(live.sets), nil)); found {
 					hits++
 				}
 				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {

@@ -13,7 +13,7 @@ import (
 type translation struct {
 	*Set
 	views  []uint32 // by shape: its number in canvass.views, or 0 until it is needed
-	tracks []*track // by stream
+	tracks []*track // by stream: nil if nobody is judged on it
 }
 
 // match is how a track relates to the probe's streams. A session is judged on its best matches of each sender.
@@ -77,11 +77,11 @@ const (
 
 // translate numbers the sets' tracks, and their senders in order of id.
 func (c *canvass) translate(sets []*Set) []translation {
-	relays := 0
-	for _, s := range sets {
-		relays = max(relays, len(s.relays))
-		for _, stream := range s.streams {
-			c.senders = append(c.senders, stream.From)
+	relays, ids := 0, make([][]uint32, len(sets))
+	for i, s := range sets {
+		relays, ids[i] = max(relays, len(s.relays)), c.limit.streamsOf(i, s)
+		for _, id := range ids[i] {
+			c.senders = append(c.senders, s.streams[id].From)
 		}
 	}
 	c.relays, c.views = make(map[string]*relay, relays), make([]view, 1, relays+8)
@@ -90,7 +90,8 @@ func (c *canvass) translate(sets []*Set) []translation {
 	all, tracks := make([]translation, len(sets)), map[Stream]*track{}
 	for i, s := range sets {
 		all[i] = translation{Set: s, views: make([]uint32, len(s.shapes)), tracks: make([]*track, len(s.streams))}
-		for id, stream := range s.streams {
+		for _, id := range ids[i] {
+			stream := s.streams[id]
 			t := tracks[stream]
 			if t == nil {
 				sender, _ := slices.BinarySearch(c.senders, stream.From)

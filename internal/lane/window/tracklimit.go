@@ -1,0 +1,90 @@
+package window
+
+import "slices"
+
+// MaxWitnessTracks is the most distinct tracks that a session may take in during a ruler's time, and still be a witness.
+// It is ten pages of a full gallery. A client that invents ids would otherwise make every ticket in its room as dear as it liked.
+const MaxWitnessTracks = 1024
+
+// trackLimit is what MaxWitnessTracks means for one probe. The zero value leaves nothing out.
+type trackLimit struct {
+	// over has the slots of the sessions that are over it, in order.
+	over []uint32
+	// shapes says, by set, which shapes the other sessions had during the ruler's time.
+	shapes [][]bool
+}
+
+func (p *Probe) limitTracks(sets []*Set, slots int) (l trackLimit) {
+	streams := 0
+	for _, s := range sets {
+		streams += len(s.streams)
+	}
+	if streams <= MaxWitnessTracks {
+		return l
+	}
+	type watch struct{ set, slot, shape uint32 }
+	var all []watch
+	reads, atMost := p.reads(), make([]int, slots)
+	for i, s := range sets {
+		s.watching.near(p.Ruler.Span, func(run *stretch) bool {
+			if int(run.slot) < slots && run.counts(reads) {
+				all = append(all, watch{uint32(i), run.slot, run.id})
+				atMost[run.slot] += len(s.shapes[run.id].streams)
+			}
+			return true
+		})
+	}
+	distinct := map[uint32]map[Stream]bool{}
+	for _, w := range all {
+		if atMost[w.slot] <= MaxWitnessTracks || len(distinct[w.slot]) > MaxWitnessTracks {
+			continue
+		}
+		if distinct[w.slot] == nil {
+			distinct[w.slot] = map[Stream]bool{}
+		}
+		for _, id := range sets[w.set].shapes[w.shape].streams {
+			distinct[w.slot][sets[w.set].streams[id]] = true
+		}
+		if len(distinct[w.slot]) > MaxWitnessTracks {
+			l.over = append(l.over, w.slot)
+		}
+	}
+	slices.Sort(l.over)
+	for _, s := range sets {
+		l.shapes = append(l.shapes, make([]bool, len(s.shapes)))
+	}
+	for _, w := range all {
+		if !l.excludes(w.slot) {
+			l.shapes[w.set][w.shape] = true
+		}
+	}
+	return l
+}
+
+func (l *trackLimit) excludes(slot uint32) bool {
+	_, over := slices.BinarySearch(l.over, slot)
+	return over
+}
+
+// streamsOf returns the numbers of those streams of the nth set on which a session may be judged.
+func (l *trackLimit) streamsOf(n int, s *Set) (ids []uint32) {
+	if l.shapes == nil {
+		ids = make([]uint32, len(s.streams))
+		for id := range ids {
+			ids[id] = uint32(id)
+		}
+		return ids
+	}
+	listed := make([]bool, len(s.streams))
+	for shape, had := range l.shapes[n] {
+		if !had {
+			continue
+		}
+		for _, id := range s.shapes[shape].streams {
+			if !listed[id] {
+				ids, listed[id] = append(ids, id), true
+			}
+		}
+	}
+	return ids
+}
