@@ -109,6 +109,9 @@ func (g *Group) fromLeader(m *message) {
 		return
 	}
 	changed := f.leader != m.from
+	if !changed {
+		g.node.strain.heardAfter(g.ticks - f.heardAt)
+	}
 	f.leader, f.heardAt, f.elections, f.stood = m.from, g.ticks, 0, false
 	f.campaignAt = g.ticks + g.patience()
 	theirs := m.commit

@@ -16,7 +16,10 @@ const (
 	longestDelay = 200 * time.Millisecond
 	// A heartbeat and its answer wait for a core several times, and the worst of many waits is far above the mean.
 	slackPerDelay = 40
-	maxSlackTicks = leaderlessTicks - doubtTicks
+	// A leader that is heard again after lapseTicks or more has come close to an election that it did not deserve.
+	// Its silence is added to the timeouts, up to maxLapseTicks, and is forgotten by one tick in forgetTicks.
+	lapseTicks, maxLapseTicks, forgetTicks = 4, 10, 60
+	maxSlackTicks                          = leaderlessTicks - doubtTicks
 )
 
 var tickDelay = promauto.NewGauge(prometheus.GaugeOpts{
@@ -28,6 +31,8 @@ var tickDelay = promauto.NewGauge(prometheus.GaugeOpts{
 type strain struct {
 	delay time.Duration // the mean of the last few ticks'; only the ticking goroutine uses it
 	slack atomic.Int32
+	// lapse is the longest recent silence of a live leader, in ticks times forgetTicks.
+	lapse atomic.Int32
 }
 
 // note is called at the end of a tick's work.
@@ -39,8 +44,17 @@ func (s *strain) note(due time.Time) {
 	} else {
 		s.delay += (late - s.delay) / 16
 	}
-	s.slack.Store(int32(min(max(s.delay-usualDelay, 0)*slackPerDelay/tick, maxSlackTicks)))
+	lapse := s.lapse.Load()
+	s.lapse.CompareAndSwap(lapse, max(lapse-1, 0))
+	s.slack.Store(min(max(int32((s.delay-usualDelay)*slackPerDelay/tick), lapse/forgetTicks), maxSlackTicks))
 	tickDelay.Set(s.delay.Seconds())
+}
+
+// heardAfter notes how many ticks a leader was silent for, before it was heard again.
+func (s *strain) heardAfter(ticks int) {
+	if lapse := int32(min(ticks, maxLapseTicks) * forgetTicks); ticks >= lapseTicks && ticks < leaderlessTicks && lapse > s.lapse.Load() {
+		s.lapse.Store(lapse)
+	}
 }
 
 // slackTicks is what to add to each wait for a peer.
