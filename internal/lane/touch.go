@@ -9,7 +9,7 @@ import (
 
 const (
 	// touchDepth is how many pointers Save follows, one after the other, from a lane.
-	touchDepth = 4
+	touchDepth = 5
 	// touchStride reports take longer to save than memory takes to answer.
 	touchStride = 3
 )
@@ -56,11 +56,15 @@ func (l *Lane) touch(depth int, slot uint32) {
 		return
 	}
 	s := &l.sessions[seat]
-	if depth == 2 {
+	switch {
+	case depth == 2:
 		front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Earlier)).Fetch()
 		prefetch.Of(&l.frontiers[seat]).Fetch()
 		prefetch.Of(&l.open.newest[seat]).Fetch()
-	} else if s.form != nil {
+	case s.form == nil:
+	case depth == 4:
+		s.form.vote.Touch()
+	default:
 		front(s.form, usualFormBytes).Fetch()
 		prefetch.After(l.open.arena.tail, usualEntryBytes).Fetch()
 	}

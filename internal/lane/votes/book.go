@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -114,6 +115,14 @@ type Cursor struct {
 func CursorOf(layout *report.Layout) Cursor {
 	legible := relaysign.Votes(layout)
 	return Cursor{legible: legible, votes: legible && layout.Shape.Relay != ""}
+}
+
+// Touch asks for the memory that Count will read.
+func (c *Cursor) Touch() {
+	if c.page != nil {
+		prefetch.At(c.relay).Fetch()
+		prefetch.At(c.page).Fetch()
+	}
 }
 
 // CountPlain counts a new report that has no symptom, as of the next Flush.

@@ -16,6 +16,12 @@ func Of[T any](p *T) Span {
 	return Span{at, at + unsafe.Sizeof(*p)}
 }
 
+// At returns the span of the first byte that p points to.
+func At[T any](p *T) Span {
+	from := Of(p).From
+	return Span{from, from + 1}
+}
+
 // After returns the span that appending so many bytes to a slice would write.
 func After[T any](s []T, bytes uintptr) Span {
 	end := uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(len(s))*unsafe.Sizeof(*new(T)) //nolint:gosec // only the address is used
