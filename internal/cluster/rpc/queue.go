@@ -10,6 +10,8 @@ import (
 const (
 	// keepBytes is the largest buffer that is kept for reuse.
 	keepBytes = 2 << 20
+	// keepMessageBytes is the same for a queue of messages. Those are a log's entries, and a node has few such queues.
+	keepMessageBytes = 32 << 20
 	// directBytes is the most that a sender encrypts and writes itself: about half a millisecond's work.
 	directBytes = 1 << 20
 	// maxQueueBytes bounds what waits for a slow or paused peer.
@@ -23,12 +25,13 @@ var errQueueFull = errors.New("too much is waiting to be sent")
 type queue struct {
 	wake chan struct{} // passes the turn to write to drain
 
-	mu      sync.Mutex
-	conn    *conn // nil until drain starts
-	waiting []byte
-	writing bool        // someone has the turn
-	timer   *time.Timer // sends the frames that are waiting for company
-	timed   bool
+	mu       sync.Mutex
+	conn     *conn // nil until drain starts
+	waiting  []byte
+	writing  bool        // someone has the turn
+	timer    *time.Timer // sends the frames that are waiting for company
+	timed    bool
+	messages bool // it has carried one
 
 	batch []byte // belongs to whoever has the turn
 }
@@ -47,7 +50,7 @@ func (q *queue) add(patience time.Duration, k kind, id uint32, method string, fi
 		q.mu.Unlock()
 		return errQueueFull
 	}
-	q.waiting = appendFrame(q.waiting, k, id, method, fill)
+	q.waiting, q.messages = appendFrame(q.waiting, k, id, method, fill), q.messages || k == kindMessage
 	if patience > 0 && !q.timed {
 		q.timed = true
 		q.timer.Reset(patience)
@@ -88,7 +91,7 @@ func (q *queue) push() {
 }
 
 func (q *queue) take() {
-	if cap(q.batch) > keepBytes {
+	if cap(q.batch) > keepMessageBytes || cap(q.batch) > keepBytes && !q.messages {
 		q.batch = nil
 	}
 	q.batch, q.waiting = q.waiting, q.batch[:0]

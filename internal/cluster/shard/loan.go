@@ -25,6 +25,8 @@ const (
 	borrowWithin = 2 * time.Minute
 	// keptLoans are kept for a replica that is behind or away.
 	keptLoans = 4
+	// mostReportBytes bounds the guess at a loan's size. A few reports take more each than many.
+	mostReportBytes = 32
 )
 
 // Lender is the way to a shard's other replicas. An empty coder stands for the leader.
@@ -137,8 +139,7 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 	var own []byte
 	if c.loan != nil {
 		defer close(c.loan.ready)
-		const usualBytes = 4 // a report
-		own = make([]byte, 0, usualBytes*reports)
+		own = make([]byte, 0, int(s.sealer.reportBytes*1.1*float64(reports)))
 	} else if reports > 0 {
 		borrowed = s.borrow(c)
 	}
@@ -162,6 +163,7 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 		l.block = own[len(own)-len(block):]
 	}
 	if c.loan != nil {
+		s.sealer.reportBytes = min(float64(len(own))/float64(max(reports, 1)), mostReportBytes)
 		c.loan.bytes = binary.LittleEndian.AppendUint64(own, xxhash.Sum64(own))
 	}
 	return nil

@@ -24,7 +24,8 @@ const (
 // sealer paces checkpoints. One is written at a time, beside Apply.
 type sealer struct {
 	lastCut, sweepDue time.Time
-	cutAt             uint64 // the index of the last checkpoint, written or not
+	cutAt             uint64  // the index of the last checkpoint, written or not
+	reportBytes       float64 // in the last loan; only the seal under way uses it
 	loans             loans
 	wanted, proposing atomic.Bool
 	busy              atomic.Bool

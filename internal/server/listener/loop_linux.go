@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	pollEvery = 25 * time.Millisecond
 	// With a crowd the loop rests for crowdedRest times the pace, up to longestRest. A round costs as much as 30 messages.
 	crowdedRest, longestRest = 50 * time.Millisecond, 100 * time.Millisecond
+	// On a node, the loop looks at the time after each yieldEvery connections, and gives up its core after loopTurn.
+	yieldEvery, loopTurn = 8, time.Millisecond
 	// readBytes is the most that one connection gets in a round.
 	readBytes = 64 << 10
 	// movedBytes in one read may have made TLS take a larger buffer.
@@ -104,7 +107,11 @@ func (l *loop) run() {
 		ready := l.wait(events, sweepEvery)
 		l.work.now = time.Now()
 		behind := len(ready) == len(events)
+		turn := l.work.now
 		for i, event := range ready {
+			if i%yieldEvery == yieldEvery-1 {
+				turn = l.yield(turn)
+			}
 			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
 				prefetch.Of(&l.footprints[ready[i+1].Fd]).Fetch()
 			}
@@ -128,6 +135,16 @@ func (l *loop) run() {
 		}
 	}
 	l.release()
+}
+
+// yield lets tickets and Raft's messages go before more reports, if the loop has run for loopTurn. It returns when its turn began.
+func (l *loop) yield(since time.Time) time.Time {
+	if l.server.config.Edge || time.Since(since) < loopTurn {
+		return since
+	}
+	runtime.Gosched()
+	l.work.now = time.Now()
+	return l.work.now
 }
 
 func (l *loop) rest() time.Duration {

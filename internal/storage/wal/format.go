@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -72,7 +73,15 @@ func (s sums) match(data []byte) bool { return crc32.Update(s.before, castagnoli
 
 // appendFrame appends a frame that will lie in a segment at base plus its place in dst. It notes each entry's offset in dst.
 func appendFrame(dst []byte, records []record, segment uint64, base int64) []byte {
-	start := len(dst)
+	start, size := len(dst), frameHeaderBytes
+	for i := range records {
+		for _, e := range records[i].entries {
+			size += int(e.slot.weight())
+		}
+	}
+	if size > cap(dst)-start {
+		dst = slices.Grow(dst, size+size/2)
+	}
 	dst = append(dst, make([]byte, frameHeaderBytes)...)
 	summed, sum := len(dst), uint32(0)
 	sumAll := func() uint32 {

@@ -35,8 +35,8 @@ const (
 	busyFactor      = 8
 	// retryEvery is the pause after a failed write.
 	retryEvery = 250 * time.Millisecond
-	// keepFrameBytes is the largest frame buffer that is kept for reuse.
-	keepFrameBytes = 8 << 20
+	// keepFrameBytes is the largest frame buffer that is kept for reuse. Fresh memory is slow, and a slow write makes the next frame larger.
+	keepFrameBytes = 64 << 20
 )
 
 var (
