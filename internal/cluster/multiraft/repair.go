@@ -210,6 +210,7 @@ func (n *Node) serveSnapshot(ctx context.Context, body []byte, w io.Writer) erro
 	if machine == nil {
 		return g.unavailable("is being rebuilt")
 	}
+	copiedBytes.Add(float64(len(request.Part)))
 	open := machine.Snapshot
 	if answerer, can := machine.(Answerer); can && request.Part != nil {
 		open = func() (uint64, io.ReadCloser, error) { return answerer.Answer(request.Part) }

@@ -17,7 +17,7 @@ const (
 )
 
 var copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "freezeframe_raft_copy_sent_bytes_total", Help: "Bytes of history that this node has sent to copies that were catching up.",
+	Name: "freezeframe_raft_copy_sent_bytes_total", Help: "Bytes of history that this node has sent to copies that were catching up, with their requests.",
 })
 
 // throttle is the rate that all of a node's transfers share.
