@@ -54,7 +54,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 		return shard.UnknownRoom(room)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for number := 1; number < found.Room.Lanes; number++ {
+	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
 		group.Go(func() error {
 			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant}
 			_, err := r.proposeThawed(ctx, r.laneShard(room, found.Room, number), command.KindErase, erase)

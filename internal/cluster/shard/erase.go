@@ -6,7 +6,6 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // Erased is the log index of the last erasure. Only the goroutine that applies may ask.
@@ -72,24 +71,16 @@ func keysOf(id uint64) []string {
 	return []string{laneKey(headPrefix, id), laneKey(statePrefix, id)}
 }
 
-var errTooYoung = errors.New("the lane cannot have expired")
-
 // sweep finds the keys of the stored lanes that have expired. They already count as absent, so any replica may remove them at any time.
 func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []uint64, keys []string, err error) {
 	stored := table{store: s.store}
 	names := map[uint64]string{}
-	err = s.store.Scan([]byte(headPrefix), func(key, value []byte) error {
-		var h head
-		err := cborenc.Unmarshal(value, &h)
-		if h.Created != 0 && h.Created >= tide.Expired-tokenLife {
-			return errTooYoung // and so are all after it, which is most of them
-		}
-		if id := laneOfKey(key); err == nil && h.expired(tide) && !rewritten[id] {
+	err = s.eachHeadBefore(tide.Expired-tokenLife, func(id uint64, h *head) {
+		if h.expired(tide) && !rewritten[id] {
 			names[id] = nameKey(h.Name)
 		}
-		return err
 	})
-	if err == nil || errors.Is(err, errTooYoung) {
+	if err == nil {
 		keys, err = s.expiredTombstones(tide)
 	}
 	if err != nil {

@@ -1,29 +1,96 @@
 package shard
 
 import (
-	"example.com/freezeframe/internal/lane/watermark"
+	"errors"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
 const (
 	day = 24 * 60 * 60 * 1000
-	// minExpiryPeriod, in ms, keeps a retention of seconds from having lanes read whole at every registration.
+	// minExpiryPeriod, in ms, keeps a retention of seconds from having lanes read whole all the time.
 	minExpiryPeriod = 1000
 )
 
 // expiryPeriod, in ms, is how often a lane that stays in use is read whole for what has expired. It is also how long a purge,
 // which rewrites all of a shard's keys, is put off so that one serves many rooms. Readers hide expired names and notes meanwhile.
-func expiryPeriod(tide watermark.Tide) int64 {
-	return min(day, max(minExpiryPeriod, (tide.Now-tide.Expired)/7))
+func (s *Shard) expiryPeriod() int64 { return min(day, max(minExpiryPeriod, s.Settings().Retention/7)) }
+
+// ExpiryPeriod is how often a lane that stays in use should get an Expire.
+func (s *Shard) ExpiryPeriod() time.Duration {
+	return time.Duration(s.expiryPeriod()) * time.Millisecond
 }
 
-// expireIfDue removes the expired sessions and notes of a lane in which some sessions are about to register.
-func (s *Shard) expireIfDue(h *held, joining []report.Session) error {
-	tide, period := s.counters.Gauge.Tide, int64(day)
-	if s.ClusterVersion() >= 2 {
-		period = expiryPeriod(tide)
+var errTooYoung = errors.New("the lane is younger than that, and so are all after it")
+
+// eachHeadBefore visits the stored lanes that were made before a time. They are few, as most lanes go soon after their retention.
+func (s *Shard) eachHeadBefore(created int64, visit func(id uint64, h *head)) error {
+	err := s.store.Scan([]byte(headPrefix), func(key, value []byte) error {
+		var h head
+		if err := cborenc.Unmarshal(value, &h); err != nil {
+			return err
+		} else if h.Created != 0 && h.Created >= created {
+			return errTooYoung
+		}
+		visit(laneOfKey(key), &h)
+		return nil
+	})
+	if errors.Is(err, errTooYoung) {
+		return nil
 	}
-	if tide.Now < h.head.Weeded+period {
+	return err
+}
+
+// DueToExpire lists the lanes that are older than the retention and still in use, and that have not had an Expire of late.
+// The others expire whole.
+func (s *Shard) DueToExpire() (due []command.LaneName, err error) {
+	tide, period := s.Tide(), s.expiryPeriod()
+	err = s.read(func() error {
+		return s.eachHeadBefore(tide.Expired, func(_ uint64, h *head) {
+			if h.Active >= tide.Expired && !h.Erasing && tide.Now >= h.Weeded+period {
+				due = append(due, h.Name)
+			}
+		})
+	})
+	return due, err
+}
+
+func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
+	h, err := s.byName(c.Lane)
+	if h == nil || h.head.Erasing {
+		return command.Result{Empty: h == nil}, err
+	}
+	tide := s.counters.Gauge.Tide
+	tide.Expired -= expiryMargin
+	retire := h.head.mayRetire(c.Retire, tide.Expired)
+	if retire > h.head.Retired {
+		err = s.loadOverflow(h)
+	}
+	if err = errors.Join(err, s.lockAndRecall(h)); err != nil {
+		return result, err
+	}
+	active := h.head.Active
+	s.change(h)
+	h.head.Active, h.head.Weeded = active, tide.Now // or this alone would keep the lane from expiring
+	removed, remaining := h.lane.ExpireSessions(tide, tokenLife)
+	if result.Empty = remaining == 0; c.Lane.Number == 0 {
+		if retire > h.head.Retired && s.room(h).Home == c.Home {
+			h.retire(retire)
+		}
+		result.Room = s.room(h)
+	}
+	h.mu.Unlock()
+	return result, s.expireNotesAndPurge(h, removed > 0, s.expiryPeriod())
+}
+
+// expireAsInRelease1 removes the expired names and notes of a lane in which some sessions are about to register,
+// for as long as replicas of release 1.0.0 may be doing the same.
+func (s *Shard) expireAsInRelease1(h *held, joining []report.Session) error {
+	tide := s.counters.Gauge.Tide
+	if s.ClusterVersion() >= 2 || tide.Now < h.head.Weeded+day {
 		return nil
 	}
 	if err := s.lockAndRecall(h); err != nil {
@@ -31,18 +98,17 @@ func (s *Shard) expireIfDue(h *held, joining []report.Session) error {
 	}
 	s.change(h)
 	h.head.Weeded = tide.Now
-	var changed bool
-	if s.ClusterVersion() >= 2 {
-		tide.Expired -= expiryMargin
-		removed, _ := h.lane.ExpireSessions(tide, tokenLife)
-		changed = removed > 0
-	} else {
-		changed = h.lane.ExpireNames(tide.Expired-tokenLife, joining)
-	}
+	names := h.lane.ExpireNames(tide.Expired-tokenLife, joining)
 	h.mu.Unlock()
-	notes, err := s.expireNotes(h.id, s.counters.Gauge.Tide.Expired)
+	return s.expireNotesAndPurge(h, names, day)
+}
+
+// expireNotesAndPurge has what was removed leave the disk after a delay, in ms.
+func (s *Shard) expireNotesAndPurge(h *held, changed bool, delay int64) error {
+	tide := s.counters.Gauge.Tide
+	notes, err := s.expireNotes(h.id, tide.Expired)
 	if (changed || notes) && s.counters.PurgeAt == 0 {
-		s.counters.PurgeAt = tide.Now + period
+		s.counters.PurgeAt = tide.Now + delay
 	}
 	return err
 }

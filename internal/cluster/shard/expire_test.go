@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
@@ -164,6 +166,9 @@ func useARoomAgain(t *testing.T, version int) {
 			meet := func(days int64) {
 				w.goTo(days)
 				for _, in := range lanes {
+					if version > 1 {
+						w.apply(command.Encode(command.KindExpire, &command.Expire{Lane: in}))
+					}
 					w.join(in, again)
 				}
 				w.tick()
@@ -211,5 +216,50 @@ func useARoomAgain(t *testing.T, version int) {
 				}
 			}
 		})
+	}
+}
+
+func TestOnlyLanesThatNobodyIsJoiningRetire(t *testing.T) {
+	w := &weekly{disk: vfs.NewMem(), now: start, settle: (*weekly).restart}
+	w.Shard = open(w.disk, time.Microsecond)
+	defer func() { _ = w.Close() }()
+	w.apply(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: 2}))
+	w.tick()
+	var sessions []report.Session
+	for i := range 550 {
+		sessions = append(sessions, report.Session{ID: fmt.Sprint(i), Participant: "u"})
+	}
+	w.join(lane, sessions...)
+	retire := func(home uint64) int {
+		var result command.Result
+		if err := cborenc.Unmarshal(w.apply(command.Encode(command.KindExpire, &command.Expire{Lane: lane, Home: home, Retire: 9})), &result); err != nil {
+			t.Fatal(err)
+		}
+		return result.Room.Retired
+	}
+	w.goTo(6)
+	w.join(lane, sessions[350])
+	if retired := retire(1); retired != 0 {
+		t.Errorf("%d lanes have retired within the retention", retired)
+	}
+	w.goTo(8)
+	if w.seal(); len(must(w.DueToExpire())) != 1 || retire(2) != 0 || retire(1) != 2 {
+		t.Error("the room is not due, or not just the lanes before the one in use have retired")
+	}
+	for range 2 {
+		if places := w.join(lane, sessions[150], sessions[350], sessions[549]); places[0].Number != 5 || places[1].Number != 3 || places[2].Number != 5 {
+			t.Errorf("the sessions have the places %v", places)
+		}
+		w.restart()
+	}
+	w.goTo(14)
+	w.join(lane)
+	w.goTo(20)
+	if retired := retire(1); retired != 4 {
+		t.Errorf("%d lanes have retired, of all but the last", retired)
+	}
+	w.goTo(23)
+	if _, err := w.Room(lane.Room); !apierr.Is(err, apierr.UnknownRoom) {
+		t.Errorf("expiry alone has kept the room: %v", err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// MaxRoomSessions bounds the sessions that one room can have had before it expires, and so what a ticket on it costs.
+// MaxRoomSessions bounds the sessions that one room can have within the retention, and so what a ticket on it costs.
 const MaxRoomSessions = 2_000_000
 
 func refused(code apierr.Code, format string, args ...any) (command.Result, error) {
@@ -48,7 +48,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	if err := s.loadOverflow(home); err != nil {
 		return result, err
 	}
-	if err := s.expireIfDue(home, c.Sessions); err != nil {
+	if err := s.expireAsInRelease1(home, c.Sessions); err != nil {
 		return result, err
 	}
 	s.change(home)
@@ -66,6 +66,8 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 		place := command.Place{Number: s.number(home, session.ID)}
 		if place.Number == 0 {
 			place.Address = s.admit(home, session, now)
+		} else if s.ClusterVersion() >= 2 {
+			home.head.noteAssigned(place.Number, now)
 		}
 		result.Places = append(result.Places, place)
 	}
@@ -74,7 +76,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 }
 
 func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error {
-	total := home.lane.Len() + home.head.Overflow
+	total := home.lane.Len() + home.head.Overflow - home.head.Forgotten
 	before := total
 	for _, session := range sessions {
 		if _, known := home.known(session.ID); !known {
@@ -138,7 +140,7 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 	if h == nil {
 		h = s.create(c.Lane, c.Floor, now)
 	}
-	if err := s.expireIfDue(h, c.Sessions); err != nil {
+	if err := s.expireAsInRelease1(h, c.Sessions); err != nil {
 		return result, err
 	}
 	s.change(h)

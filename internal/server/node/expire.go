@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+const (
+	// A shard is searched so many times in its period of expiry.
+	expirySearches = 24
+	// expireWithin must stay under the shard's margin of 15 s, so that a lane that was found empty still is when it retires.
+	expireWithin  = 10 * time.Second
+	expiresAtOnce = 8
+)
+
+// expireSessions has the room ids that stay in use, on the shards that this node leads, shed what is past the retention.
+func (n *Node) expireSessions(ctx context.Context, host *membership.Host) {
+	searched := map[uint32]time.Time{}
+	for sleep.For(ctx, time.Second) {
+		for _, id := range host.Leading() {
+			machine, current := host.Machine(id)
+			replica, open := machine.(*shard.Shard)
+			if !open || !current || replica.Settings().Retention == 0 || time.Since(searched[id]) < replica.ExpiryPeriod()/expirySearches {
+				continue
+			}
+			searched[id] = time.Now()
+			if err := n.expireLanes(ctx, id, replica); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot remove expired sessions; trying again later", "shard", id, "error", err)
+			}
+		}
+	}
+}
+
+func (n *Node) expireLanes(ctx context.Context, id uint32, replica *shard.Shard) error {
+	due, err := replica.DueToExpire()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(expiresAtOnce)
+	for _, lane := range due {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, expireWithin)
+			defer cancel()
+			return n.Router.Expire(ctx, id, lane)
+		})
+	}
+	return group.Wait()
+}
