@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,9 @@ func (m *room) lanes(info command.Room, from int) (lanes []laneRef) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for number := from; number < info.Lanes; number++ {
+		if number > 0 && number <= info.Retired {
+			continue
+		}
 		lanes = append(lanes, laneRef{Shard: m.router.laneShard(m.id, info, number), Name: laneName(m.id, info, number), After: m.seen[number]})
 	}
 	return lanes
@@ -76,6 +80,7 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 		}
 		return m.Ask(ctx, q)
 	}
+	all.Absent = slices.DeleteFunc(all.Absent, func(number int) bool { return number <= info.Retired })
 	for rest := m.lanes(info, asked.Lanes); len(rest)+len(all.Absent) > 0; rest = nil {
 		created, err := m.create(ctx, info, all.Absent)
 		if err != nil {
@@ -117,7 +122,7 @@ func (m *room) learn(info command.Room, seen map[int]uint64) error {
 	if m.answered && info.Home != m.info.Home {
 		return erased(m.id)
 	}
-	if !m.answered || info.Lanes > m.info.Lanes {
+	if !m.answered || info.Lanes > m.info.Lanes || info.Lanes == m.info.Lanes && info.Retired > m.info.Retired {
 		m.info = info
 	}
 	for number, index := range seen {

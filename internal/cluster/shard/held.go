@@ -31,7 +31,10 @@ type head struct {
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
-	Placed             []placedLane `cbor:",omitempty"`
+	// The further lanes up to Retired are gone, with the first Forgotten of the overflow. Assigned is when each other last got a session.
+	Retired, Forgotten int           `cbor:",omitempty"`
+	Assigned           map[int]int64 `cbor:",omitempty"`
+	Placed             []placedLane  `cbor:",omitempty"`
 }
 
 func (h *head) expired(tide watermark.Tide) bool { return h.Active < tide.Expired-tokenLife }

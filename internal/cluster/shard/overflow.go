@@ -33,17 +33,18 @@ func (o *overflow) place(session string) (place int, known bool) {
 	return int(found), known
 }
 
-func (o *overflow) add(hash uint64) {
+func (o *overflow) add(hash uint64, place int) {
 	if o.places == nil {
 		o.places = map[uint64]uint32{}
 	}
-	o.places[hash] = uint32(len(o.places))
+	o.places[hash] = uint32(place)
 	o.trail.Append(binary.LittleEndian.AppendUint64(nil, hash))
 }
 
 // loadOverflow reads a home lane's overflow when a registration first needs it, so that no ticket waits for that.
 func (s *Shard) loadOverflow(home *held) error {
-	want := home.head.Overflow * idHashBytes
+	count := home.head.Overflow - home.head.Forgotten
+	want := count * idHashBytes
 	if home.overflow.trail.Len() == want {
 		return nil
 	}
@@ -53,9 +54,9 @@ func (s *Shard) loadOverflow(home *held) error {
 	} else if len(hashes) != want {
 		return fmt.Errorf("%w: lane %d lacks sessions of its further lanes", history.ErrDamaged, home.id)
 	}
-	home.overflow = overflow{places: make(map[uint64]uint32, home.head.Overflow), trail: lane.TrailAfter(want)}
-	for place := range home.head.Overflow {
-		home.overflow.places[binary.LittleEndian.Uint64(hashes[place*idHashBytes:])] = uint32(place)
+	home.overflow = overflow{places: make(map[uint64]uint32, count), trail: lane.TrailAfter(want)}
+	for place := range count {
+		home.overflow.places[binary.LittleEndian.Uint64(hashes[place*idHashBytes:])] = uint32(home.head.Forgotten + place)
 	}
 	return nil
 }

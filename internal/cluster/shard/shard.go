@@ -172,6 +172,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.note)
 	case command.KindSignOut:
 		return control(body, s.signOut)
+	case command.KindExpire:
+		return control(body, s.expire)
 	case command.KindErase:
 		return control(body, s.erase)
 	case command.KindFreeze:

@@ -59,6 +59,8 @@ type Room struct {
 	Home      uint64
 	Lanes     int
 	Watermark int64 // the home lane's
+	// Retired is the number up to which the further lanes have expired, and are no part of the room.
+	Retired int `cbor:",omitempty"`
 	// Shards has each lane's shard. Without it, lane k is k founding shards on from the one that the room's id hashes to.
 	Shards []uint32 `cbor:",omitempty"`
 }
@@ -81,6 +83,8 @@ type Result struct {
 	Later bool `cbor:",omitempty"`
 	// RoomShards is, for a Freeze, how many shards take rooms while it holds.
 	RoomShards int `cbor:",omitempty"`
+	// Empty says that the lane of an Expire has no sessions left.
+	Empty bool `cbor:",omitempty"`
 	// Repeated says that an Erase found no room because it has been erased already.
 	Repeated bool `cbor:",omitempty"`
 }
