@@ -44,7 +44,10 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 		var run []window.Cell
 		flush := func() {
 			if len(run) > 0 {
-				spikes = append(spikes, newSpike(series, run, grid))
+				g := newSpike(series, run, grid)
+				// It ran into a pause, and the viewers went on reporting.
+				g.ended = q.bookPauses[series.Stream] && series.Cells[len(series.Cells)-1].Step > run[len(run)-1].Step+keyFrameMs/1000
+				spikes = append(spikes, g)
 			}
 			run = nil
 		}

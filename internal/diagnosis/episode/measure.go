@@ -167,7 +167,7 @@ func (v *viewing) onLowLayer(i int, from *Sender) bool {
 	return !slices.ContainsFunc(near, func(b sample) bool {
 		way := Link{UsualRTT: b.usual.rtt, RTT: count(b.report.RTT)}
 		speech := speechSign(b.report, v.From)
-		return b.sign > symptom.Light || b.Loss() != symptom.Fine || speech == symptom.Light || speech == symptom.Lossy || way.Queued()
+		return b.Stalled() || b.Loss() != symptom.Fine || speech == symptom.Light || speech == symptom.Lossy || way.Queued()
 	})
 }
 

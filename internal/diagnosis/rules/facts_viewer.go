@@ -16,6 +16,9 @@ func viewerAnswered(f *facts) bool {
 	return answered(answers) && answers.Seen >= 1000*tellingAnswers
 }
 
+// viewerTimed: the viewer's reports have a round trip, so a queue would have shown.
+func viewerTimed(f *facts) bool { return f.Link.UsualRTT > 0 }
+
 func viewerMoved(f *facts) bool { return f.Link.Moved }
 
 func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }

@@ -26,7 +26,7 @@ var viewerTable = slices.Concat(
 	table{
 		// The viewer's link carried other streams with no loss or delay, so it is not to blame for this one.
 		{all{linkLooksClean}, []row{
-			{"stream-withheld", all{senderSentIt, stoodStillForLong, gotOtherSenders}, blame(viewersRelay), ruleRelayWithheld},
+			{"stream-withheld", all{senderSentIt, stoodStillForLong, anyOf(gotOtherSenders, viewerTimed)}, blame(viewersRelay), ruleRelayWithheld},
 			{"no-trace-at-viewer", nil, suspect(viewersRelay, viewersDevice), ruleLinkClean},
 		}},
 		{all{hasPeers}, []row{

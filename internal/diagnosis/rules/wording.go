@@ -23,7 +23,7 @@ var (
 	ruleRelayRooms      = rule{name: "relay-other-rooms", sentence: "Relay {relay}: {audience} lost {whose} {media}, and {rooms hit} on {relay} were hit at the same time."}
 	ruleRelayOverloaded = rule{name: "relay-overloaded", sentence: "Relay {relay}: {audience} lost {whose} {media} while the round trips to it rose for most of those on it."}
 	ruleRelayStopped    = rule{name: "relay-stopped", sentence: "Relay {relay}: {audience} lost {whose} {media} while it answered none of those on it."}
-	ruleRelayWithheld   = rule{name: "relay-withheld", sentence: "Relay {relay}: it did not deliver {whose} {media} to {viewer}, whose link carried other streams with no loss or delay."}
+	ruleRelayWithheld   = rule{name: "relay-withheld", sentence: "Relay {relay}: it did not deliver {whose} {media} to {viewer}, whose link carried other tracks with no loss or delay."}
 	ruleSenderRelay     = rule{name: "relay-of-sender", sentence: "Relay {relay}, which {sender} sends through: {audience} lost {whose} {media}{together}."}
 
 	ruleAlone             = rule{name: "viewer-alone", sentence: "{Viewer}'s downlink: {viewer} lost {whose} {media}, while {spared} did not."}
