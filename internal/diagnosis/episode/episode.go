@@ -301,7 +301,7 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 		}
 		lostMs, hurt = lostMs+b.lostMs, hurt+1
 		n.Uncounted = n.Uncounted && !b.booksDamage()
-		n.Jittery = n.Jittery || count(b.jitter) >= samples[0].usual.jitter+jitterMs
+		n.Jittery = n.Jittery || samples[0].usual.known && count(b.jitter) >= samples[0].usual.jitter+jitterMs
 		n.Short[kind] = n.Short[kind] || b.short()
 		if b.Dark() && (n.darkBy == 0 || b.span.From < n.darkBy) {
 			n.darkBy = b.span.From

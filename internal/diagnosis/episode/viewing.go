@@ -47,7 +47,10 @@ type sample struct {
 }
 
 // usual is a stream's baseline at one viewer.
-type usual struct{ frames, packets, lossPercent, jitter, rtt int64 }
+type usual struct {
+	frames, packets, lossPercent, jitter, rtt int64
+	known                                     bool
+}
 
 // viewing is one session's reports on one stream, for as long as it was watching.
 type viewing struct {
@@ -163,7 +166,7 @@ func usualOf(healthy []*sample) usual {
 		rtt[i] = count(b.report.RTT)
 	}
 	n := len(healthy)
-	return usual{stat.Median(frames[:n]), stat.Median(packets[:n]), stat.Median(loss[:n]), stat.Median(jitter[:n]), stat.Median(rtt[:n])}
+	return usual{stat.Median(frames[:n]), stat.Median(packets[:n]), stat.Median(loss[:n]), stat.Median(jitter[:n]), stat.Median(rtt[:n]), n > 0}
 }
 
 // has reports whether some sample passes the test.

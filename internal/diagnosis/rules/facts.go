@@ -124,8 +124,11 @@ func outage(f *facts) bool { return f.Outage }
 
 // oneTrackStopped: nothing came of one of the sender's tracks, and all of another.
 func oneTrackStopped(f *facts) bool {
-	return f.SiblingIntact && (f.Outage || f.Dark[report.Video]) && (f.Viewer != nil || f.WorstMs >= withheldMs)
+	return f.SiblingIntact && (f.Outage || f.Dark[report.Video])
 }
+
+// lostForLong: for longer than a wait for a key frame, or a pause that no report saw.
+func lostForLong(f *facts) bool { return f.WorstMs >= withheldMs }
 
 func maybeSwitchedOff(f *facts) bool { return f.Doubtful }
 

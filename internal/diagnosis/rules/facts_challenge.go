@@ -4,6 +4,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/window"
 )
 
 // Facts about a blame that the first table has found, and about its rivals.
@@ -15,6 +16,16 @@ func blamesCustomersLink(f *facts) bool {
 }
 
 func blamesRelay(f *facts) bool { return f.found.Side == verdict.Relay }
+
+// blamesBelowSender: the blame is on the viewer's link, or on their relay for one stream. Both take the sender to be cleared.
+func blamesBelowSender(f *facts) bool {
+	return f.Viewer != nil && (f.found.Cause == verdict.Downlink || f.found.rule == ruleRelayStream || f.found.rule == ruleRelayWithheld)
+}
+
+func nobodyGotItWhole(f *facts) bool { return f.fates(f.From, anywhere)[window.Clean] == 0 }
+
+// justBegun: the reports hold only its first moment, which the witnesses' last reports may not reach.
+func justBegun(f *facts) bool { return unfinished(f) && f.Span.Length() < episode.LullMs }
 
 func restsOnOtherRooms(f *facts) bool { return f.found.rule == ruleRelayRooms }
 

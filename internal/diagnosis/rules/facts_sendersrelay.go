@@ -35,6 +35,12 @@ func neighbourGotThrough(f *facts) bool {
 // sendersRelayWorked: there is a sign that it worked during the episode.
 func sendersRelayWorked(f *facts) bool { return f.signOfWork() != noSign }
 
+// onlySenderStoppedReporting: its reports are missing, while the others on its relay who were hit did report, and could reach it.
+// Reports do not pass through the relay, so a relay's fault does not hold up one person's. A bad uplink does.
+func onlySenderStoppedReporting(f *facts) bool {
+	return !f.sender.Reported && !f.sender.SentUnknown && f.count(f.From, on(f.sender.Relay)).hit > 0 && (!f.Outage || roundTripsCannotTell(f))
+}
+
 // sign is what shows that the sender's relay worked.
 type sign uint8
 
@@ -221,8 +227,8 @@ func peersUnanswered(f *facts) bool {
 	return !answered(all) && all.Due >= 1000*convictingAnswers && peers > 1 && throughout
 }
 
-// tooBriefToTell: there are others on the relay who time it, but the outage was over before they would have.
-func tooBriefToTell(f *facts) bool {
+// roundTripsCannotTell: there are others on the relay who time it, but too few changes were due for their absence to mean anything.
+func roundTripsCannotTell(f *facts) bool {
 	all, peers := f.peerAnswers()
 	return peers > 0 && all.Due < 1000*tellingAnswers
 }

@@ -44,10 +44,10 @@ func linkLooksClean(f *facts) bool {
 	return othersWhole && f.CountsLoss && !lost && !f.Jittery && !viewerQueued(f)
 }
 
-// stoodStillForLong: no packet came, or no whole frame, for longer than a wait for a key frame or a pause that no report saw.
+// stoodStillForLong: no packet came, or no whole frame, for most of a long episode.
 func stoodStillForLong(f *facts) bool {
 	nothingCame := f.Dark[report.Audio] || f.Dark[report.Video] || f.FramesMissing && !f.Lossy
-	return nothingCame && f.WorstMs >= withheldMs && 2*f.WorstMs >= f.Span.Length()
+	return nothingCame && lostForLong(f) && 2*f.WorstMs >= f.Span.Length()
 }
 
 // frozeWithoutLoss: the viewer froze with nothing wrong on their own way. The relay's repairs hide a sender's loss

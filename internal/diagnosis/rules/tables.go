@@ -45,7 +45,7 @@ var viewerTable = slices.Concat(
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
-			{"sender-kept-pace", all{senderOnSameRelay, outage, senderSteady}, blame(viewersDownlink), ruleRelayServedOthers},
+			{"sender-kept-pace", all{senderOnSameRelay, outage, senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		}},
 	},
@@ -61,7 +61,7 @@ var audienceTable = slices.Concat(
 	}}},
 	viewersRelayFailed,
 	table{{nil, []row{
-		{"audience-stream-withheld", all{oneTrackStopped, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
+		{"audience-stream-withheld", all{oneTrackStopped, lostForLong, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},
 )
@@ -87,7 +87,7 @@ var upstream = table{
 		{"senders-relay-answered-nobody", all{outage, not(sendersRelayServedOthers), peersUnanswered}, blame(sendersRelay), ruleRelayStopped},
 	}},
 	{all{everybodyHit}, []row{
-		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(tooBriefToTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
+		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(roundTripsCannotTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
 		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
 		{"uplink-unanswered", all{outage, not(senderClean), senderUnanswered, not(pointsAtViewersEnd), sendersRelayWorked}, blame(sendersUplink), ruleUplink},
 		{"encoder-cpu", all{encoderSaysCPU}, blame(sendersDevice), ruleEncoder},
@@ -103,7 +103,7 @@ var upstream = table{
 		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
 		{"sender-denies", all{senderClean}, suspect(sendersUplink, sharedRelay), ruleDenied},
 		{"uplink-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
-		{"several-relays-unproven", all{anyOf(not(sendersRelayWorked), lossNotYetBooked)}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"several-relays-unproven", all{anyOf(lossNotYetBooked, oneTrackStopped, not(anyOf(sendersRelayWorked, onlySenderStoppedReporting)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"several-relays-device", all{nothingMissingInTransit, not(outage)}, blame(sendersDevice), ruleAllRelays},
 		{"several-relays", nil, blame(sendersUplink), ruleAllRelays},
 	}},
@@ -113,7 +113,7 @@ var upstream = table{
 		{"one-relay-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
 	}},
 	{all{everybodyHit, not(pointsAtViewersEnd), not(senderCleared)}, []row{
-		{"one-sender-only", all{severalHit, wholeAudienceHit, anyOf(noRelayNamed, neighbourGotThrough)}, blame(sendersUplink), ruleOneSender},
+		{"one-sender-only", all{severalHit, wholeAudienceHit, not(oneTrackStopped), anyOf(noRelayNamed, neighbourGotThrough)}, blame(sendersUplink), ruleOneSender},
 		{"sender-or-relay", all{severalHit, wholeAudienceHit}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"sender-or-relay-alone", all{not(severalHit), gotOtherSenders}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"sender-or-viewer", all{not(severalHit)}, suspect(sendersUplink, viewersDownlink), ruleSenderUnheard},
@@ -139,6 +139,10 @@ var viewersRelayFailed = table{
 var challengeTable = table{
 	{all{blamesUplink}, []row{
 		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
+	}},
+	{all{blamesBelowSender, not(senderClean)}, []row{
+		{"sender-not-cleared", all{not(senderReported), nobodyGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"just-begun", all{not(senderReported), justBegun, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 	}},
 	{all{blamesCustomersLink, unfinished}, []row{
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
