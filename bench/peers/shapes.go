@@ -88,7 +88,11 @@ func timeGallery(dir string, t *table) error {
 	if err != nil {
 		return err
 	}
-	r, err := fill(dir, f, hourSeconds, 1, 1, *laneSize, nil)
+	var r *replicas
+	filling, err := measure("gallery-fill", func() (err error) {
+		r, err = fill(dir, f, hourSeconds, 1, 1, *laneSize, nil)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -109,7 +113,20 @@ func timeGallery(dir string, t *table) error {
 		}
 		t.note("Gallery of %d, %d tickets on %d minutes: %s.", gallerySize, shape.tickets, shape.seconds/60, summary)
 	}
-	return nil
+	for _, seconds := range []int{ticketSeconds, hourSeconds} {
+		cold, warm, err := k.coldAndWarm("gallery-timeline", []string{room.Stage[1].Participant}, func(participant string) error {
+			_, err := k.desk().Timeline(context.Background(), room.ID, query.View{Span: k.last(seconds), Participant: participant})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		t.note("Its timeline of %d minutes: first %s, again %s.", seconds/60, cold, warm)
+	}
+	r.close()
+	stored, err := r.diskBytes()
+	t.note("Its reports take %.1f bytes each, and %.1f µs to simulate and save.", float64(stored)/float64(r.reports()), 1000*ms(filling.cpu)/float64(r.reports()))
+	return err
 }
 
 // timeFlood compares other people's tickets with and without one viewer who invents track ids.

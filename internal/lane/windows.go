@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -15,6 +16,8 @@ const (
 	currentFrom = 1024
 	// From storedFrom sessions, they are made when the stretch is sealed and stored with it. Below, only for a ticket.
 	storedFrom = 128
+	// They are stored too if a sender takes in galleryFrom tracks, as so few such sessions have as much to read as a large lane.
+	galleryFrom = 24
 )
 
 // windows is the windows of as much of a stretch as has been asked for.
@@ -55,6 +58,14 @@ func (s *Stretch) Windows() *window.Set {
 
 // WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
 func (s *Stretch) WorthStoring() bool { return len(s.newest) >= storedFrom }
+
+// InGallery reports whether a layout is that of a sender who takes in many others.
+func InGallery(layout *report.Layout) bool {
+	return len(layout.Shape.Sent) > 0 && len(layout.Shape.Received) >= galleryFrom
+}
+
+// IsGallery reports whether any of the stretch's reports is InGallery.
+func (s *Stretch) IsGallery() bool { return slices.ContainsFunc(s.layouts, InGallery) }
 
 // KeepUp brings a large lane's windows up to date. It counts as a read.
 func (l *Lane) KeepUp() {

@@ -38,10 +38,11 @@ func (s *subject) begin(ctx context.Context, stage []string) (o *opening, err er
 	reads := s.reads()
 	o = &opening{span: s.span, people: append([]string{s.participant}, stage...)}
 	o.Answer, err = s.room.Ask(ctx, &scan.Question{
-		People:   o.people[:1],
-		Accounts: &scan.AccountsQuestion{Participants: o.people, Ends: rules.Reads(s.span)},
-		Coverage: &scan.CoverageQuestion{Ends: s.span, Reads: reads, Complainant: s.participant},
-		Late:     &reads,
+		People:    o.people[:1],
+		Accounts:  &scan.AccountsQuestion{Participants: o.people, Ends: rules.Reads(s.span)},
+		Coverage:  &scan.CoverageQuestion{Ends: s.span, Reads: reads, Complainant: s.participant},
+		Late:      &reads,
+		Projected: true, Whole: s.participant,
 	})
 	return o, err
 }
@@ -56,4 +57,12 @@ func (d *Desk) noteStage(room string, senders []string) {
 		}
 	}
 	d.stages.Add(room, stage[:min(len(stage), scan.MaxStage)])
+}
+
+// projected asks for nobody's reports whole but one participant's, who may be none.
+func (ask rounds) projected(whole string) rounds {
+	return func(q *scan.Question) (*scan.Answer, error) {
+		q.Projected, q.Whole = true, whole
+		return ask(q)
+	}
 }

@@ -96,7 +96,7 @@ func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *window.Count
 }
 
 func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *window.Counts, err error) {
-	err = s.store.ReadSummary(b, func(summary history.Source) error {
+	err = s.readSummary(b, func(_, summary history.Source) error {
 		if summary.Size() == 0 {
 			return nil
 		}

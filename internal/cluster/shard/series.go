@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/freezeframe/internal/lane"
@@ -8,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/ttlcache"
+	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -20,8 +23,8 @@ const (
 
 	// keptBytes holds an hour of four senders, whom each ticket of a storm reads again.
 	keptBytes = 8 << 20
-	// usualRowBytes is what a kept row takes, with its share of its layout.
-	usualRowBytes = 400
+	// rowBytes is what a kept row takes beside its own bytes, and trackBytes what a layout takes for each track.
+	rowBytes, trackBytes = 64, 256
 	// keptRows leaves out a backlog, and so bounds the cache's size.
 	keptRows = 64
 )
@@ -30,13 +33,22 @@ const (
 type seriesKey struct {
 	lane, index uint64
 	slot        uint32
+	projected   bool
 }
 
 type seriesCache = ttlcache.Cache[seriesKey, account.Rows]
 
 func newSeriesCache() *seriesCache { return ttlcache.New[seriesKey, account.Rows](keptBytes) }
 
-func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err error) {
+func (v *view) Reports(slot uint32, ends clock.Span) (account.Rows, error) {
+	return v.reports(slot, ends, false)
+}
+
+func (v *view) Projected(slot uint32, ends clock.Span) (account.Rows, error) {
+	return v.reports(slot, ends, true)
+}
+
+func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows account.Rows, err error) {
 	if ends = ends.Intersect(v.Ledger(slot).Extent()); ends.Empty() {
 		return nil, nil
 	}
@@ -51,7 +63,7 @@ func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err err
 		}
 	}
 	err = v.eachBlock(ends, func(b history.Block) {
-		for _, row := range v.sealedSeries(b, slot) {
+		for _, row := range v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}) {
 			add(row)
 		}
 	})
@@ -59,7 +71,11 @@ func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err err
 		return nil, err
 	}
 	unsealed := func(saved *lane.Saved) {
-		if ends.Contains(saved.At.End) {
+		switch {
+		case !ends.Contains(saved.At.End):
+		case projected:
+			add(v.projector.Row(account.Row{Layout: saved.Layout, Bytes: saved.Row, At: saved.At}))
+		default:
 			add(account.Row{Layout: saved.Layout, Bytes: slices.Clone(saved.Row), At: saved.At})
 		}
 	}
@@ -73,32 +89,90 @@ func (v *view) Reports(slot uint32, ends clock.Span) (rows account.Rows, err err
 	return rows, nil
 }
 
+// seriesLoad is the sessions whose reports are read from one block together, as they share its pages and layouts.
+type seriesLoad struct {
+	block     history.Block
+	projected bool
+	rows      map[uint32]*account.Rows // by slot
+}
+
 // sealedSeries returns one session's reports in a block if they are in memory, and otherwise notes that they are wanted.
-func (v *view) sealedSeries(b history.Block, slot uint32) account.Rows {
-	key := seriesKey{b.Lane, b.Index, slot}
+func (v *view) sealedSeries(b history.Block, key seriesKey) account.Rows {
 	if noted := v.series[key]; noted != nil {
 		return *noted
 	}
 	rows, kept := v.shard.series.Get(key)
-	if v.series[key] = &rows; !kept {
-		v.wanted = append(v.wanted, func() (err error) {
-			rows, err = v.shard.loadSeries(b, slot)
-			if err == nil && len(rows) <= keptRows && slices.ContainsFunc(rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 }) {
-				v.shard.series.Put(key, rows, len(rows)*usualRowBytes)
-			}
-			return err
-		})
+	if v.series[key] = &rows; kept {
+		return rows
 	}
-	return rows
+	ofBlock := seriesKey{index: key.index, projected: key.projected}
+	if v.seriesLoads[ofBlock] == nil {
+		if v.seriesLoads == nil {
+			v.seriesLoads = map[seriesKey]*seriesLoad{}
+		}
+		load := &seriesLoad{b, key.projected, map[uint32]*account.Rows{}}
+		v.seriesLoads[ofBlock], v.wanted = load, append(v.wanted, func() error { return v.shard.loadSeries(load) })
+	}
+	v.seriesLoads[ofBlock].rows[key.slot] = &rows
+	return nil
 }
 
-func (s *Shard) loadSeries(b history.Block, slot uint32) (rows account.Rows, err error) {
-	var bytes []byte
-	err = s.store.Read(b, []uint32{slot}, func(e *history.Entry) error {
-		start := len(bytes)
-		bytes = e.Row.Append(bytes)
-		rows = append(rows, account.Row{Layout: e.Layout, Bytes: bytes[start:], At: e.At})
+// unread returns, in order, the slots that have no rows yet.
+func (l *seriesLoad) unread() (slots []uint32) {
+	for slot, rows := range l.rows {
+		if len(*rows) == 0 {
+			slots = append(slots, slot)
+		}
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+func (s *Shard) loadSeries(l *seriesLoad) (err error) {
+	var projector account.Projector
+	var scratch []byte
+	add := func(e *history.Entry) error {
+		row := account.Row{Layout: e.Layout, At: e.At}
+		if l.projected {
+			row.Layout, row.Bytes = projector.Decoded(e.Layout, e.Row)
+		} else {
+			scratch = e.Row.Append(scratch[:0])
+			row.Bytes = slices.Clone(scratch)
+		}
+		rows := l.rows[e.Slot]
+		if *rows == nil {
+			*rows = make(account.Rows, 0, keptRows/2)
+		}
+		*rows = append(*rows, row)
 		return nil
-	})
-	return rows, err
+	}
+	if l.projected {
+		err = s.readSummary(l.block, func(projections, _ history.Source) error {
+			if projections.Size() == 0 {
+				return nil
+			}
+			return column.Read(projections, l.unread(), add)
+		})
+		if errors.Is(err, column.ErrMalformed) {
+			return fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, l.block.Lane, err)
+		}
+	}
+	if slots := l.unread(); err == nil && len(slots) > 0 {
+		err = s.store.Read(l.block, slots, add)
+	}
+	for slot, rows := range l.rows {
+		if err == nil && len(*rows) <= keptRows && slices.ContainsFunc(*rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 }) {
+			s.series.Put(seriesKey{l.block.Lane, l.block.Index, slot, l.projected}, *rows, bytesOf(*rows))
+		}
+	}
+	return err
+}
+
+func bytesOf(rows account.Rows) (n int) {
+	for i, row := range rows {
+		if n += rowBytes + len(row.Bytes); i == 0 || row.Layout != rows[i-1].Layout {
+			n += trackBytes * (1 + len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received))
+		}
+	}
+	return n
 }

@@ -84,7 +84,7 @@ func (v *view) load() error {
 			return load()
 		})
 	}
-	v.wanted = nil
+	v.wanted, v.seriesLoads = nil, nil
 	return group.Wait()
 }
 
@@ -101,6 +101,9 @@ type view struct {
 	counts  map[countsKey]**window.Counts
 	series  map[seriesKey]*account.Rows
 	wanted  []func() error
+	// seriesLoads has those of the wanted that read series, by a key with no lane or slot.
+	seriesLoads map[seriesKey]*seriesLoad
+	projector   account.Projector
 	// archived says that the question has met blocks that are only in the archive.
 	archived bool
 }

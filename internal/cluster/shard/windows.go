@@ -86,7 +86,7 @@ func (c *WindowCache) putCounts(key countsKey, counts *window.Counts) {
 // A small lane's were not kept, and another release's do not fit these rules, so those are worked out from the reports.
 func (s *Shard) loadWindows(b history.Block, set *window.Set, need *window.Need) (*window.Set, error) {
 	fresh := set == nil
-	err := s.store.ReadSummary(b, func(summary history.Source) (err error) {
+	err := s.readSummary(b, func(_, summary history.Source) (err error) {
 		if fresh && summary.Size() > 0 {
 			set, err = window.Open(summary)
 		}

@@ -24,7 +24,7 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 		return nil
 	}
 	for _, slot := range slotsOf(lane.Roster(), q.Accounts.Participants) {
-		reports, err := lane.Reports(slot, q.Accounts.Ends)
+		reports, err := reportsOf(lane, slot, q.Accounts.Ends, q.Projected && lane.Roster().Participant(slot) != q.Whole)
 		if err != nil {
 			return err
 		}
@@ -35,6 +35,23 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 		}
 	}
 	return nil
+}
+
+// Projecting is a Lane that has a quicker way to projected reports than reading them whole.
+type Projecting interface {
+	Projected(slot uint32, ends clock.Span) (account.Rows, error)
+}
+
+func reportsOf(lane Lane, slot uint32, ends clock.Span, projected bool) (account.Rows, error) {
+	if quick, is := lane.(Projecting); is && projected {
+		return quick.Projected(slot, ends)
+	}
+	rows, err := lane.Reports(slot, ends)
+	var projector account.Projector
+	for i := 0; projected && i < len(rows); i++ {
+		rows[i] = projector.Row(rows[i])
+	}
+	return rows, err
 }
 
 // Packed is an account as lanes hold it. Only the desk unpacks it.
@@ -85,6 +102,7 @@ func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 	in := varint.NewReader(slices.Clone(b))
 	var layout *report.Layout
 	var row report.Row
+	layouts := map[string]*report.Layout{}
 	for in.More() {
 		a := Packed{Session: report.Session{
 			ID: string(in.Bytes()), Participant: string(in.Bytes()), Name: string(in.Bytes()), Role: report.Role(in.Bytes()), JoinedAt: in.Int(),
@@ -93,7 +111,10 @@ func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 		a.Rows = slices.Grow(a.Rows, count)
 		for range count {
 			if changed := in.Bytes(); len(changed) > 0 {
-				layout, err = report.ParseLayout(changed)
+				if layout = layouts[string(changed)]; layout == nil {
+					layout, err = report.ParseLayout(changed)
+					layouts[string(changed)] = layout
+				}
 			}
 			bytes := in.Bytes()
 			if err != nil || layout == nil || row.Decode(bytes, layout.Columns) != nil {

@@ -68,7 +68,7 @@ func (a *Answer) crowd(q *Question, lane Lane) error {
 	}
 	a.Crowd.Vacant = len(counts) == 0 && (a.Extent.Empty() || a.Extent.From >= ends.To)
 
-	senders := Question{Uplink: &UplinkQuestion{Participants: a.Crowd.Stage, Grid: asked.Grid}}
+	senders := Question{Projected: true, Uplink: &UplinkQuestion{Participants: a.Crowd.Stage, Grid: asked.Grid}}
 	if !asked.Accounts.Empty() {
 		senders.Accounts = &AccountsQuestion{Participants: a.Crowd.Stage, Ends: asked.Accounts}
 	}

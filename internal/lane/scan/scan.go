@@ -60,6 +60,9 @@ type Question struct {
 	Uplink *UplinkQuestion `cbor:"10,keyasint,omitempty"`
 	// Everyone asks for all sessions, in place of those of People.
 	Everyone bool `cbor:"11,keyasint,omitempty"`
+	// Projected asks for the Accounts as an account.Projector cuts them, but for those of the participant Whole.
+	Projected bool   `cbor:"12,keyasint,omitempty"`
+	Whole     string `cbor:"13,keyasint,omitempty"`
 }
 
 // FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.

@@ -55,7 +55,7 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 		return nil
 	}
 	for _, slot := range slotsOf(lane.Roster(), q.Uplink.Participants) {
-		reports, err := lane.Reports(slot, q.Uplink.Grid.Widen(timeline.Context, timeline.Context))
+		reports, err := reportsOf(lane, slot, q.Uplink.Grid.Widen(timeline.Context, timeline.Context), true)
 		if err != nil {
 			return err
 		}
