@@ -149,12 +149,12 @@ func (v *visit) look(need needs) (*sight, error) {
 	}
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
-	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask}, others: v.others}
+	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}
 	if !q.Accounts.Empty() {
-		s.room = foreseen{v.ask, crowd.Stage, q.Accounts, answer.Accounts, timeline.NewSeconds(&q.Cells, series)}
+		s.room = foreseen{s.room.rounds, crowd.Stage, q.Accounts, answer.Accounts, timeline.NewSeconds(&q.Cells, series)}
 	}
 	shown := s.Senders()
 	if !crowd.Has(shown) {
@@ -219,7 +219,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		return nil, err
 	}
 	// The rules read more than the grid shows, and the same round serves both.
-	room := foreseen{rounds: v.ask, people: []string{participant}, ends: rules.Reads(v.grid.Span)}
+	room := foreseen{rounds: v.ask.projected(participant), people: []string{participant}, ends: rules.Reads(v.grid.Span)}
 	answer, err := v.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}, Late: &room.ends})
 	if err != nil {
 		return nil, err

@@ -21,10 +21,8 @@ type blockCoder struct {
 
 // code returns a stretch's block, which is valid until the next call.
 func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
-	if c.windows = c.windows[:0]; stretch.WorthStoring() {
-		if c.windows, err = stretch.Windows().AppendBinary(c.windows); err != nil {
-			return nil, err
-		}
+	if c.windows, err = appendSummary(c.windows[:0], stretch); err != nil {
+		return nil, err
 	}
 	c.block, err = history.Code(c.block[:0], func(yield func(history.Series) bool) {
 		for slot, series := range stretch.Sessions() {
