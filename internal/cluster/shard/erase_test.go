@@ -16,14 +16,19 @@ import (
 )
 
 func holds(fs vfs.FS, path, text string) bool {
-	if must(fs.Stat(path)).IsDir() {
+	if info, err := fs.Stat(path); err != nil {
+		return false
+	} else if info.IsDir() {
 		found := false
 		for _, name := range must(fs.List(path)) {
 			found = found || holds(fs, fs.PathJoin(path, name), text)
 		}
 		return found
 	}
-	file := must(fs.Open(path))
+	file, err := fs.Open(path)
+	if err != nil {
+		return false // a purge has just removed it
+	}
 	defer file.Close()
 	return bytes.Contains(must(io.ReadAll(file)), []byte(text))
 }
@@ -53,10 +58,14 @@ func TestAPurgeThatFailsIsTriedAgain(t *testing.T) {
 	seal()
 	failNext.Store(true)
 	apply(command.Encode(command.KindErase, &command.Erase{Lane: lane}))
-	seal()
-	seal()
-	if err := s.Close(); err != nil || failNext.Load() {
-		t.Fatalf("closing gave %v, or no purge failed", err)
+	for failNext.Load() {
+		seal()
+	}
+	for holds(disk, "/shard/generation-000001/segment-000001", relay) {
+		seal()
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
 	}
 	if holds(disk, "/shard", relay) {
 		t.Error("the erased room is still on disk")

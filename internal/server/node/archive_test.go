@@ -97,6 +97,11 @@ func TestHistoryInADirectory(t *testing.T) {
 
 	config.Restore = filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(config.Restore, backup.Bytes(), 0o600))
+	without := c.configs[0]
+	without.Dir, without.Address, without.Peers, without.Restore, without.Archive = t.TempDir(), "127.0.0.1:0", nil, config.Restore, ""
+	if _, err := node.Start(c.ctx, without); err == nil || !strings.Contains(err.Error(), "--archive") {
+		t.Errorf("a restore without the archive gives %v", err)
+	}
 	restored := start(t, 1, config)
 	same(restored, "after a restore")
 	if _, err := restored.export(doomed.room); !apierr.Is(err, apierr.Unavailable) {

@@ -1,4 +1,4 @@
-// Package backup is the archive of a whole cluster: a ZIP file with one history snapshot for each shard.
+// Package backup is a whole cluster in one file: a ZIP file with one history snapshot for each shard.
 package backup
 
 import (
@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/flate"
+
+	"example.com/freezeframe/internal/storage/history"
 )
 
 const (
@@ -15,7 +18,7 @@ const (
 	manifestName = "backup.json"
 )
 
-// Manifest describes an archive.
+// Manifest describes a backup.
 type Manifest struct {
 	Version int       `json:"version"`
 	Shards  int       `json:"shards"`
@@ -26,9 +29,11 @@ type Manifest struct {
 
 func shardName(shard uint32) string { return fmt.Sprintf("shard-%d", shard) }
 
-// Write writes the archive of the shards' snapshots. One that was cut short does not open.
+// Write writes the backup of the shards' snapshots. One that was cut short does not open.
 func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Reader) error {
 	archive := zip.NewWriter(w)
+	// With an archive, a backup is mostly rosters. Blocks do not compress, and this passes over them quickly.
+	archive.RegisterCompressor(zip.Deflate, func(out io.Writer) (io.WriteCloser, error) { return flate.NewWriter(out, flate.BestSpeed) })
 	manifest, err := archive.Create(manifestName)
 	if err != nil {
 		return err
@@ -37,7 +42,7 @@ func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Read
 		return err
 	}
 	for shard, snapshot := range snapshots {
-		file, err := archive.CreateHeader(&zip.FileHeader{Name: shardName(uint32(shard)), Method: zip.Store, Modified: taken})
+		file, err := archive.CreateHeader(&zip.FileHeader{Name: shardName(uint32(shard)), Method: zip.Deflate, Modified: taken})
 		if err != nil {
 			return err
 		}
@@ -48,19 +53,20 @@ func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Read
 	return archive.Close()
 }
 
-// Archive is an open backup.
-type Archive struct {
+// File is an open backup.
+type File struct {
 	Manifest
 	files *zip.ReadCloser
 }
 
 // Open opens the backup at path.
-func Open(path string) (*Archive, error) {
+func Open(path string) (*File, error) {
 	files, err := zip.OpenReader(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
 	}
-	a := &Archive{files: files}
+	files.RegisterDecompressor(zip.Deflate, flate.NewReader)
+	a := &File{files: files}
 	if err := a.readManifest(); err != nil {
 		_ = a.Close()
 		return nil, fmt.Errorf("backup %s: %w", path, err)
@@ -88,7 +94,7 @@ func Check(path string) error {
 	return nil
 }
 
-func (a *Archive) readManifest() error {
+func (a *File) readManifest() error {
 	file, err := a.files.Open(manifestName)
 	if err != nil {
 		return err
@@ -104,9 +110,24 @@ func (a *Archive) readManifest() error {
 }
 
 // Snapshot opens one shard's snapshot.
-func (a *Archive) Snapshot(shard uint32) (io.ReadCloser, error) {
+func (a *File) Snapshot(shard uint32) (io.ReadCloser, error) {
 	return a.files.Open(shardName(shard))
 }
 
+// RefersToArchive reports whether the backup leaves some blocks to the archive of the cluster that it is of.
+func (a *File) RefersToArchive() (refers bool, _ error) {
+	for shard := uint32(0); int(shard) < a.Shards && !refers; shard++ {
+		snapshot, err := a.Snapshot(shard)
+		if err != nil {
+			return false, err
+		}
+		refers, err = history.RefersToArchive(snapshot)
+		if _ = snapshot.Close(); err != nil {
+			return false, err
+		}
+	}
+	return refers, nil
+}
+
 // Close closes the file.
-func (a *Archive) Close() error { return a.files.Close() }
+func (a *File) Close() error { return a.files.Close() }

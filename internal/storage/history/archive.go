@@ -74,11 +74,15 @@ func (a *Archive) chunk(ctx context.Context, at place) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	select {
-	case result := <-a.reading.DoChan(fmt.Sprint(at), func() (any, error) { return a.fetch(at) }):
+	case result := <-a.request(at):
 		return result.Val.([]byte), result.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (a *Archive) request(at place) <-chan singleflight.Result {
+	return a.reading.DoChan(fmt.Sprint(at), func() (any, error) { return a.fetch(at) })
 }
 
 func (a *Archive) fetch(at place) ([]byte, error) {
@@ -141,6 +145,17 @@ func (f *packFile) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, f.failed(err)
 	}
 	return len(p), nil
+}
+
+// readAhead starts to fetch a part of the pack.
+func (f *packFile) readAhead(offset, size int64) {
+	a := f.store.archive
+	for start := offset / chunkBytes * chunkBytes; start < offset+size; start += chunkBytes {
+		at := place{f.key, start}
+		if chunk, _ := a.chunks.Get(at); chunk == nil {
+			a.request(at)
+		}
+	}
 }
 
 // failed forgets what was read, so that a fault that passes is not kept.

@@ -120,6 +120,10 @@ func (s *Store) search(lane uint64, earliest, before int64) (blocks []Block, err
 // by slot, and each session's in the order in which they were added.
 func (s *Store) Read(b Block, slots []uint32, visit func(*Entry) error) error {
 	return s.withBlock(b, func(r *blockReader) error {
+		if pack, archived := r.file.(*packFile); archived {
+			// The header, the session's page and its layouts would otherwise each wait for the one before.
+			pack.readAhead(r.offset, int64(pagedBytes(r.rowBytes)))
+		}
 		// With a slot for each page or so, one read of the whole is cheaper.
 		if slots == nil || len(slots)*pageBytes >= r.rowBytes {
 			if _, err := r.Slice(0, r.rowBytes); err != nil {

@@ -254,3 +254,10 @@ func (r *frameReader) next() ([]byte, error) {
 	}
 	return frame, nil
 }
+
+// RefersToArchive reports whether the snapshot that a stream starts with leaves some blocks to an archive.
+func RefersToArchive(stream io.Reader) (bool, error) {
+	head := make([]byte, len(snapshotMagic)+1)
+	_, err := io.ReadFull(stream, head)
+	return head[len(snapshotMagic)] == archiveVersion, err
+}

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"errors"
+	"sync"
+
+	"example.com/freezeframe/internal/storage/history"
+)
+
+// purger takes erased bytes off the disk. That rewrites all of the shard's keys, which with weeks of history
+// takes minutes, so it runs beside the seals. One purge serves all the erasures that came during the one before.
+type purger struct {
+	mu              sync.Mutex
+	wanted, running bool
+	done            sync.WaitGroup
+}
+
+// unfinished reports whether erased bytes may still be on disk.
+func (p *purger) unfinished() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.wanted || p.running
+}
+
+// purge follows each checkpoint. It starts a purge if that has erased something, or the last purge failed.
+func (s *Shard) purge(erased bool) {
+	p := &s.purger
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.wanted = p.wanted || erased; p.running || !p.wanted {
+		return
+	}
+	p.running = true
+	p.done.Go(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		var err error
+		for p.wanted && err == nil {
+			p.wanted = false
+			p.mu.Unlock()
+			err = s.store.Purge()
+			p.mu.Lock()
+		}
+		if p.running = false; err == nil {
+			return
+		}
+		p.wanted = true
+		s.log.Error("cannot remove erased history; the next seal tries again", "error", err)
+		if errors.Is(err, history.ErrDamaged) {
+			go s.opt.Damaged(s.id, err)
+		}
+	})
+}
