@@ -37,6 +37,7 @@ type checkpoint struct {
 	edits    edits
 	lanes    []sealedLane
 	erased   []uint64
+	purge    bool
 	votes    *votes.Sealed
 	coder    string // as in command.Cut, or empty for the leader
 	loan     *loan  // nil if another replica codes the blocks
@@ -56,12 +57,12 @@ func (s *Shard) Durable() uint64 { return s.sealer.durable.Load() }
 
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {
-	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, votes: s.sealVotes()}
+	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, purge: s.changed.purge, votes: s.sealVotes()}
 	if s.changed.order != nil {
 		c.coder = s.changed.order.Coder
 	}
 	c.loan = s.promise(index, c.coder)
-	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.sealer.unpurged.Load()
+	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.purger.unfinished()
 	s.mu.Lock()
 	s.evictIdle()
 	c.edits, s.table.sealing, s.table.fresh = s.table.fresh, s.table.fresh, nil
@@ -129,13 +130,9 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 
 func (s *Shard) tidy(c *checkpoint) {
 	err := s.store.Expire(c.counters.Gauge.Tide.Expired - expiryMargin)
-	if c.counters.Purge {
-		failed := s.store.Purge()
-		s.sealer.unpurged.Store(failed != nil)
-		err = errors.Join(err, failed)
-	}
+	s.purge(c.purge)
 	if err != nil {
-		s.log.Error("cannot remove expired or erased history; the next seal tries again", "error", err)
+		s.log.Error("cannot remove expired history; the next seal tries again", "error", err)
 	}
 	if errors.Is(err, history.ErrDamaged) {
 		go s.opt.Damaged(s.id, err)

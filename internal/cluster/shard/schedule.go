@@ -34,8 +34,6 @@ type sealer struct {
 	running sync.WaitGroup
 	durable atomic.Uint64
 	failed  atomic.Pointer[error]
-	// unpurged says that erased bytes are still on disk, because the last purge failed.
-	unpurged atomic.Bool
 }
 
 // onTime reports whether the log's time has reached the next seal.

@@ -84,6 +84,7 @@ type Shard struct {
 
 	votes     relayVotes
 	sealer    sealer
+	purger    purger
 	archiving archiving
 	// open counts readers, so that Close does not pull the store from under one.
 	open    sync.RWMutex
@@ -129,6 +130,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 func (s *Shard) Close() error {
 	s.close()
 	s.sealer.running.Wait()
+	s.purger.done.Wait()
 	s.forgetMetrics()
 	s.open.Lock()
 	defer s.open.Unlock()

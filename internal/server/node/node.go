@@ -179,6 +179,9 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 			return err
 		}
 		n.closers = append(n.closers, archive)
+		if err := config.checkRestore(archive); err != nil {
+			return err
+		}
 		hosting.Shards, hosting.FoundingShards, hosting.Seed = archive.Shards, archive.FoundingShards, archive.Snapshot
 	}
 	lone, err := newLoneFounder(&config)
