@@ -10,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -29,20 +30,17 @@ type Incidents interface {
 
 // link names the incident that a verdict agrees with. It fails no ticket.
 func (d *Desk) link(ctx context.Context, room string, v *verdict.Verdict) {
-	var subjects []incident.Subject
-	if v.Side == verdict.Relay {
-		subjects = append(subjects, incident.Subject{Relay: v.Culprit})
+	subject := incident.Subject{Room: room}
+	switch {
+	case d.incidents == nil:
+		return
+	case v.Side == verdict.Relay:
+		subject = incident.Subject{Relay: v.Culprit}
+	case v.Side != verdict.Sender || v.Affected < incident.LeastHit-1: // it may leave out the one who asks
+		return
 	}
-	if (v.Side == verdict.Relay || v.Side == verdict.Sender) && v.Affected >= incident.LeastHit-1 {
-		subjects = append(subjects, incident.Subject{Room: room})
-	}
-	for _, subject := range subjects {
-		if d.incidents == nil || v.Incident != "" {
-			return
-		}
-		if found, err := d.incidents.IncidentsAt(ctx, subject, clock.Span{From: v.Start, To: v.End}); err == nil {
-			v.Incident = incident.Behind(v, found)
-		}
+	if found, err := d.incidents.IncidentsAt(ctx, subject, clock.Span{From: v.Start, To: v.End}); err == nil {
+		v.Incident = incident.Behind(v, found)
 	}
 }
 
@@ -56,7 +54,7 @@ type Judgement struct {
 // JudgeCase works out a case's incidents. Unless it may close, it starts no relay's watermark.
 func (d *Desk) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j Judgement, err error) {
 	defer panics.Panic("an incident", &err)
-	judge, status := d.judgeRoom, verdict.Provisional
+	judge, status := d.judgeSenders, verdict.Provisional
 	if c.Room == "" {
 		judge = d.judgeRelay
 	}
@@ -82,7 +80,7 @@ func (d *Desk) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j
 
 func (d *Desk) judgeRelay(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
 	reads := span.Widen(relayBaseline, 2*incident.LullMs)
-	want, until := relayvote.Want{Relay: c.Relay, Seconds: relayvote.SecondsOver(reads)}, reads.To+relayvote.GuardMs
+	want, until := relayvote.Want{Relay: c.Relay, Seconds: relayvote.SecondsOver(reads), Named: true}, reads.To+relayvote.GuardMs
 	votes, err := d.wholeVotes(ctx, &VotesQuestion{Wants: []relayvote.Want{want}, Until: until, Passive: !mayClose})
 	if err != nil {
 		return nil, "", err
@@ -91,24 +89,54 @@ func (d *Desk) judgeRelay(ctx context.Context, c incident.Case, span clock.Span,
 		return nil, "", err
 	}
 	evidence := votes.Evidence[0]
-	judge := func(leaveOut func(relayvote.Tally) bool) []incident.Incident {
-		return incident.OfRelay(c, relayvote.Count(slices.DeleteFunc(slices.Clone(evidence.Tallies), leaveOut), want.Seconds))
+	count := func(leaveOut func(relayvote.Tally) bool) *relayvote.Table {
+		return relayvote.Count(slices.DeleteFunc(slices.Clone(evidence.Tallies), leaveOut), want.Seconds)
 	}
 	status := verdict.Final
 	if evidence.Watermark < until {
 		status, want.Seconds.Next = verdict.Provisional, min(want.Seconds.Next, (d.now().UnixMilli()-reportsLag)/1000)
 	}
-	incidents := judge(func(t relayvote.Tally) bool { return t.Erased })
+	table := count(func(t relayvote.Tally) bool { return t.Erased })
+	incidents := incident.OfRelay(c, table)
 	changed := func(t relayvote.Tally) bool { return t.Late || t.Erased }
 	if status == verdict.Final && len(incidents) > 0 && slices.ContainsFunc(evidence.Tallies, changed) {
-		if !slices.Equal(incidents, judge(func(t relayvote.Tally) bool { return t.Late })) {
+		if !slices.Equal(incidents, incident.OfRelay(c, count(func(t relayvote.Tally) bool { return t.Late }))) {
 			status = verdict.Revised
+		}
+	}
+	for _, id := range incident.LoneRooms(c, table) {
+		room, named := evidence.Names[id]
+		if !named {
+			continue // an export has only its counts
+		}
+		found, own, err := d.judgeRoom(ctx, incident.Case{Subject: incident.Subject{Room: room}, Slice: c.Slice}, span, mayClose, func(i *incident.Incident) bool {
+			return i.Side == verdict.Relay && i.Culprit == c.Relay
+		})
+		if err != nil && !apierr.Is(err, apierr.UnknownRoom) {
+			return nil, "", err
+		}
+		if own == verdict.Provisional || own == verdict.Revised && status == verdict.Final {
+			status = own
+		}
+		for _, i := range found {
+			if !slices.ContainsFunc(incidents, func(o incident.Incident) bool {
+				return o.Span().Widen(incident.LullMs, incident.LullMs).Overlaps(i.Span())
+			}) {
+				incidents = append(incidents, i)
+			}
 		}
 	}
 	return incidents, status, nil
 }
 
-func (d *Desk) judgeRoom(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
+func (d *Desk) judgeSenders(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
+	return d.judgeRoom(ctx, c, span, mayClose, func(i *incident.Incident) bool { return i.Side == verdict.Sender })
+}
+
+// judgeRoom returns those of a room's shared episodes that are wanted as incidents.
+func (d *Desk) judgeRoom(
+	ctx context.Context, c incident.Case, span clock.Span, mayClose bool, wanted func(*incident.Incident) bool,
+) ([]incident.Incident, verdict.Status, error) {
 	room, err := d.rooms.Open(ctx, c.Room)
 	if err != nil {
 		return nil, "", err
@@ -123,10 +151,8 @@ func (d *Desk) judgeRoom(ctx context.Context, c incident.Case, span clock.Span, 
 	if err != nil {
 		return nil, "", err
 	}
-	incidents, err := h.others.withoutSharedRelays(incident.OfRoom(c, episodes))
+	incidents := slices.DeleteFunc(incident.OfRoom(c, episodes), func(i incident.Incident) bool { return !wanted(&i) })
 	switch {
-	case err != nil:
-		return nil, "", err
 	case h.others.gap != nil:
 		return nil, "", h.others.gap
 	case !h.others.final():
@@ -135,22 +161,4 @@ func (d *Desk) judgeRoom(ctx context.Context, c incident.Case, span clock.Span, 
 		return incidents, verdict.Revised, nil
 	}
 	return incidents, verdict.Final, nil
-}
-
-// withoutSharedRelays keeps a room's own finding against a relay only if the relay has too few rooms to be judged by their votes,
-// as one that serves only a keynote has. Otherwise the relay's own case says whether it failed.
-func (o *others) withoutSharedRelays(incidents []incident.Incident) (kept []incident.Incident, _ error) {
-	for _, i := range incidents {
-		if i.Side == verdict.Relay {
-			found, err := o.Ask(relayvote.Question{Relay: i.Culprit, Episode: i.Span()})
-			if err != nil {
-				return nil, err
-			}
-			if found[0].Rooms > 1 || found[0].RoomsHit > 0 {
-				continue
-			}
-		}
-		kept = append(kept, i)
-	}
-	return kept, nil
 }

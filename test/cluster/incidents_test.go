@@ -131,7 +131,7 @@ func TestPastIncidentsAreThoseOfDiagnose(t *testing.T) {
 		check(t, json.Unmarshal([]byte(line), &i))
 		want, gists = append(want, i), append(gists, fmt.Sprint(i.Side, " ", i.Culprit, " ", i.Room, " ", i.Rooms, " ", i.Affected, " ", i.Status))
 	}
-	if !slices.Equal(gists, []string{"relay sin-1 on-its-own-relay 1 5 final", "sender u-0 webinar 1 6 final", "relay fra-3  3 9 final"}) {
+	if !slices.Equal(gists, []string{"relay sin-1  1 5 final", "sender u-0 webinar 1 6 final", "relay fra-3  3 9 final"}) {
 		t.Fatalf("diagnose lists %q", gists)
 	}
 	eventually(t, "the same incidents on the cluster", func() error {

@@ -18,10 +18,11 @@ import (
 	"example.com/freezeframe/internal/query"
 )
 
-// Every case is judged once its reports are in. Before that, only so many are in each round, the weightiest first.
-// So a large fault opens within seconds, and the cost of keeping up with small ones has a bound.
+// Every case is judged once its reports are in. Before that, only so many are in each round: the weightiest, and those whose
+// open incidents have waited longest. So a large fault opens within seconds, and the cost of keeping up with small ones has a bound.
 const (
-	earlyInRound = 24
+	weightiestInRound, openInRound = 6, 10
+	earlyInRound                   = weightiestInRound + openInRound
 	// So many judgements of each kind run at once, and so many may be under way or waiting.
 	earlyAtOnce, overdueAtOnce = 8, 12
 	mostPending                = 1024
@@ -142,12 +143,15 @@ func (o *openCase) wanted(now time.Time) bool {
 	if o.last == nil {
 		return !now.Before(o.due)
 	}
-	var reports, before int
+	var reports, before, known int
 	for at, n := range o.troubles {
-		reports, before = reports+n, before+min(n, o.last.troubles[at])
+		judged, seen := o.last.troubles[at]
+		if reports, before = reports+n, before+min(n, judged); seen {
+			known++
+		}
 	}
 	if o.last.Closed {
-		return reports > before && !now.Before(o.due)
+		return (reports > before || len(o.troubles) > known) && !now.Before(o.due)
 	}
 	return !now.Before(o.due) || 2*reports >= 3*before && reports > before
 }
@@ -156,10 +160,16 @@ func (o *openCase) wanted(now time.Time) bool {
 func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 	wanted := slices.DeleteFunc(slices.Collect(maps.Values(d.all)), func(o *openCase) bool { return !o.wanted(now) })
 	slices.SortFunc(wanted, func(a, b *openCase) int { return cmp.Compare(b.weight, a.weight) })
+	chosen := slices.DeleteFunc(slices.Clone(wanted), func(o *openCase) bool { return o.isDue })
+	if len(chosen) > weightiestInRound {
+		rest := slices.DeleteFunc(chosen[weightiestInRound:], func(o *openCase) bool { return !o.lasts() })
+		slices.SortFunc(rest, func(a, b *openCase) int { return a.due.Compare(b.due) })
+		chosen = chosen[:weightiestInRound+min(len(rest), openInRound)]
+	}
 	for _, o := range wanted {
 		turns := d.overdue
 		switch {
-		case !o.isDue && early < earlyInRound && d.pending < mostPending:
+		case slices.Contains(chosen, o) && d.pending < mostPending:
 			turns, early = d.early, early+1
 		case !o.isDue || d.pending >= mostPending-earlyInRound:
 			continue

@@ -10,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/lib/varint"
@@ -64,23 +65,23 @@ func incidentKey(i *incident.Incident) string {
 
 func casesOfLane(home uint64) string { return laneKey(casePrefix+"h", home) }
 
-// casesOf returns the prefix of a subject's cases, or nothing for a room that the shard does not have.
-func (s *Shard) casesOf(subject incident.Subject) (string, error) {
+// casesOf returns the prefix of a subject's cases, or nothing for a room that the shard does not have, and a room's home lane.
+func (s *Shard) casesOf(subject incident.Subject) (prefix string, lane uint64, _ error) {
 	if subject.Room == "" {
-		return string(varint.AppendBytes([]byte(casePrefix+"r"), subject.Relay)), nil
+		return string(varint.AppendBytes([]byte(casePrefix+"r"), subject.Relay)), 0, nil
 	}
 	home, err := s.home(subject.Room)
 	if apierr.Is(err, apierr.UnknownRoom) {
-		return "", nil
+		return "", 0, nil
 	} else if err != nil {
-		return "", err
+		return "", 0, err
 	}
-	return casesOfLane(home.id), nil
+	return casesOfLane(home.id), home.id, nil
 }
 
 // storeCase takes the nth case of a review.
 func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Audience) error {
-	prefix, err := s.casesOf(judged.Case.Subject)
+	prefix, lane, err := s.casesOf(judged.Case.Subject)
 	if prefix == "" {
 		return err
 	}
@@ -91,6 +92,9 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	found, err := s.table.get(key, &before)
 	if err != nil || before.At > judged.At {
 		return err
+	}
+	if len(judged.Incidents) > 0 && judged.Incidents[0].Status == verdict.Provisional {
+		s.votes.Pin(votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice})
 	}
 	records, events := incident.Replace(before.Records, judged.Incidents, audience)
 	for _, old := range before.Records {
@@ -266,7 +270,7 @@ func (s *Shard) Incidents(f *incident.Filter) (*[]incident.Incident, error) {
 
 // eachOfSubject visits a subject's incidents from the slice of a time backwards. It ends a case before it heeds visit.
 func (s *Shard) eachOfSubject(subject incident.Subject, latest int64, visit func(*incident.Incident) (more bool)) error {
-	prefix, err := s.casesOf(subject)
+	prefix, _, err := s.casesOf(subject)
 	if prefix == "" {
 		return err
 	}

@@ -93,7 +93,7 @@ func (s *Shard) suspects() (suspects []Suspect, _ error) {
 				return nil, err
 			}
 		}
-		suspects = append(suspects, Suspect{Case: c, Trouble: command.Settled{Key: t.Key, Reports: t.Reports}, Weight: t.Weight(), Overdue: overdue})
+		suspects = append(suspects, Suspect{Case: c, Trouble: command.Settled{Key: t.Key, Reports: t.Reports()}, Weight: t.Weight(), Overdue: overdue})
 	}
 	return suspects, nil
 }

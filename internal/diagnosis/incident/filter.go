@@ -12,7 +12,7 @@ type Filter struct {
 	// Span is a time that they must overlap.
 	Span clock.Span
 	Side verdict.Side
-	// Room is the one that they were judged in, and Relay the one that they blame.
+	// Room is that of their sender, and Relay the one that they blame.
 	Room, Relay string
 	ID          string
 	Open        bool

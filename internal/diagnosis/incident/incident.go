@@ -36,7 +36,7 @@ const leastRoomSeconds = 4
 type Incident struct {
 	ID string `json:"id"`
 	verdict.Blame
-	// Room is absent for a relay's that was judged over all its rooms.
+	// Room is set for a sender's.
 	Room  string `json:"room,omitzero"`
 	Start int64  `json:"start"`
 	// End is absent while it lasts.
@@ -56,8 +56,14 @@ func (i *Incident) Span() clock.Span {
 // Newest orders incidents as they are listed.
 func Newest(a, b Incident) int { return cmp.Or(cmp.Compare(b.Start, a.Start), cmp.Compare(a.ID, b.ID)) }
 
-// identify gives an id that outlasts a small change of the start, as more reports come.
-func (i *Incident) identify() {
+// describe gives a sentence, and an id that outlasts a small change of the start, as more reports come.
+// A sender is named by id, so that erasing a name need not reach incidents.
+func (i *Incident) describe() {
+	if i.Side == verdict.Relay {
+		i.Sentence = fmt.Sprintf("Relay %s: %d of %d viewers in %s lost audio or video together.", i.Culprit, i.Affected, i.Compared, rooms(i.Rooms))
+	} else {
+		i.Sentence = fmt.Sprintf("Sender %s's %s in room %s: %d of %d viewers lost that sender's audio or video together.", i.Culprit, i.Cause, i.Room, i.Affected, i.Compared)
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", i.Side, i.Culprit, i.Room))
 	i.ID = fmt.Sprintf("%x-%x", i.Start/LullMs, sum[:8])
 }
@@ -94,6 +100,34 @@ func SlicesNear(from, to int64) (first, last int64) {
 	return max(0, from-earlierSeconds) * 1000 / SliceMs, (to + 1) * 1000 / SliceMs
 }
 
+// Signs counts the reports near a slice that were harmed, broadly or not. Judging every slice of every room would cost more than saving them.
+type Signs struct {
+	_             struct{} `cbor:",toarray"`
+	Narrow, Broad int
+	// Sessions has the first few whose harm was narrow. None is 0.
+	Sessions [LeastHit]uint32
+}
+
+// Add counts a session's report. If it alone is enough, no other sessions need be harmed.
+func (s *Signs) Add(session uint32, broad, alone bool) {
+	if broad {
+		s.Broad++
+		return
+	}
+	s.Narrow++
+	if free := slices.Index(s.Sessions[:], 0); alone {
+		s.Sessions[LeastHit-1] = session + 1
+	} else if free >= 0 && !slices.Contains(s.Sessions[:], session+1) {
+		s.Sessions[free] = session + 1
+	}
+}
+
+// Suspect reports whether the slice can hold a sender's incident. A fault of a relay or a downlink looks narrow in a few reports too.
+func (s *Signs) Suspect() bool {
+	const broadToNarrow = 3
+	return s.Sessions[LeastHit-1] != 0 && broadToNarrow*s.Narrow >= s.Broad
+}
+
 // OfRelay returns the incidents that the votes of all its rooms show of a relay's case.
 func OfRelay(c Case, votes *relayvote.Table) (incidents []Incident) {
 	for _, failure := range votes.Failures(LullMs/1000 - 1) {
@@ -109,11 +143,31 @@ func OfRelay(c Case, votes *relayvote.Table) (incidents []Incident) {
 			Blame: verdict.Blame{Side: verdict.Relay, Cause: verdict.RelayFault, Culprit: c.Relay},
 			Start: span.From, End: span.To, Rooms: t.RoomsHit, Affected: t.Affected, Compared: t.Compared,
 		}
-		i.Sentence = fmt.Sprintf("Relay %s: %d of %d viewers in %s lost audio or video together.", c.Relay, i.Affected, i.Compared, rooms(i.Rooms))
-		i.identify()
+		i.describe()
 		incidents = append(incidents, i)
 	}
 	return incidents
+}
+
+// LoneRooms returns the rooms in which several were hit near a relay's slice, while the relay had too few rooms to be judged by their votes.
+// Such a room's own reports must tell, as for a relay that serves only a keynote.
+func LoneRooms(c Case, votes *relayvote.Table) (lone []relayvote.RoomID) {
+	const mostLoneRooms = 2
+	near := relayvote.SecondsOver(c.Span().Widen(0, LullMs)).Intersect(votes.Seconds)
+	for second := near.First; second < near.Next; second++ {
+		i := second - votes.Seconds.First
+		if votes.Results[i].Rooms > mostLoneRooms {
+			continue
+		}
+		present := slices.DeleteFunc(slices.Clone(votes.Rooms), func(t relayvote.Tally) bool { return t.Counts[i].Total() == 0 })
+		for _, room := range present {
+			c := room.Counts[i]
+			if len(present) <= mostLoneRooms && c.Total()-int(c[relayvote.Fine]) >= max(LeastHit, int(c[relayvote.Fine])) && !slices.Contains(lone, room.Room) {
+				lone = append(lone, room.Room)
+			}
+		}
+	}
+	return lone
 }
 
 func rooms(n int) string {
@@ -124,7 +178,6 @@ func rooms(n int) string {
 }
 
 // OfRoom returns the incidents among a room's shared episodes, which are in order of time and begin LullMs before the case's slice.
-// A sentence names a sender by id, so that erasing a name need not reach incidents.
 func OfRoom(c Case, episodes []verdict.Shared) (incidents []Incident) {
 	for _, e := range episodes {
 		if e.Affected < LeastHit || e.Side != verdict.Sender && e.Side != verdict.Relay {
@@ -132,7 +185,7 @@ func OfRoom(c Case, episodes []verdict.Shared) (incidents []Incident) {
 		}
 		at := slices.IndexFunc(incidents, func(i Incident) bool { return i.Side == e.Side && i.Culprit == e.Culprit && e.Start < i.End+LullMs })
 		if at < 0 {
-			at, incidents = len(incidents), append(incidents, Incident{Room: c.Room, Start: e.Start, Rooms: 1})
+			at, incidents = len(incidents), append(incidents, Incident{Start: e.Start, Rooms: 1})
 		}
 		i := &incidents[at]
 		if i.End = max(i.End, e.End); e.Affected > i.Affected {
@@ -142,11 +195,10 @@ func OfRoom(c Case, episodes []verdict.Shared) (incidents []Incident) {
 	incidents = slices.DeleteFunc(incidents, func(i Incident) bool { return !c.Span().Contains(i.Start) })
 	for at := range incidents {
 		i := &incidents[at]
-		if i.identify(); i.Side == verdict.Relay {
-			i.Sentence = fmt.Sprintf("Relay %s: %d of %d viewers in room %s lost audio or video together.", i.Culprit, i.Affected, i.Compared, i.Room)
-		} else {
-			i.Sentence = fmt.Sprintf("Sender %s's %s in room %s: %d of %d viewers lost that sender's audio or video together.", i.Culprit, i.Cause, i.Room, i.Affected, i.Compared)
+		if i.Side == verdict.Sender {
+			i.Room = c.Room
 		}
+		i.describe()
 	}
 	return incidents
 }

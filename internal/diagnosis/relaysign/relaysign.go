@@ -29,60 +29,78 @@ func Votes(layout *report.Layout) bool {
 	return false
 }
 
-// Of reads one report of a layout that Votes. If any track was hurt, or all were dark,
-// it also returns for how many seconds that had gone on, up to and including the report's own.
-func Of(layout *report.Layout, row *report.Row) (_ relayvote.Sign, hurtSeconds uint8) {
-	dur := row.Duration()
-	if dur > longestReportMs {
-		return relayvote.NoSign, 0
+// Harm is a rough sign that a report could be part of a sender's incident. The zero value is none.
+type Harm struct {
+	// Seconds is for how long a track had been hurt, or all had been dark, up to and including the report's own second.
+	Seconds uint8
+	// Broad says that most tracks were, of several senders. That is seldom one sender's doing.
+	Broad bool
+}
+
+// Of reads one report of a layout that Votes.
+func Of(layout *report.Layout, row *report.Row) (relayvote.Sign, Harm) {
+	if row.Duration() > longestReportMs {
+		return relayvote.NoSign, Harm{}
 	}
-	var fine, hit, quiet int
+	var r reading
 	for i := range layout.Shape.Received {
-		t := &layout.Shape.Received[i]
-		if !symptom.Watched(t, false) || !symptom.Legible(t) {
-			continue
-		}
-		sample := symptom.Sample{
-			Kind: t.Kind, Dur: dur, Packets: row.At(t.Packets), Lost: row.At(t.Lost),
-			Arrived: row.At(t.FramesReceived), Decoded: row.At(t.FramesDecoded), Frozen: row.At(t.FreezeMs),
-			Concealed: row.At(t.ConcealedMs), Silent: row.At(t.SilentConcealedMs),
-		}
-		if sample.Plain() {
-			fine++
-			continue
-		}
-		if sample.Lost.Int() > mostLost {
-			sample.Lost = 0
-		}
-		sign, lostMs := sample.Read()
-		switch {
-		case sign == symptom.Fine:
-			fine++
-			continue
-		case !symptom.Watched(t, row.Hidden.On()) || t.EverPaused():
-			continue
-		case row.Seq < joiningReports && sample.Loss() == symptom.Fine:
-			continue
-		case sample.Lost.Int() <= 0 && (sample.Dark() || t.Kind == report.Audio && sign == symptom.Hurt):
-			quiet++ // a decoder also invents audio when a relay does not forward silence
-		case sign == symptom.Hurt || sample.Loss() != symptom.Fine:
-			hit++
-		}
-		if silence := t.Kind == report.Audio && sample.Lost.Int() <= 0 && !sample.Dark(); sign == symptom.Lossy || sign == symptom.Hurt && !silence {
-			hurtSeconds = max(hurtSeconds, uint8(min(1+lostMs/1000, math.MaxUint8)))
+		if t := &layout.Shape.Received[i]; symptom.Watched(t, false) && symptom.Legible(t) {
+			r.add(t, row)
 		}
 	}
 	switch {
-	case hit > 0 && hit >= fine:
-		return relayvote.Hit, hurtSeconds
-	case fine > 0:
-		return relayvote.Fine, hurtSeconds
-	case quiet > 0 && layout.Shape.Connection >= report.Disconnected:
-		return relayvote.Hit, max(1, hurtSeconds)
-	case quiet > 0:
-		return relayvote.Dark, max(1, hurtSeconds)
+	case r.hit > 0 && r.hit >= r.fine:
+		return relayvote.Hit, Harm{r.seconds, r.severalSenders}
+	case r.fine > 0:
+		return relayvote.Fine, Harm{Seconds: r.seconds}
+	case r.quiet > 0 && layout.Shape.Connection >= report.Disconnected:
+		return relayvote.Hit, Harm{max(1, r.seconds), true}
+	case r.quiet > 0:
+		return relayvote.Dark, Harm{max(1, r.seconds), r.severalSenders}
 	}
-	return relayvote.NoSign, 0
+	return relayvote.NoSign, Harm{}
+}
+
+// reading counts a report's tracks.
+type reading struct {
+	fine, hit, quiet int
+	seconds          uint8
+	// sender is one whose track was hurt.
+	sender         string
+	severalSenders bool
+}
+
+func (r *reading) add(t *report.Received, row *report.Row) {
+	sample := symptom.Sample{
+		Kind: t.Kind, Dur: row.Duration(), Packets: row.At(t.Packets), Lost: row.At(t.Lost),
+		Arrived: row.At(t.FramesReceived), Decoded: row.At(t.FramesDecoded), Frozen: row.At(t.FreezeMs),
+		Concealed: row.At(t.ConcealedMs), Silent: row.At(t.SilentConcealedMs),
+	}
+	if sample.Plain() {
+		r.fine++
+		return
+	}
+	if sample.Lost.Int() > mostLost {
+		sample.Lost = 0
+	}
+	sign, lostMs := sample.Read()
+	// A decoder also invents audio when a relay does not forward silence.
+	silence := t.Kind == report.Audio && sign == symptom.Hurt && sample.Lost.Int() <= 0 && !sample.Dark()
+	switch {
+	case sign == symptom.Fine:
+		r.fine++
+		return
+	case !symptom.Watched(t, row.Hidden.On()), t.EverPaused(), row.Seq < joiningReports && sample.Loss() == symptom.Fine:
+		return
+	case silence, sample.Lost.Int() <= 0 && sample.Dark():
+		r.quiet++
+	case sign == symptom.Hurt || sample.Loss() != symptom.Fine:
+		r.hit++
+	}
+	if sign == symptom.Lossy || sign == symptom.Hurt && !silence {
+		r.seconds = max(r.seconds, uint8(min(1+lostMs/1000, math.MaxUint8)))
+		r.sender, r.severalSenders = t.From, r.severalSenders || r.sender != "" && r.sender != t.From
+	}
 }
 
 // Second returns the second, counted from 1970, in which a report is counted: that of the middle of its interval.

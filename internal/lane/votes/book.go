@@ -137,16 +137,16 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 	if v.book == nil || !c.legible {
 		return
 	}
-	sign, hurt := relaysign.Of(layout, row)
+	sign, harm := relaysign.Of(layout, row)
 	second := relaysign.Second(stamp)
-	if hurt > 0 {
-		v.book.noteTrouble(TroubleKey{Lane: v.lane}, second+1-int64(hurt), second, who, v.partOfRoom)
+	if harm.Seconds > 0 {
+		v.book.noteTrouble(TroubleKey{Lane: v.lane}, second, harm, who, v.partOfRoom)
 	}
 	if sign == relayvote.NoSign || !c.votes {
 		return
 	}
 	if v.count(c, layout, second, sign); sign != relayvote.Fine {
-		v.book.noteTrouble(TroubleKey{Relay: layout.Shape.Relay}, second, second, Reporter{Seated: relaySeats}, true)
+		v.book.noteTrouble(TroubleKey{Relay: layout.Shape.Relay}, second, relaysign.Harm{Seconds: 1}, Reporter{Seated: relaySeats}, true)
 	}
 }
 

@@ -2,9 +2,9 @@ package votes
 
 import (
 	"maps"
-	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
@@ -27,39 +27,52 @@ type TroubleKey struct {
 
 // Trouble is a note that a slice may hold the start of an incident. It stays until the slice has been judged for good.
 type Trouble struct {
-	_   struct{} `cbor:",toarray"`
-	Key TroubleKey
-	// Reports counts those that showed it, and Seated is about how many sessions the lane had.
-	Reports, Seated int
-	// Slots has the first few sessions, plus one. Once it is full, enough were hit to look.
-	Slots [incident.LeastHit]uint32
+	_     struct{} `cbor:",toarray"`
+	Key   TroubleKey
+	Signs incident.Signs
+	// Seated is about how many sessions the lane had.
+	Seated int
+	// Pinned says that the slice has a provisional incident, whatever the signs say by now.
+	Pinned bool
 }
 
-func (t *Trouble) enough() bool { return t.Slots[len(t.Slots)-1] != 0 }
+func (t *Trouble) enough() bool { return t.Pinned || t.Signs.Suspect() }
+
+// Reports counts those that showed it.
+func (t *Trouble) Reports() int { return t.Signs.Narrow + t.Signs.Broad }
 
 // Weight is greater the likelier the trouble is to be a large incident. Some of a large lane always have trouble of their own.
-func (t *Trouble) Weight() int { return t.Reports * t.Reports / max(1, t.Seated) }
+func (t *Trouble) Weight() int { return t.Signs.Narrow * t.Signs.Narrow / max(1, t.Seated) }
 
-// noteTrouble notes a session's trouble from one second to another. If alone is set, one session is enough.
-func (b *Book) noteTrouble(key TroubleKey, from, to int64, who Reporter, alone bool) {
+// trouble runs under mu.
+func (b *Book) trouble(key TroubleKey) *Trouble {
+	t := b.troubles[key]
+	if t == nil {
+		t = &Trouble{Key: key}
+		b.troubles[key] = t
+	}
+	return t
+}
+
+// noteTrouble notes the harm that a report of some second shows. If alone is set, one session is enough.
+func (b *Book) noteTrouble(key TroubleKey, second int64, harm relaysign.Harm, who Reporter, alone bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// What the others showed of an old slice may have been judged and forgotten.
-	alone = alone || to*1000 < b.overdue
-	for slice, last := incident.SlicesNear(from, to); slice <= last; slice++ {
+	alone = alone || second*1000 < b.overdue
+	for slice, last := incident.SlicesNear(second+1-int64(harm.Seconds), second); slice <= last; slice++ {
 		key.Slice = slice
-		t := b.troubles[key]
-		if t == nil {
-			t = &Trouble{Key: key}
-			b.troubles[key] = t
-		}
-		t.Reports, t.Seated = t.Reports+1, who.Seated
-		if free := slices.Index(t.Slots[:], 0); alone {
-			t.Slots[len(t.Slots)-1] = who.Slot + 1
-		} else if free >= 0 && !slices.Contains(t.Slots[:], who.Slot+1) {
-			t.Slots[free] = who.Slot + 1
-		}
+		t := b.trouble(key)
+		t.Signs.Add(who.Slot, harm.Broad, alone)
+		t.Seated = who.Seated
 	}
+}
+
+// Pin has a slice judged again until that is for good.
+func (b *Book) Pin(key TroubleKey) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.trouble(key).Pinned = true
 }
 
 // Troubles returns those that should be judged, in no order.
@@ -78,7 +91,7 @@ func (b *Book) Troubles() (all []Trouble) {
 func (b *Book) Judged(key TroubleKey, reports int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if t := b.troubles[key]; t != nil && t.Reports <= reports {
+	if t := b.troubles[key]; t != nil && t.Reports() <= reports {
 		delete(b.troubles, key)
 	}
 }

@@ -43,36 +43,34 @@ func (rs *Rooms) Incidents(ctx context.Context, f *incident.Filter) ([]incident.
 
 // casesOf returns the cases that can hold a subject's incidents. They are those that a cluster would judge.
 func (rs *Rooms) casesOf(subject incident.Subject) (cases []incident.Case) {
-	hurt, least := map[int64]map[*session]bool{}, incident.LeastHit
-	note := func(s *session, from, to int64) {
+	signs := map[int64]*incident.Signs{}
+	note := func(from, to int64, session int, broad, alone bool) {
 		for slice, last := incident.SlicesNear(from, to); slice <= last; slice++ {
-			if hurt[slice] == nil {
-				hurt[slice] = map[*session]bool{}
+			if signs[slice] == nil {
+				signs[slice] = new(incident.Signs)
 			}
-			hurt[slice][s] = true
+			signs[slice].Add(uint32(session), broad, alone)
 		}
 	}
 	if r := rs.rooms[subject.Room]; r != nil {
 		rs.talliesOf(r) // which deduplicates
-		for _, s := range r.sessions {
+		for number, s := range r.sessions {
 			for i := range s.reports {
-				if e := &s.reports[i]; e.hurt > 0 {
-					note(s, e.second+1-int64(e.hurt), e.second)
-				}
-			}
-		}
-	} else {
-		least = 1
-		for _, t := range rs.tallies(relayvote.Want{Relay: subject.Relay, Seconds: relayvote.SecondsOver(clock.Always)}, false) {
-			for i, c := range t.Counts {
-				if second := t.First + int64(i); c.Total() > int(c[relayvote.Fine]) {
-					note(nil, second, second)
+				if e := &s.reports[i]; e.harm.Seconds > 0 {
+					note(e.second+1-int64(e.harm.Seconds), e.second, number, e.harm.Broad, false)
 				}
 			}
 		}
 	}
-	for _, slice := range slices.Sorted(maps.Keys(hurt)) {
-		if len(hurt[slice]) >= least {
+	for _, t := range rs.tallies(relayvote.Want{Relay: subject.Relay, Seconds: relayvote.SecondsOver(clock.Always)}, false) {
+		for i, c := range t.Counts {
+			if second := t.First + int64(i); c.Total() > int(c[relayvote.Fine]) {
+				note(second, second, 0, false, true)
+			}
+		}
+	}
+	for _, slice := range slices.Sorted(maps.Keys(signs)) {
+		if signs[slice].Suspect() {
 			cases = append(cases, incident.Case{Subject: subject, Slice: slice})
 		}
 	}

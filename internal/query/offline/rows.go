@@ -23,7 +23,7 @@ type entry struct {
 	late    bool
 	anchors bool
 	sign    relayvote.Sign
-	hurt    uint8 // seconds, up to and including that one
+	harm    relaysign.Harm
 }
 
 const pageBytes = 1 << 20
@@ -137,7 +137,7 @@ func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 		e.end, e.anchors = stamp.Own.End, true
 	}
 	if e.sign = relayvote.NoSign; layout.votes {
-		e.sign, e.hurt = relaysign.Of(layout.Layout, &b.row)
+		e.sign, e.harm = relaysign.Of(layout.Layout, &b.row)
 		e.second = relaysign.Second(&stamp)
 	}
 	return layout.Layout
