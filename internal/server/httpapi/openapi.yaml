@@ -315,7 +315,7 @@ paths:
         - {$ref: "#/components/parameters/optionalTo"}
         - {name: side, in: query, schema: {type: string, enum: [relay, sender]}}
         - {name: relay, in: query, description: Only those that blame this relay., schema: {$ref: "#/components/schemas/Id"}}
-        - {name: room, in: query, description: Only those that were judged in this room., schema: {$ref: "#/components/schemas/Id"}}
+        - {name: room, in: query, description: Only those of this room's senders., schema: {$ref: "#/components/schemas/Id"}}
         - {name: open, in: query, description: Only those that have not ended., schema: {type: string, enum: ["true"]}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: next, in: query, description: That of the page before., schema: {type: string}}
@@ -848,7 +848,7 @@ components:
           required: [id, start, rooms, affected, compared, status, sentence]
           properties:
             id: {type: string}
-            room: {type: string, description: Absent for a relay's that was judged over all its rooms.}
+            room: {type: string, description: Set for a sender's.}
             start: {$ref: "#/components/schemas/Time"}
             end: {type: integer, format: int64, description: Absent while it lasts.}
             rooms: {type: integer, description: The rooms that were hit.}
