@@ -16,6 +16,8 @@ type Sender struct {
 	accounts []*account.Account
 	// reported is when their reports say what they sent.
 	reported spans
+	// stats remembers its answers, as each episode in a gallery asks every sender about much the same time.
+	stats map[statsQuestion]SenderStats
 }
 
 func sends(a *account.Account) bool {

@@ -51,6 +51,23 @@ func (s *Sender) Stats(span clock.Span, blur int64, outage, cut, older bool) Sen
 	if s == nil {
 		return SenderStats{}
 	}
+	asked := statsQuestion{span, blur, outage, cut, older}
+	if _, known := s.stats[asked]; !known {
+		if s.stats == nil {
+			s.stats = map[statsQuestion]SenderStats{}
+		}
+		s.stats[asked] = s.readStats(span, blur, outage, cut, older)
+	}
+	return s.stats[asked]
+}
+
+type statsQuestion struct {
+	span               clock.Span
+	blur               int64
+	outage, cut, older bool
+}
+
+func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool) SenderStats {
 	span = span.Widen(blur, blur)
 	a := s.SessionAt(span)
 	t := SenderStats{Link: linkOf(a, span, older), Session: &a.Session, Reported: s.ReportedOn(span)}
@@ -125,8 +142,8 @@ func lumpAfter(a *account.Account, span clock.Span) []*account.Placed {
 			continue
 		}
 		var lost, packets int64
-		for _, t := range r.Sent {
-			lost, packets = lost+count(t.Lost), packets+count(t.Packets)
+		for j := range r.Sent {
+			lost, packets = lost+count(r.Sent[j].Lost), packets+count(r.Sent[j].Packets)
 		}
 		if lost > sent && lost > packets {
 			return []*account.Placed{r}

@@ -72,7 +72,8 @@ type viewing struct {
 // viewingsOf reads an account stream by stream.
 func viewingsOf(a *account.Account) (all []*viewing) {
 	// Space is set aside for the first streams only, as a client may use new ids in every report.
-	const usualSamples, usualStreams = 400, 64
+	const usualSamples, usualStreams = 4000, 128
+	var byPlace [usualStreams]*viewing // as in the report before, which spares the map
 	byStream := map[window.Stream]*viewing{}
 	for i := range a.Reports {
 		r := &a.Reports[i]
@@ -81,14 +82,18 @@ func viewingsOf(a *account.Account) (all []*viewing) {
 			if !symptom.Watched(t, r.Hidden.On()) || t.EverPaused() || !symptom.Legible(t) {
 				continue
 			}
-			stream := window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}
-			if byStream[stream] == nil {
-				byStream[stream] = &viewing{Stream: stream, account: a}
-				if len(byStream) <= usualStreams {
-					byStream[stream].samples = make([]sample, 0, min(len(a.Reports)-i, usualSamples))
+			stream, v := window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}, byPlace[j%len(byPlace)]
+			if v == nil || v.Stream != stream {
+				v = byStream[stream]
+			}
+			if v == nil {
+				v = &viewing{Stream: stream, account: a}
+				if byStream[stream] = v; len(byStream) <= usualStreams {
+					v.samples = make([]sample, 0, min(len(a.Reports)-i, usualSamples))
 				}
 			}
-			byStream[stream].add(a, i, t)
+			byPlace[j%len(byPlace)] = v
+			v.add(a, i, t)
 		}
 	}
 	all = slices.SortedFunc(maps.Values(byStream), func(a, b *viewing) int { return a.Compare(b.Stream) })

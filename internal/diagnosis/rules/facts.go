@@ -24,6 +24,9 @@ type facts struct {
 	// sender is the sender's own account, and self the viewer's of what they sent.
 	sender, self episode.SenderStats
 	stats        map[string]episode.SenderStats
+	// settled and served remember, by relay, two facts that go through every sender.
+	settled map[string]bool
+	served  map[string]int
 
 	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
 	further *furtherEvidence
@@ -49,13 +52,27 @@ type vantage interface {
 	shares(f *facts, other *episode.Episode) bool
 }
 
-func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group) *facts {
+func outcomesBySender(g *episode.Group) map[string][]window.Outcome {
+	bySender := map[string][]window.Outcome{}
+	for _, o := range g.Answer.Outcomes {
+		bySender[o.From] = append(bySender[o.From], o)
+	}
+	return bySender
+}
+
+func remembered[T any](known map[string]T, key string, find func(string) T) T {
+	value, found := known[key]
+	if !found {
+		value = find(key)
+		known[key] = value
+	}
+	return value
+}
+
+func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, bySender map[string][]window.Outcome) *facts {
 	f := &facts{
 		Episode: e, vantage: fromAudience{}, search: q.Search, group: g, further: &q.further,
-		bySender: map[string][]window.Outcome{}, stats: map[string]episode.SenderStats{},
-	}
-	for _, o := range g.Answer.Outcomes {
-		f.bySender[o.From] = append(f.bySender[o.From], o)
+		bySender: bySender, settled: map[string]bool{}, served: map[string]int{}, stats: map[string]episode.SenderStats{},
 	}
 	f.others = append(slices.Collect(maps.Keys(f.bySender)), e.Intact...)
 	for _, other := range g.Episodes {
@@ -87,12 +104,7 @@ func (f *facts) decide() result {
 
 // statsOf returns what a sender's own reports say of the episode's time.
 func (f *facts) statsOf(from string) episode.SenderStats {
-	said, known := f.stats[from]
-	if !known {
-		said = f.StatsOf(f.search.Senders[from], f.statsSpan(f))
-		f.stats[from] = said
-	}
-	return said
+	return remembered(f.stats, from, func(from string) episode.SenderStats { return f.StatsOf(f.search.Senders[from], f.statsSpan(f)) })
 }
 
 // ownTicket reports whether it is the sender who asks.

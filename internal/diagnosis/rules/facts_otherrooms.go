@@ -12,7 +12,7 @@ import (
 
 // otherRoomsOn returns what other rooms show of a relay. It is nil if they are not asked, or have not answered yet.
 func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
-	if relay == "" || f.settles(relay) {
+	if relay == "" || remembered(f.settled, relay, f.settles) {
 		return nil
 	}
 	return f.roomsOn(relay)
@@ -68,7 +68,9 @@ func (f *facts) failedInPart(relay string) bool {
 }
 
 // servedOn counts the witnesses on a relay who got some one sender well, and so speak for it.
-func (f *facts) servedOn(relay string) int {
+func (f *facts) servedOn(relay string) int { return remembered(f.served, relay, f.countServed) }
+
+func (f *facts) countServed(relay string) int {
 	served := f.fates(f.From, on(relay))[window.Clean]
 	for _, from := range f.others {
 		served = max(served, f.fates(from, on(relay))[window.Clean])

@@ -65,8 +65,9 @@ func (q *evaluation) compare(groups []*episode.Group, witnesses int) error {
 func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	var findings []*finding
 	for _, g := range groups {
+		bySender := outcomesBySender(g)
 		for _, e := range g.Episodes {
-			findings = append(findings, &finding{facts: q.factsOf(e, g), group: g, episodes: []*episode.Episode{e}, span: e.Span})
+			findings = append(findings, &finding{facts: q.factsOf(e, g, bySender), group: g, episodes: []*episode.Episode{e}, span: e.Span})
 		}
 	}
 	if err := q.decideAll(findings); err != nil {

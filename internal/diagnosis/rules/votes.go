@@ -74,14 +74,15 @@ func (f *facts) withPartly(v votes, fates [window.Fates]int, steady bool) votes 
 }
 
 func (f *facts) fates(from string, among filter) (fates [window.Fates]int) {
-	for i := range f.bySender[from] {
-		switch o := &f.bySender[from][i]; {
+	outcomes := f.bySender[from]
+	for i := range outcomes {
+		switch o := &outcomes[i]; {
 		case !among(o):
 		case f.viewer != "" && o.By == f.viewer:
 			// The viewer's second device may share their link, so it can only clear the relay.
 			fates[window.Clean] += o.Fates[window.Clean]
 		default:
-			for fate, n := range o.Fates {
+			for fate, n := range &o.Fates {
 				fates[fate] += n
 			}
 		}
