@@ -14,7 +14,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-func TestASnapshotThatMeetsDamageHasItRepaired(t *testing.T) {
+func TestABackupThatMeetsDamageHasItRepaired(t *testing.T) {
 	dir, told := t.TempDir(), make(chan error, 8)
 	s := must(shard.Open(0, dir, shard.Options{
 		SealEvery: time.Microsecond, Now: time.Now, Windows: shard.NewWindowCache(1 << 20), Damaged: func(_ uint32, err error) { told <- err },
