@@ -77,6 +77,23 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} found damaged bytes in its log. Check its disk."
+      - alert: FreezeframeArchiveFails
+        expr: max by (instance) (freezeframe_archive_failing) > 0 or increase(freezeframe_archive_read_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive. Old tickets may be refused, and its disk fills. Its log has the cause."
+      - alert: FreezeframeArchiveLosesPacks
+        expr: max by (instance) (freezeframe_archive_missing_packs) > 0 or increase(freezeframe_archive_damaged_packs_total[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} found packs of the archive missing or damaged. Its log names them."
+      - alert: FreezeframeArchiveNotErased
+        expr: max by (shard) (freezeframe_archive_unerased) > 0
+        for: 2h
+        labels: {severity: warn}
+        annotations:
+          summary: "An erased room of shard {{ $labels.shard }} is still in the archive. It is down, or the cluster that this one was restored from still runs."
       - alert: FreezeframeFsyncSlow
         expr: histogram_quantile(0.99, rate(freezeframe_log_sync_seconds_bucket[5m])) > 0.25
         for: 10m
