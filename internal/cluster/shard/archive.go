@@ -14,22 +14,28 @@ import (
 	"example.com/freezeframe/internal/storage/history"
 )
 
-func archiveGauge(name, help string) *prometheus.GaugeVec {
-	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
-}
-
-func archiveCounter(name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
-}
-
 var (
-	archiveBytes    = archiveGauge("freezeframe_archive_bytes", "Size of the shard's packs in the archive.")
-	archiveBacklog  = archiveGauge("freezeframe_archive_backlog_bytes", "Sealed history on this copy's disk that the archive does not hold yet.")
-	archiveMissing  = archiveGauge("freezeframe_archive_missing_packs", "Packs that the archive has lost, or that have the wrong size.")
-	archiveUnerased = archiveGauge("freezeframe_archive_unerased", "Parts of erased rooms that have yet to be overwritten in the archive.")
-	archiveFailing  = archiveGauge("freezeframe_archive_failing", "1 if this copy's last round of work on the archive failed.")
-	archiveDamaged  = archiveCounter("freezeframe_archive_damaged_packs_total", "Packs that failed their check while this node still had their blocks.")
-	archiveUnread   = archiveCounter("freezeframe_archive_read_failures_total", "Questions that failed because the archive did not give their blocks.")
+	archiveBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_archive_bytes", Help: "Size of the shard's packs in the archive.",
+	}, []string{"shard"})
+	archiveBacklog = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_archive_backlog_bytes", Help: "Sealed history on this copy's disk that the archive does not hold yet.",
+	}, []string{"shard"})
+	archiveMissing = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_archive_missing_packs", Help: "Packs that the archive has lost, or that have the wrong size.",
+	}, []string{"shard"})
+	archiveUnerased = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_archive_unerased", Help: "Parts of erased rooms that have yet to be overwritten in the archive.",
+	}, []string{"shard"})
+	archiveFailing = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_archive_failing", Help: "1 if this copy's last round of work on the archive failed.",
+	}, []string{"shard"})
+	archiveDamaged = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "freezeframe_archive_damaged_packs_total", Help: "Packs that failed their check while this node still had their blocks.",
+	})
+	archiveUnread = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "freezeframe_archive_read_failures_total", Help: "Questions that failed because the archive did not give their blocks.",
+	})
 
 	archiveGauges = []*prometheus.GaugeVec{archiveBytes, archiveBacklog, archiveMissing, archiveUnerased, archiveFailing}
 
