@@ -47,8 +47,8 @@ type queue struct {
 func newQueue(b *Batcher, shard uint32) *queue {
 	return &queue{
 		batcher: b, shard: shard, ready: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
-		congestion: congestion{entryBytes: entryBytes},
-		errFull:    apierr.New(apierr.Overloaded, "reports for shard %d come faster than it saves them, and this room's share of its queue is full", shard),
+		congestion: congestion{entryBytes: entryBytes}, turns: turns{lanes: map[uint64]int{}},
+		errFull: apierr.New(apierr.Overloaded, "reports for shard %d come faster than it saves them, and this room's share of its queue is full", shard),
 	}
 }
 

@@ -14,13 +14,16 @@ const (
 	turnsEvery = 50 * time.Millisecond
 	// firstGuess is the size of a backlog until some have been seen.
 	firstGuess = 8 << 10
+	// While only fewLanes have clients waiting, the overload is theirs, and a newcomer to another lane goes straight in.
+	fewLanes = 8
 	// One in rotation of the bytes that a full queue saves goes to turns, so that those who are in cannot keep the others out for good.
 	rotation = 4
 )
 
 // turns are the streams that wait for room in a queue, and those that have been promised some.
 type turns struct {
-	waiting, begun []*Stream // oldest first
+	waiting, begun []*Stream      // oldest first
+	lanes          map[uint64]int // of those waiting
 	promised       int
 	credit         int
 	// bytes and count are of the last few dozen turns.
@@ -42,12 +45,13 @@ func (s *Stream) AwaitTurn(now time.Time) (waiting bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
-	case !s.allowance.refused && q.failure == nil:
+	case !s.allowance.refused && q.failure == nil && len(q.turns.lanes) <= fewLanes && q.turns.lanes[s.at.Lane] == 0:
 		return false
 	case len(q.turns.waiting) == 0 && q.hasRoomForTurn():
 		q.beginTurn(s, now)
 	default:
 		s.turn.waiting, q.turns.waiting = true, append(q.turns.waiting, s)
+		q.turns.lanes[s.at.Lane]++
 	}
 	q.timeTurns()
 	return s.turn.waiting
@@ -94,13 +98,21 @@ func (t *turns) use(s *Stream, size int) {
 	t.bytes += float64(size)
 }
 
+func (t *turns) dequeue() {
+	lane := t.waiting[0].at.Lane
+	if t.lanes[lane]--; t.lanes[lane] == 0 {
+		delete(t.lanes, lane)
+	}
+	t.waiting[0], t.waiting = nil, t.waiting[1:]
+}
+
 // giveTurns appends the streams whose turn has come to wake.
 func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
 	t := &q.turns
 	for ; len(t.begun) > 0 && now.After(t.begun[0].turn.until); t.begun[0], t.begun = nil, t.begun[1:] {
 		t.promised, t.begun[0].turn.promise = t.promised-t.begun[0].turn.promise, 0
 	}
-	for ; len(t.waiting) > 0; t.waiting[0], t.waiting = nil, t.waiting[1:] {
+	for ; len(t.waiting) > 0; t.dequeue() {
 		s := t.waiting[0]
 		if !s.turn.waiting {
 			continue

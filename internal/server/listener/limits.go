@@ -27,7 +27,7 @@ var defaultTimeouts = timeouts{
 	// exchanges, so acks ride on those. The price is that a client takes this much longer to notice a server that hangs.
 	crowdedAck: 35 * time.Second,
 	close:      2 * time.Second,
-	turn:       7 * time.Second, // a client gives a Welcome 10 s
+	turn:       6 * time.Second, // a client gives a Welcome 10 s
 	stranded:   StrandedAfter,
 }
 

@@ -35,6 +35,8 @@ type link struct {
 // workspace is the memory for handling one message. Links share it, so an idle one holds no buffer.
 type workspace struct {
 	now time.Time
+	// lag is how long messages have lately waited to be read.
+	lag time.Duration
 	// reply is the message to send, and replyOn the channel that it has reached.
 	reply   []byte
 	replyOn uint64
@@ -43,6 +45,9 @@ type workspace struct {
 	reader  bytes.Reader
 	frame   bytes.Buffer
 }
+
+// turnsLost is how much less a client may wait for its turn, since its Hello was read late and the answer will be too. It waits that much longer before the next.
+func (w *workspace) turnsLost() time.Duration { return 3 * w.lag.Truncate(100*time.Millisecond) }
 
 func (w *workspace) say(channel uint64, f *wire.Frame) {
 	if channel != w.replyOn {
@@ -195,7 +200,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 	l.add(c)
 	l.dueBy(l.nextAck(w.now))
 	if stream.AwaitTurn(w.now) {
-		c.welcomeBy = w.now.Add(config.timeouts.turn)
+		c.welcomeBy = w.now.Add(config.timeouts.turn - w.turnsLost())
 		c.tend(w)
 	} else {
 		c.welcome(w)
@@ -271,7 +276,7 @@ func (l *link) refuse(w *workspace, number uint64, err error) {
 	f := wire.Frame{Kind: wire.Refusal, Action: wire.Stop, Code: string(why.Code), Bytes: []byte(why.Message)}
 	switch _, stays := errors.AsType[stay](err); {
 	case stays, why.Code == apierr.Overloaded, why.Code == apierr.RateLimited:
-		f.Action, f.Millis = wire.Retry, uint64(retryAfter.Milliseconds())
+		f.Action, f.Millis = wire.Retry, uint64((retryAfter + w.turnsLost()).Milliseconds())
 		if l.ending != nil {
 			f.Action = wire.Elsewhere
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -19,8 +18,10 @@ const (
 	pollEvery = 25 * time.Millisecond
 	// With a crowd the loop rests for crowdedRest times the pace, up to longestRest. A round costs as much as 30 messages.
 	crowdedRest, longestRest = 50 * time.Millisecond, 100 * time.Millisecond
-	// On a node, the loop looks at the time after each yieldEvery connections, and gives up its core after loopTurn.
-	yieldEvery, loopTurn = 8, time.Millisecond
+	// roundEvents connections are read between two looks at the time.
+	roundEvents = 512
+	// A loop that leaves messages unread for overloadedLag asks for fewer.
+	overloadedLag = time.Second
 	// readBytes is the most that one connection gets in a round.
 	readBytes = 64 << 10
 	// movedBytes in one read may have made TLS take a larger buffer.
@@ -37,6 +38,8 @@ type loop struct {
 	work       workspace
 	raw, plain [readBytes]byte
 	done       chan struct{}
+	lapBegan   time.Time
+	lapReads   int
 
 	mu      sync.Mutex
 	mail    mail
@@ -102,16 +105,12 @@ func (l *loop) close() {
 func (l *loop) run() {
 	defer close(l.done)
 	sweepEvery := l.server.config.timeouts.ack / 12
-	events := make([]unix.EpollEvent, 2048)
+	events := make([]unix.EpollEvent, roundEvents)
 	for swept, stopped := time.Now(), false; !stopped; {
 		ready := l.wait(events, sweepEvery)
 		l.work.now = time.Now()
 		behind := len(ready) == len(events)
-		turn := l.work.now
 		for i, event := range ready {
-			if i%yieldEvery == yieldEvery-1 {
-				turn = l.yield(turn)
-			}
 			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
 				prefetch.Of(&l.footprints[ready[i+1].Fd]).Fetch()
 			}
@@ -121,6 +120,7 @@ func (l *loop) run() {
 				behind = l.read(c, int(event.Fd), event.Events != unix.EPOLLIN) || behind
 			}
 		}
+		l.noteRound(len(ready))
 		if l.work.now.Sub(swept) >= sweepEvery {
 			swept = l.work.now
 			l.sweep(false)
@@ -137,14 +137,20 @@ func (l *loop) run() {
 	l.release()
 }
 
-// yield lets tickets and Raft's messages go before more reports, if the loop has run for loopTurn. It returns when its turn began.
-func (l *loop) yield(since time.Time) time.Time {
-	if l.server.config.Edge || time.Since(since) < loopTurn {
-		return since
+// noteRound works out how long a message may lie unread: until a round leaves none behind, or all connections have had theirs.
+func (l *loop) noteRound(ready int) {
+	w := &l.work
+	if l.lapReads == 0 {
+		l.lapBegan = w.now
 	}
-	runtime.Gosched()
-	l.work.now = time.Now()
-	return l.work.now
+	w.now = time.Now()
+	lap := w.now.Sub(l.lapBegan)
+	if l.lapReads += ready; ready < roundEvents || l.lapReads >= int(l.server.streams.Load()) {
+		l.lapReads, w.lag = 0, w.lag-w.lag/8
+	}
+	if w.lag = max(w.lag, lap); lap > overloadedLag {
+		l.server.overloaded.mark()
+	}
 }
 
 func (l *loop) rest() time.Duration {
