@@ -171,7 +171,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.OtherRooms,
 	},
 	"shard-of-people-skipped": {
-		patch("cluster/fanout/people.go", "all.Add(found, q.Limit)", "if shard != 1 { all.Add(found, q.Limit) }"),
+		patch("cluster/fanout/people.go", "all.Add(found.Stays, q.Limit)", "if shard != 1 { all.Add(found.Stays, q.Limit) }"),
 		[]string{rig.Calm}, check.Understood,
 	},
 	"names-kept": {

@@ -28,6 +28,8 @@ func ReadView(text []byte) (View, error) {
 	}
 	if person, ok := fields["person"].(map[string]any); ok {
 		delete(person, "stays")
+		delete(person, "status")
+		delete(person, "watermark")
 	}
 	v := View{Reports: census.Reports, Fields: map[string]uint32{}}
 	for name, value := range fields {
