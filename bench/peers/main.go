@@ -30,6 +30,7 @@ var (
 	sizeSeats   = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
 	viewers     = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
 	stormRate   = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
+	stormAge    = flag.Int("storm-age", ticketSeconds/60, "the `minutes` for which the keynote has run, with its churn, when the storm begins")
 	laneSize    = flag.Int("lane-size", fanout.DefaultLaneSize, "sessions in a lane")
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/stack"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -61,6 +62,7 @@ func gather[T any](whom []T, ask func(T) (*scan.Answer, error)) (*scan.Answer, e
 	var group errgroup.Group
 	for _, one := range whom {
 		group.Go(func() error {
+			stack.Grow()
 			answer, err := ask(one)
 			if err == nil {
 				merging.Lock()

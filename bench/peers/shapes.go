@@ -202,7 +202,7 @@ func timeReuse(dir string, t *table) error {
 	return nil
 }
 
-// fillReused gives the keynote's id to others first, one a day. Their viewers have the same names, and each sends one report.
+// fillReused gives the keynote's id to others first, one a day. Their viewers have the same names, and each ends with its first report.
 func fillReused(dir string, earlier int) (*keynote, error) {
 	const dayMs, seconds = 86_400_000, 180
 	r, err := fillLive(dir, nil, 0, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
@@ -221,7 +221,10 @@ func fillReused(dir string, earlier int) (*keynote, error) {
 		for _, c := range f.coming {
 			c.Person.Session.ID += fmt.Sprint("-", day)
 			c.Person.Participant += fmt.Sprint("-", day)
-			c.Person.LeftAt = r.now + 2000
+			// Stragglers never say that they have ended, so only their backend does.
+			if c.Person.LeftAt = r.now + 5000; !c.Person.Straggles {
+				c.alter = func(r *report.Report) { r.Last = report.True }
+			}
 		}
 		err = errors.Join(r.advance(f, nil), r.advance(f, nil))
 		for _, s := range r.shards {

@@ -39,7 +39,7 @@ func timeStorm(dir string, t *table) error {
 	if err != nil {
 		return err
 	}
-	r, err := fillLive(dir, f, ticketSeconds, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
+	r, err := fillLive(dir, f, 60**stormAge, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func timeStorm(dir string, t *table) error {
 		}
 		tickets := make([]mix.Ticket, *stormRate)
 		for i := range tickets {
-			tickets[i] = f.Ticket(second*int64(*stormRate)+int64(i), world.Span{To: r.now - liveLagMs})
+			tickets[i] = f.Ticket(second*int64(*stormRate)+int64(i), world.Span{From: r.now - 2*ticketSeconds*1000, To: r.now - liveLagMs})
 		}
 		took, err := measure("storm", func() error { return s.askAll(tickets) })
 		if err != nil {
@@ -62,7 +62,8 @@ func timeStorm(dir string, t *table) error {
 		cpu += took.cpu
 	}
 	asked := float64(stormSeconds * *stormRate)
-	t.note("Storm of %.0f tickets on %d viewers: %.2f ms of CPU each. The findings hash to %016x.", asked, *viewers, ms(cpu)/asked, s.findings.Sum64())
+	t.note("Storm of %.0f tickets on %d viewers in %d lanes: %.2f ms of CPU each. The findings hash to %016x.",
+		asked, *viewers, r.rooms[f.Room(0).ID].Lanes, ms(cpu)/asked, s.findings.Sum64())
 	for _, kind := range slices.Sorted(maps.Keys(s.rounds)) {
 		var sum time.Duration
 		var cpus, walls []time.Duration

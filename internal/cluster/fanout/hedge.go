@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/retrybudget"
 	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/internal/lib/stack"
 )
 
 const (
@@ -96,6 +97,7 @@ func hedge[T any](ctx context.Context, a attempt, first, second func(context.Con
 	}
 	outcomes, running := make(chan outcome, 2), 1
 	run := func(try func(context.Context) (T, error)) {
+		stack.Grow()
 		value, err := try(ctx)
 		outcomes <- outcome{value, err}
 	}

@@ -22,6 +22,7 @@ import (
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/lib/fairqueue"
 	"example.com/freezeframe/internal/lib/panics"
+	"example.com/freezeframe/internal/lib/stack"
 )
 
 const (
@@ -162,6 +163,7 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range request.Lanes {
 		group.Go(func() (err error) {
+			stack.Grow()
 			defer panics.Panic(askMethod, &err)
 			replica, err := replicas(ctx, lane.Shard, lane.After)
 			if err != nil {

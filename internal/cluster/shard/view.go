@@ -20,6 +20,7 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
+	"example.com/freezeframe/internal/lib/stack"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -77,6 +78,7 @@ func (v *view) load() error {
 	}
 	for _, load := range v.wanted {
 		group.Go(func() (err error) {
+			stack.Grow()
 			defer panics.Panic("reading a block", &err)
 			if err := v.givenUp(); err != nil {
 				return err
@@ -129,6 +131,8 @@ func (v *view) Expired() int64                    { return v.tide.Expired }
 func (v *view) Endings() iter.Seq2[uint32, ledger.Ending] { return v.held.lane.Endings() }
 
 func (v *view) MayOwe(before int64) iter.Seq[uint32] { return v.held.lane.MayOwe(before) }
+
+func (v *view) CountDebts(d *ledger.Debts) { v.held.lane.CountDebts(d) }
 
 // Now does not wait for a tick. Before the first, or after an outage, coverage would otherwise show nothing owed.
 func (v *view) Now() int64 {

@@ -1,7 +1,11 @@
 package scan
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -44,20 +48,48 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 	}
 	c.Reports = window.Count(sets, asked.Ends)
 	// What is owed behind the watermark is missing, but no longer waited for.
-	open := clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}
-	r, now := lane.Roster(), lane.Now()
-	for slot := range lane.MayOwe(min(max(asked.Ends.To, asked.Reads.To), now)) {
-		s, l := r.Stay(slot), lane.Ledger(slot)
-		if owed := l.Owed(s, asked.Ends, now); owed > 0 {
-			c.Owed += owed
-			c.Missing++
-		}
-		if !open.Empty() && l.Owed(s, open, now) > 0 {
-			c.Awaited++
-			c.Named = admit(c.Named, lane, slot, weight(r.Session(slot), asked.Complainant))
+	debts := ledger.Debts{Ends: asked.Ends, Open: clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}, Now: lane.Now()}
+	if quick, is := lane.(DebtCounter); is {
+		quick.CountDebts(&debts)
+	} else {
+		for slot := range lane.MayOwe(debts.Before()) {
+			debts.Add(slot, lane.Ledger(slot), lane.Roster().Stay(slot))
 		}
 	}
+	c.Owed, c.Missing, c.Awaited = debts.Owed, debts.Missing, len(debts.Awaited)
+	for _, slot := range mayBeNamed(lane.Roster(), debts.Awaited, asked.Complainant) {
+		c.Named = admit(c.Named, lane, slot, weight(lane.Roster().Session(slot), asked.Complainant))
+	}
 	return nil
+}
+
+// DebtCounter is a Lane that has a quicker way to add up its debts than MayOwe.
+type DebtCounter interface{ CountDebts(*ledger.Debts) }
+
+// mayBeNamed returns those of the awaited that have any weight, and the first few people by session id.
+func mayBeNamed(r *roster.Roster, awaited []uint32, complainant string) (slots []uint32) {
+	if len(awaited) <= 4*maxNamed {
+		return awaited
+	}
+	is := make([]bool, r.Len())
+	for _, slot := range awaited {
+		is[slot] = true
+	}
+	people := map[string]bool{}
+	for _, slot := range slices.Concat(r.Of(complainant), r.Stage()) {
+		if is[slot] {
+			slots, is[slot], people[r.Participant(slot)] = append(slots, slot), false, true
+		}
+	}
+	for _, slot := range r.ByID() {
+		if len(people) >= maxNamed {
+			break
+		}
+		if is[slot] {
+			slots, people[r.Participant(slot)] = append(slots, slot), true
+		}
+	}
+	return slots
 }
 
 // weight says how much a session's missing reports may matter to a verdict.

@@ -54,7 +54,7 @@ type canvass struct {
 const amendedShare = 16
 
 func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
-	if p.Core == 0 {
+	if sets = p.setsOf(sets); p.Core == 0 || len(sets) == 0 {
 		return ProbeAnswer{Limit: max(0, p.Witnesses)}
 	}
 	const settleMs = 3000
@@ -63,7 +63,6 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 		whole: p.Ruler.Ticks(p.Ruler.Span), keyFrameTicks: 1 + symptom.KeyFrameMs>>p.Ruler.Shift,
 		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
 	}
-	sets = p.setsOf(sets)
 	c.limit = p.limitTracks(sets, r.Len())
 	all := c.cursors(c.translate(sets))
 	c.dossiers = newDossiers(c.tracks)

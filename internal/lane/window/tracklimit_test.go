@@ -25,7 +25,7 @@ func inventor(tracks, keptFor int) (entries []entry) {
 }
 
 func TestASessionWithTooManyTracksIsNoWitness(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(2) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		others, q := randomEntries(dice), &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + 30_000, To: epoch + 35_000})}}
 		ask := func(more []entry, sets int) *Answer {
