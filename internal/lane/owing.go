@@ -10,15 +10,11 @@ import (
 // It reads a few bytes for each session, where asking each ledger would read a few cache lines.
 func (l *Lane) MayOwe(before int64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for seat, frontier := range l.frontiers {
-			if (frontier < before-report.DefaultDur || l.irregular[seat]) && !yield(l.slotAt(seat)) {
+		for seat := range l.frontiers {
+			if l.mayOwe(seat, before-report.DefaultDur) && !yield(l.slotAt(seat)) {
 				return
 			}
 		}
-		for _, d := range l.departed.unfinished {
-			if l.seats[d.slot] == unseated+d.number && !yield(d.slot) {
-				return
-			}
-		}
+		l.unfinishedDeparted(yield)
 	}
 }

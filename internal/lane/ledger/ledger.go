@@ -213,6 +213,11 @@ func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
 
 // countSteps counts the times origin+step, origin+2*step, ... that lie in span.
 func countSteps(origin, step int64, span clock.Span) int64 {
-	below := func(t int64) int64 { return max(0, (t-origin-1)/step) }
+	below := func(t int64) int64 {
+		if t-origin <= step {
+			return 0 // without a division
+		}
+		return (t - origin - 1) / step
+	}
 	return max(0, below(span.To)-below(span.From))
 }

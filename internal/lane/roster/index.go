@@ -16,6 +16,7 @@ type index struct {
 	ids, participants table
 	hashes            [][2]uint64
 	byID              []uint32
+	stage             stage
 	nameParts         [][]string // by slot
 	byNamePart        map[string][]uint32
 }
