@@ -34,7 +34,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, panelMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
+var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -119,7 +119,6 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, replicas.stays))
-	on.Handle(panelMethod, answering(gate, replicas.panel))
 	on.Handle(votesMethod, answering(gate, eachShard(replicas, (*shard.Shard).Votes)))
 	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
 	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))

@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
-	book "example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 )
@@ -26,7 +25,7 @@ const (
 
 // Votes gathers the votes on some relays from every shard, as any may have a room that uses them.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
-	if r.cluster.ClusterVersion() < shard.VotesVersion || book.Design == "off" {
+	if r.cluster.ClusterVersion() < shard.VotesVersion {
 		return &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants)), Uncounted: true}, nil
 	}
 	votes, unstarted := r.gatherVotes(ctx, q)
@@ -56,10 +55,6 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 	for i := range all.Evidence {
 		all.Evidence[i].Watermark = clock.Always.To
 	}
-	present := make(seats, len(q.Wants))
-	for i := range present {
-		present[i] = map[relayvote.RoomID][]uint32{}
-	}
 	patience := time.NewTimer(provisionalWait)
 	defer patience.Stop()
 	shards := r.cluster.Shards()
@@ -77,11 +72,6 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: shards are being added")
 			}
 			for i := range all.Evidence {
-				for _, t := range got.reply.Evidence[i].Tallies {
-					if book.Design == "panel" && !slices.Contains(present[i][t.Room], got.shard) {
-						present[i][t.Room] = append(present[i][t.Room], got.shard)
-					}
-				}
 				all.Evidence[i].Merge(&got.reply.Evidence[i])
 			}
 			if all.Expired = max(all.Expired, got.reply.Expired); len(got.reply.Unstarted) > 0 {
@@ -92,11 +82,6 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 		if waited && open && awaited > 0 {
 			all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: %d shards did not answer in time", awaited)
 			break
-		}
-	}
-	if book.Design == "panel" {
-		if err := r.askPanels(ctx, q, all, present); err != nil {
-			all.Gap = err
 		}
 	}
 	return all, unstarted

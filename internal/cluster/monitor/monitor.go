@@ -14,7 +14,6 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
-	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query"
 )
@@ -101,9 +100,7 @@ func (m *monitor) round(ctx context.Context) {
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
 	m.events.step(ctx, pulses, reviews)
-	if votes.Design == "" {
-		m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
-	}
+	m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
 	m.series.show(relays, m.cases.openRelays())
 
 	telling, cancel := context.WithTimeout(ctx, stepWait)

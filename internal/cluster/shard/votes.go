@@ -42,7 +42,7 @@ func (s *Shard) openVotes() (err error) {
 	return nil
 }
 
-func (s *Shard) voting() bool { return s.counters.Version >= VotesVersion && votes.Design != "off" }
+func (s *Shard) voting() bool { return s.counters.Version >= VotesVersion }
 
 // voterOf returns how a lane's reports are counted from now on.
 func (s *Shard) voterOf(h *held) (none votes.Voter) {

@@ -137,10 +137,6 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 	if v.book == nil || !c.legible {
 		return
 	}
-	if panel {
-		v.CountPlain(c, layout, stamp)
-		return
-	}
 	sign, harm := relaysign.Of(layout, row)
 	second := relaysign.Second(stamp)
 	if harm.Seconds > 0 {
@@ -156,17 +152,6 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 
 func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayvote.Sign) {
 	b, p := v.book, c.page
-	if panel {
-		// A panel needs only to know who was there. The whole page is marked, and no report is counted.
-		if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds {
-			p = v.pageOf(layout.Shape.Relay, second)
-			c.first, c.epoch = p.first, b.epoch
-			for i := 0; i < pageSeconds && p.counts[0][0] == 0; i += 8 {
-				b.pending = append(b.pending, &p.counts[i][0])
-			}
-		}
-		return
-	}
 	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || c.relay.isLate(second) {
 		if p = v.pageOf(layout.Shape.Relay, second); !p.late {
 			c.page, c.relay, c.first, c.epoch = p, p.relay, p.first, b.epoch

@@ -56,9 +56,6 @@ func (b *Book) trouble(key TroubleKey) *Trouble {
 
 // noteTrouble notes the harm that a report of some second shows. If alone is set, one session is enough.
 func (b *Book) noteTrouble(key TroubleKey, second int64, harm relaysign.Harm, who Reporter, alone bool) {
-	if noIncidents {
-		return
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// What the others showed of an old slice may have been judged and forgotten.
