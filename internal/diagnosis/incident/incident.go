@@ -192,7 +192,8 @@ func OfRoom(c Case, episodes []verdict.Shared) (incidents []Incident) {
 			i.Blame, i.Affected, i.Compared = e.Blame, e.Affected, e.Compared
 		}
 	}
-	incidents = slices.DeleteFunc(incidents, func(i Incident) bool { return !c.Span().Contains(i.Start) })
+	all := slices.Clone(incidents)
+	incidents = slices.DeleteFunc(incidents, func(i Incident) bool { return !c.Span().Contains(i.Start) || i.oneOfMany(all) })
 	for at := range incidents {
 		i := &incidents[at]
 		if i.Side == verdict.Sender {
@@ -201,6 +202,18 @@ func OfRoom(c Case, episodes []verdict.Shared) (incidents []Incident) {
 		i.describe()
 	}
 	return incidents
+}
+
+// oneOfMany reports whether so many senders were lost at once that the cause is not each one's own.
+func (i *Incident) oneOfMany(all []Incident) bool {
+	const many, togetherMs = 4, 2000
+	senders := 0
+	for _, o := range all {
+		if o.Side == verdict.Sender && max(o.Start-i.Start, i.Start-o.Start) <= togetherMs {
+			senders++
+		}
+	}
+	return i.Side == verdict.Sender && senders >= many
 }
 
 // Behind returns the id of the incident that blames the same culprit as a verdict at the same time, if there is one.

@@ -1,0 +1,65 @@
+package webhook
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+)
+
+var event = &incident.Event{ID: "msg_1", Type: incident.Opened, Incident: incident.Incident{ID: "a", Sentence: `Relay "<fra>"`}}
+
+func deliver(t *testing.T, url string) error {
+	t.Helper()
+	sender, err := New(url, []string{"old secret", "new secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sender.Deliver(t.Context(), event)
+}
+
+func TestEitherSecretVerifiesAPostDuringARotation(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		for secret, good := range map[string]bool{"old secret": true, "new secret": true, "another cluster's": false} {
+			verifier, _ := standard.NewWebhook(Secret(secret))
+			if err := verifier.Verify(body, r.Header); good != (err == nil) {
+				t.Errorf("with %s: %v", secret, err)
+			}
+		}
+	}))
+	defer receiver.Close()
+	if err := deliver(t, receiver.URL); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFailuresFollowNoRedirectAndHideTheURL(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/moved" {
+			t.Error("a redirect was followed")
+		}
+		if r.URL.Query().Has("break") {
+			panic(http.ErrAbortHandler)
+		}
+		http.Redirect(w, r, "/moved", http.StatusFound)
+	}))
+	url := receiver.URL + "/hook?token=hunter2"
+	if err := deliver(t, url); err == nil || !strings.Contains(err.Error(), "302") {
+		t.Errorf("a redirect gives %v", err)
+	}
+	if err := deliver(t, url+"&break=1"); err == nil || strings.Contains(err.Error(), "hunter2") {
+		t.Errorf("a broken connection gives %v", err)
+	}
+	receiver.Close()
+	for _, bad := range []string{"alerts.example.com/hook", "ftp://example.com", "https://", "http://a b"} {
+		if CheckURL(bad) == nil {
+			t.Errorf("%q was taken", bad)
+		}
+	}
+}
