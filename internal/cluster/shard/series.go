@@ -161,7 +161,9 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 		err = s.store.Read(l.block, slots, add)
 	}
 	for slot, rows := range l.rows {
-		if err == nil && len(*rows) <= keptRows && slices.ContainsFunc(*rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 }) {
+		// A complainant who only watches is seldom asked about again. Senders, and the few who stand for a relay, are.
+		shared := l.projected || slices.ContainsFunc(*rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 })
+		if err == nil && shared && len(*rows) <= keptRows {
 			s.series.Put(seriesKey{l.block.Lane, l.block.Index, slot, l.projected}, *rows, bytesOf(*rows))
 		}
 	}
@@ -169,6 +171,7 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 }
 
 func bytesOf(rows account.Rows) (n int) {
+	n = trackBytes
 	for i, row := range rows {
 		if n += rowBytes + len(row.Bytes); i == 0 || row.Layout != rows[i-1].Layout {
 			n += trackBytes * (1 + len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received))

@@ -95,7 +95,11 @@ func (l *stretches) near(span clock.Span, visit func(*stretch) (more bool)) bool
 			continue
 		}
 		for rest := s.bytes(); len(rest) > 0; rest = rest[recordBytes:] {
-			if one = s.stretchOf(recordAt(rest)); one.overlaps(span) && one.id < l.ids && !visit(&one) {
+			r := recordAt(rest)
+			if from := s.base.from + r.from(); from >= span.To || from+int64(s.base.length)+r.length() <= span.From {
+				continue
+			}
+			if one = s.stretchOf(r); one.id < l.ids && !visit(&one) {
 				return false
 			}
 		}
