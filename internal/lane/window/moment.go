@@ -55,47 +55,71 @@ func (a *MomentAnswer) merge(b *MomentAnswer) {
 }
 
 func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
-	relays := make([]*string, r.Len())
-	lost := map[uint32][]Stream{}
-	for _, s := range within(sets, m.reads()) {
+	a := MomentAnswer{Limit: max(0, m.Limit)}
+	if sets = within(sets, m.reads()); len(sets) == 0 {
+		return a
+	}
+	relays, hit := make([]*string, r.Len()), make([]bool, r.Len())
+	for _, s := range sets {
 		m.each(&s.watching, r, func(run *stretch) {
 			// Reports meet, so a session that moved is on two relays for an instant.
 			if relay := &s.relays[s.shapes[run.id].relay]; relays[run.slot] == nil || *relay > *relays[run.slot] {
 				relays[run.slot] = relay
 			}
 		})
+	}
+	m.eachLoss(sets, r, func(slot uint32, _ *Stream) { hit[slot] = true })
+	for slot, relay := range relays {
+		if relay != nil {
+			if a.Reporting++; hit[slot] {
+				a.Hit++
+			}
+		}
+	}
+	// Only the few who are listed need their streams.
+	listed, places := make([]bool, r.Len()), map[uint32]int{}
+	for _, slot := range r.ByID() {
+		if len(a.Sufferers) == min(a.Limit, a.Hit) {
+			break
+		}
+		if hit[slot] && relays[slot] != nil && (m.Relay == "" || m.Relay == *relays[slot]) {
+			s := r.Session(slot)
+			listed[slot], places[slot] = true, len(a.Sufferers)
+			a.Sufferers = append(a.Sufferers, Sufferer{Session: s.ID, Participant: s.Participant, Name: s.Name, Relay: *relays[slot]})
+		}
+	}
+	m.eachLoss(sets, r, func(slot uint32, stream *Stream) {
+		if listed[slot] {
+			a.Sufferers[places[slot]].Streams = append(a.Sufferers[places[slot]].Streams, *stream)
+		}
+	})
+	for i := range a.Sufferers {
+		streams := &a.Sufferers[i].Streams
+		slices.SortFunc(*streams, Stream.Compare)
+		*streams = slices.Compact(*streams)
+	}
+	return a
+}
+
+// eachLoss visits the streams that each session had lost at the instant, some more than once.
+func (m *Moment) eachLoss(sets []*Set, r *roster.Roster, visit func(slot uint32, stream *Stream)) {
+	for _, s := range sets {
 		note := func(mark *stretch) {
-			stream, sign := s.streams[mark.id], mark.traits.sign()
-			if sign == symptom.Hurt && !slices.Contains(m.Off, stream) || sign == symptom.Quiet && slices.Contains(m.Sending, stream) {
-				lost[mark.slot] = append(lost[mark.slot], stream)
+			stream, sign := &s.streams[mark.id], mark.traits.sign()
+			if sign == symptom.Hurt && !slices.Contains(m.Off, *stream) || sign == symptom.Quiet && slices.Contains(m.Sending, *stream) {
+				visit(mark.slot, stream)
 			}
 		}
 		m.each(&s.marks, r, note)
 		m.each(&s.hurts, r, note)
 	}
-	a := MomentAnswer{Limit: max(0, m.Limit)}
-	for _, slot := range r.ByID() {
-		if relays[slot] == nil {
-			continue
-		}
-		a.Reporting++
-		streams := lost[slot]
-		if len(streams) == 0 {
-			continue
-		}
-		if a.Hit++; len(a.Sufferers) < a.Limit && (m.Relay == "" || m.Relay == *relays[slot]) {
-			s := r.Session(slot)
-			slices.SortFunc(streams, Stream.Compare)
-			a.Sufferers = append(a.Sufferers, Sufferer{s.ID, s.Participant, s.Name, *relays[slot], slices.Compact(streams)})
-		}
-	}
-	return a
 }
 
 // each visits the stretches that hold the instant.
 func (m *Moment) each(list *stretches, r *roster.Roster, visit func(*stretch)) {
+	reads, slots := m.reads(), r.Len()
 	list.near(clock.Instant(m.At), func(s *stretch) bool {
-		if s.counts(m.reads()) && int(s.slot) < r.Len() {
+		if s.counts(reads) && int(s.slot) < slots {
 			visit(s)
 		}
 		return true
