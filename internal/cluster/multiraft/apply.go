@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -128,20 +127,13 @@ func (g *Group) applyCommitted(cut <-chan time.Time) error {
 		}
 		return nil
 	}
-	turn, size := time.Now(), 0
 	entries, err := g.log.Entries(a.index+1, commit+1, appendBytes)
 	if errors.Is(err, wal.ErrDamaged) {
 		g.cut()
 		g.do(func() {}) // salvages the log
 	}
-	for i, e := range entries {
-		if err := g.applyOne(a.machine, e); err != nil {
-			return err
-		}
-		if size += len(e.GetData()); i == len(entries)-1 || time.Since(turn) >= applyTurn {
-			g.endTurn(turn, size)
-			turn, size = time.Now(), 0
-		}
+	if err := g.applyInTurns(a.machine, entries); err != nil {
+		return err
 	}
 	select {
 	case <-cut:
@@ -151,12 +143,25 @@ func (g *Group) applyCommitted(cut <-chan time.Time) error {
 	return nil
 }
 
-// endTurn lets queued commands into the room that the machine has made. If it has more to do, it first lets all else
-// that waits for a core run. Go gives the others ten times as long, and that is what puts tickets before reports.
-func (g *Group) endTurn(began time.Time, size int) {
-	if time.Since(began) >= applyTurn {
-		runtime.Gosched()
+// applyInTurns lets all else that waits for a core go first, and that is what puts tickets before reports.
+func (g *Group) applyInTurns(machine Machine, entries []*pb.Entry) error {
+	began, size := time.Now(), 0
+	job := g.node.applying.Start()
+	defer job.Stop()
+	for i, e := range entries {
+		if err := g.applyOne(machine, e); err != nil {
+			return err
+		}
+		if size += len(e.GetData()); job.Yield() || i == len(entries)-1 {
+			g.madeRoom(began, size)
+			began, size = time.Now(), 0
+		}
 	}
+	return nil
+}
+
+// madeRoom lets queued commands into the room that the machine has made.
+func (g *Group) madeRoom(began time.Time, size int) {
 	g.mu.Lock()
 	g.admission.noteApplied(size, time.Since(began))
 	waiting := len(g.admission.queue) > 0

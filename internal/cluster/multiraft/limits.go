@@ -61,8 +61,6 @@ const (
 )
 
 const (
-	// applyTurn is how long a machine works before it lets others have its core.
-	applyTurn = time.Millisecond
 	// stallLimit is how long an fsync may take before the node gives up leading.
 	stallLimit = time.Second
 	// stuckLimit is when a disk that has not answered counts as one that has failed.

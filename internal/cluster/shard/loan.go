@@ -143,8 +143,10 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 	} else if reports > 0 {
 		borrowed = s.borrow(c)
 	}
-	var coder blockCoder
+	coder := blockCoder{job: s.opt.Sealing.Start()}
+	defer coder.job.Stop()
 	for i := range c.lanes {
+		coder.job.Yield()
 		l := &c.lanes[i]
 		if l.stretch.Reports() == 0 {
 			continue

@@ -36,7 +36,10 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 	}
 	put := func(key string, v any) { commit.Put([]byte(key), cborenc.Marshal(v)) }
 	put(countersKey, &c.counters)
+	job := s.opt.Sealing.Start()
+	defer job.Stop()
 	for _, l := range c.lanes {
+		job.Yield()
 		id := l.held.id
 		put(laneKey(headPrefix, id), &l.head)
 		put(laneKey(statePrefix, id), l.state.State())

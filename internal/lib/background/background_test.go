@@ -1,0 +1,38 @@
+package background
+
+import (
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyAsManyRunAsThereAreCoresAndNoneBlocksTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turns Turns
+		var begun atomic.Int64
+		cores, finish := int64(runtime.GOMAXPROCS(0)), make(chan struct{})
+		for range 3 * cores {
+			go func() {
+				defer turns.Start().Stop()
+				begun.Add(1)
+				<-finish
+			}()
+		}
+		want := func(when string, n int64) {
+			if synctest.Wait(); begun.Load() != n {
+				t.Errorf("%s %d have begun, want %d", when, begun.Load(), n)
+			}
+		}
+		want("at first", cores)
+		finish <- struct{}{}
+		want("after one has ended", cores+1)
+		time.Sleep(longestTurn)
+		want("once the others are overdue", 2*cores+1)
+		close(finish)
+		if want("in the end", 3*cores); turns.taken != 0 {
+			t.Errorf("%d turns are still taken", turns.taken)
+		}
+	})
+}
