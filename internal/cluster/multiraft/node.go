@@ -27,6 +27,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -82,6 +83,7 @@ type Node struct {
 	// syncing means that a change has waited for its fsync for all of the last tick.
 	syncing atomic.Bool
 
+	applying background.Turns
 	strain   strain
 	born     time.Time
 	tickedAt atomic.Int64 // since born

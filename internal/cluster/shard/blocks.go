@@ -1,22 +1,19 @@
 package shard
 
 import (
-	"runtime"
 	"slices"
 
 	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/storage/history"
 )
-
-// yieldReports take about a millisecond to code. After so many, whatever waits for a core goes first.
-const yieldReports = 3000
 
 // blockCoder keeps its buffers from one lane to the next.
 type blockCoder struct {
 	records []history.Record
 	windows []byte
 	block   []byte
-	coded   int // since it last yielded
+	job     *background.Job
 }
 
 // code returns a stretch's block, which is valid until the next call.
@@ -34,10 +31,7 @@ func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
 			if !yield(history.Series{Slot: slot, Records: c.records}) {
 				return
 			}
-			if c.coded += len(series); c.coded >= yieldReports {
-				c.coded = 0
-				runtime.Gosched()
-			}
+			c.job.Yield()
 		}
 	}, c.windows)
 	return c.block, err

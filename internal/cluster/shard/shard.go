@@ -18,6 +18,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -33,6 +34,8 @@ type Options struct {
 	// Lender is nil if each replica codes its own blocks.
 	Lender  Lender
 	Windows *WindowCache
+	// Sealing, if set, keeps seals from taking the cores from tickets.
+	Sealing *background.Turns
 	// Now is the wall clock. It serves only the estimate of what is owed.
 	Now func() time.Time
 	// Damaged is told when bytes on disk fail their checksum outside Apply.

@@ -23,6 +23,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/ingest/presence"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/storage/backup"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -169,7 +170,7 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{
-			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Lender: blocks,
+			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Lender: blocks, Sealing: new(background.Turns),
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}
