@@ -69,7 +69,7 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 	sleep.For(ctx, time.Duration(rng.Int64N(int64(time.Second))))
 	began, made := time.Now(), 0
 	tick := time.Tick(time.Second)
-	for ; ctx.Err() == nil; sleep.For(ctx, time.Second+time.Duration(rng.Int64N(int64(5*time.Second)))) {
+	for backoff := time.Duration(0); ctx.Err() == nil; sleep.For(ctx, backoff+time.Second+time.Duration(rng.Int64N(int64(5*time.Second)))) {
 		s, err := b.Open(at, func() {
 			select {
 			case woken <- struct{}{}:
@@ -80,7 +80,7 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 			return
 		}
 		s.AwaitTurn(time.Now())
-		giveUp := time.After(7 * time.Second)
+		giveUp := time.After(6 * time.Second)
 		for sent, acked := 0, 0; ctx.Err() == nil; {
 			due := int(time.Since(began)/time.Second) - made
 			made, held = made+due, held+due
@@ -108,6 +108,7 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 			case <-ctx.Done():
 			}
 		}
+		backoff = s.Backoff()
 		s.Close()
 	}
 }

@@ -44,9 +44,10 @@ type allowance struct {
 	streams atomic.Int32 // changed under the lock of sessions
 
 	// The lock of its queue guards the rest.
-	held    int
-	refused bool   // for want of room or of a shard, since its last turn
-	layout  uint64 // the hash of the last layout sent
+	held int
+	// refusedAt is its first refusal since its last turn, for want of room or of a shard, since the Batcher's start. It is 0 if there was none.
+	refusedAt time.Duration
+	layout    uint64 // the hash of the last layout sent
 }
 
 func (a *allowance) take(now time.Duration, size, surcharge int) error {

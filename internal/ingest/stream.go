@@ -124,7 +124,9 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 
 func (s *Stream) refuse(why error) {
 	s.err = countRefusal(why)
-	s.allowance.refused = apierr.Is(why, apierr.Overloaded) || apierr.Is(why, apierr.Unavailable)
+	if a := s.allowance; a.refusedAt == 0 && (apierr.Is(why, apierr.Overloaded) || apierr.Is(why, apierr.Unavailable)) {
+		a.refusedAt = time.Since(s.queue.batcher.started)
+	}
 }
 
 // OutOfReachSince is since when no entry has reached the stream's shard, and zero if the last one did.

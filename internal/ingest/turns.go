@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 )
 
@@ -10,8 +11,9 @@ import (
 
 const (
 	// turnLength is how long a client has to send its backlog.
-	turnLength = time.Second
-	turnsEvery = 50 * time.Millisecond
+	turnLength     = time.Second
+	turnsEvery     = 50 * time.Millisecond
+	longestBackoff = 20 * time.Second
 	// firstGuess is the size of a backlog until some have been seen.
 	firstGuess = 8 << 10
 	// While only fewLanes have clients waiting, the overload is theirs, and a newcomer to another lane goes straight in.
@@ -45,7 +47,7 @@ func (s *Stream) AwaitTurn(now time.Time) (waiting bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
-	case !s.allowance.refused && q.failure == nil && len(q.turns.lanes) <= fewLanes && q.turns.lanes[s.at.Lane] == 0:
+	case s.allowance.refusedAt == 0 && q.failure == nil && len(q.turns.lanes) <= fewLanes && q.turns.lanes[s.at.Lane] == 0:
 		return false
 	case len(q.turns.waiting) == 0 && q.hasRoomForTurn():
 		q.beginTurn(s, now)
@@ -75,6 +77,19 @@ func (s *Stream) GiveUp() {
 	}
 }
 
+// Backoff is how much longer than usual a refused client should stay away. Each try costs its front three messages, and those
+// who have waited long bring so much that a few of them fill the shard. A shard that is out of reach may be back with room for all.
+func (s *Stream) Backoff() time.Duration {
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if s.allowance.refusedAt == 0 || q.failure != nil {
+		return 0
+	}
+	waited := time.Since(q.batcher.started) - s.allowance.refusedAt
+	return rand.N(min(waited/2, longestBackoff) + 1) //nolint:gosec // jitter
+}
+
 func (q *queue) hasRoomForTurn() bool {
 	return q.failure == nil && q.held+q.turns.promised < q.capacity()/2
 }
@@ -84,7 +99,7 @@ func (q *queue) beginTurn(s *Stream, now time.Time) {
 	if t.count > 0 {
 		promise = int(t.bytes / t.count)
 	}
-	s.turn, s.allowance.refused = turn{until: now.Add(turnLength), promise: promise}, false
+	s.turn, s.allowance.refusedAt = turn{until: now.Add(turnLength), promise: promise}, 0
 	t.begun, t.promised, t.credit = append(t.begun, s), t.promised+promise, max(t.credit-promise, -q.capacity()/rotation)
 }
 

@@ -58,7 +58,7 @@ func (a *admission) window() int64 {
 
 // hasRoom reports whether a command may go into the log now.
 func (g *Group) hasRoom(size int) bool {
-	own, deputy := g.admission.window(), int64(deputyFactor*backlogBytes)
+	own, deputy := g.node.strain.narrow(g.admission.window()), int64(deputyFactor*backlogBytes)
 	if size <= smallBytes {
 		own, deputy = 2*backlogBytes, 2*deputy
 	}

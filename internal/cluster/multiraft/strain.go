@@ -12,6 +12,8 @@ import (
 const (
 	// usualDelay is how late a tick may be on a machine with cores to spare.
 	usualDelay = 3 * time.Millisecond
+	// Beyond bearableDelay fewer reports are let in, but a flood of tickets must leave them some room.
+	bearableDelay, mostNarrowing = 10 * time.Millisecond, 4
 	// longestDelay is the most that one tick counts for, so that a single pause is soon forgotten.
 	longestDelay = 200 * time.Millisecond
 	// A heartbeat and its answer wait for a core several times, and the worst of many waits is far above the mean.
@@ -29,7 +31,7 @@ var tickDelay = promauto.NewGauge(prometheus.GaugeOpts{
 // strain is how short of CPU a node is. A strained node hears its peers late, and they are likely to be
 // strained too. An election would only add to the load, so it waits longer before it takes silence for failure.
 type strain struct {
-	delay time.Duration // the mean of the last few ticks'; only the ticking goroutine uses it
+	delay atomic.Int64 // the mean of the last few ticks'
 	slack atomic.Int32
 	// lapse is the longest recent silence of a live leader, in ticks times forgetTicks.
 	lapse atomic.Int32
@@ -38,16 +40,17 @@ type strain struct {
 // note is called at the end of a tick's work.
 func (s *strain) note(due time.Time) {
 	runtime.Gosched() // a timer's goroutine jumps the run queue, and a message's does not
-	late := min(time.Since(due), longestDelay)
-	if late > s.delay {
-		s.delay += (late - s.delay) / 4
+	late, delay := min(time.Since(due), longestDelay), time.Duration(s.delay.Load())
+	if late > delay {
+		delay += (late - delay) / 4
 	} else {
-		s.delay += (late - s.delay) / 16
+		delay += (late - delay) / 16
 	}
+	s.delay.Store(int64(delay))
 	lapse := s.lapse.Load()
 	s.lapse.CompareAndSwap(lapse, max(lapse-1, 0))
-	s.slack.Store(min(max(int32((s.delay-usualDelay)*slackPerDelay/tick), lapse/forgetTicks), maxSlackTicks))
-	tickDelay.Set(s.delay.Seconds())
+	s.slack.Store(min(max(int32((delay-usualDelay)*slackPerDelay/tick), lapse/forgetTicks), maxSlackTicks))
+	tickDelay.Set(delay.Seconds())
 }
 
 // heardAfter notes how many ticks a leader was silent for, before it was heard again.
@@ -55,6 +58,11 @@ func (s *strain) heardAfter(ticks int) {
 	if lapse := int32(min(ticks, maxLapseTicks) * forgetTicks); ticks >= lapseTicks && ticks < leaderlessTicks && lapse > s.lapse.Load() {
 		s.lapse.Store(lapse)
 	}
+}
+
+// narrow shrinks a leader's window while the wait for a core is long, as each step of a ticket waits as long.
+func (s *strain) narrow(window int64) int64 {
+	return window * int64(bearableDelay) / min(max(s.delay.Load(), int64(bearableDelay)), mostNarrowing*int64(bearableDelay))
 }
 
 // slackTicks is what to add to each wait for a peer.

@@ -162,7 +162,7 @@ func (c *channel) tend(w *workspace) {
 	}
 	if why != nil {
 		c.link.remove(c)
-		c.link.refuse(w, c.number, why)
+		c.link.refuseFor(w, c.number, why, c.stream.Backoff())
 	} else if pace := c.link.server.pace(); pace != c.pace {
 		c.pace = pace
 		w.say(c.number, &wire.Frame{Kind: wire.SetPace, Pace: pace})

@@ -271,12 +271,15 @@ func (l *link) end(w *workspace, why error) {
 }
 
 // refuse tells the client why a channel, which is not open, was refused.
-func (l *link) refuse(w *workspace, number uint64, err error) {
+func (l *link) refuse(w *workspace, number uint64, err error) { l.refuseFor(w, number, err, 0) }
+
+// refuseFor adds to the wait of a client that may try again.
+func (l *link) refuseFor(w *workspace, number uint64, err error, backoff time.Duration) {
 	why := apierr.From(err)
 	f := wire.Frame{Kind: wire.Refusal, Action: wire.Stop, Code: string(why.Code), Bytes: []byte(why.Message)}
 	switch _, stays := errors.AsType[stay](err); {
 	case stays, why.Code == apierr.Overloaded, why.Code == apierr.RateLimited:
-		f.Action, f.Millis = wire.Retry, uint64((retryAfter + w.turnsLost()).Milliseconds())
+		f.Action, f.Millis = wire.Retry, uint64((retryAfter + backoff + w.turnsLost()).Milliseconds())
 		if l.ending != nil {
 			f.Action = wire.Elsewhere
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	roundEvents = 512
 	// A loop that leaves messages unread for overloadedLag asks for fewer.
 	overloadedLag = time.Second
+	// loopTurn is longer than the turns of applying and sealing, since clients leave a loop that is starved. The time is read after yieldEvery connections.
+	loopTurn, yieldEvery = 3 * time.Millisecond, 8
 	// readBytes is the most that one connection gets in a round.
 	readBytes = 64 << 10
 	// movedBytes in one read may have made TLS take a larger buffer.
@@ -39,6 +42,8 @@ type loop struct {
 	raw, plain [readBytes]byte
 	done       chan struct{}
 	lapBegan   time.Time
+	yielded    time.Time
+	uses       uint
 	lapReads   int
 
 	mu      sync.Mutex
@@ -242,8 +247,18 @@ func (l *loop) decrypt(c *conn) {
 	}
 }
 
+// yield lets tickets and Raft's messages go first, if a node's loop has run for loopTurn.
+func (l *loop) yield() {
+	if l.uses++; l.server.config.Edge || l.uses%yieldEvery != 0 || time.Since(l.yielded) < loopTurn {
+		return
+	}
+	runtime.Gosched()
+	l.yielded = time.Now()
+}
+
 // reap follows each use of a connection. It needs no epoll call: closing a descriptor removes it.
 func (l *loop) reap(c *conn) {
+	l.yield()
 	fd := detachedOf(c).fd
 	if l.dues[fd] = c.due.Sub(epoch); c.gone {
 		l.conns[fd] = nil
