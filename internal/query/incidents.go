@@ -54,7 +54,8 @@ type Judgement struct {
 // JudgeCase works out a case's incidents. Unless it may close, it starts no relay's watermark.
 func (d *Desk) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j Judgement, err error) {
 	defer panics.Panic("an incident", &err)
-	judge, status := d.judgeSenders, verdict.Provisional
+	var status verdict.Status
+	judge := d.judgeSenders
 	if c.Room == "" {
 		judge = d.judgeRelay
 	}

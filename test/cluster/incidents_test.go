@@ -97,7 +97,7 @@ func (c *cluster) incidents(filter url.Values) (all []incident.Incident) {
 func (c *cluster) monitorNode(series string) (found int) {
 	c.t.Helper()
 	eventually(c.t, series, func() error {
-		for i, node := range c.Cluster.Nodes {
+		for i, node := range c.Nodes {
 			if text, _ := c.Metrics(c.t.Context(), node.URL); strings.Contains(string(text), series) {
 				found = i
 				return nil

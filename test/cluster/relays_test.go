@@ -229,7 +229,7 @@ func TestAShardOutOfReachStopsNoLaterTicket(t *testing.T) {
 	c.Kill(4)
 
 	ask := func(m *meeting) (*verdict.Verdict, error) {
-		return m.at(c.Cluster.Nodes[0].URL).Verdict(t.Context(), m.id, person(1), m.span(), apiclient.Options{})
+		return m.at(c.Nodes[0].URL).Verdict(t.Context(), m.id, person(1), m.span(), apiclient.Options{})
 	}
 	eventually(t, "a refusal for lack of other rooms", func() (err error) {
 		for _, m := range earlier {

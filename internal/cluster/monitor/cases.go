@@ -89,7 +89,7 @@ func (d *docket) list(c incident.Case, now time.Time) *openCase {
 		o = &openCase{Case: c, first: now}
 		d.all[c] = o
 	}
-	if o.listed != now {
+	if !o.listed.Equal(now) {
 		o.listed, o.troubles, o.weight, o.isDue = now, map[troubleAt]int{}, 0, true
 	}
 	return o
@@ -118,7 +118,7 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 			if home := int(o.last.home); home < len(reviews) {
 				reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Incidents: o.last.Incidents})
 			}
-		case o.listed == now && o.last != nil && o.last.Closed:
+		case o.listed.Equal(now) && o.last != nil && o.last.Closed:
 			for at := range o.troubles {
 				if reports, judged := o.last.troubles[at]; judged {
 					reviews[at.shard].Settled = append(reviews[at.shard].Settled, command.Settled{Key: at.key, Reports: reports})
@@ -137,7 +137,7 @@ func (o *openCase) lasts() bool {
 
 // wanted reports whether the case should be judged now.
 func (o *openCase) wanted(now time.Time) bool {
-	if o.judging || o.listed != now && !o.lasts() {
+	if o.judging || !o.listed.Equal(now) && !o.lasts() {
 		return false
 	}
 	if o.last == nil {

@@ -50,8 +50,8 @@ func (v *voting) runTo(until int64) {
 	}
 }
 
-func (v *voting) join(room, session string, at int64) command.Address {
-	s := report.Session{ID: session, Participant: "u-" + session, Role: report.Viewer, JoinedAt: at}
+func (v *voting) join(room, session string) command.Address {
+	s := report.Session{ID: session, Participant: "u-" + session, Role: report.Viewer, JoinedAt: start}
 	v.entries = append(v.entries, command.Encode(command.KindAssign, &command.Assign{Room: room, Sessions: []report.Session{s}, Now: v.now, LaneSize: 8192}))
 	return v.assign(room, v.now, s)[0].Address
 }
@@ -106,7 +106,7 @@ func TestVotesAreAFunctionOfTheLog(t *testing.T) {
 			steady.runTo(start + second*1000)
 			if second%25 == 0 {
 				c := &client{room: fmt.Sprint("room-", rng.IntN(4)), id: fmt.Sprint(second)}
-				c.at, clients = steady.join(c.room, c.id, start), append(clients, c)
+				c.at, clients = steady.join(c.room, c.id), append(clients, c)
 			}
 			if second%40 == 30 {
 				steady.startRelays(relays[rng.IntN(3)])
@@ -168,7 +168,7 @@ func TestWhoHoldsARelaysWatermark(t *testing.T) {
 			t.Errorf("%s: the watermark of %s is at %d, want %d to %d", why, relay, got, least, most)
 		}
 	}
-	straggler := v.join("a", "s", start)
+	straggler := v.join("a", "s")
 	v.startRelays("r1", "r2")
 	v.runTo(start + 5000)
 	expect("a session that has not reported could be anywhere", "r2", 0, 0)
@@ -199,7 +199,7 @@ func TestTheLeaseStopsWatermarks(t *testing.T) {
 func TestAnErasedRoomLeavesAnAnonymousMark(t *testing.T) {
 	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})
 	defer v.shard.Close()
-	v.do(reports(v.join("a", "s", start), heard(0, "r1", 0)))
+	v.do(reports(v.join("a", "s"), heard(0, "r1", 0)))
 	v.seal(v.now)
 	if got := evidence(v.shard, "r1").Tallies; len(got) != 1 || got[0].Erased || got[0].Room != relayvote.IDOf("r1", "a") {
 		t.Fatalf("before the erasure: %v", got)
@@ -219,7 +219,7 @@ func TestAnAddedShardChangesNoFinalVerdict(t *testing.T) {
 	v := &voting{testLog: testLog{shard: added}, now: start + 100_000}
 	v.do(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: 2}))
 	v.runTo(start + 101_000)
-	v.do(reports(v.join("a", "s", start), heard(0, "r1", 0)))
+	v.do(reports(v.join("a", "s"), heard(0, "r1", 0)))
 	if got := evidence(added, "r1"); got.Watermark < start+100_000 || reportsIn(only(got.Tallies, isLate)) != 1 {
 		t.Errorf("want a watermark from the shard's beginning and one late report, got %v", got)
 	}
@@ -228,7 +228,7 @@ func TestAnAddedShardChangesNoFinalVerdict(t *testing.T) {
 func TestNothingIsCountedWhileTheOldReleaseMayRun(t *testing.T) {
 	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 1})
 	defer v.shard.Close()
-	at := v.join("a", "s", start)
+	at := v.join("a", "s")
 	v.do(reports(at, heard(0, "r1", 0)))
 	v.do(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: 2}))
 	v.runTo(start + 2000)

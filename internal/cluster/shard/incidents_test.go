@@ -1,0 +1,104 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+func (v *voting) judge(judged ...command.Judged) {
+	v.do(command.Encode(command.KindReview, &command.Review{Judged: judged, Audience: incident.Audience{LeastRoom: 1}}))
+}
+
+func (v *voting) pages(f incident.Filter) (all []incident.Incident) {
+	for f.Limit = 3; ; {
+		page := *must(v.shard.Incidents(&f))
+		if all = append(all, page...); len(page) < f.Limit {
+			return all
+		}
+		f.After = &page[len(page)-1]
+	}
+}
+
+// Cases are judged again and again, with seals between. Every filter must give what a plain list would.
+func TestIncidentsAreListedWhateverIsSealed(t *testing.T) {
+	v, rng := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2}), rand.New(rand.NewPCG(1, 7))
+	defer v.shard.Close()
+	v.join("a", "s")
+	subjects := []incident.Subject{{Room: "a"}, {Relay: "r1"}, {Relay: "r10"}}
+	cases, listed := map[incident.Case][]incident.Incident{}, 0
+	for step := range int64(300) {
+		c := incident.Case{Subject: subjects[rng.IntN(3)], Slice: start/incident.SliceMs - rng.Int64N(20)}
+		cases[c] = nil
+		for n := range rng.Int64N(3) {
+			i := incident.Incident{ID: fmt.Sprint(c, n), Blame: verdict.Blame{Side: verdict.Relay, Culprit: c.Relay}, Room: c.Room, Start: c.Span().From + 5000*rng.Int64N(6)}
+			if length := []int64{0, 4000, 100_000, 400_000}[rng.IntN(4)]; length > 0 {
+				i.End = i.Start + length
+			}
+			if c.Room != "" {
+				i.Side = verdict.Sender
+			}
+			cases[c] = append(cases[c], i)
+		}
+		v.judge(command.Judged{Case: c, At: start + step, Incidents: cases[c]})
+		if len(cases[c]) > 0 {
+			v.judge(command.Judged{Case: c, At: start + step - 1}) // a monitor that was deposed changes nothing
+		}
+		if rng.IntN(40) == 0 {
+			v.seal(v.now)
+		}
+		from := start - rng.Int64N(700_000)
+		f := []incident.Filter{{}, {Side: verdict.Sender}, {Room: "a"}, {Relay: "r1"}, {Open: true}}[rng.IntN(5)]
+		f.Span = clock.Span{From: from, To: from + 1 + rng.Int64N(200_000)}
+		var want []incident.Incident
+		for _, all := range cases {
+			want = append(want, slices.DeleteFunc(slices.Clone(all), func(i incident.Incident) bool { return !f.Takes(&i) })...)
+		}
+		slices.SortFunc(want, incident.Newest)
+		if got := v.pages(f); !slices.Equal(got, want) {
+			t.Fatalf("step %d, %+v: got %v, want %v", step, f, got, want)
+		}
+		listed += len(want)
+	}
+	if listed < 300 {
+		t.Errorf("only %d were listed, so the test shows little", listed)
+	}
+}
+
+func TestIncidentsAndEventsGoWithTheirRoomOrTheirTime(t *testing.T) {
+	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})
+	defer v.shard.Close()
+	v.join("a", "s")
+	for _, subject := range []incident.Subject{{Room: "a"}, {Room: "unknown"}, {Relay: "r1"}} {
+		i := incident.Incident{ID: fmt.Sprint(subject), Blame: verdict.Blame{Side: verdict.Relay}, Room: subject.Room, Start: start, Compared: 9}
+		v.judge(command.Judged{Case: incident.Case{Subject: subject, Slice: start / incident.SliceMs}, At: start, Incidents: []incident.Incident{i}})
+	}
+	expect := func(when string, want int) {
+		t.Helper()
+		v.seal(v.now)
+		events, stored := must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Events, 0
+		for _, subject := range []incident.Subject{{Room: "a"}, {Relay: "r1"}} {
+			stored += len(must(v.shard.IncidentsDuring(incident.Case{Subject: subject, Slice: start / incident.SliceMs})))
+		}
+		if listed := v.pages(incident.Filter{Span: clock.Always}); len(listed) != want || stored != want || len(events) != want {
+			t.Errorf("%s: %d are listed, %d are stored and %d events wait; want %d", when, len(listed), stored, len(events), want)
+		}
+	}
+	expect("at first", 2)
+	v.do(command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "a"}}))
+	expect("after the erasure", 1)
+	v.now += 48 * 3_600_000
+	v.do(command.Encode(command.KindTick, &watermark.Tick{Now: v.now, Lateness: 20_000, Retention: 3_600_000}))
+	v.judge()
+	expect("after the retention", 0)
+}
