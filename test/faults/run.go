@@ -71,6 +71,10 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 			events.Add(&record.Event{Kind: record.Crash, End: record.Now(), Node: p.URL, Error: why})
 		},
 	}
+	receiver := &workload.Receiver{Record: events}
+	hooks := httptest.NewServer(receiver)
+	defer hooks.Close()
+	config.Webhook = hooks.URL
 	archive := new(bucket.Server)
 	if r.archive {
 		server := httptest.NewServer(archive)
@@ -86,6 +90,10 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	if err != nil {
 		return err
 	}
+	secret, err := cluster.WebhookSecret(ctx)
+	if err = errors.Join(err, receiver.Trust(secret)); err != nil {
+		return errors.Join(err, cluster.Stop())
+	}
 	var upgrading atomic.Bool
 	if r.oldBinary != "" {
 		// The calm lets the old release give final verdicts, and seal history.
@@ -93,7 +101,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		upgrading.Store(true)
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading,
+		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
@@ -111,7 +119,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	}
 	load.Finish(ctx)
 	err = cluster.Stop()
-	config.OldBinary = ""
+	config.OldBinary, config.Webhook = "", ""
 	for _, backup := range nemesis.Backups {
 		err = errors.Join(err, restore(ctx, config, backup, load))
 	}

@@ -23,7 +23,7 @@ func (c *checker) calls() {
 			c.Counts["faults"]++
 			c.Counts["faults: "+e.Fault.Name]++
 			c.Checked[Recovers]++
-		case e.Kind == record.Library:
+		case e.Kind == record.Library, e.Kind == record.Hook:
 		case e.Kind == record.Stuck, e.Kind == record.Crash:
 			c.hold(Recovers, false, e, "%s", e.Error)
 		case e.OK():

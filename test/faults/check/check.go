@@ -28,6 +28,8 @@ const (
 	UpToDate      Promise = "up-to-date"      // a verdict is the one on just what had been acknowledged
 	Timelines     Promise = "timelines"       // so are a timeline, a moment, a person, episodes and names, and their counts are whole
 	OtherRooms    Promise = "other-rooms"     // other rooms decide a small call's verdict, stay anonymous, and are in its export
+	Incidents     Promise = "incidents"       // final incidents are those that diagnose gives
+	Webhook       Promise = "webhook"         // each is posted, signed, as it opens and ends, at least once
 	GoClient      Promise = "go-client"       // the Go client delivers each report once, and what it counts as saved is there
 	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names, and a person is found among all rooms
 	Erased        Promise = "erased"          // an erased room or name is never served again
@@ -44,7 +46,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, GoClient, Understood, Erased, Expires, Restores,
+	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, GoClient, Understood, Erased, Expires, Restores,
 	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Archive,
 }
 
@@ -120,7 +122,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.otherRooms(r)
 		err = errors.Join(err, c.evidence(r))
 	}
-	return c.Result, errors.Join(err, c.digests(), c.replays())
+	return c.Result, errors.Join(err, c.digests(), c.incidents(), c.replays())
 }
 
 // hold notes one test of a promise, at the call e.

@@ -42,6 +42,7 @@ const (
 	Recall        Kind = "recall"         // the same, as it was given later
 	Backup        Kind = "backup"         // Text is the path of its file
 	Export        Kind = "export"         // Sessions, Lines
+	Incidents     Kind = "incidents"      // Incidents, of which those that start before Question.To must be there. All says that there was a webhook
 	Setting       Kind = "setting"        // a change of the lane size
 	Time          Kind = "time"           // Ack.Server
 )
@@ -50,6 +51,7 @@ const (
 const (
 	Begin   Kind = "begin"   // Run
 	Made    Kind = "made"    // Session, Report. End is the true end of its interval
+	Hook    Kind = "hook"    // a post to the webhook that was taken: Session is its id, Text its type, and Incidents has its one
 	Library Kind = "library" // Session, Ack.Saved, Error: what the Go client had counted by End
 	Fault   Kind = "fault"   // Fault, from Start until the cluster was whole again
 	Step    Kind = "step"    // Fault: one restart of a rolling restart
@@ -79,20 +81,21 @@ type Event struct {
 	Error      string `json:"error,omitzero"`
 	RetryAfter string `json:"retry_after,omitzero"`
 
-	Session  string           `json:"session,omitzero"`
-	Sessions []report.Session `json:"sessions,omitzero"`
-	Report   json.RawMessage  `json:"report,omitzero"`
-	Seqs     []int64          `json:"seqs,omitzero"`
-	Ack      Ack              `json:"ack,omitzero"`
-	Question Question         `json:"question,omitzero"`
-	Verdict  Verdict          `json:"verdict,omitzero"`
-	Lines    []Line           `json:"lines,omitzero"`
-	Fault    Trouble          `json:"fault,omitzero"`
-	Run      Run              `json:"run,omitzero"`
-	Text     string           `json:"text,omitzero"`
-	Step     int64            `json:"step,omitzero"`
-	View     View             `json:"view,omitzero"`
-	Hash     uint32           `json:"hash,omitzero"`
+	Session   string           `json:"session,omitzero"`
+	Sessions  []report.Session `json:"sessions,omitzero"`
+	Report    json.RawMessage  `json:"report,omitzero"`
+	Seqs      []int64          `json:"seqs,omitzero"`
+	Ack       Ack              `json:"ack,omitzero"`
+	Question  Question         `json:"question,omitzero"`
+	Verdict   Verdict          `json:"verdict,omitzero"`
+	Lines     []Line           `json:"lines,omitzero"`
+	Incidents []Incident       `json:"incidents,omitzero"`
+	Fault     Trouble          `json:"fault,omitzero"`
+	Run       Run              `json:"run,omitzero"`
+	Text      string           `json:"text,omitzero"`
+	Step      int64            `json:"step,omitzero"`
+	View      View             `json:"view,omitzero"`
+	Hash      uint32           `json:"hash,omitzero"`
 	// All says that a Ticket asked for all its witnesses.
 	All bool `json:"all,omitzero"`
 	// Culprit is the true one, in a Ticket that was asked when all reports were in.
@@ -166,6 +169,19 @@ type Verdict struct {
 	Gap bool `json:"gap,omitzero"`
 	// Strangers are the ids of the listed witnesses that are no sessions of the room.
 	Strangers []string `json:"strangers,omitzero"`
+}
+
+// Incident is the fields that the contract gives one.
+type Incident struct {
+	ID       string `json:"id"`
+	Side     string `json:"side"`
+	Culprit  string `json:"culprit"`
+	Room     string `json:"room,omitzero"`
+	Start    int64  `json:"start"`
+	End      int64  `json:"end,omitzero"`
+	Rooms    int    `json:"rooms"`
+	Affected int    `json:"affected"`
+	Status   string `json:"status"`
 }
 
 // Line stands for a line of an export. A session's has the Seq NoSeq.

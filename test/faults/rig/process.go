@@ -66,6 +66,9 @@ func (r *Rig) arguments(p *Process) []string {
 	if p.dir == "" {
 		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
 	}
+	if r.Webhook != "" && !p.old {
+		shared = append(shared, "--webhook", r.Webhook)
+	}
 	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.NodeFlags, p.flags)
 }
 

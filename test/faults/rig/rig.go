@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Edges int
 	// Env goes into every process's environment.
 	EdgeFlags, NodeFlags, Env []string
+	// Webhook, if set, is the URL to which nodes of this release post their incidents.
+	Webhook string
 	// OnCrash hears of a process that ended without being told to.
 	OnCrash func(p *Process, why string)
 }
@@ -102,6 +105,12 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 }
 
 func (r *Rig) keysPath() string { return filepath.Join(r.Dir, "keys.json") }
+
+// WebhookSecret returns what the posts to the Webhook are signed with.
+func (r *Rig) WebhookSecret(ctx context.Context) (string, error) {
+	secret, err := exec.CommandContext(ctx, r.Binary, "keys", "webhook-secret", "--keys", r.keysPath()).Output()
+	return strings.TrimSpace(string(secret)), err
+}
 
 func (r *Rig) newProcess(kind string) *Process {
 	p := &Process{Name: fmt.Sprint(kind, r.made)}

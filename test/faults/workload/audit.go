@@ -40,6 +40,7 @@ func (w *Workload) Finish(ctx context.Context) {
 		}
 		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
+	w.auditIncidents(ctx, ended)
 }
 
 // AuditRestored exports and asks about every room that was registered before a backup, at a cluster restored from it. It follows Finish.

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	fleetRooms = 10
+	fleetRooms       = 10
+	fleetRelayPrefix = "shared-"
 	// fleetEvery is the time between the openings of two fleets.
 	fleetEvery = 20 * time.Second
 	// In a fleet's first span all is well. In the next its relay fails, and in the last one viewer's downlink does.
@@ -32,7 +33,7 @@ type fleet struct {
 func (w *Workload) openFleets(ctx context.Context) {
 	rng := rand.New(rand.NewPCG(w.Seed, 1<<34))
 	for turn := 1; w.live.Err() == nil; turn++ {
-		f := &fleet{relay: fmt.Sprintf("shared-%d-%d", w.Seed, record.Now())}
+		f := &fleet{relay: fmt.Sprintf("%s%d-%d", fleetRelayPrefix, w.Seed, record.Now())}
 		start := (record.Now()/1000 + 1) * 1000
 		if turn%4 == 3 {
 			start -= backfill

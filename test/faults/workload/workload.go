@@ -43,6 +43,8 @@ type Config struct {
 	// Lateness and Retention are the cluster's. Without Retention, no room is old enough to expire.
 	Lateness, Retention time.Duration
 	Record              *record.Writer
+	// Receiver, if set, is where the cluster posts its incidents.
+	Receiver *Receiver
 	// Upgrading is set while the cluster may hold processes of release 1.0.0. Until then, clients and agents keep to what that has.
 	Upgrading *atomic.Bool
 }
@@ -54,6 +56,8 @@ type Workload struct {
 	CutOff atomic.Bool
 
 	http *http.Client
+	// began is a time before all rooms but the aging ones.
+	began string
 	// live ends when clients should send their last reports, and abort ends their calls.
 	live            context.Context
 	finish, abort   context.CancelFunc
@@ -95,7 +99,7 @@ func (l *list[T]) any(rng *rand.Rand) (item T) {
 
 // Start starts the load. The caller must call Finish.
 func Start(ctx context.Context, config Config) *Workload {
-	w := &Workload{Config: config}
+	w := &Workload{Config: config, began: fmt.Sprint(record.Now() - 2*keynoteAge)}
 	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)

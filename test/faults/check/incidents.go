@@ -1,0 +1,105 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+// scope returns the rooms of an incident of a fleet's relay or of one room, unless they are not all in the closing audit.
+func (c *checker) scope(i record.Incident) []*room {
+	rooms := c.fleets[i.Culprit]
+	if r := c.rooms[roomKey(&record.Event{Room: i.Room})]; rooms == nil && r != nil && r.fleet == "" {
+		rooms = []*room{r}
+	}
+	if slices.ContainsFunc(rooms, func(r *room) bool { return !r.audited || r.sessions["s-0"].sent < c.upgraded }) {
+		return nil
+	}
+	return rooms
+}
+
+// punctual reports whether all of the rooms' reports came within the allowance. A final incident is not judged again for healthy ones that did not.
+func (c *checker) punctual(rooms []*room) bool {
+	for _, r := range rooms {
+		for _, s := range r.sessions {
+			if s.late || slices.ContainsFunc(s.reports, func(m *made) bool {
+				return m.late || r.fleet != "" && (m.end < s.acked+clockSlack || c.served(m.end, m.acked) >= c.lateness-clockSlack)
+			}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// incidents holds the closing list of incidents against diagnose on the clients' own reports, and against the webhook's posts. It follows digests.
+func (c *checker) incidents() error {
+	at := slices.IndexFunc(c.events, func(e *record.Event) bool { return e.Kind == record.Incidents })
+	if at < 0 {
+		return nil
+	}
+	list := c.events[at]
+	out, err := exec.Command(c.Binary, "diagnose", filepath.Join(c.Dir, allFile), "--incidents").Output()
+	if err != nil {
+		return fmt.Errorf("diagnose --incidents: %w", err)
+	}
+	offline, listed := map[string]record.Incident{}, map[string]bool{}
+	for line := range bytes.Lines(out) {
+		var i record.Incident
+		if err := json.Unmarshal(line, &i); err != nil {
+			return fmt.Errorf("diagnose --incidents: %w", err)
+		}
+		offline[i.ID] = i
+	}
+	for _, got := range list.Incidents {
+		c.hold(Incidents, !listed[got.ID], list, "%+v is listed twice", got)
+		listed[got.ID] = true
+		if r := c.rooms[roomKey(&record.Event{Room: got.Room})]; r != nil && c.rooms[roomKey(&record.Event{Room: got.Room, Life: 1})] == nil {
+			c.hold(Erased, !r.erasure.mustShow(list), list, "%+v is of a room that was erased", got)
+		}
+		if rooms := c.scope(got); rooms != nil && got.Status != "provisional" && c.punctual(rooms) {
+			want := offline[got.ID]
+			want.Status = got.Status
+			c.hold(Incidents, got == want, list, "the cluster has %+v, and diagnose gives %+v", got, want)
+			c.Counts["incidents held against diagnose: "+got.Side]++
+		}
+	}
+	for _, want := range offline {
+		if rooms := c.scope(want); rooms != nil && want.Start < list.Question.To && (c.punctual(rooms) || len(rooms) > 1) {
+			c.hold(Incidents, listed[want.ID], list, "diagnose gives %+v, and the cluster has no such incident", want)
+		}
+	}
+	if list.All {
+		c.hooks(list)
+	}
+	return nil
+}
+
+// hooks checks that posts are signed, that a repeat is the same event, and that each fleet's incident was opened and then ended.
+func (c *checker) hooks(list *record.Event) {
+	events, told := map[string]*record.Event{}, map[string][]string{}
+	for _, e := range c.events {
+		if e.Kind != record.Hook {
+			continue
+		}
+		c.hold(Webhook, e.Error == "" && e.Session != "", e, "the post %q cannot be verified: %s", e.Session, e.Error)
+		id := e.Incidents[0].ID
+		if first := events[e.Session]; first != nil {
+			c.hold(Webhook, first.Text == e.Text && first.Incidents[0].ID == id, e, "%s is %s of %s, and was %s of %s", e.Session, e.Text, id, first.Text, first.Incidents[0].ID)
+			c.Counts["webhook posts that were repeats"]++
+			continue
+		}
+		events[e.Session], told[id] = e, append(told[id], e.Text)
+		c.hold(Webhook, told[id][0] == "incident.opened", e, "the events of %s are %v", id, told[id])
+	}
+	for _, i := range list.Incidents {
+		if events := told[i.ID]; c.fleets[i.Culprit] != nil && i.Status != "provisional" {
+			c.hold(Webhook, len(events) > 1 && events[len(events)-1] == "incident.ended", list, "the events of %+v are %v", i, events)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/freezeframe/test/faults/record"
+)
+
+const (
+	// incidentsFinalAfter is the ms from an incident's start by which it is final, once all reports are in:
+	// its slice, what is read after that, the allowance and the time to judge it.
+	incidentsFinalAfter = 85_000
+	// hookPatience is how long the closing audit waits for posts that are being tried again.
+	hookPatience = 40 * time.Second
+)
+
+// Receiver is the other end of --webhook. Until the closing audit, it fails one post in five and is slow with another.
+type Receiver struct {
+	Record *record.Writer
+
+	mu       sync.Mutex
+	verifier *standardwebhooks.Webhook
+	healthy  bool
+	ended    map[string]bool
+}
+
+// Trust sets the secret that posts must be signed with. Those that come before it fail.
+func (h *Receiver) Trust(secret string) (err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ended = map[string]bool{}
+	h.verifier, err = standardwebhooks.NewWebhook(secret)
+	return err
+}
+
+func (h *Receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	e := &record.Event{Kind: record.Hook, Start: record.Now(), Session: r.Header.Get("Webhook-Id")}
+	body, err := io.ReadAll(r.Body)
+	h.mu.Lock()
+	verifier, luck := h.verifier, rand.N(5)
+	if h.healthy {
+		luck = 4
+	}
+	h.mu.Unlock()
+	if err != nil || verifier == nil || luck == 0 {
+		w.WriteHeader(http.StatusInternalServerError)
+		return
+	}
+	var post struct {
+		Type string
+		Data record.Incident
+	}
+	if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &post)); err != nil {
+		e.Error = err.Error()
+	}
+	e.Text, e.Incidents, e.End = post.Type, []record.Incident{post.Data}, record.Now()
+	h.Record.Add(e)
+	h.mu.Lock()
+	h.ended[post.Data.ID] = post.Type == "incident.ended"
+	h.mu.Unlock()
+	if luck == 1 { // long enough for the sender to be killed before it hears the answer
+		time.Sleep(2 * time.Second)
+	}
+}
+
+// await lets posts succeed, and waits for the end of each fleet's incident, or for hookPatience.
+func (h *Receiver) await(ctx context.Context, incidents []record.Incident) {
+	ctx, cancel := context.WithTimeout(ctx, hookPatience)
+	defer cancel()
+	for awaited := true; awaited; awaited = awaited && sleep(ctx, retryPause) {
+		h.mu.Lock()
+		h.healthy = true
+		awaited = slices.ContainsFunc(incidents, func(i record.Incident) bool {
+			return strings.HasPrefix(i.Culprit, fleetRelayPrefix) && i.Status != "provisional" && !h.ended[i.ID]
+		})
+		h.mu.Unlock()
+	}
+}
+
+// auditIncidents lists all incidents, once those that are old enough are no longer provisional.
+func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
+	var e *record.Event
+	turn, before := 0, ended-incidentsFinalAfter
+	if !w.insist(ctx, &turn, func(node string) bool {
+		e = w.incidents(ctx, node)
+		return e.OK() && !slices.ContainsFunc(e.Incidents, func(i record.Incident) bool { return i.Start < before && i.Status == "provisional" })
+	}) {
+		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "the incidents did not turn final " + e.Error})
+		return
+	}
+	if e.Question.To, e.All = before, w.Receiver != nil; e.All {
+		w.Receiver.await(ctx, e.Incidents)
+	}
+	w.Record.Add(e)
+}
+
+func (w *Workload) incidents(ctx context.Context, node string) *record.Event {
+	e := &record.Event{Kind: record.Incidents, Node: node}
+	for query := (url.Values{"from": {w.began}}); ; {
+		var page struct {
+			Incidents []record.Incident
+			Next      string
+		}
+		e.Status = 0
+		w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/incidents?"+query.Encode(), nil, into(&page))
+		e.Incidents = append(e.Incidents, page.Incidents...)
+		if query.Set("next", page.Next); page.Next == "" {
+			return e
+		}
+	}
+}
