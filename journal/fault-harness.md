@@ -146,8 +146,38 @@ A busy machine can just as well hide the failure: it lowers the capacity that is
 of 25,000 offered, and the failing one 5,756 of 34,600. The two also differ in the turns for posts, and no run has separated that from the load.
 The limit stays at 70%, and the promise is listed as not kept.
 
-## Not covered
+## The runs of release 1.0.0
 
-The cluster has three or four nodes, no zones and no TLS on its public port. Its rooms have one sender, and last under two minutes.
-The routes for a person, episodes, names and `witnesses.csv` are not called under faults. Of a revised verdict's `late`, only that it is above zero is checked.
-Damage to history stays on one node at a time. Whether a liar can outvote honest witnesses is a matter for the rules, and is not checked here.
+| run | commit | faults | reports acknowledged | verdicts | of those final, revised | checks broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| seeds 801 to 806 with `--faults 35`, side by side on a shared 32-core AMD EPYC | `8555b72` | 210, of all 32 kinds | 1,380,220 | 126,879 | 26,546, 12,230 | none |
+| the same seeds | `6dd5284` | 199, of all 32 kinds | 1,384,589 | 128,764 | 27,520, 13,892 | **`recovers`, once** |
+| the same seeds | `31fe0b8` | 210, of all 32 kinds | 1,379,558 | 125,868 | 26,495, 12,985 | none |
+| `drive --for 4m --seed 3`, against three 8-core virtual machines with TLS | `31fe0b8` | 12 | 34,321 | 11,400 | 2,836, 620 | none |
+
+`6dd5284` differs from `31fe0b8` in one number, the turns for posts of reports. In neither does a backup start the repair of damage that it meets, as it does in `8555b72`.
+At `6dd5284`, seed 804 therefore stopped at its 24th fault, as a backup failed for two minutes on damaged pages of one node's history. Nothing was lost, and no partial archive passed for a whole one.
+At `8555b72`, a node found damage and began its repair during that same backup, which was whole within 5 s. The log does not say which read found it.
+A seed does not always bring the case out, so the direct evidence for the fix is `TestABackupThatMeetsDamageHasItRepaired`. It checks that the attempt fails and asks for the repair, but takes no later backup.
+
+In the three sets, with one process away, all 40,389 tickets at the others were answered, the slowest in 233 ms. 
+The `drive` run had 3 power cuts of one machine and 2 of all three, which drop unsynced writes, 3 partitions, 2 one-way partitions and 2 pauses. It did not test `expires`, `restores`, `prompt` or `seamless`.
+
+All 24 mutants were caught at `31fe0b8`. The overload trial gave:
+
+| scenario | capacity, a second | accepted, as a share of capacity | offered, times what was accepted | the rest | a node's memory, by thirds |
+| --- | --- | --- | --- | --- | --- |
+| `tickets` | 1,540 tickets | 85% | 3.6 | all 429 | 166, 170, 182 MiB |
+| `reports`, as JSON | 11,600 batches of 50 | **50%, which fails** | 6.0 | all 429 | 440, 375, 337 MiB |
+| `both` | | **62%, which fails** | 4.2 and 5.6 | all 429 | 355, 353, 353 MiB |
+| `streams`, on WebSockets | 1,707 batches | 161% | 3.5 | all refused as `overloaded` or `rate_limited` | 1,071, 1,687, 1,703 MiB |
+| `exports`, 48 at once | | | | all 429 | 211, 204, 207 MiB |
+| `runaway`, on 32 connections | | | | all 429 | 208, 231, 159 MiB |
+
+This is one run at `6dd5284` on the same machine, with a load of 5 to 14 on its 32 cores. Every other check held.
+The small room lost no request, and its p99 was at most 0.6 s for tickets and 1.1 s for posts. Service was normal as soon as each flood had drained.
+All 31.9 million reports that the streams had had acknowledged were there. Liars kept a watermark 8.2 s behind, with an allowance of 8 s.
+
+A 429 costs about a quarter of what a batch does, so clients that ignore `Retry-After` [take half of the cores with refusals](admission.md).
+The shares move with the capacity that a run measures. On a busier machine, at `31fe0b8`, that was 7,000 batches a second, and `tickets`, `reports` and `both` gave 70%, 100% and 60%.
+The streams' capacity is measured on only 1.2 of the 3 cores, which is why their share exceeds 100%. Memory counts as flat if the last third's peak is within 25% of the middle one's.

@@ -35,6 +35,9 @@ const flooded = "flooded"
 // untilFleetsClose outlasts the first fleet, which has late rooms, and the second, which loses one to erasure.
 var untilFleetsClose = slices.Repeat([]string{rig.Calm}, 6)
 
+// untilIncidentsClose lets the incidents of some five fleets turn final.
+var untilIncidentsClose = slices.Repeat([]string{rig.Calm}, 11)
+
 // withCache gives a patch the function kept, which returns the value that came with the same key the time before.
 func withCache(p rig.Patch) rig.Patch {
 	p.Appendix = `
@@ -181,6 +184,14 @@ var mutants = map[string]mutant{
 	"witness-table-inverted": {
 		patch("server/httpapi/tickets.go", "strconv.FormatBool(w.Affected)", "strconv.FormatBool(!w.Affected)"),
 		[]string{rig.Calm}, check.UpToDate,
+	},
+	"webhook-tried-once": {
+		patch("cluster/monitor/events.go", "case err == nil:", "case true:"),
+		untilIncidentsClose, check.Webhook,
+	},
+	"shard-of-incidents-skipped": {
+		patch("cluster/fanout/incidents.go", "if got.reply != nil {", "if got.reply != nil && got.shard != 0 {"),
+		untilIncidentsClose, check.Incidents,
 	},
 	"backup-of-last-seal": {
 		patch("cluster/fanout/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),

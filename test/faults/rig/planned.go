@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -45,11 +46,12 @@ func (n *Nemesis) rollingRestart() error {
 func (n *Nemesis) upgrade() error {
 	processes := n.all()
 	n.rng.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
-	for _, p := range processes {
-		if err := n.roll(p, func() { p.old = false }); err != nil {
+	// The first also goes back to the old release for a while, as an operator in doubt would have it.
+	for _, p := range slices.Concat(processes[:1], processes[:1], processes) {
+		if err := n.roll(p, func() { p.old = !p.old }); err != nil {
 			return err
 		}
-		n.hold(n.Lateness, 2*n.Lateness)
+		n.hold(n.Lateness/2, n.Lateness+2*time.Second)
 		victim := n.anyOf(n.Nodes)
 		if n.coin() {
 			kill(victim)
