@@ -34,7 +34,7 @@ func (w *Workload) openFleets(ctx context.Context) {
 	rng := rand.New(rand.NewPCG(w.Seed, 1<<34))
 	for turn := 1; w.live.Err() == nil; turn++ {
 		f := &fleet{relay: fmt.Sprintf("%s%d-%d", fleetRelayPrefix, w.Seed, record.Now())}
-		start := (record.Now()/1000 + 1) * 1000
+		start := (record.Now()/1000 + 2) * 1000 // so that the relay can wait for every first report
 		if turn%4 == 3 {
 			start -= backfill
 		}
