@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,8 @@ const (
 	// maxReads bounds a node's requests for tickets, and readWithin each one, with its wait for a turn.
 	maxReads   = 256
 	readWithin = 5 * time.Second
+	// stalledWait is how long a reader waits while requests are timing out. Another copy may have the blocks on its disk.
+	stalledWait = 100 * time.Millisecond
 )
 
 // ErrArchive means that blocks are only in the archive, and could not be read from it. This copy is not at fault.
@@ -42,6 +45,8 @@ type Archive struct {
 	indexes *ttlcache.Cache[place, []stored]
 	reading singleflight.Group
 	turns   *semaphore.Weighted
+	// stalled says that a request has timed out, and that none has been answered since.
+	stalled atomic.Bool
 }
 
 // place is an offset in an object.
@@ -71,7 +76,11 @@ func (a *Archive) chunk(ctx context.Context, at place) ([]byte, error) {
 	if chunk, _ := a.chunks.Get(at); chunk != nil {
 		return chunk, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	wait := readWithin
+	if a.stalled.Load() {
+		wait = stalledWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	select {
 	case result := <-a.request(at):
@@ -88,12 +97,13 @@ func (a *Archive) request(at place) <-chan singleflight.Result {
 func (a *Archive) fetch(at place) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), readWithin)
 	defer cancel()
+	defer time.AfterFunc(readWithin, func() { a.stalled.Store(true) }).Stop()
 	if err := a.turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer a.turns.Release(1)
 	chunk, err := a.objects.GetRange(ctx, at.key, at.offset, chunkBytes)
-	if err == nil {
+	if a.stalled.Store(ctx.Err() != nil); err == nil {
 		a.chunks.Put(at, chunk, cap(chunk))
 	}
 	return chunk, err

@@ -37,11 +37,12 @@ type shelf struct {
 	objectstore.Store
 	dir   string
 	fails atomic.Pointer[func() bool]
-	now   int64
+	// now moves by quarter, which is that of keepLocal unless a test changes it.
+	now, quarter int64
 }
 
 func newShelf(t *testing.T) *shelf {
-	s := &shelf{dir: t.TempDir(), now: epoch}
+	s := &shelf{dir: t.TempDir(), now: epoch, quarter: keepLocal.Milliseconds() / 4}
 	var err error
 	s.Store, err = objectstore.Open((&url.URL{Scheme: "file", Path: s.dir}).String(), nil)
 	must(t, err)
@@ -130,7 +131,7 @@ func (r *replica) round(leads bool) (history.ArchiveStatus, error) {
 // pass lets so many quarters of keepLocal go by. The first replica leads.
 func (s *shelf) pass(quarters int, replicas ...*replica) (failed error) {
 	for range quarters {
-		s.now += keepLocal.Milliseconds() / 4
+		s.now += s.quarter
 		for i, r := range replicas {
 			_, err := r.round(i == 0)
 			failed = errors.Join(failed, err)
@@ -140,9 +141,15 @@ func (s *shelf) pass(quarters int, replicas ...*replica) (failed error) {
 }
 
 func (r *replica) segmentBytes() (size int) {
-	for path, content := range files(r.t, r.disk, dir) {
-		if strings.Contains(path, "segment-") {
-			size += len(content)
+	generations, err := r.disk.List(dir)
+	must(r.t, err)
+	for _, generation := range generations {
+		names, err := r.disk.List(r.disk.PathJoin(dir, generation))
+		must(r.t, err)
+		for _, name := range names {
+			if path := r.disk.PathJoin(dir, generation, name); strings.HasPrefix(name, "segment-") {
+				size += len(files(r.t, r.disk, path)[path])
+			}
 		}
 	}
 	return size
@@ -261,10 +268,11 @@ func TestErasureReachesTheArchive(t *testing.T) {
 		if after == 2 {
 			leader = late
 		}
-		must(t, errors.Join(archive.pass(1, leader), leader.Purge()))
+		must(t, errors.Join(archive.pass(1, leader), leader.Purge(), leader.Close()))
 		if found := slices.Concat(archive.holders(t, secret), holders(t, leader.disk, secret)); len(found) > 0 {
 			t.Errorf("the lane is still in %v", found)
 		}
+		leader.open()
 		must(t, archive.pass(8, leader, late))
 		if expect(t, late.Store, want); late.segmentBytes() > 0 || len(archive.packs()) != 1 {
 			t.Error("the pack no longer serves the other lanes")
@@ -296,6 +304,28 @@ func TestARestoredClusterLeavesThePacksOfOneThatRuns(t *testing.T) {
 	}
 }
 
+func TestARebuiltCopyGetsRecentBlocksBackOnItsDisk(t *testing.T) {
+	archive := newShelf(t)
+	archive.now = stretch(20).To
+	leader, rebuilt := archive.replica(t), archive.replica(t)
+	want := grow(t, leader.Store, empty(), 20)
+	must(t, archive.pass(2, leader))
+	w := leader.peer(-1)
+	must(t, rebuilt.catchUp(w, false))
+	if rebuilt.segmentBytes() > 0 || w.carried > int64(leader.segmentBytes()/4) {
+		t.Errorf("%d bytes were sent, although the archive has all the blocks", w.carried)
+	}
+	_, err := rebuilt.round(false)
+	must(t, errors.Join(err, rebuilt.Verify()))
+	archive.failWhen(func() bool { return true })
+	expect(t, rebuilt.Store, want)
+	archive.failWhen(func() bool { return false })
+	must(t, archive.pass(3, rebuilt))
+	if expect(t, rebuilt.Store, want); rebuilt.segmentBytes() > 0 || len(archive.packs()) != 1 {
+		t.Errorf("%d bytes have stayed, and there are %d packs", rebuilt.segmentBytes(), len(archive.packs()))
+	}
+}
+
 func TestAnotherArchiveIsNotUsed(t *testing.T) {
 	archive, other := newShelf(t), newShelf(t)
 	r := archive.replica(t)
@@ -316,6 +346,9 @@ func TestCopiesKeepEveryBlockWhateverHappens(t *testing.T) {
 		rng, archive := rand.New(rand.NewPCG(seed, 9)), newShelf(t)
 		copies := []*replica{archive.replica(t), archive.replica(t), archive.replica(t)}
 		wants := []contents{empty(), empty(), empty()}
+		if seed%2 == 1 {
+			archive.now, archive.quarter = 1, 100_000 // so that blocks are still recent when a copy is rebuilt
+		}
 		for step := range uint64(60) {
 			for i, r := range copies {
 				c := randomChange(t, rand.New(rand.NewPCG(seed, step)), r.Store, wants[i])
@@ -354,6 +387,7 @@ func TestCopiesKeepEveryBlockWhateverHappens(t *testing.T) {
 			archive.failWhen(func() bool { return false })
 			expect(t, copies[other].Store, wants[other])
 		}
+		archive.quarter = keepLocal.Milliseconds() / 4
 		must(t, archive.pass(24, copies...))
 		for i, r := range copies {
 			must(t, r.Purge())

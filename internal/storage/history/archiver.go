@@ -34,6 +34,8 @@ type Archiver struct {
 	waitingSince, surveyed int64
 	// reach is the latest commit in the packs that this archiver has seen.
 	reach uint64
+	// searchedAt is the last pack as of the last search for blocks that the archive lacks.
+	searchedAt uint64
 	// tried is the key of the last pack that was written, or found to be taken.
 	tried string
 	// forgotten packs still have extents in the catalog.
@@ -68,16 +70,14 @@ func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveSta
 	a.owners.leads = leads
 	err := a.step(ctx, func(ctx context.Context) error { return a.owners.renew(ctx, now) })
 	if err == nil {
-		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now, leads), a.expire(ctx, now), a.survey(ctx, now))
+		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now, leads), a.expire(ctx, now), a.refill(ctx, now), a.survey(ctx, now))
 	}
-	a.status.Bytes, a.status.BacklogBytes = 0, 0
+	a.status.Bytes = 0
 	for _, p := range a.store.packs.Load().byID {
 		a.status.Bytes += p.size
 	}
-	_, closed := a.store.segmentsWhere(func(_ uint64, seg segment) (bool, error) {
-		a.status.BacklogBytes += seg.size - seg.archived
-		return false, nil
-	})
+	var closed error
+	a.status.BacklogBytes, closed = a.store.backlogBytes()
 	return a.status, errors.Join(err, closed)
 }
 
@@ -131,7 +131,7 @@ func (a *Archiver) discover(ctx context.Context, now int64) error {
 // withPack reads a pack for use, and reports any damage after that.
 func (a *Archiver) withPack(ctx context.Context, cluster, id uint64, use func(*reading) error) error {
 	return a.step(ctx, func(ctx context.Context) error {
-		r, err := a.store.readPack(ctx, cluster, id)
+		r, err := a.store.readPack(ctx, cluster, id, nil)
 		if err == nil {
 			err = use(&r)
 		}
@@ -159,14 +159,23 @@ func (a *Archiver) release(ctx context.Context, now int64) error {
 // uploadIfDue reports whether there is a new pack, by this copy or by one that was quicker.
 func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool, error) {
 	s := a.store
+	waiting, err := s.backlogBytes()
+	if waiting == 0 || a.waitingSince == 0 {
+		a.waitingSince = now
+	}
+	last, waited := s.packs.Load().last, time.Duration(now-a.waitingSince)*time.Millisecond
+	if err != nil || last == a.searchedAt && waiting < packBytes && waited < s.archive.period() {
+		return false, err // which spares most rounds the search
+	}
+	a.searchedAt = last
 	b, err := s.backlog(now)
-	if len(b.blocks) == 0 || a.waitingSince == 0 {
+	if len(b.blocks) == 0 {
 		a.waitingSince = now
 	}
 	if err != nil || len(b.blocks) == 0 {
 		return false, err
 	}
-	switch waited := time.Duration(now-a.waitingSince) * time.Millisecond; {
+	switch {
 	case leads && (b.full || waited >= s.archive.period()), waited >= standInAfter*s.archive.period():
 	case leads:
 		return false, nil
@@ -176,7 +185,7 @@ func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool
 			return false, nil
 		}
 	}
-	key := s.packKey(a.cluster, s.packs.Load().last+1)
+	key := s.packKey(a.cluster, last+1)
 	if key == a.tried {
 		a.tried = ""
 		return false, fmt.Errorf("the archive does not list %s, which it has taken", key)

@@ -167,7 +167,8 @@ func TestWhatWasErasedLeavesACopyThatCatchesUp(t *testing.T) {
 	c.drop(0)
 	want = c.finish(t)
 	must(t, away.catchUp(peer.peer(-1), false))
-	if expect(t, away.Store, want); len(holders(t, away.disk, name))+len(holders(t, away.disk, reports)) > 0 {
+	expect(t, away.Store, want)
+	if must(t, away.Close()); len(holders(t, away.disk, name))+len(holders(t, away.disk, reports)) > 0 {
 		t.Errorf("they are still in %v and %v", holders(t, away.disk, name), holders(t, away.disk, reports))
 	}
 }

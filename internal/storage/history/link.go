@@ -24,8 +24,8 @@ type reading struct {
 	complete bool
 }
 
-// readPack reads all of a pack. It fails only if the archive does not answer, or with errAhead.
-func (s *Store) readPack(ctx context.Context, cluster, id uint64) (r reading, err error) {
+// readPack reads all of a pack, with keep as in packReader.extents. It fails only if the archive does not answer, or with errAhead.
+func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(found) error) (r reading, err error) {
 	key := s.packKey(cluster, id)
 	info, body, err := s.archive.objects.Get(ctx, key)
 	if err == nil {
@@ -35,7 +35,7 @@ func (s *Store) readPack(ctx context.Context, cluster, id uint64) (r reading, er
 		if lastCommit, err = in.head(); err == nil && lastCommit > s.Index() {
 			return r, errAhead
 		} else if err == nil {
-			r.extents, err = in.extents()
+			r.extents, err = in.extents(keep)
 		}
 	}
 	if r.size, r.complete = info.Size, err == nil; r.complete && slices.ContainsFunc(r.extents, func(f found) bool { return !f.sound && !f.blank }) {

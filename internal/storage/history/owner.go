@@ -65,7 +65,7 @@ func (o *owners) prepare(ctx context.Context, now int64) error {
 
 // claim reports whether this cluster owns a folder, which it takes over if its owner is gone.
 func (o *owners) claim(ctx context.Context, folder uint64, now int64, create bool) (owns bool, err error) {
-	if now < o.claimed[folder]+renewEvery {
+	if since, claimed := o.claimed[folder]; claimed && now < since+renewEvery {
 		return true, nil
 	}
 	info, body, err := o.store.archive.objects.Get(ctx, o.key(folder))
@@ -83,7 +83,7 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64, create boo
 	case !create:
 		return false, fmt.Errorf("%s is missing, so this is not the archive that holds the shard's packs: check --archive, and that it is mounted", o.key(folder))
 	}
-	if owner != o.cluster && now < since+takeOverAfter {
+	if owner != 0 && owner != o.cluster && now < since+takeOverAfter {
 		return false, nil
 	}
 	// A follower gives the leader time, as some stores are slow to settle between two writers.

@@ -70,6 +70,8 @@ func parseIndex(index []byte, pack uint64, offset int64) (x extent, blocks []sto
 type found struct {
 	extent
 	blocks []stored
+	// contents has each block's, if they were asked for.
+	contents [][]byte
 	// sound says that every page has passed its checksum, and blank that an erasure has overwritten them all.
 	sound, blank bool
 }
@@ -123,7 +125,8 @@ func (r *packReader) head() (lastCommit uint64, err error) {
 }
 
 // extents reads the rest. With errPack it also returns those that come before the damage.
-func (r *packReader) extents() (all []found, err error) {
+// If keep is not nil, it is given each that is sound, with its contents.
+func (r *packReader) extents(keep func(found) error) (all []found, err error) {
 	for r.at < r.size {
 		index, err := r.section()
 		if err != nil {
@@ -139,9 +142,17 @@ func (r *packReader) extents() (all []found, err error) {
 				return all, err
 			}
 			f.blank = f.blank && isBlank(paged)
-			_, err = b.unpage(paged, 0)
-			f.sound = f.sound && err == nil
+			content, err := b.unpage(paged, 0)
+			if f.sound = f.sound && err == nil; keep != nil {
+				f.contents = append(f.contents, bytes.Clone(content))
+			}
 		}
+		if keep != nil && f.sound {
+			if err := keep(f); err != nil {
+				return all, err
+			}
+		}
+		f.contents = nil
 		all = append(all, f)
 	}
 	return all, nil

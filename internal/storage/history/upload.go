@@ -28,6 +28,15 @@ type backlog struct {
 	full bool
 }
 
+// backlogBytes may also count blocks that a pack has taken since the last call of backlog.
+func (s *Store) backlogBytes() (size int64, err error) {
+	_, err = s.segmentsWhere(func(_ uint64, seg segment) (bool, error) {
+		size += seg.size - seg.archived
+		return false, nil
+	})
+	return size, err
+}
+
 // backlog leaves out blocks that end far in the future, which would keep a pack from expiring. They stay on the disks.
 func (s *Store) backlog(now int64) (b backlog, err error) {
 	ids, err := s.segmentsWhere(func(_ uint64, seg segment) (bool, error) { return seg.archived < seg.size, nil })
