@@ -146,7 +146,7 @@ func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
 				unknown = append(unknown, unknownRoom{&readings[i], err})
 			case err != nil:
 				return nil, err
-			case o.holdsPerson() || rank == ticketparse.Named:
+			case o.holdsPerson() || rank == ticketparse.Named || o.refused.Room != "":
 				outcomes = append(outcomes, o)
 			case rank < ticketparse.Unlikely:
 				noPerson = cmp.Or(noPerson, error(o.refused))

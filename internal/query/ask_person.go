@@ -20,6 +20,14 @@ func (d *Desk) identify(ctx context.Context, q *inquiry, r *ticketparse.Reading)
 	if err != nil {
 		return outcome{}, err
 	}
+	if q.chosen == "" && q.ticket.OnlyNames(r) {
+		if _, err := room.Ask(ctx, &scan.Question{}); err != nil {
+			return outcome{}, err
+		}
+		refused := apierr.New(apierr.Invalid, "The ticket names only room %s. Add the person and the time.", r.Room)
+		refused.Room = r.Room
+		return outcome{refused: refused}, nil
+	}
 	s := &subject{room: room, id: r.Room, participant: q.chosen}
 	var people []ticketparse.Person
 	if q.chosen == "" {

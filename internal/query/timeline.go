@@ -45,14 +45,10 @@ func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error
 	v, span := &visit{id: room}, view.Span
 	switch {
 	case span.From == 0 && span.To == 0:
-		overview, err := opened.Ask(ctx, &scan.Question{Extent: true})
-		if err != nil {
+		if span, err = d.Extent(ctx, room); err != nil {
 			return nil, err
 		}
-		// One wild timestamp must not move the view away from the room.
-		extent := overview.Extent
-		span.To = max(extent.From+1, min(extent.To, d.now().UnixMilli()+1))
-		span.From = max(extent.From, span.To-timeline.DefaultLength, min(overview.Expired+timeline.DefaultLength, span.To-1))
+		span.From = max(span.From, span.To-timeline.DefaultLength)
 	case span.From == 0:
 		span.From = max(0, span.To-timeline.DefaultLength)
 	case span.To == 0:
@@ -188,8 +184,32 @@ func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Mom
 	return m, nil
 }
 
+// Extent returns the time from a room's first join to its latest report, as far as it has come and is kept.
+func (d *Desk) Extent(ctx context.Context, room string) (clock.Span, error) {
+	opened, err := d.open(ctx, room)
+	if err != nil {
+		return clock.Span{}, err
+	}
+	answer, err := opened.Ask(ctx, &scan.Question{Extent: true})
+	if err != nil {
+		return clock.Span{}, err
+	}
+	// One wild timestamp must not move the view away from the room.
+	to := max(answer.Extent.From+1, min(answer.Extent.To, d.now().UnixMilli()+1))
+	return clock.Span{From: max(answer.Extent.From, min(answer.Expired+timeline.DefaultLength, to-1)), To: to}, nil
+}
+
 // Episodes lists a room's shared episodes. The span has the defaults of a View's.
 func (d *Desk) Episodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
+	return d.episodes(ctx, room, span, false)
+}
+
+// AllEpisodes is Episodes with the viewers' own.
+func (d *Desk) AllEpisodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
+	return d.episodes(ctx, room, span, true)
+}
+
+func (d *Desk) episodes(ctx context.Context, room string, span clock.Span, viewers bool) (*timeline.Episodes, error) {
 	v, err := d.visit(ctx, room, View{Span: span})
 	if err != nil {
 		return nil, err
@@ -202,7 +222,17 @@ func (d *Desk) Episodes(ctx context.Context, room string, span clock.Span) (*tim
 	if err != nil {
 		return nil, err
 	}
-	return &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes}, nil
+	found := &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes}
+	if viewers {
+		_, count, err := v.media(s, false)
+		if err != nil {
+			return nil, err
+		}
+		if found.ViewersOmitted = count == nil; count != nil {
+			found.Viewers = count.Unshared(episodes)
+		}
+	}
+	return found, nil
 }
 
 // Person shows one participant step by step.

@@ -3,6 +3,8 @@ import { defineConfig } from "vite";
 const node = process.env.FREEZEFRAME_URL ?? "http://127.0.0.1:7400";
 
 export default defineConfig({
+  // A proxy may serve the console under any path.
+  base: "./",
   build: {
     outDir: "../../internal/server/console/assets",
     emptyOutDir: true,

@@ -162,4 +162,14 @@ type Episodes struct {
 	clock.Span
 	Watermark int64            `json:"watermark"`
 	Episodes  []verdict.Shared `json:"episodes"`
+	// Viewers has, on request, what single viewers lost outside those. ViewersOmitted says that the room or the span is too large for that.
+	Viewers        []ViewerEpisode `json:"viewers,omitzero"`
+	ViewersOmitted bool            `json:"viewers_omitted,omitzero"`
+}
+
+// ViewerEpisode is an episode of one viewer's, unjudged.
+type ViewerEpisode struct {
+	Participant string `json:"participant"`
+	Name        string `json:"name,omitzero"`
+	verdict.Episode
 }

@@ -229,7 +229,7 @@ func castOf(thread []*message, source int) (c cast) {
 	// With no other word, "will" or "Host" must be the name.
 	if len(c.phrases) == 0 {
 		for i := range m.tokens {
-			if t := &m.tokens[i]; !t.used && (t.pause > space || m.token(i-1).used) && (m.next(i+1).text == "" || m.next(i+1).used) && (t.is(alsoName) || !t.is(grammar, trouble, at)) {
+			if t := &m.tokens[i]; !t.used && (t.pause > space || m.token(i-1).used) && (m.next(i+1).text == "" || m.next(i+1).used) && (t.is(alsoName) || !t.is(grammar, trouble, at, roomLabel)) {
 				c.phrases = append(c.phrases, phrase{standing: alone, words: Mention{wordOf(t, false)}})
 			}
 		}

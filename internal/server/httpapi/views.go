@@ -58,7 +58,15 @@ func (s *Server) person(w http.ResponseWriter, c *call) error {
 
 func (s *Server) episodes(w http.ResponseWriter, c *call) error {
 	view, err := c.view()
-	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return s.desk.Episodes(ctx, room, view.Span) })
+	list := s.desk.Episodes
+	if c.param("viewers") == "true" {
+		list = s.desk.AllEpisodes
+	}
+	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return list(ctx, room, view.Span) })
+}
+
+func (s *Server) extent(w http.ResponseWriter, c *call) error {
+	return s.show(w, c, nil, func(ctx context.Context, room string) (any, error) { return s.desk.Extent(ctx, room) })
 }
 
 func (s *Server) moment(w http.ResponseWriter, c *call) error {

@@ -4,10 +4,28 @@ import type { SignInState } from "./api/types";
 import { useAction } from "./api/useAction";
 import { useLoad } from "./api/useLoad";
 import { Desk } from "./Desk";
+import { CustomerPage } from "./pages/CustomerPage";
 import { Refused } from "./parts/Refused";
-import { SignIn, sessionURL } from "./SignIn";
+import { forgetLink, SignIn, sessionURL } from "./SignIn";
+
+const customerToken = () => new URLSearchParams(location.hash.slice(1)).get("view");
 
 export function App() {
+  const [token, setToken] = useState(customerToken);
+  useEffect(() => {
+    const follow = () => setToken(customerToken());
+    addEventListener("hashchange", follow);
+    return () => removeEventListener("hashchange", follow);
+  }, []);
+  if (token === null) return <Console />;
+  return (
+    <main class="customer">
+      <CustomerPage key={token} token={token} />
+    </main>
+  );
+}
+
+function Console() {
   const first = useLoad<SignInState>(sessionURL);
   const [changed, setChanged] = useState<SignInState>();
   const [expired, setExpired] = useState(false);
@@ -18,7 +36,8 @@ export function App() {
   };
   const signOut = useAction(async () => {
     const next = await requestJSON<SignInState>(sessionURL, { method: "DELETE" });
-    history.replaceState(null, "", "/");
+    history.replaceState(null, "", location.pathname);
+    forgetLink();
     change(next);
   });
   useEffect(() => {
@@ -32,7 +51,7 @@ export function App() {
     <>
       <header class="top">
         <a class="brand" href="#">
-          <img src="/icon.svg" alt="" width="22" height="22" />
+          <img src="icon.svg" alt="" width="22" height="22" />
           Freezeframe
         </a>
         {signedIn && (

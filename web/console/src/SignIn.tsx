@@ -4,7 +4,7 @@ import type { SignInState } from "./api/types";
 import { useAction } from "./api/useAction";
 import { sentence } from "./words";
 
-export const sessionURL = "/auth/session";
+export const sessionURL = "auth/session";
 
 // Only a code comes back from the provider's round trip, so that no link can put its own words on this page.
 const providerRefusals = new Map([
@@ -15,12 +15,17 @@ const providerRefusals = new Map([
 /** takeFromURL removes a parameter from the address, where it would stay in the history. */
 function takeFromURL(name: string): string | undefined {
   const value = new URLSearchParams(location.hash.slice(1)).get(name) ?? undefined;
-  if (value !== undefined) history.replaceState(null, "", "/");
+  if (value !== undefined) history.replaceState(null, "", location.pathname);
   return value;
 }
 
 // These are taken before the first render, as a link may also be opened by someone who is signed in.
 const arrival = { code: takeFromURL("code"), refused: takeFromURL("refused") };
+
+/** forgetLink drops a code that was not needed, as the agent was signed in already. It would undo a sign-out. */
+export function forgetLink() {
+  arrival.code = arrival.refused = undefined;
+}
 
 // Pasting a sign-in link into an open tab only changes the fragment.
 addEventListener("hashchange", () => {
@@ -38,7 +43,7 @@ export function SignIn({ oidc, expired, onChange }: Props) {
   const [refused] = useState(arrival.refused);
   const submit = useAction(async () => {
     const body = JSON.stringify(arrival.code ? { code: arrival.code } : { key: key.trim() });
-    arrival.code = arrival.refused = undefined;
+    forgetLink();
     onChange(await requestJSON(sessionURL, { method: "POST", headers: { "Content-Type": "application/json" }, body }));
   });
   useEffect(() => {
@@ -60,7 +65,7 @@ export function SignIn({ oidc, expired, onChange }: Props) {
         </p>
       )}
       {oidc && (
-        <a class="button primary" href={`/auth/login?${query({ next: "/" + location.hash })}`}>
+        <a class="button primary" href={`auth/login?${query({ next: location.pathname + location.hash })}`}>
           Sign in with your work account
         </a>
       )}

@@ -1,4 +1,7 @@
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { serverNow } from "./api/request";
+import { Clock } from "./clock";
+import type { Ticket } from "./route";
 
 const zoneKey = "freezeframe.zone";
 
@@ -12,27 +15,38 @@ export function useZone(): [string, (zone: string) => void] {
 }
 
 interface Props {
-  text: string;
+  ticket: Ticket;
   /** A new visit puts its text in the box. */
   visit: number;
   zone: string;
   onZone: (zone: string) => void;
-  onAsk: (text: string, zone: string) => void;
+  onAsk: (text: string, zone: string, at?: number) => void;
 }
 
-export function TicketBox({ text, visit, zone, onZone, onAsk }: Props) {
-  const box = useRef<HTMLInputElement>(null);
+/** A ticket longer than this was pasted, and may have been written some time ago. */
+const typedLength = 80;
+
+export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, onAsk }: Props) {
+  const box = useRef<HTMLTextAreaElement>(null);
+  const [pasted, setPasted] = useState(false);
+  // The time at which the text in the box was written, if the agent has set it.
+  const [written, setWritten] = useState<number>();
+  const clock = useMemo(() => new Clock(zone), [zone]);
+  const measure = () => {
+    const value = box.current?.value ?? "";
+    setPasted(value.length > typedLength || value.includes("\n"));
+  };
   const zones = useMemo(() => [...new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), zone])], [zone]);
   const shown = useRef<string | undefined>(undefined);
   useLayoutEffect(() => {
     // An answer that arrives must not wipe out the next ticket, which the agent has begun to type.
     if (box.current && (text !== shown.current || document.activeElement !== box.current)) box.current.value = text;
     shown.current = text;
+    measure();
   }, [text, visit]);
   useEffect(() => {
     const focusOnSlash = (event: KeyboardEvent) => {
-      if (event.key !== "/" || event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement)
-        return;
+      if (event.key !== "/" || (event.target as Element).matches("input, select, textarea")) return;
       event.preventDefault();
       box.current?.focus();
       box.current?.select();
@@ -42,9 +56,9 @@ export function TicketBox({ text, visit, zone, onZone, onAsk }: Props) {
     return () => removeEventListener("keydown", focusOnSlash);
   }, []);
 
-  const ask = (tz: string) => {
+  const ask = (tz: string, when = written) => {
     const typed = box.current?.value.trim();
-    if (typed) onAsk(typed, tz);
+    if (typed) onAsk(typed, tz, when);
   };
   return (
     <form
@@ -55,28 +69,50 @@ export function TicketBox({ text, visit, zone, onZone, onAsk }: Props) {
         ask(zone);
       }}
     >
-      <input
+      <textarea
         ref={box}
+        rows={pasted ? 4 : 1}
+        onInput={() => {
+          measure();
+          setWritten(undefined);
+        }}
+        onKeyDown={(event) => {
+          if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+          event.preventDefault();
+          event.currentTarget.form?.requestSubmit();
+        }}
         aria-label="Ticket"
-        placeholder="Type a ticket: who, which room, and when"
+        placeholder="Type or paste a ticket"
         autocomplete="off"
         spellcheck={false}
         required
       />
-      <select
-        aria-label="Time zone of the ticket"
-        title="The time zone of a ticket that names none"
-        value={zone}
-        onChange={({ currentTarget: { value } }) => {
-          onZone(value);
-          if (text) ask(value);
-        }}
-      >
-        {zones.map((name) => (
-          <option key={name}>{name}</option>
-        ))}
-      </select>
-      <button class="primary">Get verdict</button>
+      <div class="settings">
+        <select
+          aria-label="Time zone of the ticket"
+          title="The time zone of a ticket that names none"
+          value={zone}
+          onChange={({ currentTarget: { value } }) => {
+            onZone(value);
+            if (text) ask(value, box.current?.value.trim() === text ? at : written);
+          }}
+        >
+          {zones.map((name) => (
+            <option key={name}>{name}</option>
+          ))}
+        </select>
+        <button class="primary">Get verdict</button>
+        {pasted && (
+          <label class="written" title="What “yesterday” counts from, unless the mail has a date of its own">
+            Written
+            <input
+              type="datetime-local"
+              value={clock.field(written ?? serverNow())}
+              onInput={({ currentTarget: { value } }) => value && setWritten(clock.fromField(value))}
+            />
+          </label>
+        )}
+      </div>
     </form>
   );
 }

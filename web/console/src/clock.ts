@@ -34,6 +34,14 @@ export class Clock {
   second = (at: number) => this.wall(at).toISOString().slice(-13, -5);
   minute = (at: number) => this.second(at).slice(0, 5);
   day = (at: number) => days.format(this.wall(at)).replace(",", "");
+  dayAndMinute = (at: number) => `${this.day(at)}, ${this.minute(at)}`;
+
+  /** field and fromField turn a time into the value of a datetime-local input, and back. */
+  field = (at: number) => this.wall(at).toISOString().slice(0, 16);
+  fromField(value: string): number {
+    const shown = Date.parse(value + "Z");
+    return shown - this.offsetMs(shown - this.offsetMs(shown));
+  }
 
   span({ from, to }: Span): string {
     const time = from % 60_000 === 0 && to % 60_000 === 0 ? this.minute : this.second;

@@ -10,17 +10,35 @@ export interface Question extends Span {
   participant: string;
 }
 
+/** Ticket is the text, and when it was written. Without `at`, that is when it is first asked. */
+export interface Ticket {
+  q?: string | undefined;
+  at?: number | undefined;
+}
+
 export type Route =
   | { page: "home" }
-  | { page: "ask"; q: string; tz: string; participant?: string | undefined }
-  | ({ page: "verdict"; q?: string | undefined; tz: string } & Question)
-  | { page: "issued"; room: string; id: string; tz: string };
+  | ({ page: "ask"; q: string; tz: string; participant?: string | undefined } & Ticket)
+  // With `moved`, the agent has gone on from the ticket to another episode or person.
+  | ({ page: "verdict"; tz: string; moved?: string | undefined } & Ticket & Question)
+  | { page: "issued"; room: string; id: string; tz: string }
+  | ({ page: "room"; room: string; tz: string } & Partial<Span>)
+  | ({ page: "relay"; relay: string; tz: string } & Partial<Span>)
+  | { page: "person"; participant: string; tz: string };
 
 export function parseRoute(fragment: string): Route {
-  const { q, tz = "UTC", room, participant, from, to, id } = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
+  const fields = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
+  const { q, tz = "UTC", room, relay, participant, id, moved } = fields;
+  const [from, to] = [Number(fields.from), Number(fields.to)];
+  const ticket = { ...(q && { q }), ...(fields.at && { at: Number(fields.at) }) };
+  const span = from < to ? { from, to } : {};
   if (room && id) return { page: "issued", room, id, tz };
-  if (room && participant) return { page: "verdict", q, tz, room, participant, from: Number(from), to: Number(to) };
-  return q ? { page: "ask", q, tz, participant } : { page: "home" };
+  if (room && participant)
+    return { page: "verdict", ...ticket, tz, room, participant, from, to, ...(moved && { moved }) };
+  if (q) return { page: "ask", ...ticket, q, tz, participant };
+  if (room) return { page: "room", room, tz, ...span };
+  if (relay) return { page: "relay", relay, tz, ...span };
+  return participant ? { page: "person", participant, tz } : { page: "home" };
 }
 
 export function href(route: Route): string {
@@ -31,6 +49,25 @@ export function questionOf({ reading: { room, participant, from, to } }: Verdict
   return { room, participant, from, to };
 }
 
+/** Links makes the addresses of the pages that one page leads to, in its zone and with its ticket. */
+export class Links {
+  constructor(
+    private readonly tz: string,
+    private readonly ticket: Ticket = {},
+  ) {}
+
+  /** A verdict covers an hour at most, and the server takes whole ms. */
+  verdict(room: string, participant: string, { from, to }: Span) {
+    const span = { from: Math.floor(from), to: Math.ceil(Math.min(to, Math.floor(from) + 3_600_000)) };
+    const { q, at } = this.ticket;
+    return href({ page: "verdict", q, at, tz: this.tz, room, participant, ...span, moved: q && "1" });
+  }
+
+  room = (room: string, span?: Span) => href({ page: "room", room, tz: this.tz, from: span?.from, to: span?.to });
+  relay = (relay: string, span?: Span) => href({ page: "relay", relay, tz: this.tz, from: span?.from, to: span?.to });
+  person = (participant: string) => href({ page: "person", participant, tz: this.tz });
+}
+
 export interface Visit {
   route: Route;
   /** Differs between two visits to one route, so that asking again is asking afresh. */
@@ -39,9 +76,9 @@ export interface Visit {
   seed?: Verdict;
 }
 
-export type Go = (route: Route, seed?: Verdict) => void;
+/** With `replace`, the visit takes the place in the history of the one that led to it. */
+export type Go = (route: Route, options?: { replace?: boolean; seed?: Verdict }) => void;
 
-/** A visit with a seed takes the place of the one that found it. */
 export function useVisit(): [Visit, Go] {
   const [visit, setVisit] = useState<Visit>({ route: parseRoute(location.hash), serial: 0 });
   useEffect(() => {
@@ -52,8 +89,8 @@ export function useVisit(): [Visit, Go] {
     addEventListener("hashchange", follow);
     return () => removeEventListener("hashchange", follow);
   }, []);
-  const [go] = useState<Go>((): Go => (route, seed) => {
-    history[seed ? "replaceState" : "pushState"](null, "", href(route));
+  const [go] = useState<Go>((): Go => (route, { replace, seed } = {}) => {
+    history[replace ? "replaceState" : "pushState"](null, "", href(route));
     setVisit(({ serial }) => ({ route, serial: serial + 1, seed }));
   });
   return [visit, go];

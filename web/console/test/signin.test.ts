@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import * as http from "node:http";
 import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -9,7 +10,7 @@ import { office, shows } from "./rig/agent";
 import { eventually } from "./rig/cluster";
 import { around, crowd, Room } from "./rig/room";
 
-const { cluster, visitor } = office();
+const { cluster, visitor, signedIn } = office();
 
 async function freeAddress(): Promise<string> {
   const server = createServer().listen(0, "127.0.0.1");
@@ -28,7 +29,7 @@ test("an agent key signs in, and a sign-in that ends keeps the agent's place", a
   await shows(agent.page.getByRole("alert"), "needs an agent key");
   await agent.review("sign-in");
   await agent.signIn(cluster.manifest.agent_key);
-  await shows(agent.headline(), "Whose side");
+  await shows(agent.region("How to ask"), "Whose side");
 
   await agent.page.context().clearCookies();
   await agent.ask(`Anna, room 1, around ${around}`);
@@ -41,6 +42,59 @@ test("an agent key signs in, and a sign-in that ends keeps the agent's place", a
   await agent.page.reload();
   await shows(agent.headline(), "Sign in");
   assert.doesNotMatch(agent.page.url() + (await agent.page.content()), /Anna/);
+});
+
+test("Sign out signs out in a tab that was opened from a sign-in link, needed or not", async (t) => {
+  const link = async () => {
+    const { code } = await cluster.call<{ code: string }>("/v1/sign-in-codes", cluster.manifest.agent_key, {});
+    return `${cluster.url}/#code=${code}`;
+  };
+  const agent = await visitor(t, await link());
+  const signOut = async () => {
+    await agent.button("Sign out").click();
+    await shows(agent.headline(), "Sign in");
+    await agent.page.waitForLoadState("networkidle");
+    await agent.page.reload();
+    await shows(agent.headline(), "Sign in");
+  };
+  await signOut();
+  await agent.signIn(cluster.manifest.agent_key);
+  await shows(agent.region("How to ask"), "Whose side");
+  await agent.page.goto("about:blank");
+  await agent.page.goto(await link());
+  await signOut();
+});
+
+test("the console works under a path prefix behind a proxy", async (t) => {
+  await new Room(cluster, {
+    id: "3",
+    people: [{ name: "Hal" }, { name: "Anna" }, ...crowd(4)],
+    uplink: [40, 48],
+  }).play();
+  const prefix = "/tools/freezeframe";
+  const strays: string[] = [];
+  const proxy = http.createServer((from, to) => {
+    const { url = "", method, headers } = from;
+    if (!url.startsWith(prefix + "/")) return void to.writeHead(404, String(strays.push(url))).end();
+    const forward = http.request(cluster.url + url.slice(prefix.length), { method, headers }, (answer) =>
+      answer.pipe(to.writeHead(answer.statusCode ?? 502, answer.headers)),
+    );
+    from.pipe(forward.on("error", () => to.destroy()));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close().closeAllConnections());
+  const home = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}${prefix}/`;
+
+  const agent = await signedIn(t, home);
+  await agent.ask(`Anna, room 3, around ${around}`);
+  await shows(agent.row("Everyone"), "5 of 5 hit");
+  assert.equal((await agent.download()).length, 7);
+  await agent.button("Link for the customer").click();
+  await shows(agent.region("Link for the customer"), `${home}#view=`);
+  await agent.button("Sign out").click();
+  await shows(agent.headline(), "Sign in");
+  assert.equal(agent.page.url(), home);
+  assert.deepEqual(strays, []);
 });
 
 test("OpenID Connect lets in an agent, brings them back to their link, and names them in the audit log", async (t) => {
@@ -83,7 +137,7 @@ test("OpenID Connect lets in an agent, brings them back to their link, and names
   await shows(kim.page.getByRole("banner"), email);
   assert.match(
     await readFile(audit, "utf8"),
-    /"who":"oidc:kim@brightwell.example".*"action":"ask","room":"2","participant":"u-1"/,
+    /"who":"oidc:kim@brightwell.example".*"action":"ask_in_body","room":"2","participant":"u-1"/,
   );
 });
 

@@ -101,7 +101,7 @@ test("the keys step, jump, pan and zoom from seconds to hours", async (t) => {
 
   await agent
     .region("Shared episodes")
-    .getByRole("button", { name: /, for \d/ })
+    .getByRole("link", { name: /, for \d/ })
     .click();
   await shows(agent.row("Everyone"), "7 of 7 hit");
 });
@@ -113,7 +113,7 @@ test("the mouse scrubs, pans and zooms, and opens whoever was hit", async (t) =>
   await mouse.down();
   await mouse.move(await xOf(22), box.y + 100, { steps: 20 });
   await mouse.up();
-  await shows(agent.page.locator(".moment"), "1 of 8 sessions lost picture or sound");
+  await shows(agent.page.locator(".moment"), "1 of 7 watching lost picture or sound");
 
   const wide = await size();
   await keyboard.down("Control");
@@ -134,6 +134,67 @@ test("the mouse scrubs, pans and zooms, and opens whoever was hit", async (t) =>
   await agent.review("witness");
   await agent.page.getByRole("link", { name: "Their verdict" }).click();
   await shows(agent.page.locator(".reading"), "Bob");
+});
+
+test("in each second the rows, the total and the lists agree on who was hit", async (t) => {
+  const { agent, stepTo } = await openTalk(t);
+  const panel = agent.page.locator(".moment");
+  for (const second of [19, 20, 23, 24, 39, 40, 41, 47, 48, 49]) {
+    await stepTo(second);
+    await shows(panel, `The room at ${timeOfDay(second)}`);
+    const [everyone, anna] = await Promise.all([agent.row("Everyone").innerText(), agent.row("Anna").innerText()]);
+    const listed = await panel.getByRole("list", { name: "Who was hit" }).getByRole("button").allInnerTexts();
+    assert.equal(listed.includes("Anna"), anna.includes("lost"), `${second} s: ${anna}`);
+    assert.match(everyone, listed.length > 0 ? new RegExp(`${listed.length} of 7 hit`) : /all 7 fine/);
+    await shows(panel, listed.length > 0 ? `${listed.length} of 7 watching lost` : "7 were watching, and none lost");
+  }
+  await stepTo(22);
+  await panel.getByRole("button", { name: "Fine 6" }).click();
+  await shows(panel.getByRole("list", { name: "Who was fine" }), "Anna", "Guest 4");
+});
+
+test("the verdict, its reply and its address follow the episode and the person that the agent opens", async (t) => {
+  const people = [{ name: "Hal" }, { name: "Anna" }, { name: "Bob" }, ...crowd(4)];
+  await (await new Room(cluster, { id: "late", people, seconds: 480, uplink: [400, 408] }).play()).settled();
+  const agent = await signedIn(t);
+  await agent.ask(`Anna, room late, around ${around}`);
+  await shows(agent.region("Verdict"), "No fault found");
+  await agent
+    .region("Shared episodes")
+    .getByRole("link", { name: /, for \d/ })
+    .click();
+  await shows(agent.region("Verdict"), "Host's uplink", "not from yours");
+  await shows(agent.region("Witnesses"), "7 witnesses");
+
+  await agent.page.locator(".moment").getByRole("button", { name: "Bob" }).click();
+  await shows(agent.row("Bob"), "lost");
+  await agent.page.getByRole("link", { name: "Their verdict" }).click();
+  await shows(agent.page.locator(".reading"), "Bob");
+  await agent.page.reload();
+  await shows(agent.region("Verdict"), "Host's uplink", "Bob");
+  await agent.review("moved");
+  await agent.page.getByRole("link", { name: "Back to the ticket" }).click();
+  await shows(agent.region("Verdict"), "No fault found", "Anna");
+});
+
+test("the whole of a live room grows with it", async (t) => {
+  const withheld: [number, number] = [100, 400];
+  const people = [
+    { name: "Hal", withheld },
+    { name: "Anna", withheld },
+  ];
+  const room = await new Room(cluster, { id: "live", people, seconds: 400 }).play();
+  const agent = await signedIn(t);
+  await agent.ask(`Anna, room live, around ${around}`);
+  const endsAfter = (second: number) =>
+    eventually(async () => {
+      const end = Number(await agent.page.getByRole("slider").getAttribute("aria-valuemax"));
+      assert(Math.abs(end - at(second + 5) / 1000) <= 1, `it ends at ${end - at(0) / 1000} s`);
+    });
+  await agent.button("Whole room").click();
+  await endsAfter(100);
+  await Promise.all([room.deliver(0), room.deliver(1)]);
+  await endsAfter(400);
 });
 
 test("a keynote's chart stays small and calm, and all its witnesses can be searched and downloaded", async (t) => {
@@ -157,7 +218,7 @@ test("a keynote's chart stays small and calm, and all its witnesses can be searc
   await agent.button("Show 5 more relays").click();
   await shows(agent.row("Relay fra-8"), "hit");
   await agent.page.getByRole("slider").press("Shift+ArrowLeft");
-  await shows(agent.row("Everyone").locator(".is-fine"), /^1 of [\d,]+ hit/);
+  await shows(agent.row("Everyone").locator(".is-fine"), /^≈1 of [\d,]+ hit/);
 
   await witnesses.getByRole("searchbox").fill("muller ZOE");
   await shows(witnesses, /1 to 1 of 1(?![\d,])/, "Zoë Müller", `s-${size - 1}`);

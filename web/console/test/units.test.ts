@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { Clock } from "../src/clock";
 import { href, parseRoute, type Route } from "../src/route";
 import { focusOn, gridFor, length, moveCursor, pan, show, zoom, type View } from "../src/timeline/view";
+import { apartFrom } from "../src/verdict/gist";
 import { percent } from "../src/words";
 
 const noon = Date.UTC(2027, 0, 4, 12);
@@ -43,6 +44,13 @@ test("a share is never rounded to none or to all", () => {
     [0, 1, 30_000, 59_999, 60_000].map((n) => percent(n, 60_000)),
     ["0%", "under 1%", "50%", "99%", "100%"],
   );
+});
+
+test("a link to another episode leaves out the judged one", () => {
+  const judged = { from: 10_000, to: 20_000 };
+  assert.deepEqual(apartFrom(judged, { from: 30_000, to: 30_400 }), { from: 30_000, to: 30_400 });
+  assert.deepEqual(apartFrom(judged, { from: 9000, to: 25_000 }), { from: 20_000, to: 25_000 });
+  assert.equal(apartFrom(judged, { from: 12_000, to: 20_100 }), undefined);
 });
 
 test("any id survives the address bar", () => {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { office, shows } from "./rig/agent";
-import { around, crowd, Room, timeOfDay, type Script } from "./rig/room";
+import { around, at, crowd, Room, timeOfDay, type Script } from "./rig/room";
 
 const { cluster, signedIn } = office();
 const play = (script: Script) => new Room(cluster, script).play();
@@ -26,7 +26,7 @@ test("a ticket gets its sentence, its reading, the faulty part and a reply", asy
   await shows(page.locator(".part.faulty"), "Hal Host");
   assert.equal(await page.locator(".part.faulty").count(), 1);
   await shows(page.locator(".reasons"), "Not our relays", "Not the viewer");
-  await shows(agent.region("Shared episodes"), "Host's uplink", "This ticket");
+  await shows(agent.region("Shared episodes"), "Host's uplink", "This verdict");
   await agent.review("final");
 
   await agent.button("Copy reply").click();
@@ -77,6 +77,34 @@ test("two Annas give a choice, and a near miss gives suggestions", async (t) => 
   await choices.filter({ hasText: "Anna Silva" }).click();
   await shows(agent.headline(), "No episode");
   await agent.review("none");
+});
+
+test("a pasted mail is read as of its writing, and what it leaves open is offered", async (t) => {
+  await play({
+    id: "6060",
+    people: [host, { name: "Ines Duarte", outage: [30, 36] }, { name: "Grace Okafor" }, ...crowd(4)],
+  });
+  const agent = await signedIn(t);
+  const choices = agent.page.locator(".choices a");
+  const mail = (when: string, signature: string) =>
+    `Hello,\n\nthe video in room 6060 froze ${when}, and I missed what Grace said.\n\nThanks,\n${signature}`;
+  await agent.ask(mail(`at ${around}`, "Ines Duarte"));
+  await shows(agent.headline(), "Ines Duarte's downlink");
+
+  await agent.ask(mail("near the end", "Ines Duarte"));
+  await shows(agent.headline(), "Which time do you mean?");
+  await agent.review("which-time");
+  await choices.first().click();
+  await shows(agent.headline(), "Ines Duarte's downlink");
+
+  // The time does not move while the agent chooses the person.
+  await agent.page.getByLabel("Ticket", { exact: true }).fill(mail("5 minutes ago", "Nessa"));
+  await agent.page.getByLabel("Written").fill(new Date(at(300)).toISOString().slice(0, 16));
+  await agent.button("Get verdict").click();
+  await choices.filter({ hasText: "Ines Duarte" }).click();
+  await shows(agent.region("Verdict"), "Ines Duarte's downlink", `${timeOfDay(-120).slice(0, 5)} to`);
+  await agent.ask("Guest, room 6060, 20 minutes ago");
+  assert.match((await choices.first().getAttribute("href")) ?? "", /&at=\d{13}/);
 });
 
 test("a provisional verdict says who it waits for and updates itself, but its permanent link does not", async (t) => {
@@ -145,7 +173,7 @@ test("hostile names and ids stay text, and do not break the layout", async (t) =
   await shows(page.locator(".part.faulty"), people[0]?.name ?? "");
   await shows(agent.region("Witnesses"), markup, "W".repeat(256), "محمد الأحمد");
   assert.doesNotMatch(await page.locator("main").innerText(), /\u202e/);
-  assert((await agent.download()).includes("s-2,'=cmd|' /C calc'!A0,true"));
+  assert((await agent.download()).includes("s-2,'=cmd|' /C calc'!A0,true,true,viewer,<u>relay,final"));
 
   await agent.region("Witnesses").getByRole("button", { name: markup }).click();
   await shows(agent.row(markup), "lost 1 s");

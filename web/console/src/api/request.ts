@@ -1,7 +1,16 @@
-import type { Someone } from "./types";
+import type { Choice, Someone } from "./types";
 
 /** Longer than the server's longest patience, so it only ends a request whose connection is dead. */
 const answerWaitMs = 20_000;
+
+/** Detail is what a refused ticket may mean. */
+interface Detail {
+  candidates?: Someone[];
+  suggestions?: Someone[];
+  choices?: Choice[];
+  /** Set if the ticket is no more than this room's id. */
+  room?: string;
+}
 
 /** Refusal is the server's reason for giving no answer, or the lack of one. */
 export class Refusal extends Error {
@@ -10,10 +19,14 @@ export class Refusal extends Error {
     message: string,
     /** Set if asking again may work. */
     readonly retryAfterMs?: number,
-    /** The people that an ambiguous name fits, or the near misses of an unknown one. */
-    readonly people: Someone[] = [],
+    readonly detail: Detail = {},
   ) {
     super(message);
+  }
+
+  /** The people that an ambiguous name fits, or the near misses of an unknown one. */
+  get people(): Someone[] {
+    return this.detail.candidates ?? this.detail.suggestions ?? [];
   }
 
   static from(error: unknown): Refusal {
@@ -24,11 +37,20 @@ export class Refusal extends Error {
 /** Fires "expired" when the server no longer takes the sign-in. */
 export const signIn = new EventTarget();
 
+let clockOffsetMs = 0;
+
+/** serverNow is the time by the server's clock, to a second, as an agent's own may be minutes off. */
+export const serverNow = () => Date.now() + clockOffsetMs;
+
+/** URLs are relative to the page, which a proxy may serve under any path. */
 export async function request(url: string, init: RequestInit = {}): Promise<Response> {
   const signals = [AbortSignal.timeout(answerWaitMs), ...(init.signal ? [init.signal] : [])];
   const response = await fetch(url, { ...init, cache: "no-store", signal: AbortSignal.any(signals) });
+  // The header is rounded down to a second.
+  const sent = Date.parse(response.headers.get("Date") ?? "") + 500;
+  if (Math.abs(sent - serverNow()) > 2000) clockOffsetMs = sent - Date.now();
   if (response.ok) return response;
-  if (response.status === 401 && url.startsWith("/v1/")) signIn.dispatchEvent(new Event("expired"));
+  if (response.status === 401 && url.startsWith("v1/")) signIn.dispatchEvent(new Event("expired"));
   throw await refusalOf(response);
 }
 
@@ -37,7 +59,7 @@ export async function requestJSON<T>(url: string, init?: RequestInit): Promise<T
 }
 
 interface ErrorBody {
-  error?: { code: string; message: string; candidates?: Someone[]; suggestions?: Someone[] };
+  error?: { code: string; message: string } & Detail;
 }
 
 async function refusalOf(response: Response): Promise<Refusal> {
@@ -48,7 +70,7 @@ async function refusalOf(response: Response): Promise<Refusal> {
     error?.code ?? "unreachable",
     error?.message ?? `The server answered with status ${response.status}.`,
     passing ? 1000 * (Number(response.headers.get("Retry-After")) || 1) : undefined,
-    error?.candidates ?? error?.suggestions,
+    error,
   );
 }
 
@@ -60,5 +82,5 @@ export function query(params: Params): string {
 }
 
 export function roomURL(room: string, route: string, params: Params = {}): string {
-  return `/v1/rooms/${encodeURIComponent(room)}/${route}?${query(params)}`;
+  return `v1/rooms/${encodeURIComponent(room)}/${route}?${query(params)}`;
 }

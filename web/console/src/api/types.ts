@@ -31,6 +31,17 @@ export interface Blame {
 export interface Witness extends Someone {
   session: string;
   affected: boolean;
+  /** It is another room on the same relay, and its ids are opaque. */
+  other_room?: boolean;
+  /** It is a sender, or a session whose link was read. */
+  not_compared?: boolean;
+}
+
+/** Choice is one thing that a ticket may mean. */
+export interface Choice extends Span {
+  text: string;
+  room: string;
+  participant: string;
 }
 
 export interface End extends Someone {
@@ -59,7 +70,8 @@ export interface Verdict extends Blame {
   status: Status;
   coverage: { reports: number; expected: number; missing_sessions: number };
   late?: number;
-  waiting?: { until: number; sessions: number; people: Someone[] };
+  waiting?: { until: number; sessions: number; people: Someone[]; relays?: string[] };
+  incident?: string;
   earlier?: Blame & { sentence: string; issued_at: number };
   reading: Someone & Span & { room: string; tz: string };
   witness_count: number;
@@ -94,6 +106,8 @@ export interface SharedEpisode extends Blame {
 export interface Episodes extends Span {
   watermark: number;
   episodes: SharedEpisode[];
+  viewers?: (Someone & Episode)[];
+  viewers_omitted?: boolean;
 }
 
 export interface Names {
@@ -149,11 +163,18 @@ export interface Person extends Someone, Grid {
   lost_ms: (number | null)[];
   streams: { track: string; from: string; kind: Kind; lost_ms: (number | null)[] }[];
   sessions: Uplink[];
+  episodes: Episode[];
 }
 
-export interface Timeline extends Grid, Census {
-  extent: Span;
+interface RoomSteps extends Grid, Census {
   watermark: number;
+  everyone: Audience;
+  /** The room is too large to be counted session by session. */
+  estimated: boolean;
+}
+
+export interface Timeline extends RoomSteps {
+  extent: Span;
   tracks: Track[];
   more_tracks?: number;
   relays: Relay[];
@@ -163,8 +184,66 @@ export interface Timeline extends Grid, Census {
   person?: Person;
 }
 
-export interface Moment extends Grid, Census {
+export type Moment = RoomSteps & Record<"hit" | "fine", (Someone & { session: string; relay?: string })[]>;
+
+export interface Incident {
+  id: string;
+  culprit: string;
+  /** Only a sender's has a room. */
+  room?: string;
+  start: number;
+  end?: number;
+  affected: number;
+  status: Status;
+  sentence: string;
+}
+
+export interface Incidents {
+  incidents: Incident[];
+  next?: string;
+}
+
+export interface RelayNow {
+  relay: string;
+  rooms: number;
+  rooms_hit: number;
+  sessions: number;
+}
+
+export interface RelayTimeline extends Grid {
   watermark: number;
-  hit_count: number;
-  hit: (Someone & { session: string; relay?: string })[];
+  rooms: number[];
+  rooms_hit: number[];
+  sessions: number[];
+  sessions_hit: number[];
+  room_count: number;
+  /** In steps, "." is fine, "x" is hit, and a space is no viewers. */
+  rows: { room: string; steps: string }[];
+}
+
+export interface Stay extends Someone {
+  room: string;
+  joined_at: number;
+  last_seen: number;
+}
+
+export interface Share {
+  token: string;
+  expires_at: number;
+}
+
+export interface CustomerView extends Grid {
+  expires_at: number;
+  name?: string;
+  asked: Span;
+  status: Status;
+  reply: string;
+  start?: number;
+  end?: number;
+  affected: number;
+  compared: number;
+  lost_ms: (number | null)[];
+  watching: number[];
+  hit: number[];
+  estimated: boolean;
 }

@@ -25,6 +25,9 @@ interface Options<T> {
   keep?: boolean;
   /** A change asks again. */
   revision?: string;
+  /** A body to post, and a token to send. They must not change while the URL stays. */
+  body?: string;
+  bearer?: string;
 }
 
 type State<T> = Pick<Load<T>, "data" | "refusal" | "retryAt"> & { url?: string | undefined };
@@ -71,7 +74,13 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
       }));
       after(wait);
     };
-    const load = () => void requestJSON<T>(url, { signal }).then(succeed, fail);
+    const { body, bearer } = latest.current;
+    const headers = {
+      ...(body && { "Content-Type": "application/json" }),
+      ...(bearer && { Authorization: `Bearer ${bearer}` }),
+    };
+    const load = () =>
+      void requestJSON<T>(url, { signal, headers, body, method: body ? "POST" : "GET" }).then(succeed, fail);
 
     const { settleMs = 0 } = latest.current;
     const hurried = performance.now() - changedAt.current < settleMs;

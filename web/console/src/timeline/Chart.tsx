@@ -1,23 +1,26 @@
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { roomURL } from "../api/request";
-import type { Person, SharedEpisode, Someone, Timeline, Verdict } from "../api/types";
+import type { Person, SharedEpisode, Someone, Span, Timeline } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { Refused } from "../parts/Refused";
-import { href, questionOf } from "../route";
-import { judgedSpan, spanOf } from "../verdict/gist";
-import { blameInWords, count, duration } from "../words";
+import type { Links } from "../route";
+import { spanOf } from "../verdict/gist";
+import { blameInWords, count } from "../words";
+import { Head } from "./Controls";
 import * as rows from "./rows";
 import { place, Scrubber, type Steer } from "./Scrubber";
 import { More, Strips, usePalette, type Stage } from "./Strips";
-import { moveCursor, overlap, type View } from "./view";
+import type { Subject } from "./subject";
+import { moveCursor, overlap, widen, type View } from "./view";
 
 // These keep a keynote's chart within a laptop's screen.
 const sendersAtFirst = 2;
 const relaysAtFirst = 4;
+const aroundCursorMs = 30_000;
 
 interface Props {
-  verdict: Verdict;
+  subject: Subject;
   room: Timeline;
   /** Undefined while they are being searched for, or if the view is too long for a search. */
   episodes: SharedEpisode[] | undefined;
@@ -25,18 +28,21 @@ interface Props {
   view: View;
   steer: Steer;
   clock: Clock;
+  links: Links;
   opened: Someone | undefined;
   onClose: () => void;
   onByRelay: () => void;
 }
 
-export function Chart({ verdict, room, episodes, searching, view, steer, clock, opened, onClose, onByRelay }: Props) {
+export function Chart(props: Props) {
+  const { subject, room, episodes, searching, view, steer, clock, opened, onByRelay } = props;
+  const { verdict, episode: judged } = subject;
   const [width, setWidth] = useState(0);
   const [mostSenders, setMostSenders] = useState(sendersAtFirst);
   const [mostRelays, setMostRelays] = useState(relaysAtFirst);
   const stage: Stage = { grid: room, view, width, palette: usePalette(), onByRelay };
-  const first = verdict.picture?.sender.participant;
-  const blamed = verdict.side === "relay" ? verdict.culprit : undefined;
+  const first = verdict?.picture?.sender.participant;
+  const blamed = verdict?.side === "relay" ? verdict.culprit : undefined;
   const groups = useMemo(
     () => ({
       comparison: rows.comparison(room),
@@ -46,9 +52,8 @@ export function Chart({ verdict, room, episodes, searching, view, steer, clock, 
     }),
     [room, first, blamed, mostRelays],
   );
-  const judged = judgedSpan(verdict);
   const jump = (direction: 1 | -1) => {
-    const spans = [...(episodes ?? []), ...(verdict.other_episodes ?? [])].map(spanOf).concat(judged ?? []);
+    const spans = [...(episodes ?? []), ...(verdict?.other_episodes ?? [])].map(spanOf).concat(judged ?? []);
     const starts = spans.map((span) => Math.ceil(span.from / 1000) * 1000).sort((a, b) => direction * (a - b));
     steer((v) => moveCursor(v, starts.find((at) => direction * (at - v.cursor) > 0) ?? v.cursor));
   };
@@ -67,17 +72,10 @@ export function Chart({ verdict, room, episodes, searching, view, steer, clock, 
         onJump={jump}
         onWidth={setWidth}
       />
-      <div class="strip head">
-        <span class="label">{clock.day(view.cursor)}</span>
-        <span />
-        <strong class="value">
-          {clock.second(view.cursor)}
-          {room.step > 1000 && <span class="quiet"> ({duration(room.step)} steps)</span>}
-        </strong>
-      </div>
+      <Head clock={clock} cursor={view.cursor} stepMs={room.step} />
       <div class="strip">
         <span class="label">Shared episodes</span>
-        <div class="bands">
+        <div class="bands track">
           {episodes?.map((episode) => (
             <span key={`${episode.start} ${episode.culprit ?? ""}`} style={place(view, spanOf(episode))} />
           ))}
@@ -88,15 +86,7 @@ export function Chart({ verdict, room, episodes, searching, view, steer, clock, 
       </div>
       <Strips group={groups.comparison} stage={stage} />
       {opened && (
-        <Opened
-          key={opened.participant}
-          who={opened}
-          verdict={verdict}
-          room={room}
-          stage={stage}
-          clock={clock}
-          onClose={onClose}
-        />
+        <Opened key={opened.participant} {...props} who={opened} shared={current && spanOf(current)} stage={stage} />
       )}
       {groups.senders.slice(0, mostSenders).map((group) => (
         <Strips key={group.id} group={group} stage={stage} />
@@ -111,23 +101,21 @@ export function Chart({ verdict, room, episodes, searching, view, steer, clock, 
 }
 
 /** Opened is a witness's own account, on the same steps as the room's. */
-function Opened({
-  who,
-  verdict,
-  room,
-  stage,
-  clock,
-  onClose,
-}: { who: Someone; stage: Stage } & Pick<Props, "verdict" | "room" | "clock" | "onClose">) {
+function Opened(props: Props & { who: Someone; shared: Span | undefined; stage: Stage }) {
+  const { who, shared, subject, room, view, stage, links, onClose } = props;
   const { participant } = who;
   const { from, to, step } = room;
-  const load = useLoad<Person>(roomURL(verdict.reading.room, "person", { participant, from, to, step }), {
+  const load = useLoad<Person>(roomURL(subject.room, "person", { participant, from, to, step }), {
     revision: String(room.watermark),
   });
   const group = useMemo(
-    () => ({ id: "opened", title: "Witness", rows: load.data ? [rows.personRow(room, load.data)] : [] }),
+    () => ({ id: "opened", title: "Opened", rows: load.data ? [rows.personRow(room, load.data)] : [] }),
     [room, load.data],
   );
+  // Their verdict is on what the cursor is at: their own episode, or else the room's, or else the time around it.
+  const second = { from: view.cursor, to: view.cursor + Math.max(1000, step) };
+  const own = load.data?.episodes.map(spanOf).find((span) => overlap(span, second));
+  const asked = own ?? shared ?? widen(second, aroundCursorMs);
   const link = useRef<HTMLAnchorElement>(null);
   useEffect(() => {
     link.current?.focus({ preventScroll: true });
@@ -137,7 +125,7 @@ function Opened({
     <div class="opened">
       <Strips group={group} stage={stage}>
         <span class="row">
-          <a ref={link} href={href({ page: "verdict", tz: clock.zone, ...questionOf(verdict), participant })}>
+          <a ref={link} href={links.verdict(subject.room, participant, asked)} title="On the time at the cursor">
             Their verdict
           </a>
           <button class="link" onClick={onClose}>

@@ -1,42 +1,83 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { roomURL } from "../api/request";
-import type { Episodes, Someone, Timeline, Verdict } from "../api/types";
+import type { Episodes, Someone, Span, Timeline } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { Refused } from "../parts/Refused";
+import type { Links } from "../route";
+import { gist } from "../verdict/gist";
 import { duration } from "../words";
-import { gist, judgedSpan } from "../verdict/gist";
 import { Chart } from "./Chart";
+import { Controls } from "./Controls";
+import { EpisodeList } from "./EpisodeList";
 import { Moment } from "./Moment";
 import { refreshUntilSettled } from "./refresh";
-import { SharedEpisodes } from "./SharedEpisodes";
-import { focusOn, gridFor, length, pan, show, widen, zoom, type View } from "./view";
+import type { Steer } from "./Scrubber";
+import type { Subject } from "./subject";
+import { focusOn, gridFor, length, longestSpan, show, widen, type View } from "./view";
 
 /** A zoom or pan that goes on asks for nothing more until it has rested this long. */
 const settleMs = 150;
 /** Hours of a keynote take the cluster seconds to search for shared episodes, which each pan would ask of it again. */
 const longestSearch = 100 * 60_000;
-
-function ticketView(verdict: Verdict): View {
-  const { from, to } = judgedSpan(verdict) ?? verdict.reading;
-  return show(verdict.reading, (from + to) / 2);
-}
+/** How often a view of the whole room asks how far the room has come. */
+const followMs = 5000;
 
 interface Props {
-  verdict: Verdict;
+  subject: Subject;
   clock: Clock;
+  links: Links;
   live: boolean;
   opened: Someone | undefined;
   onOpen: (who?: Someone) => void;
 }
 
-/** Room is the timeline and the shared episodes. It alone renders again as the view moves. */
-export function Room({ verdict, clock, live, opened, onOpen }: Props) {
-  const { room, participant } = verdict.reading;
-  const judged = judgedSpan(verdict);
-  const [view, steer] = useState(() => (judged ? focusOn(judged) : ticketView(verdict)));
+function askedView({ span, episode = span }: Subject): View {
+  return show(span, (episode.from + episode.to) / 2);
+}
+
+function firstView(subject: Subject): View {
+  const { span, episode, verdict } = subject;
+  // An episode of the room's that did not hit this person is still what the agent came to see.
+  if (episode ?? length(span) < 60_000) return focusOn(episode ?? span);
+  return verdict ? askedView(subject) : show(span, span.to - 5000);
+}
+
+/** useView is the time on show. After `showWhole` it grows with a live room, until the agent pans or zooms. */
+function useView(subject: Subject) {
+  const [{ view, whole }, setState] = useState(() => ({ view: firstView(subject), whole: 0 }));
+  const extent = useLoad<Span>(whole > 0 ? roomURL(subject.room, "extent") : undefined, {
+    revision: String(whole),
+    refreshMs: () => followMs,
+  });
+  const all = extent.data;
+  useEffect(() => {
+    if (!all) return;
+    setState((old) => {
+      const { cursor } = old.view;
+      // Of a room that is too long to show, the end is kept in view if the cursor is near enough.
+      const from = Math.max(all.from, Math.min(cursor - 5000, all.to + 10_000 - longestSpan));
+      return old.whole > 0 ? { ...old, view: show(widen({ from, to: all.to }, 5000), cursor) } : old;
+    });
+  }, [all]);
+  const steer: Steer = (change) =>
+    setState((old) => {
+      const next = change(old.view);
+      return {
+        view: next,
+        whole: Math.abs(next.from - old.view.from) + Math.abs(next.to - old.view.to) < 1 ? old.whole : 0,
+      };
+    });
+  return { view, steer, extent, showWhole: () => setState((old) => ({ ...old, whole: Date.now() })) };
+}
+
+/** Room is the timeline and the episodes. It alone renders again as the view moves. */
+export function Room({ subject, clock, links, live, opened, onOpen }: Props) {
+  const { room, episode, verdict } = subject;
+  const { view, steer, extent, showWhole } = useView(subject);
   const [by, setBy] = useState<"relay">();
   const revision = gist(verdict);
+  const participant = verdict?.reading.participant;
   const timeline = useLoad<Timeline>(roomURL(room, "timeline", { ...gridFor(view), participant, by }), {
     keep: true,
     settleMs,
@@ -46,11 +87,6 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
   const { data } = timeline;
   const searching = data?.episodes_omitted === true && length(data) <= longestSearch;
   const apart = useLoad<Episodes>(searching ? roomURL(room, "episodes", { from: data.from, to: data.to }) : undefined);
-  const control = (label: string, sign: string, change: (view: View) => View) => (
-    <button class="sign" aria-label={label} title={label} onClick={() => steer(change)}>
-      {sign}
-    </button>
-  );
   return (
     <>
       <section class="card timeline" aria-label="Timeline" id="timeline">
@@ -63,57 +99,45 @@ export function Room({ verdict, clock, live, opened, onOpen }: Props) {
               {timeline.loading && ", loading…"}
             </span>
           </div>
-          <div class="row">
-            {judged && <button onClick={() => steer(focusOn(judged))}>The episode</button>}
-            <button onClick={() => steer(ticketView(verdict))}>The ticket's time</button>
-            {data && <button onClick={() => steer(show(widen(data.extent, 5000), view.cursor))}>Whole room</button>}
-            {control("Earlier", "←", (v) => pan(v, -length(v) / 2))}
-            {control("Later", "→", (v) => pan(v, length(v) / 2))}
-            {control("Zoom out", "−", (v) => zoom(v, 2))}
-            {control("Zoom in", "+", (v) => zoom(v, 0.5))}
-          </div>
+          <Controls steer={steer}>
+            {episode && <button onClick={() => steer(() => focusOn(episode))}>The episode</button>}
+            {verdict && <button onClick={() => steer(() => askedView(subject))}>The time searched</button>}
+            <button onClick={showWhole}>Whole room</button>
+          </Controls>
         </div>
-        <Refused {...(timeline.refusal ? timeline : apart)} />
+        <Refused {...([timeline, extent].find((load) => load.refusal) ?? apart)} />
         {data && (
           <div class="split">
             <div>
               <Chart
-                verdict={verdict}
+                subject={subject}
                 room={data}
                 episodes={(data.episodes_omitted ? apart.data : data)?.episodes}
                 searching={searching}
                 view={view}
                 steer={steer}
                 clock={clock}
+                links={links}
                 opened={opened}
                 onClose={() => onOpen()}
                 onByRelay={() => setBy("relay")}
               />
-              <Legend />
+              <Legend estimated={data.estimated} />
             </div>
-            <Moment room={room} at={view.cursor} clock={clock} revision={revision} onOpen={onOpen} />
+            <Moment room={room} at={view.cursor} chart={data} clock={clock} revision={revision} onOpen={onOpen} />
           </div>
         )}
       </section>
-      <SharedEpisodes
-        verdict={verdict}
-        extent={data?.extent}
-        clock={clock}
-        onShow={(span) => {
-          steer(focusOn(span));
-          document.querySelector<HTMLElement>(".scrubber")?.focus({ preventScroll: true });
-          document.getElementById("timeline")?.scrollIntoView();
-        }}
-      />
+      <EpisodeList subject={subject} clock={clock} links={links} />
     </>
   );
 }
 
-function Legend() {
+function Legend({ estimated }: { estimated: boolean }) {
   return (
     <>
       <ul class="legend" aria-label="Legend">
-        <li class="key-fine">Fine, or only the usual few</li>
+        <li class="key-fine">{estimated ? "Fine, or only the usual few" : "Fine"}</li>
         <li class="key-trouble">Loss</li>
         <li class="key-missing">Reports missing</li>
         <li class="key-off">Off or not watching</li>
@@ -121,6 +145,7 @@ function Legend() {
         <li class="key-unsettled">Can still change</li>
       </ul>
       <p class="quiet small" id="timeline-keys">
+        {estimated && "This much of the room is too large to count one by one, so counts marked ≈ are estimates. "}
         Drag to scrub, and drag the times to pan. <kbd>Ctrl</kbd> and the wheel zoom. Keys: <kbd>←</kbd> <kbd>→</kbd>{" "}
         step, <kbd>+</kbd> <kbd>−</kbd> zoom, <kbd>PgUp</kbd> <kbd>PgDn</kbd> pan, <kbd>n</kbd> <kbd>p</kbd> next and
         previous episode.

@@ -1,5 +1,5 @@
 import type { TargetedPointerEvent } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Span } from "../api/types";
 import type { Clock } from "../clock";
 import { clamp, fraction, length, moveCursor, pan, show, ticks, zoom, type View } from "./view";
@@ -20,20 +20,24 @@ interface Props {
   stepMs: number;
   /** The time for which there is data on show. */
   loaded: Span;
-  watermark: number;
+  watermark?: number;
   /** The episode that the verdict judged. */
   judged?: Span | undefined;
   /** Moves to the next or the previous episode. */
-  onJump: (direction: 1 | -1) => void;
+  onJump?: (direction: 1 | -1) => void;
   onWidth: (pixels: number) => void;
 }
 
 /** Scrubber lies over all rows. It holds the axis and the cursor, and takes the mouse and the keys. */
-export function Scrubber({ view, steer, clock, stepMs, loaded, watermark, judged, onJump, onWidth }: Props) {
+export function Scrubber({ view, steer, clock, stepMs, loaded, watermark = Infinity, judged, onJump, onWidth }: Props) {
   const element = useRef<HTMLDivElement>(null);
   const drag = useRef<{ pans: boolean; x: number } | null>(null);
+  const [width, setWidth] = useState(0);
   useLayoutEffect(() => {
-    const observer = new ResizeObserver(([entry]) => onWidth(entry?.contentRect.width ?? 0));
+    const observer = new ResizeObserver(([entry]) => {
+      setWidth(entry?.contentRect.width ?? 0);
+      onWidth(entry?.contentRect.width ?? 0);
+    });
     if (element.current) observer.observe(element.current);
     return () => observer.disconnect();
   }, [onWidth]);
@@ -80,8 +84,8 @@ export function Scrubber({ view, steer, clock, stepMs, loaded, watermark, judged
       "+": scale(0.5),
       "=": scale(0.5),
       "-": scale(2),
-      n: () => onJump(1),
-      p: () => onJump(-1),
+      n: () => onJump?.(1),
+      p: () => onJump?.(-1),
     };
     const act = keys[event.key];
     if (!act || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -89,7 +93,7 @@ export function Scrubber({ view, steer, clock, stepMs, loaded, watermark, judged
     act();
   };
 
-  const { times, seconds } = ticks(view, clock.offsetMs(view.from));
+  const { times, seconds } = ticks(view, clock.offsetMs(view.from), width);
   const left = (at: number) => ({ left: `${100 * fraction(view, at)}%` });
   return (
     <div

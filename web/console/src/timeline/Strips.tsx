@@ -15,7 +15,7 @@ export interface Stage {
   width: number;
   palette: Palette;
   /** Asks for the tracks' audiences on each relay. */
-  onByRelay: () => void;
+  onByRelay?: () => void;
 }
 
 export function usePalette(): Palette {
@@ -66,7 +66,7 @@ function Strip({ row, stage }: { row: Row; stage: Stage }) {
   }, [palette, grid, from, to, cells, width]);
 
   const toggle = () => {
-    if (byRelay) stage.onByRelay();
+    if (byRelay) stage.onByRelay?.();
     setOpen(!open);
   };
   const cell =
@@ -80,11 +80,18 @@ function Strip({ row, stage }: { row: Row; stage: Stage }) {
           </button>
         ) : (
           <span class="label" title={label}>
-            <bdi>{label}</bdi>
+            {row.href ? (
+              <a href={row.href}>
+                <bdi>{label}</bdi>
+              </a>
+            ) : (
+              <bdi>{label}</bdi>
+            )}
           </span>
         )}
         <canvas
           ref={canvas}
+          class="track"
           aria-hidden="true"
           width={Math.round(width * devicePixelRatio)}
           height={Math.round(20 * devicePixelRatio)}

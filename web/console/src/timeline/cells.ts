@@ -27,7 +27,11 @@ const largeAudience = 200;
 /** From this many on, two counts do not fit beside a row. */
 const manyReports = 10_000;
 
-const flat = (state: State, words: string): Cell => ({ state, level: state === "missing" ? 1 : 0, words: () => words });
+export const flat = (state: State, words: string): Cell => ({
+  state,
+  level: state === "missing" ? 1 : 0,
+  words: () => words,
+});
 const at = (column: number[], step: number) => column[step] ?? 0;
 const owed = (room: Census, step: number) => Math.max(0, at(room.expected, step) - at(room.reports, step));
 const missing = flat("missing", "reports missing");
@@ -38,29 +42,30 @@ function reportingStep(reports: number[], step: number, stepMs: number): number 
   return stepMs === 1000 && at(reports, step - 1) > 0 && at(reports, step + 1) > 0 ? step + 1 : undefined;
 }
 
-/**
- * audienceCells shows the track that hit the most viewers. A sum over tracks would
- * read as half the room when all of it lost the picture and kept the sound.
- */
-export function audienceCells(room: Census, tracks: Audience[]): Cells {
+/** hitOf is how rows and the panel beside them say how many were hit. */
+export const hitOf = (hit: number, among: number, estimated = false) =>
+  `${estimated ? "≈" : ""}${number(hit)} of ${number(among)}`;
+
+/** shareCells shows how many of some number were hit. */
+export function shareCells(hits: number[], totals: number[], estimated = false): Cells {
   return (step) => {
-    let [hit, among, watched, sent] = [0, 0, false, false];
-    for (const track of tracks) {
-      const watching = at(track.watching, step);
-      if (at(track.hit, step) > hit) [hit, among] = [at(track.hit, step), watching];
-      watched ||= watching > 0;
-      sent ||= watching > 0 && 2 * at(track.quiet, step) <= watching;
-    }
-    if (hit > 0) {
-      const usual = among >= largeAudience && hit < usualShare * among;
-      return {
-        state: usual ? "fine" : "trouble",
-        level: Math.min(1, hit / among),
-        words: () => `${number(hit)} of ${number(among)} hit`,
-      };
-    }
-    if (!watched) return owed(room, step) > 0 ? missing : flat("absent", "nobody watching");
-    return sent ? flat("fine", "fine") : flat("off", "nothing sent");
+    const [hit, among] = [at(hits, step), at(totals, step)];
+    if (hit === 0) return among === 0 ? flat("absent", "nobody watching") : flat("fine", `all ${number(among)} fine`);
+    const usual = among >= largeAudience && hit < usualShare * among;
+    return {
+      state: usual ? "fine" : "trouble",
+      level: Math.min(1, hit / among),
+      words: () => `${hitOf(hit, among, estimated)} hit`,
+    };
+  };
+}
+
+export function audienceCells(room: Timeline, { hit, watching, quiet }: Audience): Cells {
+  const share = shareCells(hit, watching, room.estimated);
+  return (step) => {
+    if (at(hit, step) > 0) return share(step);
+    if (at(watching, step) === 0) return owed(room, step) > 0 ? missing : share(step);
+    return 2 * at(quiet, step) <= at(watching, step) ? share(step) : flat("off", "nothing sent");
   };
 }
 

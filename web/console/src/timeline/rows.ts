@@ -7,6 +7,8 @@ import { audienceCells, coverageCells, lossCells, movementCells, presentCells, u
 export interface Row {
   id: string;
   label: string;
+  /** The page that the label leads to. */
+  href?: string;
   cells: Cells;
   /** Rows that break this one down, shown on request. */
   parts?: Row[];
@@ -39,10 +41,10 @@ export function personRow(room: Timeline, person: Person): Row {
 }
 
 export function comparison(room: Timeline): Group {
-  const everyone = { id: "everyone", label: "Everyone", cells: audienceCells(room, room.tracks) };
+  const everyone = { id: "everyone", label: "Everyone", cells: audienceCells(room, room.everyone) };
   return {
     id: "comparison",
-    title: "This person against the room",
+    title: room.person ? "This person against the room" : "All viewers",
     rows: [...(room.person ? [personRow(room, room.person)] : []), everyone],
   };
 }
@@ -82,7 +84,7 @@ function trackRow(room: Timeline, track: Track): Row {
   return {
     id: id(track.from, track.track, track.kind),
     label: `${kinds[track.kind]} at viewers`,
-    cells: audienceCells(room, [track]),
+    cells: audienceCells(room, track),
     byRelay: true,
     parts: (track.relays ?? [])
       .map((relay) => ({ relay, share: shareHit(relay) }))
@@ -90,7 +92,7 @@ function trackRow(room: Timeline, track: Track): Row {
       .map(({ relay }) => ({
         id: relay.relay,
         label: relayName(relay.relay),
-        cells: audienceCells(room, [relay]),
+        cells: audienceCells(room, relay),
       })),
   };
 }
@@ -103,7 +105,7 @@ export function relays(room: Timeline, blamed: string | undefined, most: number)
     weight: named.has(on.relay) ? Infinity : shareHit(on),
   }));
   const shown = ranked.sort((a, b) => b.weight - a.weight).slice(0, most);
-  const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: audienceCells(room, [on]) }));
+  const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: audienceCells(room, on) }));
   return {
     id: "relays",
     title: "Viewers by relay",

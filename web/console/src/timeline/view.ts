@@ -13,8 +13,8 @@ const steps = [1, 2, 5, 10, 30].map((n) => n * second);
 const mostSteps = 720;
 const tickGaps = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600].map((n) => n * second);
 const mostTicks = 7;
-/** A tick further right would have no room for its label. */
-const lastTick = 0.92;
+/** The room that a tick's label takes, in pixels. */
+const labelWidth = 64;
 
 /** View is the time on show, and the second in it that is being looked at. */
 export interface View extends Span {
@@ -68,11 +68,15 @@ export function gridFor(view: Span): Grid {
   return { ...span, step };
 }
 
-/** ticks are round times in a zone with the given offset. */
-export function ticks(view: Span, offsetMs: number): { times: number[]; seconds: boolean } {
-  const gap = tickGaps.find((g) => length(view) <= mostTicks * g) ?? hour;
+/** ticks are round times in a zone with the given offset, as many as can be read on an axis of so many pixels. */
+export function ticks(view: Span, offsetMs: number, pixels: number): { times: number[]; seconds: boolean } {
+  const gap = tickGaps.find((g) => length(view) <= clamp(pixels / (labelWidth + 8), 1, mostTicks) * g) ?? hour;
   const times = [];
-  for (let at = Math.ceil((view.from + offsetMs) / gap) * gap - offsetMs; fraction(view, at) < lastTick; at += gap)
+  for (
+    let at = Math.ceil((view.from + offsetMs) / gap) * gap - offsetMs;
+    (1 - fraction(view, at)) * pixels > labelWidth;
+    at += gap
+  )
     times.push(at);
   return { times, seconds: gap < minute };
 }

@@ -1,17 +1,20 @@
 import type { ComponentChildren } from "preact";
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { requestJSON, roomURL } from "../api/request";
-import type { Issued, Someone, Verdict } from "../api/types";
+import type { Issued, Share, Someone, Verdict } from "../api/types";
 import { useAction } from "../api/useAction";
 import { useLoad } from "../api/useLoad";
 import { Clock } from "../clock";
 import { CopyButton } from "../parts/CopyButton";
 import { Refused } from "../parts/Refused";
-import { href, questionOf, type Go, type Route } from "../route";
+import { useTitle } from "../parts/useTitle";
+import { href, Links, questionOf, type Go, type Route } from "../route";
 import { Room } from "../timeline/Room";
+import { subjectOf } from "../timeline/subject";
 import { nameOf, plain } from "../words";
 import { Evidence } from "./Evidence";
 import { Finding } from "./Finding";
+import { ShareLink } from "./ShareLink";
 import { Witnesses } from "./Witnesses";
 
 const provisionalRefreshMs = 2000;
@@ -25,7 +28,7 @@ export function Pending() {
 }
 
 export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict" }; seed?: Verdict; go: Go }) {
-  const { room, participant, from, to, tz } = route;
+  const { room, participant, from, to, tz, q, at, moved } = route;
   const load = useLoad<Verdict>(roomURL(room, "verdict", { participant, from, to }), {
     seed,
     refreshMs: (verdict) => (verdict.status === "provisional" ? provisionalRefreshMs : undefined),
@@ -34,13 +37,26 @@ export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict"
     const { id } = await requestJSON<Issued>(roomURL(room, "issued", { participant, from, to }), { method: "POST" });
     go({ page: "issued", room, id, tz });
   });
+  const [shared, setShared] = useState<Share>();
+  const share = useAction(async () => {
+    setShared(await requestJSON<Share>(roomURL(room, "shared", { participant, from, to }), { method: "POST" }));
+  });
   const clock = useMemo(() => new Clock(tz), [tz]);
+  const failed = issue.refusal ? issue : share;
   if (!load.data) return load.refusal ? <Refused {...load} whole /> : <Pending />;
   return (
     <>
       <Refused {...load} effect="The verdict below is the last one received." />
-      <Refused refusal={issue.refusal} retry={issue.run} effect="No link was made." />
-      <Case verdict={load.data} clock={clock} live>
+      <Refused refusal={failed.refusal} retry={failed.run} effect="No link was made." />
+      {moved && q && (
+        <p class="notice">
+          This verdict and its reply are about {nameOf(load.data.reading)} at {clock.second(from)}, as you chose.{" "}
+          <a href={href({ page: "ask", q, at, tz })}>Back to the ticket</a>
+        </p>
+      )}
+      {shared && <ShareLink share={shared} clock={clock} />}
+      <Case verdict={load.data} clock={clock} links={new Links(tz, { q, at })} live>
+        <button onClick={share.run}>Link for the customer</button>
         <button onClick={issue.run}>Make a permanent link</button>
       </Case>
     </>
@@ -68,7 +84,7 @@ export function IssuedCase({ route }: { route: Route & { page: "issued" } }) {
         </div>
         <CopyButton source={link} label="Copy link" />
       </section>
-      <Case verdict={verdict} clock={clock} live={false} />
+      <Case verdict={verdict} clock={clock} links={new Links(route.tz)} live={false} />
     </>
   );
 }
@@ -76,27 +92,24 @@ export function IssuedCase({ route }: { route: Route & { page: "issued" } }) {
 interface CaseProps {
   verdict: Verdict;
   clock: Clock;
+  links: Links;
   /** False for a verdict that was kept as it was issued. */
   live: boolean;
   children?: ComponentChildren;
 }
 
-function Case({ verdict, clock, live, children }: CaseProps) {
+function Case({ verdict, clock, links, live, children }: CaseProps) {
   const [opened, setOpened] = useState<Someone>();
   // A copy, so that opening the same witness again scrolls to them again.
   const open = (who?: Someone) => setOpened(who && { ...who });
-  const title = `${nameOf(verdict.reading)}, room ${plain(verdict.reading.room)} (${verdict.status})`;
-  useEffect(() => {
-    document.title = `${title} · Freezeframe`;
-    return () => void (document.title = "Freezeframe");
-  }, [title]);
+  useTitle(`${nameOf(verdict.reading)}, room ${plain(verdict.reading.room)} (${verdict.status})`);
   return (
     <>
-      <Finding verdict={verdict} clock={clock} live={live}>
+      <Finding verdict={verdict} clock={clock} links={links} live={live}>
         {children}
       </Finding>
-      <Evidence verdict={verdict} clock={clock} />
-      <Room verdict={verdict} clock={clock} live={live} opened={opened} onOpen={open} />
+      <Evidence verdict={verdict} clock={clock} links={links} />
+      <Room subject={subjectOf(verdict)} clock={clock} links={links} live={live} opened={opened} onOpen={open} />
       <Witnesses verdict={verdict} onOpen={open} />
     </>
   );

@@ -1,7 +1,8 @@
-import type { Side, Verdict } from "../api/types";
+import type { Blame, Side, Verdict } from "../api/types";
 import type { Clock } from "../clock";
-import { href, questionOf } from "../route";
-import { blameInWords, duration, number, plain, sentence } from "../words";
+import type { Links } from "../route";
+import { blameInWords, count, duration, nameOf, number, plain, sentence } from "../words";
+import { apartFrom, judgedSpan, spanOf } from "./gist";
 import { Picture } from "./Picture";
 
 const notThe: Partial<Record<Side, string>> = {
@@ -10,14 +11,24 @@ const notThe: Partial<Record<Side, string>> = {
   viewer: "Not the viewer",
 };
 
-export function Evidence({ verdict, clock }: { verdict: Verdict; clock: Clock }) {
-  const { picture, ruled_out, suspects, missing, other_episodes } = verdict;
+export function Evidence({ verdict, clock, links }: { verdict: Verdict; clock: Clock; links: Links }) {
+  const { picture, ruled_out, suspects, missing, other_episodes, reading } = verdict;
+  const judged = judgedSpan(verdict);
+  const named = (blame: Blame) => {
+    const who = [picture?.sender, reading].find((end) => end?.participant === blame.culprit);
+    return blameInWords(blame) + (who && blame.side !== "relay" ? ` (${nameOf(who)})` : "");
+  };
+  const otherRooms = verdict.witnesses.filter((witness) => witness.other_room);
   return (
     <div class={picture ? "evidence with-picture" : "evidence"}>
       {picture && (
         <section class="card">
           <h2>Where it went wrong</h2>
-          <Picture {...picture} blames={[verdict, ...(suspects ?? [])]} />
+          <Picture
+            {...picture}
+            blames={[verdict, ...(suspects ?? [])]}
+            linkTo={(relay) => links.relay(relay, judged)}
+          />
         </section>
       )}
       <section class="card">
@@ -32,7 +43,18 @@ export function Evidence({ verdict, clock }: { verdict: Verdict; clock: Clock })
           {suspects && (
             <div>
               <dt>Still possible</dt>
-              <dd>{suspects.map(blameInWords).join(". ")}.</dd>
+              {suspects.map((blame) => (
+                <dd key={named(blame)}>{named(blame)}</dd>
+              ))}
+            </div>
+          )}
+          {otherRooms.length > 0 && (
+            <div>
+              <dt>Other rooms on the relay</dt>
+              <dd>
+                {number(otherRooms.filter((room) => room.affected).length)} of {count(otherRooms.length, "room")} listed
+                as witnesses were hit at the same time.
+              </dd>
             </div>
           )}
           {missing && (
@@ -44,14 +66,23 @@ export function Evidence({ verdict, clock }: { verdict: Verdict; clock: Clock })
           {other_episodes && (
             <div>
               <dt>Their other episodes in this time</dt>
-              {other_episodes.map(({ start, end, blame }) => (
-                <dd key={start}>
-                  <a href={href({ page: "verdict", tz: clock.zone, ...questionOf(verdict), from: start, to: end })}>
-                    {clock.second(start)}, for {duration(end - start)}
-                  </a>
-                  {blame && `: ${blameInWords(blame)}`}
-                </dd>
-              ))}
+              {other_episodes.map((episode) => {
+                const { start, end, blame } = episode;
+                const [when, apart] = [
+                  `${clock.second(start)}, for ${duration(end - start)}`,
+                  apartFrom(judged, spanOf(episode)),
+                ];
+                return (
+                  <dd key={`${start} ${blame?.culprit ?? ""}`}>
+                    {apart ? (
+                      <a href={links.verdict(reading.room, reading.participant, apart)}>{when}</a>
+                    ) : (
+                      `${when}, during this one`
+                    )}
+                    {blame && `: ${blameInWords(blame)}`}
+                  </dd>
+                );
+              })}
             </div>
           )}
         </dl>

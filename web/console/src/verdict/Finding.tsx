@@ -1,10 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
-import type { Status, Verdict } from "../api/types";
+import type { Incident, Status, Verdict } from "../api/types";
+import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { CopyButton } from "../parts/CopyButton";
+import { incidentLink } from "../parts/Incidents";
 import { Name } from "../parts/Name";
-import { blameInWords, count, duration, number, percent, plain } from "../words";
+import type { Links } from "../route";
+import { judgedSpan } from "./gist";
+import { blameInWords, count, duration, number, percent, plain, relayName } from "../words";
 
 const marks: Record<Status, string> = { provisional: "Provisional", final: "Final", revised: "Revised" };
 
@@ -15,7 +19,13 @@ interface Props {
 }
 
 /** Finding is all that an agent needs to answer the customer. */
-export function Finding({ verdict, clock, live, children }: Props & { children?: ComponentChildren }) {
+export function Finding({
+  verdict,
+  clock,
+  links,
+  live,
+  children,
+}: Props & { links: Links; children?: ComponentChildren }) {
   const { reading, start, end, status } = verdict;
   const reply = useRef<HTMLQuoteElement>(null);
   return (
@@ -34,19 +44,25 @@ export function Finding({ verdict, clock, live, children }: Props & { children?:
       </div>
       <Waiting verdict={verdict} clock={clock} live={live} />
       <Revision verdict={verdict} clock={clock} live={live} />
+      {verdict.incident && <PartOf id={verdict.incident} links={links} />}
       <dl class="reading">
         <Fact name="Person">
-          <Name of={reading} /> {reading.name && <bdi class="quiet">{plain(reading.participant)}</bdi>}
+          <a href={links.person(reading.participant)} title="Their stays and episodes">
+            <Name of={reading} />
+          </a>{" "}
+          {reading.name && <bdi class="quiet">{plain(reading.participant)}</bdi>}
         </Fact>
         <Fact name="Room">
-          <bdi>{plain(reading.room)}</bdi>
+          <a href={links.room(reading.room, judgedSpan(verdict))}>
+            <bdi>{plain(reading.room)}</bdi>
+          </a>
         </Fact>
         <Fact name="Time searched">
           {clock.day(reading.from)}, {clock.span(reading)}
         </Fact>
         <Fact name="Time zone">{clock.zone}</Fact>
         <Fact name="Coverage">
-          <Coverage {...verdict.coverage} />
+          <Coverage verdict={verdict} />
         </Fact>
       </dl>
       <div class="next">
@@ -76,9 +92,26 @@ function Fact({ name, children }: { name: string; children: ComponentChildren })
   );
 }
 
-function Coverage({ reports, expected, missing_sessions }: Verdict["coverage"]) {
+function PartOf({ id, links }: { id: string; links: Links }) {
+  const { data } = useLoad<Incident>(`v1/incidents/${encodeURIComponent(id)}`);
+  if (!data) return null;
+  return (
+    <p class="notice">
+      This is part of <a href={incidentLink(data, links)}>a known incident</a>.{" "}
+      {data.room === undefined && plain(data.sentence)}
+    </p>
+  );
+}
+
+function Coverage({ verdict: { coverage, status, figures } }: { verdict: Verdict }) {
+  const { reports, expected, missing_sessions } = coverage;
   if (expected === 0) return <>No reports for this time</>;
-  if (reports >= expected) return <>All {count(reports, "report")} are in</>;
+  if (reports >= expected) {
+    // The count of those owed stops at the present, and at a session's end. More may come, or be missing, all the same.
+    if (status === "provisional") return <>{count(reports, "report")} so far</>;
+    const gaps = figures?.some(({ name, value }) => name === "missing_ms" && value > 0);
+    return gaps ? <>{count(reports, "report")}</> : <>All {count(reports, "report")} are in</>;
+  }
   return (
     <>
       {percent(reports, expected)}{" "}
@@ -106,6 +139,12 @@ function Waiting({ verdict: { waiting }, clock, live }: Props) {
           {others > 0 && ` and ${count(others, "other session")}`}.{" "}
         </strong>
       )}
+      {waiting.relays && (
+        <strong>
+          {live ? "Waiting" : "It was waiting"} for the other rooms on{" "}
+          {waiting.relays.map(relayName).join(", ").replaceAll("Relay", "relay")}.{" "}
+        </strong>
+      )}
       {live
         ? `It becomes final once all reports up to ${clock.second(waiting.until)} are in, or overdue. This page updates itself.`
         : `Reports up to ${clock.second(waiting.until)} could still come.`}
@@ -118,8 +157,14 @@ function Revision({ verdict: { status, late = 0, earlier }, clock }: Props) {
   return (
     <div class="notice revision">
       <p>
-        <strong>{count(late, "report")} came late,</strong> after this time was closed. The verdict above takes them
-        into account.
+        {late > 0 ? (
+          <>
+            <strong>{count(late, "report")} came late,</strong> after this time was closed. The verdict above takes them
+            into account.
+          </>
+        ) : (
+          <strong>Another room that this verdict rested on has been erased.</strong>
+        )}
       </p>
       {earlier && (
         <p>

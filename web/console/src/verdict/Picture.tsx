@@ -15,10 +15,12 @@ interface Props {
   relays: RelayView[];
   viewer?: End | undefined;
   blames: Blame[];
+  /** The address of a relay's page. */
+  linkTo: (relay: string) => string;
 }
 
 /** Picture draws the stream's way, from the sender through each relay to its viewers. */
-export function Picture({ sender, relays, viewer, blames }: Props) {
+export function Picture({ sender, relays, viewer, blames, linkTo }: Props) {
   const own = (relay: RelayView) => viewer !== undefined && relay.relay === (viewer.relay ?? "");
   const weight = (relay: RelayView) =>
     relay.state === "faulty" ? 3 : own(relay) ? 2 : Number(relay.state === "suspect");
@@ -37,7 +39,9 @@ export function Picture({ sender, relays, viewer, blames }: Props) {
           .map((relay) => (
             <li key={relay.relay}>
               <div class={`part ${relay.state}`}>
-                <bdi class="name">{relayName(relay.relay)}</bdi>
+                <a class="name" href={relay.relay ? linkTo(relay.relay) : undefined}>
+                  <bdi>{relayName(relay.relay)}</bdi>
+                </a>
                 <small class="state">{stateWords[relay.state]}</small>
               </div>
               <Viewers {...relay} />

@@ -1,6 +1,6 @@
 import { useMemo, useState } from "preact/hooks";
 import { request, roomURL } from "../api/request";
-import type { Names, Someone, Verdict } from "../api/types";
+import type { Names, Someone, Verdict, Witness } from "../api/types";
 import { useAction } from "../api/useAction";
 import { useLoad } from "../api/useLoad";
 import { Name } from "../parts/Name";
@@ -67,9 +67,10 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
     .slice(page * pageSize, (page + 1) * pageSize)
     .map((w) => ({ ...w, name: known.get(w.participant) }));
   const drifted = [whole.data?.digest, savedDigest].some((digest) => digest && digest !== verdict.digest);
-  const spared = (who: Someone) => {
+  const spared = (who: Witness) => {
     if (verdict.start === undefined) return "No episode was judged";
-    return who.participant === verdict.picture?.sender.participant ? "Sender" : "Not hit";
+    if (who.participant === verdict.picture?.sender.participant) return "Sender";
+    return who.not_compared ? "Not compared" : "Not hit";
   };
   const turnTo = (to: number) => {
     setTouched(true);
@@ -145,9 +146,13 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
           {shown.map((witness) => (
             <tr key={witness.session}>
               <td>
-                <button class="link" onClick={() => onOpen(witness)}>
-                  <Name of={witness} />
-                </button>
+                {witness.other_room ? (
+                  "Another room on the relay"
+                ) : (
+                  <button class="link" onClick={() => onOpen(witness)}>
+                    <Name of={witness} />
+                  </button>
+                )}
               </td>
               <td>
                 <bdi>{plain(witness.participant)}</bdi>

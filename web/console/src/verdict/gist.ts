@@ -10,4 +10,19 @@ export function judgedSpan({ start, end }: Verdict): Span | undefined {
  * gist changes when the evidence on the page has to be loaded again. The digest would not do: in a live room
  * it can change with every refresh, and a keynote's evidence would be asked for again before it had come.
  */
-export const gist = ({ status, side, cause, culprit }: Verdict) => [status, side, cause, culprit].join();
+export const gist = (v?: Verdict) => [v?.status, v?.side, v?.cause, v?.culprit].join();
+
+/** leastApartMs is the shortest part of an episode that a verdict can be asked about. */
+const leastApartMs = 500;
+
+/** apartFrom is the longest part of a span outside the judged episode. Asking about more would give the same verdict again. */
+export function apartFrom(judged: Span | undefined, span: Span): Span | undefined {
+  if (!judged) return span;
+  const [before, after] = [
+    { from: span.from, to: Math.min(span.to, judged.from) },
+    { from: Math.max(span.from, judged.to), to: span.to },
+  ];
+  const longer = before.to - before.from > after.to - after.from ? before : after;
+  const whole = longer.from === span.from && longer.to === span.to;
+  return whole || longer.to - longer.from >= leastApartMs ? longer : undefined;
+}

@@ -7,7 +7,7 @@ import { delimiter, join } from "node:path";
 import { after, before, type TestContext } from "node:test";
 import axe from "axe-core";
 import { chromium, type Browser, type Locator, type Page } from "playwright-core";
-import { Cluster } from "./cluster";
+import { Cluster, eventually } from "./cluster";
 
 function findChromium(): string {
   const folders = (process.env.PATH ?? "").split(delimiter);
@@ -48,7 +48,7 @@ export function office() {
       timezoneId: "UTC",
       permissions: ["clipboard-read", "clipboard-write"],
     });
-    context.setDefaultTimeout(60_000);
+    context.setDefaultTimeout(15_000);
     const agent = new Agent(await context.newPage(), url);
     t.after(async () => {
       await context.close();
@@ -124,6 +124,36 @@ export class Agent {
       const folder = process.env.SCREENSHOTS;
       if (folder) await page.screenshot({ path: join(folder, `${state}-${colorScheme}.png`), fullPage: true });
     }
+  }
+
+  /** reviewNarrow is review on a phone, and on a laptop at twice the zoom. No label may be cut off or cover another. */
+  async reviewNarrow(state: string) {
+    const { page } = this;
+    const wide = page.viewportSize() ?? assert.fail();
+    for (const width of [390, 683]) {
+      await page.setViewportSize({ width, height: 800 });
+      await eventually(async () => {
+        const ticks = await page
+          .locator(".axis span")
+          .evaluateAll((all) => all.map((tick) => tick.getBoundingClientRect().toJSON() as DOMRect));
+        const charted = (await page.locator(".axis").count()) > 0;
+        assert(!charted || ticks.length >= 2, `${state} has ${ticks.length} times on its axis at ${width} px`);
+        assert(
+          ticks.every((tick, i) => tick.right <= (ticks[i + 1]?.left ?? width)),
+          `${state}'s times overlap at ${width} px`,
+        );
+      });
+      const cramped = await page
+        .locator(".part .name, .part .state, .episodes li > :nth-child(2), .strip .value")
+        .evaluateAll((all) =>
+          all
+            .filter((e) => e.scrollWidth > e.clientWidth + 1 || (e.matches("li > *") && e.clientWidth < 300))
+            .map((e) => e.textContent),
+        );
+      assert.deepEqual(cramped, [], `${state} at ${width} px`);
+      await this.review(`${state}-${width}`);
+    }
+    await page.setViewportSize(wide);
   }
 }
 

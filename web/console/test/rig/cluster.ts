@@ -68,7 +68,7 @@ export class Cluster {
   async call<T>(path: string, key: string, body?: unknown): Promise<T> {
     const response = await eventually(async () => {
       const init = body === undefined ? {} : { method: "POST", body: JSON.stringify(body) };
-      const answer = await fetch(this.url + path, { ...init, headers: { Authorization: `Bearer ${key}` } });
+      const answer = await fetch(new URL(path, this.url), { ...init, headers: { Authorization: `Bearer ${key}` } });
       if (answer.status === 429 || answer.status === 503) throw new Error(await answer.text());
       return answer;
     });

@@ -1,0 +1,89 @@
+import { useEffect, useState } from "preact/hooks";
+import { serverNow, type Refusal } from "../api/request";
+import type { Verdict } from "../api/types";
+import { useLoad } from "../api/useLoad";
+import { Name } from "../parts/Name";
+import { Refused } from "../parts/Refused";
+import { href, Links, questionOf, type Go, type Route } from "../route";
+import { Pending } from "../verdict/Case";
+import { plain } from "../words";
+
+type AskRoute = Route & { page: "ask" };
+
+/** Asking has the server read a ticket. From then on the page holds the question. */
+export function Asking({ route, go }: { route: AskRoute; go: Go }) {
+  const { q, tz, participant } = route;
+  // "5 minutes ago" must not move while the agent chooses, or while a refusal is tried again.
+  const [at] = useState(() => route.at ?? serverNow());
+  const load = useLoad<Verdict>("v1/verdict", { body: JSON.stringify({ q, tz, at, participant }) });
+  const { data, refusal } = load;
+  const room = refusal?.detail.room;
+  useEffect(() => {
+    if (data) go({ page: "verdict", q, at, tz: data.reading.tz, ...questionOf(data) }, { replace: true, seed: data });
+    if (room) go({ page: "room", room, tz }, { replace: true });
+  }, [data, room, go, q, at, tz]);
+
+  if (!refusal || room) return <Pending />;
+  if (refusal.people.length > 0) return <WhichPerson route={{ ...route, at }} refusal={refusal} />;
+  if (refusal.detail.choices) return <WhichTime route={{ ...route, at }} refusal={refusal} />;
+  return <Refused {...load} whole />;
+}
+
+interface Props {
+  route: AskRoute;
+  refusal: Refusal;
+}
+
+const personHeadings = new Map([
+  ["ambiguous", "Which person do you mean?"],
+  ["invalid", "Who had the trouble?"],
+]);
+
+function WhichPerson({ route, refusal }: Props) {
+  return (
+    <section class="card">
+      <div role="alert">
+        <h1>{personHeadings.get(refusal.code) ?? "Did you mean one of these people?"}</h1>
+        <p class="quiet">{plain(refusal.message)}</p>
+      </div>
+      <ul class="choices">
+        {refusal.people.map((who) => (
+          <li key={who.participant}>
+            <a href={href({ ...route, participant: who.participant })}>
+              <Name of={who} />
+              <small>
+                {who.role && `${who.role}, `}
+                <bdi>{plain(who.participant)}</bdi>
+              </small>
+            </a>
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}
+
+const timeHeadings = new Map([
+  ["not_found", "They were not there then. Did you mean one of these?"],
+  ["unknown_room", "No such room. Did you mean one of these?"],
+]);
+
+function WhichTime({ route: { q, at, tz }, refusal }: Props) {
+  const { choices = [] } = refusal.detail;
+  return (
+    <section class="card">
+      <div role="alert">
+        <h1>{timeHeadings.get(refusal.code) ?? "Which time do you mean?"}</h1>
+        <p class="quiet">{plain(refusal.message)}</p>
+      </div>
+      <ul class="choices">
+        {choices.map(({ text, ...question }) => (
+          <li key={text}>
+            <a href={href({ page: "verdict", q, at, tz, ...question })}>{plain(text)}</a>
+          </li>
+        ))}
+      </ul>
+      {choices[0] && <a href={new Links(tz).person(choices[0].participant)}>All their stays and episodes</a>}
+    </section>
+  );
+}

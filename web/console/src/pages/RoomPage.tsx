@@ -1,0 +1,46 @@
+import { useMemo, useState } from "preact/hooks";
+import { roomURL } from "../api/request";
+import type { Someone, Span } from "../api/types";
+import { useLoad } from "../api/useLoad";
+import { Clock } from "../clock";
+import { Refused } from "../parts/Refused";
+import { useTitle } from "../parts/useTitle";
+import { Links, type Route } from "../route";
+import { Room } from "../timeline/Room";
+import { Pending } from "../verdict/Case";
+import { plain } from "../words";
+
+const shownAtFirstMs = 8 * 60_000;
+
+/** RoomPage is a room with no ticket: its latest minutes, or the episode in the address. */
+export function RoomPage({ route: { room, tz, from, to } }: { route: Route & { page: "room" } }) {
+  const clock = useMemo(() => new Clock(tz), [tz]);
+  const [opened, setOpened] = useState<Someone>();
+  const load = useLoad<Span>(roomURL(room, "extent"));
+  useTitle(`Room ${plain(room)}`);
+  const extent = load.data;
+  if (!extent) return load.refusal ? <Refused {...load} whole /> : <Pending />;
+  const episode = from !== undefined && to !== undefined ? { from, to } : undefined;
+  const span = episode ?? { from: Math.max(extent.from, extent.to - shownAtFirstMs), to: extent.to };
+  return (
+    <>
+      <section class="card" aria-label="Room">
+        <h1>
+          Room <bdi>{plain(room)}</bdi>
+        </h1>
+        <p class="quiet">
+          In use from {clock.dayAndMinute(extent.from)} to {clock.dayAndMinute(extent.to)}, {clock.zone}. Open a person
+          for their verdict.
+        </p>
+      </section>
+      <Room
+        subject={{ room, span, episode }}
+        clock={clock}
+        links={new Links(tz)}
+        live
+        opened={opened}
+        onOpen={(who) => setOpened(who && { ...who })}
+      />
+    </>
+  );
+}
