@@ -53,6 +53,8 @@ type Error struct {
 	Suggestions []Candidate `json:"suggestions,omitzero"`
 	// Choices are the rooms and times that a ticket may mean.
 	Choices []Choice `json:"choices,omitzero"`
+	// Room is set if a ticket is no more than that room's id.
+	Room string `json:"room,omitzero"`
 }
 
 func (e *Error) Error() string { return e.Message }

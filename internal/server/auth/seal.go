@@ -18,6 +18,7 @@ type purpose byte
 const (
 	sessionToken  purpose = 1
 	signInState   purpose = 3
+	shareToken    purpose = 4
 	consoleCookie purpose = 5 // 2 had no id, and so could not be signed out
 )
 

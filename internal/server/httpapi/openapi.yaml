@@ -185,6 +185,73 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Issued"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/shared:
+    post:
+      tags: [tickets]
+      operationId: share
+      summary: Judge a ticket and keep a view of it for the customer
+      parameters:
+        - {$ref: "#/components/parameters/room"}
+        - {$ref: "#/components/parameters/participant"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+        - {name: life, in: query, description: "How long the link lasts, in ms.", schema: {type: integer, format: int64, default: 604800000, minimum: 60000, maximum: 2592000000}}
+      responses:
+        "200":
+          description: "The link is the console's address with #view=TOKEN."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expires_at]
+                properties: {token: {type: string}, expires_at: {$ref: "#/components/schemas/Time"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shared:
+    get:
+      tags: [tickets]
+      operationId: shared
+      summary: Read a customer's view, with its token as the bearer
+      security: [{shareToken: []}]
+      responses:
+        "200":
+          description: The view as it was issued. It has no id or name but the customer's own name.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Span"
+                  - type: object
+                    required: [step, issued_at, expires_at, asked, side, status, reply, affected, compared, lost_ms, watching, hit]
+                    properties:
+                      step: {type: integer}
+                      issued_at: {$ref: "#/components/schemas/Time"}
+                      expires_at: {$ref: "#/components/schemas/Time"}
+                      name: {type: string}
+                      asked: {$ref: "#/components/schemas/Span"}
+                      side: {type: string}
+                      status: {type: string}
+                      reply: {type: string}
+                      start: {$ref: "#/components/schemas/Time"}
+                      end: {$ref: "#/components/schemas/Time"}
+                      affected: {type: integer}
+                      compared: {type: integer}
+                      lost_ms: {$ref: "#/components/schemas/Numbers"}
+                      watching: {$ref: "#/components/schemas/Counts"}
+                      hit: {$ref: "#/components/schemas/Counts"}
+                      estimated: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/extent:
+    get:
+      tags: [tickets]
+      operationId: extent
+      summary: The time from the room's first join to its latest report, as far as it is kept
+      parameters:
+        - {$ref: "#/components/parameters/room"}
+      responses:
+        "200":
+          description: The span.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Span"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/timeline:
     get:
       tags: [tickets]
@@ -251,6 +318,7 @@ paths:
         - {$ref: "#/components/parameters/room"}
         - {$ref: "#/components/parameters/optionalFrom"}
         - {$ref: "#/components/parameters/optionalTo"}
+        - {name: viewers, in: query, description: Also list the viewers' own episodes., schema: {type: boolean}}
       responses:
         "200":
           description: The episodes of senders and relays.
@@ -265,6 +333,13 @@ paths:
                       room: {type: string}
                       watermark: {$ref: "#/components/schemas/Time"}
                       episodes: {type: array, items: {$ref: "#/components/schemas/SharedEpisode"}}
+                      viewers:
+                        type: array
+                        items:
+                          allOf:
+                            - $ref: "#/components/schemas/Episode"
+                            - {type: object, required: [participant], properties: {participant: {type: string}, name: {type: string}}}
+                      viewers_omitted: {type: boolean, description: The room or the span is too large to list them.}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/names:
     get:
@@ -640,6 +715,7 @@ components:
     operatorKey: {type: http, scheme: bearer}
     monitorKey: {type: http, scheme: bearer}
     sessionToken: {type: http, scheme: bearer}
+    shareToken: {type: http, scheme: bearer}
     console: {type: apiKey, in: cookie, name: freezeframe_console}
 
   parameters:
@@ -674,6 +750,7 @@ components:
                   message: {type: string, minLength: 1}
                   candidates: {$ref: "#/components/schemas/Candidates"}
                   suggestions: {$ref: "#/components/schemas/Candidates"}
+                  room: {type: string, description: Set if a free-text ticket is no more than this room's id.}
                   choices:
                     type: array
                     description: What a free-text ticket may mean. Each has the parameters of an exact verdict.
