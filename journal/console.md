@@ -82,3 +82,17 @@ refresh themselves too, at first every 5 s. Zoomed out to 4 hours, that was 1 MB
 The assets are committed so that `go build` needs only Go, and `web/console/check` builds them again and compares. Their names hold no hash:
 behind a load balancer in a rolling upgrade, one node's page would ask another node for a file that it does not have. ETags do the caching instead.
 One of the linter's dependencies ships a Go file, which `./...` would pick up, so `go.mod` ignores `node_modules`.
+
+# Ways in, and a page for the customer
+
+| decision | other options | why |
+| --- | --- | --- |
+| Opening a shared episode goes to the verdict on it | Move only the chart, as before | The chart then showed one time while the verdict, the reply and "Their verdict" were about another, and a person who was plainly hit got "No fault found". With one address for one time, nothing on the page can be about another |
+| A link to another episode asks only about its part outside the judged one | Ask about all of it | A verdict judges the worst episode in its span, so an overlap led back to the same verdict. One that lies wholly inside gets no link |
+| The page fixes `at` when it first asks, by the `Date` header of the server's answers | The browser's clock; a request to `/v1/time` | An agent's clock may be minutes off, and `/v1/time` refuses while a node's clock is in doubt, which should not stop a ticket |
+| The customer's view is a kept copy, opened by a signed token | Sign the question, and judge it at each visit | A link that leaks would let anyone make the cluster judge a keynote, and the page could come to say something that the agent never saw. A copy is one read, and erasure already removes a room's notes |
+| Its fields are a list of what may be shown | A verdict with the names taken out | Sentences, reasons and the picture all name people, and the next field to be added would leak |
+| A person's page judges each hour of their stays, twelve at a time | Their own rows, unjudged | "Has this happened before?" means "and whose fault was it?", and a sender's episodes are not in their own row |
+| Under 760 px each row of the chart takes two lines | Narrower labels, as before | At 390 px the axis had 130 px for seven times. It now has the whole width, and as many times as fit |
+
+Sign out did not sign out because a link's code was kept for the sign-in form. In a tab that was signed in already, the form first appeared after Sign out, and redeemed it.

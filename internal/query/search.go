@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -68,6 +69,10 @@ func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 				}
 			}
 			found[i], err = rules.SharedEpisodesAmong(s.others(stretch), room, stretch)
+			// Other rooms are read from further back than the timeline shows, so they expire before it does.
+			if apierr.Is(err, apierr.Expired) {
+				found[i], err = rules.SharedEpisodes(room, stretch)
+			}
 			return err
 		})
 	}

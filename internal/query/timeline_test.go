@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -167,5 +168,29 @@ func TestASenderIsFoundInALaneWhereNobodyWatchesThem(t *testing.T) {
 	}
 	if got, _ := countedTimeline(t, rooms, 0); len(got.Senders) != 2 || len(got.Episodes) != 1 {
 		t.Errorf("%d sessions of the host, and %d episodes; want 2 and 1", len(got.Senders), len(got.Episodes))
+	}
+}
+
+// expiredVotes is a recording whose other rooms have expired up to a time.
+type expiredVotes struct {
+	*offline.Rooms
+	until int64
+	asked *atomic.Int32
+}
+
+func (r expiredVotes) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	r.asked.Add(1)
+	votes, err := r.Rooms.Votes(ctx, q)
+	if err == nil {
+		votes.Expired = r.until
+	}
+	return votes, err
+}
+
+func TestATimelineOutlivesTheOtherRoomsBeforeIt(t *testing.T) {
+	rooms := expiredVotes{talk{hostOutage}.rooms(t), at(-1), new(atomic.Int32)}
+	got, err := query.New(rooms, rooms.End).Timeline(t.Context(), "1", query.View{Span: clock.Span{From: start, To: at(100)}})
+	if err != nil || len(got.Episodes) != 1 || rooms.asked.Load() == 0 {
+		t.Errorf("got %v after %d questions to other rooms; want the room's episode", err, rooms.asked.Load())
 	}
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { office, shows } from "./rig/agent";
-import { around, crowd, Room, timeOfDay, type Script } from "./rig/room";
+import { around, crowd, Room, type Script } from "./rig/room";
 
 const { cluster, signedIn, visitor } = office();
 const play = async (script: Script) => (await new Room(cluster, script).play()).settled();
@@ -83,7 +83,7 @@ test("the console opens on incidents, and a relay's page shows its rooms", async
   await shows(agent.headline(), "Relay ams-7");
 });
 
-test("a customer's link needs no sign-in, names no other viewer, and ends with the data", async (t) => {
+test("a customer's link needs no sign-in, names no other viewer, and must be whole", async (t) => {
   await play({ id: "2208", people: [host, { name: "Noor Haddad" }, ...crowd(6)], uplink: [40, 48] });
   const agent = await signedIn(t);
   await agent.ask(`Noor, room 2208, around ${around}`);
@@ -94,16 +94,10 @@ test("a customer's link needs no sign-in, names no other viewer, and ends with t
   const link = await agent.clipboard();
 
   const customer = await visitor(t, link);
-  await shows(
-    customer.region("What happened"),
-    "For Noor Haddad",
-    timeOfDay(40).slice(0, 7),
-    "not from yours",
-    "7 of them",
-  );
+  await shows(customer.region("What happened"), "For Noor Haddad", `${around}:`, "not from yours", "7 of them");
   await shows(customer.row("You"), "lost 1 s");
   await shows(customer.row("Everyone watching"), "7 of 7 hit");
-  assert.doesNotMatch(await customer.page.content(), /Guest|Hal|u-\d|fra-1/);
+  assert.doesNotMatch(await customer.page.content(), /Guest|Hal|u-\d|fra-/);
   await customer.review("customer");
   await customer.reviewNarrow("customer");
 

@@ -15,7 +15,13 @@ async function openTalk(t: TestContext) {
     { name: "Bob", outage: [20, 24] as [number, number] },
     ...crowd(5),
   ];
-  talk ??= new Room(cluster, { id: "4410", people, uplink: [40, 48], cameraOff: [80, 90] }).play();
+  talk ??= new Room(cluster, {
+    id: "4410",
+    people,
+    relays: ["fra-1", "iad-1"],
+    uplink: [40, 48],
+    cameraOff: [80, 90],
+  }).play();
   await (await talk).settled();
   const agent = await signedIn(t);
   await agent.ask(`Anna, room 4410, around ${around}`);
@@ -205,7 +211,7 @@ test("a keynote's chart stays small and calm, and all its witnesses can be searc
     ...crowd(size - 3),
     { name: "Zoë Müller", outage: [3, 7] },
   ];
-  const relays = Array.from({ length: 9 }, (_, i) => `fra-${i}`);
+  const relays = Array.from({ length: 9 }, (_, i) => `ams-${i}`);
   await (await new Room(cluster, { id: "keynote", people, relays, seconds: 24, uplink: [12, 18] }).play()).settled();
   const agent = await signedIn(t);
   const witnesses = agent.region("Witnesses");
@@ -213,10 +219,10 @@ test("a keynote's chart stays small and calm, and all its witnesses can be searc
   await agent.ask(`Anna, room keynote, around ${around}`);
   await shows(witnesses, `${all} witnesses`, `1 to 10 of ${all}`);
 
-  await shows(agent.row("Relay fra-1"), "hit");
+  await shows(agent.row("Relay ams-1"), "hit");
   await agent.review("keynote");
   await agent.button("Show 5 more relays").click();
-  await shows(agent.row("Relay fra-8"), "hit");
+  await shows(agent.row("Relay ams-8"), "hit");
   await agent.page.getByRole("slider").press("Shift+ArrowLeft");
   await shows(agent.row("Everyone").locator(".is-fine"), /^≈1 of [\d,]+ hit/);
 

@@ -66,6 +66,7 @@ function Evidence({ data }: { data: CustomerView }) {
         )}
       </section>
       <section class="card timeline" aria-label="Timeline">
+        <h2>Second by second</h2>
         <div class="chart">
           <Scrubber
             view={view}

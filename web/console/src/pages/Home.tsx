@@ -23,7 +23,10 @@ export function Home({ examples, tz }: { examples: string[]; tz: string }) {
       <Now clock={clock} links={links} />
       <section class="card" aria-label="How to ask">
         <h2>Whose side was the freeze on?</h2>
-        <p>Paste the ticket above, as a line or a whole mail. A room, a person or a relay alone opens its page.</p>
+        <p>
+          Paste the ticket above, as a line or a whole mail. A room or a relay alone opens its page, and a person alone
+          lists their stays.
+        </p>
         <ul class="forms">
           <li>Anna, room 7731, around 20:14</li>
           <li>u-4411 5 minutes ago</li>
@@ -54,7 +57,7 @@ function Now({ clock, links }: { clock: Clock; links: Links }) {
   const open = useLoad<Incidents>(`v1/incidents?${query({ open: "true" })}`, { refreshMs });
   // An incident that leaves the first list belongs in the second.
   const recent = useLoad<Incidents>(`v1/incidents?${query({ from, limit: 100 })}`, {
-    refreshMs: () => 6 * refreshMs(),
+    refreshMs,
     revision: open.data?.incidents.map(({ id }) => id).join() ?? "",
   });
   const lasting = open.data?.incidents.toSorted((a, b) => b.affected - a.affected);

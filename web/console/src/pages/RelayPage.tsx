@@ -46,11 +46,12 @@ export function RelayPage({ route: { relay, tz, from, to } }: { route: Route & {
   return (
     <>
       <section class="card timeline" aria-label="Timeline">
+        <h1>
+          <bdi>{relayName(relay)}</bdi>
+        </h1>
         <div class="heading">
           <div class="row">
-            <h1>
-              <bdi>{relayName(relay)}</bdi>
-            </h1>
+            <h2>Timeline</h2>
             <span class="quiet showing">
               {duration(length(view))}, {clock.zone}
             </span>
@@ -79,7 +80,8 @@ export function RelayPage({ route: { relay, tz, from, to } }: { route: Route & {
           </div>
         )}
         <p class="quiet small" id="timeline-keys">
-          A room is hit if most of its viewers on this relay were. Drag to scrub, and open a room to see who.
+          Here a room is hit if half of its viewers on this relay lost packets, picture or sound. Drag to scrub, and
+          open a room to see who.
         </p>
       </section>
       <section class="card" aria-label="Incidents">

@@ -34,7 +34,9 @@ export function IncidentList({ incidents, most, clock, links }: Props) {
                   : `${clock.second(start)}, for ${duration(end - start)}`}
               </a>
               <span>
-                {room !== undefined && <bdi class="quiet">Room {plain(room)}. </bdi>}
+                {room !== undefined && !sentence.includes(`room ${room}`) && (
+                  <bdi class="quiet">Room {plain(room)}. </bdi>
+                )}
                 {plain(sentence)}
               </span>
               <span class="row">{status === "provisional" && <span class="mark provisional">Provisional</span>}</span>

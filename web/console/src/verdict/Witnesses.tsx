@@ -33,7 +33,11 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
   const [savedDigest, setSavedDigest] = useState<string | null>(null);
 
   const { participant, name: ownName } = verdict.reading;
-  const listed = (whole.data ?? verdict).witnesses;
+  const { witnesses } = whole.data ?? verdict;
+  const listed = useMemo(
+    () => witnesses.toSorted((a, b) => Number(a.other_room ?? 0) - Number(b.other_room ?? 0)),
+    [witnesses],
+  );
   const known = useMemo(() => {
     const byID = new Map<string, string | undefined>();
     for (const who of names.data?.people ?? []) byID.set(who.participant, who.name);
@@ -155,10 +159,10 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
                 )}
               </td>
               <td>
-                <bdi>{plain(witness.participant)}</bdi>
+                <bdi>{witness.other_room ? "" : plain(witness.participant)}</bdi>
               </td>
               <td>
-                <bdi>{plain(witness.session)}</bdi>
+                <bdi>{plain(witness.session).replace(/^other-room:/, "")}</bdi>
               </td>
               <td>{witness.affected ? <span class="hit">Hit</span> : spared(witness)}</td>
             </tr>

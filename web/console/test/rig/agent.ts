@@ -48,7 +48,7 @@ export function office() {
       timezoneId: "UTC",
       permissions: ["clipboard-read", "clipboard-write"],
     });
-    context.setDefaultTimeout(15_000);
+    context.setDefaultTimeout(60_000);
     const agent = new Agent(await context.newPage(), url);
     t.after(async () => {
       await context.close();

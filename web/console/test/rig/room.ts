@@ -35,6 +35,7 @@ export interface Script {
   /** When the host's uplink lost nearly everything. */
   uplink?: Stretch;
   cameraOff?: Stretch;
+  /** By default its own two, as rooms on one relay are evidence for each other. */
   relays?: string[];
 }
 
@@ -104,7 +105,7 @@ export class Room {
   }
 
   private report(who: number, second: number) {
-    const { uplink, cameraOff, people, relays = ["fra-1", "iad-1"] } = this.script;
+    const { uplink, cameraOff, people, id, relays = [`fra-${id}`, `iad-${id}`] } = this.script;
     const t = at(second + 1) - 1;
     const common = {
       seq: second,
