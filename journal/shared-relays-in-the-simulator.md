@@ -38,5 +38,7 @@ An earlier study of the same faults had found 13 to 17%, 23%, 30 to 43%, and 34 
 - A sender's loss was taken to show only once the fault was over. That holds for a blackout alone, and had excused every uplink that stayed bad to the end.
 - An uplink fault that began before anyone had joined had no audience, so the sender's own ticket was `none`, and 13% of right verdicts were marked wrong.
   Those rooms now open before the fault.
+- In `shared-mixed` all relays at first failed in the same millisecond, which unrelated faults do not. A room on two of them then looked like one fault of the sender's relay,
+  and that was half of all wrong blame with the new rules. They now start within 20 s of each other. The figures above are from before this change.
 
 A blip of a relay under a room's only sender stays undecidable within the room. One to three seconds can fall between two connectivity checks.

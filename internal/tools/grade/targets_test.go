@@ -12,7 +12,7 @@ func TestRulesMeetTheTargets(t *testing.T) {
 	if testing.Short() {
 		t.Skip("judges a few thousand tickets")
 	}
-	kinds, err := scenario.Select("basic", "clocks", "paths", "devices", "harmless", "gaps")
+	kinds, err := scenario.Select("basic", "clocks", "paths", "devices", "harmless", "gaps", "lookalikes", "sfu")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,6 +55,26 @@ func TestEveryDecidableCapturedTicketIsRight(t *testing.T) {
 		}
 		for _, m := range sheet.Misses {
 			t.Error(&m)
+		}
+	}
+}
+
+func TestOtherRoomsDecideSmallOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("judges a thousand tickets")
+	}
+	kinds, err := scenario.Select(scenario.SharedGroup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kinds, FirstSeed: 1, Seeds: 1, FinalOnly: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Judged room by room, a quarter of the tickets on a relay's fault blame a customer. So few tickets allow a floor only for each side.
+	for _, side := range []string{"relay", "sender", "viewer", "none"} {
+		if right := sheet.side(side).Right; right.Of == 0 || right.Percent() < leastRightOfKind {
+			t.Errorf("%d of %d tickets whose true side is %s are right", right.Count, right.Of, side)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type fleet struct {
 	*dice.Dice
 	relays []string
 	rooms  []*script
+	// delay is how long after the main event the next fault of a relay starts, in ms.
+	delay int64
 }
 
 func fleetKind(name string, first []Shape, play func(f *fleet, relay string)) Kind {
@@ -137,7 +139,7 @@ func (s *script) ownFault(span world.Span) {
 
 // strike puts one fault of a relay into the rooms. Those that it reaches get tickets about it.
 func (f *fleet) strike(site world.Site, effect world.Effect, shortest, longest int64, relay string, rooms []*script, adjust ...func(*world.Fault)) {
-	fault := world.AnyFault(f.Dice, site, effect, f.rooms[0].lasting(shortest, longest))
+	fault := world.AnyFault(f.Dice, site, effect, f.rooms[0].lasting(shortest, longest).Widen(-f.delay, f.delay))
 	fault.Relay = relay
 	for _, change := range adjust {
 		change(fault)
@@ -206,11 +208,12 @@ func (f *fleet) hostLost(string) {
 	}
 }
 
-// mixed gives every second relay one of the faults.
+// mixed gives every second relay one of the faults. They often overlap, and as they have no common cause, seldom begin together.
 func (f *fleet) mixed(string) {
 	faults := []func(*fleet, string){(*fleet).stop, (*fleet).loss, (*fleet).overload, (*fleet).blip, (*fleet).partial, (*fleet).link}
 	first := f.Int(0, len(faults)-1)
 	for i := 0; i < len(f.relays); i += 2 {
 		faults[(first+i/2)%len(faults)](f, f.relays[i])
+		f.delay = f.Between(0, 20_000)
 	}
 }
