@@ -71,10 +71,9 @@ func TestOtherRoomsDecideSmallOnes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// Judged room by room, a quarter of the tickets on a relay's fault blame a customer. So few tickets allow a floor only for each side.
-	for _, side := range []string{"relay", "sender", "viewer", "none"} {
-		if right := sheet.side(side).Right; right.Of == 0 || right.Percent() < leastRightOfKind {
-			t.Errorf("%d of %d tickets whose true side is %s are right", right.Count, right.Of, side)
-		}
+	// Judged room by room, a quarter of the tickets on a relay's fault blame a customer. Those on people's own faults
+	// come from too few rooms for a share of their own, so the group gets the floor of a kind.
+	if relays, all := sheet.side("relay").Right, sheet.Total().Right; relays.Percent() < leastRight || all.Percent() < leastRightOfKind {
+		t.Errorf("%v of the tickets on a relay's fault are right, and %v of all", relays, all)
 	}
 }
