@@ -154,7 +154,7 @@ func (b *Batcher) Trouble() (overloaded, unreachable []uint32) {
 	defer b.mu.Unlock()
 	for shard, q := range b.queues {
 		q.mu.Lock()
-		if time.Since(q.overloadedAt) < troubleMemory {
+		if min(time.Since(q.overloadedAt), time.Since(q.turns.awayUntil)) < troubleMemory {
 			overloaded = append(overloaded, shard)
 		}
 		if time.Since(q.failedAt) < outageMemory || !q.sentAt.IsZero() && time.Since(q.sentAt) > slowEntry {

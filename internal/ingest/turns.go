@@ -30,7 +30,9 @@ type turns struct {
 	credit         int
 	// bytes and count are of the last few dozen turns.
 	bytes, count float64
-	timed        bool
+	// awayUntil is when the last client that was told to back off may return. The overload lasts till then.
+	awayUntil time.Time
+	timed     bool
 }
 
 // turn is a stream's part in that.
@@ -87,7 +89,11 @@ func (s *Stream) Backoff() time.Duration {
 		return 0
 	}
 	waited := time.Since(q.batcher.started) - s.allowance.refusedAt
-	return rand.N(min(waited/2, longestBackoff) + 1) //nolint:gosec // jitter
+	backoff := rand.N(min(waited/2, longestBackoff) + 1) //nolint:gosec // jitter
+	if back := time.Now().Add(backoff); back.After(q.turns.awayUntil) {
+		q.turns.awayUntil = back
+	}
+	return backoff
 }
 
 func (q *queue) hasRoomForTurn() bool {
