@@ -181,3 +181,38 @@ All 31.9 million reports that the streams had had acknowledged were there. Liars
 A 429 costs about a quarter of what a batch does, so clients that ignore `Retry-After` [take half of the cores with refusals](admission.md).
 The shares move with the capacity that a run measures. On a busier machine, at `31fe0b8`, that was 7,000 batches a second, and `tickets`, `reports` and `both` gave 70%, 100% and 60%.
 The streams' capacity is measured on only 1.2 of the 3 cores, which is why their share exceeds 100%. Memory counts as flat if the last third's peak is within 25% of the middle one's.
+
+## Other rooms, incidents, the archive and upgrades
+
+The promises were listed again from the contract and the docs, and the checks were written before most of the code that they check had landed.
+
+| question | options | choice |
+| --- | --- | --- |
+| Which rooms share a relay? | All, as their names happened to; or fleets of ten calls, and every other room alone | Fleets. With all on one relay no answer would ever have nothing in flight, and the replay would judge none |
+| How to know which evidence was late for a relay? | Take the export's marks; or do without | Do without. Every answer is on all that was acknowledged, late or not, so the replay still gives the finding. For the status it is enough that finals agree, and that a revised verdict has a possible cause and another digest |
+| How to check the Go client, which stamps its own reports? | Compare whole reports; or number them | Number them in `uplink_kbps`. Its connections go through a forwarder, or it would be the one client that reaches a cluster which all others are cut off from, and the allowance would rightly run |
+| Which S3 server? | SeaweedFS behind a proxy; or 170 lines in memory | In memory, so that `go run` needs only Go, and so that it can damage what it stores and fail a write that took effect. The archive's own tests use the real one |
+| Who is the oracle during an upgrade? | The new binary; or the one whose `rules_version` a verdict has | The latter. The old binary has no hooks, so the mixed cluster gets only kills and pauses |
+
+| finding | evidence | outcome |
+| --- | --- | --- |
+| A verdict went from `revised` back to `provisional` | Seed 2, in an upgrade. A late report made it need other rooms, whose relay's watermark had not passed. The same could follow a `final` | It stays `revised`, or is refused |
+| Upgraded processes refused tickets for as long as an old node held the room | The same run: 77 of 9,170 tickets and 46 timelines got 503 | Fixed: seed 9 had none |
+| Rooms that were saved before the upgrade are no witnesses | The same run: a final `inconclusive`, where `diagnose` on all rooms blames the relay | A stated limit. For such rooms the harness asks only that finals agree, and that the export with its evidence gives the same digest |
+| A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
+| A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | OUTCOME-TIMELINE |
+| Reports were lost for good with an archive | Seed 6. A pack was damaged as it was stored. The two whole copies noticed and kept its blocks, but a wiped node linked to the pack instead of fetching them, and passed that on to the next that was wiped | OUTCOME-ARCHIVE |
+
+The harness was wrong in these ways:
+
+- Its stream client did not wait for the Welcome, so it left the new fields out and then missed them in exports.
+- It compared a provisional verdict's reply, and a person's status in a timeline, which have come to depend on when one asks.
+- Clients of an erased call came back and registered again, which rightly brought the room back.
+- A fleet's first reports ended within a second of their registration. That excused every one of them as possibly late, so no relay's incident was ever compared. The count of comparisons showed it.
+
+## Not covered
+
+The cluster has three to six nodes, no zones and no TLS on its public port. Its rooms have one or two senders, and last under two minutes.
+Of a revised verdict's `late`, only that it is above zero is checked. Damage to history stays on one node at a time. No fault moves all clocks at once,
+and none uses `vouch`. The browser client, a person's erasure in all rooms and a verdict's `incident` have only their own tests.
+Whether a liar can outvote honest witnesses is a matter for the rules, and is not checked here.
