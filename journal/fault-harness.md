@@ -200,13 +200,14 @@ The promises were listed again from the contract and the docs, and the checks we
 | Upgraded processes refused tickets for as long as an old node held the room | The same run: 77 of 9,170 tickets and 46 timelines got 503 | Fixed: seed 9 had none |
 | Rooms that were saved before the upgrade are no witnesses | The same run: a final `inconclusive`, where `diagnose` on all rooms blames the relay | A stated limit. For such rooms the harness asks only that finals agree, and that the export with its evidence gives the same digest |
 | A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
-| A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | OUTCOME-TIMELINE |
+| A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | Fixed: it goes without them |
 | Reports were lost for good with an archive | Seed 6. A pack was damaged as it was stored. The two whole copies noticed and kept its blocks, but a wiped node linked to the pack instead of fetching them, and passed that on to the next that was wiped | OUTCOME-ARCHIVE |
 
 The harness was wrong in these ways:
 
 - Its stream client did not wait for the Welcome, so it left the new fields out and then missed them in exports.
 - It compared a provisional verdict's reply, and a person's status in a timeline, which have come to depend on when one asks.
+- It expected a backup to restore a room whose later erasure had reached the archive. The docs say that it gets 503.
 - Clients of an erased call came back and registered again, which rightly brought the room back.
 - A fleet's first reports ended within a second of their registration. That excused every one of them as possibly late, so no relay's incident was ever compared. The count of comparisons showed it.
 

@@ -101,7 +101,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		upgrading.Store(true)
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver,
+		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)

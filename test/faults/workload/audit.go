@@ -50,7 +50,8 @@ func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls
 	defer cancel()
 	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http, backup: backup}
 	w.eachRoom(func(r *room, turn int) error {
-		if r.registered >= backup.Start {
+		// An erasure reaches the archive, on which the backup rests. Such a room is refused until the erasure has been repeated.
+		if r.registered >= backup.Start || w.Archived && r.erasedAt > backup.Start {
 			return nil
 		}
 		return restored.audit(ctx, r, turn, 1, backup.Start)

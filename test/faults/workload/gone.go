@@ -79,6 +79,9 @@ func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, c
 		if w.call(ctx, e, ticketPatience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
 			r.inDoubt.Store(true)
 		}
+		if participant == "" {
+			r.erasedAt = e.End
+		}
 		return settled(w.note(e))
 	})
 	w.askEverywhere(calls...)

@@ -43,6 +43,8 @@ type room struct {
 	life int
 	// registered is when its first registration was acknowledged.
 	registered int64
+	// erasedAt is when its erasure was acknowledged, if it was.
+	erasedAt int64
 	// inDoubt says that a registration or an erasure failed, and so may yet take effect at any time.
 	inDoubt atomic.Bool
 	issued  list[*record.Event]

@@ -43,6 +43,8 @@ type Config struct {
 	// Lateness and Retention are the cluster's. Without Retention, no room is old enough to expire.
 	Lateness, Retention time.Duration
 	Record              *record.Writer
+	// Archived says that the cluster has an archive.
+	Archived bool
 	// Receiver, if set, is where the cluster posts its incidents.
 	Receiver *Receiver
 	// Upgrading is set while the cluster may hold processes of release 1.0.0. Until then, clients and agents keep to what that has.
