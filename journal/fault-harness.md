@@ -201,7 +201,7 @@ The promises were listed again from the contract and the docs, and the checks we
 | Rooms that were saved before the upgrade are no witnesses | The same run: a final `inconclusive`, where `diagnose` on all rooms blames the relay | A stated limit. For such rooms the harness asks only that finals agree, and that the export with its evidence gives the same digest |
 | A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
 | A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | Fixed: it goes without them |
-| Reports were lost for good with an archive | Seed 6. A pack was damaged as it was stored. The two whole copies noticed and kept its blocks, but a wiped node linked to the pack instead of fetching them, and passed that on to the next that was wiped | OUTCOME-ARCHIVE |
+| Reports were lost for good with an archive | Seed 6. A pack was damaged as it was stored. The two whole copies noticed and kept its blocks, but a wiped node linked to the pack instead of fetching them, and passed that on to the next that was wiped | Open |
 
 The harness was wrong in these ways:
 
