@@ -38,7 +38,7 @@ func (r *Router) Backup(ctx context.Context, w io.Writer) error {
 	err := r.freeze(ctx, shards, id, began.Add(freezeFor).UnixMilli())
 	if err == nil {
 		err = forEachShard(shards, func(shard uint32) error {
-			snapshot, err := r.stream(ctx, shard, freezeFor/3, snapshotMethod, laneRef{Shard: shard})
+			snapshot, err := r.stream(ctx, shard, 0, freezeFor/3, snapshotMethod, laneRef{Shard: shard})
 			if err == nil {
 				snapshots[shard] = snapshot
 			}

@@ -31,8 +31,10 @@ func (r *Router) Export(ctx context.Context, id string, ends clock.Span, w io.Wr
 		return err
 	}
 	for _, lane := range room.lanes(room.known(), 0) {
+		first := -1
 		err := relay(w, func() (io.ReadCloser, error) {
-			return r.stream(ctx, lane.Shard, reachWithin, exportMethod, exportRequest{Lane: lane, Ends: ends})
+			first++ // a copy that has failed on the way would most likely do so again
+			return r.stream(ctx, lane.Shard, first, reachWithin, exportMethod, exportRequest{Lane: lane, Ends: ends})
 		})
 		if err != nil {
 			return err
@@ -63,10 +65,10 @@ func relay(w io.Writer, open func() (io.ReadCloser, error)) (err error) {
 	return err
 }
 
-// stream returns the stream of the first copy of a shard that starts one in time.
-func (r *Router) stream(ctx context.Context, shard uint32, within time.Duration, method string, request any) (stream io.ReadCloser, err error) {
+// stream returns the stream of the first copy of a shard that starts one in time. It tries them in turn, from the one at first.
+func (r *Router) stream(ctx context.Context, shard uint32, first int, within time.Duration, method string, request any) (stream io.ReadCloser, err error) {
 	for attempt := range 2 * max(1, len(r.cluster.Replicas(shard))) {
-		if stream, err = r.startStream(ctx, r.copyToTry(shard, nil, attempt), within, method, request); err == nil || settled(err) || !sleep.For(ctx, hedgeAfter) {
+		if stream, err = r.startStream(ctx, r.copyToTry(shard, nil, first+attempt), within, method, request); err == nil || settled(err) || !sleep.For(ctx, hedgeAfter) {
 			break
 		}
 	}

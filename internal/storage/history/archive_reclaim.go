@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -72,7 +71,7 @@ func (a *Archiver) sweepExtents() error {
 	return s.change(func() error { return s.apply(e, s.Index(), nil) })
 }
 
-// erase overwrites the extents of dropped lanes with zeros. Nothing else in a pack moves, so other copies and backups still fit it.
+// erase overwrites the extents of dropped lanes with zeros.
 func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	s, all := a.store, a.store.packs.Load()
 	byPack, err := s.unerased()
@@ -90,7 +89,7 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 			if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
 				return err
 			}
-			if err := s.blank(ctx, s.packKey(p.cluster, id), extents); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			if err := s.blank(ctx, s.packKey(p.cluster, id), p.size, extents); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 				return err
 			}
 			e := edit{}
@@ -123,7 +122,11 @@ func (s *Store) unerased() (byPack map[uint64][]extent, err error) {
 }
 
 // blank writes a pack again without the blocks of some extents, unless another copy has.
-func (s *Store) blank(ctx context.Context, key string, extents []extent) error {
+func (s *Store) blank(ctx context.Context, key string, size int64, extents []extent) error {
+	// One that is larger is not the pack that this copy knows. The copies that know it erase it.
+	if info, err := s.archive.objects.Stat(ctx, key); err != nil || info.Size > size {
+		return err
+	}
 	done := true
 	for _, x := range extents {
 		// An extent is overwritten whole or not at all, so its start tells.
@@ -131,43 +134,14 @@ func (s *Store) blank(ctx context.Context, key string, extents []extent) error {
 		if err != nil {
 			return err
 		}
-		index := start[:min(x.indexBytes, int64(len(start)))]
-		if there, _, err := parseIndex(index, x.pack, x.offset); err == nil && there.lane != x.lane {
-			return fmt.Errorf("%s is not the pack that was written under that name", key)
-		}
-		done = done && isBlank(start[len(index):])
+		done = done && isBlank(start[min(x.indexBytes, int64(len(start))):])
 	}
 	if done {
 		return nil
 	}
-	info, body, err := s.archive.objects.Get(ctx, key)
-	if err != nil {
-		return err
+	patches := make([]patch, len(extents))
+	for i, x := range extents {
+		patches[i] = patch{x.offset + x.indexBytes, x.blockBytes, func(out io.Writer) error { return writeZeros(out, x.blockBytes) }}
 	}
-	defer body.Close()
-	return s.put(ctx, key, info.Version, info.Size, func(out io.Writer) error {
-		var at int64
-		for _, x := range extents {
-			from := min(info.Size, x.offset+x.indexBytes)
-			to := min(info.Size, from+x.blockBytes)
-			_, err := io.CopyN(out, body, from-at)
-			if err == nil {
-				_, err = io.CopyN(out, zeroing{body}, to-from)
-			}
-			if at = to; err != nil {
-				return err
-			}
-		}
-		_, err := io.CopyN(out, body, info.Size-at)
-		return err
-	})
-}
-
-// zeroing gives a zero for each byte that it reads.
-type zeroing struct{ io.Reader }
-
-func (z zeroing) Read(p []byte) (int, error) {
-	n, err := z.Reader.Read(p)
-	clear(p[:n])
-	return n, err
+	return s.patchPack(ctx, key, size, patches)
 }

@@ -37,6 +37,9 @@ type shelf struct {
 	objectstore.Store
 	dir   string
 	fails atomic.Pointer[func() bool]
+	// garbles changes a byte of each pack that is read whole.
+	garbles bool
+	garbled int
 	// now moves by quarter, which is that of keepLocal unless a test changes it.
 	now, quarter int64
 }
@@ -60,11 +63,11 @@ func (s *shelf) fault() error {
 }
 
 // Put may fail before it has written, and also after.
-func (s *shelf) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
+func (s *shelf) Put(ctx context.Context, key, version string, content objectstore.Content) error {
 	if err := s.fault(); err != nil {
 		return err
 	}
-	if err := s.Store.Put(ctx, key, version, size, body); err != nil {
+	if err := s.Store.Put(ctx, key, version, content); err != nil {
 		return err
 	}
 	return s.fault()
@@ -74,7 +77,15 @@ func (s *shelf) Get(ctx context.Context, key string) (objectstore.Info, io.ReadC
 	if err := s.fault(); err != nil {
 		return objectstore.Info{}, nil, err
 	}
-	return s.Store.Get(ctx, key)
+	info, body, err := s.Store.Get(ctx, key)
+	if err != nil || !s.garbles || !strings.HasSuffix(key, ".pack") {
+		return info, body, err
+	}
+	defer body.Close()
+	pack, err := io.ReadAll(body)
+	s.garbled++
+	pack[len(pack)-1-s.garbled%100] ^= 1
+	return info, io.NopCloser(bytes.NewReader(pack)), err
 }
 
 func (s *shelf) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
@@ -107,6 +118,15 @@ func (s *shelf) replica(t *testing.T) *replica {
 	r := &replica{t: t, disk: vfs.NewMem(), shelf: s, cluster: 1}
 	r.open()
 	t.Cleanup(func() { must(t, r.Close()) })
+	return r
+}
+
+// restore returns the copy that another cluster makes from a backup.
+func (s *shelf) restore(from *replica, cluster uint64) *replica {
+	r := s.replica(from.t)
+	must(r.t, errors.Join(r.Close(), options(r.disk).Restore(dir, bytes.NewReader(snapshot(r.t, from.Store)))))
+	r.cluster = cluster
+	r.open()
 	return r
 }
 
@@ -227,10 +247,13 @@ func TestADamagedPackNeverGivesAWrongAnswerOrLosesABlock(t *testing.T) {
 				expect(t, follower.Store, want)
 				continue
 			}
-			if archive.pass(16, leader, follower) == nil {
-				t.Errorf("%s after %d: no round has reported it", name, after)
+			// A backup, like a copy that was rebuilt, knows the blocks only by their places in that pack.
+			restored := archive.restore(leader, 2)
+			_ = archive.pass(16, leader, follower)
+			if status, err := leader.round(true); err != nil || status.Damaged == 0 {
+				t.Errorf("%s after %d: the damage was not counted, or %v", name, after, err)
 			}
-			for _, r := range []*replica{leader, follower} {
+			for _, r := range []*replica{leader, follower, restored} {
 				if expect(t, r.Store, want); r.segmentBytes() > 0 {
 					t.Errorf("%s after %d: %d bytes have not gone into another pack", name, after, r.segmentBytes())
 				}
@@ -282,13 +305,10 @@ func TestErasureReachesTheArchive(t *testing.T) {
 
 func TestARestoredClusterLeavesThePacksOfOneThatRuns(t *testing.T) {
 	archive := newShelf(t)
-	live, drill := archive.replica(t), archive.replica(t)
+	live := archive.replica(t)
 	want := fill(t, live.Store, empty(), 10)
 	must(t, archive.pass(8, live))
-	must(t, drill.Close())
-	must(t, options(drill.disk).Restore(dir, bytes.NewReader(snapshot(t, live.Store))))
-	drill.cluster = 2
-	drill.open()
+	drill := archive.restore(live, 2)
 	expect(t, drill.Store, want)
 
 	c := begin(drill.Store, want)
@@ -324,6 +344,43 @@ func TestARebuiltCopyGetsRecentBlocksBackOnItsDisk(t *testing.T) {
 	if expect(t, rebuilt.Store, want); rebuilt.segmentBytes() > 0 || len(archive.packs()) != 1 {
 		t.Errorf("%d bytes have stayed, and there are %d packs", rebuilt.segmentBytes(), len(archive.packs()))
 	}
+}
+
+func TestARebuiltCopyHasADamagedPackMended(t *testing.T) {
+	archive := newShelf(t)
+	archive.now = stretch(20).To
+	leader, rebuilt := archive.replica(t), archive.replica(t)
+	want := grow(t, leader.Store, empty(), 20)
+	must(t, archive.pass(2, leader))
+	must(t, errors.Join(rebuilt.catchUp(leader.peer(-1), false), os.Remove(archive.packs()[0])))
+	archive.quarter = 1000
+	if archive.pass(1, rebuilt) == nil {
+		t.Error("the loss was not reported")
+	}
+	must(t, archive.pass(2, leader, rebuilt))
+	left, _ := filepath.Glob(archive.dir + "/*/*/mend-*")
+	archive.failWhen(func() bool { return true })
+	if expect(t, rebuilt.Store, want); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAnErasureDoesNotWriteBackWhatItMisread(t *testing.T) {
+	archive := newShelf(t)
+	r := archive.replica(t)
+	want := grow(t, r.Store, empty(), 5)
+	must(t, archive.pass(8, r))
+	c := begin(r.Store, want)
+	c.drop(0)
+	want = c.finish(t)
+	if archive.garbles = true; archive.pass(2, r) == nil {
+		t.Error("no round has failed")
+	}
+	archive.garbles = false
+	if status, err := r.round(true); err != nil || status.Unerased > 0 {
+		t.Errorf("got %+v, %v", status, err)
+	}
+	expect(t, r.Store, want)
 }
 
 func TestAnotherArchiveIsNotUsed(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 //
 // A shard's copies agree on its packs through the archive alone. Each pack takes the next number, by a write that fails if
 // the number is taken. Each copy reads every pack, and lets go of only those blocks that it has itself found there, twice:
-// when the pack is new, and just before they leave the disk. What a pack lacks, or has lost by then, goes into a later one.
+// when the pack is new, and just before they leave the disk. What it has lost by then is written again, and what it lacks goes into a later one.
 type Archiver struct {
 	store   *Store
 	cluster uint64
@@ -34,6 +34,8 @@ type Archiver struct {
 	waitingSince, surveyed int64
 	// reach is the latest commit in the packs that this archiver has seen.
 	reach uint64
+	// refills counts, by pack, the attempts that have found it damaged.
+	refills map[uint64]int
 	// searchedAt is the last pack as of the last search for blocks that the archive lacks.
 	searchedAt uint64
 	// tried is the key of the last pack that was written, or found to be taken.
@@ -56,7 +58,7 @@ type ArchiveStatus struct {
 
 // NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
-	return &Archiver{store: s, cluster: cluster, owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}}}
+	return &Archiver{store: s, cluster: cluster, refills: map[uint64]int{}, owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}}}
 }
 
 // period is how long blocks wait for a pack that is not full. It is a small part of the time that they stay on the disks.
@@ -104,7 +106,7 @@ func (a *Archiver) fill(ctx context.Context, now int64, leads bool) error {
 	return nil
 }
 
-// discover links the packs that are new to this copy. It stops at one that is damaged.
+// discover links the packs that are new to this copy, and mends those that another has asked for.
 func (a *Archiver) discover(ctx context.Context, now int64) error {
 	s := a.store
 	var listed []objectstore.Info
@@ -112,35 +114,38 @@ func (a *Archiver) discover(ctx context.Context, now int64) error {
 		listed, err = s.archive.objects.List(ctx, s.folder(a.cluster), s.packKey(a.cluster, s.packs.Load().last))
 		return err
 	})
-	for i := 0; err == nil && i < len(listed); i++ {
-		id, isPack := numberOf(strings.TrimSuffix(path.Base(listed[i].Key), packSuffix), "")
-		if !isPack {
-			continue
+	var unmended error
+	for _, object := range listed {
+		name := path.Base(object.Key)
+		if id, isPack := numberOf(strings.TrimSuffix(name, packSuffix), ""); isPack && err == nil {
+			err = a.step(ctx, func(ctx context.Context) error { return a.link(ctx, id, now) })
+		} else if id, isRequest := numberOf(name, mendPrefix); isRequest {
+			unmended = errors.Join(unmended, a.mendAsAsked(ctx, id, now))
 		}
-		err = a.withPack(ctx, a.cluster, id, func(r *reading) error {
-			for _, f := range r.extents {
-				a.reach = max(a.reach, f.blocks[len(f.blocks)-1].Index)
-			}
-			a.waitingSince = now
-			return s.link(a.cluster, id, r, now)
-		})
 	}
-	return err
+	return errors.Join(err, unmended)
 }
 
-// withPack reads a pack for use, and reports any damage after that.
-func (a *Archiver) withPack(ctx context.Context, cluster, id uint64, use func(*reading) error) error {
-	return a.step(ctx, func(ctx context.Context) error {
-		r, err := a.store.readPack(ctx, cluster, id, nil)
-		if err == nil {
-			err = use(&r)
-		}
-		if err == nil && r.damage != nil {
-			a.status.Damaged++
-			err = fmt.Errorf("%w; what it lacks stays on the disks, and goes into another pack", r.damage)
-		}
+// link fails after it has linked a pack that is damaged, so that an archive that damages everything gets one pack a round.
+func (a *Archiver) link(ctx context.Context, id uint64, now int64) error {
+	r, err := a.store.readPack(ctx, a.cluster, id, nil)
+	if err == nil {
+		err = a.store.link(a.cluster, id, &r, now)
+	}
+	if err != nil {
 		return err
-	})
+	}
+	if a.reach, a.waitingSince = max(a.reach, r.lastCommit), now; r.damage != nil {
+		a.status.Damaged++
+	}
+	return repacking(r.damage)
+}
+
+func repacking(damage error) error {
+	if damage == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; what it lacks stays on the disks, and goes into another pack", damage)
 }
 
 func (a *Archiver) release(ctx context.Context, now int64) error {
@@ -149,7 +154,14 @@ func (a *Archiver) release(ctx context.Context, now int64) error {
 		if p := all.byID[id]; p.linked == 0 || now < p.linked+s.archive.keepLocal.Milliseconds() || p.due <= s.expired.Load() {
 			continue
 		}
-		if err := a.withPack(ctx, all.byID[id].cluster, id, func(r *reading) error { return s.release(id, r) }); err != nil {
+		err := a.step(ctx, func(ctx context.Context) error {
+			r, err := a.check(ctx, id, now)
+			if err != nil {
+				return err
+			}
+			return errors.Join(s.release(id, &r), repacking(r.damage))
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -89,7 +89,7 @@ func (v frozen) sendRecords(cut chunks, hashes []byte, w *frameWriter) error {
 		held, count = held[:0], 0
 		return err
 	}
-	if err := w.item(itemState, appendState(nil, v.Index(), v.expired.Load())); err != nil {
+	if err := w.item(itemState, stateValue(v.Index(), v.expired.Load())); err != nil {
 		return err
 	}
 	err := cut.each(v.catalog, func(key, value []byte, hash uint64, ends bool) (err error) {
@@ -132,7 +132,7 @@ func (s *Store) sendBlocks(wanted *varint.Reader, w *frameWriter) error {
 			return err
 		})
 		if expired := s.expired.Load(); errors.Is(err, ErrGone) && b.Ends.To <= expired {
-			err = w.item(itemState, appendState(nil, 0, expired))
+			err = w.item(itemState, stateValue(0, expired))
 		} else if err == nil {
 			err = w.item(itemBlock, key, value, space)
 		}

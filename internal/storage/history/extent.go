@@ -17,12 +17,18 @@ type pack struct {
 	size    int64
 	// due is the latest end of its blocks.
 	due int64
+	// lastCommit is as in its head, or 0 if that could not be read.
+	lastCommit uint64
 	// linked is the log's time when this copy first checked it, and 0 once it holds none of its blocks.
 	linked int64
 }
 
 func (p pack) value() []byte {
-	return binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(nil, p.cluster), uint64(p.size)), p.due), p.linked)
+	value := binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(nil, p.cluster), uint64(p.size)), p.due), p.linked)
+	if p.lastCommit == 0 {
+		return value
+	}
+	return binary.AppendUvarint(value, p.lastCommit)
 }
 
 func parsePack(key, value []byte) (id uint64, p pack, err error) {
@@ -30,7 +36,9 @@ func parsePack(key, value []byte) (id uint64, p pack, err error) {
 		return 0, p, errRecord
 	}
 	f := varint.NewReader(value)
-	p = pack{cluster: f.Uint(), size: f.UpTo(1 << 62), due: f.Int(), linked: f.Int()}
+	if p = (pack{cluster: f.Uint(), size: f.UpTo(1 << 62), due: f.Int(), linked: f.Int()}); f.More() {
+		p.lastCommit = f.Uint()
+	}
 	return binary.BigEndian.Uint64(key[1:]), p, end(f)
 }
 

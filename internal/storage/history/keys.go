@@ -27,8 +27,8 @@ var archivePrefixes = []byte{extentPrefix, droppedPrefix, lastPackPrefix, packPr
 
 var stateKey = []byte{statePrefix}
 
-func appendState(dst []byte, index uint64, expired int64) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(dst, index), expired)
+func stateValue(index uint64, expired int64) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(nil, index), expired)
 }
 
 func valueKey(key []byte) []byte { return append([]byte{valuePrefix}, key...) }

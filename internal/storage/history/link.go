@@ -17,8 +17,9 @@ var errAhead = errors.New("the pack is ahead of this copy")
 
 // reading is what a pack was found to hold.
 type reading struct {
-	extents []found
-	size    int64
+	extents    []found
+	size       int64
+	lastCommit uint64
 	// damage is what is wrong with the pack, if anything. Unless complete, that has hidden some extents.
 	damage   error
 	complete bool
@@ -31,8 +32,7 @@ func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(foun
 	if err == nil {
 		defer body.Close()
 		in := newPackReader(body, id, info.Size)
-		var lastCommit uint64
-		if lastCommit, err = in.head(); err == nil && lastCommit > s.Index() {
+		if r.lastCommit, err = in.head(); err == nil && r.lastCommit > s.Index() {
 			return r, errAhead
 		} else if err == nil {
 			r.extents, err = in.extents(keep)
@@ -54,7 +54,7 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 		if err != nil {
 			return err
 		}
-		e, p := edit{string(lastPackKey): binary.AppendUvarint(nil, id)}, pack{cluster: cluster, size: r.size, due: s.expired.Load(), linked: now}
+		e, p := edit{string(lastPackKey): binary.AppendUvarint(nil, id)}, pack{cluster: cluster, size: r.size, lastCommit: r.lastCommit, due: s.expired.Load(), linked: now}
 		if !r.complete {
 			p.due = now + strayTime // another copy may have read more of it
 		}

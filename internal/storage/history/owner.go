@@ -101,5 +101,5 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64, create boo
 
 func (o *owners) write(ctx context.Context, folder uint64, version string, now int64) error {
 	text := fmt.Sprintf(ownerFormat, o.cluster, now)
-	return o.store.archive.objects.Put(ctx, o.key(folder), version, int64(len(text)), strings.NewReader(text))
+	return o.store.archive.objects.Put(ctx, o.key(folder), version, objectstore.Content{Size: int64(len(text)), Body: strings.NewReader(text)})
 }

@@ -2,35 +2,49 @@ package history
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 )
 
-// refill brings the newest pack that this copy should have on its disk, and has not, back from the archive.
-// A copy that was rebuilt or restored starts without any. One pack a round leaves the disk to the log.
-func (a *Archiver) refill(ctx context.Context, now int64) error {
+// refillTries, a round apart, give the other copies time to mend a pack.
+const refillTries = 30
+
+// refill brings the newest packs that this copy should have on its disk, and has not, back from the archive.
+// A copy that was rebuilt or restored starts without any. A full pack's worth a round leaves the disk to the log.
+func (a *Archiver) refill(ctx context.Context, now int64) (err error) {
 	s, all := a.store, a.store.packs.Load()
+	var size int64
 	for _, id := range slices.Backward(all.ids()) {
 		p := all.byID[id]
-		if leaves := p.due + s.archive.keepLocal.Milliseconds(); p.linked != 0 || leaves <= now+s.archive.period().Milliseconds() || p.due <= s.expired.Load() {
-			continue
+		if leaves := p.due + s.archive.keepLocal.Milliseconds(); p.linked == 0 && leaves > now && p.due > s.expired.Load() && size < packBytes {
+			size += p.size
+			err = errors.Join(err, a.step(ctx, func(ctx context.Context) error { return a.refillPack(ctx, id, p) }))
 		}
-		var gathered []found
-		var size int64
-		keep := func(f found) (err error) {
-			if gathered, size = append(gathered, f), size+f.blockBytes; size >= fetchBytes {
-				gathered, size, err = nil, 0, s.mirror(gathered, edit{})
-			}
-			return err
-		}
-		return a.step(ctx, func(ctx context.Context) error {
-			if _, err := s.readPack(ctx, p.cluster, id, keep); err != nil {
-				return err
-			}
-			p.linked = p.due // which is about when its last block was sealed
-			return s.mirror(gathered, edit{string(numberKey(packPrefix, id)): p.value()})
-		})
 	}
-	return nil
+	return err
+}
+
+func (a *Archiver) refillPack(ctx context.Context, id uint64, p pack) error {
+	s := a.store
+	var gathered []found
+	var size int64
+	r, err := s.readPack(ctx, p.cluster, id, func(f found) (err error) {
+		if gathered, size = append(gathered, f), size+f.blockBytes; size >= fetchBytes {
+			gathered, size, err = nil, 0, s.mirror(gathered, edit{})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if r.damage != nil && p.cluster == a.cluster && a.refills[id] < refillTries {
+		a.refills[id]++
+		return errors.Join(fmt.Errorf("%w; the other copies are asked to mend it", r.damage), s.mirror(gathered, edit{}), a.askToMend(ctx, id))
+	}
+	delete(a.refills, id)
+	p.linked = p.due // which is about when its last block was sealed
+	return errors.Join(r.damage, s.mirror(gathered, edit{string(numberKey(packPrefix, id)): p.value()}))
 }
 
 // mirror writes the blocks of those extents that are read from the archive to a new segment, along with an edit.

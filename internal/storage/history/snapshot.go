@@ -141,7 +141,7 @@ func (v frozen) stream(w *frameWriter) error {
 	if _, err := w.out.Write(append([]byte(snapshotMagic), byte(v.version()))); err != nil {
 		return err
 	}
-	if err := w.item(itemState, appendState(nil, v.Index(), v.expired.Load())); err != nil {
+	if err := w.item(itemState, stateValue(v.Index(), v.expired.Load())); err != nil {
 		return err
 	}
 	if err := v.Scan(nil, func(key, value []byte) error { return w.item(itemValue, key, value) }); err != nil {

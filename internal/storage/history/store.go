@@ -244,7 +244,7 @@ func (s *Store) change(do func() error) error {
 
 // apply makes the edit, with the given segments as they now stand. One of size 0 is forgotten.
 func (s *Store) apply(e edit, index uint64, changed map[uint64]segment) error {
-	e[string(stateKey)] = appendState(nil, index, s.expired.Load())
+	e[string(stateKey)] = stateValue(index, s.expired.Load())
 	for id, seg := range changed {
 		e[string(segmentKey(id))] = seg.value()
 	}

@@ -4,9 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"io"
-	"maps"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,69 +83,63 @@ func (s *Store) unarchived(id uint64, horizon int64) (blocks []stored, err error
 // upload writes blocks as the pack with a key. If another copy has written that, it fails with objectstore.ErrConflict.
 func (s *Store) upload(ctx context.Context, key string, blocks []stored) error {
 	slices.SortFunc(blocks, func(a, b stored) int { return cmp.Or(cmp.Compare(a.Lane, b.Lane), cmp.Compare(a.Index, b.Index)) })
-	files := map[uint64]vfs.File{}
-	defer func() {
-		for file := range maps.Values(files) {
-			_ = file.Close()
+	head := packHead(slices.MaxFunc(blocks, func(a, b stored) int { return cmp.Compare(a.Index, b.Index) }).Index)
+	size := int64(len(head))
+	for lane := range byLane(blocks) {
+		size += sectionHead + int64(len(appendIndex(nil, lane)))
+		for i := range lane {
+			size += int64(pagedBytes(lane[i].contentBytes()))
 		}
-	}()
-	var lanes [][]stored
-	var lastCommit uint64
-	var size int64
-	for start, i := 0, 0; i < len(blocks); i++ {
-		b := &blocks[i]
+	}
+	return s.put(ctx, key, objectstore.Absent, objectstore.Content{Size: size}, func(out io.Writer) error {
+		if _, err := out.Write(head); err != nil {
+			return err
+		}
+		return s.writeExtents(bufio.NewWriterSize(out, chunkBytes), blocks)
+	})
+}
+
+// byLane yields the runs of blocks that have one lane.
+func byLane(blocks []stored) iter.Seq[[]stored] {
+	return func(yield func([]stored) bool) {
+		for start, end := 0, 1; end <= len(blocks); end++ {
+			if end == len(blocks) || blocks[end].Lane != blocks[start].Lane {
+				if !yield(blocks[start:end]) {
+					return
+				}
+				start = end
+			}
+		}
+	}
+}
+
+// writeExtents writes blocks that are in order of lane and commit. If an erasure has just rewritten a segment, it fails, and the next round finds them again.
+func (s *Store) writeExtents(out *bufio.Writer, blocks []stored) (err error) {
+	files := map[uint64]vfs.File{}
+	for _, b := range blocks {
 		if files[b.segment] == nil {
-			// If an erasure has rewritten the segment since, the next round finds the blocks again.
 			file, err := s.fs.Open(s.segmentPath(b.segment))
 			if err != nil {
 				return err
 			}
+			defer func() { _ = file.Close() }()
 			files[b.segment] = file
 		}
-		lastCommit, size = max(lastCommit, b.Index), size+int64(pagedBytes(b.contentBytes()))
-		if i+1 == len(blocks) || blocks[i+1].Lane != b.Lane {
-			lanes, size = append(lanes, blocks[start:i+1]), size+sectionHead+int64(len(appendIndex(nil, blocks[start:i+1])))
-			start = i + 1
-		}
 	}
-	head := packHead(lastCommit)
-	return s.put(ctx, key, objectstore.Absent, size+int64(len(head)), func(out io.Writer) error {
-		return s.writePack(bufio.NewWriterSize(out, chunkBytes), head, lanes, files)
-	})
-}
-
-func (s *Store) writePack(out *bufio.Writer, head []byte, lanes [][]stored, files map[uint64]vfs.File) error {
-	_, err := out.Write(head)
 	var space, paged []byte
-	for _, blocks := range lanes {
-		if err == nil {
-			_, err = out.Write(appendSection(nil, appendIndex(nil, blocks)))
-		}
-		for i := 0; err == nil && i < len(blocks); i++ {
-			r := blockReader{stored: blocks[i], file: files[blocks[i].segment]}
+	for lane := range byLane(blocks) {
+		_, err = out.Write(appendSection(nil, appendIndex(nil, lane)))
+		for i := 0; err == nil && i < len(lane); i++ {
+			r := blockReader{stored: lane[i], file: files[lane[i].segment]}
 			if space, err = r.whole(space); err != nil {
 				return s.noteDamage(r.segment, err)
 			}
 			paged = r.appendPages(paged[:0], space)
 			_, err = out.Write(paged)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, out.Flush())
-}
-
-// put stores what write produces, which must be of the given size.
-func (s *Store) put(ctx context.Context, key, version string, size int64, write func(io.Writer) error) error {
-	r, w := io.Pipe()
-	written := make(chan error, 1)
-	go func() {
-		err := write(w)
-		_ = w.CloseWithError(err)
-		written <- err
-	}()
-	err := s.archive.objects.Put(ctx, key, version, size, r)
-	_ = r.Close()
-	if cause := <-written; cause != nil && !errors.Is(cause, io.ErrClosedPipe) {
-		return cause
-	}
-	return err
+	return out.Flush()
 }

@@ -40,7 +40,7 @@ func notFound(err error) error {
 	return err
 }
 
-func (d directory) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
+func (d directory) Put(ctx context.Context, key, version string, content Content) error {
 	target := d.path(key)
 	folder := filepath.Dir(target)
 	if err := durable.MakeDir(vfs.Default, folder); err != nil {
@@ -51,7 +51,7 @@ func (d directory) Put(ctx context.Context, key, version string, size int64, bod
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = io.CopyN(file, body, size)
+	_, err = io.CopyN(file, content.reader(), content.Size)
 	// The kernel's own stamp is too coarse to tell two versions apart.
 	if err = errors.Join(err, os.Chtimes(file.Name(), time.Time{}, time.Now()), file.Sync(), file.Close(), ctx.Err()); err != nil {
 		return err

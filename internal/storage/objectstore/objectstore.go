@@ -2,9 +2,12 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5" //nolint:gosec // it is what S3 checks an upload by
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"net/url"
 	"strings"
@@ -28,10 +31,43 @@ type Info struct {
 	Version string
 }
 
+// Content is what a Put writes.
+type Content struct {
+	Size int64
+	Body io.Reader
+	// MD5, if it is set, is that of the body. Nothing is written if that has another.
+	MD5 []byte
+}
+
+// reader returns the body. It fails before the last byte if the MD5 is wrong, so that no server has to check.
+func (c Content) reader() io.Reader {
+	if c.MD5 == nil {
+		return io.LimitReader(c.Body, c.Size)
+	}
+	return &checkedBody{Content: c, sum: md5.New()} //nolint:gosec // it is what S3 checks an upload by
+}
+
+type checkedBody struct {
+	Content // whose Size is what is left
+	sum     hash.Hash
+}
+
+func (b *checkedBody) Read(p []byte) (int, error) {
+	if b.Size == 0 {
+		return 0, io.EOF
+	}
+	n, err := b.Body.Read(p[:min(int64(len(p)), b.Size)])
+	b.sum.Write(p[:n])
+	if b.Size -= int64(n); b.Size == 0 && !bytes.Equal(b.sum.Sum(nil), b.MD5) {
+		return 0, errors.New("the content fails its checksum")
+	}
+	return n, err
+}
+
 // Store is safe for concurrent use. Keys are paths with slashes. An object appears whole, and durably, or not at all.
 type Store interface {
-	// Put writes size bytes as an object, if that now has the given version.
-	Put(ctx context.Context, key, version string, size int64, body io.Reader) error
+	// Put writes an object, if that now has the given version.
+	Put(ctx context.Context, key, version string, content Content) error
 	Get(ctx context.Context, key string) (Info, io.ReadCloser, error)
 	// GetRange returns up to size bytes from an offset, and fewer only where the object ends.
 	GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error)

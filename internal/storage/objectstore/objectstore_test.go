@@ -1,6 +1,7 @@
 package objectstore_test
 
 import (
+	"crypto/md5" //nolint:gosec // it is what S3 checks an upload by
 	"errors"
 	"fmt"
 	"io"
@@ -45,15 +46,19 @@ func want(t *testing.T, got, want error) {
 func exercise(t *testing.T, store objectstore.Store) {
 	ctx := t.Context()
 	put := func(key, version, text string) error {
-		return store.Put(ctx, key, version, int64(len(text)), strings.NewReader(text))
+		return store.Put(ctx, key, version, objectstore.Content{Size: int64(len(text)), Body: strings.NewReader(text), MD5: new(md5.Sum([]byte(text)))[:]})
 	}
 	_, err := store.Stat(ctx, "f/a")
 	want(t, err, objectstore.ErrNotFound)
 	_, err = store.GetRange(ctx, "f/a", 0, 1)
 	want(t, err, objectstore.ErrNotFound)
-	if store.Put(ctx, "f/a", objectstore.Absent, 9, io.MultiReader(strings.NewReader("half"), iotest.ErrReader(io.ErrClosedPipe))) == nil {
+	if store.Put(ctx, "f/a", objectstore.Absent, objectstore.Content{Size: 9, Body: io.MultiReader(strings.NewReader("half"), iotest.ErrReader(io.ErrClosedPipe))}) == nil {
 		t.Error("an upload that broke off succeeded")
 	}
+	if store.Put(ctx, "f/a", objectstore.Absent, objectstore.Content{Size: 5, Body: strings.NewReader("wrong"), MD5: make([]byte, md5.Size)}) == nil {
+		t.Error("an upload with a wrong checksum succeeded")
+	}
+	want(t, store.Put(ctx, "empty", objectstore.Absent, objectstore.Content{Body: strings.NewReader("")}), nil)
 	want(t, put("f/a", objectstore.Absent, "first"), nil)
 	want(t, put("f/a", objectstore.Absent, "other"), objectstore.ErrConflict)
 	first, err := store.Stat(ctx, "f/a")

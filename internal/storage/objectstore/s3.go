@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -67,8 +68,11 @@ func explain(err error) error {
 	return err
 }
 
-func (b *bucket) Put(ctx context.Context, key, version string, size int64, body io.Reader) error {
-	in := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(key), ContentLength: &size, Body: io.LimitReader(body, size)}
+func (b *bucket) Put(ctx context.Context, key, version string, content Content) error {
+	in := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(key), ContentLength: &content.Size, Body: content.reader()}
+	if content.MD5 != nil {
+		in.ContentMD5 = new(base64.StdEncoding.EncodeToString(content.MD5))
+	}
 	if version == Absent {
 		in.IfNoneMatch = new("*")
 	} else {
