@@ -13,10 +13,7 @@ import (
 func dropImpossible(a *account.Account) {
 	copied := false
 	for i := range a.Reports {
-		dur := a.Reports[i].Interval().Length()
-		sent := func(t report.Sent) bool { return impossibleLoss(t.Kind, t.Lost, t.Packets, dur) }
-		received := func(t report.Received) bool { return impossibleLoss(t.Kind, t.Lost, t.Packets, dur) }
-		if r := &a.Reports[i]; r.RTT.Int() <= longestRTTMs && !slices.ContainsFunc(r.Sent, sent) && !anyOf(r.Received, received) {
+		if !eachImpossible(&a.Reports[i], func(*report.Num) {}) {
 			continue
 		}
 		if !copied {
@@ -24,34 +21,34 @@ func dropImpossible(a *account.Account) {
 		}
 		r := &a.Reports[i]
 		r.Sent, r.Received = slices.Clone(r.Sent), slices.Clone(r.Received)
-		if r.RTT.Int() > longestRTTMs {
-			r.RTT = 0
-		}
-		for j := range r.Sent {
-			if sent(r.Sent[j]) {
-				r.Sent[j].Lost = 0
-			}
-		}
-		for j := range r.Received {
-			if received(r.Received[j]) {
-				r.Received[j].Lost = 0
-			}
-		}
+		eachImpossible(r, func(n *report.Num) { *n = 0 })
 	}
 }
 
-// anyOf is slices.ContainsFunc, but copies only the few tracks that lost anything.
-func anyOf(tracks []report.Received, test func(report.Received) bool) bool {
-	for i := range tracks {
-		if tracks[i].Lost.Int() > 0 && test(tracks[i]) {
-			return true
+// eachImpossible visits a report's impossible numbers, and reports whether it has any.
+func eachImpossible(r *account.Placed, visit func(*report.Num)) (found bool) {
+	check := func(n *report.Num, most int64) {
+		if n.Int() > most {
+			visit(n)
+			found = true
 		}
 	}
-	return false
+	check(&r.RTT, longestRTTMs)
+	for i := range r.Sent {
+		if t := &r.Sent[i]; t.Lost.Int() > 0 {
+			check(&t.Lost, mostLost(t.Kind, t.Packets, r))
+		}
+	}
+	for i := range r.Received {
+		if t := &r.Received[i]; t.Lost.Int() > 0 {
+			check(&t.Lost, mostLost(t.Kind, t.Packets, r))
+		}
+	}
+	return found
 }
 
-// impossibleLoss reports whether more was lost than the track can have sent in the report and the longest outage before it.
-func impossibleLoss(kind report.Kind, lost, packets report.Num, dur int64) bool {
-	perSecond := max(symptom.OrdinaryPPS(kind), rate(packets, dur)/1000)
-	return lost.Int() > perSecond*((dur+longestOutageMs)/1000)
+// mostLost is as many packets as a track can have sent in a report and in the longest outage before it.
+func mostLost(kind report.Kind, packets report.Num, r *account.Placed) int64 {
+	dur := r.Interval().Length()
+	return max(symptom.OrdinaryPPS(kind), rate(packets, dur)/1000) * ((dur + longestOutageMs) / 1000)
 }
