@@ -23,7 +23,7 @@ type Episode struct {
 	core spans
 	// WorstMs is what its worst track lost.
 	WorstMs int64
-	// ErrMs is how far its times may be off, and coarse says that its reports were too long to date it.
+	// ErrMs is how far its times may be off, and Coarse says that its reports were too long to date it.
 	ErrMs  int64
 	Coarse bool
 	// Midway says that the viewer was not watching just before it, so the fault may be older.
@@ -54,11 +54,11 @@ type Damage struct {
 	HarmPercent, LossPercent int64
 	// Outage says that for some time nothing at all arrived.
 	Outage bool
-	// Lossy and jittery are more than usual. short and dark are by kind.
+	// Lossy and Jittery are more than usual. Short and Dark are by kind.
 	Lossy, Jittery bool
 	Short, Dark    [report.Screen + 1]bool
 	Speech         bool
-	// Lagging says that frames arrived and were not decoded; unfed, that whole frames did not arrive.
+	// Lagging says that frames arrived and were not decoded; FramesMissing, that whole frames did not arrive.
 	Lagging, FramesMissing bool
 	CountsLoss             bool
 	// Uncounted says that no counter of lost picture or speech showed it, so witnesses' like browsers may not either.
@@ -108,7 +108,7 @@ func episodesOf(viewings []*viewing, span clock.Span) (episodes []*Episode) {
 	return episodes
 }
 
-// costliest keeps the episodes that overlap the span, in order of their cost in it, and no more than mostStrands.
+// costliest keeps the episodes that overlap the span, in order of their cost in it, and no more than mostEpisodes.
 func costliest(episodes []*Episode, span clock.Span) []*Episode {
 	episodes = slices.DeleteFunc(slices.Clone(episodes), func(s *Episode) bool { return !s.Span.Overlaps(span) })
 	stat.SortByWeight(episodes, func(s *Episode) int64 { return s.Cost(span) })

@@ -11,7 +11,7 @@ import (
 )
 
 // Sender is one participant as a sender: their sessions, less those that only watch while another sends.
-// A nil source is a sender of whom nothing is known.
+// A nil Sender is a sender of whom nothing is known.
 type Sender struct {
 	accounts []*account.Account
 	// reported is when their reports say what they sent.

@@ -16,7 +16,7 @@ type SenderStats struct {
 	Link
 	// Session is the one that was sending, and nil if the participant is unknown.
 	Session *report.Session
-	// Reported says that its reports cover the episode, and complete that they go on until a loss would have shown.
+	// Reported says that its reports cover the episode, and Complete that they go on until a loss would have shown.
 	Reported, Complete bool
 	// SentUnknown says that its reports are here, and do not say what it sent.
 	SentUnknown bool
@@ -27,14 +27,14 @@ type SenderStats struct {
 	Lost, LossPercent int64 // beyond the usual; the share is of the worst track
 	HasVoice          bool
 
-	// reacts says that it tells its video's bitrate and is of a kind that backs off, and backedOff that the bitrate fell.
+	// reacts says that it tells its video's bitrate and is of a kind that backs off, and BackedOff that the bitrate fell.
 	reacts, BackedOff                bool
 	UsualFPS, FPS                    int64
 	FramesCollapsed, FramesFell      bool // frames fell far; frames fell at all
 	LimitedByCPU, LimitedByBandwidth bool
 	// Throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
 	Throttled bool
-	// Dipped says, by kind, that it sent far fewer packets than usual, and stopped that it sent next to none.
+	// Dipped says, by kind, that it sent far fewer packets than usual, and Stopped that it sent next to none.
 	Dipped, Stopped [report.Screen + 1]bool
 	// SourceFailed says, by kind, that a device which the user had on gave nothing for most of the episode.
 	SourceFailed [report.Screen + 1]bool

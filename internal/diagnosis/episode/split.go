@@ -18,7 +18,7 @@ const (
 )
 
 // SplitOverlaps splits each episode in which the witnesses shared one stretch and were spared another.
-// It reports whether it split any, and then the episodes must be heard again.
+// It reports whether it split any, and then the episodes must be compared again.
 func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 	for _, h := range groups {
 		for _, s := range h.Episodes {

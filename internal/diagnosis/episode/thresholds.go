@@ -2,8 +2,8 @@ package episode
 
 import "example.com/freezeframe/internal/diagnosis/symptom"
 
-// Every threshold of the rules. Those for one report taken alone are in package symptom.
-// Changing any of them needs a new Version.
+// The thresholds for finding episodes. Those for one report taken alone are in package symptom.
+// Changing any of them needs a new rules.Version.
 
 // What a judgement reads, in ms around its span. The rest of a verdict's margin is for placing reports.
 const (
@@ -84,7 +84,7 @@ const (
 	vagueDurMs = 2200
 	// averagedClocks is how many uncorrected clocks it takes for their errors to cancel.
 	averagedClocks = 5
-	// mostProbes bounds the work of one ticket, and mostSharedProbes that of a list of shared episodes.
+	// mostProbes bounds the work of one ticket.
 	mostProbes = 6
 	// mostEpisodes and mostSentTracks bound the work that one client can cause. Both are far above real use.
 	mostEpisodes   = 256

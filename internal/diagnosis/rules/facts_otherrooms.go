@@ -24,6 +24,10 @@ func (f *facts) settles(relay string) bool {
 		v := f.count(from, on(relay))
 		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) || v.spared >= unanimousWitnesses && v.hit == 0
 	}
+	home := relay == f.sender.Relay
+	if home && everybodyHit(f) && sendersLostTogether(f) && sendersRelayLetOthersOut(f) {
+		return false
+	}
 	if spared(f.From) || f.anyOther(spared) {
 		return true
 	}
@@ -31,7 +35,7 @@ func (f *facts) settles(relay string) bool {
 		return false
 	}
 	// All of its crowd was hit. That is the relay's doing, unless it is the sender's.
-	return senderClean(f) || f.count(f.From, beside(relay)).cleared() || relay == f.sender.Relay && sendersRelayFailedItsViewers(f)
+	return senderClean(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
 }
 
 // convicts reports whether other rooms show a failure of a relay that accounts for the episode.
@@ -80,7 +84,11 @@ func (f *facts) countServed(relay string) int {
 
 func (f *facts) otherRoomsClear(relay string) bool {
 	rooms := f.otherRoomsOn(relay)
-	return rooms != nil && rooms.Standing == relayvote.Healthy && !f.convicts(relay)
+	if rooms == nil || f.convicts(relay) {
+		return false
+	}
+	// A blip within a long episode leaves the relay undecided, though none of its rooms was hit for most of that time.
+	return rooms.Standing == relayvote.Healthy || rooms.Standing == relayvote.Undecided && rooms.RoomsHit == 0 && rooms.Rooms >= episode.Several
 }
 
 // otherRoomsConvictSendersRelay: they were hit on it at the same time, and the stream suffered on it or before it.
@@ -110,6 +118,8 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 func (f *facts) senderSingledOut(rooms *relayvote.Finding) bool {
 	home := f.sender.Relay
 	switch {
+	case sendersLostTogether(f):
+		return false
 	case !f.failedAsAWhole(home) && (f.senderReceivedWell() || alikeShare(rooms) < troubledPercent):
 		// On a part that failed, it would have lost what it took in too. And a few rooms do not outweigh its own loss.
 		return true
@@ -137,6 +147,8 @@ func (f *facts) senderReceivedWell() bool {
 func otherRoomsConvictViewersRelay(f *facts) bool {
 	return (!f.ownTicket() || f.Link.Relay == f.sender.Relay || everybodyHit(f)) && f.convicts(f.Link.Relay)
 }
+
+func otherRoomsClearSendersRelay(f *facts) bool { return f.otherRoomsClear(f.sender.Relay) }
 
 func otherRoomsClearViewersRelay(f *facts) bool { return f.otherRoomsClear(f.Link.Relay) }
 

@@ -70,7 +70,7 @@ func (f *facts) signOfWork() sign {
 		return heardBySender
 	case f.Outage && peersAnswered(f):
 		return answeredPeers
-	case !f.Outage && f.sender.Queued() && f.peerDelays().cleared():
+	case (!f.Outage || f.LossFirst) && f.sender.Queued() && f.peerDelays().cleared():
 		return peersNotDelayed
 	}
 	return noSign
@@ -130,6 +130,19 @@ func sendersRelayFailedItsSenders(f *facts) bool {
 		}
 	}
 	return lost > 0
+}
+
+// sendersLostTogether: everybody lost several of its senders from the same second on, whether or not it let others out.
+// That is part of the relay, or one link that they share.
+func sendersLostTogether(f *facts) bool {
+	lost := 1
+	for _, from := range f.neighbours() {
+		fates := f.fates(from, anywhere)
+		if together := fates[window.Together]; together > 1 && together > 2*(fates[window.Clean]+fates[window.Partly]+fates[window.Already]) {
+			lost++
+		}
+	}
+	return lost >= episode.Several
 }
 
 // sameFault reports whether another sender was lost just when this one was, and not only to one viewer's own trouble.

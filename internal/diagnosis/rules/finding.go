@@ -199,7 +199,8 @@ func (f *finding) covers(other *finding) bool {
 	case other.Side != verdict.Inconclusive:
 		return f.Culprit == other.Culprit && (f.Side == verdict.Relay) == (other.Side == verdict.Relay)
 	case f.Side == verdict.Inconclusive:
-		return f.rule == other.rule && slices.Equal(f.suspects, other.suspects)
+		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
+		return f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
 	case other.span.Length() > 2*(f.span.Length()+lingersMs):
 		// A blip does not settle a long episode beside it.
 		return false

@@ -1,11 +1,9 @@
 // Package rules judges whose side an episode was on.
 //
-// It reads the complainant's reports closely to find what they lost (viewing),
-// drops what the senders had switched off (source), joins the rest into episodes,
-// one for each sender, and asks the room how everybody else fared at that time
-// (group). A trial then finds the smallest part of the tree sender, relay,
-// viewer that explains who was hit, and checks it against the sender's testimony.
-// docs/rules.md describes each rule.
+// Package episode finds what a person or their audience lost, and asks the room how everybody else fared then.
+// This package decides each episode by the ordered tables in tables.go, whose rows name the facts in facts*.go
+// and votes.go. It joins the episodes that have one culprit (finding.go), and puts the worst into words
+// (explain.go, wording.go, counsel.go). docs/rules.md describes each rule.
 package rules
 
 import (
@@ -19,7 +17,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 )
 
-// Version changes whenever the same reports could get another finding.
+// Version changes whenever the same reports could get another finding. A test holds it to that.
 const Version = 2
 
 // Options are the choices that do not change a finding.

@@ -39,7 +39,7 @@ type event struct {
 }
 
 var eventNames = strings.Fields(`uplink downlink both-ways relay whole-relay link feed encoder decoder
-	mute camera-off still quiet hidden paused low-layer hiccup delay stray throttled sleep move step missing lopsided no-exchanges`)
+	mute camera-off still quiet hidden paused low-layer hiccup delay stray throttled sleep move step missing lopsided no-exchanges dead withheld`)
 
 type person struct {
 	name string
@@ -129,6 +129,9 @@ func (s *scene) output(p *person, track string, t int64) output {
 	if !s.stay(p).Contains(t) {
 		return output{}
 	}
+	if track == "mic" && s.now(t, "dead", p.name) != nil {
+		return output{}
+	}
 	if track == "mic" {
 		muted := s.now(t, "mute", p.name) != nil
 		if e := s.now(t, "quiet", p.name); muted || e != nil {
@@ -179,6 +182,8 @@ type player struct {
 	*person
 	counters map[string]*counters
 	hidden   bool
+	// checks counts the round trips that it has measured.
+	checks int
 }
 
 func (p *player) of(track string) *counters {
@@ -205,6 +210,9 @@ func (p *player) eachWatched(t int64, visit func(from *person, track string)) {
 }
 
 func (p *player) step(t int64) {
+	if t%2500 == 0 && p.options["wavers"] != "" && p.up(p.person, t) < 1 && p.down(p.person, t) < 1 {
+		p.checks++
+	}
 	p.hidden = p.hidden || p.now(t, "hidden", p.name) != nil
 	for _, track := range tracksOf(p.person) {
 		c, out := p.of(track), p.output(p.person, track, t)
@@ -232,6 +240,8 @@ func (p *player) step(t int64) {
 		}
 		switch e := p.now(t, "uplink", from.name); {
 		case t < p.stay(p.person).From+int64(1000*p.number(p.options, "connects", 0)):
+		case track == "mic" && p.now(t, "dead", from.name) != nil:
+			c.hear(out, 1)
 		case track == "mic":
 			c.hear(out, loss)
 		case e != nil && e.options["repaired"] != "":
@@ -263,7 +273,7 @@ func (p *player) watch(c *counters, out output, loss float64, t int64) {
 	}
 	arrived, shown := out.frames, out.frames
 	switch {
-	case loss == 1 || p.now(t, "paused", p.name) != nil:
+	case loss == 1 || p.now(t, "paused", p.name) != nil || p.now(t, "withheld", p.name) != nil:
 		out.packets, arrived, shown, c.keyMs = 0, 0, 0, int64(1000*p.number(p.options, "keyframe", 1.2))
 	case c.keyMs > 0:
 		arrived, shown, c.keyMs = 0, 0, c.keyMs-stepMs
@@ -307,7 +317,7 @@ func (p *player) report(seq, from, t int64) report.Report {
 	if !p.has("omit", "relay") {
 		r.Relay = p.relay(p.person, t)
 	}
-	if rtt := 40.0; !p.has("omit", "rtt_ms") {
+	if rtt := 40 + float64(p.checks%2); !p.has("omit", "rtt_ms") {
 		for _, e := range []*event{p.now(t, "uplink", p.name), p.now(t, "downlink", p.name), p.now(t, "whole-relay", r.Relay)} {
 			if e != nil {
 				rtt += p.number(e.options, "queue", 0)

@@ -80,6 +80,9 @@ var upstream = table{
 		{"senders-relay-other-rooms", all{otherRoomsConvictSendersRelay}, blame(sendersRelay), ruleRelayRooms},
 		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), not(senderLostPackets), otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 	}},
+	{all{everybodyHit, sendersRelayNamed}, []row{
+		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
+	}},
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut)}, []row{
 		{"senders-relay-failed-viewers", all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 		{"senders-relay-failed-senders", all{sendersRelayFailedItsSenders}, blame(sendersRelay), ruleSenderRelay},
@@ -138,6 +141,7 @@ var viewersRelayFailed = table{
 // An episode that is not seen to end is the usual case: its end is what best tells two causes apart.
 var challengeTable = table{
 	{all{blamesUplink}, []row{
+		{"several-senders", all{sendersRelayNamed, sendersLostTogether, not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleSeveralSenders},
 		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
 	}},
 	{all{blamesBelowSender, not(senderClean)}, []row{

@@ -1,6 +1,6 @@
 package rules
 
-// Every threshold of the rules. Those for one report taken alone are in package symptom.
+// The thresholds for deciding an episode. Those for finding one are in package episode, and for one report alone in package symptom.
 // Changing any of them needs a new Version.
 
 // What makes an episode.
@@ -13,6 +13,7 @@ const (
 
 // How an episode is put to the witnesses.
 const (
+	// mostSharedProbes bounds the work of a list of shared episodes.
 	mostSharedProbes = 64
 	// listedWitnesses is the API's, and listedEpisodes keeps a verdict small.
 	listedWitnesses = 100

@@ -54,6 +54,11 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media} while other rooms on the way were hit too, and the reports fit both.",
 		missing:  "the reports on the episode's end, or the relay's own record of which clients it failed",
 	}
+	ruleSeveralSenders = rule{
+		name:     "several-senders",
+		sentence: "Inconclusive: either part of relay {home} or a network that {sender} shares with other senders on it, because several were lost together and others were not.",
+		missing:  "other rooms on the same relay, or what those senders have in common",
+	}
 	rulePeersMissing = rule{
 		name:     "peers-missing",
 		sentence: "Inconclusive: either relay {here} or {viewer}'s downlink, because most of the others on {here} have not reported on that time.",

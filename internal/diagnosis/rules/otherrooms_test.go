@@ -1,0 +1,122 @@
+package rules_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// otherRooms is ten rooms on each relay, of which so many are hit from second 20 to second 30. Their votes are counted as real ones are.
+type otherRooms struct {
+	hit     map[string]int
+	err     error
+	batches [][]string
+}
+
+func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.Finding, _ error) {
+	var relays []string
+	for _, q := range questions {
+		relays = append(relays, q.Relay)
+		var tallies []relayvote.Tally
+		for room := range 10 {
+			tally := relayvote.Tally{Room: relayvote.IDOf(q.Relay, fmt.Sprint(room)), First: epoch / 1000, Counts: make([]relayvote.Counts, sceneMs/1000)}
+			for second := range tally.Counts {
+				if room < o.hit[q.Relay] && second >= 20 && second < 30 {
+					tally.Counts[second][relayvote.Hit] = 3
+				} else {
+					tally.Counts[second][relayvote.Fine] = 3
+				}
+			}
+			tallies = append(tallies, tally)
+		}
+		findings = append(findings, relayvote.Judge(q, q.Reads(clock.Span{From: at(-120), To: at(100)}), tallies))
+	}
+	slices.Sort(relays)
+	o.batches = append(o.batches, slices.Compact(relays))
+	return findings, o.err
+}
+
+func TestOtherRooms(t *testing.T) {
+	const (
+		call      = "host relay=a sends=mic,cam\nv1 relay=a\n"
+		twoRelays = "host relay=a sends=mic,cam\nv1 relay=b\n"
+		keynote   = "host sam relay=a sends=mic,cam\nv1..12 relay=a\nw1..12 relay=b\n"
+		gallery   = "host s1..7 v1 relay=a sends=mic,cam\nw1..3 relay=b\n"
+	)
+	for _, c := range []struct {
+		name, script string
+		hit          map[string]int
+		want, asked  string
+		cited        bool
+	}{
+		{"a call whose relay stops", call + "20..30 whole-relay a", map[string]int{"a": 10}, "relay a", "a", true},
+		{"a call whose relay loses packets", call + "20..30 whole-relay a loss=45", map[string]int{"a": 10}, "relay a", "a", true},
+		{"the same reports on a healthy relay", call + "20..30 uplink host loss=45", nil, "sender uplink host", "a", true},
+		{"a lone viewer on a healthy relay", twoRelays + "20..30 downlink v1 loss=45", nil, "viewer downlink v1", "ab", true},
+		{"a lone viewer whose relay fails", twoRelays + "20..30 relay b loss=45", map[string]int{"b": 10}, "relay b", "ab", true},
+		{"rooms on the far relay suffer too", twoRelays + "20..30 whole-relay a loss=45", map[string]int{"a": 10, "b": 4}, "relay a", "ab", true},
+		{"a link that few rooms cross", twoRelays + "20..30 link a b loss=45", map[string]int{"b": 3}, "relay b", "ab", true},
+		{"a failure at another time", call + "36..50 uplink host loss=45", map[string]int{"a": 10}, "sender uplink host", "a", true},
+		{"healthy rooms acquit no relay that failed this one", "host relay=a sends=mic,cam\nv1..4 relay=a\n20..30 relay a loss=45", nil, "relay a", "a", false},
+		{"a relay fails some of a gallery's senders", gallery + "20..30 both-ways host s1 s2 loss=45", map[string]int{"a": 6}, "relay a", "a", true},
+		{"a keynote's viewer", keynote + "20..30 downlink v1 loss=45", nil, "viewer downlink v1", "", false},
+		{"a keynote's host", keynote + "20..30 uplink host", nil, "sender uplink host", "", false},
+		{"a keynote's relay", keynote + "20..30 relay a loss=45", nil, "relay a", "", false},
+		{"nothing wrong", call, map[string]int{"a": 10}, "none", "", false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			room, others := newRoom(t, parseScene(t, c.script).play(), nil), &otherRooms{hit: c.hit}
+			v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Others: others}))(t)
+			if asked := strings.Join(slices.Concat(others.batches...), ""); blame(v.Blame) != c.want || asked != c.asked || len(others.batches) > 1 {
+				t.Errorf("[%s] %s It asked about %q; want %s, and %q", v.Branch, v.Sentence, others.batches, c.want, c.asked)
+			}
+			cited := slices.ContainsFunc(v.Witnesses, func(w verdict.Witness) bool { return w.OtherRoom })
+			alone := must(rules.Judge(room, "v1", wholeSpan, rules.Options{}))(t)
+			if cited != c.cited || cited != (v.Digest != alone.Digest) || v.WitnessCount != len(v.Witnesses) {
+				t.Errorf("other rooms are witnesses: %t, and change the digest: %t; want %t", cited, v.Digest != alone.Digest, c.cited)
+			}
+		})
+	}
+}
+
+func TestOtherRoomsOutOfReachGiveNoVerdict(t *testing.T) {
+	room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam\nv1 relay=a\n20..30 whole-relay a").play(), nil)
+	if v, err := rules.Judge(room, "v1", wholeSpan, rules.Options{Others: &otherRooms{err: errOutOfReach}}); !errors.Is(err, errOutOfReach) {
+		t.Errorf("got %v, %v", v, err)
+	}
+}
+
+// Whoever asks about a shared fault gets one culprit: a viewer on any relay, or the sender.
+func TestOneEpisodeHasOneCulprit(t *testing.T) {
+	t.Parallel()
+	for _, room := range []string{
+		"host relay=a sends=mic,cam\nv1..3 relay=a\nv4 relay=b",
+		"host v1 relay=a sends=mic,cam\nv2..4 relay=b",
+		"host v1..4 relay=a sends=mic,cam",
+		"host relay=a sends=mic,cam\nv1..2 relay=b\nv3..4 relay=c",
+	} {
+		for fault, hit := range map[string]int{
+			"uplink host": 0, "uplink host loss=40": 0, "uplink host loss=25 queue=400": 0, "both-ways host": 0, "encoder host": 0, "dead host": 0,
+			"whole-relay a": 10, "whole-relay a loss=40": 10, "whole-relay a loss=25 queue=400": 10,
+		} {
+			scene := newRoom(t, parseScene(t, room+"\nhost v1..4 wavers=yes\n20..30 "+fault).play(), nil)
+			for _, others := range []relayvote.Others{nil, &otherRooms{hit: map[string]int{"a": hit}}} {
+				culprits := map[string]string{}
+				for _, person := range []string{"host", "v1", "v2", "v4"} {
+					culprits[must(rules.Judge(scene, person, wholeSpan, rules.Options{Others: others}))(t).Culprit] = person
+				}
+				if len(culprits) > 1 {
+					t.Errorf("%q, %s, with other rooms %t: %v", room, fault, others != nil, culprits)
+				}
+			}
+		}
+	}
+}

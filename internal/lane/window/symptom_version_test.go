@@ -1,0 +1,31 @@
+package window
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/report"
+)
+
+// Stored windows hold what package symptom read from each report, and so do other nodes' answers during an upgrade.
+func TestSymptomsChangeOnlyWithTheFormat(t *testing.T) {
+	symptomsOf := map[int]string{1: "41dae5e87fc600d1f54f76ee"}
+	dice, sum := rand.New(rand.NewPCG(1, 1)), sha256.New()
+	number := func(most int) report.Num {
+		return []report.Num{0, report.N(0), report.N(0), report.N(dice.IntN(8) - 1), report.N(dice.IntN(most))}[dice.IntN(5)]
+	}
+	for range 50_000 {
+		s := symptom.Sample{
+			Kind: report.Audio + report.Kind(dice.IntN(3)), Dur: []int64{300, 800, 1000, 1004, 5000}[dice.IntN(5)],
+			Packets: number(200), Lost: number(60), Arrived: number(40), Decoded: number(40), Frozen: number(1500), Concealed: number(400), Silent: number(1000),
+		}
+		sign, lostMs := s.Read()
+		fmt.Fprintln(sum, sign, lostMs, s.Dark(), s.Loss())
+	}
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:12]); got != symptomsOf[formatVersion] {
+		t.Errorf("symptoms hash to %s, and those of format %d to %q: raise formatVersion and rules.Version", got, formatVersion, symptomsOf[formatVersion])
+	}
+}
