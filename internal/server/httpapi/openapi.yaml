@@ -985,6 +985,7 @@ components:
             rules_version: {type: integer}
             digest: {type: string, description: A hash of the finding and its witnesses. It does not depend on when or where one asks.}
             rule: {type: string}
+            branch: {type: string, description: The row of the rule table that led to the rule.}
             suspects: {type: array, description: The culprits that an inconclusive verdict cannot tell apart., items: {$ref: "#/components/schemas/Blame"}}
             missing: {type: string, description: What would tell them apart.}
             figures:
