@@ -26,7 +26,10 @@ const (
 	ticksPerTurn = 8
 )
 
-var errSilent = errors.New("the server went silent")
+var (
+	errNoWelcome = errors.New("the server went silent: no Welcome came")
+	errNoAck     = errors.New("the server went silent: no Ack came")
+)
 
 // loop drives all of a worker's WebSockets from one goroutine.
 type loop struct {
@@ -124,8 +127,11 @@ func (l *loop) turn(ctx context.Context) error {
 func (l *loop) ring(at int64, s *session) {
 	if at == s.alarm && s.link != nil {
 		s.alarm = 0
-		if s.box.Silent(l.ms) {
-			l.fail(s.link, errSilent, 0)
+		switch silent := s.box.Silent(l.ms); {
+		case silent && s.box.Open():
+			l.fail(s.link, errNoAck, 0)
+		case silent:
+			l.fail(s.link, errNoWelcome, 0)
 		}
 		l.wake(s)
 	}
