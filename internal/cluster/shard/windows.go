@@ -51,6 +51,12 @@ func (c *WindowCache) age(now int64) {
 	}
 }
 
+func (c *WindowCache) follow(open *window.Set) {
+	if c != nil {
+		c.polls.Follow(open)
+	}
+}
+
 func (c *WindowCache) get(key blockKey) *window.Set {
 	cached, _ := c.sets.Get(wholeKey(key))
 	return cached.set

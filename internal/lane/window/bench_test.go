@@ -183,3 +183,24 @@ func BenchmarkAmend(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkOpenFault is a ticket on a shared fault that is not sealed yet.
+func BenchmarkOpenFault(b *testing.B) {
+	k := keynoteLane()
+	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
+	for _, snapshots := range []bool{false, true} {
+		b.Run(fmt.Sprint("snapshots=", snapshots), func(b *testing.B) {
+			memo, open := NewMemo(1<<20), k.open(faultSecond/setSeconds+1)
+			sets := k.decode(b)[:faultSecond/setSeconds+1]
+			for _, s := range sets {
+				memo.Adopt(s)
+			}
+			if snapshots {
+				memo.Follow(open)
+			}
+			for sets = append(sets, open); b.Loop(); {
+				Ask(q, &k.roster, sets)
+			}
+		})
+	}
+}

@@ -64,16 +64,20 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
 	}
 	c.limit = p.limitTracks(sets, r.Len())
-	all := c.cursors(c.translate(sets))
+	translated := c.translate(sets)
+	all := c.cursors(translated)
 	c.dossiers = newDossiers(c.tracks)
 	defer c.dossiers.release()
 
-	polled, memo := all, memoOf(sets)
-	news := c.slotsWithNews(sets, memo)
-	if news == nil {
-		memo = nil
-	} else {
-		polled = slices.DeleteFunc(slices.Clone(all), func(k cursor) bool { return k.of.memo != memo })
+	memo := memoOf(sets)
+	fixed, news, ok := c.splitNews(translated, memo)
+	if !ok {
+		return c.amend(c.pollAll(all), all, all, nil)
+	}
+	polled := c.cursors(fixed)
+	sets = sets[:0]
+	for i := range fixed {
+		sets = append(sets, fixed[i].Set)
 	}
 	crowd := memo.poll(p, sets, c.limit.over, func() *poll { return c.pollAll(polled) })
 	return c.amend(crowd, polled, all, news)
@@ -84,36 +88,57 @@ func (p *Probe) setsOf(sets []*Set) []*Set {
 	return slices.DeleteFunc(within(sets, p.reads()), func(s *Set) bool { return !s.told.Overlaps(p.Ruler.Span) })
 }
 
-// slotsWithNews lists the sessions of which the sets outside a memo tell. It is nil if there is no memo, or they are too many.
-func (c *canvass) slotsWithNews(sets []*Set, memo *Memo) []uint32 {
-	if memo == nil {
-		return nil
+// splitNews returns sets that the memo has adopted, and the sessions of which there is more to tell than they do.
+// It fails if there is no memo, or those are too many.
+func (c *canvass) splitNews(sets []translation, memo *Memo) (fixed []translation, news []uint32, ok bool) {
+	most := c.roster.Len() / amendedShare
+	if memo == nil || c.roster.Len() < memo.leastJudged {
+		return nil, nil, false
 	}
-	slots, noted, most := []uint32{}, make([]bool, c.roster.Len()), c.roster.Len()/amendedShare
+	for _, s := range sets {
+		if s.memo == memo {
+			fixed = append(fixed, s)
+			continue
+		}
+		slots, few := s.slotsNear(c.Ruler.Span, c.roster.Len(), most)
+		if !few {
+			// A snapshot has its set's numbers, and so its translation.
+			if s.Set, slots = s.snapshotUntil(c.Ruler.Span.To, most); s.Set == nil {
+				return nil, nil, false
+			}
+			fixed = append(fixed, s)
+		}
+		news = append(news, slots...)
+	}
+	return fixed, news, true
+}
+
+// slotsNear lists the sessions of which a set tells during a span, and says whether they are at most so many.
+func (s *Set) slotsNear(span clock.Span, sessions, most int) (slots []uint32, few bool) {
+	noted := make([]bool, sessions)
 	note := func(s *stretch) (more bool) {
 		if int(s.slot) < len(noted) && !noted[s.slot] {
 			slots, noted[s.slot] = append(slots, s.slot), true
 		}
 		return len(slots) <= most
 	}
-	for _, s := range sets {
-		if s.memo != memo && (!s.watching.near(c.Ruler.Span, note) || !s.marks.near(c.Ruler.Span, note)) {
-			return nil
-		}
-	}
-	return slots
+	few = s.watching.near(span, note) && s.marks.near(span, note)
+	return slots, few
 }
 
 // pollAll counts every session.
 func (c *canvass) pollAll(cursors []cursor) *poll {
 	cursors, c.weight = slices.Clone(cursors), 1
 	d, standings, judged := c.dossiers, make([]standing, c.roster.Len()), 0
+	var sum verdict.WitnessSum
+	hashes := c.roster.Hashes()
 	for first := 0; first < len(standings); first += len(d.files) {
 		batch := standings[first:min(len(standings), first+len(d.files))]
 		c.gather(cursors, uint32(first), uint32(first+len(batch)))
 		for i := range batch {
 			switch f := &d.files[i]; {
 			case f.view == 0:
+				continue
 			case f.marked == 0 && f.next == 0 && f.ticks == c.whole && !c.views[f.view].sends:
 				if c.views[f.view].untroubled++; c.views[f.view].compared {
 					batch[i] = spared
@@ -122,12 +147,9 @@ func (c *canvass) pollAll(cursors []cursor) *poll {
 				batch[i] = c.judge(uint32(i), "")
 				judged++
 			}
-		}
-	}
-	var sum verdict.WitnessSum
-	for slot, hash := range c.roster.Hashes() {
-		if found := standings[slot]; found != leftOut {
-			sum.Add(hash, found == affected)
+			if batch[i] != leftOut {
+				sum.Add(hashes[first+i], batch[i] == affected)
+			}
 		}
 	}
 	c.sum = sum

@@ -101,18 +101,27 @@ func (c *canvass) admits(s *stretch) bool {
 // fileShelvedMarks and fileShelvedSightings are a poll's inner loops: file, for the usual record. They return the bytes filed.
 func (d *dossiers) fileShelvedMarks(k *cursor, ruler *Ruler, end uint32) int {
 	base, rest := &k.shelf.base, k.rest
-	tracks, first, sessions := k.of.tracks[base.id:], d.first-base.slot, end-d.first
+	if base.length != 0 {
+		return 0
+	}
+	// The loop keeps all that it needs in registers, and stores nothing that the next record waits for but its marks.
+	tracks, first, files := k.of.tracks[base.id:], d.first-base.slot, d.files[:end-d.first]
 	start, length, shift := base.from-ruler.Span.From, ruler.Span.Length(), ruler.Shift
-	for ; len(rest) >= recordBytes && base.length == 0; rest = rest[recordBytes:] {
+	signs, stride, written := d.signs, d.tracks, d.written
+	for ; len(rest) >= recordBytes; rest = rest[recordBytes:] {
 		r := recordAt(rest)
 		session, from := r.slot()-first, start+r.from()
-		if session >= sessions || r.traits()&alone != 0 || int(r.id()) >= len(tracks) {
+		if session >= uint32(len(files)) || r.traits()&alone != 0 || int(r.id()) >= len(tracks) {
 			break
 		}
-		if from, to := max(from, 0), min(from+r.length(), length); from < to {
-			d.mark(session, tracks[r.id()], r.traits(), ticksOf(from, to, shift))
+		if t, from, to := tracks[r.id()], max(from, 0), min(from+r.length(), length); from < to && t != nil {
+			at := (session*stride+t.index)*signKinds + uint32(kindOfSign[r.traits()])
+			signs[at] |= ticksOf(from, to, shift)
+			files[session].marked |= senderBit(t.sender)
+			written = append(written, at)
 		}
 	}
+	d.written = written
 	return len(k.rest) - len(rest)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Memo remembers the polls that were dear to make. In a storm thousands of tickets ask about the same few ticks.
 //
-// A poll is of stored sets only, which never change, and its key names them. So none is ever out of date,
+// A poll is of stored sets and snapshots only, which never change, and its key names them. So none is ever out of date,
 // and nothing has to be dropped when reports arrive.
 type Memo struct {
 	serials atomic.Uint64
@@ -36,15 +36,15 @@ func memoOf(sets []*Set) *Memo {
 		if s.memo != nil {
 			return s.memo
 		}
+		if s.open != nil && s.open.snapshots.memo.Load() != nil {
+			return s.open.snapshots.memo.Load()
+		}
 	}
 	return nil
 }
 
-// poll returns a probe's poll of those of the sets that the memo has adopted. A nil memo remembers nothing.
+// poll returns a probe's poll of those of the sets that the memo has adopted.
 func (m *Memo) poll(p *Probe, sets []*Set, excluded []uint32, take func() *poll) *poll {
-	if m == nil {
-		return take()
-	}
 	key := m.key(p, sets, excluded)
 	if known, found := m.polls.Get(key); found {
 		return known

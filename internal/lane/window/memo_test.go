@@ -36,7 +36,7 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 				live.add(t, open, &batch[i])
 				whole.add(t, 0, &batch[i])
 			}
-			if dice.IntN(6) == 0 {
+			if memo.Follow(live.sets[open]); dice.IntN(6) == 0 {
 				live.sets[open] = sealed(t, live.sets[open])
 				memo.Adopt(live.sets[open])
 				open++
@@ -96,4 +96,54 @@ func FuzzProbeAnswer(f *testing.F) {
 			t.Errorf("written again, the answer differs:\n%s", diff)
 		}
 	})
+}
+
+// Everybody reports second by second, and one in twenty late, while people ask about the seconds before.
+func TestSnapshotsGiveTheAnswersOfTheOpenSet(t *testing.T) {
+	reused := 0
+	for seed := range uint64(12) {
+		dice, memo := rand.New(rand.NewPCG(seed, 3)), NewMemo(4<<20)
+		memo.leastJudged = 0
+		var entries []entry
+		for group := range 8 {
+			for _, e := range randomEntries(dice) {
+				e.session = fmt.Sprint(e.session, "-", group)
+				entries = append(entries, e)
+			}
+		}
+		arrival := map[entryKey]int64{}
+		for _, e := range entries {
+			arrival[entryKey{e.session, e.at.End}] = e.at.End + int64(dice.IntN(20)/19*dice.IntN(30_000))
+		}
+		slices.SortStableFunc(entries, func(a, b entry) int {
+			return int(arrival[entryKey{a.session, a.at.End}] - arrival[entryKey{b.session, b.at.End}])
+		})
+		var live, whole testLane
+		for idle := range 200 {
+			live.roster.Add(report.Session{ID: fmt.Sprint("idle", idle), Participant: fmt.Sprint("p", idle)})
+		}
+		episodes := []Probe{randomQuery(dice).Probes[0], randomQuery(dice).Probes[0]}
+		for batch := range slices.Chunk(entries, 25) {
+			for i := range batch {
+				live.add(t, 0, &batch[i])
+				whole.add(t, 0, &batch[i])
+			}
+			memo.Follow(live.sets[0])
+			p, before := variantOf(episodes[dice.IntN(2)], dice), live.sets[0].open.snapshots.latest
+			if before != nil && len(before.changedFrom) > 0 && len(before.changedBefore(p.Ruler.Span.To)) <= live.roster.Len()/amendedShare {
+				reused++
+			}
+			if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {
+				t.Fatalf("seed %d (-fresh +from a snapshot):\n%s", seed, diff)
+			}
+		}
+	}
+	if reused < 100 {
+		t.Errorf("only %d probes could use an older snapshot", reused)
+	}
+}
+
+type entryKey struct {
+	session string
+	end     int64
 }

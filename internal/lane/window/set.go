@@ -69,6 +69,8 @@ type builder struct {
 	pages    int
 	planned  int
 	readings []reading
+
+	snapshots snapshots
 }
 
 // Plan is how to read the rows of one layout.
@@ -125,6 +127,7 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 	interval, shape := intervalOf(at, dur), s.shapeOf(p, hidden)
 	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
 	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
+	b.snapshots.noteChange(slot, interval.From-seamMs)
 	b.spread(b.watched[shape], interval, nil)
 }
 
@@ -187,6 +190,7 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 			during.From -= report.DefaultDur
 		}
 		s.marks.add(slot, t.stream, traits(sign)|r.flags|flags, during, at.End)
+		b.snapshots.noteChange(slot, during.From)
 		if r.lostMs > 0 && dur > 0 {
 			b.countLoss(t, p.relay, interval, r)
 		}

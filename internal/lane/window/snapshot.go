@@ -1,0 +1,77 @@
+package window
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// snapshotEvery is how many reports of each session must come between two snapshots of a set, which each cost as much as a scan.
+const snapshotEvery = 2
+
+// snapshots lets the tickets on a fault share their scans before it is sealed, which is when most of them come.
+//
+// A snapshot is an open set's stretches as they once were. It never changes, so scans of it can be cached as those of a
+// stored set are. Nearly all that arrives afterwards is about later times, so it stands for all but a few sessions.
+type snapshots struct {
+	// memo, once it is set, caches the scans of the snapshots.
+	memo atomic.Pointer[Memo]
+
+	// taking is for readers. Add runs with none, so it needs no lock.
+	taking sync.Mutex
+	latest *snapshot
+}
+
+type snapshot struct {
+	*Set
+	reports int
+	// changedFrom has, by slot, the earliest time of which a later report has told.
+	changedFrom []int64
+}
+
+// Follow has the memo remember polls of a set that still takes reports.
+func (m *Memo) Follow(s *Set) { s.open.snapshots.memo.Store(m) }
+
+func (s *snapshots) noteChange(slot uint32, from int64) {
+	if latest := s.latest; latest != nil {
+		for int(slot) >= len(latest.changedFrom) {
+			latest.changedFrom = append(latest.changedFrom, math.MaxInt64)
+		}
+		latest.changedFrom[slot] = min(latest.changedFrom[slot], from)
+	}
+}
+
+// changedBefore lists the sessions of which the snapshot lacks something before a time.
+func (s *snapshot) changedBefore(until int64) (slots []uint32) {
+	for slot, from := range s.changedFrom {
+		if from < until {
+			slots = append(slots, uint32(slot))
+		}
+	}
+	return slots
+}
+
+// snapshotUntil returns a copy of an open set that is the same up to a time, but for at most so many sessions, and their slots.
+// It returns nil if there is none, and it is too soon to take another.
+func (s *Set) snapshotUntil(until int64, most int) (*Set, []uint32) {
+	if s.open == nil || s.open.snapshots.memo.Load() == nil {
+		return nil, nil
+	}
+	all := &s.open.snapshots
+	all.taking.Lock()
+	defer all.taking.Unlock()
+	if all.latest != nil {
+		if changed := all.latest.changedBefore(until); len(changed) <= most {
+			return all.latest.Set, changed
+		}
+		if s.open.arrivals.reports-all.latest.reports < snapshotEvery*len(s.watching.newest) {
+			return nil, nil
+		}
+	}
+	copied := &Set{watching: stretches{shelves: s.watching.shelved()}, marks: stretches{shelves: s.marks.shelved()}}
+	copied.relays, copied.shapes = slices.Clip(s.relays), slices.Clip(s.shapes)
+	all.memo.Load().Adopt(copied)
+	all.latest = &snapshot{Set: copied, reports: s.open.arrivals.reports}
+	return copied, nil
+}
