@@ -6,9 +6,15 @@ import (
 	"slices"
 )
 
-// shardsANode is how many of a room's shards one node is asked about while other nodes are left out.
-// A round waits for its slowest node, so few are better, for as long as each has a core for every lane.
-const shardsANode = 4
+// shardsANode is how many of a room's shards one node is asked about while other nodes are left out. A round waits for
+// its slowest node, so few are better, until the work matters more: from hugeFrom shards, a room is spread more thinly.
+func shardsANode(shards int) int {
+	const hugeFrom = 16
+	if shards >= hugeFrom {
+		return 2
+	}
+	return 3
+}
 
 // choose picks the copy to ask first for each shard that has quick ones.
 //
@@ -43,7 +49,7 @@ func cover(copies map[uint32][]string) map[uint32]string {
 	}
 	chosen := map[uint32]string{}
 	nodes, load := slices.Sorted(maps.Keys(held)), map[string]int{}
-	for limit := shardsANode; len(chosen) < len(copies); {
+	for limit := shardsANode(len(copies)); len(chosen) < len(copies); {
 		takes := func(addr string) int { return min(len(held[addr]), limit-load[addr]) }
 		best := slices.MaxFunc(nodes, func(a, b string) int { return cmp.Or(takes(a)-takes(b), places[b]-places[a]) })
 		taken := slices.Clone(held[best][:takes(best)])

@@ -85,3 +85,11 @@ func TestACopyThatLagsIsNotAskedFirst(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAHugeRoomUsesTheNodesThatThereAre(t *testing.T) {
+	for nodes, want := range map[int]int{12: 12, 48: 16} {
+		if load := loads(cover(ring(31, nodes))); len(load) < want || slices.Max(slices.Collect(maps.Values(load))) > 4 {
+			t.Errorf("31 shards on %d nodes went to %v", nodes, load)
+		}
+	}
+}

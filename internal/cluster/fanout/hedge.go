@@ -20,6 +20,8 @@ const (
 	// hedgeEarly replaces it while retries are to spare. A keynote's round waits for the
 	// slowest of many nodes, so one that stalls for a moment would hold up every ticket.
 	hedgeEarly = 20 * time.Millisecond
+	// probeTime is added to it for each probe. Or else the retries would all go to the dearest questions, and double their cost.
+	probeTime = 8 * time.Millisecond
 	// retryAfter spaces the rounds through a shard's copies while none can answer, as in an election.
 	retryAfter = 25 * time.Millisecond
 )
@@ -34,6 +36,8 @@ func settled(err error) bool {
 type attempt struct {
 	// number counts the copies that were tried before.
 	number int
+	// probes is how many the call has.
+	probes int
 	budget *retrybudget.Budget
 	// stuck reports whether the node is not working on the call, so that asking another repeats no work. It may take hedgeAfter.
 	// A node that is merely behind with its log counts only if lagging is set.
@@ -42,7 +46,7 @@ type attempt struct {
 
 // attempt describes a call that needs a node to have applied each of some shards up to an index, as in laneRef.
 func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64) attempt {
-	return attempt{number, &r.health.budget, func(ctx context.Context, lagging bool) bool {
+	return attempt{number: number, budget: &r.health.budget, stuck: func(ctx context.Context, lagging bool) bool {
 		ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 		defer cancel()
 		after, began := needs(), time.Now()
@@ -74,11 +78,12 @@ func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
 	// Waiting longer each time bounds the extra work that a slow question causes.
 	wait := hedgeAfter << min(a.number, 6)
 	if a.number == 0 {
-		if wait -= hedgeEarly; !sleep.For(ctx, hedgeEarly) || a.budget.SpendSpare() {
+		early := min(hedgeEarly+time.Duration(a.probes)*probeTime, hedgeAfter*3/4)
+		if wait -= early; !sleep.For(ctx, early) || a.budget.SpendSpare() {
 			return false
 		}
 	}
-	for lagging := a.number > 0; sleep.For(ctx, wait) && !a.budget.Spend(); lagging, wait = true, 2*wait {
+	for lagging := a.number > 0; sleep.For(ctx, wait) && !a.budget.Spend(); lagging, wait = true, 2*max(wait, hedgeAfter) {
 		if a.stuck(ctx, lagging) {
 			return true
 		}

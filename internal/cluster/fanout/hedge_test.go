@@ -24,7 +24,7 @@ type copies struct {
 
 func (c *copies) ask(ctx context.Context, number int) (int, error) {
 	n := number % 3
-	a := attempt{number, &c.budget, func(context.Context, bool) bool { return c.take[n] == time.Hour }}
+	a := attempt{number: number, budget: &c.budget, stuck: func(context.Context, bool) bool { return c.take[n] == time.Hour }}
 	return hedge(ctx, a, func(ctx context.Context) (int, error) {
 		if c.calls.Add(1); !sleep.For(ctx, c.take[n]) {
 			return 0, ctx.Err()

@@ -53,7 +53,11 @@ func (r *round) gather(ctx context.Context, lanes []laneRef, attempt int) (*askR
 	group, ctx := errgroup.WithContext(ctx)
 	for addr, lanes := range byNode {
 		group.Go(func() error {
-			got, err := hedge(ctx, router.attempt(attempt, addr, func() map[uint32]uint64 { return r.needs(lanes) }), func(ctx context.Context) (*askResponse, error) {
+			a := router.attempt(attempt, addr, func() map[uint32]uint64 { return r.needs(lanes) })
+			if r.question.Windows != nil {
+				a.probes = len(r.question.Windows.Probes)
+			}
+			got, err := hedge(ctx, a, func(ctx context.Context) (*askResponse, error) {
 				return r.call(ctx, addr, lanes)
 			}, func(ctx context.Context) (*askResponse, error) {
 				return r.gather(ctx, lanes, attempt+1)
