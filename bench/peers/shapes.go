@@ -226,7 +226,7 @@ func fillReused(dir string, earlier int) (*keynote, error) {
 				c.alter = func(r *report.Report) { r.Last = report.True }
 			}
 		}
-		err = errors.Join(r.advance(f, nil), r.advance(f, nil))
+		err = errors.Join(r.advance(f, nil), r.advance(f, nil), r.advance(f, nil))
 		for _, s := range r.shards {
 			s.clients = nil
 		}

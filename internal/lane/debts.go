@@ -3,6 +3,7 @@ package lane
 import (
 	"unsafe"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/report"
 )
@@ -12,7 +13,7 @@ import (
 func (l *Lane) CountDebts(d *ledger.Debts) {
 	add := func(slot uint32) { d.Add(slot, l.Ledger(slot), l.roster.Stay(slot)) }
 	if l.dormant != nil {
-		for slot := range l.MayOwe(d.Before()) {
+		for _, slot := range l.mayOweFrom(clock.Span{From: min(d.Ends.From, d.Open.From), To: d.Before()}) {
 			add(slot)
 		}
 		return

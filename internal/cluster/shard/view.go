@@ -132,6 +132,8 @@ func (v *view) Endings() iter.Seq2[uint32, ledger.Ending] { return v.held.lane.E
 
 func (v *view) MayOwe(before int64) iter.Seq[uint32] { return v.held.lane.MayOwe(before) }
 
+func (v *view) Changed() int64 { return v.held.head.Active }
+
 func (v *view) CountDebts(d *ledger.Debts) { v.held.lane.CountDebts(d) }
 
 // Now does not wait for a tick. Before the first, or after an outage, coverage would otherwise show nothing owed.

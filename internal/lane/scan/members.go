@@ -16,6 +16,8 @@ const (
 	maxFound = 512
 	// maxNamed is how many people a verdict or a refusal names, of those it could.
 	maxNamed = 5
+	// aheadMs is more than a stay can reach past the time at which its lane heard of it, unless a clock is wild.
+	aheadMs = 3_600_000
 )
 
 // Member is a session, and when it was in the room.
@@ -81,13 +83,25 @@ func admit(first []Member, lane Lane, slot uint32, rank int) []Member {
 	return foremost(append(first, m))
 }
 
+// Dated is a Lane that knows when it last took a session or a report.
+type Dated interface{ Changed() int64 }
+
 func (a *Answer) find(q *Question, lane Lane) error {
 	if q.Find == nil {
 		return nil
 	}
+	// A lane of an earlier meeting is then spared the index of its names.
+	if dated, is := lane.(Dated); is && dated.Changed()+aheadMs < q.FindSince {
+		a.PassedOver = true
+		return nil
+	}
 	q.Find.Find(lane.Roster(), func(slot uint32, fit ticketparse.Fit) {
 		m := memberAt(lane, slot)
-		if m.Fit, m.Rank = fit, fit.Rank(); m.To >= lane.Expired() {
+		switch m.Fit, m.Rank = fit, fit.Rank(); {
+		case m.To < lane.Expired():
+		case m.To < q.FindSince:
+			a.PassedOver = true
+		default:
 			a.Found = append(a.Found, m)
 		}
 	})

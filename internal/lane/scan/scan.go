@@ -63,6 +63,8 @@ type Question struct {
 	// Projected asks for the Accounts as an account.Projector cuts them, but for those of the participant Whole.
 	Projected bool   `cbor:"12,keyasint,omitempty"`
 	Whole     string `cbor:"13,keyasint,omitempty"`
+	// FindSince has Find pass over the sessions that had been and gone by that time.
+	FindSince int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.
@@ -90,6 +92,8 @@ type Answer struct {
 	Census   *timeline.Census  `cbor:"13,keyasint,omitempty"`
 	Uplinks  []timeline.Uplink `cbor:"14,keyasint,omitempty"`
 	Crowd    *Crowd            `cbor:"20,keyasint,omitempty"`
+	// PassedOver says that FindSince may have left somebody out.
+	PassedOver bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Ask puts a question to a lane.
@@ -150,7 +154,7 @@ func (a *Answer) Merge(b *Answer) {
 	a.Accounts = merged(a.Accounts, b.Accounts, byAccount)
 	a.Uplinks = merged(a.Uplinks, b.Uplinks, byUplink)
 	a.Coverage.merge(&b.Coverage)
-	a.Late += b.Late
+	a.Late, a.PassedOver = a.Late+b.Late, a.PassedOver || b.PassedOver
 	a.Extent = a.Extent.Cover(b.Extent)
 	if a.Windows == nil {
 		a.Windows = b.Windows

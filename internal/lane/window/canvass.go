@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -164,8 +165,10 @@ func (c *canvass) amend(crowd *poll, polled, all []cursor, news []uint32) ProbeA
 	for _, participant := range c.Named {
 		named = append(named, c.roster.Of(participant)...)
 	}
-	if slot, here := c.roster.Slot(c.Skip); here {
-		skipped = append(skipped, slot)
+	// The witnesses need the roster in order anyway, so a first ticket builds no table of ids.
+	byID := c.roster.ByID()
+	if i, here := slices.BinarySearchFunc(byID, c.Skip, func(slot uint32, id string) int { return strings.Compare(c.roster.ID(slot), id) }); here {
+		skipped = append(skipped, byID[i])
 	}
 	slices.Sort(named)
 	slots := slices.Concat(news, crowd.lonely, named, skipped)

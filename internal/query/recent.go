@@ -1,0 +1,37 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// findSessions returns the sessions that a reading's words fit. A room's id may have held many meetings, so it looks first among
+// those who were there from the day before the ticket's time. If that gives the complainant by their whole name or their id, earlier namesakes do not count.
+func findSessions(ctx context.Context, room Room, r *ticketparse.Reading, times *ticketparse.Times) (*scan.Answer, error) {
+	recent, err := room.Ask(ctx, &scan.Question{Find: r.Mention, FindSince: max(0, times.Within(1).From)})
+	if err != nil || !recent.PassedOver {
+		return recent, err
+	}
+	present := times.Present(r.Complainant(gather(slices.Clone(recent.Found))))
+	if !slices.ContainsFunc(present, func(p ticketparse.Person) bool { return p.Fit.Whole || p.Fit.ID }) {
+		return room.Ask(ctx, &scan.Question{Find: r.Mention})
+	}
+	// Their own earlier stays do count, as they can leave the day in doubt.
+	var q scan.Question
+	for _, p := range present {
+		q.People = append(q.People, p.Participant)
+	}
+	stays, err := room.Ask(ctx, &q)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range stays.People {
+		if !slices.ContainsFunc(recent.Found, func(found scan.Member) bool { return found.Session == m.Session }) {
+			recent.Found = append(recent.Found, m)
+		}
+	}
+	return recent, nil
+}

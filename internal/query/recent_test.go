@@ -1,0 +1,33 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+)
+
+func TestEarlierMeetingsCountOnlyIfTheLatestDoesNotSettleTheName(t *testing.T) {
+	rooms := offline.New(offline.Options{LaneSize: 2})
+	enrol(t, rooms, `7731 | u-1 | Anna Kowalska | 2027-01-01T20:00 | 2027-01-01T21:00
+		7731 | u-2 | Anna Kowalska | 2027-01-04T20:00 | 2027-01-04T21:00
+		7731 | u-3 | Bob Lee | 2027-01-01T20:00 | 2027-01-01T21:00
+		7731 | u-4 | Bob Lee Jones | 2027-01-04T20:00 | 2027-01-04T21:00
+		7731 | u-5 | Cleo Diaz | 2027-01-01T20:00 | 2027-01-01T21:00`)
+	desk := query.New(rooms, func() time.Time { return mustTime(t, "2027-01-04T22:00") })
+	for text, want := range map[string]string{
+		"Anna Kowalska, room 7731, 20:14":       "u-2",
+		"Anna Kowalska, room 7731, 1 Jan 20:14": "u-1",
+		"Cleo Diaz, room 7731, 20:14":           "u-5",
+		"Bob Lee, room 7731, 20:14":             "u-3",
+		"Anna, room 7731, 20:14":                "",
+	} {
+		switch v, err := desk.Ask(t.Context(), text, "", query.Options{}); {
+		case want == "" && apierr.Is(err, apierr.Ambiguous):
+		case err != nil || v.Reading.Participant != want:
+			t.Errorf("%s: got %+v, %v, want %q", text, v, err, want)
+		}
+	}
+}
