@@ -151,6 +151,7 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 					shaky.Lane = shaky.restart(t)
 					compare(t, seed, steady, shaky, now+rng.Int64N(10_000))
 					checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
+					checkMayOwe(t, shaky.Lane, now+10_000+int64(seed)*500)
 					shaky.Advance(tide)
 				} else if rng.IntN(3) > 0 {
 					shaky.Shed()

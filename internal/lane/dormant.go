@@ -8,6 +8,7 @@ type dormant struct {
 	packed          // by seat
 	slots  []uint32 // by seat
 	forms  []*form  // by a record's layout
+	quiet  quiet
 }
 
 func (l *Lane) restoreSeated(state *State) (ok bool) {

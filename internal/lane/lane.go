@@ -199,6 +199,9 @@ func (l *Lane) limit(tide watermark.Tide) int64 {
 	if l.silent > 0 {
 		least = min(least, tide.Overdue)
 	}
+	if limit, ok := l.quietLimit(tide); ok {
+		return min(least, limit)
+	}
 	for seat, frontier := range l.frontiers {
 		switch {
 		case frontier >= least:
@@ -206,9 +209,6 @@ func (l *Lane) limit(tide watermark.Tide) int64 {
 			least = frontier // as its hold would say, without a wait for the session's memory
 		case least <= tide.Overdue && l.registered <= tide.Overdue:
 			return least // as no hold goes lower
-		case l.dormant != nil && l.registered <= tide.Overdue:
-			// The rest of its hold is in the roster, which spares unpacking the session.
-			least = min(least, watermark.Hold{Frontier: frontier, Registered: l.registered, LeftAt: l.roster.Stay(l.slotAt(seat)).LeftAt}.Limit(tide))
 		default:
 			least = min(least, l.holdAt(seat).Limit(tide))
 		}

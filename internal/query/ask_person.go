@@ -78,7 +78,7 @@ func find(ctx context.Context, room Room, r *ticketparse.Reading, times *ticketp
 	var mentioned []ticketparse.Person
 	lanes := 0
 	for spelling := r; spelling != nil; spelling = r.Respelled() {
-		answer, err := room.Ask(ctx, &scan.Question{Find: spelling.Mention})
+		answer, err := findSessions(ctx, room, spelling, times)
 		if err != nil {
 			return nil, err
 		}
