@@ -107,6 +107,31 @@ func (l *stretches) near(span clock.Span, visit func(*stretch) (more bool)) bool
 	return true
 }
 
+// ofSession is near for one session.
+func (l *stretches) ofSession(slot uint32, span clock.Span, visit func(*stretch)) {
+	if int(slot) < len(l.newest) {
+		for at := l.newest[slot]; at != 0; at = l.previous[at-1] {
+			if s := &l.all[at-1]; s.overlaps(span) {
+				visit(s)
+			}
+		}
+	}
+	var one stretch
+	for i := range l.shelves {
+		s := &l.shelves[i]
+		if !s.overlaps(span) {
+			continue
+		}
+		for rest := s.seek(s.bytes(), slot); len(rest) > 0; rest = rest[recordBytes:] {
+			if one = s.stretchOf(recordAt(rest)); one.slot != slot {
+				break
+			} else if one.overlaps(span) && one.id < l.ids {
+				visit(&one)
+			}
+		}
+	}
+}
+
 // bytes leaves out the shelves' own, which are the stored set's.
 func (l *stretches) bytes() int {
 	const stretchBytes, shelfBytes = 24, 96
