@@ -68,7 +68,12 @@ func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
 			}
 		})
 	}
-	m.eachLoss(sets, r, func(slot uint32, _ *Stream) { hit[slot] = true })
+	losing := m.losingSigns(sets)
+	for i, s := range sets {
+		note := func(mark *stretch) { hit[mark.slot] = hit[mark.slot] || losing[i][mark.id]>>mark.traits.sign()&1 != 0 }
+		m.each(&s.marks, r, note)
+		m.each(&s.hurts, r, note)
+	}
 	for slot, relay := range relays {
 		if relay != nil {
 			if a.Reporting++; hit[slot] {
@@ -76,43 +81,47 @@ func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
 			}
 		}
 	}
-	// Only the few who are listed need their streams.
-	listed, places := make([]bool, r.Len()), map[uint32]int{}
 	for _, slot := range r.ByID() {
 		if len(a.Sufferers) == min(a.Limit, a.Hit) {
 			break
 		}
 		if hit[slot] && relays[slot] != nil && (m.Relay == "" || m.Relay == *relays[slot]) {
 			s := r.Session(slot)
-			listed[slot], places[slot] = true, len(a.Sufferers)
-			a.Sufferers = append(a.Sufferers, Sufferer{Session: s.ID, Participant: s.Participant, Name: s.Name, Relay: *relays[slot]})
+			a.Sufferers = append(a.Sufferers, Sufferer{s.ID, s.Participant, s.Name, *relays[slot], m.lostBy(slot, sets, losing)})
 		}
-	}
-	m.eachLoss(sets, r, func(slot uint32, stream *Stream) {
-		if listed[slot] {
-			a.Sufferers[places[slot]].Streams = append(a.Sufferers[places[slot]].Streams, *stream)
-		}
-	})
-	for i := range a.Sufferers {
-		streams := &a.Sufferers[i].Streams
-		slices.SortFunc(*streams, Stream.Compare)
-		*streams = slices.Compact(*streams)
 	}
 	return a
 }
 
-// eachLoss visits the streams that each session had lost at the instant, some more than once.
-func (m *Moment) eachLoss(sets []*Set, r *roster.Roster, visit func(slot uint32, stream *Stream)) {
-	for _, s := range sets {
-		note := func(mark *stretch) {
-			stream, sign := &s.streams[mark.id], mark.traits.sign()
-			if sign == symptom.Hurt && !slices.Contains(m.Off, *stream) || sign == symptom.Quiet && slices.Contains(m.Sending, *stream) {
-				visit(mark.slot, stream)
+// losingSigns has, by set and stream, a bit for each sign that is a loss.
+func (m *Moment) losingSigns(sets []*Set) [][]uint8 {
+	losing := make([][]uint8, len(sets))
+	for i, s := range sets {
+		losing[i] = make([]uint8, len(s.streams))
+		for id, stream := range s.streams {
+			if !slices.Contains(m.Off, stream) {
+				losing[i][id] |= 1 << symptom.Hurt
+			}
+			if slices.Contains(m.Sending, stream) {
+				losing[i][id] |= 1 << symptom.Quiet
 			}
 		}
-		m.each(&s.marks, r, note)
-		m.each(&s.hurts, r, note)
 	}
+	return losing
+}
+
+func (m *Moment) lostBy(slot uint32, sets []*Set, losing [][]uint8) (streams []Stream) {
+	for i, s := range sets {
+		for _, list := range [...]*stretches{&s.marks, &s.hurts} {
+			list.ofSession(slot, clock.Instant(m.At), func(mark *stretch) {
+				if mark.counts(m.reads()) && losing[i][mark.id]>>mark.traits.sign()&1 != 0 {
+					streams = append(streams, s.streams[mark.id])
+				}
+			})
+		}
+	}
+	slices.SortFunc(streams, Stream.Compare)
+	return slices.Compact(streams)
 }
 
 // each visits the stretches that hold the instant.
