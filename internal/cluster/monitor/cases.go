@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -23,10 +24,9 @@ import (
 const (
 	weightiestInRound, openInRound = 6, 10
 	earlyInRound                   = weightiestInRound + openInRound
-	// So many judgements of each kind run at once, and so many may be under way or waiting.
-	earlyAtOnce, overdueAtOnce = 8, 12
-	mostPending                = 1024
-	judgeWait                  = 10 * time.Second
+	// mostPending judgements may be under way or waiting, and only strainedPending while the nodes are short of time.
+	mostPending, strainedPending = 256, 2
+	judgeWait                    = 10 * time.Second
 	// A case that shows nothing new is judged again after a pause that doubles.
 	shortestPause, longestPause = roundEvery / 2, 30 * time.Second
 	// forgetAfter no shard has listed a case, what is known of it goes.
@@ -40,6 +40,8 @@ type docket struct {
 	early, overdue chan struct{}
 	results        chan result
 	pending        int
+	// strained says that reports and tickets need the time. Notes of trouble keep, so only the weightiest cases are judged.
+	strained bool
 }
 
 // troubleAt is a trouble on a shard.
@@ -77,9 +79,10 @@ type result struct {
 }
 
 func newDocket(m *monitor) *docket {
+	atOnce := max(2, runtime.GOMAXPROCS(0)/2) // of each kind
 	return &docket{
 		monitor: m, all: map[incident.Case]*openCase{}, results: make(chan result, mostPending),
-		early: make(chan struct{}, earlyAtOnce), overdue: make(chan struct{}, overdueAtOnce),
+		early: make(chan struct{}, atOnce), overdue: make(chan struct{}, atOnce),
 	}
 }
 
@@ -169,6 +172,8 @@ func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 	for _, o := range wanted {
 		turns := d.overdue
 		switch {
+		case d.strained && d.pending >= strainedPending:
+			return early
 		case slices.Contains(chosen, o) && d.pending < mostPending:
 			turns, early = d.early, early+1
 		case !o.isDue || d.pending >= mostPending-earlyInRound:

@@ -22,6 +22,8 @@ const (
 	roundEvery = 2 * time.Second
 	// stepWait bounds each of a round's steps: the pulse, the wait for judgements, and the review.
 	stepWait = time.Second
+	// slowPulse is many times what one takes while the nodes have time to spare.
+	slowPulse = stepWait / 2
 	// idleEvery is how often a node looks whether it is its turn.
 	idleEvery = 200 * time.Millisecond
 	// leaseMs lets the relays' watermarks run on through a missed round and a change of monitor.
@@ -94,8 +96,10 @@ func watch(ctx context.Context, config Config) {
 func (m *monitor) round(ctx context.Context) {
 	seconds := query.RecentSeconds(m.Now(), pulseSeconds)
 	asking, cancel := context.WithTimeout(ctx, stepWait)
+	began := time.Now()
 	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true})
 	cancel()
+	m.cases.strained = time.Since(began) > slowPulse
 	relays := shard.SumRelays(pulses)
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
