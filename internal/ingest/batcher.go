@@ -140,6 +140,9 @@ func (b *Batcher) untilNextRound() time.Duration {
 	return linger - time.Since(b.started)%linger
 }
 
+// second counts from the Batcher's start, and is never 0.
+func (b *Batcher) second() int32 { return int32(time.Since(b.started)/time.Second) + 1 }
+
 // NoteOverload records that the caller itself refused reports for the shard for overload.
 func (b *Batcher) NoteOverload(shard uint32) {
 	if q, err := b.queue(shard); err == nil {

@@ -82,7 +82,7 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 	laneHeld, capacity := int(q.laneHeld[s.at.Lane%laneBuckets]), q.capacity()
 	// The bound in time is soft: a batch that is larger than it must still get its chance.
 	late := laneHeld+min(size, capacity/8) > capacity-q.held-q.turns.promised
-	if now.Before(s.turn.until) {
+	if s.turn != nil && now.Before(s.turn.until) {
 		q.turns.use(s, size)
 		late = q.held > 2*capacity
 	}

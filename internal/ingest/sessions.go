@@ -44,9 +44,9 @@ type allowance struct {
 	streams atomic.Int32 // changed under the lock of sessions
 
 	// The lock of its queue guards the rest.
-	held int
-	// refusedAt is its first refusal since its last turn, for want of room or of a shard, since the Batcher's start. It is 0 if there was none.
-	refusedAt time.Duration
+	// refusedAt is the Batcher's second of its first refusal since its last turn, for want of room or of a shard, or 0.
+	refusedAt int32
+	held      int
 	layout    uint64 // the hash of the last layout sent
 }
 

@@ -53,7 +53,7 @@ type Stream struct {
 	saved, duplicate int  // reports
 	broken           bool // an item failed, so later ones do not extend accepted
 	err              error
-	turn             turn
+	turn             *turn // nil unless it is waiting for one or has one
 }
 
 // Open starts a stream. Wake, which must not block, is called from another
@@ -125,7 +125,7 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 func (s *Stream) refuse(why error) {
 	s.err = countRefusal(why)
 	if a := s.allowance; a.refusedAt == 0 && (apierr.Is(why, apierr.Overloaded) || apierr.Is(why, apierr.Unavailable)) {
-		a.refusedAt = time.Since(s.queue.batcher.started)
+		a.refusedAt = s.queue.batcher.second()
 	}
 }
 
@@ -184,7 +184,7 @@ type Progress struct {
 func (s *Stream) Progress() Progress {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	p := Progress{Accepted: s.accepted, Pending: s.added - s.settled, Waiting: s.turn.waiting}
+	p := Progress{Accepted: s.accepted, Pending: s.added - s.settled, Waiting: s.waitsForTurn()}
 	if p.Pending == 0 {
 		p.Refusal = s.err
 	}

@@ -35,7 +35,7 @@ type turns struct {
 	timed     bool
 }
 
-// turn is a stream's part in that.
+// turn is a stream's part in that. It is kept apart, as few have one and each report reads its stream.
 type turn struct {
 	waiting bool
 	until   time.Time
@@ -54,18 +54,22 @@ func (s *Stream) AwaitTurn(now time.Time) (waiting bool) {
 	case len(q.turns.waiting) == 0 && q.hasRoomForTurn():
 		q.beginTurn(s, now)
 	default:
-		s.turn.waiting, q.turns.waiting = true, append(q.turns.waiting, s)
+		s.turn, q.turns.waiting = &turn{waiting: true}, append(q.turns.waiting, s)
 		q.turns.lanes[s.at.Lane]++
 	}
 	q.timeTurns()
-	return s.turn.waiting
+	return s.waitsForTurn()
 }
+
+func (s *Stream) waitsForTurn() bool { return s.turn != nil && s.turn.waiting }
 
 // SkipTurn ends the wait, for a client that sends without being asked.
 func (s *Stream) SkipTurn() {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	s.turn.waiting = false
+	if s.waitsForTurn() {
+		s.turn = nil
+	}
 }
 
 // GiveUp ends a stream that is still waiting, with the reason for the wait as its refusal.
@@ -73,8 +77,8 @@ func (s *Stream) GiveUp() {
 	q := s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if s.turn.waiting {
-		s.turn.waiting = false
+	if s.waitsForTurn() {
+		s.turn = nil
 		s.refuse(cmp.Or(q.failure, q.errFull))
 	}
 }
@@ -88,7 +92,7 @@ func (s *Stream) Backoff() time.Duration {
 	if s.allowance.refusedAt == 0 || q.failure != nil {
 		return 0
 	}
-	waited := time.Since(q.batcher.started) - s.allowance.refusedAt
+	waited := time.Duration(q.batcher.second()-s.allowance.refusedAt) * time.Second
 	backoff := rand.N(min(waited/2, longestBackoff) + 1) //nolint:gosec // jitter
 	if back := time.Now().Add(backoff); back.After(q.turns.awayUntil) {
 		q.turns.awayUntil = back
@@ -105,7 +109,7 @@ func (q *queue) beginTurn(s *Stream, now time.Time) {
 	if t.count > 0 {
 		promise = int(t.bytes / t.count)
 	}
-	s.turn, s.allowance.refusedAt = turn{until: now.Add(turnLength), promise: promise}, 0
+	s.turn, s.allowance.refusedAt = &turn{until: now.Add(turnLength), promise: promise}, 0
 	t.begun, t.promised, t.credit = append(t.begun, s), t.promised+promise, max(t.credit-promise, -q.capacity()/rotation)
 }
 
@@ -131,11 +135,11 @@ func (t *turns) dequeue() {
 func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
 	t := &q.turns
 	for ; len(t.begun) > 0 && now.After(t.begun[0].turn.until); t.begun[0], t.begun = nil, t.begun[1:] {
-		t.promised, t.begun[0].turn.promise = t.promised-t.begun[0].turn.promise, 0
+		t.promised, t.begun[0].turn = t.promised-t.begun[0].turn.promise, nil
 	}
 	for ; len(t.waiting) > 0; t.dequeue() {
 		s := t.waiting[0]
-		if !s.turn.waiting {
+		if !s.waitsForTurn() {
 			continue
 		}
 		if !q.hasRoomForTurn() && (t.credit <= 0 || q.failure != nil) {

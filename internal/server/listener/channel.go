@@ -18,7 +18,7 @@ type channel struct {
 	number  uint64
 	expires time.Time
 	// welcomeBy is set while the client waits for its turn, and has not been welcomed.
-	welcomeBy    time.Time
+	welcomeBy    *time.Time
 	added, acked int
 	pace         uint64
 	hurry        bool // the run in the workspace has a last report
@@ -37,19 +37,19 @@ type stay struct{ error }
 func (s stay) Unwrap() error { return s.error }
 
 func (c *channel) welcome(w *workspace) {
-	c.pace, c.welcomeBy = c.link.server.pace(), time.Time{}
+	c.pace, c.welcomeBy = c.link.server.pace(), nil
 	w.say(c.number, &wire.Frame{Kind: wire.Welcome, Number: wire.Version, Pace: c.pace, Millis: uint64(c.link.ackDelay.Milliseconds()), Layouts: c.link.server.config.layouts()})
 }
 
 // tendTurn welcomes a client whose turn has come, and reports whether it must wait on.
 func (c *channel) tendTurn(w *workspace) (waiting bool) {
-	if !w.now.Before(c.welcomeBy) || c.link.server.cutOffNode() {
+	if !w.now.Before(*c.welcomeBy) || c.link.server.cutOffNode() {
 		c.stream.GiveUp()
 	}
 	switch p := c.stream.Progress(); {
 	case c.ending != nil, p.Refusal != nil:
 	case p.Waiting:
-		c.link.dueBy(c.welcomeBy)
+		c.link.dueBy(*c.welcomeBy)
 		return true
 	default:
 		c.welcome(w)
@@ -81,7 +81,7 @@ func (c *channel) submit(w *workspace) {
 	if items == 0 {
 		return
 	}
-	if !c.welcomeBy.IsZero() {
+	if c.welcomeBy != nil {
 		c.stream.SkipTurn()
 		c.welcome(w)
 	}
@@ -143,7 +143,7 @@ func (c *channel) tend(w *workspace) {
 		c.end(w, errExpired)
 		return
 	}
-	if !c.welcomeBy.IsZero() && c.tendTurn(w) {
+	if c.welcomeBy != nil && c.tendTurn(w) {
 		return
 	}
 	p := c.stream.Progress()

@@ -19,12 +19,12 @@ type link struct {
 
 	due      time.Time
 	heard    time.Time
-	born     time.Time
 	ackDelay time.Duration // the longest that an ack is put off
 	helloBy  time.Time     // while no channel is open
 	credit   int           // bytes that the client may still send
 	greeted  bool          // a valid token has been shown
 	finished bool          // the last answer is given: the carrier should close
+	born     int32         // in seconds since the server's start
 	// ending is why all channels are being closed.
 	ending error
 
@@ -65,7 +65,7 @@ func (w *workspace) takeReply() []byte {
 
 func (l *link) start(s *Server, now time.Time) {
 	helloBy := now.Add(s.config.timeouts.hello)
-	*l = link{server: s, due: helloBy, heard: now, born: now, helloBy: helloBy, credit: linkBurst, ackDelay: s.config.timeouts.ack}
+	*l = link{server: s, due: helloBy, heard: now, born: int32(now.Sub(s.started) / time.Second), helloBy: helloBy, credit: linkBurst, ackDelay: s.config.timeouts.ack}
 	if s.streams.Load() > crowd {
 		l.ackDelay = s.config.timeouts.crowdedAck
 	}
@@ -200,7 +200,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 	l.add(c)
 	l.dueBy(l.nextAck(w.now))
 	if stream.AwaitTurn(w.now) {
-		c.welcomeBy = w.now.Add(config.timeouts.turn - w.turnsLost())
+		c.welcomeBy = new(w.now.Add(config.timeouts.turn - w.turnsLost()))
 		c.tend(w)
 	} else {
 		c.welcome(w)

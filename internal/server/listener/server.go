@@ -70,6 +70,7 @@ type Server struct {
 	http    *http.Server
 	carrier carrier
 	dozer   *dozer
+	started time.Time
 
 	streams  atomic.Int64 // WebSocket connections
 	channels atomic.Int64
@@ -92,7 +93,7 @@ func New(config Config) *Server {
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }
 	}
-	s := &Server{config: config, leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
+	s := &Server{config: config, started: time.Now(), leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	if config.carrier == nil {
 		config.carrier = newCarrier
@@ -155,7 +156,7 @@ func (s *Server) sendsAway(c *channel, now time.Time) bool {
 	switch {
 	case s.cutOffNode():
 		return true
-	case since.IsZero(), min(now.Sub(since), now.Sub(c.link.born)) < s.config.timeouts.stranded:
+	case since.IsZero(), min(now.Sub(since), now.Sub(s.started)-time.Duration(c.link.born)*time.Second) < s.config.timeouts.stranded:
 		return false
 	}
 	return s.config.CutOff() || s.leavers.AllowN(now, 1)

@@ -152,7 +152,7 @@ func (t *trial) quarter(ctx context.Context) error {
 	}
 	// The load first grows past what one core can save, which shows its best rate.
 	const full, begins, ends = 40, 70, 70 + overloadFor
-	usual.participants, usual.ramp, usual.to = 2*capacity, full, ends+60
+	usual.participants, usual.ramp, usual.to = 4*capacity, full, ends+60
 	m, err := t.playAll(ctx, func(m *meter) error {
 		m.sleepUntil(full)
 		err := t.confine(ctx, 4)
@@ -166,7 +166,9 @@ func (t *trial) quarter(ctx context.Context) error {
 	}
 	t.require(m.rate(savedMetric, begins, ends) < nearBest*float64(usual.participants), "one core was no overload")
 	t.judgeOverload(m, &usual, m.best(0, full), begins, ends)
-	t.judgeRecovery(m, max(m.best(full, begins), float64(usual.participants)), ends)
+	// The full rate is what four cores saved before, or all that there is to save.
+	due := float64(usual.participants)*(ends+recoverIn+sustainedFor-begins) - (m.at(savedMetric, ends+recoverIn) - m.at(savedMetric, begins))
+	t.judgeRecovery(m, min(m.best(full, begins), due/sustainedFor), ends)
 	return nil
 }
 
