@@ -2,9 +2,7 @@ package runtimetune
 
 import (
 	"context"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -15,16 +13,13 @@ const (
 	// A process that has used under calmShare of a core for calmSeconds gets one thread, until a second in which it uses busyShare.
 	calmShare, busyShare = 0.3, 0.5
 	calmSeconds          = 5
-	// calmGrowth is GOGC meanwhile. An edge's heap is nearly all its connections' lasting state.
-	calmGrowth = 50
 )
 
-// Economize runs a process on one thread and in a tighter heap for as long as it is mostly idle, until ctx ends.
+// Economize runs a process on one thread for as long as it is mostly idle, until ctx ends.
 // With more threads, each goroutine that wakes also wakes one to look for work.
-// It suits a process that does nothing in parallel for a caller who waits, and makes little garbage.
+// It suits a process that does nothing in parallel for a caller who waits.
 func Economize(ctx context.Context) {
-	threads, growth := runtime.GOMAXPROCS(0), debug.SetGCPercent(calmGrowth)
-	debug.SetGCPercent(growth)
+	threads := runtime.GOMAXPROCS(0)
 	sparing, used := false, cpuTime()
 	var calm calmness
 	for at := time.Now(); ; {
@@ -36,12 +31,8 @@ func Economize(ctx context.Context) {
 		spare := calm.note(float64(total-used) / float64(now.Sub(at)))
 		if spare && !sparing {
 			runtime.GOMAXPROCS(1)
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(calmGrowth)
-			}
 		} else if sparing && !spare {
 			runtime.GOMAXPROCS(threads)
-			debug.SetGCPercent(growth)
 		}
 		at, used, sparing = now, total, spare
 	}

@@ -19,8 +19,8 @@ const (
 	pollEvery = 25 * time.Millisecond
 	// With a crowd the loop rests for crowdedRest times the pace, up to longestRest. A round costs as much as 30 messages.
 	crowdedRest, longestRest = 50 * time.Millisecond, 100 * time.Millisecond
-	// roundEvents connections are read between two looks at the time.
-	roundEvents = 512
+	// roundEvents connections are read for one call of epoll, while the kernel's state of each is still in the cache.
+	roundEvents = 64
 	// A loop that leaves messages unread for overloadedLag asks for fewer.
 	overloadedLag = time.Second
 	// loopTurn is longer than the turns of applying and sealing, since clients leave a loop that is starved. The time is read after yieldEvery connections.
