@@ -153,7 +153,7 @@ func (l *loop) noteRound(ready int) {
 	if l.lapReads += ready; ready < roundEvents || l.lapReads >= int(l.server.streams.Load()) {
 		l.lapReads, w.lag = 0, w.lag-w.lag/8
 	}
-	if w.lag = max(w.lag, lap); lap > overloadedLag {
+	if w.lag = min(max(w.lag, lap), 2*overloadedLag); lap > overloadedLag {
 		l.server.overloaded.mark()
 	}
 }
