@@ -72,13 +72,18 @@ Three ideas carry it.
 ## Scores
 
 Each set was written and labelled by a model before the reader saw it, scored once, and then became test data (`internal/query/testdata/tickets`).
-The same model wrote the reader, so these flatter it: the second set, written to break it, shows by how much.
+The same model wrote the reader, so these flatter it: `tricky` and `hostile`, written to break it, show by how much.
 
 | set | 1.0.0: right, asked back, misread | first score | what had been tuned on |
 | --- | --- | --- | --- |
 | `varied`, 90 | 19, 35, 36 | 87, 2, **1** | the 43 of `first` |
 | `tricky`, 101 | 36, 26, 39 | 84, 6, **11** | and `varied` |
 | `mixed`, 72 | 38, 16, 18 | 69, 2, **1** | and `tricky` |
+| `hostile`, 97 | 39, 19, 39 | 78, 5, **14** | and `mixed` |
+| `everyday`, 68 | 38, 13, 17 | 56, 7, **5** | and `hostile`, and the composed tickets below |
+
+So on new tickets about one in ten needs a needless question at worst, and misreadings fell from over a third to 32 in 428, but not to none: each new set found kinds that the last had not.
+All of those are now read rightly or asked back.
 
 ## What went wrong
 
@@ -89,6 +94,9 @@ The same model wrote the reader, so these flatter it: the second set, written to
   Nothing says whose yesterday it is, so both count.
 - Joining phrases greedily loses their words' kinds: "I joined" was no joining, and "before the end" swallowed the "before" of "5 minutes before".
 - Retyping every ticket in capitals, in lower case and on one line found three more misreadings, such as German "IST" as Israel's zone. That is now part of the test.
+- Sets written one ticket at a time miss what happens between the parts. `TestPartsOfATicketDoNotSpoilEachOther` composes 6,000 from lists of rooms, days, times, asides and frames.
+  Its first runs misread about 1 in 100: "on the 2nd everything stopped" was no date because a noun seemed to follow, "since 2019" was 20:19, and "Tom Lee was fine" made Tom the complainant of an unsigned ticket.
+  The common fault was to drop a doubtful match, where it should have been kept as an aside, which forces the question.
 
 ## What it still cannot do
 

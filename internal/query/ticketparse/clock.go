@@ -55,7 +55,7 @@ func (m *message) clockAt(i int) (c clockTime, ok bool) {
 		if m.next(i + 1).is(oclock) {
 			gap = 1
 		}
-		if minutes, end, ok := m.countAt(i + 1 + gap); ok && m.token(i+1+gap).pause == space && minutes < 60 && (len(m.token(i+1+gap).text) > 1) && !m.next(end).is(unit, figure, month, nth) {
+		if minutes, end, ok := m.countAt(i + 1 + gap); ok && (m.token(i+1+gap).pause == space || t.is(count) && m.token(i+1).piece) && minutes < 60 && (len(m.token(i+1+gap).text) > 1) && (m.next(end).used || !m.next(end).is(unit, figure, month, nth)) {
 			c.minute, c.end, c.bare = minutes, end, gap == 0 && (isNumber(t.text) || isNumber(m.token(i+1).text))
 		}
 	default:
@@ -112,7 +112,10 @@ func (m *message) spokenClock(i int) (clockTime, bool) {
 	if link.is(to, of, before) || minutes < 0 {
 		c.minute, c.early = 0, max(minutes, -minutes)
 	}
-	m.clockSuffix(&c)
+	// "Ten to twelve in the morning" is in the morning, though twelve is not.
+	if m.clockSuffix(&c); c.early > 0 && c.hour == 12 && c.half < 0 && !c.full {
+		c.hour, c.minute, c.early = 11, 60-c.early, 0
+	}
 	// "5 to 10 seconds" is a length.
 	return c, ok && isHour && minutes <= 30 && c.valid() && !m.next(c.end).is(unit, figure, of)
 }

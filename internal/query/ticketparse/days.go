@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/lane/name"
@@ -99,10 +100,14 @@ func (m *message) numericDateAt(i int) *day {
 		return dated(e, date{fullYear(g[7]), number(g[6]), number(g[4])}, date{fullYear(g[7]), number(g[4]), number(g[6])})
 	}
 	found := dated(e, date{0, number(g[10]), number(g[8])}, date{0, number(g[8]), number(g[10])})
+	share := m.next(i+1).is(of, determiner, article) // "1/2 the picture"
 	switch {
-	case found.invalid || t.text == "24/7" || m.next(i+1).is(of, determiner, article): // "1/2 the picture"
+	case found.invalid || t.text == "24/7":
 		return nil
-	case !beside && !m.prev(i).is(on) && (t.pause <= space || m.next(i+1).text != ""):
+	case m.prev(i).is(on, weekday) && !m.next(i+1).is(of):
+	case share && !beside:
+		return nil
+	case share, !beside && (t.pause <= space || m.next(i+1).text != ""):
 		found.role = roleAside
 	}
 	return found
@@ -228,7 +233,7 @@ func (m *message) weekdayAt(i int) *day {
 		return found
 	}
 	switch {
-	case follows.unknown() && capital(follows.text) || lead.unknown() && capital(lead.text) && t.pause == space:
+	case follows.unknown() && capital(follows.text) || lead.unknown() && capital(lead.text) && m.zoneAt(i-1, true) == nil && t.pause == space:
 		found.role, found.orName = roleAside, true
 	case small(t.text) && (lead.is(writer, determiner, conjunction, just) || lead.is(grammar) && !follows.used && !follows.is(at, dayPart)):
 		return nil // "I sat there"
@@ -250,14 +255,18 @@ func (m *message) dayOfMonthAt(i int) *day {
 	if lead.key == "the" {
 		lead = m.prev(i - 1)
 	}
-	// "The 3rd time" and "on 2 devices" go on with a noun.
-	if !ok || n < 1 || n > 31 || follows.text != "" && !follows.used && !follows.is(at, conjunction, in, from, determiner, suffers, writer) && follows.key != "it" || follows.is(timeWord) {
+	introduced := lead.is(on, weekday, of)
+	if !ok || n < 1 || n > 31 || follows.is(timeWord, unit, figure, event) && !lead.is(weekday) || !introduced && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
 		return nil
 	}
-	if !lead.is(on, weekday, of) && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
-		return nil
+	found := dated(extent{i, end}, date{0, 0, n})
+	// "On the 3rd attempt" and "on 2 devices" go on with a noun.
+	if small(follows.text) && !follows.used && !follows.is(grammar, at, suffers, dayPart) {
+		if found.role = roleAside; !marked || !introduced {
+			return nil
+		}
 	}
-	return dated(extent{i, end}, date{0, 0, n})
+	return found
 }
 
 // roleOfDay tells the trouble's day from one on which all was well, or on which someone wrote or paid.
@@ -270,7 +279,7 @@ func (m *message) roleOfDay(d *day) role {
 		switch t := m.token(i); {
 		case t.is(trouble):
 			return roleFirm
-		case t.is(errand) && d.first-i <= 5 && !m.token(d.end-1).owns, t.is(aside) && !t.is(joined), i == d.first-1 && (t.is(after, before, to) || t.key == "since" || t.key == "by"):
+		case t.is(errand) && d.first-i <= 5 && !m.token(d.end-1).owns, t.is(aside) && !t.is(joined), i == d.first-1 && (t.is(after, before, to) && !t.is(recent) || t.key == "since" || t.key == "by"):
 			return roleAside
 		}
 	}
@@ -282,7 +291,27 @@ func (m *message) roleOfDay(d *day) role {
 			return roleAside
 		}
 	}
+	if m.offTopic(d.first) {
+		return roleAside
+	}
 	return rolePlain
+}
+
+// offTopic reports whether the sentence of the token at i tells of something, and not of the trouble, its time or the occasion.
+func (m *message) offTopic(i int) (tells bool) {
+	sentence := m.tokens[i].sentence
+	for j := range m.tokens {
+		t := &m.tokens[j]
+		switch {
+		case t.sentence != sentence:
+		case t.is(trouble, media, event, joined, roomLabel, perceives), t.used && (hasDigit(t.text) && !slices.ContainsFunc(m.days, func(d *day) bool { return d.first <= j && j < d.end })):
+			return false
+		// "I am off" has only small words, and "That was" too.
+		case !t.used && !m.foreign && (t.is(writer) || small(t.text) && !t.is(grammar, at, on, dayPart, recent) && !strings.Contains(t.text, "-")):
+			tells = true
+		}
+	}
+	return tells
 }
 
 func (d date) valid() bool {

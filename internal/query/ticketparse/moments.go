@@ -55,7 +55,9 @@ func (m *message) takeMoments() {
 		}
 	}
 	for _, found := range m.moments {
-		found.role = min(found.role, m.roleOf(found))
+		if found.role = min(found.role, m.roleOf(found)); m.prev(found.first).is(bound) {
+			found.doubt = fmt.Sprintf("%q does not say when", m.quote(extent{found.first - 1, found.end}))
+		}
 	}
 	m.anchorShifts()
 }
@@ -204,7 +206,10 @@ func (m *message) looksLikeTime(e extent, c clockTime) bool {
 		return dated || lead.is(at, from, after, before, trouble) || lead.used || lead.text == "" || isNumber(lead.text) || m.token(e.first).opener == '@'
 	}
 	ends := follows.text == "" || follows.is(conjunction, in, on, determiner, writer, daysAgo, weekday, dayPart) || follows.key == "it" || follows.key == "at" || dated
-	// Without a word before it, "2014" is a year or a room.
+	// "2014" and "since 2014" are a room or a year.
+	if c.full && (lead.is(to, after, before, from) || lead.key == "since" || lead.key == "by") {
+		return false
+	}
 	return ends && !m.token(e.end).piece && (lead.is(at, after, before) || m.token(e.first).opener == '@' || lead.is(from) && e.end > c.end || dated && !c.full && lead.is(daysAgo, dayPart))
 }
 
@@ -258,7 +263,7 @@ func (m *message) roleOf(o *moment) role {
 	first, lead, follows := m.token(o.first), m.prev(o.first), m.next(o.end)
 	scheduled := o.clock != nil && o.clock.minute%30 == 0 && o.clock.early == 0
 	switch {
-	case first.signature, first.opener == '[' && first.pause == newLine, o.clock != nil && lead.is(forWord):
+	case first.signature, m.stamps(o), o.clock != nil && (lead.is(forWord) || follows.is(present)):
 		return roleAside
 	case o.clock == nil:
 	case follows.is(trouble):
@@ -275,7 +280,7 @@ func (m *message) roleOf(o *moment) role {
 			return roleFirm
 		case t.is(to) && i >= o.first-2 && t.key != "to":
 			return rolePlain // "fine until 20:14"
-		case t.is(aside), t.is(errand) && o.first-i <= 3, found == roleFaint && t.is(event, writer):
+		case t.is(aside), t.is(errand) && (o.first-i <= 3 || t.is(reports) && m.prev(i).is(writer)), found == roleFaint && t.is(event, writer), t.is(starts) && scheduled && !m.troubleNear(i):
 			return roleAside
 		case t.is(starts):
 			found = roleFaint
@@ -290,6 +295,23 @@ func (m *message) roleOf(o *moment) role {
 		}
 	}
 	return found
+}
+
+// stamps reports whether a time opens a line of a chat or a log, and so says when that was written.
+func (m *message) stamps(o *moment) bool {
+	first := o.first
+	for m.token(first).pause != newLine && m.token(first-1).used {
+		first--
+	}
+	if o.clock == nil || m.token(first).pause != newLine {
+		return false
+	}
+	for i := o.end; m.token(i).unknown() && m.token(i).pause != newLine; i++ {
+		if next := m.token(i + 1); next.pause == colon || next.is(errand) && next.is(reports) {
+			return true
+		}
+	}
+	return m.token(first).opener == '['
 }
 
 // occasion reports whether the token at i may be what a time is the start of: "class", or "the yoga".
@@ -316,7 +338,8 @@ func (m *message) anchorShifts() {
 			return object && slices.ContainsFunc(m.tokens[o.end:min(o.end+4, len(m.tokens))], func(t token) bool { return t.is(kinds...) })
 		}
 		switch {
-		case object && i+1 < len(m.moments) && m.moments[i+1].clock != nil && m.moments[i+1].first <= o.end+5 && !near(trouble):
+		case object && i+1 < len(m.moments) && m.moments[i+1].clock != nil && m.moments[i+1].first <= o.end+5 &&
+			!slices.ContainsFunc(m.tokens[o.end:max(o.end, m.moments[i+1].first)], func(t token) bool { return t.is(trouble) }):
 			anchors = []*moment{m.moments[i+1]}
 			anchors[0].role = roleAside
 		case near(position) || object && !near(joined, starts, event):

@@ -47,6 +47,8 @@ func (p *phrase) String() string { return p.words.String() }
 type voice struct {
 	// firstPerson says that they say "I" or "we" at all, and suffered that the trouble was their own.
 	firstPerson, suffered bool
+	// forOther says that they write for somebody else.
+	forOther bool
 }
 
 var honorific = regexp.MustCompile(`(?:さん|さま|様|です|先生|女士|小姐|님|씨)$`)
@@ -90,6 +92,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		if !t.signature && (t.used || t.is(trouble)) {
 			told, end = min(told, i), i+1
 		}
+		v.forOther = v.forOther || t.is(forOther)
 		capitals = capitals || capital(t.text) && t.unknown()
 		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
 			t.is(suffers) || t.key == "me" && !t.signature
@@ -155,11 +158,11 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	switch {
 	case isNumber(t.text) && e.end == e.first+1 && !lead.is(label) && (!opens || !closes):
 		return bystander
-	case first == 0 && m.token(e.end).pause == newLine && m.token(e.end).opener == ',', before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
+	case first == 0 && m.token(e.end).pause == newLine && m.token(e.end).opener == ',', before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || closes && first < told), follows.is(here) && opens && proper:
+	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && proper:
 		return introduced
 	case t.signature && !before.signature && closes:
 		return signed
@@ -167,14 +170,19 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return declared
 	case excused, follows.is(presents), follows.is(grammar) && m.next(e.end+1).is(presents):
 		return bystander
+	// In "Tom says that Grace lost the picture", either may be meant.
+	case follows.is(loses) && (lead.is(reports, says) || lead.key == "that" && m.prev(first-1).is(reports, says)):
+		return declared
 	case follows.is(reports) && !lead.is(determiner), follows.is(says) && m.clauseHas(e.end, trouble) && !lead.is(determiner), lead.is(relation) && m.clauseHas(e.end, trouble) && proper:
 		return declared
 	case first >= end && closes && (t.pause >= stop || t.pause == dash || t.opener == '/' || t.opener == '~' || v.firstPerson && opens), t.signature && opens && closes:
 		return trailing
 	case t.signature:
 		return bystander
-	case opens && closes, lead.is(forWord) && closes && !v.firstPerson && !m.token(first-2).is(errand), before.is(relation) && closes:
+	case opens && closes, lead.is(forWord) && closes && !v.firstPerson && !m.token(first-2).is(errand) && !m.token(first-2).is(too) && m.token(first-2).key != "as", before.is(relation) && closes:
 		return alone
+	case m.clauseHas(e.end, denies) && !m.clauseHas(e.end, trouble), m.offTopic(first):
+		return bystander
 	case opens || lead.is(conjunction, determiner) && !small(t.text) || hasDigit(t.text) || first < told && t.clause == m.token(told).clause:
 		return inProse
 	}

@@ -56,8 +56,9 @@ func (m *message) takeNamedRooms() (found []roomGuess) {
 			guesses = []roomGuess{{glued[1] + glued[2], respelled, m, extent{i, i + 1}}, {t.text, respelled, m, extent{i, i + 1}}}
 		}
 		for _, g := range guesses {
-			if t.signature {
-				g.rank = Unlikely
+			// "Room 7731 was fine" is no better than any other word.
+			if t.signature || m.prev(i).is(denies) || m.token(i-2).is(denies) && m.token(i-2).clause == t.clause || m.next(g.end).is(grammar) && m.next(g.end+1).is(denies) && !m.next(g.end+1).is(errand) {
+				g.rank = ordinary
 			}
 			found = append(found, g)
 		}

@@ -54,7 +54,7 @@ func Parse(typed string) (*Ticket, error) {
 	if len(typed) > MaxBytes {
 		return nil, apierr.New(apierr.Invalid, "The ticket has %d bytes; the limit is %d. Leave out the older mails that it quotes.", len(typed), MaxBytes)
 	}
-	thread := splitThread(lineBreaks.Replace(width.Fold.String(strings.ToValidUTF8(typed, " "))))
+	thread := splitThread(plainForms.Replace(width.Fold.String(strings.ToValidUTF8(typed, " "))))
 	named := make([][]roomGuess, len(thread))
 	for i, m := range thread {
 		named[i] = m.takeNamedRooms()
@@ -87,7 +87,7 @@ func Parse(typed string) (*Ticket, error) {
 	return t, nil
 }
 
-var lineBreaks = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u2028", "\n", "\u2029", "\n", "\u00a0", " ", "\u202f", " ", "\ufeff", "")
+var plainForms = strings.NewReplacer(" & ", " and ", "\r\n", "\n", "\r", "\n", "\u2028", "\n", "\u2029", "\n", "\u00a0", " ", "\u202f", " ", "\ufeff", "")
 
 // reading returns the ticket's names as they are if the guess is the room.
 func (t *Ticket) reading(g roomGuess, thread []*message, source int) Reading {

@@ -147,7 +147,7 @@ func abbreviated(t *token, rest string) bool {
 		first, _, _ := strings.Cut(rest, " ")
 		return inAnyLanguage(keyOf(first), month)
 	}
-	short := word.is(month, weekday, at, idLabel, roomLabel, unit, meridiem, figure) && len(t.key) <= 4 || t.key == "approx"
+	short := word.is(month, weekday, at, idLabel, roomLabel, unit) && len(t.key) <= 4 || word.is(meridiem) && strings.Contains(t.text, ".") || t.key == "approx" || t.key == "ver"
 	return short && !unicode.IsUpper(next)
 }
 

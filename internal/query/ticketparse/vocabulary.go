@@ -39,6 +39,7 @@ const (
 	recent   kind = "recent"   // the last 15 minutes
 	justNow  kind = "now"
 	present  kind = "present"  // "now", which is a time only beside a trouble
+	bound    kind = "bound"    // less than
 	offBy    kind = "offset"   // six hours behind
 	position kind = "position" // a time that no clock gives: near the end
 	dayPart  kind = "daypart"  // evening (3)
@@ -59,7 +60,8 @@ const (
 	timeWord kind = "time"     // Berlin time
 	timeOf   kind = "timeof"   // heure de Paris
 	zoneTalk kind = "zonetalk" // says that a zone matters, and not which
-	in       kind = "in"       // in London
+	livesIn  kind = "livesin"
+	in       kind = "in" // in London
 )
 
 // What a time or a day is said of.
@@ -76,6 +78,9 @@ const (
 	conjunction kind = "conjunction" // opens a clause
 	determiner  kind = "determiner"
 	every       kind = "every"
+	denies      kind = "denies" // was fine, not, usually
+	previous    kind = "previous"
+	then        kind = "then"
 	again       kind = "again"
 )
 
@@ -99,9 +104,11 @@ const (
 	presents   kind = "presents"  // was talking
 	reports    kind = "reports"   // follows the complainant
 	says       kind = "says"      // does so only if a trouble follows
+	loses      kind = "loses"     // follows someone who had trouble
 	too        kind = "too"
 	writer     kind = "writer"   // I, my
 	suffers    kind = "suffers"  // for me, my video
+	forOther   kind = "forother" // for her
 	alsoName   kind = "alsoname" // a name when it has a capital
 	grammar    kind = "grammar"
 )

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // When is what a ticket says of the time. Which instant that is can depend on when the person was in the room.
@@ -19,6 +20,8 @@ type When struct {
 	timeDoubt, dayDoubt string
 	// unread has words near the time that may name a day in a way that we do not know, unless they are the person's name or the room.
 	unread []string
+	// elsewhere has the places that the writer is in and whose zones we do not know, unless they are the room.
+	elsewhere []string
 	// sent is the time in the mail's header, which its days count from.
 	sent *option
 }
@@ -50,7 +53,8 @@ func (m *message) troubled() []*moment {
 	if slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role > roleFaint }) {
 		best = rolePlain
 	}
-	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool { return o.role < best })
+	firm := slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role == roleFirm })
+	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool { return o.role < best || firm && m.saidOfOther(o) })
 }
 
 // readWhen returns the time of a thread, and which of its messages gives it: the newest that has one.
@@ -77,6 +81,11 @@ func readWhen(thread []*message) (w When, source int) {
 	w.dayDoubt = cmp.Or(m.dayDoubt(&w), threadDoubt(thread, source, &w))
 	if len(w.options) > 0 {
 		w.unread = m.unread(&w.options[0])
+		for i := range m.tokens {
+			if t := &m.tokens[i]; t.unknown() && m.prev(i).is(livesIn) && len(m.hints) == 0 && w.options[0].ownZone && w.options[0].clock != nil {
+				w.elsewhere = append(w.elsewhere, t.text)
+			}
+		}
 	}
 	return w, source
 }
@@ -142,7 +151,7 @@ func (m *message) daysOf(o *moment) []*day {
 		var found []*day
 		for i, d := range m.days {
 			// A comma does not part "Sunday, 3 January".
-			beside := i > 0 && within(m.days[i-1]) && d.first <= m.days[i-1].end+1 || i+1 < len(m.days) && within(m.days[i+1]) && m.days[i+1].first <= d.end+1
+			beside := i > 0 && within(m.days[i-1]) && m.adjoin(m.days[i-1], d) || i+1 < len(m.days) && within(m.days[i+1]) && m.adjoin(d, m.days[i+1])
 			if within(d) || beside && d.role > roleAside {
 				found = append(found, d)
 			}
@@ -152,6 +161,10 @@ func (m *message) daysOf(o *moment) []*day {
 		}
 	}
 	return nil
+}
+
+func (m *message) adjoin(a, b *day) bool {
+	return b.first <= a.end+1 && m.tokens[a.first].sentence == m.tokens[b.first].sentence
 }
 
 // partOf returns the part of the day that stands nearest to a time, in its sentence or with its day, or 0.
@@ -197,8 +210,11 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 		if o.relative && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) {
 			return fmt.Sprintf("%q and %q do not go together", m.quote(o.days[0].extent), o.typed)
 		}
-		if doubt := cmp.Or(m.qualifier(o.moment), m.saidOfOther(&o)); doubt != "" {
+		if doubt := m.qualifier(o.moment); doubt != "" {
 			return doubt
+		}
+		if m.saidOfOther(o.moment) {
+			return fmt.Sprintf("%q may not be the time of the trouble", o.typed)
 		}
 	}
 	return ""
@@ -215,10 +231,10 @@ func (m *message) qualifier(o *moment) string {
 		follows, near := i > o.first && t.sentence == here.sentence, i < o.first && i+3 >= o.first && t.clause == here.clause
 		// In a language that we read only in part, any number or unit that is left over may be a qualifier.
 		moves := m.foreign && (t.is(unit, count, fraction, later, position) || isNumber(t.text) && len(t.text) <= 2) ||
-			t.is(fraction) && near || t.meaning[unit] == 60 && isNumber(m.next(i+1).text) ||
+			t.is(fraction) && (near || follows && i <= o.end+3) && !m.next(i+1).is(of, determiner, article) || t.is(then) && o.role < roleFirm && i > o.first && m.clauseHas(i, trouble) && o.clock != nil && o.clock.minute%15 == 0 || t.meaning[unit] == 60 && isNumber(m.next(i+1).text) ||
 			t.is(position) && (near && !t.is(later) || o.role < roleFirm && (follows || m.troubleNear(i)) || follows && t.clause == here.clause && !t.is(later))
-		// "For ten minutes" is how long it lasted. Beside the time, any other length may be how far it is from it.
-		if d, ok := m.durationAt(i); ok && d.length > margin && t.clause == here.clause && !m.lasting(i) && !m.next(d.end).is(trouble) {
+		// "Froze for ten minutes" is how long it lasted. Any other length may be how far the trouble is from the time.
+		if d, ok := m.durationAt(i); ok && d.length > margin && d.length < 24*time.Hour && (t.clause == here.clause || o.role < roleFirm) && !m.lasting(i) && !m.next(d.end).is(trouble, event) {
 			moves, e.end = true, d.end
 		}
 		if moves {
@@ -230,31 +246,29 @@ func (m *message) qualifier(o *moment) string {
 
 // lasting reports whether the length of time at token i is that of the trouble.
 func (m *message) lasting(i int) bool {
-	return slices.ContainsFunc(m.tokens[max(0, i-4):i], func(t token) bool { return t.is(forWord, trouble, every) })
+	before := m.tokens[max(0, i-4):i]
+	return slices.ContainsFunc(before, func(t token) bool { return t.is(forWord, every) }) && !slices.ContainsFunc(before, func(t token) bool { return t.is(aside) })
 }
 
 // saidOfOther notices a time whose clause tells of something else than the trouble, which another clause tells of.
-func (m *message) saidOfOther(o *option) string {
-	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble) == nil {
-		return ""
+func (m *message) saidOfOther(o *moment) bool {
+	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble, media, suffers) == nil {
+		return false
 	}
-	here, other := &m.tokens[o.first], ""
+	here, other := &m.tokens[o.first], false
 	for i := range m.tokens {
 		switch t := &m.tokens[i]; {
 		case t.clause == here.clause && t.is(media, suffers, trouble) && !t.is(aside):
-			return ""
-		case t.clause == here.clause && other == "" && !t.used && small(t.text) && m.token(i+1).pause != colon && !t.is(grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on):
-			other = t.text
+			return false
+		case t.clause == here.clause && !t.used && (small(t.text) || t.meaning != nil && allCapitals(t.text)) && m.token(i+1).pause != colon && !t.is(grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on):
+			other = true
 		// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
 		case t.clause == here.clause+1 && t.sentence == here.sentence && t.is(trouble) && (o.clock == nil || o.clock.minute%30 != 0 || m.token(o.end).key == "when"):
-			return ""
+			return false
 		}
 	}
 	// In a note with no capitals, a few such words are the name and the room.
-	if other == "" || !slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == here.clause && t.is(grammar, writer) && !t.is(at, in, on) }) {
-		return ""
-	}
-	return fmt.Sprintf("%q may not be the time of the trouble", o.typed)
+	return other && slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == here.clause && t.is(grammar, writer) && !t.is(at, in, on) })
 }
 
 func (m *message) dayDoubt(w *When) string {
@@ -323,13 +337,13 @@ func (m *message) unread(o *option) (words []string) {
 			english++
 		}
 		// "The first lesson of the year", "on his birthday"
-		if t := &m.tokens[i]; t.is(ordinal) && !t.used && m.next(i+1).is(event, dayPart, on) ||
+		if t := &m.tokens[i]; t.is(ordinal, previous) && !t.used && m.next(i+1).is(event, dayPart, on) ||
 			t.unknown() && t.clause == m.tokens[o.first].clause && (m.prev(i).is(on) || m.prev(i).is(determiner) && m.prev(i-1).is(on)) {
 			words = append(words, t.text)
 		}
 	}
 	if m.foreign || len(unknown) > english {
-		return append(words, unknown...)
+		words = append(words, unknown...)
 	}
 	left := o.first - 1
 	if m.token(left).is(at) && m.token(left-1).pause > space || m.token(left).is(at) && (m.token(left-2).used || m.token(left-2).is(on)) {
@@ -337,17 +351,18 @@ func (m *message) unread(o *option) (words []string) {
 	}
 	for _, i := range [...]int{left, o.end} {
 		t := m.token(i)
-		if t.unknown() && t.sentence == m.tokens[o.first].sentence && (!capital(t.text) || i == o.first-1 || m.prev(i).is(on) || i == left && t.pause > space) {
+		coded := hasDigit(t.text) && !t.used && !isNumber(t.text) && t.pause >= space && m.token(max(i, o.first)).pause == space
+		if coded || t.unknown() && t.sentence == m.tokens[o.first].sentence && (!capital(t.text) || i == o.first-1 || m.prev(i).is(on) || i == left && t.pause > space) {
 			words = append(words, t.text)
 		}
 	}
 	return words
 }
 
-// unreadBy returns the first unread word that is no part of the texts.
-func (w *When) unreadBy(texts ...string) string {
+// firstNotIn returns the first of the words that is no part of the texts.
+func firstNotIn(words []string, texts ...string) string {
 	known := keyOf(strings.Join(texts, " "))
-	for _, word := range w.unread {
+	for _, word := range words {
 		if slices.ContainsFunc(strings.Fields(keyOf(word)), func(part string) bool { return !strings.Contains(known, part) }) && !honorific.MatchString(word) {
 			return word
 		}

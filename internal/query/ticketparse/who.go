@@ -104,6 +104,10 @@ func (r *Reading) Complainant(people []Person) []Person {
 
 func (r *Reading) complainant(people []Person) []Person {
 	writers, subjects := r.match(people, standingIn(introduced, trailing)), r.match(people, standingIn(declared, alone))
+	// What stands below a signature is a title or a firm.
+	if slices.ContainsFunc(writers.found, standingIn(signed, signed)) {
+		writers = r.match(people, standingIn(introduced, signed))
+	}
 	signedAtAll := len(writers.found)+len(writers.missed) > 0
 	switch {
 	case len(writers.people) > 0:
@@ -116,7 +120,7 @@ func (r *Reading) complainant(people []Person) []Person {
 			return same
 		case r.suffered:
 			return writers.people
-		case subjects.misses(declared):
+		case subjects.misses(declared), r.forOther && len(subjects.people) == 0:
 			return nil
 		}
 		return append(writers.people, subjects.people...)
@@ -152,7 +156,7 @@ func (r *Reading) inProse(people []Person, unknown []*phrase) []Person {
 		}
 	}
 	// "Mark froze" and "Grace's video froze" are as likely to be said by one who watched them.
-	if !m.people[0].Fit.ID && (slices.ContainsFunc(m.people, func(p Person) bool { return p.Role == "host" }) || m.found[0].owns && !m.full()) {
+	if !m.people[0].Fit.ID && (slices.ContainsFunc(m.people, func(p Person) bool { return p.Role == "host" }) || m.found[0].owns) {
 		return nil
 	}
 	return m.people

@@ -131,7 +131,7 @@ func (m *message) placeAt(i int, afterTime bool) *typedZone {
 		found.first--
 	// "20:14 Sofia Rossi" and "20:14, Sofia" name a person.
 	case place && afterTime && !follows.unknown() && (t.pause == space || t.opener == '('):
-	case place && (lead.is(in) || t.opener == '(' || afterTime) && !follows.unknown():
+	case place && (afterTime || (lead.is(in) || t.opener == '(') && !follows.unknown()):
 		found.hint = true
 	case afterTime && t.unknown() && allCapitals(t.text) && len(t.text) <= 5 && strings.HasSuffix(t.text, "T") && (t.pause == space || t.opener == '('):
 		found.zones = nil

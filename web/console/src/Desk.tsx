@@ -5,7 +5,7 @@ import { Home } from "./pages/Home";
 import { PersonPage } from "./pages/PersonPage";
 import { RelayPage } from "./pages/RelayPage";
 import { RoomPage } from "./pages/RoomPage";
-import { useVisit, type Go, type Visit } from "./route";
+import { routeFor, useVisit, type Go, type Visit } from "./route";
 import { TicketBox, useZone } from "./TicketBox";
 import { IssuedCase, LiveCase } from "./verdict/Case";
 
@@ -14,10 +14,7 @@ export function Desk({ examples }: { examples: string[] }) {
   const [visit, go] = useVisit();
   const [tz, setZone] = useZone();
   const { route, serial } = visit;
-  const ask = (q: string, tz: string, at = serverNow()) => {
-    const relay = /^relay\s+(\S+)$/i.exec(q)?.[1];
-    go(relay ? { page: "relay", relay, tz } : { page: "ask", q, tz, at });
-  };
+  const ask = (q: string, tz: string, at = serverNow()) => go(routeFor(q, tz, at));
   return (
     <>
       <TicketBox ticket={"q" in route ? route : {}} visit={serial} zone={tz} onZone={setZone} onAsk={ask} />

@@ -41,6 +41,12 @@ export function parseRoute(fragment: string): Route {
   return participant ? { page: "person", participant, tz } : { page: "home" };
 }
 
+/** routeFor is where a text in the ticket box leads. */
+export function routeFor(q: string, tz: string, at?: number): Route {
+  const relay = /^relay\s+(\S+)$/i.exec(q)?.[1];
+  return relay ? { page: "relay", relay, tz } : { page: "ask", q, tz, at };
+}
+
 export function href(route: Route): string {
   return "#" + query({ ...route, page: undefined });
 }

@@ -25,7 +25,7 @@ test("a ticket gets its sentence, its reading, the faulty part and a reply", asy
   );
   await shows(page.locator(".part.faulty"), "Hal Host");
   assert.equal(await page.locator(".part.faulty").count(), 1);
-  await shows(page.locator(".reasons"), "Not our relays", "Not the viewer");
+  await shows(page.locator(".reasons"), "Our relays", "The viewer");
   await shows(agent.region("Shared episodes"), "Host's uplink", "This verdict");
   await agent.review("final");
 

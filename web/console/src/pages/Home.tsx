@@ -5,7 +5,7 @@ import { useLoad } from "../api/useLoad";
 import { Clock } from "../clock";
 import { IncidentList } from "../parts/Incidents";
 import { Refused } from "../parts/Refused";
-import { href, Links } from "../route";
+import { href, Links, routeFor } from "../route";
 import { More } from "../timeline/Strips";
 import { count, number, plain } from "../words";
 
@@ -40,7 +40,7 @@ export function Home({ examples, tz }: { examples: string[]; tz: string }) {
             <ul class="choices">
               {examples.map((q) => (
                 <li key={q}>
-                  <a href={href({ page: "ask", q, tz })}>{q}</a>
+                  <a href={href(routeFor(q, tz))}>{q}</a>
                 </li>
               ))}
             </ul>

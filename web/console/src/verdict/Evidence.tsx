@@ -5,10 +5,10 @@ import { blameInWords, count, duration, nameOf, number, plain, sentence } from "
 import { apartFrom, judgedSpan, spanOf } from "./gist";
 import { Picture } from "./Picture";
 
-const notThe: Partial<Record<Side, string>> = {
-  sender: "Not the sender",
-  relay: "Not our relays",
-  viewer: "Not the viewer",
+const sides: Partial<Record<Side, string>> = {
+  sender: "The sender",
+  relay: "Our relays",
+  viewer: "The viewer",
 };
 
 export function Evidence({ verdict, clock, links }: { verdict: Verdict; clock: Clock; links: Links }) {
@@ -36,7 +36,7 @@ export function Evidence({ verdict, clock, links }: { verdict: Verdict; clock: C
         <dl class="reasons">
           {ruled_out?.map(({ side, reason }) => (
             <div key={side}>
-              <dt>{notThe[side]}</dt>
+              <dt>{sides[side]}</dt>
               <dd>{plain(reason)}</dd>
             </div>
           ))}
