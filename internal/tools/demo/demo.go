@@ -89,8 +89,9 @@ func writeExamples(file string, tickets []Ticket) error {
 	for _, t := range tickets {
 		texts = append(texts, t.Text(time.UTC)+" UTC")
 	}
-	// Room 2208 has two Annas, so this one shows the choice between them.
-	texts = append(texts, "Anna, room 2208, around "+tickets[0].At.UTC().Format("15:04")+" UTC")
+	// Room 2208 has two Annas, which shows the choice between them. The rest show a mail with no room, and the other pages.
+	around := " around " + tickets[0].At.UTC().Format("15:04") + " UTC"
+	texts = append(texts, "Anna, room 2208,"+around, "My video froze"+around+" and I missed what the host said. Thanks, Anna Kowalska", "Anna Weber", "room 2208", "relay sin-1")
 	text, err := json.Marshal(texts)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func testConfig(t *testing.T) Config {
 }
 
 func TestStoriesAreTrueAtAnyTimeOfDay(t *testing.T) {
-	want := []string{"sender u-1", "relay sin-1", "viewer u-5", "none", "none", "relay sin-1", "viewer u-6"}
+	want := []string{"sender u-7731-1", "relay sin-1", "viewer u-2208-5", "none", "none", "relay sin-1", "viewer u-9021-6"}
 	for now := int64(1_799_107_000_000); now < 1_799_107_400_000; now += 37_000 {
 		_, tickets := stage(now)
 		for i, ticket := range tickets {

@@ -38,7 +38,7 @@ func newRoom(id string, opens int64, size, senders int, relays ...string) *room 
 	r.Room = world.Room{ID: id, Software: world.Captured, Present: func(int64) iter.Seq[*world.Person] { return slices.Values(r.people) }}
 	for i := range size {
 		n := strconv.Itoa(i + 1)
-		session := report.Session{ID: "s-" + n, Participant: "u-" + n, Name: names.Nth(key, i), Role: report.Viewer, JoinedAt: opens + r.dice.Between(0, 5000)}
+		session := report.Session{ID: "s-" + n, Participant: "u-" + id + "-" + n, Name: names.Nth(key, i), Role: report.Viewer, JoinedAt: opens + r.dice.Between(0, 5000)}
 		p := world.NewPerson(r.dice.Key(), session, relays[i%len(relays)], opens+openFor)
 		if i < senders {
 			p.Role = report.Speaker
