@@ -66,11 +66,15 @@ func spansOf(losses []Loss) spans {
 	return unite(all)
 }
 
-// encoderSpikes puts a sender's own account of a slow encoder in the form of what their audience lost.
+// encoderSpikes puts a sender's own account of a slow encoder or a dead microphone in the form of what their audience lost.
 func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 	for i := range series {
 		if i > 0 && series[i].Stream == series[i-1].Stream {
 			continue
+		}
+		for _, span := range s.deadTimes(series[i].Stream) {
+			dead := Loss{Stream: series[i].Stream, Span: span, LostMs: span.Length()}
+			spikes = append(spikes, spike{Loss: dead, relay: series[i].Relay, quiet: true, ended: true, harmPercent: 100})
 		}
 		for _, l := range s.starvedOfCPU(series[i].Stream) {
 			spikes = append(spikes, spike{Loss: l, relay: series[i].Relay, slideshow: true})

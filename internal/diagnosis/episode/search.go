@@ -143,9 +143,14 @@ func (q *Search) FindInAudience() error {
 	}
 	spikes := q.spikesOf(&grid, series)
 	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
-		if !slices.ContainsFunc(spikes, func(seen spike) bool {
+		overlaps := func(seen spike) bool {
 			return seen.Stream == g.Stream && seen.relay == g.relay && seen.Span.Overlaps(g.Span)
-		}) {
+		}
+		if !g.slideshow {
+			// The sender dates a dead device better than its audience, for whom it may begin in a pause.
+			spikes = slices.DeleteFunc(spikes, func(seen spike) bool { return overlaps(seen) && seen.Span.Length() <= g.Span.Length() })
+		}
+		if !slices.ContainsFunc(spikes, overlaps) {
 			spikes = append(spikes, g)
 		}
 	}

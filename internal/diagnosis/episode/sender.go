@@ -132,6 +132,24 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses).minus(unite(dead))
 }
 
+// deadTimes returns when, by the sender's own account, the device behind a stream gave nothing.
+func (s *Sender) deadTimes(stream window.Stream) spans {
+	if s == nil {
+		return nil
+	}
+	var dead []clock.Span
+	find := s.finder(stream)
+	for _, a := range s.accounts {
+		dead = append(dead, deadIn(a, find)...)
+		for i := range a.Reports {
+			if t := find(&a.Reports[i]); t != nil && t.SourceFailed.On() {
+				dead = append(dead, a.Reports[i].Interval())
+			}
+		}
+	}
+	return unite(dead).bridge(VagueErrMs)
+}
+
 // deadIn returns when a microphone sent no packet for several reports, though it is of a kind that trickles through a pause.
 func deadIn(a *account.Account, find finder) (dead []clock.Span) {
 	trickles, trickled, silent := 0, false, 0

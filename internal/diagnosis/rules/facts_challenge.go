@@ -41,7 +41,7 @@ func (f *facts) troubled(relay string) bool {
 func sendersRelayTroubled(f *facts) bool { return f.troubled(f.sender.Relay) }
 
 func viewersRelayTroubled(f *facts) bool {
-	return (f.Viewer != nil || !severalHit(f)) && f.troubled(f.Link.Relay) && (f.found.Side == verdict.Viewer || !senderLostPackets(f))
+	return (f.found.Side == verdict.Viewer || !senderLostPackets(f) && f.elsewhere().hit < settlingWitnesses) && f.troubled(f.Link.Relay)
 }
 
 // bothRelaysTroubled: the stream crossed two relays, and the one that is not blamed may be failing no less.
@@ -50,7 +50,7 @@ func bothRelaysTroubled(f *facts) bool {
 	if f.found.Culprit == other {
 		blamed, other = other, blamed
 	}
-	if !senderOnOtherRelay(f) || !f.troubled(other) {
+	if !senderOnOtherRelay(f) || f.audience().hit >= crowdOnRelay || !f.troubled(other) {
 		return false
 	}
 	rooms := f.otherRoomsOn(blamed)
@@ -63,6 +63,9 @@ func sendersRelayFailedSomeRooms(f *facts) bool {
 	home := f.sender.Relay
 	return f.failedInPart(home) && !f.senderReceivedWell() && (!sendersRelayLetOthersOut(f) || f.troubled(home))
 }
+
+// someRoomsSpared: the blamed relay failed only in part, so this room may have been spared too.
+func someRoomsSpared(f *facts) bool { return hitShare(f.otherRoomsOn(f.found.Culprit)) < wholePercent }
 
 // fewRoomsConvict: most of the blamed relay's other rooms were fine.
 func fewRoomsConvict(f *facts) bool {

@@ -12,7 +12,7 @@ import (
 
 // otherRoomsOn returns what other rooms show of a relay. It is nil if they are not asked, or have not answered yet.
 func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
-	if relay == "" || remembered(f.settled, relay, f.settles) {
+	if relay == "" || remembered(f.settled, relay, f.settles) || relay == f.sender.Relay && f.roundTripsSettle() {
 		return nil
 	}
 	return f.roomsOn(relay)
@@ -36,6 +36,24 @@ func (f *facts) settles(relay string) bool {
 	}
 	// All of its crowd was hit. That is the relay's doing, unless it is the sender's.
 	return senderClean(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
+}
+
+// roundTripsSettle reports whether a crowd's round trips all agree on the sender's relay, as they do when a keynote loses its only sender.
+// It is true while they are being fetched, so that other rooms are not asked too soon.
+func (f *facts) roundTripsSettle() bool {
+	crowd := f.count(f.From, on(f.sender.Relay)).hit >= crowdOnRelay
+	if !crowd || !f.Outage && !f.sender.Queued() || !everybodyHit(f) || sendersRelayServedOthers(f) {
+		return false
+	}
+	all, _ := f.peerAnswers()
+	delays := f.peerDelays()
+	switch {
+	case f.waits.own:
+		return true
+	case f.Outage:
+		return peersUnanswered(f) || all.Due >= 1000*convictingAnswers && stat.Percent(all.Seen, all.Due) >= usualAnswersPercent
+	}
+	return delays.hit+delays.spared >= unanimousWitnesses && (delays.hit == 0 || delays.spared == 0)
 }
 
 // convicts reports whether other rooms show a failure of a relay that accounts for the episode.
@@ -99,7 +117,11 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 		return false
 	}
 	// Both are named before either is read, as other rooms are asked only once.
-	there, here := f.otherRoomsOn(home), f.otherRoomsOn(f.Link.Relay)
+	var here *relayvote.Finding
+	there := f.otherRoomsOn(home)
+	if !senderLostPackets(f) && (there != nil || f.waits.rooms) {
+		here = f.otherRoomsOn(f.Link.Relay)
+	}
 	switch {
 	case !f.convicts(home), (senderLostPackets(f) || f.sender.Queued()) && f.senderSingledOut(there):
 		return false

@@ -48,6 +48,7 @@ func TestOtherRooms(t *testing.T) {
 		call      = "host relay=a sends=mic,cam\nv1 relay=a\n"
 		twoRelays = "host relay=a sends=mic,cam\nv1 relay=b\n"
 		keynote   = "host sam relay=a sends=mic,cam\nv1..12 relay=a\nw1..12 relay=b\n"
+		soloist   = "host relay=a sends=mic,cam\nv1..12 relay=b\nw1..60 relay=a wavers=yes\n"
 		gallery   = "host s1..7 v1 relay=a sends=mic,cam\nw1..3 relay=b\n"
 	)
 	for _, c := range []struct {
@@ -61,7 +62,7 @@ func TestOtherRooms(t *testing.T) {
 		{"the same reports on a healthy relay", call + "20..30 uplink host loss=45", nil, "sender uplink host", "a", true},
 		{"a lone viewer on a healthy relay", twoRelays + "20..30 downlink v1 loss=45", nil, "viewer downlink v1", "ab", true},
 		{"a lone viewer whose relay fails", twoRelays + "20..30 relay b loss=45", map[string]int{"b": 10}, "relay b", "ab", true},
-		{"rooms on the far relay suffer too", twoRelays + "20..30 whole-relay a loss=45", map[string]int{"a": 10, "b": 4}, "relay a", "ab", true},
+		{"rooms on the far relay suffer too", twoRelays + "20..30 link a b loss=45", map[string]int{"a": 10, "b": 4}, "relay a", "ab", true},
 		{"a link that few rooms cross", twoRelays + "20..30 link a b loss=45", map[string]int{"b": 3}, "relay b", "ab", true},
 		{"a failure at another time", call + "36..50 uplink host loss=45", map[string]int{"a": 10}, "sender uplink host", "a", true},
 		{"healthy rooms acquit no relay that failed this one", "host relay=a sends=mic,cam\nv1..4 relay=a\n20..30 relay a loss=45", nil, "relay a", "a", false},
@@ -69,6 +70,9 @@ func TestOtherRooms(t *testing.T) {
 		{"a keynote's viewer", keynote + "20..30 downlink v1 loss=45", nil, "viewer downlink v1", "", false},
 		{"a keynote's host", keynote + "20..30 uplink host", nil, "sender uplink host", "", false},
 		{"a keynote's relay", keynote + "20..30 relay a loss=45", nil, "relay a", "", false},
+		{"a keynote's only sender is out", soloist + "20..30 uplink host", nil, "sender uplink host", "", false},
+		{"a keynote's only sender is capped", soloist + "20..30 uplink host loss=25 queue=400", nil, "sender uplink host", "", false},
+		{"the relay of a keynote's only sender stops", soloist + "20..30 whole-relay a", nil, "relay a", "", false},
 		{"nothing wrong", call, map[string]int{"a": 10}, "none", "", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {

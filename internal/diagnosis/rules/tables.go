@@ -152,6 +152,7 @@ var challengeTable = table{
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
 	}},
 	{all{blamesRelay, restsOnOtherRooms}, []row{
+		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
 		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
 	}},
 	{all{blamesRelay, unfinished}, []row{

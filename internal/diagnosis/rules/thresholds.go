@@ -47,6 +47,8 @@ const (
 	unanimousWitnesses = 6
 	settlingWitnesses  = 10
 	settledHitPercent  = 20
+	// crowdOnRelay witnesses on one relay make a large room, whose tickets come in storms.
+	crowdOnRelay = 50
 	// alikePercent of a relay's rooms, and several, hit from the same second on are no coincidence.
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10
