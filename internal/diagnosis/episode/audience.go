@@ -166,7 +166,7 @@ func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, se
 	for _, s := range episodes {
 		s.SiblingIntact = slices.ContainsFunc(all, func(series window.Series) bool { return s.sparedSibling(grid, &series) })
 		// Speech that stops alone may be a pause which the relay did not forward.
-		onlySpeech := s.Outage && s.Speech && s.SiblingIntact
+		onlySpeech := s.Speech && s.SiblingIntact
 		s.Doubtful = s.Doubtful || onlySpeech && !senders[s.From].ReportedOn(s.Span)
 		// Speech may have paused while the fault went on.
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {

@@ -16,7 +16,7 @@ import (
 // pauses lists a microphone's reports that had a pause. LostMs is how long it was.
 type pauses []Loss
 
-// pausesOf returns the pauses in a stream of speech. A report with no packet at all is no pause, as the microphone may be dead.
+// pausesOf returns the pauses in a stream of speech. A report with no packet at all is no pause, and nor is the one before it: the microphone may have died.
 func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
 	if s == nil || stream.Kind != report.Audio {
 		return nil
@@ -32,7 +32,7 @@ func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			t, interval := find(r), r.Interval()
-			if t == nil || count(t.Packets) <= 0 {
+			if t == nil || count(t.Packets) <= 0 || i+1 < len(a.Reports) && sendsNothing(find(&a.Reports[i+1])) {
 				continue
 			}
 			if ms := interval.Length() * (speaking - rate(t.Packets, interval.Length())) / speaking; ms*100 >= interval.Length()*leastPausePercent {
@@ -42,6 +42,10 @@ func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
 		}
 	}
 	return found
+}
+
+func sendsNothing(t *report.Sent) bool {
+	return t != nil && t.Packets.Known() && count(t.Packets) <= 0 && !t.EverMuted()
 }
 
 // most is the longest that the sender can have paused in a span.

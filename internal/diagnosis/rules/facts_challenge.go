@@ -19,7 +19,7 @@ func blamesRelay(f *facts) bool { return f.found.Side == verdict.Relay }
 
 // blamesBelowSender: the blame is on the viewer's link, or on their relay for one stream. Both take the sender to be cleared.
 func blamesBelowSender(f *facts) bool {
-	return f.Viewer != nil && (f.found.Cause == verdict.Downlink || f.found.rule == ruleRelayStream || f.found.rule == ruleRelayWithheld)
+	return f.Viewer != nil && f.found.Cause == verdict.Downlink || f.found.rule == ruleRelayStream || f.found.rule == ruleRelayWithheld
 }
 
 func nobodyGotItWhole(f *facts) bool { return f.fates(f.From, anywhere)[window.Clean] == 0 }

@@ -22,6 +22,9 @@ func senderLostAsMuch(f *facts) bool {
 	return f.sender.LossPercent >= max(episode.SeverePercent, f.HarmPercent/2) && !lostOtherSenders(f) && !viewerQueued(f)
 }
 
+// senderLostNoLess: the sender's loss is most of the viewer's, so little was added after it.
+func senderLostNoLess(f *facts) bool { return f.Lossy && 4*f.sender.LossPercent >= 3*f.LossPercent }
+
 // senderClean: the sender reported until a loss would have shown, and none did.
 func senderClean(f *facts) bool { return f.sender.Clean(f.HarmPercent) }
 

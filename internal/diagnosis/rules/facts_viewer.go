@@ -19,6 +19,9 @@ func viewerAnswered(f *facts) bool {
 // viewerTimed: the viewer's reports have a round trip, so a queue would have shown.
 func viewerTimed(f *facts) bool { return f.Link.UsualRTT > 0 }
 
+// viewerLostPacketsFirst: it began as partial loss, which a thin stream can make look like an outage.
+func viewerLostPacketsFirst(f *facts) bool { return f.LossFirst }
+
 func viewerMoved(f *facts) bool { return f.Link.Moved }
 
 func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }

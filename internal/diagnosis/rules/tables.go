@@ -14,6 +14,7 @@ var viewerTable = slices.Concat(
 		{all{not(otherRoomsConvictSendersRelay)}, []row{
 			{"uplink-loss-repaired", all{frozeWithoutLoss, senderLostHeavily}, blame(sendersUplink), ruleUplink},
 			{"uplink-loss-denied", all{senderLostAsMuch, fewWitnessesClean}, blame(sendersUplink), ruleUplink},
+			{"uplink-loss-mild", all{senderLostPackets, senderLostNoLess, gotOtherSenders, nobodyGotItWhole}, blame(sendersUplink), ruleUplink},
 			{"uplink-delay", all{cameLateButWhole, onlySenderQueued}, blame(sendersUplink), ruleUplink},
 		}},
 		{all{noRelayNamed}, []row{
@@ -45,7 +46,7 @@ var viewerTable = slices.Concat(
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
-			{"sender-kept-pace", all{senderOnSameRelay, outage, senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
+			{"sender-kept-pace", all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		}},
 	},
@@ -146,6 +147,7 @@ var challengeTable = table{
 	}},
 	{all{blamesBelowSender, not(senderClean)}, []row{
 		{"sender-not-cleared", all{not(senderReported), nobodyGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"one-stream-before-sender-reports", all{not(senderReported), unfinished, blamesRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"just-begun", all{not(senderReported), justBegun, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 	}},
 	{all{blamesCustomersLink, unfinished}, []row{
