@@ -60,6 +60,7 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 	}
 	if v.countLag(); !suspect {
 		v.excusePauses(from)
+		v.countDeadSource(from)
 	}
 	v.eachRun(func(run []sample) {
 		if lostIn(run) < sparseFreezeMs && !slices.ContainsFunc(run, func(b sample) bool { return !b.sparse }) {
@@ -181,6 +182,20 @@ func (v *viewing) amidLoss(i int) bool {
 	return v.samples[i].Loss() != symptom.Fine && slices.ContainsFunc(v.samples[max(0, i-nearReports):min(len(v.samples), i+nearReports+1)], func(b sample) bool {
 		return b.sign == symptom.Hurt
 	})
+}
+
+// countDeadSource counts the speech that a failed microphone did not pick up. Browsers send silence in its place, so no counter shows it.
+func (v *viewing) countDeadSource(from *Sender) {
+	if v.Kind != report.Audio {
+		return
+	}
+	for _, dead := range from.deadTimes(v.Stream) {
+		for _, b := range v.within(dead) {
+			if ms := b.span.Intersect(dead).Length(); 2*ms > b.Dur {
+				b.lostMs, b.excused, b.sparse = max(b.lostMs, ms), false, false
+			}
+		}
+	}
 }
 
 // countLag counts the frames that a decoder drops for two reports running. It can do so evenly, and book no freeze.

@@ -32,7 +32,7 @@ func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			t, interval := find(r), r.Interval()
-			if t == nil || count(t.Packets) <= 0 || i+1 < len(a.Reports) && sendsNothing(find(&a.Reports[i+1])) {
+			if t == nil || t.SourceFailed.On() || count(t.Packets) <= 0 || i+1 < len(a.Reports) && sendsNothing(find(&a.Reports[i+1])) {
 				continue
 			}
 			if ms := interval.Length() * (speaking - rate(t.Packets, interval.Length())) / speaking; ms*100 >= interval.Length()*leastPausePercent {

@@ -189,16 +189,18 @@ func (f *facts) neighbours() (senders []string) {
 
 // Facts from the round trips of the others on it.
 
-// peerLinks returns the sampled sessions on the sender's relay, but for the sender's own.
-func (f *facts) peerLinks() []episode.PeerLink {
-	return slices.DeleteFunc(slices.Clone(f.peersOn(f.sender.Relay)), func(p episode.PeerLink) bool {
+// peerLinks returns the sampled sessions on a relay, but for the sender's own.
+func (f *facts) peerLinks(relay string) []episode.PeerLink {
+	return slices.DeleteFunc(slices.Clone(f.peersOn(relay)), func(p episode.PeerLink) bool {
 		return p.Session.Participant == f.From || !p.Timed
 	})
 }
 
-// peerDelays counts as hit the peers whose round trip rose.
-func (f *facts) peerDelays() (v votes) {
-	for _, p := range f.peerLinks() {
+// peerDelays counts as hit the peers on the sender's relay whose round trip rose.
+func (f *facts) peerDelays() votes { return f.delaysOn(f.sender.Relay) }
+
+func (f *facts) delaysOn(relay string) (v votes) {
+	for _, p := range f.peerLinks(relay) {
 		switch {
 		case p.TimerLate || p.UsualRTT == 0:
 		case p.Delayed():
@@ -218,7 +220,7 @@ func peersDelayed(f *facts) bool {
 
 // peerAnswers adds up how often the relay answered peers who got no media. Its Ms is the longest of theirs.
 func (f *facts) peerAnswers() (all episode.Answers, peers int) {
-	for _, p := range f.peerLinks() {
+	for _, p := range f.peerLinks(f.sender.Relay) {
 		all, peers = episode.Answers{Seen: all.Seen + p.Seen, Due: all.Due + p.Due, Ms: max(all.Ms, p.Ms)}, peers+1
 	}
 	return all, peers

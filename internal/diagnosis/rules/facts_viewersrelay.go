@@ -123,3 +123,9 @@ func viewersOwnStreamLostBeyondRelay(f *facts) bool {
 
 // mayShareQueue: the sender is on the same relay and waited too, so the queue may be the relay's.
 func mayShareQueue(f *facts) bool { return f.sender.Relay == f.Link.Relay && f.sender.Queued() }
+
+// viewersPeersDelayed: the round trips of most on the viewer's relay rose, which nothing on the sender's side causes.
+func viewersPeersDelayed(f *facts) bool {
+	delays := f.delaysOn(f.Link.Relay)
+	return delays.hit > 1 && delays.most()
+}

@@ -102,6 +102,7 @@ var upstream = table{
 		{"no-trace", all{severalHit, senderReported, nothingMissingInTransit}, suspect(sendersUplink, sharedRelay), ruleNoTrace},
 	}},
 	{all{everybodyHit, hitOnSeveralRelays}, []row{
+		{"viewers-relay-delayed-peers", all{senderClean, senderOnOtherRelay, viewerQueued, viewersPeersDelayed}, blame(viewersRelay), ruleRelayOverloaded},
 		{"senders-relay-kept-it", all{sendersRelayNamed, sparedOnSendersRelay}, blame(sendersRelay), ruleSenderRelay},
 		{"uplink-backed-off", all{senderClean, backedOffForUplink}, blame(sendersUplink), ruleUplink},
 		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},

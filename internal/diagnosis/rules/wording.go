@@ -12,7 +12,7 @@ type rule struct {
 var (
 	ruleUplink    = rule{name: "sender-uplink", sentence: "{Sender}'s uplink: {audience} lost {sender}'s {media}{together}."}
 	ruleEncoder   = rule{name: "sender-encoder", sentence: "{Sender}'s device: it did not encode frames in time, and {audience} lost {sender}'s {media}{together}."}
-	ruleSource    = rule{name: "sender-source", sentence: "{Sender}'s device: its {source} gave nothing though it was switched on, and {audience} lost {sender}'s {media}{together}."}
+	ruleSource    = rule{name: "sender-source", sentence: "{Sender}'s device: its {source} gave nothing though it was switched on, so the audience lost {sender}'s {media}."}
 	ruleAllRelays = rule{name: "sender-all-relays", sentence: "{Sender}'s {cause}: {audience} lost {sender}'s {media} together, on several relays."}
 	ruleOneSender = rule{name: "sender-only", sentence: "{Sender}'s uplink: {audience} lost {sender}'s {media} together."}
 
