@@ -198,7 +198,6 @@ func (v *view) Windows(need *window.Need) (sets []*window.Set, err error) {
 func (v *view) unsealedWindows(ends clock.Span) (sets []*window.Set) {
 	for _, stretch := range v.held.stretches(ends) {
 		sets = append(sets, stretch.Windows())
-		v.shard.opt.Windows.follow(sets[len(sets)-1])
 	}
 	if waiting := v.held.lane.WaitingWindows(ends); waiting != nil {
 		sets = append(sets, waiting)

@@ -51,10 +51,11 @@ func (c *WindowCache) age(now int64) {
 	}
 }
 
-func (c *WindowCache) follow(open *window.Set) {
-	if c != nil {
-		c.polls.Follow(open)
+func (v *view) Memo() *window.Memo {
+	if v.shard.opt.Windows == nil {
+		return nil
 	}
+	return v.shard.opt.Windows.polls
 }
 
 func (c *WindowCache) get(key blockKey) *window.Set {
@@ -110,12 +111,10 @@ func (s *Shard) loadWindows(b history.Block, set *window.Set, need *window.Need)
 			set.Add(e.Slot, e.At, e.Layout, e.Row)
 			return nil
 		})
+		set.Freeze()
 	}
 	if err != nil {
 		return nil, err
-	}
-	if fresh {
-		s.opt.Windows.polls.Adopt(set)
 	}
 	s.opt.Windows.put(blockKey{s.store, b.Lane, b.Index}, set)
 	return set, nil

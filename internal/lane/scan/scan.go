@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/sorted"
 	"example.com/freezeframe/internal/query/ticketparse"
 	"example.com/freezeframe/report"
 )
@@ -109,6 +110,9 @@ func Ask(q *Question, lane Lane) (*Answer, error) {
 	return a, nil
 }
 
+// Caching is a Lane whose scans are worth keeping for later questions.
+type Caching interface{ Memo() *window.Memo }
+
 func (a *Answer) windows(q *Question, lane Lane) error {
 	if q.Windows == nil {
 		return nil
@@ -118,7 +122,11 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	a.Windows = window.Ask(&sessions, lane.Roster(), sets)
+	var memo *window.Memo
+	if caching, is := lane.(Caching); is {
+		memo = caching.Memo()
+	}
+	a.Windows = window.Ask(&sessions, lane.Roster(), sets, memo)
 	for i := range q.Windows.Grids {
 		grid := &q.Windows.Grids[i]
 		counts, err := lane.Counts(grid.Reads(), window.Seconds)
@@ -173,17 +181,9 @@ func (a *Answer) Merge(b *Answer) {
 	}
 }
 
-// merged joins two sorted lists, from the back, so that a's memory can be reused.
+// merged joins two sorted lists, in a's memory.
 func merged[T any](a, b []T, order func(T, T) int) []T {
-	left := len(a)
-	for a = append(a, b...); len(b) > 0; {
-		if to := left + len(b) - 1; left > 0 && order(a[left-1], b[len(b)-1]) > 0 {
-			a[to], left = a[left-1], left-1
-		} else {
-			a[to], b = b[len(b)-1], b[:len(b)-1]
-		}
-	}
-	return a
+	return sorted.Merge(a, b, func(a, b *T) int { return order(*a, *b) }, nil)
 }
 
 func byID(a, b *report.Session) int { return strings.Compare(a.ID, b.ID) }

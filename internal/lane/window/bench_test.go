@@ -134,7 +134,7 @@ func BenchmarkTicket(b *testing.B) {
 		q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})}}
 		q.Probes[0].Witnesses, q.Probes[0].Until = 100, epoch+320_000
 		ticket := func(sets []*Set) {
-			Ask(q, &k.roster, sets)
+			Ask(q, &k.roster, sets, nil)
 			Count(sets, clock.Span{From: epoch + 500, To: epoch + 299_500})
 		}
 		b.Run(c.name+"/cold", func(b *testing.B) {
@@ -157,7 +157,7 @@ func BenchmarkGrid(b *testing.B) {
 		b.Run(fmt.Sprint("step=", step), func(b *testing.B) {
 			q := &Query{Grids: []Grid{{Span: clock.Span{From: epoch, To: epoch + 300_000}, StepSeconds: step}}}
 			for sets := k.decode(b); b.Loop(); {
-				Ask(q, &k.roster, sets)
+				Ask(q, &k.roster, sets, nil)
 			}
 		})
 	}
@@ -170,15 +170,12 @@ func BenchmarkAmend(b *testing.B) {
 	for _, sessions := range []int{0, 20, laneSessions/amendedShare - 1} {
 		b.Run(fmt.Sprint("news=", sessions), func(b *testing.B) {
 			memo, sets, open := NewMemo(1<<20), k.decode(b), NewSet()
-			for _, s := range sets {
-				memo.Adopt(s)
-			}
 			for i := range sessions {
 				a := k.arrivals[0][0]
 				open.Add(uint32(i*laneSessions/sessions), clock.Placement{End: epoch + faultSecond*1000}, a.layout, a.row)
 			}
 			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets)
+				Ask(q, &k.roster, sets, memo)
 			}
 		})
 	}
@@ -192,14 +189,11 @@ func BenchmarkOpenFault(b *testing.B) {
 		b.Run(fmt.Sprint("snapshots=", snapshots), func(b *testing.B) {
 			memo, open := NewMemo(1<<20), k.open(faultSecond/setSeconds+1)
 			sets := k.decode(b)[:faultSecond/setSeconds+1]
-			for _, s := range sets {
-				memo.Adopt(s)
-			}
-			if snapshots {
-				memo.Follow(open)
+			if !snapshots {
+				memo = nil
 			}
 			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets)
+				Ask(q, &k.roster, sets, memo)
 			}
 		})
 	}

@@ -54,7 +54,7 @@ type canvass struct {
 // amendedShare is the part of a lane, one in so many, beyond which amending a poll costs more than a new one.
 const amendedShare = 16
 
-func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
+func (p *Probe) ask(r *roster.Roster, sets []*Set, memo *Memo) ProbeAnswer {
 	if sets = p.setsOf(sets); p.Core == 0 || len(sets) == 0 {
 		return ProbeAnswer{Limit: max(0, p.Witnesses)}
 	}
@@ -70,7 +70,6 @@ func (p *Probe) ask(r *roster.Roster, sets []*Set) ProbeAnswer {
 	c.dossiers = newDossiers(c.tracks)
 	defer c.dossiers.release()
 
-	memo := memoOf(sets)
 	fixed, news, ok := c.splitNews(translated, memo)
 	if !ok {
 		return c.amend(c.pollAll(all), all, all, nil)
@@ -89,7 +88,7 @@ func (p *Probe) setsOf(sets []*Set) []*Set {
 	return slices.DeleteFunc(within(sets, p.reads()), func(s *Set) bool { return !s.told.Overlaps(p.Ruler.Span) })
 }
 
-// splitNews returns sets that the memo has adopted, and the sessions of which there is more to tell than they do.
+// splitNews returns frozen sets, and the sessions of which there is more to tell than they do.
 // It fails if there is no memo, or those are too many.
 func (c *canvass) splitNews(sets []translation, memo *Memo) (fixed []translation, news []uint32, ok bool) {
 	most := c.roster.Len() / amendedShare
@@ -97,7 +96,7 @@ func (c *canvass) splitNews(sets []translation, memo *Memo) (fixed []translation
 		return nil, nil, false
 	}
 	for _, s := range sets {
-		if s.memo == memo {
+		if s.Serial() != 0 {
 			fixed = append(fixed, s)
 			continue
 		}
@@ -112,19 +111,6 @@ func (c *canvass) splitNews(sets []translation, memo *Memo) (fixed []translation
 		news = append(news, slots...)
 	}
 	return fixed, news, true
-}
-
-// slotsNear lists the sessions of which a set tells during a span, and says whether they are at most so many.
-func (s *Set) slotsNear(span clock.Span, sessions, most int) (slots []uint32, few bool) {
-	noted := make([]bool, sessions)
-	note := func(s *stretch) (more bool) {
-		if int(s.slot) < len(noted) && !noted[s.slot] {
-			slots, noted[s.slot] = append(slots, s.slot), true
-		}
-		return len(slots) <= most
-	}
-	few = s.watching.near(span, note) && s.marks.near(span, note)
-	return slots, few
 }
 
 // pollAll counts every session.

@@ -55,7 +55,7 @@ func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 	} else {
 		seconds, ends = s.open.arrivals.encode()
 	}
-	dst = appendNumbers(varint.AppendBytes(dst, seconds), len(ends))
+	dst = varint.AppendInts(varint.AppendBytes(dst, seconds), len(ends))
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start+crc32.Size))
 	dst = appendChecksum(dst, start)
 	start = len(dst)
@@ -142,18 +142,19 @@ func open(stored Stored, detail Detail) (s *Set, partsFrom int, err error) {
 	if len(contents) < contentsSizeBytes+crc32.Size || !checksummed(contents) {
 		return nil, 0, ErrDamaged
 	}
-	r, partsFrom := reader{data: contents[contentsSizeBytes : len(contents)-crc32.Size]}, start+len(contents)
-	s = &Set{Counts: *counts, told: r.span(), sealed: new(sections)}
+	r, partsFrom := varint.NewReader(contents[contentsSizeBytes:len(contents)-crc32.Size]), start+len(contents)
+	s = &Set{Counts: *counts, told: readSpan(r), sealed: new(sections)}
+	s.Freeze()
 	at := partsFrom
 	place := func(p *part) {
-		p.from, at = at, at+int(r.below(stored.Size()))
+		p.from, at = at, at+int(r.Below(stored.Size()))
 		p.to = at
 	}
-	s.watching.read(&r, len(s.shapes), place)
-	s.marks.read(&r, len(s.streams), place)
-	s.hurts.read(&r, len(s.streams), place)
-	s.sealed.seconds = r.bytes()
-	if place(&s.sealed.ends); r.failed || r.more() || at+crc32.Size != stored.Size() || !s.sealed.sumSeconds() {
+	s.watching.read(r, len(s.shapes), place)
+	s.marks.read(r, len(s.streams), place)
+	s.hurts.read(r, len(s.streams), place)
+	s.sealed.seconds = r.Bytes()
+	if place(&s.sealed.ends); r.Err() != nil || r.More() || at+crc32.Size != stored.Size() || !s.sealed.sumSeconds() {
 		return nil, 0, ErrDamaged
 	}
 	s.sealed.size.Store(int64(len(front) + len(contents) + 2*storedPageBytes))
@@ -164,67 +165,7 @@ func appendSpan(dst []byte, span clock.Span) []byte {
 	return binary.AppendVarint(binary.AppendVarint(dst, span.From), span.To-span.From)
 }
 
-// reader reads varints. After a failure it is empty, and gives zeros.
-// It moves an index and not a slice, as each store of a pointer costs a write barrier while the collector runs.
-type reader struct {
-	data   []byte
-	at     int
-	failed bool
-}
-
-func (r *reader) left() int { return len(r.data) - r.at }
-
-func (r *reader) more() bool { return r.at < len(r.data) }
-
-func (r *reader) fail() { r.at, r.failed = len(r.data), true }
-
-func (r *reader) uvarint() (v uint64) {
-	if v, r.at = varint.At(r.data, r.at); r.at > len(r.data) {
-		r.fail()
-	}
-	return v
-}
-
-func (r *reader) varint() int64 { return varint.Signed(r.uvarint()) }
-
-func (r *reader) span() clock.Span {
-	from := r.varint()
-	return clock.Span{From: from, To: from + r.varint()}
-}
-
-func (r *reader) below(limit int) uint32 {
-	v := r.uvarint()
-	if v >= uint64(limit) {
-		r.fail()
-		return 0
-	}
-	return uint32(v)
-}
-
-// count reads a number of things that each take at least a byte.
-func (r *reader) count() int { return int(r.below(max(1, r.left()))) }
-
-func (r *reader) bytes() []byte {
-	n := r.count()
-	if n > r.left() {
-		r.fail()
-		return nil
-	}
-	r.at += n
-	return r.data[r.at-n : r.at : r.at]
-}
-
-// texts reads a list of texts into one allocation.
-func (r *reader) texts() []string {
-	texts := make([]string, r.count())
-	ahead := *r
-	for range texts {
-		ahead.bytes()
-	}
-	start, all := r.at, string(r.data[r.at:ahead.at])
-	for i := range texts {
-		size := len(r.bytes())
-		texts[i] = all[r.at-start-size : r.at-start]
-	}
-	return texts
+func readSpan(r *varint.Reader) clock.Span {
+	from := r.Int()
+	return clock.Span{From: from, To: from + r.Int()}
 }

@@ -55,9 +55,9 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		answer := Ask(q, &lane.roster, []*Set{set})
+		answer := Ask(q, &lane.roster, []*Set{set}, nil)
 		Count([]*Set{set}, q.Reads())
-		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*Set{sealed(t, set)}), equalAnswers); diff != "" {
+		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*Set{sealed(t, set)}, nil), equalAnswers); diff != "" {
 			t.Errorf("written again, the set answers otherwise:\n%s", diff)
 		}
 	})
@@ -88,7 +88,7 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 	stored := []*Set{sealed(t, lane.sets[0])}
 	for range 20 {
 		q := randomQuery(dice)
-		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets), Ask(q, &lane.roster, stored), equalAnswers) {
+		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets, nil), Ask(q, &lane.roster, stored, nil), equalAnswers) {
 			t.Fatalf("the answers to %+v differ", q)
 		}
 	}
@@ -119,8 +119,8 @@ func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
 		span := clock.Span{From: from, To: from + int64(1000*dice.IntN(20))}
 		probe, moment := &Query{Probes: all.Probes}, &Query{Moments: all.Moments}
 		for need, ask := range map[*Need]func([]*Set) any{
-			probe.Need():    func(sets []*Set) any { return Ask(probe, &lane.roster, sets) },
-			moment.Need():   func(sets []*Set) any { return Ask(moment, &lane.roster, sets) },
+			probe.Need():    func(sets []*Set) any { return Ask(probe, &lane.roster, sets, nil) },
+			moment.Need():   func(sets []*Set) any { return Ask(moment, &lane.roster, sets, nil) },
 			CountNeed(span): func(sets []*Set) any { return Count(sets, span) },
 		} {
 			source := &countingSource{inMemory: stored}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // A column is amounts by second or by step, as bytes. Tallies are stored so and grids travel so.
@@ -108,40 +110,44 @@ type strip struct {
 
 // columnReader goes through a column's strips. It stops at the first that is damaged.
 type columnReader struct {
-	reader
+	column []byte
+	at     int
 	strip
 	// unread has a bit for each amount of the leaf that is still to come.
 	unread uint8
 }
 
 func (r *columnReader) next() bool {
+	data, at := r.column, r.at
 	for r.unread == 0 {
-		if !r.more() {
+		var code uint64
+		if code, at = varint.At(data, at); at >= len(data) {
 			return false
 		}
-		head := r.varint()
+		head := varint.Signed(code)
 		r.first, r.unread = r.first+head>>len(leaf{})<<leafShift, uint8(head)&(1<<len(leaf{})-1)
 	}
 	r.amount, r.unread = bits.TrailingZeros8(r.unread), r.unread&(r.unread-1)
-	if !r.more() {
+	if at >= len(data) {
 		return false
 	}
-	form := r.data[r.at]
-	switch r.at++; {
+	form := data[at]
+	switch at++; {
 	case form&fullMap != 0:
 		r.bitmap = math.MaxUint32
 	case form&sameMap != 0:
-	case r.left() < 4:
+	case len(data)-at < 4:
 		return false
 	default:
-		r.bitmap, r.at = binary.LittleEndian.Uint32(r.data[r.at:]), r.at+4
+		r.bitmap, at = binary.LittleEndian.Uint32(data[at:]), at+4
 	}
-	r.least, r.width = int64(r.uvarint()), uint(form&widthBits)
+	least, at := varint.At(data, at)
+	r.least, r.width = int64(least), uint(form&widthBits)
 	size := (bits.OnesCount32(r.bitmap)*int(r.width) + 7) / 8
-	if r.failed || r.width > maxWidth || size > r.left() {
+	if r.width > maxWidth || size > len(data)-at {
 		return false
 	}
-	r.bits, r.at = r.data[r.at:r.at+size], r.at+size
+	r.bits, r.at = data[at:at+size], at+size
 	return true
 }
 

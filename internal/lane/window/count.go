@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // Count returns how many of the sets' reports end in the span.
@@ -111,7 +112,7 @@ func (a *arrivals) encode() (totals, body []byte) {
 				last = ms
 			}
 		}
-		totals, previous = appendNumbers(binary.AppendVarint(totals, second-previous), len(ends), len(body)-start), second
+		totals, previous = varint.AppendInts(binary.AppendVarint(totals, second-previous), len(ends), len(body)-start), second
 	}
 	return totals, body
 }
@@ -129,9 +130,9 @@ func appendRepeat(dst []byte, gap, n uint64) []byte {
 // eachSecond visits each second's total, and where its ends are in their part.
 func (p *sections) eachSecond(visit func(second clock.Span, reports, from, to int)) {
 	second, at := int64(0), 0
-	for r := (reader{data: p.seconds}); r.more(); {
-		second += r.varint()
-		reports, size := int(r.uvarint()), int(uint32(r.uvarint()))
+	for r := varint.NewReader(p.seconds); r.More(); {
+		second += r.Int()
+		reports, size := int(r.Uint()), int(uint32(r.Uint()))
 		visit(spanOf(second), reports, at, at+size)
 		at += size
 	}
@@ -164,11 +165,11 @@ func (p *sections) count(span clock.Span) (n int) {
 }
 
 func countStored(ends []byte, end int64, span clock.Span) (n int) {
-	for r := (reader{data: ends}); r.more() && end < span.To; {
-		code := r.uvarint()
+	for r := varint.NewReader(ends); r.More() && end < span.To; {
+		code := r.Uint()
 		repeats := code & (1<<repeatBits - 1)
 		if repeats == 0 {
-			repeats = r.uvarint()
+			repeats = r.Uint()
 		}
 		if end += int64(code >> repeatBits); span.Contains(end) {
 			n += int(repeats)

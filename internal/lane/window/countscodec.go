@@ -64,9 +64,9 @@ func (c *columns) append(dst []byte) []byte {
 	return dst
 }
 
-func (c *columns) read(r *reader) {
+func (c *columns) read(r *varint.Reader) {
 	for _, part := range c.list() {
-		*part = r.bytes()
+		*part = r.Bytes()
 	}
 }
 
@@ -79,17 +79,17 @@ func DecodeCounts(b []byte, d Detail) (*Counts, error) {
 	if end < HeadBytes || end > len(b)-crc32.Size || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return nil, ErrDamaged
 	}
-	c, r := new(Counts), reader{data: b[HeadBytes:end]}
-	c.readNames(&r)
-	c.byDetail[Tens].read(&r)
+	c, r := new(Counts), varint.NewReader(b[HeadBytes:end])
+	c.readNames(r)
+	c.byDetail[Tens].read(r)
 	hasTens := c.byDetail[Tens].size() > 0
 	if hasTens && d == Seconds {
-		r.at = min(r.at+crc32.Size, len(r.data))
+		r.Take(crc32.Size)
 	}
 	if !hasTens || d == Seconds {
-		c.byDetail[Seconds].read(&r)
+		c.byDetail[Seconds].read(r)
 	}
-	if r.failed || r.more() {
+	if r.Err() != nil || r.More() {
 		return nil, ErrDamaged
 	}
 	return c, nil
@@ -111,21 +111,21 @@ func (c *Counts) appendNames(dst []byte) []byte {
 	return dst
 }
 
-func (c *Counts) readNames(r *reader) {
-	c.ends = r.span()
-	c.streams = make([]Stream, r.count())
+func (c *Counts) readNames(r *varint.Reader) {
+	c.ends = readSpan(r)
+	c.streams = make([]Stream, r.Count())
 	for i := range c.streams {
-		c.streams[i] = r.stream()
+		c.streams[i] = readStream(r)
 	}
 	// Each probe of a keynote goes through hundreds of relays and shapes, so they share what memory they can.
-	c.relays = r.texts()
-	c.shapes = make([]shape, r.count())
+	c.relays = r.Texts()
+	c.shapes = make([]shape, r.Count())
 	var streams, before []uint32
 	for i := range c.shapes {
-		head := r.below(2 * len(c.relays))
+		head := r.Below(2 * len(c.relays))
 		streams = streams[:0]
-		for range r.count() {
-			streams = append(streams, r.below(len(c.streams)))
+		for range r.Count() {
+			streams = append(streams, r.Below(len(c.streams)))
 		}
 		if !slices.Equal(streams, before) {
 			before = slices.Clone(streams)

@@ -29,9 +29,9 @@ func labelOf(relay string, streams ...Stream) label {
 }
 
 func (l label) each(visit func(relay string, s Stream)) {
-	r := reader{data: []byte(l)}
-	for relay := string(r.bytes()); r.more(); {
-		visit(relay, r.stream())
+	r := varint.NewReader([]byte(l))
+	for relay := string(r.Bytes()); r.More(); {
+		visit(relay, readStream(r))
 	}
 }
 
@@ -39,8 +39,8 @@ func (s Stream) append(dst []byte) []byte {
 	return append(varint.AppendBytes(varint.AppendBytes(dst, s.From), s.Track), byte(s.Kind))
 }
 
-func (r *reader) stream() Stream {
-	return Stream{From: string(r.bytes()), Track: string(r.bytes()), Kind: report.Kind(r.below(int(report.Screen) + 1))}
+func readStream(r *varint.Reader) Stream {
+	return Stream{From: string(r.Bytes()), Track: string(r.Bytes()), Kind: report.Kind(r.Below(int(report.Screen) + 1))}
 }
 
 func (a *GridAnswer) add(l label, columns ...[]byte) {
@@ -131,11 +131,11 @@ func (a GridAnswer) MarshalBinary() (out []byte, _ error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *GridAnswer) UnmarshalBinary(b []byte) error {
 	a.columns = nil
-	r := reader{data: slices.Clone(b)}
-	for r.more() {
-		a.add(label(r.bytes()), r.bytes())
+	r := varint.NewReader(slices.Clone(b))
+	for r.More() {
+		a.add(label(r.Bytes()), r.Bytes())
 	}
-	if r.failed {
+	if r.Err() != nil {
 		return ErrDamaged
 	}
 	return nil

@@ -3,6 +3,8 @@ package window
 import (
 	"slices"
 	"sync"
+
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // gridder builds one lane's answer to a Grid. It sorts the sets' tallies into piles, and then adds up each pile.
@@ -114,12 +116,12 @@ func (b *gridder) addSet(s *Counts) {
 			at = b.newPile(own.relay, own.streams...)
 			b.shapeID[string(key)] = at
 		}
-		b.put(at, &r)
+		b.put(at, r)
 	}
-	for r = b.read(parts.trouble, steps); r.more(); {
-		stream, relay := r.below(len(streams)), r.below(len(relays))
-		if r.failed || streams[stream] == unwanted {
-			r.bytes()
+	for r = b.read(parts.trouble, steps); r.More(); {
+		stream, relay := r.Below(len(streams)), r.Below(len(relays))
+		if r.Err() != nil || streams[stream] == unwanted {
+			r.Bytes()
 			continue
 		}
 		l := line{streams[stream], relays[relay]}
@@ -128,13 +130,13 @@ func (b *gridder) addSet(s *Counts) {
 			at = b.newPile(l.relay, l.stream)
 			b.pileOf[l] = at
 		}
-		b.put(at, &r)
+		b.put(at, r)
 	}
 }
 
-func (b *gridder) read(data []byte, s scale) reader {
+func (b *gridder) read(data []byte, s scale) *varint.Reader {
 	b.sources = append(b.sources, source{data, s})
-	return reader{data: data}
+	return varint.NewReader(data)
 }
 
 func (b *gridder) newPile(relay uint32, streams ...uint32) uint32 {
@@ -143,9 +145,10 @@ func (b *gridder) newPile(relay uint32, streams ...uint32) uint32 {
 }
 
 // put puts the next tally of the latest source on a pile.
-func (b *gridder) put(at uint32, r *reader) {
-	if size := len(r.bytes()); size > 0 {
-		b.tallies = append(b.tallies, piledTally{uint32(len(b.sources) - 1), uint32(r.at - size), uint32(r.at), b.piles[at].newest})
+func (b *gridder) put(at uint32, r *varint.Reader) {
+	if size, source := len(r.Bytes()), len(b.sources)-1; size > 0 {
+		end := len(b.sources[source].data) - len(r.Rest())
+		b.tallies = append(b.tallies, piledTally{uint32(source), uint32(end - size), uint32(end), b.piles[at].newest})
 		b.piles[at].newest = uint32(len(b.tallies))
 	}
 }

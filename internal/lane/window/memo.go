@@ -2,7 +2,6 @@ package window
 
 import (
 	"encoding/binary"
-	"sync/atomic"
 
 	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/lib/varint"
@@ -13,8 +12,6 @@ import (
 // A poll is of stored sets and snapshots only, which never change, and its key names them. So none is ever out of date,
 // and nothing has to be dropped when reports arrive.
 type Memo struct {
-	serials atomic.Uint64
-
 	polls *ttlcache.Cache[string, *poll]
 	// leastJudged is how many sessions a poll must have judged one by one to be worth its memory.
 	leastJudged int
@@ -28,22 +25,7 @@ func NewMemo(limit int) *Memo {
 // Age drops the polls that have not been used for life.
 func (m *Memo) Age(now, life int64) { m.polls.Age(now, life) }
 
-// Adopt has the memo remember polls of a set. The set must take no more reports, and must not be in use yet.
-func (m *Memo) Adopt(s *Set) { s.memo, s.serial = m, m.serials.Add(1) }
-
-func memoOf(sets []*Set) *Memo {
-	for _, s := range sets {
-		if s.memo != nil {
-			return s.memo
-		}
-		if s.open != nil && s.open.snapshots.memo.Load() != nil {
-			return s.open.snapshots.memo.Load()
-		}
-	}
-	return nil
-}
-
-// poll returns a probe's poll of those of the sets that the memo has adopted.
+// poll returns a probe's poll of some frozen sets.
 func (m *Memo) poll(p *Probe, sets []*Set, excluded []uint32, take func() *poll) *poll {
 	key := m.key(p, sets, excluded)
 	if known, found := m.polls.Get(key); found {
@@ -71,14 +53,12 @@ func (m *Memo) key(p *Probe, sets []*Set, excluded []uint32) string {
 			key[len(key)-1] = 1
 		}
 	}
-	key = appendNumbers(key, len(excluded))
+	key = varint.AppendInts(key, len(excluded))
 	for _, slot := range excluded {
-		key = appendNumbers(key, int(slot))
+		key = varint.AppendInts(key, int(slot))
 	}
 	for _, s := range sets {
-		if s.memo == m {
-			key = binary.AppendUvarint(key, s.serial)
-		}
+		key = binary.AppendUvarint(key, s.Serial())
 	}
 	return string(key)
 }

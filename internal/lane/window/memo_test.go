@@ -36,17 +36,16 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 				live.add(t, open, &batch[i])
 				whole.add(t, 0, &batch[i])
 			}
-			if memo.Follow(live.sets[open]); dice.IntN(6) == 0 {
+			if dice.IntN(6) == 0 {
 				live.sets[open] = sealed(t, live.sets[open])
-				memo.Adopt(live.sets[open])
 				open++
 			}
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
-				if _, found := memo.polls.Get(memo.key(&p, p.setsOf(live.sets), nil)); found {
+				if _, found := memo.polls.Get(memo.key(&p, slices.DeleteFunc(p.setsOf(live.sets), func(s *Set) bool { return s.Serial() == 0 }), nil)); found {
 					hits++
 				}
-				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {
+				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, memo), equalAnswers); diff != "" {
 					t.Fatalf("seed %d (-fresh +remembered):\n%s", seed, diff)
 				}
 			}
@@ -85,7 +84,7 @@ func variantOf(p Probe, dice *rand.Rand) Probe {
 func FuzzProbeAnswer(f *testing.F) {
 	dice := rand.New(rand.NewPCG(5, 0))
 	lane := laneOf(f, randomEntries(dice))
-	b, _ := randomQuery(dice).Probes[0].ask(&lane.roster, lane.sets).MarshalBinary()
+	b, _ := randomQuery(dice).Probes[0].ask(&lane.roster, lane.sets, nil).MarshalBinary()
 	f.Add(b)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var a ProbeAnswer
@@ -128,12 +127,11 @@ func TestSnapshotsGiveTheAnswersOfTheOpenSet(t *testing.T) {
 				live.add(t, 0, &batch[i])
 				whole.add(t, 0, &batch[i])
 			}
-			memo.Follow(live.sets[0])
 			p, before := variantOf(episodes[dice.IntN(2)], dice), live.sets[0].open.snapshots.latest
 			if before != nil && len(before.changedFrom) > 0 && len(before.changedBefore(p.Ruler.Span.To)) <= live.roster.Len()/amendedShare {
 				reused++
 			}
-			if diff := cmp.Diff(p.ask(&whole.roster, whole.sets), p.ask(&live.roster, live.sets), equalAnswers); diff != "" {
+			if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, memo), equalAnswers); diff != "" {
 				t.Fatalf("seed %d (-fresh +from a snapshot):\n%s", seed, diff)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/sorted"
 )
 
 // poll is how some sessions fared, whoever asks. Where it amends another, its counts may be below zero.
@@ -137,8 +138,8 @@ func (h *Histogram) addChanges(changes *Histogram) {
 
 // count adds a poll's counts, for a probe near a relay.
 func (a *ProbeAnswer) count(p *poll, near string) {
-	a.Outcomes = addSorted(a.Outcomes, p.outcomes, compareOutcomes, (*Outcome).add)
-	a.Turnouts = addSorted(a.Turnouts, p.turnouts, compareTurnouts, (*Turnout).add)
+	a.Outcomes = sorted.Merge(a.Outcomes, p.outcomes, compareOutcomes, (*Outcome).add)
+	a.Turnouts = sorted.Merge(a.Turnouts, p.turnouts, compareTurnouts, (*Turnout).add)
 	a.Onsets.add(&p.onsets)
 	a.All.addChanges(&p.allChanges)
 	if i, found := slices.BinarySearchFunc(p.turnouts, near, func(t Turnout, name string) int { return strings.Compare(t.Relay, name) }); found {

@@ -65,14 +65,14 @@ func (q *Query) Reads() clock.Span {
 	return ends
 }
 
-// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads().
-func Ask(q *Query, r *roster.Roster, sets []*Set) *Answer {
+// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The memo may be nil.
+func Ask(q *Query, r *roster.Roster, sets []*Set, memo *Memo) *Answer {
 	a := &Answer{}
 	for i := range q.Grids {
 		a.Grids = append(a.Grids, q.Grids[i].Ask(CountsOf(sets)))
 	}
 	for i := range q.Probes {
-		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets))
+		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets, memo))
 	}
 	for i := range q.Moments {
 		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
@@ -113,68 +113,6 @@ func mergeEach[T any](into, from []T, merge func(a, b *T)) []T {
 		merge(&into[i], &from[i])
 	}
 	return into
-}
-
-// mergeSorted joins two sorted lists into a new one, combining equal items.
-func mergeSorted[T any](a, b []T, compare func(a, b *T) int, combine func(a, b T) T) []T {
-	if len(b) == 0 {
-		return a
-	}
-	out := make([]T, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		switch order := compare(&a[0], &b[0]); {
-		case order < 0:
-			out, a = append(out, a[0]), a[1:]
-		case order > 0:
-			out, b = append(out, b[0]), b[1:]
-		default:
-			out, a, b = append(out, combine(a[0], b[0])), a[1:], b[1:]
-		}
-	}
-	return append(append(out, a...), b...)
-}
-
-// addSorted adds sorted b to sorted a, in place.
-func addSorted[T any](a, b []T, compare func(a, b *T) int, add func(to, from *T)) []T {
-	if len(a) == 0 {
-		const spare = 8 // for the few that a named session or a later lane adds
-		return append(make([]T, 0, len(b)+spare), b...)
-	}
-	var missing []T
-	for i, j := 0, 0; j < len(b); {
-		order := 1
-		if i < len(a) {
-			order = compare(&a[i], &b[j])
-		}
-		switch {
-		case order < 0:
-			i++
-		case order > 0:
-			missing, j = append(missing, b[j]), j+1
-		default:
-			add(&a[i], &b[j])
-			i, j = i+1, j+1
-		}
-	}
-	// Merge from the back, so that a's own room serves.
-	kept := len(a)
-	a = append(a, missing...)
-	for j, to := len(missing)-1, len(a)-1; j >= 0; to-- {
-		if kept > 0 && compare(&a[kept-1], &missing[j]) > 0 {
-			kept--
-			a[to] = a[kept]
-		} else {
-			a[to] = missing[j]
-			j--
-		}
-	}
-	return a
-}
-
-// firstOf merges two sorted lists with no item in common, and keeps the first limit items.
-func firstOf[T any](a, b []T, limit int, compare func(a, b *T) int) []T {
-	all := mergeSorted(a, b, compare, func(a, _ T) T { return a })
-	return all[:min(len(all), limit)]
 }
 
 func sortBy[T any](list []T, compare func(a, b *T) int) {

@@ -9,6 +9,7 @@ package window
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
@@ -45,8 +46,7 @@ type Set struct {
 
 	// sealed is set if the set was decoded. It reads its sections when they are needed.
 	sealed *sections
-	// memo, if it is set, knows the set by its serial number.
-	memo   *Memo
+	// serial is not 0 once the set is frozen.
 	serial uint64
 }
 
@@ -104,6 +104,14 @@ func NewSet() *Set {
 		shapeID: map[string]uint32{}, lines: map[line]*tally{},
 	}}}
 }
+
+var serials atomic.Uint64
+
+// Freeze says that the set takes no more reports, and so lets what is worked out from it be cached. It must not be in use yet.
+func (s *Set) Freeze() { s.serial = serials.Add(1) }
+
+// Serial tells a frozen set from all others. It is 0 for one that may still change.
+func (s *Set) Serial() uint64 { return s.serial }
 
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
 func (s *Set) Add(slot uint32, at clock.Placement, layout *report.Layout, row *report.Row) {

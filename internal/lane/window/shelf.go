@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/varint"
 )
 
 // A record is a stretch in 8 bytes. These are where its fields begin, and where the last ends.
@@ -109,26 +110,26 @@ func (l *stretches) append(contents []byte, parts [][]byte) ([]byte, [][]byte) {
 	if len(l.all) > 0 {
 		shelves = l.shelved()
 	}
-	contents = appendNumbers(contents, len(shelves))
+	contents = varint.AppendInts(contents, len(shelves))
 	var before int64
 	for i := range shelves {
 		s, b := &shelves[i], &shelves[i].base
 		contents, before = appendSpan(contents, clock.Span{From: b.from - before, To: s.end - before}), b.from
-		contents = appendNumbers(contents, int(b.length), int(b.endsBefore), int(b.slot), int(b.id), len(s.bytes()))
+		contents = varint.AppendInts(contents, int(b.length), int(b.endsBefore), int(b.slot), int(b.id), len(s.bytes()))
 		parts = append(parts, s.bytes())
 	}
 	return contents, parts
 }
 
-func (l *stretches) read(r *reader, ids int, place func(*part)) {
-	l.ids, l.shelves = uint32(ids), make([]shelf, r.count())
+func (l *stretches) read(r *varint.Reader, ids int, place func(*part)) {
+	l.ids, l.shelves = uint32(ids), make([]shelf, r.Count())
 	var before int64
 	for i := range l.shelves {
-		s, span := &l.shelves[i], r.span()
+		s, span := &l.shelves[i], readSpan(r)
 		s.base.from, s.end, before = before+span.From, before+span.To, before+span.From
-		s.base.length, s.base.endsBefore, s.base.slot, s.base.id = int32(r.below(math.MaxInt32)), int16(r.below(Blur+1)), r.below(math.MaxInt32), r.below(ids)
+		s.base.length, s.base.endsBefore, s.base.slot, s.base.id = int32(r.Below(math.MaxInt32)), int16(r.Below(Blur+1)), r.Below(math.MaxInt32), r.Below(ids)
 		if place(&s.part); (s.to-s.from)%recordBytes != 0 {
-			r.fail()
+			r.Fail()
 		}
 	}
 }

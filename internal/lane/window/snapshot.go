@@ -4,7 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
+
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // snapshotEvery is how many reports of each session must come between two snapshots of a set, which each cost as much as a scan.
@@ -15,9 +16,6 @@ const snapshotEvery = 2
 // A snapshot is an open set's stretches as they once were. It never changes, so scans of it can be cached as those of a
 // stored set are. Nearly all that arrives afterwards is about later times, so it stands for all but a few sessions.
 type snapshots struct {
-	// memo, once it is set, caches the scans of the snapshots.
-	memo atomic.Pointer[Memo]
-
 	// taking is for readers. Add runs with none, so it needs no lock.
 	taking sync.Mutex
 	latest *snapshot
@@ -29,9 +27,6 @@ type snapshot struct {
 	// changedFrom has, by slot, the earliest time of which a later report has told.
 	changedFrom []int64
 }
-
-// Follow has the memo remember polls of a set that still takes reports.
-func (m *Memo) Follow(s *Set) { s.open.snapshots.memo.Store(m) }
 
 func (s *snapshots) noteChange(slot uint32, from int64) {
 	if latest := s.latest; latest != nil {
@@ -55,9 +50,6 @@ func (s *snapshot) changedBefore(until int64) (slots []uint32) {
 // snapshotUntil returns a copy of an open set that is the same up to a time, but for at most so many sessions, and their slots.
 // It returns nil if there is none, and it is too soon to take another.
 func (s *Set) snapshotUntil(until int64, most int) (*Set, []uint32) {
-	if s.open == nil || s.open.snapshots.memo.Load() == nil {
-		return nil, nil
-	}
 	all := &s.open.snapshots
 	all.taking.Lock()
 	defer all.taking.Unlock()
@@ -71,7 +63,20 @@ func (s *Set) snapshotUntil(until int64, most int) (*Set, []uint32) {
 	}
 	copied := &Set{watching: stretches{shelves: s.watching.shelved()}, marks: stretches{shelves: s.marks.shelved()}}
 	copied.relays, copied.shapes = slices.Clip(s.relays), slices.Clip(s.shapes)
-	all.memo.Load().Adopt(copied)
+	copied.Freeze()
 	all.latest = &snapshot{Set: copied, reports: s.open.arrivals.reports}
 	return copied, nil
+}
+
+// slotsNear lists the sessions of which a set tells during a span, and says whether they are at most so many.
+func (s *Set) slotsNear(span clock.Span, sessions, most int) (slots []uint32, few bool) {
+	noted := make([]bool, sessions)
+	note := func(s *stretch) (more bool) {
+		if int(s.slot) < len(noted) && !noted[s.slot] {
+			slots, noted[s.slot] = append(slots, s.slot), true
+		}
+		return len(slots) <= most
+	}
+	few = s.watching.near(span, note) && s.marks.near(span, note)
+	return slots, few
 }

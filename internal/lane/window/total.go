@@ -48,7 +48,7 @@ type total struct {
 var spareTotals = sync.Pool{New: func() any { return &total{low: maxSteps} }}
 
 func (t *total) add(column []byte, s scale) {
-	for r := (columnReader{reader: reader{data: column}}); r.next(); {
+	for r := (columnReader{column: column}); r.next(); {
 		if r.first < s.end && r.first > s.first-leafSize && t.ignored>>r.amount&1 == 0 {
 			t.addStrip(&r.strip, s)
 		}

@@ -153,9 +153,9 @@ func TestAnswersDependOnTheReportsReadAndOnNothingElse(t *testing.T) {
 				if len(lane.sets) > 0 {
 					lane.sets[0] = sealed(t, lane.sets[0])
 				}
-				got.Merge(overTheWire(t, Ask(overTheWire(t, q), &lane.roster, lane.sets)))
+				got.Merge(overTheWire(t, Ask(overTheWire(t, q), &lane.roster, lane.sets, nil)))
 			}
-			if diff := cmp.Diff(Ask(q, &whole.roster, whole.sets), &got, equalAnswers); diff != "" {
+			if diff := cmp.Diff(Ask(q, &whole.roster, whole.sets, nil), &got, equalAnswers); diff != "" {
 				t.Fatalf("seed %d (-one set +scattered):\n%s", seed, diff)
 			}
 		}
@@ -248,7 +248,7 @@ func TestFates(t *testing.T) {
 	} {
 		lane, p := laneOf(t, viewer("v", c.seconds)), probeOf(clock.Span{From: epoch + 20_100, To: epoch + 25_900})
 		got := unseen
-		for _, o := range p.ask(&lane.roster, lane.sets).Outcomes {
+		for _, o := range p.ask(&lane.roster, lane.sets, nil).Outcomes {
 			got = Fate(slices.Index(o.Fates[:], 1))
 		}
 		if got != c.want {
@@ -266,7 +266,8 @@ func TestGridAndMoment(t *testing.T) {
 	got := Ask(&Query{
 		Grids:   []Grid{{Span: clock.Span{From: epoch + 19_000, To: epoch + 22_000}}},
 		Moments: []Moment{{At: epoch + 21_500, Limit: 5}},
-	}, &lane.roster, lane.sets)
+	}, &lane.roster, lane.sets, nil)
+
 	want := &Answer{
 		Grids: []GridAnswer{NewGridAnswer([]Series{{Stream: hostMic, Relay: "r", Cells: []Cell{
 			{Step: 0, WatchedMs: 2000},
@@ -308,11 +309,11 @@ func TestHostileReportsCostNoMoreThanTheirSize(t *testing.T) {
 func TestReadsMayRunTogether(t *testing.T) {
 	dice := rand.New(rand.NewPCG(2, 0))
 	lane, q := laneOf(t, randomEntries(dice)), randomQuery(dice)
-	want, sets := Ask(q, &lane.roster, lane.sets), []*Set{sealed(t, lane.sets[0])}
+	want, sets := Ask(q, &lane.roster, lane.sets, nil), []*Set{sealed(t, lane.sets[0])}
 	var readers sync.WaitGroup
 	for range 4 {
 		readers.Go(func() {
-			if diff := cmp.Diff(want, Ask(q, &lane.roster, sets), equalAnswers); diff != "" {
+			if diff := cmp.Diff(want, Ask(q, &lane.roster, sets, nil), equalAnswers); diff != "" {
 				t.Error(diff)
 			}
 		})
