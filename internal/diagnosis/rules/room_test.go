@@ -134,7 +134,7 @@ func (r *testRoom) Ask(q *window.Query) (*window.Answer, error) {
 	r.read(q.Reads())
 	var all window.Answer
 	for _, lane := range r.lanes {
-		all.Merge(window.Ask(q, lane.roster, lane.sets))
+		all.Merge(window.Ask(q, lane.roster, lane.sets, nil))
 	}
 	return &all, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lib/sorted"
 )
 
 // Attached asks who was reporting from one relay at one instant.
@@ -36,7 +37,7 @@ func compareAttendees(a, b *Attendee) int { return cmp.Compare(a.Session, b.Sess
 func (a *AttachedAnswer) merge(b *AttachedAnswer) {
 	a.Count += b.Count
 	a.Limit = max(a.Limit, b.Limit)
-	a.First = firstOf(a.First, b.First, a.Limit, compareAttendees)
+	a.First = sorted.First(a.First, b.First, a.Limit, compareAttendees)
 }
 
 func (q *Attached) ask(r *roster.Roster, sets []*Set) AttachedAnswer {

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lib/sorted"
 )
 
 // Moment asks who was hit at one instant.
@@ -51,7 +52,7 @@ func (a *MomentAnswer) merge(b *MomentAnswer) {
 	a.Reporting += b.Reporting
 	a.Hit += b.Hit
 	a.Limit = max(a.Limit, b.Limit)
-	a.Sufferers = firstOf(a.Sufferers, b.Sufferers, a.Limit, compareSufferers)
+	a.Sufferers = sorted.First(a.Sufferers, b.Sufferers, a.Limit, compareSufferers)
 }
 
 func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {

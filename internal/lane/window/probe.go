@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/sorted"
 )
 
 // Ticks is a set of the 64 ticks of a Ruler.
@@ -224,16 +225,16 @@ func compareSources(a, b *Source) int {
 func compareWitnesses(a, b *verdict.Witness) int { return strings.Compare(a.Session, b.Session) }
 
 func (a *ProbeAnswer) merge(b *ProbeAnswer) {
-	a.Outcomes = addSorted(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).add)
-	a.Turnouts = addSorted(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
-	a.Sources = mergeSorted(a.Sources, b.Sources, compareSources, func(a, _ Source) Source { return a })
+	a.Outcomes = sorted.Merge(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).add)
+	a.Turnouts = sorted.Merge(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
+	a.Sources = sorted.Merge(a.Sources, b.Sources, compareSources, func(_, _ *Source) {})
 	a.Onsets.add(&b.Onsets)
 	a.All.add(&b.All)
 	a.Near.add(&b.Near)
 	a.Sum.Merge(b.Sum)
 	a.Limit = max(a.Limit, b.Limit)
-	a.Witnesses = firstOf(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)
-	a.Named = firstOf(a.Named, b.Named, len(a.Named)+len(b.Named), compareWitnesses)
+	a.Witnesses = sorted.First(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)
+	a.Named = sorted.First(a.Named, b.Named, len(a.Named)+len(b.Named), compareWitnesses)
 }
 
 // traces is when a session took in some streams, and when they had which signs.

@@ -14,17 +14,17 @@ var errProbeAnswer = errors.New("a probe's answer is malformed")
 // would walk them by reflection.
 func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, 256+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses)))
-	b = appendNumbers(b, len(a.Outcomes))
+	b = varint.AppendInts(b, len(a.Outcomes))
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		b = varint.AppendBytes(varint.AppendBytes(varint.AppendBytes(b, o.From), o.Relay), o.By)
-		b = appendNumbers(appendNumbers(b, o.Fates[:]...), o.Starved, o.Silent)
+		b = varint.AppendInts(varint.AppendInts(b, o.Fates[:]...), o.Starved, o.Silent)
 	}
-	b = appendNumbers(b, len(a.Turnouts))
+	b = varint.AppendInts(b, len(a.Turnouts))
 	for _, t := range a.Turnouts {
-		b = appendNumbers(varint.AppendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
+		b = varint.AppendInts(varint.AppendBytes(b, t.Relay), t.Compared, t.Affected, t.Moved, t.Stayed)
 	}
-	b = appendNumbers(b, len(a.Sources))
+	b = varint.AppendInts(b, len(a.Sources))
 	for _, s := range a.Sources {
 		b = varint.AppendBytes(varint.AppendBytes(b, s.Participant), s.Relay)
 	}
@@ -34,32 +34,25 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 		}
 	}
 	for _, list := range [...][]verdict.Witness{a.Witnesses, a.Named} {
-		b = appendNumbers(b, len(list))
+		b = varint.AppendInts(b, len(list))
 		for _, w := range list {
 			if b = append(varint.AppendBytes(varint.AppendBytes(b, w.Session), w.Participant), 0); w.Affected {
 				b[len(b)-1] = 1
 			}
 		}
 	}
-	return appendNumbers(binary.AppendUvarint(binary.AppendUvarint(b, a.Sum[0]), a.Sum[1]), a.Limit), nil
-}
-
-func appendNumbers(b []byte, numbers ...int) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, uint64(n))
-	}
-	return b
+	return varint.AppendInts(binary.AppendUvarint(binary.AppendUvarint(b, a.Sum[0]), a.Sum[1]), a.Limit), nil
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
-	r, all := reader{data: b}, string(b)
+	r, all := varint.NewReader(b), string(b)
 	text := func() string {
-		size := len(r.bytes())
-		return all[r.at-size : r.at]
+		size := len(r.Bytes())
+		return all[len(all)-len(r.Rest())-size:][:size]
 	}
-	count := func() int { return int(r.uvarint()) }
-	*a = ProbeAnswer{Outcomes: make([]Outcome, r.count())}
+	count := func() int { return int(r.Uint()) }
+	*a = ProbeAnswer{Outcomes: make([]Outcome, r.Count())}
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		o.From, o.Relay, o.By = text(), text(), text()
@@ -68,11 +61,11 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		}
 		o.Starved, o.Silent = count(), count()
 	}
-	a.Turnouts = make([]Turnout, r.count())
+	a.Turnouts = make([]Turnout, r.Count())
 	for i := range a.Turnouts {
 		a.Turnouts[i] = Turnout{Relay: text(), Compared: count(), Affected: count(), Moved: count(), Stayed: count()}
 	}
-	a.Sources = make([]Source, r.count())
+	a.Sources = make([]Source, r.Count())
 	for i := range a.Sources {
 		a.Sources[i] = Source{text(), text()}
 	}
@@ -82,12 +75,12 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		}
 	}
 	for _, list := range [...]*[]verdict.Witness{&a.Witnesses, &a.Named} {
-		*list = make([]verdict.Witness, r.count())
+		*list = make([]verdict.Witness, r.Count())
 		for i := range *list {
 			(*list)[i] = verdict.Witness{Session: text(), Participant: text(), Affected: count() != 0}
 		}
 	}
-	if a.Sum, a.Limit = (verdict.WitnessSum{r.uvarint(), r.uvarint()}), count(); r.failed || r.more() {
+	if a.Sum, a.Limit = (verdict.WitnessSum{r.Uint(), r.Uint()}), count(); r.Err() != nil || r.More() {
 		return errProbeAnswer
 	}
 	return nil
