@@ -71,7 +71,8 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	explains := 2*covered >= core.Length() || covered+lingersMs >= core.Length()
 	// A mild fault spares some for a while by luck, but a severe one lasts as long for all whom it hits.
 	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+shift+f.ErrMs+lingersMs
-	return explains && !(outlasts && (f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several))
+	severe := f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several
+	return explains && (!outlasts || !severe)
 }
 
 // failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers

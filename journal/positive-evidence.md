@@ -1,0 +1,83 @@
+# Blaming only on evidence
+
+## The problem
+
+Release 1.0.0 scored 99.9% on its own simulator and 30 of 55 on rooms recorded from a real SFU. In small rooms that share relays it blamed a customer
+for 22% of the relays' faults. The misses had one shape: a side was blamed because nothing else was left.
+A sender who lost packets was the uplink, though a stopped relay looks the same from there. A viewer who lost one track was the downlink, with no loss on it.
+All truth here is model-labelled, from the fault that was injected.
+
+## Where to correct a report's meaning
+
+Half of the real SFU's misses were misread reports: a relay that drops silence, the smallest simulcast layer, a loss of 16,777,214.
+The reading of one report is kept in the stored windows.
+
+| option | result |
+| --- | --- |
+| Change package `symptom`, and raise the window format | Not built. One report cannot tell a dropped pause (2 packets, 950 ms concealed) from an outage's last second, so the sender's reports are needed anyway. Every keynote's history would be rebuilt from its reports at the first ticket, and nodes of two releases could not answer one ticket |
+| **Correct it where the senders' reports are at hand** | Chosen. The probe already has "idle" ticks for each stream, and the pauses go there. The format stays 1, and both releases give the same answers |
+
+The price is that witnesses' pauses are masked by time, with a second or two to spare, so speech says little in such rooms. The picture carries the comparison.
+
+My first version took the sender's highest packet rate for its speaking rate. A recording in which nobody ever spoke for a whole second broke it.
+
+## The uplink or its relay
+
+The journal of 1.0.0 had found no sign of a working relay in a room with one sender. There is one. A round trip is measured only when the relay answers, so
+it changes during a sender's blackout and stands still when the relay stops. 1.0.0 had dismissed that because a Firefox viewer can repeat its round trip for 10 s.
+So the rules do not ask whether it changed, but how many changes were due at that viewer's own earlier pace, summed over twelve viewers.
+Four due and none seen convicts the relay. Two due and none seen is `inconclusive`.
+
+With fewer than two due, or with partial loss and no other stream or room, the sender is still blamed, and the reply says "most likely".
+Saying `inconclusive` there would give up a third of all uplink loss, as [before](wrong-answers.md). Other rooms settle nearly all of those in production.
+
+| how to find the others on a relay | result |
+| --- | --- |
+| Keep round trips in the windows | Not built. A rise needs a baseline, and the windows have none by design |
+| A new question to the lanes, "who was on this relay" (`e7e4cce`) | Worked, but 1.0.0 does not answer it. A rolling upgrade refused 77 of 9,170 tickets |
+| **The existing question "who was hit at this instant", with a filter that the asker checks** (`298fa61`) | Chosen. An old node ignores the filter, and the asker then asks for a longer list. None refused |
+
+I had first made every answer of `sender-all-relays` wait for such a sign. Provisional verdicts that name the right side fell to 94.2%.
+What mended it was the missing reports themselves: they do not pass through the relay, so if only the sender's stop, that points at the sender. It went to 98.7%, with no more innocents blamed.
+
+## Other rooms
+
+A fact that needs other rooms notes its question and answers "unknown". The episodes are decided once, all questions go out in one batch, and those episodes are decided again.
+So no list of "when to ask" has to be kept in step with the table, and a ticket that never reaches such a row pays nothing.
+
+| step | the fleets of small rooms: right | wrong blame |
+| --- | --- | --- |
+| 1.0.0 | 88.0% | 10.8% |
+| convict when two thirds of the rooms are hit, or three are hit from the same second | 98.7% | 1.05% |
+| those three must also recover with the episode, and the room's own spared witnesses raise the bar | 99.6% | 0.35% |
+
+The first row is ten seeds of the fleets and the lookalikes, and the others are 15 and 30 seeds of all kinds, so the rows only show the trend.
+
+Wrong guesses:
+
+- **Rooms hit at the same second share a cause on that relay.** A room that spans two relays is hit on both when one fails. The healthy relay then has a tenth to a third of its rooms hit, all alike.
+  So the worse relay wins, and a few rooms do not outweigh a sender's own loss.
+- **A room votes when half of it is hit.** A relay that fails 40% of its clients then has no votes from larger rooms, and each looked like an office. Counting a quarter for "alike" took the wide mix from 99.50% to 99.96%.
+- **A relay that lets one sender out is working.** One that fails 80% of its clients lets a fifth out. In galleries, ten senders were each blamed for their uplink in one second: 42 of 8,809 tickets.
+  The room had also counted as settled, so other rooms were never asked. Three senders lost together now reopen it.
+- **A relay that fails nearly all its rooms spares no sender.** I tried that to separate a person's fault from a relay's in the same seconds. It mended about as many as it broke, and those it broke blamed a customer, so it went.
+
+The Firefox captures were recorded side by side, with one relay name and faults at the same second. Other rooms at first got 8 of their 35 tickets wrong.
+The checks that mended them are the ones above: two rooms do not outvote the ticket's own, and alike rooms must end together.
+
+## Provisional verdicts
+
+An episode's end is what best tells two causes apart, and a provisional verdict often has none. So a last table takes a blame back if the episode is unfinished and a rival is open.
+That costs nothing once the episode is over. It is a fact about the set of reports, so a final verdict on the same set is the same.
+
+The target is one innocent in 10,000. [Accuracy](../docs/accuracy.md) has what was reached. Nearly all that remain in the fleets are a person's own fault that
+began within a second or two of their relay's. The simulator puts a tenth of its rooms' own faults within 4 s of the relay's, which is far more often than chance would.
+I stopped there: each further condition fitted the simulator's coincidences and not a cause.
+
+## The table
+
+The decision was 600 lines of control flow with 43 tests of whether there was a viewer. It is now rows of named facts, with one table for a viewer's episode and one for an audience's.
+What differs between the two is behind one small interface. Rows ask the same facts again and again, which made a gallery's ticket 60% dearer until the few costly ones were remembered.
+
+I considered judging a small room's sender by its viewers' own reports, so that both would agree by construction. It would take another round for each viewer.
+With the rows shared, the disagreement that I found left was one track stuck between two relays in a call, so I did not build it.
