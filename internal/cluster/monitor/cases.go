@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -32,6 +33,8 @@ const (
 	// forgetAfter no shard has listed a case, what is known of it goes.
 	forgetAfter = time.Minute
 )
+
+var errNoPulse = errors.New("the shard that keeps its incidents did not answer")
 
 // docket is the monitor's cases.
 type docket struct {
@@ -113,13 +116,13 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 		}
 	}
 	d.collect(ctx, 0)
-	d.collect(ctx, d.launch(ctx, now))
+	d.collect(ctx, d.launch(ctx, now, pulses))
 
 	for c, o := range d.all {
 		switch {
 		case o.last != nil && !o.stored:
 			if home := int(o.last.home); home < len(reviews) {
-				reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Incidents: o.last.Incidents})
+				reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Closed: o.last.Closed, Incidents: o.last.Incidents})
 			}
 		case o.listed.Equal(now) && o.last != nil && o.last.Closed:
 			for at := range o.troubles {
@@ -154,13 +157,14 @@ func (o *openCase) wanted(now time.Time) bool {
 		}
 	}
 	if o.last.Closed {
-		return (reports > before || len(o.troubles) > known) && !now.Before(o.due)
+		// A trouble that is still listed long after it was settled was pinned by another monitor's judgement.
+		return (reports > before || len(o.troubles) > known || now.Sub(o.due) > longestPause) && !now.Before(o.due)
 	}
 	return !now.Before(o.due) || 2*reports >= 3*before && reports > before
 }
 
 // launch starts judgements, and returns how many of them are early.
-func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
+func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Pulse) (early int) {
 	wanted := slices.DeleteFunc(slices.Collect(maps.Values(d.all)), func(o *openCase) bool { return !o.wanted(now) })
 	slices.SortFunc(wanted, func(a, b *openCase) int { return cmp.Compare(b.weight, a.weight) })
 	chosen := slices.DeleteFunc(slices.Clone(wanted), func(o *openCase) bool { return o.isDue })
@@ -184,7 +188,7 @@ func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 		d.running.Go(func() {
 			select {
 			case turns <- struct{}{}:
-				d.judge(ctx, &r)
+				d.judge(ctx, &r, pulses)
 				<-turns
 				d.results <- r
 			case <-ctx.Done():
@@ -194,13 +198,18 @@ func (d *docket) launch(ctx context.Context, now time.Time) (early int) {
 	return early
 }
 
-func (d *docket) judge(ctx context.Context, r *result) {
+func (d *docket) judge(ctx context.Context, r *result, pulses []*shard.Pulse) {
 	if r.gone = r.of.Subject == (incident.Subject{}); !r.gone {
 		ctx, cancel := context.WithTimeout(ctx, judgeWait)
 		defer cancel()
-		r.at = d.Now().UnixMilli()
 		if r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose); r.err == nil {
 			r.home, r.err = d.Cluster.ShardOfIncidents(ctx, r.of.Subject)
+		}
+		// It is dated by its shard's log, which never goes back. A date from a clock that was ahead would outrank all later ones.
+		if home := int(r.home); home < len(pulses) && pulses[home] != nil {
+			r.at = pulses[home].Now
+		} else {
+			r.err = cmp.Or(r.err, errNoPulse)
 		}
 		r.gone = apierr.Is(r.err, apierr.UnknownRoom) || apierr.Is(r.err, apierr.Expired) || apierr.Is(r.err, apierr.TooLarge)
 	}
@@ -240,7 +249,7 @@ func (d *docket) take(ctx context.Context, r *result) {
 	}
 	if o.lasts() {
 		// Each judgement reads an incident from its start, so a long one is followed less closely.
-		o.pause = min(time.Duration(d.Now().UnixMilli()-o.Span().From)*time.Millisecond/100, longestPause)
+		o.pause = min(time.Duration(o.last.at-o.Span().From)*time.Millisecond/100, longestPause)
 	}
 	if o.due = time.Now().Add(o.pause); !r.mayClose && o.due.After(o.first.Add(startAfter)) {
 		o.due = o.first.Add(startAfter)

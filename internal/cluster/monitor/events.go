@@ -58,7 +58,7 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 			}
 			if c.Deliver != nil && !heldUp[e.Incident.ID] && !a.posting && !now.Before(a.due) && c.posting < postsAtOnce {
 				a.posting, c.posting = true, c.posting+1
-				c.running.Go(func() { c.post(ctx, e, a) })
+				c.running.Go(func() { c.post(ctx, e, a, time.Duration(p.Now-e.At)*time.Millisecond) })
 			}
 			heldUp[e.Incident.ID], waiting = true, waiting+1
 		}
@@ -67,7 +67,7 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 	maps.DeleteFunc(c.attempts, func(_ string, a *attempt) bool { return !a.posting && now.Sub(a.listed) > forgetAfter })
 }
 
-func (c *courier) post(ctx context.Context, e *shard.PendingEvent, a *attempt) {
+func (c *courier) post(ctx context.Context, e *shard.PendingEvent, a *attempt, age time.Duration) {
 	err := c.Deliver(ctx, &e.Event)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -77,7 +77,7 @@ func (c *courier) post(ctx context.Context, e *shard.PendingEvent, a *attempt) {
 		a.done = true
 		posts.WithLabelValues("delivered").Inc()
 	case ctx.Err() != nil:
-	case c.Now().Sub(time.UnixMilli(e.At)) > giveUpAfter:
+	case age > giveUpAfter:
 		a.done = true
 		posts.WithLabelValues("given_up").Inc()
 		slog.Error("giving up on telling the webhook", "event", e.ID, "error", err)

@@ -93,9 +93,7 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	if err != nil || before.At > judged.At {
 		return err
 	}
-	if len(judged.Incidents) > 0 && judged.Incidents[0].Status == verdict.Provisional {
-		s.votes.Pin(votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice})
-	}
+	s.votes.Pin(votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice}, len(judged.Incidents) > 0 && !judged.Closed)
 	records, events := incident.Replace(before.Records, judged.Incidents, audience)
 	for _, old := range before.Records {
 		s.table.delete(incidentKey(&old.Incident))
@@ -109,7 +107,7 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 		s.table.delete(key)
 	}
 	for i, e := range events {
-		e.ID, e.At = fmt.Sprintf("msg_%s-%x-%d", e.Incident.ID, judged.At, i), judged.At
+		e.ID, e.At = fmt.Sprintf("msg_%s-%x-%d", e.Incident.ID, s.Begun(), i), judged.At
 		place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(eventPrefix), s.Begun()), uint64(nth)<<32|uint64(i))
 		s.table.put(string(place), e)
 	}

@@ -102,3 +102,24 @@ func TestIncidentsAndEventsGoWithTheirRoomOrTheirTime(t *testing.T) {
 	v.judge()
 	expect("after the retention", 0)
 }
+
+// Whatever a monitor believes, a provisional incident is judged again until the shard has stored a closed judgement.
+func TestAProvisionalIncidentStaysSuspect(t *testing.T) {
+	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})
+	defer v.shard.Close()
+	c := incident.Case{Subject: incident.Subject{Relay: "r1"}, Slice: start / incident.SliceMs}
+	found := []incident.Incident{{ID: "a", Blame: verdict.Blame{Side: verdict.Relay}, Start: start}}
+	for _, step := range []struct {
+		at       int64
+		closed   bool
+		suspects int
+	}{{start, false, 1}, {start - 1, true, 1}, {start, true, 0}} {
+		v.judge(command.Judged{Case: c, At: step.at, Closed: step.closed, Incidents: found})
+		for _, s := range must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Suspects {
+			v.do(command.Encode(command.KindReview, &command.Review{Settled: []command.Settled{s.Trouble}}))
+		}
+		if got := must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Suspects; len(got) != step.suspects {
+			t.Errorf("after %+v the suspects are %v", step, got)
+		}
+	}
+}

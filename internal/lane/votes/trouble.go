@@ -68,11 +68,13 @@ func (b *Book) noteTrouble(key TroubleKey, second int64, harm relaysign.Harm, wh
 	}
 }
 
-// Pin has a slice judged again until that is for good.
-func (b *Book) Pin(key TroubleKey) {
+// Pin says whether a slice has a provisional incident. While it has, its trouble is listed and is not forgotten.
+func (b *Book) Pin(key TroubleKey, pinned bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.trouble(key).Pinned = true
+	if pinned || b.troubles[key] != nil {
+		b.trouble(key).Pinned = pinned
+	}
 }
 
 // Troubles returns those that should be judged, in no order.
@@ -91,7 +93,7 @@ func (b *Book) Troubles() (all []Trouble) {
 func (b *Book) Judged(key TroubleKey, reports int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if t := b.troubles[key]; t != nil && t.Reports() <= reports {
+	if t := b.troubles[key]; t != nil && !t.Pinned && t.Reports() <= reports {
 		delete(b.troubles, key)
 	}
 }

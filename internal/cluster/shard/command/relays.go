@@ -33,8 +33,10 @@ type Review struct {
 
 // Judged replaces a case's incidents, unless those were judged later.
 type Judged struct {
-	Case      incident.Case
+	Case incident.Case
+	// At is the shard's own time before the judging began. Closed says that the watermarks had passed.
 	At        int64
+	Closed    bool
 	Incidents []incident.Incident
 }
 
