@@ -14,6 +14,7 @@ import (
 
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/prefetch"
@@ -63,14 +64,14 @@ type engine struct {
 	lanes   []*lane.Lane
 	layouts [][]byte
 	hashes  []uint64
-	windows [][]*window.Set // by lane
+	windows [][]*summary.Set // by lane
 	saved   int64
 }
 
 const groupSize = 128
 
 func newEngine(in *input) *engine {
-	e := &engine{in: in, windows: make([][]*window.Set, len(in.lanes))}
+	e := &engine{in: in, windows: make([][]*summary.Set, len(in.lanes))}
 	for _, from := range in.lanes {
 		l := lane.New(0, opening)
 		for _, session := range from.sessions {

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -25,18 +25,18 @@ type windows struct {
 	// catchingUp lets readers catch up. The stretch does not change while there are any,
 	// so the first does it all before the set is read, and the others find nothing to do.
 	catchingUp sync.Mutex
-	set        *window.Set
+	set        *summary.Set
 	read       cursor
-	plans      []*window.Plan // by layout
+	plans      []*summary.Plan // by layout
 }
 
 // Windows returns the windows of the stretch's reports. It counts as a read.
-func (s *Stretch) Windows() *window.Set {
+func (s *Stretch) Windows() *summary.Set {
 	w := &s.windows
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
-		w.set = window.NewSet()
+		w.set = summary.NewSet()
 	}
 	for _, layout := range s.layouts[len(w.plans):] {
 		w.plans = append(w.plans, w.set.Plan(layout))
@@ -75,7 +75,7 @@ func (l *Lane) KeepUp() {
 }
 
 // WaitingWindows returns the windows of the waiting reports that end in the span, or nil if there are none.
-func (l *Lane) WaitingWindows(ends clock.Span) (set *window.Set) {
+func (l *Lane) WaitingWindows(ends clock.Span) (set *summary.Set) {
 	if l.waiting == 0 {
 		return nil
 	}
@@ -87,7 +87,7 @@ func (l *Lane) WaitingWindows(ends clock.Span) (set *window.Set) {
 				return
 			}
 			if set == nil {
-				set = window.NewSet()
+				set = summary.NewSet()
 			}
 			set.Add(s.slot, saved.At, saved.Layout, saved.Decode(&row))
 		})

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -21,12 +21,12 @@ const (
 // countsKey names the counts of some blocks of a lane, as far as some detail needs them.
 type countsKey struct {
 	blockKey
-	detail window.Detail
+	detail summary.Detail
 	// folded has the indexes of the blocks after the first.
 	folded string
 }
 
-func (s *Shard) countsKey(blocks []history.Block, detail window.Detail) countsKey {
+func (s *Shard) countsKey(blocks []history.Block, detail summary.Detail) countsKey {
 	var folded []byte
 	for _, b := range blocks[1:] {
 		folded = binary.AppendUvarint(folded, b.Index)
@@ -35,7 +35,7 @@ func (s *Shard) countsKey(blocks []history.Block, detail window.Detail) countsKe
 }
 
 // Counts reads only the front of each block's windows. For an hour of a keynote that is a twentieth of them.
-func (v *view) Counts(ends clock.Span, detail window.Detail) (all []*window.Counts, err error) {
+func (v *view) Counts(ends clock.Span, detail summary.Detail) (all []*summary.Counts, err error) {
 	var blocks []history.Block
 	err = v.eachBlock(ends, func(b history.Block) { blocks = append(blocks, b) })
 	for _, fold := range foldsOf(blocks, detail) {
@@ -55,14 +55,14 @@ func (v *view) Counts(ends clock.Span, detail window.Detail) (all []*window.Coun
 	if len(v.wanted) > 0 {
 		return nil, err
 	}
-	return append(all, window.CountsOf(v.unsealedWindows(ends))...), err
+	return append(all, summary.CountsOf(v.unsealedWindows(ends))...), err
 }
 
 // foldsOf splits blocks into those whose counts are kept as one.
-func foldsOf(blocks []history.Block, detail window.Detail) (folds [][]history.Block) {
+func foldsOf(blocks []history.Block, detail summary.Detail) (folds [][]history.Block) {
 	// One wild timestamp makes a block too long to fold.
 	foldable := func(b history.Block) bool {
-		return detail == window.Tens && b.Ends.Length() < window.MaxFoldMs-2*foldMs
+		return detail == summary.Tens && b.Ends.Length() < summary.MaxFoldMs-2*foldMs
 	}
 	for len(blocks) > 0 {
 		n := slices.IndexFunc(blocks, func(b history.Block) bool { return !foldable(b) || b.Ends.To/foldMs != blocks[0].Ends.To/foldMs })
@@ -77,8 +77,8 @@ func foldsOf(blocks []history.Block, detail window.Detail) (folds [][]history.Bl
 	return folds
 }
 
-func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *window.Counts, err error) {
-	parts := make([]*window.Counts, len(blocks))
+func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *summary.Counts, err error) {
+	parts := make([]*summary.Counts, len(blocks))
 	for i, b := range blocks {
 		own := s.countsKey(blocks[i:i+1], key.detail)
 		if parts[i] = s.opt.Windows.getCounts(own); parts[i] == nil {
@@ -90,33 +90,33 @@ func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *window.Count
 	if len(parts) == 1 {
 		return parts[0], nil
 	}
-	folded := window.Fold(parts)
+	folded := summary.Fold(parts)
 	s.opt.Windows.putCounts(key, folded)
 	return folded, nil
 }
 
-func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *window.Counts, err error) {
-	err = s.readSummary(b, func(_, summary history.Source) error {
-		if summary.Size() == 0 {
+func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *summary.Counts, err error) {
+	err = s.readSummary(b, func(_, stored history.Source) error {
+		if stored.Size() == 0 {
 			return nil
 		}
-		front, err := summary.Slice(0, min(summary.Size(), window.HeadBytes))
+		front, err := stored.Slice(0, min(stored.Size(), summary.HeadBytes))
 		if err == nil {
-			front, err = summary.Slice(0, min(summary.Size(), window.CountsSize(front, key.detail)))
+			front, err = stored.Slice(0, min(stored.Size(), summary.CountsSize(front, key.detail)))
 		}
 		if err == nil {
-			counts, err = window.DecodeCounts(slices.Clone(front), key.detail) // front may be part of far more
+			counts, err = summary.DecodeCounts(slices.Clone(front), key.detail) // front may be part of far more
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, window.ErrVersion) {
+	if err != nil && !errors.Is(err, summary.ErrVersion) {
 		return nil, err
 	}
 	if counts != nil {
 		s.opt.Windows.putCounts(key, counts)
 		return counts, nil
 	}
-	set, err := s.loadWindows(b, nil, new(window.Need))
+	set, err := s.loadWindows(b, nil, new(summary.Need))
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,8 @@ import (
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/watermark"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/stack"
@@ -50,7 +50,7 @@ func (s *Shard) AskPausing(ctx context.Context, name command.LaneName, q *scan.Q
 		if h == nil {
 			return cmp.Or(err, ErrNoLane)
 		}
-		v := &view{givenUp: ctx.Err, shard: s, held: h, windows: map[uint64]**window.Set{}, counts: map[countsKey]**window.Counts{}, series: map[seriesKey]*account.Rows{}}
+		v := &view{givenUp: ctx.Err, shard: s, held: h, windows: map[uint64]**summary.Set{}, counts: map[countsKey]**summary.Counts{}, series: map[seriesKey]*account.Rows{}}
 		for {
 			if answer, err = v.ask(q); len(v.wanted) == 0 {
 				return err
@@ -99,8 +99,8 @@ type view struct {
 	givenUp func() error
 
 	// What has been read for this question. Loads run together, so each fills a place of its own.
-	windows map[uint64]**window.Set // by the block's index
-	counts  map[countsKey]**window.Counts
+	windows map[uint64]**summary.Set // by the block's index
+	counts  map[countsKey]**summary.Counts
 	series  map[seriesKey]*account.Rows
 	wanted  []func() error
 	// seriesLoads has those of the wanted that read series, by a key with no lane or slot.
@@ -170,12 +170,12 @@ func (v *view) eachBlock(ends clock.Span, visit func(history.Block)) error {
 	return err
 }
 
-func (v *view) Windows(need *window.Need) (sets []*window.Set, err error) {
+func (v *view) Windows(need *summary.Need) (sets []*summary.Set, err error) {
 	if need.Ends.Empty() {
 		return nil, nil
 	}
 	err = v.eachBlock(need.Ends, func(b history.Block) {
-		var set *window.Set
+		var set *summary.Set
 		if loaded := v.windows[b.Index]; loaded != nil {
 			set = *loaded
 		}
@@ -195,7 +195,7 @@ func (v *view) Windows(need *window.Need) (sets []*window.Set, err error) {
 	return append(sets, v.unsealedWindows(need.Ends)...), err
 }
 
-func (v *view) unsealedWindows(ends clock.Span) (sets []*window.Set) {
+func (v *view) unsealedWindows(ends clock.Span) (sets []*summary.Set) {
 	for _, stretch := range v.held.stretches(ends) {
 		sets = append(sets, stretch.Windows())
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/storage/history"
@@ -11,8 +12,8 @@ import (
 // WindowCache holds the windows of sealed blocks, which never change, for all the replicas of a node.
 type WindowCache struct {
 	sets *ttlcache.Cache[cacheKey, cachedSet]
-	// polls holds what probes made of those sets.
-	polls *window.Memo
+	// scans holds what probes made of those sets.
+	scans *window.ScanCache
 }
 
 // blockKey names the open store and not the shard, as a rebuilt replica has other blocks under the same indexes.
@@ -30,14 +31,14 @@ type cacheKey struct {
 func wholeKey(key blockKey) cacheKey { return cacheKey{countsKey{blockKey: key}, true} }
 
 type cachedSet struct {
-	set    *window.Set    // nil if there are only counts
-	counts *window.Counts // nil if there is only part of a set
+	set    *summary.Set    // nil if there are only counts
+	counts *summary.Counts // nil if there is only part of a set
 }
 
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
-	const pollsShare = 2
-	return &WindowCache{sets: ttlcache.New[cacheKey, cachedSet](limit - limit/pollsShare), polls: window.NewMemo(limit / pollsShare)}
+	const scansShare = 2
+	return &WindowCache{sets: ttlcache.New[cacheKey, cachedSet](limit - limit/scansShare), scans: window.NewScanCache(limit / scansShare)}
 }
 
 // unusedLife, in ms, outlasts an agent's pause between two looks at a room. What a storm reads is used every second.
@@ -47,25 +48,25 @@ const unusedLife = 120_000
 func (c *WindowCache) age(now int64) {
 	if c != nil {
 		c.sets.Age(now, unusedLife)
-		c.polls.Age(now, unusedLife)
+		c.scans.Age(now, unusedLife)
 	}
 }
 
-func (v *view) Memo() *window.Memo {
+func (v *view) ScanCache() *window.ScanCache {
 	if v.shard.opt.Windows == nil {
 		return nil
 	}
-	return v.shard.opt.Windows.polls
+	return v.shard.opt.Windows.scans
 }
 
-func (c *WindowCache) get(key blockKey) *window.Set {
+func (c *WindowCache) get(key blockKey) *summary.Set {
 	cached, _ := c.sets.Get(wholeKey(key))
 	return cached.set
 }
 
 // getCounts also finds counts with more detail, and those of a whole set.
-func (c *WindowCache) getCounts(key countsKey) *window.Counts {
-	sources := []cacheKey{{key, false}, {countsKey{key.blockKey, window.Seconds, ""}, false}, wholeKey(key.blockKey)}
+func (c *WindowCache) getCounts(key countsKey) *summary.Counts {
+	sources := []cacheKey{{key, false}, {countsKey{key.blockKey, summary.Seconds, ""}, false}, wholeKey(key.blockKey)}
 	if key.folded != "" {
 		sources = sources[:1]
 	}
@@ -77,7 +78,7 @@ func (c *WindowCache) getCounts(key countsKey) *window.Counts {
 	return nil
 }
 
-func (c *WindowCache) put(key blockKey, set *window.Set) {
+func (c *WindowCache) put(key blockKey, set *summary.Set) {
 	cached := cachedSet{set: set}
 	if set.Whole() {
 		cached.counts = &set.Counts
@@ -85,28 +86,28 @@ func (c *WindowCache) put(key blockKey, set *window.Set) {
 	c.sets.Put(wholeKey(key), cached, set.Bytes())
 }
 
-func (c *WindowCache) putCounts(key countsKey, counts *window.Counts) {
+func (c *WindowCache) putCounts(key countsKey, counts *summary.Counts) {
 	c.sets.Put(cacheKey{key, false}, cachedSet{nil, counts}, counts.Bytes())
 }
 
 // loadWindows reads what is needed of a block's windows, of which it may be given some, and caches them.
 // A small lane's were not kept, and another release's do not fit these rules, so those are worked out from the reports.
-func (s *Shard) loadWindows(b history.Block, set *window.Set, need *window.Need) (*window.Set, error) {
+func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Need) (*summary.Set, error) {
 	fresh := set == nil
-	err := s.readSummary(b, func(_, summary history.Source) (err error) {
-		if fresh && summary.Size() > 0 {
-			set, err = window.Open(summary)
+	err := s.readSummary(b, func(_, stored history.Source) (err error) {
+		if fresh && stored.Size() > 0 {
+			set, err = summary.Open(stored)
 		}
 		if set == nil {
 			return err
 		}
-		return set.Fetch(need, summary)
+		return set.Fetch(need, stored)
 	})
-	if err != nil && !errors.Is(err, window.ErrVersion) {
+	if err != nil && !errors.Is(err, summary.ErrVersion) {
 		return nil, err
 	}
 	if set == nil {
-		set = window.NewSet()
+		set = summary.NewSet()
 		err = s.store.Read(b, nil, func(e *history.Entry) error {
 			set.Add(e.Slot, e.At, e.Layout, e.Row)
 			return nil

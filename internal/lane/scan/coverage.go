@@ -6,7 +6,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -42,11 +42,11 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 	if asked == nil {
 		return nil
 	}
-	sets, err := lane.Windows(window.CountNeed(asked.Ends))
+	sets, err := lane.Windows(summary.CountNeed(asked.Ends))
 	if err != nil {
 		return err
 	}
-	c.Reports = window.Count(sets, asked.Ends)
+	c.Reports = summary.Count(sets, asked.Ends)
 	// What is owed behind the watermark is missing, but no longer waited for.
 	debts := ledger.Debts{Ends: asked.Ends, Open: clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}, Now: lane.Now()}
 	if quick, is := lane.(DebtCounter); is {

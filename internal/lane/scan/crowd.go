@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -60,7 +61,7 @@ func (a *Answer) crowd(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	a.Crowd = &Crowd{Cells: asked.Cells.Ask(counts), Stage: window.Senders(counts, MaxStage)}
+	a.Crowd = &Crowd{Cells: asked.Cells.Ask(counts), Stage: summary.Senders(counts, MaxStage)}
 	if asked.Census {
 		a.takeCensus(asked.Grid, lane, counts)
 	} else if err := a.extent(&Question{Extent: true}, lane); err != nil {

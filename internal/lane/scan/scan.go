@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/sorted"
 	"example.com/freezeframe/internal/query/ticketparse"
@@ -26,9 +27,9 @@ type Lane interface {
 	// Reports returns a session's reports that end in the span. The caller keeps them.
 	Reports(slot uint32, ends clock.Span) (account.Rows, error)
 	// Windows returns the sets that hold the reports that end in need.Ends, lacking nothing. They may hold others too.
-	Windows(need *window.Need) ([]*window.Set, error)
+	Windows(need *summary.Need) ([]*summary.Set, error)
 	// Counts returns the counts of the same sets, with that detail at least.
-	Counts(ends clock.Span, detail window.Detail) ([]*window.Counts, error)
+	Counts(ends clock.Span, detail summary.Detail) ([]*summary.Counts, error)
 	Ledger(slot uint32) *ledger.Ledger
 	// Endings yields that of every slot's ledger.
 	Endings() iter.Seq2[uint32, ledger.Ending]
@@ -111,7 +112,7 @@ func Ask(q *Question, lane Lane) (*Answer, error) {
 }
 
 // Caching is a Lane whose scans are worth keeping for later questions.
-type Caching interface{ Memo() *window.Memo }
+type Caching interface{ ScanCache() *window.ScanCache }
 
 func (a *Answer) windows(q *Question, lane Lane) error {
 	if q.Windows == nil {
@@ -122,14 +123,14 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	var memo *window.Memo
+	var cache *window.ScanCache
 	if caching, is := lane.(Caching); is {
-		memo = caching.Memo()
+		cache = caching.ScanCache()
 	}
-	a.Windows = window.Ask(&sessions, lane.Roster(), sets, memo)
+	a.Windows = window.Ask(&sessions, lane.Roster(), sets, cache)
 	for i := range q.Windows.Grids {
 		grid := &q.Windows.Grids[i]
-		counts, err := lane.Counts(grid.Reads(), window.Seconds)
+		counts, err := lane.Counts(grid.Reads(), summary.Seconds)
 		if err != nil {
 			return err
 		}
@@ -181,7 +182,7 @@ func (a *Answer) Merge(b *Answer) {
 	}
 }
 
-// merged joins two sorted lists, in a's memory.
+// merged joins two sorted lists, in a's cachery.
 func merged[T any](a, b []T, order func(T, T) int) []T {
 	return sorted.Merge(a, b, func(a, b *T) int { return order(*a, *b) }, nil)
 }

@@ -5,7 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
 
@@ -33,9 +33,9 @@ func (a *Answer) extent(q *Question, lane Lane) error {
 }
 
 // takeCensus sets the Census and the Extent.
-func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*window.Counts) {
+func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*summary.Counts) {
 	a.Census = timeline.NewCensus(grid)
-	window.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
+	summary.CountSteps(counts, grid.From, grid.Step, a.Census.Reports)
 	eachStay(lane, func(stay ticketparse.Stay) {
 		if a.Extent = a.Extent.Cover(stay.Span); stay.Open {
 			stay.To = clock.Always.To

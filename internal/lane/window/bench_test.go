@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -39,7 +40,7 @@ type keynote struct {
 var keynoteLane = sync.OnceValue(func() *keynote {
 	k, dice := &keynote{}, rand.New(rand.NewPCG(4, 0))
 	for _, from := range []string{"host", "sam", "tom"} {
-		k.streams = append(k.streams, Stream{from, "mic", report.Audio}, Stream{from, "cam", report.Video})
+		k.streams = append(k.streams, Stream{From: from, Track: "mic", Kind: report.Audio}, Stream{From: from, Track: "cam", Kind: report.Video})
 	}
 	reportOf := func(relay, hit int) *report.Report {
 		r := &report.Report{Dur: report.N(1000), Relay: fmt.Sprint("r", relay)}
@@ -86,18 +87,18 @@ var keynoteLane = sync.OnceValue(func() *keynote {
 	return k
 })
 
-func (k *keynote) open(set int) *Set {
-	s := NewSet()
+func (k *keynote) open(set int) *summary.Set {
+	s := summary.NewSet()
 	for _, a := range k.arrivals[set] {
 		s.Add(a.slot, a.at, a.layout, a.row)
 	}
 	return s
 }
 
-func (k *keynote) decode(b *testing.B) (sets []*Set) {
+func (k *keynote) decode(b *testing.B) (sets []*summary.Set) {
 	b.Helper()
 	for _, stored := range k.stored {
-		s, err := Decode(stored)
+		s, err := summary.Decode(stored)
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -133,9 +134,9 @@ func BenchmarkTicket(b *testing.B) {
 	}{{"shared", faultSecond}, {"private", 85}} {
 		q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})}}
 		q.Probes[0].Witnesses, q.Probes[0].Until = 100, epoch+320_000
-		ticket := func(sets []*Set) {
+		ticket := func(sets []*summary.Set) {
 			Ask(q, &k.roster, sets, nil)
-			Count(sets, clock.Span{From: epoch + 500, To: epoch + 299_500})
+			summary.Count(sets, clock.Span{From: epoch + 500, To: epoch + 299_500})
 		}
 		b.Run(c.name+"/cold", func(b *testing.B) {
 			for b.Loop() {
@@ -163,19 +164,19 @@ func BenchmarkGrid(b *testing.B) {
 	}
 }
 
-// BenchmarkAmend is a remembered poll of a shared fault, with news of some sessions.
-func BenchmarkAmend(b *testing.B) {
+// BenchmarkAdjust is a remembered scan of a shared fault, with changed of some sessions.
+func BenchmarkAdjust(b *testing.B) {
 	k := keynoteLane()
 	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
-	for _, sessions := range []int{0, 20, laneSessions/amendedShare - 1} {
-		b.Run(fmt.Sprint("news=", sessions), func(b *testing.B) {
-			memo, sets, open := NewMemo(1<<20), k.decode(b), NewSet()
+	for _, sessions := range []int{0, 20, laneSessions/adjustedShare - 1} {
+		b.Run(fmt.Sprint("changed=", sessions), func(b *testing.B) {
+			cache, sets, open := NewScanCache(1<<20), k.decode(b), summary.NewSet()
 			for i := range sessions {
 				a := k.arrivals[0][0]
 				open.Add(uint32(i*laneSessions/sessions), clock.Placement{End: epoch + faultSecond*1000}, a.layout, a.row)
 			}
 			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets, memo)
+				Ask(q, &k.roster, sets, cache)
 			}
 		})
 	}
@@ -187,13 +188,13 @@ func BenchmarkOpenFault(b *testing.B) {
 	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
 	for _, snapshots := range []bool{false, true} {
 		b.Run(fmt.Sprint("snapshots=", snapshots), func(b *testing.B) {
-			memo, open := NewMemo(1<<20), k.open(faultSecond/setSeconds+1)
+			cache, open := NewScanCache(1<<20), k.open(faultSecond/setSeconds+1)
 			sets := k.decode(b)[:faultSecond/setSeconds+1]
 			if !snapshots {
-				memo = nil
+				cache = nil
 			}
 			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets, memo)
+				Ask(q, &k.roster, sets, cache)
 			}
 		})
 	}

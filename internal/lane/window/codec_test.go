@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -21,14 +22,14 @@ func TestDecodeRefusesDamage(t *testing.T) {
 	for i := range good {
 		flipped := slices.Clone(good)
 		flipped[i] ^= 4
-		want := ErrDamaged
+		want := summary.ErrDamaged
 		if i == 0 {
-			want = ErrVersion
+			want = summary.ErrVersion
 		}
-		if _, err := Decode(flipped); !errors.Is(err, want) {
+		if _, err := summary.Decode(flipped); !errors.Is(err, want) {
 			t.Errorf("a flipped bit in byte %d gives %v", i, err)
 		}
-		if _, err := Decode(good[:i]); !errors.Is(err, ErrDamaged) {
+		if _, err := summary.Decode(good[:i]); !errors.Is(err, summary.ErrDamaged) {
 			t.Errorf("the first %d bytes give %v", i, err)
 		}
 	}
@@ -36,34 +37,35 @@ func TestDecodeRefusesDamage(t *testing.T) {
 
 // FuzzDecode mends the checksum, so that the parser behind it is reached.
 func FuzzDecode(f *testing.F) {
+	const sizeBytes = 4
 	dice := rand.New(rand.NewPCG(3, 0))
 	lane, q := laneOf(f, randomEntries(dice)), randomQuery(dice)
-	for _, set := range []*Set{NewSet(), lane.sets[0], laneOf(f, viewer("v", "#-?#")).sets[0]} {
+	for _, set := range []*summary.Set{summary.NewSet(), lane.sets[0], laneOf(f, viewer("v", "#-?#")).sets[0]} {
 		b, _ := set.AppendBinary(nil)
-		contents := CountsSize(b, Seconds)
+		contents := summary.CountsSize(b, summary.Seconds)
 		parts := contents + int(binary.LittleEndian.Uint32(b[contents:]))
-		f.Add(b[HeadBytes:contents-crc32.Size], b[contents+contentsSizeBytes:parts-crc32.Size], b[parts:len(b)-crc32.Size])
+		f.Add(b[summary.HeadBytes:contents-crc32.Size], b[contents+sizeBytes:parts-crc32.Size], b[parts:len(b)-crc32.Size])
 	}
 	checked := func(b []byte) []byte {
-		return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
+		return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
 	}
 	f.Fuzz(func(t *testing.T, counts, contents, parts []byte) {
-		size := binary.LittleEndian.AppendUint32(nil, uint32(HeadBytes+len(counts)+crc32.Size))
-		head := slices.Concat([]byte{formatVersion}, size, size)
-		contents = append(binary.LittleEndian.AppendUint32(nil, uint32(contentsSizeBytes+len(contents)+crc32.Size)), contents...)
-		set, err := Decode(slices.Concat(checked(append(head, counts...)), checked(contents), checked(parts)))
+		size := binary.LittleEndian.AppendUint32(nil, uint32(summary.HeadBytes+len(counts)+crc32.Size))
+		head := slices.Concat([]byte{1}, size, size)
+		contents = append(binary.LittleEndian.AppendUint32(nil, uint32(sizeBytes+len(contents)+crc32.Size)), contents...)
+		set, err := summary.Decode(slices.Concat(checked(append(head, counts...)), checked(contents), checked(parts)))
 		if err != nil {
 			return
 		}
-		answer := Ask(q, &lane.roster, []*Set{set}, nil)
-		Count([]*Set{set}, q.Reads())
-		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*Set{sealed(t, set)}, nil), equalAnswers); diff != "" {
+		answer := Ask(q, &lane.roster, []*summary.Set{set}, nil)
+		summary.Count([]*summary.Set{set}, q.Reads())
+		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*summary.Set{sealed(t, set)}, nil), equalAnswers); diff != "" {
 			t.Errorf("written again, the set answers otherwise:\n%s", diff)
 		}
 	})
 }
 
-// A record holds the low bits of a stretch, so this room has high slots, thousands of streams and shapes, and long stretches.
+// A record holds the low bits of an interval, so this room has high slots, thousands of streams and shapes, and long intervals.
 func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 	dice := rand.New(rand.NewPCG(6, 0))
 	var lane testLane
@@ -72,7 +74,7 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 	}
 	for i := range 1100 {
 		e := entry{session: "many", at: clock.Placement{End: epoch + int64(i)*50}}
-		e.report.Received = []report.Received{received(Stream{"host", fmt.Sprint(i), report.Audio}, 300)}
+		e.report.Received = []report.Received{received(Stream{From: "host", Track: fmt.Sprint(i), Kind: report.Audio}, 300)}
 		lane.add(t, 0, &e)
 	}
 	for second := range 1200 {
@@ -85,7 +87,7 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 			lane.add(t, 0, &e)
 		}
 	}
-	stored := []*Set{sealed(t, lane.sets[0])}
+	stored := []*summary.Set{sealed(t, lane.sets[0])}
 	for range 20 {
 		q := randomQuery(dice)
 		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets, nil), Ask(q, &lane.roster, stored, nil), equalAnswers) {
@@ -96,13 +98,15 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 
 // countingSource notes how much of a stored set is read.
 type countingSource struct {
-	inMemory
-	read int
+	bytes []byte
+	read  int
 }
+
+func (s *countingSource) Size() int { return len(s.bytes) }
 
 func (s *countingSource) Slice(from, to int) ([]byte, error) {
 	s.read += to - from
-	return s.inMemory.Slice(from, to)
+	return s.bytes[from:to], nil
 }
 
 func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
@@ -118,17 +122,17 @@ func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
 		all, from := randomQuery(dice), int64(epoch+dice.IntN(2)*dice.IntN(1000)+1000*dice.IntN(90))
 		span := clock.Span{From: from, To: from + int64(1000*dice.IntN(20))}
 		probe, moment := &Query{Probes: all.Probes}, &Query{Moments: all.Moments}
-		for need, ask := range map[*Need]func([]*Set) any{
-			probe.Need():    func(sets []*Set) any { return Ask(probe, &lane.roster, sets, nil) },
-			moment.Need():   func(sets []*Set) any { return Ask(moment, &lane.roster, sets, nil) },
-			CountNeed(span): func(sets []*Set) any { return Count(sets, span) },
+		for need, ask := range map[*summary.Need]func([]*summary.Set) any{
+			probe.Need():            func(sets []*summary.Set) any { return Ask(probe, &lane.roster, sets, nil) },
+			moment.Need():           func(sets []*summary.Set) any { return Ask(moment, &lane.roster, sets, nil) },
+			summary.CountNeed(span): func(sets []*summary.Set) any { return summary.Count(sets, span) },
 		} {
-			source := &countingSource{inMemory: stored}
-			set, err := Open(source)
+			source := &countingSource{bytes: stored}
+			set, err := summary.Open(source)
 			if err != nil || set.Fetch(need, source) != nil || set.Lacks(need) || source.read >= len(stored) {
 				t.Fatalf("opening gave %v, and %d of %d bytes were read", err, source.read, len(stored))
 			}
-			if diff := cmp.Diff(ask(lane.sets), ask([]*Set{set}), equalAnswers); diff != "" {
+			if diff := cmp.Diff(ask(lane.sets), ask([]*summary.Set{set}), equalAnswers); diff != "" {
 				t.Fatalf("%+v (-whole +part):\n%s", need, diff)
 			}
 		}

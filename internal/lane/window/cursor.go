@@ -1,27 +1,29 @@
 package window
 
-// cursor is a place in one of a set's lists, which a canvass goes through in order of slot.
+import "example.com/freezeframe/internal/lane/summary"
+
+// cursor is a place in one of a set's lists, which a scanner goes through in order of slot.
 type cursor struct {
-	of    *translation
+	of    *mapping
 	marks bool
-	// It is in a list that is being built, or in a shelf, of which it has the rest of the records.
-	open  *stretches
-	shelf *shelf
-	rest  []byte
+	// It is in a list that is being built, or in a bucket, of which it has the rest of the records.
+	open   *summary.Intervals
+	bucket *summary.Bucket
+	rest   []byte
 }
 
 // cursors returns the lists that may hold what the sets say of the ruler's time.
-func (c *canvass) cursors(sets []translation) (all []cursor) {
+func (c *scanner) cursors(sets []mapping) (all []cursor) {
 	for i := range sets {
 		s := &sets[i]
-		for _, list := range [...]*stretches{&s.watching, &s.marks} {
-			marks := list == &s.marks
-			if len(list.all) > 0 {
+		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
+			marks := list == &s.Marks
+			if len(list.All) > 0 {
 				all = append(all, cursor{of: s, marks: marks, open: list})
 			}
-			for j := range list.shelves {
-				if shelf := &list.shelves[j]; shelf.overlaps(c.Ruler.Span) {
-					all = append(all, cursor{of: s, marks: marks, shelf: shelf, rest: shelf.bytes()})
+			for j := range list.Buckets {
+				if bucket := &list.Buckets[j]; bucket.Overlaps(c.Ruler.Span) {
+					all = append(all, cursor{of: s, marks: marks, bucket: bucket, rest: bucket.Bytes()})
 				}
 			}
 		}
@@ -29,95 +31,95 @@ func (c *canvass) cursors(sets []translation) (all []cursor) {
 	return all
 }
 
-// gather files the stretches of the slots from first up to end, and moves the cursors past them.
-func (c *canvass) gather(cursors []cursor, first, end uint32) {
-	c.dossiers.begin(first)
+// load fills the batch with the intervals of the slots from first up to end, and moves the cursors past them.
+func (c *scanner) load(cursors []cursor, first, end uint32) {
+	c.batch.begin(first)
 	for i := range cursors {
 		k := &cursors[i]
 		if k.open != nil {
-			c.fileOpen(k, first, end)
+			c.putOpen(k, first, end)
 			continue
 		}
-		for k.rest = k.shelf.seek(k.rest, first); len(k.rest) > 0 && k.shelf.base.slot+recordAt(k.rest).slot() < end; {
+		for k.rest = k.bucket.Seek(k.rest, first); len(k.rest) > 0 && k.bucket.Base.Slot+summary.RecordAt(k.rest).Slot() < end; {
 			// The quick loops stop at any record that is out of the ordinary.
 			var ordinary int
 			if k.marks {
-				ordinary = c.dossiers.fileShelvedMarks(k, &c.Ruler, end)
+				ordinary = c.batch.putStoredMarks(k, &c.Ruler, end)
 			} else {
-				ordinary = c.dossiers.fileShelvedSightings(k, &c.Ruler, end)
+				ordinary = c.batch.putStoredPresence(k, &c.Ruler, end)
 			}
 			if ordinary == 0 {
-				one := k.shelf.stretchOf(recordAt(k.rest))
-				c.file(k, &one)
-				ordinary = recordBytes
+				one := k.bucket.IntervalOf(summary.RecordAt(k.rest))
+				c.put(k, &one)
+				ordinary = summary.RecordBytes
 			}
 			k.rest = k.rest[ordinary:]
 		}
 	}
 	for _, slot := range c.limit.over {
 		if first <= slot && slot < end {
-			c.dossiers.files[slot-first] = file{}
+			c.batch.rows[slot-first] = row{}
 		}
 	}
 }
 
-func (c *canvass) fileOpen(k *cursor, first, end uint32) {
+func (c *scanner) putOpen(k *cursor, first, end uint32) {
 	list := k.open
-	for slot := first; slot < min(end, uint32(len(list.newest))); slot++ {
-		for at := list.newest[slot]; at != 0; at = list.previous[at-1] {
-			c.file(k, &list.all[at-1])
+	for slot := first; slot < min(end, uint32(len(list.Newest))); slot++ {
+		for at := list.Newest[slot]; at != 0; at = list.Previous[at-1] {
+			c.put(k, &list.All[at-1])
 		}
 	}
 }
 
-// file files any stretch.
-func (c *canvass) file(k *cursor, s *stretch) {
-	d, ticks := c.dossiers, c.Ruler.Ticks(s.span())
-	session := s.slot - d.first
+// put adds any interval to the batch.
+func (c *scanner) put(k *cursor, s *summary.Interval) {
+	d, ticks := c.batch, c.Ruler.Ticks(s.Span())
+	session := s.Slot - d.first
 	switch {
-	case ticks == 0 || session >= uint32(len(d.files)) || c.limit.excludes(s.slot) || s.traits&alone != 0 && !c.admits(s):
-	case k.marks && s.id < uint32(len(k.of.tracks)):
-		d.mark(session, k.of.tracks[s.id], s.traits, ticks)
-	case !k.marks && s.id < uint32(len(k.of.views)):
-		v, f := k.of.views[s.id], &d.files[session]
+	case ticks == 0 || session >= uint32(len(d.rows)) || c.limit.excludes(s.Slot) || s.Traits&summary.Alone != 0 && !c.admits(s):
+	case k.marks && s.ID < uint32(len(k.of.tracks)):
+		d.mark(session, k.of.tracks[s.ID], s.Traits, ticks)
+	case !k.marks && s.ID < uint32(len(k.of.views)):
+		v, f := k.of.views[s.ID], &d.rows[session]
 		if v == 0 {
-			v = c.viewOf(k.of, s.id)
+			v = c.viewOf(k.of, s.ID)
 		}
-		if !f.sight(v, ticks) {
-			d.others = append(d.others, sighting{ticks, v, f.next})
+		if !f.addPresence(v, ticks) {
+			d.others = append(d.others, presence{ticks, v, f.next})
 			f.next = uint32(len(d.others))
 		}
 	}
 }
 
-// admits reports whether a stretch that stands alone is read. That depends on who asks, so a poll only notes its session.
-func (c *canvass) admits(s *stretch) bool {
+// admits reports whether an interval that stands alone is read. That depends on who asks, so a scan only notes its session.
+func (c *scanner) admits(s *summary.Interval) bool {
 	if !c.personal {
-		c.lonely = append(c.lonely, s.slot)
+		c.unjoined = append(c.unjoined, s.Slot)
 	}
-	return c.personal && s.counts(c.reads())
+	return c.personal && s.ReadBy(c.reads())
 }
 
-// fileShelvedMarks and fileShelvedSightings are a poll's inner loops: file, for the usual record. They return the bytes filed.
-func (d *dossiers) fileShelvedMarks(k *cursor, ruler *Ruler, end uint32) int {
-	base, rest := &k.shelf.base, k.rest
-	if base.length != 0 {
+// putStoredMarks and putStoredPresence are a scan's inner loops: put, for the usual record. They return the bytes read.
+func (d *batch) putStoredMarks(k *cursor, ruler *Ruler, end uint32) int {
+	base, rest := &k.bucket.Base, k.rest
+	if base.Length != 0 {
 		return 0
 	}
 	// The loop keeps all that it needs in registers, and stores nothing that the next record waits for but its marks.
-	tracks, first, files := k.of.tracks[base.id:], d.first-base.slot, d.files[:end-d.first]
-	start, length, shift := base.from-ruler.Span.From, ruler.Span.Length(), ruler.Shift
+	tracks, first, rows := k.of.tracks[base.ID:], d.first-base.Slot, d.rows[:end-d.first]
+	start, length, shift := base.From-ruler.Span.From, ruler.Span.Length(), ruler.Shift
 	signs, stride, written := d.signs, d.tracks, d.written
-	for ; len(rest) >= recordBytes; rest = rest[recordBytes:] {
-		r := recordAt(rest)
-		session, from := r.slot()-first, start+r.from()
-		if session >= uint32(len(files)) || r.traits()&alone != 0 || int(r.id()) >= len(tracks) {
+	for ; len(rest) >= summary.RecordBytes; rest = rest[summary.RecordBytes:] {
+		r := summary.RecordAt(rest)
+		session, from := r.Slot()-first, start+r.From()
+		if session >= uint32(len(rows)) || r.Traits()&summary.Alone != 0 || int(r.ID()) >= len(tracks) {
 			break
 		}
-		if t, from, to := tracks[r.id()], max(from, 0), min(from+r.length(), length); from < to && t != nil {
-			at := (session*stride+t.index)*signKinds + uint32(kindOfSign[r.traits()])
+		if t, from, to := tracks[r.ID()], max(from, 0), min(from+r.Length(), length); from < to && t != nil {
+			at := (session*stride+t.index)*signKinds + uint32(kindOfSign[r.Traits()])
 			signs[at] |= ticksOf(from, to, shift)
-			files[session].marked |= senderBit(t.sender)
+			rows[session].marked |= senderBit(t.sender)
 			written = append(written, at)
 		}
 	}
@@ -125,18 +127,18 @@ func (d *dossiers) fileShelvedMarks(k *cursor, ruler *Ruler, end uint32) int {
 	return len(k.rest) - len(rest)
 }
 
-func (d *dossiers) fileShelvedSightings(k *cursor, ruler *Ruler, end uint32) int {
-	base, rest := &k.shelf.base, k.rest
-	views, first, files := k.of.views[base.id:], d.first-base.slot, d.files[:end-d.first]
-	start, length, shift := base.from-ruler.Span.From, ruler.Span.Length(), ruler.Shift
-	for ; len(rest) >= recordBytes && base.length == 0; rest = rest[recordBytes:] {
-		r := recordAt(rest)
-		session, from := r.slot()-first, start+r.from()
-		if session >= uint32(len(files)) || r.traits() != 0 || int(r.id()) >= len(views) {
+func (d *batch) putStoredPresence(k *cursor, ruler *Ruler, end uint32) int {
+	base, rest := &k.bucket.Base, k.rest
+	views, first, rows := k.of.views[base.ID:], d.first-base.Slot, d.rows[:end-d.first]
+	start, length, shift := base.From-ruler.Span.From, ruler.Span.Length(), ruler.Shift
+	for ; len(rest) >= summary.RecordBytes && base.Length == 0; rest = rest[summary.RecordBytes:] {
+		r := summary.RecordAt(rest)
+		session, from := r.Slot()-first, start+r.From()
+		if session >= uint32(len(rows)) || r.Traits() != 0 || int(r.ID()) >= len(views) {
 			break
 		}
-		if from, to := max(from, 0), min(from+r.length(), length); from < to {
-			if v := views[r.id()]; v == 0 || !files[session].sight(v, ticksOf(from, to, shift)) {
+		if from, to := max(from, 0), min(from+r.Length(), length); from < to {
+			if v := views[r.ID()]; v == 0 || !rows[session].addPresence(v, ticksOf(from, to, shift)) {
 				break
 			}
 		}

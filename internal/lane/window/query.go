@@ -1,26 +1,29 @@
+// Package window answers questions about a lane's summaries, with counts that add up over lanes in any order.
+//
+// A Probe is the dear one. A scanner goes through the lane's sessions in batches and classifies each against the episode. The
+// partial result over frozen sets is cached, and each probe then adjusts it for the few sessions that are special to it.
 package window
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
-	"example.com/freezeframe/report"
+	"example.com/freezeframe/internal/lane/summary"
 )
 
-// Stream is one sender's track.
-type Stream struct {
-	From  string
-	Track string
-	Kind  report.Kind
-}
+// These are the summary's own, so that whoever only asks needs no other package.
+type (
+	Stream     = summary.Stream
+	Grid       = summary.Grid
+	GridAnswer = summary.GridAnswer
+	Series     = summary.Series
+	Cell       = summary.Cell
+)
 
-// Compare orders streams by sender, track and kind.
-func (s Stream) Compare(o Stream) int {
-	return cmp.Or(cmp.Compare(s.From, o.From), cmp.Compare(s.Track, o.Track), cmp.Compare(s.Kind, o.Kind))
-}
+// Reach and Blur are the margins that a question must keep: see package summary.
+const Reach, Blur = summary.Reach, summary.Blur
 
 // Query is a batch of questions to one lane.
 type Query struct {
@@ -65,14 +68,29 @@ func (q *Query) Reads() clock.Span {
 	return ends
 }
 
-// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The memo may be nil.
-func Ask(q *Query, r *roster.Roster, sets []*Set, memo *Memo) *Answer {
+// Need returns what the probes and moments need. A grid needs only Counts.
+func (q *Query) Need() *summary.Need {
+	n := &summary.Need{Hurts: len(q.Moments) > 0}
+	for i := range q.Probes {
+		n.Add(q.Probes[i].reads(), q.Probes[i].Ruler.Span)
+	}
+	for i := range q.Moments {
+		n.Add(q.Moments[i].reads(), clock.Instant(q.Moments[i].At))
+	}
+	for i := range q.Attached {
+		n.Add(q.Attached[i].reads(), clock.Instant(q.Attached[i].At))
+	}
+	return n
+}
+
+// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The cache may be nil.
+func Ask(q *Query, r *roster.Roster, sets []*summary.Set, cache *ScanCache) *Answer {
 	a := &Answer{}
 	for i := range q.Grids {
-		a.Grids = append(a.Grids, q.Grids[i].Ask(CountsOf(sets)))
+		a.Grids = append(a.Grids, q.Grids[i].Ask(summary.CountsOf(sets)))
 	}
 	for i := range q.Probes {
-		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets, memo))
+		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets, cache))
 	}
 	for i := range q.Moments {
 		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
@@ -84,16 +102,6 @@ func Ask(q *Query, r *roster.Roster, sets []*Set, memo *Memo) *Answer {
 		a.Extended = 1
 	}
 	return a
-}
-
-func within(sets []*Set, ends clock.Span) []*Set {
-	var found []*Set
-	for _, s := range sets {
-		if s.ends.Overlaps(ends) {
-			found = append(found, s)
-		}
-	}
-	return found
 }
 
 // Merge adds another lane's answer to the same query. It neither changes b nor keeps a part of it that it will change.

@@ -1,6 +1,10 @@
 package window
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/summary"
+)
 
 // MaxWitnessTracks is the most distinct tracks that a session may take in during a ruler's time, and still be a witness.
 // It is ten pages of a full gallery. A client that invents ids would otherwise make every ticket in its room as dear as it liked.
@@ -14,10 +18,10 @@ type trackLimit struct {
 	shapes [][]bool
 }
 
-func (p *Probe) limitTracks(sets []*Set, slots int) (l trackLimit) {
+func (p *Probe) limitTracks(sets []*summary.Set, slots int) (l trackLimit) {
 	streams := 0
 	for _, s := range sets {
-		streams += len(s.streams)
+		streams += len(s.Streams)
 	}
 	if streams <= MaxWitnessTracks {
 		return l
@@ -26,10 +30,10 @@ func (p *Probe) limitTracks(sets []*Set, slots int) (l trackLimit) {
 	var all []watch
 	reads, atMost := p.reads(), make([]int, slots)
 	for i, s := range sets {
-		s.watching.near(p.Ruler.Span, func(run *stretch) bool {
-			if int(run.slot) < slots && run.counts(reads) {
-				all = append(all, watch{uint32(i), run.slot, run.id})
-				atMost[run.slot] += len(s.shapes[run.id].streams)
+		s.Watching.Near(p.Ruler.Span, func(run *summary.Interval) bool {
+			if int(run.Slot) < slots && run.ReadBy(reads) {
+				all = append(all, watch{uint32(i), run.Slot, run.ID})
+				atMost[run.Slot] += len(s.Shapes[run.ID].Streams)
 			}
 			return true
 		})
@@ -42,8 +46,8 @@ func (p *Probe) limitTracks(sets []*Set, slots int) (l trackLimit) {
 		if distinct[w.slot] == nil {
 			distinct[w.slot] = map[Stream]bool{}
 		}
-		for _, id := range sets[w.set].shapes[w.shape].streams {
-			distinct[w.slot][sets[w.set].streams[id]] = true
+		for _, id := range sets[w.set].Shapes[w.shape].Streams {
+			distinct[w.slot][sets[w.set].Streams[id]] = true
 		}
 		if len(distinct[w.slot]) > MaxWitnessTracks {
 			l.over = append(l.over, w.slot)
@@ -51,7 +55,7 @@ func (p *Probe) limitTracks(sets []*Set, slots int) (l trackLimit) {
 	}
 	slices.Sort(l.over)
 	for _, s := range sets {
-		l.shapes = append(l.shapes, make([]bool, len(s.shapes)))
+		l.shapes = append(l.shapes, make([]bool, len(s.Shapes)))
 	}
 	for _, w := range all {
 		if !l.excludes(w.slot) {
@@ -67,20 +71,20 @@ func (l *trackLimit) excludes(slot uint32) bool {
 }
 
 // streamsOf returns the numbers of those streams of the nth set on which a session may be judged.
-func (l *trackLimit) streamsOf(n int, s *Set) (ids []uint32) {
+func (l *trackLimit) streamsOf(n int, s *summary.Set) (ids []uint32) {
 	if l.shapes == nil {
-		ids = make([]uint32, len(s.streams))
+		ids = make([]uint32, len(s.Streams))
 		for id := range ids {
 			ids[id] = uint32(id)
 		}
 		return ids
 	}
-	listed := make([]bool, len(s.streams))
+	listed := make([]bool, len(s.Streams))
 	for shape, had := range l.shapes[n] {
 		if !had {
 			continue
 		}
-		for _, id := range s.shapes[shape].streams {
+		for _, id := range s.Shapes[shape].Streams {
 			if !listed[id] {
 				ids, listed[id] = append(ids, id), true
 			}

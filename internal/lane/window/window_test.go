@@ -13,6 +13,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -35,13 +36,13 @@ type entry struct {
 
 type testLane struct {
 	roster roster.Roster
-	sets   []*Set
+	sets   []*summary.Set
 }
 
 func (l *testLane) add(tb testing.TB, set int, e *entry) {
 	tb.Helper()
 	for len(l.sets) <= set {
-		l.sets = append(l.sets, NewSet())
+		l.sets = append(l.sets, summary.NewSet())
 	}
 	slot, _ := l.roster.Add(report.Session{ID: e.session, Participant: "p" + e.session})
 	layout, err := report.ParseLayout(report.AppendLayout(nil, &e.report))
@@ -62,11 +63,11 @@ func laneOf(tb testing.TB, entries []entry) *testLane {
 	return &l
 }
 
-func sealed(tb testing.TB, s *Set) *Set {
+func sealed(tb testing.TB, s *summary.Set) *summary.Set {
 	tb.Helper()
 	b, err := s.AppendBinary(nil)
 	if err == nil {
-		s, err = Decode(b)
+		s, err = summary.Decode(b)
 	}
 	if err != nil {
 		tb.Fatal(err)
@@ -85,7 +86,7 @@ func received(s Stream, lostMs int) report.Received {
 	return t
 }
 
-// randomEntries is a room with everything that makes stretches hard to join: gaps, long and vague reports, moves and pauses.
+// randomEntries is a room with everything that makes intervals hard to join: gaps, long and vague reports, moves and pauses.
 func randomEntries(dice *rand.Rand) (entries []entry) {
 	pick := func(values ...int) int { return values[dice.IntN(len(values))] }
 	for session := range 1 + dice.IntN(12) {
@@ -190,7 +191,7 @@ func TestCountIsExact(t *testing.T) {
 				want++
 			}
 		}
-		if a, b := Count(open, span), Count([]*Set{sealed(t, open[0])}, span); a != want || b != want {
+		if a, b := summary.Count(open, span), summary.Count([]*summary.Set{sealed(t, open[0])}, span); a != want || b != want {
 			t.Fatalf("%v holds %d reports, but counts %d open and %d sealed", span, want, a, b)
 		}
 	}
@@ -198,12 +199,12 @@ func TestCountIsExact(t *testing.T) {
 
 func TestCountStepsAgreesWithCount(t *testing.T) {
 	open := laneOf(t, randomEntries(rand.New(rand.NewPCG(4, 0)))).sets[0]
-	sets := []*Set{open, sealed(t, open)}
+	sets := []*summary.Set{open, sealed(t, open)}
 	const from, step = epoch + 12_000, 3000
 	counts := make([]int, 15)
-	CountSteps(CountsOf(sets), from, step, counts)
+	summary.CountSteps(summary.CountsOf(sets), from, step, counts)
 	for i, got := range counts {
-		if want := Count(sets, clock.Span{From: from + int64(i)*step, To: from + int64(i+1)*step}); got != want {
+		if want := summary.Count(sets, clock.Span{From: from + int64(i)*step, To: from + int64(i+1)*step}); got != want {
 			t.Errorf("step %d has %d reports, want %d", i, got, want)
 		}
 	}
@@ -230,10 +231,10 @@ func viewer(name, seconds string) (entries []entry) {
 	return entries
 }
 
-func TestFates(t *testing.T) {
+func TestClasses(t *testing.T) {
 	for _, c := range []struct {
 		name, seconds string
-		want          Fate
+		want          Class
 	}{
 		{"the episode", "      ######", Together},
 		{"stopped reporting in it", "      ##??????", Together},
@@ -249,10 +250,10 @@ func TestFates(t *testing.T) {
 		lane, p := laneOf(t, viewer("v", c.seconds)), probeOf(clock.Span{From: epoch + 20_100, To: epoch + 25_900})
 		got := unseen
 		for _, o := range p.ask(&lane.roster, lane.sets, nil).Outcomes {
-			got = Fate(slices.Index(o.Fates[:], 1))
+			got = Class(slices.Index(o.Classes[:], 1))
 		}
 		if got != c.want {
-			t.Errorf("%s: fate %d, want %d", c.name, got, c.want)
+			t.Errorf("%s: class %d, want %d", c.name, got, c.want)
 		}
 	}
 }
@@ -269,7 +270,7 @@ func TestGridAndMoment(t *testing.T) {
 	}, &lane.roster, lane.sets, nil)
 
 	want := &Answer{
-		Grids: []GridAnswer{NewGridAnswer([]Series{{Stream: hostMic, Relay: "r", Cells: []Cell{
+		Grids: []GridAnswer{summary.NewGridAnswer([]Series{{Stream: hostMic, Relay: "r", Cells: []Cell{
 			{Step: 0, WatchedMs: 2000},
 			{Step: 1, WatchedMs: 2000, HitMs: 1000, LostMs: 1000},
 			{Step: 2, WatchedMs: 1000, HitMs: 1000, LostMs: 1000},
@@ -300,7 +301,7 @@ func TestHostileReportsCostNoMoreThanTheirSize(t *testing.T) {
 		t.Errorf("%d bytes of reports take %d in memory and %d stored", input, memory, len(stored))
 	}
 	everything := Grid{Span: clock.Span{From: -1e14, To: 1e14}, StepSeconds: 1e9}
-	answer := everything.Ask(CountsOf(lane.sets))
+	answer := everything.Ask(summary.CountsOf(lane.sets))
 	if got := len(overTheWire(t, &answer).Series()); got != 200*report.MaxTracks {
 		t.Errorf("the grid has %d series", got)
 	}
@@ -309,7 +310,7 @@ func TestHostileReportsCostNoMoreThanTheirSize(t *testing.T) {
 func TestReadsMayRunTogether(t *testing.T) {
 	dice := rand.New(rand.NewPCG(2, 0))
 	lane, q := laneOf(t, randomEntries(dice)), randomQuery(dice)
-	want, sets := Ask(q, &lane.roster, lane.sets, nil), []*Set{sealed(t, lane.sets[0])}
+	want, sets := Ask(q, &lane.roster, lane.sets, nil), []*summary.Set{sealed(t, lane.sets[0])}
 	var readers sync.WaitGroup
 	for range 4 {
 		readers.Go(func() {

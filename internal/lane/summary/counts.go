@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"cmp"
@@ -13,11 +13,11 @@ import (
 // Counts is the part of a Set that is sums over its sessions, which is all that a Grid needs.
 // It comes first in a stored set, and can be read alone.
 type Counts struct {
-	// ends covers the reports' ends.
-	ends    clock.Span
-	streams []Stream
-	relays  []string
-	shapes  []shape
+	// Ends covers the reports' ends.
+	Ends    clock.Span
+	Streams []Stream
+	Relays  []string
+	Shapes  []Shape
 
 	// They are either being built, or were decoded and are read when they are needed.
 	open *builder
@@ -64,7 +64,7 @@ func CountsOf(sets []*Set) []*Counts {
 // Senders returns the senders of the counts' streams in order, or none if they are more than most.
 func Senders(all []*Counts, most int) (senders []string) {
 	for _, c := range all {
-		for _, stream := range c.streams {
+		for _, stream := range c.Streams {
 			if slices.Contains(senders, stream.From) {
 				continue
 			}
@@ -140,5 +140,5 @@ func CountSteps(all []*Counts, from, step int64, counts []int) {
 
 // Bytes estimates the memory of decoded counts.
 func (c *Counts) Bytes() int {
-	return nameBytes*(len(c.streams)+len(c.relays)+len(c.shapes)) + c.byDetail[Seconds].size() + c.byDetail[Tens].size()
+	return nameBytes*(len(c.Streams)+len(c.Relays)+len(c.Shapes)) + c.byDetail[Seconds].size() + c.byDetail[Tens].size()
 }

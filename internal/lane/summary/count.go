@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"encoding/binary"
@@ -12,7 +12,7 @@ import (
 // Count returns how many of the sets' reports end in the span.
 func Count(sets []*Set, span clock.Span) int {
 	n := 0
-	for _, s := range within(sets, span) {
+	for _, s := range Within(sets, span) {
 		switch {
 		case s.sealed == nil:
 			n += s.open.arrivals.count(span)
@@ -25,7 +25,7 @@ func Count(sets []*Set, span clock.Span) int {
 	return n
 }
 
-func (s *Set) endsWithin(span clock.Span) bool { return s.ends.Intersect(span) == s.ends }
+func (s *Set) endsWithin(span clock.Span) bool { return s.Ends.Intersect(span) == s.Ends }
 
 // secondOf rounds down, also before 1970, where a wild clock can place a report.
 func secondOf(ms int64) int64 {
@@ -158,7 +158,7 @@ func (p *sections) count(span clock.Span) (n int) {
 		if second.Intersect(span) == second {
 			n += reports
 		} else if second.Overlaps(span) {
-			n += countStored(p.ends.bytes()[from:to], second.From, span)
+			n += countStored(p.ends.Bytes()[from:to], second.From, span)
 		}
 	})
 	return n

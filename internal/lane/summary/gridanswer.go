@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"cmp"
@@ -96,7 +96,7 @@ func (a *GridAnswer) Series() (series []Series) {
 		l.each(func(relay string, s Stream) { series = append(series, Series{s, relay, cells}) })
 	}
 	spareTotals.Put(sum)
-	sortBy(series, func(a, b *Series) int { return cmp.Or(a.Compare(b.Stream), cmp.Compare(a.Relay, b.Relay)) })
+	slices.SortFunc(series, func(a, b Series) int { return cmp.Or(a.Compare(b.Stream), cmp.Compare(a.Relay, b.Relay)) })
 	return series
 }
 

@@ -9,18 +9,19 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
 // Reports arrive a few sessions at a time, sets are sealed now and then, and people ask about the same few episodes.
-func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
-	// Lanes share a memo, and the same episodes.
+func TestCachedScansGiveTheAnswersOfFreshOnes(t *testing.T) {
+	// Lanes share a cache, and the same episodes.
 	hits, limits := 0, [...]int{8 << 10, 4 << 20}
-	memos := [...]*Memo{NewMemo(limits[0]), NewMemo(limits[1])}
+	caches := [...]*ScanCache{NewScanCache(limits[0]), NewScanCache(limits[1])}
 	for seed := range uint64(40) {
 		dice := rand.New(rand.NewPCG(seed, 1))
-		memo, limit := memos[seed%2], limits[seed%2]
-		memo.leastJudged = 0
+		cache, limit := caches[seed%2], limits[seed%2]
+		cache.leastJudged = 0
 		var live, whole testLane
 		for idle := range dice.IntN(250) {
 			live.roster.Add(report.Session{ID: fmt.Sprint("idle", idle), Participant: fmt.Sprint("p", idle)})
@@ -42,24 +43,24 @@ func TestRememberedPollsGiveTheAnswersOfFreshOnes(t *testing.T) {
 			}
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
-				if _, found := memo.polls.Get(memo.key(&p, slices.DeleteFunc(p.setsOf(live.sets), func(s *Set) bool { return s.Serial() == 0 }), nil)); found {
+				if _, found := cache.partials.Get(cache.key(&p, slices.DeleteFunc(p.setsOf(live.sets), func(s *summary.Set) bool { return s.Serial() == 0 }), nil)); found {
 					hits++
 				}
-				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, memo), equalAnswers); diff != "" {
+				if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, cache), equalAnswers); diff != "" {
 					t.Fatalf("seed %d (-fresh +remembered):\n%s", seed, diff)
 				}
 			}
 		}
-		if memo.polls.Bytes() > limit {
-			t.Errorf("seed %d: a memo of %d bytes holds %d", seed, limit, memo.polls.Bytes())
+		if cache.partials.Bytes() > limit {
+			t.Errorf("seed %d: a cache of %d bytes holds %d", seed, limit, cache.partials.Bytes())
 		}
 	}
 	if hits < 500 {
-		t.Errorf("only %d probes found their poll remembered", hits)
+		t.Errorf("only %d probes found their scan remembered", hits)
 	}
 }
 
-// variantOf is another person's probe. Now and then it differs in one of the things that a poll depends on.
+// variantOf is another person's probe. Now and then it differs in one of the things that a scan depends on.
 func variantOf(p Probe, dice *rand.Rand) Probe {
 	p.Skip, p.Named = fmt.Sprint(dice.IntN(12)), []string{fmt.Sprint("p", dice.IntN(12)), fmt.Sprint("p", dice.IntN(12))}
 	p.Near, p.Witnesses, p.Until = []string{"a", "b", ""}[dice.IntN(3)], dice.IntN(5), p.Until+int64(dice.IntN(2)*dice.IntN(20_000))
@@ -101,8 +102,8 @@ func FuzzProbeAnswer(f *testing.F) {
 func TestSnapshotsGiveTheAnswersOfTheOpenSet(t *testing.T) {
 	reused := 0
 	for seed := range uint64(12) {
-		dice, memo := rand.New(rand.NewPCG(seed, 3)), NewMemo(4<<20)
-		memo.leastJudged = 0
+		dice, cache := rand.New(rand.NewPCG(seed, 3)), NewScanCache(4<<20)
+		cache.leastJudged = 0
 		var entries []entry
 		for group := range 8 {
 			for _, e := range randomEntries(dice) {
@@ -127,17 +128,17 @@ func TestSnapshotsGiveTheAnswersOfTheOpenSet(t *testing.T) {
 				live.add(t, 0, &batch[i])
 				whole.add(t, 0, &batch[i])
 			}
-			p, before := variantOf(episodes[dice.IntN(2)], dice), live.sets[0].open.snapshots.latest
-			if before != nil && len(before.changedFrom) > 0 && len(before.changedBefore(p.Ruler.Span.To)) <= live.roster.Len()/amendedShare {
+			p := variantOf(episodes[dice.IntN(2)], dice)
+			if _, changed := live.sets[0].SnapshotUntil(p.Ruler.Span.To, live.roster.Len()/adjustedShare); len(changed) > 0 {
 				reused++
 			}
-			if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, memo), equalAnswers); diff != "" {
+			if diff := cmp.Diff(p.ask(&whole.roster, whole.sets, nil), p.ask(&live.roster, live.sets, cache), equalAnswers); diff != "" {
 				t.Fatalf("seed %d (-fresh +from a snapshot):\n%s", seed, diff)
 			}
 		}
 	}
-	if reused < 100 {
-		t.Errorf("only %d probes could use an older snapshot", reused)
+	if reused < 50 {
+		t.Errorf("only %d probes used a snapshot that lacked something", reused)
 	}
 }
 

@@ -4,15 +4,16 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
-// Each set numbers its streams, relays and shapes in its own way. These are a canvass's terms for all of them.
+// Each set numbers its streams, relays and shapes in its own way. These are a scanner's terms for all of them.
 
-// translation is a set's numbers in a canvass's terms.
-type translation struct {
-	*Set
-	views  []uint32 // by shape: its number in canvass.views, or 0 until it is needed
+// mapping is a set's numbers in a scanner's terms.
+type mapping struct {
+	*summary.Set
+	views  []uint32 // by shape: its number in scanner.views, or 0 until it is needed
 	tracks []*track // by stream: nil if nobody is judged on it
 }
 
@@ -46,52 +47,52 @@ type relay struct {
 	changes *Histogram
 }
 
-// diet is a shape without its relay.
-type diet struct {
+// subscription is a shape without its relay.
+type subscription struct {
 	sends  bool
 	tracks []*track
-	// charges is how to judge a session that had no other diet. Compared says that one with no sign is a witness.
-	charges  []charge
-	compared bool
+	// selectors is how to judge a session that had no other subscription. Compared says that one with no sign is a witness.
+	selectors []selector
+	compared  bool
 }
 
 // view is a shape in common terms, and counts the sessions that are judged by it.
 type view struct {
-	*diet
+	*subscription
 	relay *relay
 	by    string
 	// earlier is the number of the relay's view before this one.
 	earlier uint32
 	// untroubled counts the sessions that had this shape throughout, and no sign. Most do.
 	untroubled int32
-	votes      []votes // by charge
+	counters   []counters // by selector
 }
 
-// votes counts sessions by fate, and then those that were starved and silent.
-type votes [Fates + 2]int32
+// counters counts sessions by class, and then those that were starved and silent.
+type counters [Classes + 2]int32
 
 const (
-	starvedVotes = Fates + iota
-	silentVotes
+	starvedCounter = Classes + iota
+	silentCounter
 )
 
-// translate numbers the sets' tracks, and their senders in order of id.
-func (c *canvass) translate(sets []*Set) []translation {
+// mapSets numbers the sets' tracks, and their senders in order of id.
+func (c *scanner) mapSets(sets []*summary.Set) []mapping {
 	relays, ids := 0, make([][]uint32, len(sets))
 	for i, s := range sets {
-		relays, ids[i] = max(relays, len(s.relays)), c.limit.streamsOf(i, s)
+		relays, ids[i] = max(relays, len(s.Relays)), c.limit.streamsOf(i, s)
 		for _, id := range ids[i] {
-			c.senders = append(c.senders, s.streams[id].From)
+			c.senders = append(c.senders, s.Streams[id].From)
 		}
 	}
 	c.relays, c.views = make(map[string]*relay, relays), make([]view, 1, relays+8)
 	slices.Sort(c.senders)
 	c.senders = slices.Compact(c.senders)
-	all, tracks := make([]translation, len(sets)), map[Stream]*track{}
+	all, tracks := make([]mapping, len(sets)), map[Stream]*track{}
 	for i, s := range sets {
-		all[i] = translation{Set: s, views: make([]uint32, len(s.shapes)), tracks: make([]*track, len(s.streams))}
+		all[i] = mapping{Set: s, views: make([]uint32, len(s.Shapes)), tracks: make([]*track, len(s.Streams))}
 		for _, id := range ids[i] {
-			stream := s.streams[id]
+			stream := s.Streams[id]
 			t := tracks[stream]
 			if t == nil {
 				sender, _ := slices.BinarySearch(c.senders, stream.From)
@@ -127,19 +128,19 @@ func (p *Probe) match(t *track, stream Stream) {
 }
 
 // viewOf gives one view to the same shape in all sets, so that a session that spans them has only one.
-func (c *canvass) viewOf(s *translation, id uint32) uint32 {
-	sh := &s.shapes[id]
-	name := s.relays[sh.relay]
+func (c *scanner) viewOf(s *mapping, id uint32) uint32 {
+	sh := &s.Shapes[id]
+	name := s.Relays[sh.Relay]
 	at := c.relays[name]
 	if at == nil {
 		at = &c.spareRelays.take(1)[0]
 		at.Relay, c.relays[name] = name, at
 	}
-	d := c.dietOf(s, sh)
-	// A relay has few diets. One that has very many gets some twice, which costs time and no truth.
+	d := c.subscriptionOf(s, sh)
+	// A relay has few subscriptions. One that has very many gets some twice, which costs time and no truth.
 	const searched = 16
 	for number, depth := at.newest, 0; number != 0 && depth < searched; number, depth = c.views[number].earlier, depth+1 {
-		if c.views[number].diet == d {
+		if c.views[number].subscription == d {
 			s.views[id] = number
 			return number
 		}
@@ -148,19 +149,19 @@ func (c *canvass) viewOf(s *translation, id uint32) uint32 {
 	return s.views[id]
 }
 
-func (c *canvass) newView(d *diet, at *relay, by string) uint32 {
-	c.views = append(c.views, view{diet: d, relay: at, by: by, earlier: at.newest, votes: c.spareVotes.take(len(d.charges))})
+func (c *scanner) newView(d *subscription, at *relay, by string) uint32 {
+	c.views = append(c.views, view{subscription: d, relay: at, by: by, earlier: at.newest, counters: c.spareCounters.take(len(d.selectors))})
 	at.newest = uint32(len(c.views) - 1)
 	return at.newest
 }
 
-// stock hands out zero values from a few allocations, as a keynote's probe needs some for each of hundreds of relays.
-type stock[T any] struct {
+// slab hands out zero values from a few allocations, as a keynote's probe needs some for each of hundreds of relays.
+type slab[T any] struct {
 	rest  []T
 	taken int
 }
 
-func (s *stock[T]) take(n int) []T {
+func (s *slab[T]) take(n int) []T {
 	if s.taken += n; len(s.rest) < n {
 		s.rest = make([]T, max(n, s.taken/2))
 	}
@@ -169,30 +170,30 @@ func (s *stock[T]) take(n int) []T {
 	return taken
 }
 
-func (c *canvass) dietOf(s *translation, sh *shape) *diet {
+func (c *scanner) subscriptionOf(s *mapping, sh *summary.Shape) *subscription {
 	// A crowd's shapes mostly differ in nothing but their relay.
-	if last := &c.lastDiet; last.of == s && last.shape.sends == sh.sends && slices.Equal(last.shape.streams, sh.streams) {
-		return last.diet
+	if last := &c.lastSubscription; last.of == s && last.shape.Sends == sh.Sends && slices.Equal(last.shape.Streams, sh.Streams) {
+		return last.subscription
 	}
-	d := &diet{sends: sh.sends, tracks: make([]*track, len(sh.streams))}
-	for i, stream := range sh.streams {
+	d := &subscription{sends: sh.Sends, tracks: make([]*track, len(sh.Streams))}
+	for i, stream := range sh.Streams {
 		d.tracks[i] = s.tracks[stream]
 	}
 	slices.SortFunc(d.tracks, func(a, b *track) int { return int(a.index) - int(b.index) })
 	key := make([]byte, 1, 64)
-	if sh.sends {
+	if sh.Sends {
 		key[0] = 1
 	}
 	for _, t := range d.tracks {
 		key = binary.AppendUvarint(key, uint64(t.index))
 	}
-	if known := c.diets[string(key)]; known != nil {
+	if known := c.subscriptions[string(key)]; known != nil {
 		d = known
 	} else {
-		d.charges = c.chargesOf(d.watched(nil, c.whole), c.whole)
-		d.compared = slices.ContainsFunc(d.charges, func(ch charge) bool { return ch.lost && ch.spared != unseen })
-		c.diets[string(key)] = d
+		d.selectors = c.selectorsOf(d.watched(nil, c.whole), c.whole)
+		d.compared = slices.ContainsFunc(d.selectors, func(ch selector) bool { return ch.lost && ch.spared != unseen })
+		c.subscriptions[string(key)] = d
 	}
-	c.lastDiet.of, c.lastDiet.shape, c.lastDiet.diet = s, sh, d
+	c.lastSubscription.of, c.lastSubscription.shape, c.lastSubscription.subscription = s, sh, d
 	return d
 }

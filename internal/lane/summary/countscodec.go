@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"encoding/binary"
@@ -16,7 +16,7 @@ func sizeAt(d Detail) int { return 1 + 4*int(d) }
 
 // CountsSize returns how many of a stored set's first bytes DecodeCounts needs, given the first HeadBytes.
 func CountsSize(head []byte, d Detail) int {
-	if len(head) < HeadBytes || head[0] != formatVersion {
+	if len(head) < HeadBytes || head[0] != FormatVersion {
 		return len(head)
 	}
 	return int(binary.LittleEndian.Uint32(head[sizeAt(d):]))
@@ -37,7 +37,7 @@ func (c *Counts) appendCounts(dst []byte) []byte {
 		byDetail = c.open.sealed()
 	}
 	start := len(dst)
-	dst = append(append(dst, formatVersion), make([]byte, HeadBytes-1)...)
+	dst = append(append(dst, FormatVersion), make([]byte, HeadBytes-1)...)
 	dst = byDetail[Tens].append(c.appendNames(dst))
 	middle := len(dst)
 	if byDetail[Tens].size() > 0 {
@@ -72,7 +72,7 @@ func (c *columns) read(r *varint.Reader) {
 
 // DecodeCounts reads from the front of a stored set the counts that serve grids of some detail. It keeps b.
 func DecodeCounts(b []byte, d Detail) (*Counts, error) {
-	if len(b) > 0 && b[0] != formatVersion {
+	if len(b) > 0 && b[0] != FormatVersion {
 		return nil, ErrVersion
 	}
 	end := CountsSize(b, d) - crc32.Size
@@ -96,40 +96,40 @@ func DecodeCounts(b []byte, d Detail) (*Counts, error) {
 }
 
 func (c *Counts) appendNames(dst []byte) []byte {
-	dst = binary.AppendUvarint(appendSpan(dst, c.ends), uint64(len(c.streams)))
-	for _, stream := range c.streams {
+	dst = binary.AppendUvarint(appendSpan(dst, c.Ends), uint64(len(c.Streams)))
+	for _, stream := range c.Streams {
 		dst = stream.append(dst)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(c.relays)))
-	for _, relay := range c.relays {
+	dst = binary.AppendUvarint(dst, uint64(len(c.Relays)))
+	for _, relay := range c.Relays {
 		dst = varint.AppendBytes(dst, relay)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(c.shapes)))
-	for i := range c.shapes {
-		dst = c.shapes[i].append(dst)
+	dst = binary.AppendUvarint(dst, uint64(len(c.Shapes)))
+	for i := range c.Shapes {
+		dst = c.Shapes[i].append(dst)
 	}
 	return dst
 }
 
 func (c *Counts) readNames(r *varint.Reader) {
-	c.ends = readSpan(r)
-	c.streams = make([]Stream, r.Count())
-	for i := range c.streams {
-		c.streams[i] = readStream(r)
+	c.Ends = readSpan(r)
+	c.Streams = make([]Stream, r.Count())
+	for i := range c.Streams {
+		c.Streams[i] = readStream(r)
 	}
 	// Each probe of a keynote goes through hundreds of relays and shapes, so they share what memory they can.
-	c.relays = r.Texts()
-	c.shapes = make([]shape, r.Count())
+	c.Relays = r.Texts()
+	c.Shapes = make([]Shape, r.Count())
 	var streams, before []uint32
-	for i := range c.shapes {
-		head := r.Below(2 * len(c.relays))
+	for i := range c.Shapes {
+		head := r.Below(2 * len(c.Relays))
 		streams = streams[:0]
 		for range r.Count() {
-			streams = append(streams, r.Below(len(c.streams)))
+			streams = append(streams, r.Below(len(c.Streams)))
 		}
 		if !slices.Equal(streams, before) {
 			before = slices.Clone(streams)
 		}
-		c.shapes[i] = shape{relay: head >> 1, sends: head&1 != 0, streams: before}
+		c.Shapes[i] = Shape{Relay: head >> 1, Sends: head&1 != 0, Streams: before}
 	}
 }

@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"maps"
@@ -52,22 +52,4 @@ func TestColumnsAddUpAsTheirValuesDo(t *testing.T) {
 			t.Fatalf("seed %d, %+v (-want +got):\n%s", seed, s, diff)
 		}
 	}
-}
-
-func FuzzGridAnswer(f *testing.F) {
-	lane := laneOf(f, viewer("v", "#-?#"))
-	grid := Grid{Span: lane.sets[0].ends}
-	b, _ := grid.Ask(CountsOf(lane.sets)).MarshalBinary()
-	f.Add(b)
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var a GridAnswer
-		if a.UnmarshalBinary(b) != nil {
-			return
-		}
-		for _, s := range a.Series() {
-			if !slices.IsSortedFunc(s.Cells, func(a, b Cell) int { return int(a.Step - b.Step) }) {
-				t.Errorf("the cells of %v are out of order", s.Stream)
-			}
-		}
-	})
 }

@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"math"
@@ -13,7 +13,7 @@ const snapshotEvery = 2
 
 // snapshots lets the tickets on a fault share their scans before it is sealed, which is when most of them come.
 //
-// A snapshot is an open set's stretches as they once were. It never changes, so scans of it can be cached as those of a
+// A snapshot is an open set's intervals as they once were. It never changes, so scans of it can be cached as those of a
 // stored set are. Nearly all that arrives afterwards is about later times, so it stands for all but a few sessions.
 type snapshots struct {
 	// taking is for readers. Add runs with none, so it needs no lock.
@@ -47,9 +47,9 @@ func (s *snapshot) changedBefore(until int64) (slots []uint32) {
 	return slots
 }
 
-// snapshotUntil returns a copy of an open set that is the same up to a time, but for at most so many sessions, and their slots.
+// SnapshotUntil returns a copy of an open set that is the same up to a time, but for at most so many sessions, and their slots.
 // It returns nil if there is none, and it is too soon to take another.
-func (s *Set) snapshotUntil(until int64, most int) (*Set, []uint32) {
+func (s *Set) SnapshotUntil(until int64, most int) (*Set, []uint32) {
 	all := &s.open.snapshots
 	all.taking.Lock()
 	defer all.taking.Unlock()
@@ -57,26 +57,26 @@ func (s *Set) snapshotUntil(until int64, most int) (*Set, []uint32) {
 		if changed := all.latest.changedBefore(until); len(changed) <= most {
 			return all.latest.Set, changed
 		}
-		if s.open.arrivals.reports-all.latest.reports < snapshotEvery*len(s.watching.newest) {
+		if s.open.arrivals.reports-all.latest.reports < snapshotEvery*len(s.Watching.Newest) {
 			return nil, nil
 		}
 	}
-	copied := &Set{watching: stretches{shelves: s.watching.shelved()}, marks: stretches{shelves: s.marks.shelved()}}
-	copied.relays, copied.shapes = slices.Clip(s.relays), slices.Clip(s.shapes)
+	copied := &Set{Watching: Intervals{Buckets: s.Watching.bucketed()}, Marks: Intervals{Buckets: s.Marks.bucketed()}}
+	copied.Relays, copied.Shapes = slices.Clip(s.Relays), slices.Clip(s.Shapes)
 	copied.Freeze()
 	all.latest = &snapshot{Set: copied, reports: s.open.arrivals.reports}
 	return copied, nil
 }
 
-// slotsNear lists the sessions of which a set tells during a span, and says whether they are at most so many.
-func (s *Set) slotsNear(span clock.Span, sessions, most int) (slots []uint32, few bool) {
+// SlotsNear lists the sessions of which a set tells during a span, and says whether they are at most so many.
+func (s *Set) SlotsNear(span clock.Span, sessions, most int) (slots []uint32, few bool) {
 	noted := make([]bool, sessions)
-	note := func(s *stretch) (more bool) {
-		if int(s.slot) < len(noted) && !noted[s.slot] {
-			slots, noted[s.slot] = append(slots, s.slot), true
+	note := func(s *Interval) (more bool) {
+		if int(s.Slot) < len(noted) && !noted[s.Slot] {
+			slots, noted[s.Slot] = append(slots, s.Slot), true
 		}
 		return len(slots) <= most
 	}
-	few = s.watching.near(span, note) && s.marks.near(span, note)
+	few = s.Watching.Near(span, note) && s.Marks.Near(span, note)
 	return slots, few
 }

@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"slices"
@@ -16,21 +16,21 @@ const MaxFoldMs = 24 * 3600 * 1000
 func Fold(all []*Counts) *Counts {
 	folded := new(Counts)
 	for _, c := range all {
-		folded.ends = folded.ends.Cover(c.ends)
+		folded.Ends = folded.Ends.Cover(c.Ends)
 	}
 	// The steps are whole leaves of tens, so that a column by step only has to be moved.
-	firstLeaf, step := Tens.position(secondOf(folded.ends.From-Reach))>>leafShift, Tens.seconds()
-	lastTen := Tens.position(secondOf(folded.ends.To))
+	firstLeaf, step := Tens.position(secondOf(folded.Ends.From-Reach))>>leafShift, Tens.seconds()
+	lastTen := Tens.position(secondOf(folded.Ends.To))
 	g := Grid{Span: clock.Span{From: firstLeaf << leafShift * step * 1000, To: (lastTen + 1) * step * 1000}, StepSeconds: step}
 
 	b := g.gather(all)
-	folded.streams, folded.relays = b.streams, b.relays
+	folded.Streams, folded.Relays = b.streams, b.relays
 	tens := &folded.byDetail[Tens]
 	var column []byte
-	b.addUp(func(p *pile, sum *total) {
+	b.addUp(func(p *group, sum *total) {
 		// A shape's column may hold any amounts, so trouble needs no section of its own.
 		column = sum.appendMoved(column[:0], firstLeaf)
-		folded.shapes, tens.watched = append(folded.shapes, p.shape), varint.AppendBytes(tens.watched, column)
+		folded.Shapes, tens.watched = append(folded.Shapes, p.Shape), varint.AppendBytes(tens.watched, column)
 	})
 	tens.watched = slices.Clone(tens.watched)
 

@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"slices"
@@ -23,8 +23,8 @@ type part struct {
 	held     atomic.Pointer[[]byte]
 }
 
-// bytes panics if the part was not among a question's Need.
-func (p *part) bytes() []byte { return *p.held.Load() }
+// Bytes panics if the part was not among a question's Need.
+func (p *part) Bytes() []byte { return *p.held.Load() }
 
 func (p *part) hold(b []byte) { p.held.Store(&b) }
 
@@ -32,26 +32,16 @@ func (p *part) hold(b []byte) { p.held.Store(&b) }
 type Need struct {
 	// Ends covers the ends of the reports that it reads.
 	Ends clock.Span
-	// It reads the stretches that overlap these times: those of hurts too, if that is set.
+	// It reads the intervals that overlap these times: those of hurts too, if that is set.
 	times []clock.Span
-	hurts bool
+	Hurts bool
 	// counts says that it counts the reports that end in Ends.
 	counts bool
 }
 
-// Need returns what the probes and moments need. A grid needs only Counts.
-func (q *Query) Need() *Need {
-	n := &Need{hurts: len(q.Moments) > 0}
-	for i := range q.Probes {
-		n.Ends, n.times = n.Ends.Cover(q.Probes[i].reads()), append(n.times, q.Probes[i].Ruler.Span)
-	}
-	for i := range q.Moments {
-		n.Ends, n.times = n.Ends.Cover(q.Moments[i].reads()), append(n.times, clock.Instant(q.Moments[i].At))
-	}
-	for i := range q.Attached {
-		n.Ends, n.times = n.Ends.Cover(q.Attached[i].reads()), append(n.times, clock.Instant(q.Attached[i].At))
-	}
-	return n
+// Add notes a question that reads the reports that end in one span, for what they tell of another.
+func (n *Need) Add(ends, during clock.Span) {
+	n.Ends, n.times = n.Ends.Cover(ends), append(n.times, during)
 }
 
 // CountNeed returns what Count needs.
@@ -63,9 +53,9 @@ func (s *Set) lacking(n *Need) (parts []*part) {
 		return nil
 	}
 	for _, list := range s.lists() {
-		for i := 0; i < len(list.shelves) && len(n.times) > 0 && (list != &s.hurts || n.hurts); i++ {
-			if shelf := &list.shelves[i]; shelf.held.Load() == nil && slices.ContainsFunc(n.times, shelf.overlaps) {
-				parts = append(parts, &shelf.part)
+		for i := 0; i < len(list.Buckets) && len(n.times) > 0 && (list != &s.Hurts || n.Hurts); i++ {
+			if bucket := &list.Buckets[i]; bucket.held.Load() == nil && slices.ContainsFunc(n.times, bucket.Overlaps) {
+				parts = append(parts, &bucket.part)
 			}
 		}
 	}

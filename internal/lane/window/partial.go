@@ -9,9 +9,9 @@ import (
 	"example.com/freezeframe/internal/lib/sorted"
 )
 
-// poll is how some sessions fared, whoever asks. Where it amends another, its counts may be below zero.
+// partial is how some sessions fared, whoever asks. Where it adjusts another, its counts may be below zero.
 // It does not change once it is made.
-type poll struct {
+type partial struct {
 	outcomes []Outcome
 	turnouts []Turnout
 	// changes is that of each turnout's relay, and allChanges their sum.
@@ -20,10 +20,10 @@ type poll struct {
 	onsets     Histogram
 	sum        verdict.WitnessSum
 	sources    []sending
-	// lonely lists the sessions with a stretch that stands alone. The poll has left those stretches out.
-	lonely []uint32
+	// unjoined lists the sessions with an interval that stands alone. The scan has left those intervals out.
+	unjoined []uint32
 
-	standings []standing // by slot
+	statuses []status // by slot
 	// judged is how many sessions had to be judged one by one.
 	judged int
 }
@@ -35,9 +35,9 @@ type sending struct {
 }
 
 // drain returns what has been counted, and starts again from nothing.
-func (c *canvass) drain() *poll {
-	p := &poll{onsets: c.onsets, sum: c.sum, sources: c.sources, lonely: c.lonely}
-	c.onsets, c.sum, c.sources, c.lonely = Histogram{}, verdict.WitnessSum{}, nil, nil
+func (c *scanner) drain() *partial {
+	p := &partial{onsets: c.onsets, sum: c.sum, sources: c.sources, unjoined: c.unjoined}
+	c.onsets, c.sum, c.sources, c.unjoined = Histogram{}, verdict.WitnessSum{}, nil, nil
 	relays := slices.AppendSeq(make([]*relay, 0, len(c.relays)), maps.Values(c.relays))
 	relays = slices.DeleteFunc(relays, func(r *relay) bool { return !c.settle(r) })
 	slices.SortFunc(relays, func(a, b *relay) int { return strings.Compare(a.Relay, b.Relay) })
@@ -51,14 +51,14 @@ func (c *canvass) drain() *poll {
 }
 
 // settle counts the untroubled sessions, and reports whether the relay has any count.
-func (c *canvass) settle(r *relay) (counted bool) {
+func (c *scanner) settle(r *relay) (counted bool) {
 	for number := r.newest; number != 0; number = c.views[number].earlier {
 		v := &c.views[number]
-		for i := range v.charges {
-			if v.charges[i].spared == Clean {
-				v.votes[i][Clean] += v.untroubled
+		for i := range v.selectors {
+			if v.selectors[i].spared == Clean {
+				v.counters[i][Clean] += v.untroubled
 			}
-			counted = counted || v.votes[i] != votes{}
+			counted = counted || v.counters[i] != counters{}
 		}
 		if v.compared {
 			r.Compared += int(v.untroubled)
@@ -68,8 +68,8 @@ func (c *canvass) settle(r *relay) (counted bool) {
 	return counted || r.changes != nil || r.Turnout != Turnout{Relay: r.Relay}
 }
 
-// drainOutcomes takes the votes of the relays' views. The relays and the senders are in order, so little is left to sort.
-func (c *canvass) drainOutcomes(relays []*relay) []Outcome {
+// drainOutcomes takes the counters of the relays' views. The relays and the senders are in order, so little is left to sort.
+func (c *scanner) drainOutcomes(relays []*relay) []Outcome {
 	views := make([]*view, 0, len(relays))
 	for _, r := range relays {
 		first := len(views)
@@ -78,32 +78,32 @@ func (c *canvass) drainOutcomes(relays []*relay) []Outcome {
 		}
 		slices.SortFunc(views[first:], func(a, b *view) int { return strings.Compare(a.by, b.by) })
 	}
-	each := func(visit func(v *view, sender uint32, cast *votes)) {
+	each := func(visit func(v *view, sender uint32, cast *counters)) {
 		for _, v := range views {
-			for i := range v.votes {
-				if v.votes[i] != (votes{}) {
-					visit(v, v.charges[i].sender, &v.votes[i])
+			for i := range v.counters {
+				if v.counters[i] != (counters{}) {
+					visit(v, v.selectors[i].sender, &v.counters[i])
 				}
 			}
 		}
 	}
 	starts := make([]int, len(c.senders)+1)
-	each(func(_ *view, sender uint32, _ *votes) { starts[sender+1]++ })
+	each(func(_ *view, sender uint32, _ *counters) { starts[sender+1]++ })
 	for sender := range c.senders {
 		starts[sender+1] += starts[sender]
 	}
 	all, ends := make([]Outcome, starts[len(c.senders)]), slices.Clone(starts)
-	each(func(v *view, sender uint32, cast *votes) {
+	each(func(v *view, sender uint32, cast *counters) {
 		if last := ends[sender] - 1; last < starts[sender] || all[last].Relay != v.relay.Relay || all[last].By != v.by {
 			o := &all[last+1]
 			o.From, o.Relay, o.By = c.senders[sender], v.relay.Relay, v.by
 			ends[sender]++
 		}
 		o := &all[ends[sender]-1]
-		for fate := range o.Fates {
-			o.Fates[fate] += int(cast[fate])
+		for class := range o.Classes {
+			o.Classes[class] += int(cast[class])
 		}
-		o.Starved, o.Silent, *cast = o.Starved+int(cast[starvedVotes]), o.Silent+int(cast[silentVotes]), votes{}
+		o.Starved, o.Silent, *cast = o.Starved+int(cast[starvedCounter]), o.Silent+int(cast[silentCounter]), counters{}
 	})
 	packed := 0
 	for sender := range c.senders {
@@ -136,8 +136,8 @@ func (h *Histogram) addChanges(changes *Histogram) {
 	}
 }
 
-// count adds a poll's counts, for a probe near a relay.
-func (a *ProbeAnswer) count(p *poll, near string) {
+// count adds a scan's counts, for a probe near a relay.
+func (a *ProbeAnswer) count(p *partial, near string) {
 	a.Outcomes = sorted.Merge(a.Outcomes, p.outcomes, compareOutcomes, (*Outcome).add)
 	a.Turnouts = sorted.Merge(a.Turnouts, p.turnouts, compareTurnouts, (*Turnout).add)
 	a.Onsets.add(&p.onsets)
@@ -149,19 +149,19 @@ func (a *ProbeAnswer) count(p *poll, near string) {
 }
 
 func (a *ProbeAnswer) dropEmpty() {
-	a.Outcomes = slices.DeleteFunc(a.Outcomes, func(o Outcome) bool { return o.Fates == [Fates]int{} && o.Silent == 0 })
+	a.Outcomes = slices.DeleteFunc(a.Outcomes, func(o Outcome) bool { return o.Classes == [Classes]int{} && o.Silent == 0 })
 	a.Turnouts = slices.DeleteFunc(a.Turnouts, func(t Turnout) bool { return t.Compared == 0 })
 }
 
 // sourcesBeside returns the sources that are not among the sorted slots.
-func (p *poll) sourcesBeside(slots []uint32) []sending {
+func (p *partial) sourcesBeside(slots []uint32) []sending {
 	return slices.DeleteFunc(slices.Clone(p.sources), func(s sending) bool {
 		_, among := slices.BinarySearch(slots, s.slot)
 		return among
 	})
 }
 
-func (p *poll) bytes() int {
+func (p *partial) bytes() int {
 	const fixed, outcome, relay, source = 1024, 112, 448, 24
-	return fixed + outcome*cap(p.outcomes) + relay*len(p.turnouts) + source*cap(p.sources) + 4*cap(p.lonely) + len(p.standings)
+	return fixed + outcome*cap(p.outcomes) + relay*len(p.turnouts) + source*cap(p.sources) + 4*cap(p.unjoined) + len(p.statuses)
 }

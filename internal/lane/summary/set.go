@@ -1,12 +1,13 @@
-// Package window keeps what a lane's reports show of each track and relay,
-// second by second, and answers questions about it with counts that add up.
+// Package summary builds and stores what a lane's reports show of each track and relay: sums
+// by the second, and each session's intervals of watching and of trouble. Package window answers questions from it.
 //
 // A Set holds any share of a lane's reports. Everything in it is either a sum
 // over reports or a union of their intervals, so an answer depends on the
 // reports alone: not on their order, nor on how they are split over sets and lanes.
-package window
+package summary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -20,10 +21,10 @@ const (
 	// Reach is how far, in ms, before its end a report counts in a grid. It is also how far
 	// a report may reach back and still be joined with its neighbours, which forgets its end.
 	Reach = 12_000
-	// longestMs is the most of one report that counts at all: a background tab's minute.
-	longestMs = 64_000
-	// seamMs closes the cracks that jitter in placement leaves between a session's reports.
-	seamMs = 128
+	// LongestMs is the most of one report that counts at all: a background tab's minute.
+	LongestMs = 64_000
+	// SeamMs closes the cracks that jitter in placement leaves between a session's reports.
+	SeamMs = 128
 	// freezeReachMs bounds how far a booked freeze is dated back. A longer one shows as stalls.
 	freezeReachMs = 3000
 	// A report is vague if it is placed worse than sharpErrMs or is longer than sharpDurMs.
@@ -37,12 +38,12 @@ const (
 type Set struct {
 	Counts
 	// told covers all the time that the reports tell of.
-	told clock.Span
+	Covers clock.Span
 
-	// watching says when each session reported, and in which shape; marks, when a stream of its had a sign.
+	// Watching says when each session reported, and in which shape; marks, when a stream of its had a sign.
 	// Under heavy loss a stream is Hurt and Lossy by turns. Probes do not care which, so marks has both as
-	// Lossy, which joins them into one stretch, and hurts has the Hurt ones again.
-	watching, marks, hurts stretches
+	// Lossy, which joins them into one interval, and hurts has the Hurt ones again.
+	Watching, Marks, Hurts Intervals
 
 	// sealed is set if the set was decoded. It reads its sections when they are needed.
 	sealed *sections
@@ -50,11 +51,34 @@ type Set struct {
 	serial uint64
 }
 
-// shape is where a session is and what it takes in.
-type shape struct {
-	relay   uint32
-	sends   bool
-	streams []uint32
+// Stream is one sender's track.
+type Stream struct {
+	From  string
+	Track string
+	Kind  report.Kind
+}
+
+// Compare orders streams by sender, track and kind.
+func (s Stream) Compare(o Stream) int {
+	return cmp.Or(cmp.Compare(s.From, o.From), cmp.Compare(s.Track, o.Track), cmp.Compare(s.Kind, o.Kind))
+}
+
+// Within returns the sets that have reports that end in a span.
+func Within(sets []*Set, ends clock.Span) []*Set {
+	var found []*Set
+	for _, s := range sets {
+		if s.Ends.Overlaps(ends) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// Shape is where a session is and what it takes in.
+type Shape struct {
+	Relay   uint32
+	Sends   bool
+	Streams []uint32
 }
 
 // builder is what only a set that still takes reports needs.
@@ -92,7 +116,7 @@ type plannedTrack struct {
 
 type reading struct {
 	sign   symptom.Sign
-	flags  traits
+	flags  Traits
 	dark   bool
 	lostMs int64
 }
@@ -118,24 +142,24 @@ func (s *Set) Add(slot uint32, at clock.Placement, layout *report.Layout, row *r
 	dur, hidden := row.Duration(), row.Hidden.On()
 	p := s.Plan(layout)
 	if s.AddPlain(slot, at, p, dur, hidden); s.open.read(p, row, dur, hidden) {
-		s.mark(slot, p, intervalOf(at, dur), at)
+		s.mark(slot, p, spanCovered(at, dur), at)
 	}
 }
 
-func intervalOf(at clock.Placement, dur int64) clock.Span {
-	return clock.Span{From: at.End - min(dur, longestMs), To: at.End}
+func spanCovered(at clock.Placement, dur int64) clock.Span {
+	return clock.Span{From: at.End - min(dur, LongestMs), To: at.End}
 }
 
 // AddPlain is Add for a report in which no track has a sign. See PlainSieve.
 func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidden bool) {
 	b := s.open
-	s.ends = s.ends.Cover(clock.Instant(at.End))
+	s.Ends = s.Ends.Cover(clock.Instant(at.End))
 	b.arrivals.add(at.End)
 
-	interval, shape := intervalOf(at, dur), s.shapeOf(p, hidden)
-	s.told = s.told.Cover(interval.Widen(seamMs+Blur+freezeReachMs, Blur))
-	s.watching.add(slot, shape, 0, interval.Widen(seamMs, 0), at.End)
-	b.snapshots.noteChange(slot, interval.From-seamMs)
+	interval, shape := spanCovered(at, dur), s.shapeOf(p, hidden)
+	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
+	s.Watching.add(slot, shape, 0, interval.Widen(SeamMs, 0), at.End)
+	b.snapshots.noteChange(slot, interval.From-SeamMs)
 	b.spread(b.watched[shape], interval, nil)
 }
 
@@ -162,7 +186,7 @@ func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubl
 		if r.sign != symptom.Fine {
 			troubled, r.dark, r.flags = true, sample.Dark(), 0
 			if r.dark || sample.Loss() != symptom.Fine {
-				r.flags = starved
+				r.flags = Starved
 			}
 		}
 	}
@@ -171,10 +195,10 @@ func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubl
 
 func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement) {
 	b, dur := s.open, interval.Length()
-	var flags traits
+	var flags Traits
 	var blur int64
 	if at.Err > sharpErrMs || dur > sharpDurMs {
-		flags, blur = vague, min(max(0, int64(at.Err)), Blur)
+		flags, blur = Vague, min(max(0, int64(at.Err)), Blur)
 	}
 	for i, r := range b.readings {
 		if r.sign == symptom.Fine {
@@ -190,14 +214,14 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 		}
 		sign := r.sign
 		if sign == symptom.Hurt {
-			s.hurts.add(slot, t.stream, traits(sign), during, at.End)
+			s.Hurts.add(slot, t.stream, Traits(sign), during, at.End)
 			sign = symptom.Lossy
 		}
 		if r.dark {
 			// The outage began in the report before, which may have no sign of it.
 			during.From -= report.DefaultDur
 		}
-		s.marks.add(slot, t.stream, traits(sign)|r.flags|flags, during, at.End)
+		s.Marks.add(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
 		b.snapshots.noteChange(slot, during.From)
 		if r.lostMs > 0 && dur > 0 {
 			b.countLoss(t, p.relay, interval, r)
@@ -211,7 +235,7 @@ func (s *Set) Plan(layout *report.Layout) *Plan {
 	if p := b.plans[layout]; p != nil {
 		return p
 	}
-	p := &Plan{sends: len(layout.Shape.Sent) > 0, relay: intern(b.relayID, &s.relays, layout.Shape.Relay)}
+	p := &Plan{sends: len(layout.Shape.Sent) > 0, relay: intern(b.relayID, &s.Relays, layout.Shape.Relay)}
 	voices := map[string]int{}
 	seen := map[uint32]bool{}
 	for i := range layout.Shape.Received {
@@ -219,7 +243,7 @@ func (s *Set) Plan(layout *report.Layout) *Plan {
 		if !symptom.Watched(t, false) || !symptom.Legible(t) {
 			continue
 		}
-		stream := intern(b.streamID, &s.streams, Stream{From: t.From, Track: t.Track, Kind: t.Kind})
+		stream := intern(b.streamID, &s.Streams, Stream{From: t.From, Track: t.Track, Kind: t.Kind})
 		if seen[stream] {
 			continue
 		}
@@ -260,31 +284,31 @@ func (s *Set) shapeOf(p *Plan, hidden bool) uint32 {
 
 // internShape gives one shape to all layouts that differ only in what does not matter here.
 func (s *Set) internShape(p *Plan, hidden bool) uint32 {
-	sh := shape{relay: p.relay, sends: p.sends}
+	sh := Shape{Relay: p.relay, Sends: p.sends}
 	for _, t := range p.tracks {
 		if symptom.Watched(t.columns, hidden) {
-			sh.streams = append(sh.streams, t.stream)
+			sh.Streams = append(sh.Streams, t.stream)
 		}
 	}
-	slices.Sort(sh.streams)
+	slices.Sort(sh.Streams)
 	key := string(sh.append(nil))
 	id, known := s.open.shapeID[key]
 	if !known {
-		id = uint32(len(s.shapes))
+		id = uint32(len(s.Shapes))
 		s.open.shapeID[key] = id
-		s.shapes = append(s.shapes, sh)
+		s.Shapes = append(s.Shapes, sh)
 		s.open.watched = append(s.open.watched, &tally{})
 	}
 	return id
 }
 
-func (sh *shape) append(dst []byte) []byte {
-	head := uint64(sh.relay) << 1
-	if sh.sends {
+func (sh *Shape) append(dst []byte) []byte {
+	head := uint64(sh.Relay) << 1
+	if sh.Sends {
 		head |= 1
 	}
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, head), uint64(len(sh.streams)))
-	for _, stream := range sh.streams {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, head), uint64(len(sh.Streams)))
+	for _, stream := range sh.Streams {
 		dst = binary.AppendUvarint(dst, uint64(stream))
 	}
 	return dst
@@ -295,7 +319,7 @@ const nameBytes, pageBytes = 96, 320
 
 // Bytes estimates the set's memory, with every section decoded.
 func (s *Set) Bytes() int {
-	n := nameBytes*(len(s.streams)+len(s.relays)+len(s.shapes)) + s.watching.bytes() + s.marks.bytes() + s.hurts.bytes()
+	n := nameBytes*(len(s.Streams)+len(s.Relays)+len(s.Shapes)) + s.Watching.bytes() + s.Marks.bytes() + s.Hurts.bytes()
 	if s.sealed != nil {
 		return n + int(s.sealed.size.Load())
 	}

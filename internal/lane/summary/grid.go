@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"example.com/freezeframe/internal/lane/clock"

@@ -1,4 +1,4 @@
-package window
+package summary
 
 import (
 	"encoding/binary"
@@ -10,8 +10,8 @@ import (
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// formatVersion changes with the bytes, and with what package symptom reads from a report.
-const formatVersion = 1
+// FormatVersion changes with the bytes, and with what package symptom reads from a report.
+const FormatVersion = 1
 
 var (
 	// ErrVersion says that other rules wrote the set. The caller can rebuild it from the reports.
@@ -38,20 +38,20 @@ const wholeBytes = 64 << 10
 
 const contentsSizeBytes = 4
 
-func (s *Set) lists() [3]*stretches { return [...]*stretches{&s.watching, &s.marks, &s.hurts} }
+func (s *Set) lists() [3]*Intervals { return [...]*Intervals{&s.Watching, &s.Marks, &s.Hurts} }
 
 // AppendBinary appends the set in the format of docs/formats/windows.md. It must be whole.
 func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 	dst = s.appendCounts(dst)
 	start := len(dst)
-	dst = appendSpan(append(dst, make([]byte, contentsSizeBytes)...), s.told)
+	dst = appendSpan(append(dst, make([]byte, contentsSizeBytes)...), s.Covers)
 	var parts [][]byte
 	for _, list := range s.lists() {
 		dst, parts = list.append(dst, parts)
 	}
 	var seconds, ends []byte
 	if s.sealed != nil {
-		seconds, ends = s.sealed.seconds, s.sealed.ends.bytes()
+		seconds, ends = s.sealed.seconds, s.sealed.ends.Bytes()
 	} else {
 		seconds, ends = s.open.arrivals.encode()
 	}
@@ -91,8 +91,8 @@ func Decode(b []byte) (*Set, error) {
 		return nil, ErrDamaged
 	}
 	for _, list := range s.lists() {
-		for i := range list.shelves {
-			p := &list.shelves[i].part
+		for i := range list.Buckets {
+			p := &list.Buckets[i].part
 			p.hold(b[p.from:p.to])
 		}
 	}
@@ -143,16 +143,16 @@ func open(stored Stored, detail Detail) (s *Set, partsFrom int, err error) {
 		return nil, 0, ErrDamaged
 	}
 	r, partsFrom := varint.NewReader(contents[contentsSizeBytes:len(contents)-crc32.Size]), start+len(contents)
-	s = &Set{Counts: *counts, told: readSpan(r), sealed: new(sections)}
+	s = &Set{Counts: *counts, Covers: readSpan(r), sealed: new(sections)}
 	s.Freeze()
 	at := partsFrom
 	place := func(p *part) {
 		p.from, at = at, at+int(r.Below(stored.Size()))
 		p.to = at
 	}
-	s.watching.read(r, len(s.shapes), place)
-	s.marks.read(r, len(s.streams), place)
-	s.hurts.read(r, len(s.streams), place)
+	s.Watching.read(r, len(s.Shapes), place)
+	s.Marks.read(r, len(s.Streams), place)
+	s.Hurts.read(r, len(s.Streams), place)
 	s.sealed.seconds = r.Bytes()
 	if place(&s.sealed.ends); r.Err() != nil || r.More() || at+crc32.Size != stored.Size() || !s.sealed.sumSeconds() {
 		return nil, 0, ErrDamaged

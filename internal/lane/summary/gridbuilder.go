@@ -1,0 +1,175 @@
+package summary
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/freezeframe/internal/lib/varint"
+)
+
+// gridBuilder builds one lane's answer to a Grid. It sorts the sets' tallies into groups, and then adds up each group.
+// Time watched is grouped by shape, so that it is added up once and not for each of the shape's streams.
+type gridBuilder struct {
+	*Grid
+	scale
+
+	// These are the lane's own numbering, as each set has another.
+	streamID map[Stream]uint32
+	relayID  map[string]uint32
+	shapeID  map[string]uint32
+	groupOf  map[line]uint32
+	streams  []Stream
+	relays   []string
+
+	groups []group
+	// sources are the bytes that hold the tallies.
+	sources []source
+	*scratch
+}
+
+type source struct {
+	data []byte
+	scale
+}
+
+// group is the tallies that count for some streams on a relay.
+type group struct {
+	Shape
+	newest uint32 // in scratch.tallies, plus one
+}
+
+// scratch is the memory that a gridBuilder reuses. An hour of one lane of a keynote has tens of thousands of tallies.
+type scratch struct{ tallies []groupedTally }
+
+type groupedTally struct{ source, from, to, previous uint32 }
+
+var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
+
+// unwanted stands for a stream that the grid leaves out.
+const unwanted = ^uint32(0)
+
+// Ask answers from the counts of one lane, which must hold every report that ends in g.Reads().
+func (g *Grid) Ask(sets []*Counts) GridAnswer {
+	if len(sets) == 0 {
+		return GridAnswer{}
+	}
+	b := g.gather(sets)
+	a := GridAnswer{make(map[label][][]byte, len(b.groups))}
+	var column []byte
+	var streams []Stream
+	b.addUp(func(p *group, sum *total) {
+		streams = streams[:0]
+		for _, stream := range p.Streams {
+			streams = append(streams, b.streams[stream])
+		}
+		slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
+		column = sum.appendColumn(column[:0])
+		a.add(labelOf(b.relays[p.Relay], streams...), slices.Clone(column))
+	})
+	return a
+}
+
+// gather groups the sets' tallies. The caller must add them up.
+func (g *Grid) gather(sets []*Counts) *gridBuilder {
+	b := &gridBuilder{
+		Grid: g, scratch: spareScratch.Get().(*scratch),
+		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, groupOf: map[line]uint32{},
+	}
+	b.scale, b.tallies = g.scale(), b.tallies[:0]
+	for _, s := range sets {
+		if s.Ends.Overlaps(g.Reads()) {
+			b.addSet(s)
+		}
+	}
+	return b
+}
+
+func (b *gridBuilder) addSet(s *Counts) {
+	streams, relays := make([]uint32, len(s.Streams)), make([]uint32, len(s.Relays))
+	for i, stream := range s.Streams {
+		if streams[i] = unwanted; len(b.From) == 0 || slices.Contains(b.From, stream.From) {
+			streams[i] = intern(b.streamID, &b.streams, stream)
+		}
+	}
+	for i, relay := range s.Relays {
+		relays[i] = intern(b.relayID, &b.relays, relay)
+	}
+	parts, steps := s.stored(b.scale)
+	if s.open != nil {
+		parts = s.open.tallies(Seconds, b.first, b.end)
+	}
+
+	var own Shape
+	var key []byte
+	r := b.read(parts.watched, steps)
+	for i := range s.Shapes {
+		own = Shape{Relay: relays[s.Shapes[i].Relay], Streams: own.Streams[:0]}
+		for _, stream := range s.Shapes[i].Streams {
+			if streams[stream] != unwanted {
+				own.Streams = append(own.Streams, streams[stream])
+			}
+		}
+		slices.Sort(own.Streams)
+		key = own.append(key[:0])
+		at, known := b.shapeID[string(key)]
+		if !known {
+			at = b.newGroup(own.Relay, own.Streams...)
+			b.shapeID[string(key)] = at
+		}
+		b.put(at, r)
+	}
+	for r = b.read(parts.trouble, steps); r.More(); {
+		stream, relay := r.Below(len(streams)), r.Below(len(relays))
+		if r.Err() != nil || streams[stream] == unwanted {
+			r.Bytes()
+			continue
+		}
+		l := line{streams[stream], relays[relay]}
+		at, known := b.groupOf[l]
+		if !known {
+			at = b.newGroup(l.relay, l.stream)
+			b.groupOf[l] = at
+		}
+		b.put(at, r)
+	}
+}
+
+func (b *gridBuilder) read(data []byte, s scale) *varint.Reader {
+	b.sources = append(b.sources, source{data, s})
+	return varint.NewReader(data)
+}
+
+func (b *gridBuilder) newGroup(relay uint32, streams ...uint32) uint32 {
+	b.groups = append(b.groups, group{Shape: Shape{Relay: relay, Streams: slices.Clone(streams)}})
+	return uint32(len(b.groups) - 1)
+}
+
+// put puts the next tally of the latest source on a group.
+func (b *gridBuilder) put(at uint32, r *varint.Reader) {
+	if size, source := len(r.Bytes()), len(b.sources)-1; size > 0 {
+		end := len(b.sources[source].data) - len(r.Rest())
+		b.tallies = append(b.tallies, groupedTally{uint32(source), uint32(end - size), uint32(end), b.groups[at].newest})
+		b.groups[at].newest = uint32(len(b.tallies))
+	}
+}
+
+// addUp visits each group that has any amount, with its total, which visit must empty.
+func (b *gridBuilder) addUp(visit func(*group, *total)) {
+	sum := spareTotals.Get().(*total)
+	if b.step > 1 {
+		sum.ignored = 1 << lostMs
+	}
+	for i := range b.groups {
+		p := &b.groups[i]
+		for at := p.newest; at != 0 && len(p.Streams) > 0; at = b.tallies[at-1].previous {
+			t := &b.tallies[at-1]
+			sum.add(b.sources[t.source].data[t.from:t.to], b.sources[t.source].scale)
+		}
+		if sum.used != 0 {
+			visit(p, sum)
+		}
+	}
+	sum.ignored = 0
+	spareTotals.Put(sum)
+	spareScratch.Put(b.scratch)
+}

@@ -1,0 +1,142 @@
+package summary
+
+import (
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// joinDepth bounds the search for an interval to extend. A miss costs space, not truth.
+const joinDepth = 24
+
+// Interval is a time in which something held for a session.
+type Interval struct {
+	From int64
+	// Length is in ms. An interval that is alone came from one report, which ended endsBefore ms before it.
+	Length     int32
+	endsBefore int16
+	Traits     Traits
+	Slot       uint32
+	ID         uint32 // a shape or a stream
+}
+
+// Traits is a symptom.Sign and some flags.
+type Traits uint8
+
+const (
+	signBits Traits = 7
+	Vague    Traits = 8
+	Alone    Traits = 16
+	// Starved says that packets were missing, which a slow encoder or decoder does not cause.
+	Starved Traits = 32
+)
+
+// TraitBits is how many bits Traits use.
+const TraitBits = 6
+
+// Sign leaves out the flags.
+func (t Traits) Sign() symptom.Sign { return symptom.Sign(t & signBits) }
+
+func (s *Interval) to() int64 { return s.From + int64(s.Length) }
+
+// Span is the interval's time.
+func (s *Interval) Span() clock.Span { return clock.Span{From: s.From, To: s.to()} }
+
+// ReadBy reports whether the interval may be read by a question that reads the given report ends.
+// Joined intervals always may: a question keeps Reach and Blur clear of the limits of what it reads.
+func (s *Interval) ReadBy(ends clock.Span) bool {
+	return s.Traits&Alone == 0 || ends.Contains(s.to()-int64(s.endsBefore))
+}
+
+// Intervals is a list that is either being built, or was decoded into buckets.
+type Intervals struct {
+	All []Interval
+	// Each session's intervals are chained, newest first, by index plus one.
+	Newest, Previous []uint32
+
+	Buckets []Bucket
+	// ids is how many shapes or streams the set has.
+	ids uint32
+}
+
+// add records that id had the traits during a span, by a report that ended at end.
+func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64) {
+	if missing := int(slot) + 1 - len(l.Newest); missing > 0 {
+		l.Newest = append(l.Newest, make([]uint32, missing)...)
+	}
+	var endsBefore int16
+	if end-during.From > Reach {
+		t, endsBefore = t|Alone, int16(during.To-end)
+	} else {
+		for at, depth := l.Newest[slot], 0; at != 0 && depth < joinDepth; at, depth = l.Previous[at-1], depth+1 {
+			s := &l.All[at-1]
+			if s.ID == id && s.Traits == t && during.From <= s.to() && s.From <= during.To && s.Length < 1<<30 {
+				from := min(s.From, during.From)
+				s.From, s.Length = from, int32(max(s.to(), during.To)-from)
+				return
+			}
+		}
+	}
+	fresh := Interval{From: during.From, Length: int32(during.Length()), endsBefore: endsBefore, Traits: t, Slot: slot, ID: id}
+	l.All, l.Previous = append(l.All, fresh), append(l.Previous, l.Newest[slot])
+	l.Newest[slot] = uint32(len(l.All))
+}
+
+// overlaps reports whether the interval shares any time with a span that is not empty.
+func (s *Interval) overlaps(span clock.Span) bool { return s.From < span.To && span.From < s.to() }
+
+// Near visits the intervals that overlap the span, until visit wants no more. It reports whether it saw them all.
+func (l *Intervals) Near(span clock.Span, visit func(*Interval) (more bool)) bool {
+	for i := range l.All {
+		if s := &l.All[i]; s.overlaps(span) && !visit(s) {
+			return false
+		}
+	}
+	var one Interval
+	for i := range l.Buckets {
+		s := &l.Buckets[i]
+		if !s.Overlaps(span) {
+			continue
+		}
+		for rest := s.Bytes(); len(rest) > 0; rest = rest[RecordBytes:] {
+			r := RecordAt(rest)
+			if from := s.Base.From + r.From(); from >= span.To || from+int64(s.Base.Length)+r.Length() <= span.From {
+				continue
+			}
+			if one = s.IntervalOf(r); one.ID < l.ids && !visit(&one) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// OfSession is Near for one session.
+func (l *Intervals) OfSession(slot uint32, span clock.Span, visit func(*Interval)) {
+	if int(slot) < len(l.Newest) {
+		for at := l.Newest[slot]; at != 0; at = l.Previous[at-1] {
+			if s := &l.All[at-1]; s.overlaps(span) {
+				visit(s)
+			}
+		}
+	}
+	var one Interval
+	for i := range l.Buckets {
+		s := &l.Buckets[i]
+		if !s.Overlaps(span) {
+			continue
+		}
+		for rest := s.Seek(s.Bytes(), slot); len(rest) > 0; rest = rest[RecordBytes:] {
+			if one = s.IntervalOf(RecordAt(rest)); one.Slot != slot {
+				break
+			} else if one.overlaps(span) && one.ID < l.ids {
+				visit(&one)
+			}
+		}
+	}
+}
+
+// bytes leaves out the buckets' own, which are the stored set's.
+func (l *Intervals) bytes() int {
+	const intervalBytes, bucketBytes = 24, 96
+	return intervalBytes*cap(l.All) + 4*(cap(l.Newest)+cap(l.Previous)) + bucketBytes*len(l.Buckets)
+}

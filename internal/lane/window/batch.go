@@ -1,0 +1,114 @@
+package window
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/summary"
+)
+
+// batch holds what a lane's sets say of a few neighbouring sessions during a ruler's time.
+// A lane is gone through in such batches, so that all of this stays in the processor's nearest cache.
+type batch struct {
+	// first is the slot of rows[0].
+	first, tracks uint32
+	rows          []row
+	// signs is, for each row and track, when it had each kind of sign. Written lists the entries that may not be zero.
+	signs   []Ticks
+	written []uint32
+	others  []presence
+}
+
+const (
+	batchSessions = 64
+	// batchCells bounds a batch's sessions times tracks, where a room has very many of those.
+	batchCells = 4096
+)
+
+type row struct {
+	presence
+	// marked has the bits of the senders on whose tracks the session has a sign.
+	marked uint64
+}
+
+// presence is when a session had one view. Next leads to its other presences, by index plus one.
+type presence struct {
+	ticks      Ticks
+	view, next uint32
+}
+
+// The kinds of sign that a probe tells apart. Each has a second, one higher, for when packets were missing.
+const (
+	lightSign = 2 * iota
+	vagueSign
+	sharpSign
+	vagueQuietSign
+	sharpQuietSign
+	signKinds
+)
+
+var kindOfSign = func() (kinds [1 << summary.TraitBits]uint8) {
+	for t := range summary.Traits(len(kinds)) {
+		switch sign := t.Sign(); {
+		case sign == symptom.Light:
+			kinds[t] = lightSign
+		case sign == symptom.Quiet && t&summary.Vague != 0:
+			kinds[t] = vagueQuietSign
+		case sign == symptom.Quiet:
+			kinds[t] = sharpQuietSign
+		case t&summary.Vague != 0:
+			kinds[t] = vagueSign
+		default:
+			kinds[t] = sharpSign
+		}
+		if t&summary.Starved != 0 {
+			kinds[t]++
+		}
+	}
+	return kinds
+}()
+
+// Their signs are all zero.
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+func newBatch(tracks int) *batch {
+	d, sessions := spareBatches.Get().(*batch), max(1, min(batchSessions, batchCells/max(1, tracks)))
+	d.tracks = uint32(tracks)
+	d.rows = slices.Grow(d.rows[:0], sessions)[:sessions]
+	d.signs = slices.Grow(d.signs[:0], sessions*tracks*signKinds)[:sessions*tracks*signKinds]
+	return d
+}
+
+func (d *batch) release() {
+	d.begin(0)
+	spareBatches.Put(d)
+}
+
+// begin empties the batch, and has it start at a slot.
+func (d *batch) begin(first uint32) {
+	for _, at := range d.written {
+		d.signs[at] = 0
+	}
+	clear(d.rows)
+	d.first, d.written, d.others = first, d.written[:0], d.others[:0]
+}
+
+func (d *batch) mark(session uint32, t *track, mark summary.Traits, ticks Ticks) {
+	if t == nil {
+		return
+	}
+	at := (session*d.tracks+t.index)*signKinds + uint32(kindOfSign[mark%(1<<summary.TraitBits)])
+	d.signs[at] |= ticks
+	d.rows[session].marked |= senderBit(t.sender)
+	d.written = append(d.written, at)
+}
+
+// addPresence adds ticks to the row's first presence, unless that is of another view.
+func (f *row) addPresence(view uint32, ticks Ticks) (added bool) {
+	if f.view != view && f.view != 0 {
+		return false
+	}
+	f.view, f.ticks = view, f.ticks|ticks
+	return true
+}
