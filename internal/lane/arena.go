@@ -52,7 +52,7 @@ const (
 	isPlain
 	isHidden
 
-	durShift, durBits   = 4, 11  // holds window.PlainDur
+	durShift, durBits   = 4, 11  // holds summary.PlainDur
 	sizeShift, sizeBits = 15, 17 // holds a row of the most tracks, with every varint padded
 	errShift            = 32
 )

@@ -1,8 +1,8 @@
 package lane
 
 import (
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/votes"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -36,7 +36,7 @@ func (f *forms) intern(encoded []byte) (*form, error) {
 		*f = forms{}
 	}
 	fresh := &form{layout: layout, hash: layout.Hash, vote: votes.CursorOf(layout)}
-	fresh.sieve, (*f)[layout.Encoded] = window.PlainSieve(layout, fresh.space[:]), fresh
+	fresh.sieve, (*f)[layout.Encoded] = summary.PlainSieve(layout, fresh.space[:]), fresh
 	return fresh, nil
 }
 

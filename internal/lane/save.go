@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/votes"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -60,7 +60,7 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 	stamp.Set(&row.Head)
 	var saved Saved // filled in place, as a copy would wait for the narrow stores
 	saved.Layout, saved.Row, saved.At.End, saved.At.Err, saved.Loose = s.form.layout, encoded, stamp.Own.End, stamp.Own.Err, !stamp.Anchored
-	if plain && stamp.Dur <= window.PlainDur {
+	if plain && stamp.Dur <= summary.PlainDur {
 		saved.plain, saved.hidden, saved.dur = true, row.Hidden.On(), uint16(stamp.Dur)
 		l.voter.CountPlain(&s.form.vote, s.form.layout, &stamp)
 	} else if !plain || row.DecodeValues(values, s.form.layout.Columns) == nil {

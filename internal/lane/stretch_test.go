@@ -9,14 +9,14 @@ import (
 
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
 // viewing is a report that is mostly healthy, and now and then has the most tracks.
 func viewing(rng *rand.Rand, seq int64) *report.Report {
 	r := anchored(seq, start+seq*1000+rng.Int64N(50))
-	r.Dur, r.Hidden = report.N([]int{1000, 1004, window.PlainDur, window.PlainDur + 1, 60_000}[rng.IntN(1+rng.IntN(5))]), report.FlagIf(rng.IntN(10) == 0)
+	r.Dur, r.Hidden = report.N([]int{1000, 1004, summary.PlainDur, summary.PlainDur + 1, 60_000}[rng.IntN(1+rng.IntN(5))]), report.FlagIf(rng.IntN(10) == 0)
 	tracks := 1 + rng.IntN(3)
 	if rng.IntN(300) == 0 {
 		tracks = report.MaxTracks
@@ -37,7 +37,7 @@ func TestAStretchGivesBackEachRowAndTheSameWindowsAsDecodingThemAll(t *testing.T
 		for n := range want {
 			l.Register(nthSession(n, start), start)
 		}
-		decoded := window.NewSet()
+		decoded := summary.NewSet()
 		var frozen *lane.Stretch
 		for n := range 6000 {
 			slot := uint32(rng.IntN(1 + rng.IntN(len(want))))

@@ -90,7 +90,7 @@ func TestTheSimulatorDoesNotReachTheRules(t *testing.T) {
 	packages := sources(t)
 	var follow func(from, pkg string)
 	follow = func(from, pkg string) {
-		if within(pkg, "internal/diagnosis/rules", "internal/diagnosis/symptom", "internal/lane/window") {
+		if within(pkg, "internal/diagnosis/rules", "internal/diagnosis/symptom", "internal/lane/summary") {
 			t.Errorf("%s depends on %s", from, pkg)
 		}
 		for _, imported := range imports(packages[pkg]) {

@@ -72,8 +72,8 @@ func (h *Group) partsOf(s *Episode) []*Episode {
 // troubledMost reports whether most of a sender's viewers, on some relay, had trouble at some time in the episode.
 func (h *Group) troubledMost(from string) bool {
 	return slices.ContainsFunc(h.Answer.Outcomes, func(o window.Outcome) bool {
-		troubled := o.Fates[window.Partly] + o.Fates[window.Later] + o.Fates[window.Already] + o.Fates[window.Together]
-		return o.From == from && troubled > o.Fates[window.Clean]
+		troubled := o.Classes[window.Partly] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+		return o.From == from && troubled > o.Classes[window.Clean]
 	})
 }
 

@@ -41,7 +41,7 @@ type vantage interface {
 	// statsSpan is the time for which senders' accounts are read.
 	statsSpan(f *facts) clock.Span
 	// weigh turns witnesses' fates into votes.
-	weigh(f *facts, fates [window.Fates]int) votes
+	weigh(f *facts, fates [window.Classes]int) votes
 	// own is the vote on a sender of the person whose episode it is.
 	own(f *facts, from string) votes
 	// whole reports whether these viewers were all hit, as far as can be asked.

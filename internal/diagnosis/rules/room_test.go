@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -24,7 +25,7 @@ type testRoom struct {
 
 type testLane struct {
 	roster *roster.Roster
-	sets   []*window.Set
+	sets   []*summary.Set
 }
 
 // place puts a session's reports, which are in order of seq, in corrected time.
@@ -59,7 +60,7 @@ func newRoom(tb testing.TB, accounts []account.Account, dice *rand.Rand) *testRo
 	for range 1 + roll(4) {
 		lane := testLane{roster: &roster.Roster{}}
 		for range 1 + roll(4) {
-			lane.sets = append(lane.sets, window.NewSet())
+			lane.sets = append(lane.sets, summary.NewSet())
 		}
 		room.lanes = append(room.lanes, lane)
 	}
@@ -93,7 +94,7 @@ func newRoom(tb testing.TB, accounts []account.Account, dice *rand.Rand) *testRo
 	for _, lane := range room.lanes {
 		for i, set := range lane.sets {
 			if roll(2) == 1 {
-				lane.sets[i] = must(window.Decode(must(set.AppendBinary(nil))(tb)))(tb)
+				lane.sets[i] = must(summary.Decode(must(set.AppendBinary(nil))(tb)))(tb)
 			}
 		}
 	}

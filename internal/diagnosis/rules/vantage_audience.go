@@ -14,7 +14,7 @@ func (fromAudience) table() table { return audienceTable }
 
 func (fromAudience) statsSpan(f *facts) clock.Span { return f.Span }
 
-func (fromAudience) weigh(f *facts, fates [window.Fates]int) votes {
+func (fromAudience) weigh(f *facts, fates [window.Classes]int) votes {
 	v := votes{hit: fates[window.Together] + fates[window.Later] + fates[window.Already], spared: fates[window.Clean]}
 	// Light loss joins in only if the sender accounts for it.
 	switch {

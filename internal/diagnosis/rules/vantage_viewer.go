@@ -16,7 +16,7 @@ func (fromViewer) table() table { return viewerTable }
 
 func (fromViewer) statsSpan(f *facts) clock.Span { return f.CoreSpan() }
 
-func (fromViewer) weigh(f *facts, fates [window.Fates]int) votes {
+func (fromViewer) weigh(f *facts, fates [window.Classes]int) votes {
 	v := votes{hit: fates[window.Together], spared: fates[window.Clean]}
 	// A fault that overtook the viewer's own trouble, or came soon after their first hiccup, is still shared.
 	if v.hit+fates[window.Later] >= episode.Several || !f.severe() || f.overtaken() {

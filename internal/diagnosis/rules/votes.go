@@ -61,7 +61,7 @@ func (f *facts) elsewhere() votes { return f.count(f.From, beside(f.Link.Relay))
 
 // withPartly adds the witnesses who had trouble for only some of the episode, if that shows them to be spared.
 // Steady says that the fault was too even for anyone behind it to miss most of it by luck.
-func (f *facts) withPartly(v votes, fates [window.Fates]int, steady bool) votes {
+func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) votes {
 	long := f.CoreSpan().Length() >= episode.LongMs
 	switch {
 	case f.severe() && (f.Outage || v.hit == 0 || long):
@@ -73,16 +73,16 @@ func (f *facts) withPartly(v votes, fates [window.Fates]int, steady bool) votes 
 	return v
 }
 
-func (f *facts) fates(from string, among filter) (fates [window.Fates]int) {
+func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 	outcomes := f.bySender[from]
 	for i := range outcomes {
 		switch o := &outcomes[i]; {
 		case !among(o):
 		case f.viewer != "" && o.By == f.viewer:
 			// The viewer's second device may share their link, so it can only clear the relay.
-			fates[window.Clean] += o.Fates[window.Clean]
+			fates[window.Clean] += o.Classes[window.Clean]
 		default:
-			for fate, n := range &o.Fates {
+			for fate, n := range &o.Classes {
 				fates[fate] += n
 			}
 		}
@@ -107,7 +107,7 @@ func (f *facts) witnessesStarved() bool {
 	var starved, hit int
 	for _, o := range f.bySender[f.From] {
 		starved += o.Starved
-		hit += o.Fates[window.Grazed] + o.Fates[window.Later] + o.Fates[window.Already] + o.Fates[window.Together]
+		hit += o.Classes[window.Grazed] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
 	}
 	return 2*starved > hit
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -38,7 +39,7 @@ func (s *Seconds) Surging(g *window.Grid) (_ window.GridAnswer, known bool) {
 		}
 		surging = append(surging, series)
 	}
-	return window.NewGridAnswer(surging), true
+	return summary.NewGridAnswer(surging), true
 }
 
 // between returns the cells of the steps from first up to but not including end.

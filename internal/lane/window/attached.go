@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/sorted"
 )
 
@@ -29,7 +30,7 @@ type AttachedAnswer struct {
 type Attendee struct{ Session, Participant string }
 
 func (q *Attached) reads() clock.Span {
-	return clock.Span{From: q.At - Blur, To: min(q.Until, q.At+longestMs+seamMs)}
+	return clock.Span{From: q.At - Blur, To: min(q.Until, q.At+summary.LongestMs+summary.SeamMs)}
 }
 
 func compareAttendees(a, b *Attendee) int { return cmp.Compare(a.Session, b.Session) }
@@ -40,12 +41,12 @@ func (a *AttachedAnswer) merge(b *AttachedAnswer) {
 	a.First = sorted.First(a.First, b.First, a.Limit, compareAttendees)
 }
 
-func (q *Attached) ask(r *roster.Roster, sets []*Set) AttachedAnswer {
+func (q *Attached) ask(r *roster.Roster, sets []*summary.Set) AttachedAnswer {
 	a, present := AttachedAnswer{Limit: max(0, q.Limit)}, make([]bool, r.Len())
-	for _, s := range within(sets, q.reads()) {
-		s.watching.near(clock.Instant(q.At), func(run *stretch) bool {
-			if s.relays[s.shapes[run.id].relay] == q.Relay && run.counts(q.reads()) && int(run.slot) < len(present) && !present[run.slot] {
-				present[run.slot] = true
+	for _, s := range summary.Within(sets, q.reads()) {
+		s.Watching.Near(clock.Instant(q.At), func(run *summary.Interval) bool {
+			if s.Relays[s.Shapes[run.ID].Relay] == q.Relay && run.ReadBy(q.reads()) && int(run.Slot) < len(present) && !present[run.Slot] {
+				present[run.Slot] = true
 				a.Count++
 			}
 			return true

@@ -6,15 +6,15 @@ import (
 	"strings"
 )
 
-// charge is how a session is judged on one sender.
-type charge struct {
+// selector is how a session is judged on one sender.
+type selector struct {
 	sender uint32
 	// lost says that the tracks are among the probe's, and unsent is when the sender had nothing to send on any.
 	lost   bool
 	unsent Ticks
 	tracks []watchedTrack
-	// spared is the fate of a session that reported throughout, and has no sign on them.
-	spared Fate
+	// spared is the class of a session that reported throughout, and has no sign on them.
+	spared Class
 }
 
 type watchedTrack struct {
@@ -22,8 +22,8 @@ type watchedTrack struct {
 	ticks Ticks
 }
 
-// watched appends the diet's tracks, as taken in during some ticks.
-func (d *diet) watched(all []watchedTrack, ticks Ticks) []watchedTrack {
+// watched appends the subscription's tracks, as taken in during some ticks.
+func (d *subscription) watched(all []watchedTrack, ticks Ticks) []watchedTrack {
 	all = slices.Grow(all, len(d.tracks))
 	for _, t := range d.tracks {
 		all = append(all, watchedTrack{*t, ticks})
@@ -31,8 +31,8 @@ func (d *diet) watched(all []watchedTrack, ticks Ticks) []watchedTrack {
 	return all
 }
 
-// chargesOf chooses, of all that a session took in, the tracks by which it is judged on each sender. It keeps the list.
-func (c *canvass) chargesOf(all []watchedTrack, reported Ticks) (charges []charge) {
+// selectorsOf chooses, of all that a session took in, the tracks by which it is judged on each sender. It keeps the list.
+func (c *scanner) selectorsOf(all []watchedTrack, reported Ticks) (selectors []selector) {
 	slices.SortFunc(all, func(a, b watchedTrack) int { return cmp.Or(int(a.sender)-int(b.sender), int(a.index)-int(b.index)) })
 	joined := all[:0]
 	for _, t := range all {
@@ -47,19 +47,19 @@ func (c *canvass) chargesOf(all []watchedTrack, reported Ticks) (charges []charg
 		for n < len(joined) && joined[n].sender == joined[0].sender {
 			n++
 		}
-		charges, joined = append(charges, c.chargeOf(joined[:n], reported)), joined[n:]
+		selectors, joined = append(selectors, c.selectorOf(joined[:n], reported)), joined[n:]
 	}
-	return charges
+	return selectors
 }
 
-func (c *canvass) chargeOf(tracks []watchedTrack, reported Ticks) charge {
+func (c *scanner) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 	best := unrelated
 	for _, t := range tracks {
 		if t.ticks&c.Core != 0 {
 			best = max(best, t.match)
 		}
 	}
-	ch := charge{sender: tracks[0].sender, lost: best >= sameKind, unsent: c.whole}
+	ch := selector{sender: tracks[0].sender, lost: best >= sameKind, unsent: c.whole}
 	// A sibling track says nothing of the lost one: audio survives much that video does not.
 	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
 	var watched Ticks
@@ -71,12 +71,12 @@ func (c *canvass) chargeOf(tracks []watchedTrack, reported Ticks) charge {
 		}
 		ch.unsent, watched = ch.unsent&t.idle, watched|t.ticks&^t.idle
 	}
-	ch.spared = c.fate(&traces{watched: watched, unsent: ch.unsent})
+	ch.spared = c.classify(&traces{watched: watched, unsent: ch.unsent})
 	return ch
 }
 
-// join joins a session's signs on the tracks of a charge.
-func (ch *charge) join(signs []Ticks, reported Ticks, all *traces) {
+// join joins a session's signs on the tracks of a selector.
+func (ch *selector) join(signs []Ticks, reported Ticks, all *traces) {
 	var watched, quiet, light, heavy, sharp, starved Ticks
 	for i := range ch.tracks {
 		t := &ch.tracks[i]
@@ -96,19 +96,19 @@ func (ch *charge) join(signs []Ticks, reported Ticks, all *traces) {
 	all.watched, all.quiet, all.light, all.heavy, all.sharp, all.starved, all.unsent = watched, quiet, light, heavy, sharp, starved, ch.unsent
 }
 
-// standing is what a session is to a probe.
-type standing uint8
+// status is what a session is to a probe.
+type status uint8
 
 const (
-	leftOut standing = iota
+	leftOut status = iota
 	spared
 	affected
 )
 
-// judge counts the session in one of the dossiers' files, c.weight times. By is its participant, if they are named.
-func (c *canvass) judge(session uint32, by string) standing {
-	d := c.dossiers
-	f := &d.files[session]
+// judge counts the session in one of the batch's rows, c.weight times. By is its participant, if they are named.
+func (c *scanner) judge(session uint32, by string) status {
+	d := c.batch
+	f := &d.rows[session]
 	v, reported, stay, moved := &c.views[f.view], f.ticks, f.ticks, false
 	if f.view != 0 && (f.next != 0 || by != "") {
 		v, reported, stay, moved = c.ownView(f, by)
@@ -122,10 +122,10 @@ func (c *canvass) judge(session uint32, by string) standing {
 	var onset, hit Ticks
 	var traces traces
 	found, signs := leftOut, d.signs[int(session)*c.tracks*signKinds:]
-	for i := range v.charges {
-		ch, votes := &v.charges[i], &v.votes[i]
+	for i := range v.selectors {
+		ch, counters := &v.selectors[i], &v.counters[i]
 		if f.marked&senderBit(ch.sender) == 0 && reported == c.whole && !moved && ch.spared == Clean {
-			if votes[Clean] += c.weight; ch.lost {
+			if counters[Clean] += c.weight; ch.lost {
 				found = max(found, spared)
 			}
 			continue
@@ -134,22 +134,22 @@ func (c *canvass) judge(session uint32, by string) standing {
 			// Whoever got away sooner was hit for less long, by the same fault.
 			traces.watched &= stay
 		}
-		fate := c.fate(&traces)
-		if fate == unseen {
+		class := c.classify(&traces)
+		if class == unseen {
 			if !ch.lost && (traces.quiet&c.Core).Len() >= max(1, c.Need) {
-				votes[silentVotes] += c.weight
+				counters[silentCounter] += c.weight
 			}
 			continue
 		}
-		votes[fate] += c.weight
+		counters[class] += c.weight
 		// Over a long episode, nearly everybody loses a stray packet at some time.
-		if hit := (traces.heavy | traces.light) & c.Core; fate >= Grazed && 4*(traces.starved&hit).Len() >= max(1, hit.Len()) {
-			votes[starvedVotes] += c.weight
+		if hit := (traces.heavy | traces.light) & c.Core; class >= Grazed && 4*(traces.starved&hit).Len() >= max(1, hit.Len()) {
+			counters[starvedCounter] += c.weight
 		}
 		if ch.lost {
 			found, hit = max(found, spared), hit|traces.heavy
 		}
-		if ch.lost && (fate >= Later || fate == Grazed && c.Slideshow) {
+		if ch.lost && (class >= Later || class == Grazed && c.Slideshow) {
 			found, onset = affected, onset|traces.sharp
 		}
 	}
@@ -175,7 +175,7 @@ func (r *relay) countAffected(moved, stayed bool, n int) {
 }
 
 // countHit notes only where each run of ticks starts and ends.
-func (c *canvass) countHit(r *relay, hit Ticks) {
+func (c *scanner) countHit(r *relay, hit Ticks) {
 	if hit == 0 {
 		return
 	}
@@ -189,31 +189,31 @@ func (c *canvass) countHit(r *relay, hit Ticks) {
 
 // ownView makes a view for one session, which changed its shape or is counted under its name.
 // It also returns when the session reported at all, when it was on the view's relay, and whether it was on another at the end.
-func (c *canvass) ownView(f *file, by string) (v *view, reported, stay Ticks, moved bool) {
-	sightings := append(make([]sighting, 0, 4), f.sighting)
-	for next := f.next; next != 0; next = c.dossiers.others[next-1].next {
-		sightings = append(sightings, c.dossiers.others[next-1])
+func (c *scanner) ownView(f *row, by string) (v *view, reported, stay Ticks, moved bool) {
+	presences := append(make([]presence, 0, 4), f.presence)
+	for next := f.next; next != 0; next = c.batch.others[next-1].next {
+		presences = append(presences, c.batch.others[next-1])
 	}
-	at, stay, moved := c.locate(sightings)
-	var own diet
+	at, stay, moved := c.locate(presences)
+	var own subscription
 	var tracks []watchedTrack
-	for _, s := range sightings {
+	for _, s := range presences {
 		seen := &c.views[s.view]
 		reported, own.sends, tracks = reported|s.ticks, own.sends || seen.sends && seen.relay == at, seen.watched(tracks, s.ticks)
 	}
-	own.charges = c.chargesOf(tracks, reported)
+	own.selectors = c.selectorsOf(tracks, reported)
 	number := c.newView(&own, at, by)
 	return &c.views[number], reported, stay, moved
 }
 
 // locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
-func (c *canvass) locate(sightings []sighting) (at *relay, stay Ticks, moved bool) {
+func (c *scanner) locate(presences []presence) (at *relay, stay Ticks, moved bool) {
 	type host struct {
 		*relay
 		ticks Ticks
 	}
 	hosts := make([]host, 0, 4)
-	for _, s := range sightings {
+	for _, s := range presences {
 		hosts = append(hosts, host{c.views[s.view].relay, s.ticks})
 	}
 	slices.SortFunc(hosts, func(a, b host) int { return strings.Compare(a.Relay, b.Relay) })

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/sorted"
 )
 
@@ -41,7 +42,7 @@ type Sufferer struct {
 }
 
 func (m *Moment) reads() clock.Span {
-	ends := clock.Instant(m.At).Widen(Blur, longestMs+seamMs)
+	ends := clock.Instant(m.At).Widen(Blur, summary.LongestMs+summary.SeamMs)
 	ends.To = min(ends.To, cmp.Or(m.Until, ends.To))
 	return ends
 }
@@ -55,25 +56,27 @@ func (a *MomentAnswer) merge(b *MomentAnswer) {
 	a.Sufferers = sorted.First(a.Sufferers, b.Sufferers, a.Limit, compareSufferers)
 }
 
-func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
+func (m *Moment) ask(r *roster.Roster, sets []*summary.Set) MomentAnswer {
 	a := MomentAnswer{Limit: max(0, m.Limit)}
-	if sets = within(sets, m.reads()); len(sets) == 0 {
+	if sets = summary.Within(sets, m.reads()); len(sets) == 0 {
 		return a
 	}
 	relays, hit := make([]*string, r.Len()), make([]bool, r.Len())
 	for _, s := range sets {
-		m.each(&s.watching, r, func(run *stretch) {
+		m.each(&s.Watching, r, func(run *summary.Interval) {
 			// Reports meet, so a session that moved is on two relays for an instant.
-			if relay := &s.relays[s.shapes[run.id].relay]; relays[run.slot] == nil || *relay > *relays[run.slot] {
-				relays[run.slot] = relay
+			if relay := &s.Relays[s.Shapes[run.ID].Relay]; relays[run.Slot] == nil || *relay > *relays[run.Slot] {
+				relays[run.Slot] = relay
 			}
 		})
 	}
 	losing := m.losingSigns(sets)
 	for i, s := range sets {
-		note := func(mark *stretch) { hit[mark.slot] = hit[mark.slot] || losing[i][mark.id]>>mark.traits.sign()&1 != 0 }
-		m.each(&s.marks, r, note)
-		m.each(&s.hurts, r, note)
+		note := func(mark *summary.Interval) {
+			hit[mark.Slot] = hit[mark.Slot] || losing[i][mark.ID]>>mark.Traits.Sign()&1 != 0
+		}
+		m.each(&s.Marks, r, note)
+		m.each(&s.Hurts, r, note)
 	}
 	for slot, relay := range relays {
 		if relay != nil {
@@ -95,11 +98,11 @@ func (m *Moment) ask(r *roster.Roster, sets []*Set) MomentAnswer {
 }
 
 // losingSigns has, by set and stream, a bit for each sign that is a loss.
-func (m *Moment) losingSigns(sets []*Set) [][]uint8 {
+func (m *Moment) losingSigns(sets []*summary.Set) [][]uint8 {
 	losing := make([][]uint8, len(sets))
 	for i, s := range sets {
-		losing[i] = make([]uint8, len(s.streams))
-		for id, stream := range s.streams {
+		losing[i] = make([]uint8, len(s.Streams))
+		for id, stream := range s.Streams {
 			if !slices.Contains(m.Off, stream) {
 				losing[i][id] |= 1 << symptom.Hurt
 			}
@@ -111,12 +114,12 @@ func (m *Moment) losingSigns(sets []*Set) [][]uint8 {
 	return losing
 }
 
-func (m *Moment) lostBy(slot uint32, sets []*Set, losing [][]uint8) (streams []Stream) {
+func (m *Moment) lostBy(slot uint32, sets []*summary.Set, losing [][]uint8) (streams []Stream) {
 	for i, s := range sets {
-		for _, list := range [...]*stretches{&s.marks, &s.hurts} {
-			list.ofSession(slot, clock.Instant(m.At), func(mark *stretch) {
-				if mark.counts(m.reads()) && losing[i][mark.id]>>mark.traits.sign()&1 != 0 {
-					streams = append(streams, s.streams[mark.id])
+		for _, list := range [...]*summary.Intervals{&s.Marks, &s.Hurts} {
+			list.OfSession(slot, clock.Instant(m.At), func(mark *summary.Interval) {
+				if mark.ReadBy(m.reads()) && losing[i][mark.ID]>>mark.Traits.Sign()&1 != 0 {
+					streams = append(streams, s.Streams[mark.ID])
 				}
 			})
 		}
@@ -125,11 +128,11 @@ func (m *Moment) lostBy(slot uint32, sets []*Set, losing [][]uint8) (streams []S
 	return slices.Compact(streams)
 }
 
-// each visits the stretches that hold the instant.
-func (m *Moment) each(list *stretches, r *roster.Roster, visit func(*stretch)) {
+// each visits the intervals that hold the instant.
+func (m *Moment) each(list *summary.Intervals, r *roster.Roster, visit func(*summary.Interval)) {
 	reads, slots := m.reads(), r.Len()
-	list.near(clock.Instant(m.At), func(s *stretch) bool {
-		if s.counts(reads) && int(s.slot) < slots {
+	list.Near(clock.Instant(m.At), func(s *summary.Interval) bool {
+		if s.ReadBy(reads) && int(s.Slot) < slots {
 			visit(s)
 		}
 		return true

@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/sorted"
 )
 
@@ -116,16 +117,16 @@ type Probed struct {
 }
 
 func (p *Probe) reads() clock.Span {
-	return clock.Span{From: p.Ruler.Span.From - Blur, To: min(p.Until, p.Ruler.Span.To+longestMs+seamMs)}
+	return clock.Span{From: p.Ruler.Span.From - Blur, To: min(p.Until, p.Ruler.Span.To+summary.LongestMs+summary.SeamMs)}
 }
 
-// Fate is how one session fared on one sender's streams, next to the episode.
-type Fate uint8
+// Class is how one session fared on one sender's streams, next to the episode.
+type Class uint8
 
-// The fates.
+// The classes.
 const (
 	// Clean sessions reported on the episode's time, and show nothing.
-	Clean Fate = iota
+	Clean Class = iota
 	// Partly hit sessions had trouble, but missed the episode's opening or most of it.
 	Partly
 	// Grazed sessions had light signs for as long as the episode.
@@ -136,26 +137,26 @@ const (
 	Already
 	// Together with the episode is when these sessions were hit.
 	Together
-	// Fates is the number of fates.
-	Fates
-	unseen = Fates
+	// Classes is the number of classes.
+	Classes
+	unseen = Classes
 )
 
-// Outcome counts the fates of one sender's viewers on one relay.
+// Outcome counts the classes of one sender's viewers on one relay.
 type Outcome struct {
 	From, Relay string
 	// By is set if the outcome is that of one named participant.
-	By    string
-	Fates [Fates]int
+	By      string
+	Classes [Classes]int
 	// Starved is how many of those hit were missing packets, for a quarter of that time or more.
 	Starved int
-	// Silent is how many had no fate because nothing arrived, of a sender whose account was not read.
+	// Silent is how many had no class because nothing arrived, of a sender whose account was not read.
 	Silent int
 }
 
 func (o *Outcome) add(other *Outcome) {
-	for fate, n := range &other.Fates {
-		o.Fates[fate] += n
+	for class, n := range &other.Classes {
+		o.Classes[class] += n
 	}
 	o.Starved += other.Starved
 	o.Silent += other.Silent
@@ -248,8 +249,8 @@ type traces struct {
 	sharp   Ticks // the part of heavy that comes from sharply placed reports
 }
 
-// fate compares a session's traces with the episode.
-func (p *Probe) fate(t *traces) Fate {
+// classify compares a session's traces with the episode.
+func (p *Probe) classify(t *traces) Class {
 	seen := t.watched & p.Core
 	if seen == 0 {
 		return unseen

@@ -18,7 +18,7 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		b = varint.AppendBytes(varint.AppendBytes(varint.AppendBytes(b, o.From), o.Relay), o.By)
-		b = varint.AppendInts(varint.AppendInts(b, o.Fates[:]...), o.Starved, o.Silent)
+		b = varint.AppendInts(varint.AppendInts(b, o.Classes[:]...), o.Starved, o.Silent)
 	}
 	b = varint.AppendInts(b, len(a.Turnouts))
 	for _, t := range a.Turnouts {
@@ -56,8 +56,8 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		o.From, o.Relay, o.By = text(), text(), text()
-		for fate := range o.Fates {
-			o.Fates[fate] = count()
+		for class := range o.Classes {
+			o.Classes[class] = count()
 		}
 		o.Starved, o.Silent = count(), count()
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -25,7 +26,7 @@ func TestSymptomsChangeOnlyWithTheFormat(t *testing.T) {
 		sign, lostMs := s.Read()
 		fmt.Fprintln(sum, sign, lostMs, s.Dark(), s.Loss())
 	}
-	if got := fmt.Sprintf("%x", sum.Sum(nil)[:12]); got != symptomsOf[formatVersion] {
-		t.Errorf("symptoms hash to %s, and those of format %d to %q: raise formatVersion and rules.Version", got, formatVersion, symptomsOf[formatVersion])
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:12]); got != symptomsOf[summary.FormatVersion] {
+		t.Errorf("symptoms hash to %s, and those of format %d to %q: raise summary.FormatVersion and rules.Version", got, summary.FormatVersion, symptomsOf[summary.FormatVersion])
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
 
@@ -39,7 +39,7 @@ type lane struct {
 	roster   roster.Roster
 	sessions []*session
 	ledgers  []ledger.Ledger
-	windows  *window.Set
+	windows  *summary.Set
 	// The ends of the late reports, sorted, and the stays of the late sessions.
 	lateEnds  []int64
 	lateStays []clock.Span
@@ -49,7 +49,7 @@ func (rs *Rooms) build(sessions []*session) (built lanes) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for part := range slices.Chunk(sessions, rs.options.LaneSize) {
-		l := &lane{rooms: rs, sessions: part, ledgers: make([]ledger.Ledger, len(part)), windows: window.NewSet()}
+		l := &lane{rooms: rs, sessions: part, ledgers: make([]ledger.Ledger, len(part)), windows: summary.NewSet()}
 		built = append(built, l)
 		group.Go(func() error {
 			var stamps []clock.Stamp
@@ -146,11 +146,11 @@ func (l *lane) MayOwe(int64) iter.Seq[uint32] {
 	}
 }
 
-func (l *lane) Counts(clock.Span, window.Detail) ([]*window.Counts, error) {
-	return []*window.Counts{&l.windows.Counts}, nil
+func (l *lane) Counts(clock.Span, summary.Detail) ([]*summary.Counts, error) {
+	return []*summary.Counts{&l.windows.Counts}, nil
 }
 
-func (l *lane) Windows(*window.Need) ([]*window.Set, error) { return []*window.Set{l.windows}, nil }
+func (l *lane) Windows(*summary.Need) ([]*summary.Set, error) { return []*summary.Set{l.windows}, nil }
 
 func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {
 	reports, store := l.sessions[slot].reports, &l.rooms.rows
