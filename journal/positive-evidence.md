@@ -45,13 +45,13 @@ What mended it was the missing reports themselves: they do not pass through the 
 A fact that needs other rooms notes its question and answers "unknown". The episodes are decided once, all questions go out in one batch, and those episodes are decided again.
 So no list of "when to ask" has to be kept in step with the table, and a ticket that never reaches such a row pays nothing.
 
-| step | the fleets of small rooms: right | wrong blame |
+| step | right | wrong blame |
 | --- | --- | --- |
 | 1.0.0 | 88.0% | 10.8% |
 | convict when two thirds of the rooms are hit, or three are hit from the same second | 98.7% | 1.05% |
 | those three must also recover with the episode, and the room's own spared witnesses raise the bar | 99.6% | 0.35% |
 
-The first row is ten seeds of the fleets and the lookalikes, and the others are 15 and 30 seeds of all kinds, so the rows only show the trend.
+The first row is ten seeds of the fleets of small rooms and of the lookalikes, and the others are 15 and 30 seeds of all kinds, so the rows only show the trend.
 
 Wrong guesses:
 

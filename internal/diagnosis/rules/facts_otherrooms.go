@@ -47,8 +47,8 @@ func (f *facts) roundTripsSettle() bool {
 	}
 	all, _ := f.peerAnswers()
 	delays := f.peerDelays()
-	switch {
-	case f.waits.own:
+	switch _, fetched := f.further.peers[subject{f.group, f.sender.Relay}]; {
+	case !fetched && f.waits.own:
 		return true
 	case f.Outage:
 		return peersUnanswered(f) || all.Due >= 1000*convictingAnswers && stat.Percent(all.Seen, all.Due) >= usualAnswersPercent

@@ -75,11 +75,16 @@ func FuzzAnyRoomGetsOneWellFormedVerdict(f *testing.F) {
 		must(rules.SharedEpisodes(newRoom(t, accounts, nil), wholeSpan))(t)
 		for _, person := range []string{"p0", "p1"} {
 			v := judgeEveryWay(t, accounts, person, wholeSpan)
+			if others := (&otherRooms{hit: map[string]int{"a": dice.IntN(11), "b": dice.IntN(11)}}); dice.IntN(2) == 0 {
+				if v = must(rules.Judge(newRoom(t, accounts, nil), person, wholeSpan, rules.Options{Others: others}))(t); len(others.batches) > 1 {
+					t.Errorf("%s\nother rooms were asked %d times", script, len(others.batches))
+				}
+			}
 			blames := v.Side != verdict.None && v.Side != verdict.Inconclusive
 			switch {
 			case blames != (v.Culprit != "" && v.Cause != ""), blames && v.Start >= v.End, v.Side == verdict.Viewer && v.Culprit != person,
 				v.Affected > v.Compared, v.Compared > v.WitnessCount, v.Side == verdict.Inconclusive && v.Missing == "",
-				strings.ContainsAny(v.Sentence+v.Advice+v.Reply, "{}"):
+				strings.ContainsAny(v.Sentence+v.Advice+v.Reply+v.ProvisionalReply, "{}"):
 				t.Errorf("%s\n%s gets %+v", script, person, v)
 			}
 		}
