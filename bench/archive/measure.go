@@ -137,6 +137,8 @@ func (b *bench) start(ctx context.Context, node int) (time.Duration, error) {
 }
 
 func (b *bench) rest(ctx context.Context) error {
+	// The copied rooms have sent no reports, so they hold the relays' watermarks for the lateness allowance.
+	sleep.For(ctx, 3*time.Minute)
 	var times []time.Duration
 	var cpu []string
 	for range 7 {
