@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
 
 	"example.com/freezeframe/internal/lib/varint"
 )
@@ -56,7 +57,7 @@ func (s *Store) Answer(request []byte) (index uint64, stream io.ReadCloser, err 
 	in := varint.NewReader(request)
 	switch in.Uint() {
 	case askBlocks:
-		return s.Index(), streamOf(func(w *frameWriter) error { return s.sendBlocks(in, w) }), nil
+		return s.Index(), compressedStreamOf(func(w *frameWriter) error { return s.sendBlocks(in, w) }), nil
 	case askRecords:
 		cut := chunks{seed: in.Uint(), meanBytes: in.Uint()}
 		if in.Err() != nil || cut.meanBytes == 0 || len(in.Rest())%hashBytes != 0 {
@@ -66,9 +67,17 @@ func (s *Store) Answer(request []byte) (index uint64, stream io.ReadCloser, err 
 		if err != nil {
 			return 0, nil, fmt.Errorf("compare history: %w", err)
 		}
-		return v.Index(), streamOf(func(w *frameWriter) error { return errors.Join(v.sendRecords(cut, in.Rest(), w), v.discard()) }), nil
+		return v.Index(), compressedStreamOf(func(w *frameWriter) error { return errors.Join(v.sendRecords(cut, in.Rest(), w), v.discard()) }), nil
 	}
 	return 0, nil, errRequest
+}
+
+// compressedStreamOf halves records, and passes over blocks quickly.
+func compressedStreamOf(write func(*frameWriter) error) io.ReadCloser {
+	return streamOf(func(w *frameWriter) error {
+		out := s2.NewWriter(w.out, s2.WriterConcurrency(1), s2.WriterBlockSize(frameBytes))
+		return errors.Join(write(&frameWriter{out: out}), out.Close())
+	})
 }
 
 // sendRecords sends the records of the runs whose hashes the asker lacks, and the numbers of the others.

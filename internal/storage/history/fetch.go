@@ -7,12 +7,13 @@ import (
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
 
 	"example.com/freezeframe/internal/lib/varint"
 )
 
 const (
-	// A run is about minRunBytes of records, or more if the catalog would have over maxRuns, which take 2 MB to name.
+	// A run is about minRunBytes of records, or more if the catalog would have over maxRuns, which take a few MB to name.
 	minRunBytes = 1 << 10
 	maxRuns     = 256 << 10
 	// One request asks for this much of blocks, and what a broken transfer loses is less than that.
@@ -51,7 +52,7 @@ func eachItem(peer Peer, request []byte, take func(kind uint64, item *varint.Rea
 		return err
 	}
 	defer stream.Close()
-	for frames := (frameReader{in: stream}); ; {
+	for frames := (frameReader{in: s2.NewReader(stream)}); ; {
 		frame, err := frames.next()
 		if errors.Is(err, ErrDamaged) {
 			return errors.New(err.Error()) // the fault is not this copy's
@@ -197,7 +198,7 @@ func (m *merger) take(key, value []byte) error {
 		if err != nil || b.Ends.To <= m.store.expired.Load() {
 			return err
 		}
-		m.edit[string(b.wantedKey())] = bytes.Clone(key)
+		m.edit[string(b.wantedKey())] = []byte{}
 	}
 	m.edit[string(key)], m.bytes = append([]byte{}, value...), m.bytes+len(key)+len(value)
 	return m.flush(restoreBytes)
@@ -219,8 +220,8 @@ var errEnough = errors.New("enough blocks for one request")
 func (s *Store) fetchBlocks(peer Peer) error {
 	for {
 		var keys [][]byte
-		err := s.catalog.scan([]byte{wantedPrefix}, func(_, key []byte) error {
-			if keys = append(keys, bytes.Clone(key)); len(keys) == fetchBlocks {
+		err := s.catalog.scan([]byte{wantedPrefix}, func(key, _ []byte) error {
+			if keys = append(keys, bytes.Clone(key[min(len(key), 1+8):])); len(keys) == fetchBlocks {
 				return errEnough
 			}
 			return nil

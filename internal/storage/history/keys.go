@@ -19,7 +19,7 @@ const (
 	segmentPrefix  = 's'
 	statePrefix    = 't'
 	valuePrefix    = 'v' // the caller's key
-	wantedPrefix   = 'x' // commit, lane: the key of a block that a catch-up has yet to fetch
+	wantedPrefix   = 'x' // commit, the block's key: that a catch-up has yet to fetch it
 )
 
 // archivePrefixes start the records that say what the archive holds.
@@ -78,7 +78,7 @@ func (b *stored) value() []byte {
 }
 
 func (b Block) wantedKey() []byte {
-	return binary.BigEndian.AppendUint64(numberKey(wantedPrefix, b.Index), b.Lane)
+	return append(numberKey(wantedPrefix, b.Index), b.key()...)
 }
 
 func parseBlock(key, value []byte) (b stored, err error) {

@@ -112,7 +112,8 @@ type Store struct {
 	nextSegment uint64
 	snapshots   uint64 // taken so far, to name their directories
 	mark        string
-	movingOn    bool // no catch-up's files are left
+	state       string // as the last edit left it, or "" if that is not known
+	movingOn    bool   // no catch-up's files are left
 }
 
 // Open opens the store in dir, and creates it if there is none.
@@ -244,12 +245,17 @@ func (s *Store) change(do func() error) error {
 
 // apply makes the edit, with the given segments as they now stand. One of size 0 is forgotten.
 func (s *Store) apply(e edit, index uint64, changed map[uint64]segment) error {
-	e[string(stateKey)] = stateValue(index, s.expired.Load())
+	// Without the state, the edits of a restore do not overlap, so Pebble need not compact them.
+	state := string(stateValue(index, s.expired.Load()))
+	if state != s.state || len(e) == 0 {
+		e[string(stateKey)] = []byte(state)
+	}
 	for id, seg := range changed {
 		e[string(segmentKey(id))] = seg.value()
 	}
 	err := s.catalog.apply(e)
-	if err == nil {
+	if s.state = ""; err == nil {
+		s.state = state
 		s.packs.Store(s.packs.Load().after(e))
 	}
 	if s.listings.Store(new(listings)); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -39,6 +40,7 @@ func openS3(name, prefix string, getenv func(string) string) (Store, error) {
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
+			t.ResponseHeaderTimeout = time.Minute
 		}),
 		// Packs carry their own checksums, and are read back.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
