@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -146,18 +148,26 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 		log.Drop()
 	}
 	self := genesis.NodeAt(n.config.addr).ID
+	var restores errgroup.Group
+	restores.SetLimit(runtime.GOMAXPROCS(0))
 	for number, want := range genesis.Groups {
-		if want.On(self) == 0 {
-			continue
+		switch {
+		case want.On(self) == 0:
+		case seed == nil || number == placement.Directory:
+			n.createLog(number, want, self, 0)
+		default:
+			restores.Go(func() error {
+				base, err := n.plant(number, seed)
+				if err != nil {
+					return fmt.Errorf("restore %s: %w", placement.GroupName(number), err)
+				}
+				n.createLog(number, want, self, base)
+				return nil
+			})
 		}
-		var base uint64
-		if seed != nil && number != placement.Directory {
-			var err error
-			if base, err = n.plant(number, seed); err != nil {
-				return fmt.Errorf("restore %s: %w", placement.GroupName(number), err)
-			}
-		}
-		n.createLog(number, want, self, base)
+	}
+	if err := restores.Wait(); err != nil {
+		return err
 	}
 	return n.wal.Sync(ctx)
 }
