@@ -19,7 +19,7 @@ serve() { # number, binary, command, flags
 	pids[$1]=$!
 }
 node() { GOMAXPROCS=${NODE_CORES:-4} serve "$1" "$2" node --data "$dir/node$1" --peer-address "$(peer "$1")"; }
-ready() { until curl -sf "$(url "$1")/readyz" >/dev/null; do kill -0 "${pids[$1]}" && sleep 0.1; done; }
+ready() { curl -sSf --retry 60 --retry-delay 1 --retry-all-errors "$(url "$1")/readyz" >/dev/null 2>&1 || { tail "$dir/$1.log" && false; }; }
 status() { "$binary" status --url "$(url 0)" --keys "$dir/keys.json" 2>&1 || true; }
 cpu() { for i in $(seq 0 $((nodes - 1))); do awk '{print $14 + $15}' "/proc/${pids[$i]}/stat"; done; }
 

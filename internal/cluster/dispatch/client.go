@@ -51,7 +51,7 @@ type Config struct {
 type Client struct {
 	config  Config
 	clock   *skew.Monitor
-	spread  int           // gives edges different witnesses
+	spread  int           // has edges compare clocks with different nodes
 	stirred chan struct{} // wakes watch when a group comes into use
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -146,7 +146,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	case m.ClusterVersion() == placement.LatestClusterVersion:
 	case d == nil:
 		n.Warnings = append(n.Warnings, "it holds the cluster at version 1 until it runs this release, or is removed")
-	case d.OldClientsSilentFor < 2*pollWitness:
+	case d.OldClientsSilentFor < 2*pollIdle:
 		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of release 1.0.0")
 	}
 }

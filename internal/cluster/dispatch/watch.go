@@ -11,18 +11,18 @@ import (
 )
 
 const (
-	// A node is polled this often: while a shard in use on it has no live leader, while it has a shard in use, and as a witness.
-	pollUrgent  = 50 * time.Millisecond
-	pollInUse   = 250 * time.Millisecond
-	pollWitness = time.Second
+	// A node is polled this often: while a shard in use on it has no live leader, while it has a shard in use, and otherwise.
+	pollUrgent = 50 * time.Millisecond
+	pollInUse  = 250 * time.Millisecond
+	pollIdle   = time.Second
 	// pollGap keeps a crowd of failing proposals from making a crowd of polls.
 	pollGap = 10 * time.Millisecond
 	// inUseFor is how long a shard counts as in use after it was last read, or a call to its leader was slow or failed.
 	inUseFor = 10 * time.Second
 	// suspectAfter is how long a poll may go unanswered before its node is ranked last.
 	suspectAfter = 200 * time.Millisecond
-	// witnesses is how many live nodes a process compares clocks and maps with, even when idle.
-	witnesses = 4
+	// clockPeers is how many live nodes a process compares clocks and maps with, even when idle.
+	clockPeers = 4
 )
 
 // contact is what is known of one node.
@@ -78,7 +78,7 @@ func (c *Client) watch() {
 		case <-next.C:
 		case <-c.stirred:
 		}
-		every := pollWitness
+		every := pollIdle
 		if c.pollRound(time.Now()) {
 			every = pollUrgent
 		}
@@ -98,7 +98,7 @@ func (c *Client) use(group uint32) {
 	lead.usedAt = now
 }
 
-// pollRound reports whether there is more to watch than the witnesses.
+// pollRound reports whether there is more to watch than the clocks.
 func (c *Client) pollRound(now time.Time) (busy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -122,13 +122,13 @@ func (c *Client) pollRound(now time.Time) (busy bool) {
 			c.pollIfDue(c.layout.Node(r.Node()).Addr, now, every)
 		}
 	}
-	c.pollWitnesses(now)
+	c.pollClockPeers(now)
 	return busy || !c.clock.Trusted()
 }
 
-// pollWitnesses polls the next few live nodes around the ring, and judges the clock by them.
-func (c *Client) pollWitnesses(now time.Time) {
-	nodes, every := c.layout.Nodes, pollWitness
+// pollClockPeers polls the next few live nodes around the ring, and judges the clock by them.
+func (c *Client) pollClockPeers(now time.Time) {
+	nodes, every := c.layout.Nodes, pollIdle
 	if !c.clock.Trusted() {
 		every = pollInUse
 	}
@@ -137,7 +137,7 @@ func (c *Client) pollWitnesses(now time.Time) {
 	if self < 0 {
 		start, peers = c.spread%len(nodes), len(nodes)
 	}
-	for i := 1; i <= peers && live < witnesses; i++ {
+	for i := 1; i <= peers && live < clockPeers; i++ {
 		addr := nodes[(start+i)%len(nodes)].Addr
 		c.pollIfDue(addr, now, every)
 		if !c.contact(addr).suspect(now) {
@@ -146,7 +146,7 @@ func (c *Client) pollWitnesses(now time.Time) {
 	}
 	if live == 0 { // every node in the map may have been replaced
 		for _, addr := range c.config.Seeds {
-			c.pollIfDue(addr, now, pollWitness)
+			c.pollIfDue(addr, now, pollIdle)
 		}
 	}
 	c.clock.Judge(self >= 0, peers)

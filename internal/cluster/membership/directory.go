@@ -31,8 +31,8 @@ const (
 	changePatience = 2 * time.Second
 )
 
-// edition is the directory's whole state, and its snapshot.
-type edition struct {
+// directoryState is the directory's whole state, and its snapshot.
+type directoryState struct {
 	Format int
 	Index  uint64
 	Map    *placement.Map // nil until the map of the founding is first changed
@@ -44,15 +44,15 @@ type directories struct{ host *Host }
 // directory takes a map, as its command, only if it is later than the one that it has. Each is made from
 // its predecessor, so it can skip versions only where the directory has lost some to a mistaken vouch.
 type directory struct {
-	host    *Host
-	dir     string
-	edition atomic.Pointer[edition]
+	host  *Host
+	dir   string
+	state atomic.Pointer[directoryState]
 }
 
 func (d directories) path(dir string) string { return d.host.config.FS.PathJoin(dir, "map") }
 
 func (d directories) Open(_ uint32, dir string) (Machine, error) {
-	e := &edition{Format: formatVersion}
+	e := &directoryState{Format: formatVersion}
 	data, err := durable.ReadFile(d.host.config.FS, d.path(dir))
 	if err == nil {
 		err = cborenc.Unmarshal(data, e)
@@ -76,14 +76,14 @@ func (d directories) Restore(dir string, stream io.Reader) error {
 	return durable.WriteFile(d.host.config.FS, d.path(dir), data)
 }
 
-func (d *directory) publish(e *edition) {
-	d.edition.Store(e)
+func (d *directory) publish(e *directoryState) {
+	d.state.Store(e)
 	d.host.route.Learn(e.Map)
 }
 
 // Apply's result is not empty if the map was taken.
 func (d *directory) Apply(index uint64, command []byte) (taken []byte, err error) {
-	next, version := *d.edition.Load(), uint64(1)
+	next, version := *d.state.Load(), uint64(1)
 	if next.Index = index; next.Map != nil {
 		version = next.Map.Version
 	}
@@ -96,12 +96,12 @@ func (d *directory) Apply(index uint64, command []byte) (taken []byte, err error
 	return taken, err
 }
 
-func (d *directory) Durable() uint64 { return d.edition.Load().Index }
+func (d *directory) Durable() uint64 { return d.state.Load().Index }
 
 func (*directory) Erased() uint64 { return 0 }
 
 func (d *directory) Snapshot() (uint64, io.ReadCloser, error) {
-	e := d.edition.Load()
+	e := d.state.Load()
 	return e.Index, io.NopCloser(bytes.NewReader(cborenc.Marshal(e))), nil
 }
 

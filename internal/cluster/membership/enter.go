@@ -159,7 +159,7 @@ func (e *entry) overhear(_ context.Context, poll *dispatch.Poll) (*dispatch.Heal
 func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 	start, logged := time.Now(), time.Now()
 	for asked := slices.Clone(e.seeds); ; {
-		answers, silence := e.canvass(ctx, asked)
+		answers, silence := e.greetAll(ctx, asked)
 		var newest *placement.Map
 		for _, a := range answers {
 			if a != nil && a.Map != nil && (newest == nil || a.Map.Version > newest.Version) {
@@ -194,8 +194,8 @@ func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 	}
 }
 
-// canvass returns nil for each node that does not answer, and why.
-func (e *entry) canvass(ctx context.Context, addrs []string) ([]*hello, error) {
+// greetAll returns nil for each node that does not answer, and why.
+func (e *entry) greetAll(ctx context.Context, addrs []string) ([]*hello, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloPatience)
 	defer cancel()
 	answers, failures := make([]*hello, len(addrs)), make([]error, len(addrs))

@@ -100,8 +100,8 @@ func (g *Group) hear(m *message) {
 	g.weigh()
 }
 
-// witnesses returns the peers whose logs set the floor.
-func (g *Group) witnesses() []placement.ReplicaID {
+// floorPeers returns the peers whose logs set the floor.
+func (g *Group) floorPeers() []placement.ReplicaID {
 	peers := slices.Clone(g.members.voters)
 	if len(peers) < placement.Copies && !g.recovery.vouched {
 		// A learner may have been promoted, and have made a majority with this replica alone.
@@ -119,7 +119,7 @@ func (g *Group) witnesses() []placement.ReplicaID {
 func (g *Group) anchored() bool {
 	a := &g.anchoring
 	t := g.recovery.testimony[a.peer]
-	return t.anchor.isHeld() && t.anchor.members == g.members.seq && !(t.last.before(t.anchor.last) && g.last().before(t.anchor.last))
+	return t.anchor.isHeld() && t.anchor.members == g.members.seq && (!t.last.before(t.anchor.last) || !g.last().before(t.anchor.last))
 }
 
 // doubt returns why the testimony so far is not enough, or "".
@@ -129,7 +129,7 @@ func (g *Group) doubt() string {
 	}
 	var silent []string
 	answers, lossy := 0, 0
-	for _, peer := range g.witnesses() {
+	for _, peer := range g.floorPeers() {
 		t, ok := g.recovery.testimony[peer]
 		if !ok {
 			silent = append(silent, g.node.addrOf(peer))
@@ -165,7 +165,7 @@ func (g *Group) weigh() {
 		return
 	}
 	r.floor = position{}
-	for _, peer := range g.witnesses() {
+	for _, peer := range g.floorPeers() {
 		if last := r.testimony[peer].last; r.floor.before(last) {
 			r.floor = last
 		}

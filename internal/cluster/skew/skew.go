@@ -106,7 +106,7 @@ func (m *Monitor) Offset(node string) time.Duration {
 
 // Judge counts the recent comparisons. A node's own clock has a vote, and an
 // edge's has none. peers is how many other nodes the cluster has. A tie or a
-// lack of witnesses changes nothing: of two that disagree, the one that jumped stays distrusted.
+// lack of comparisons changes nothing: of two that disagree, the one that jumped stays distrusted.
 func (m *Monitor) Judge(isNode bool, peers int) {
 	m.jumped()
 	m.mu.Lock()
