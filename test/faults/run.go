@@ -25,8 +25,6 @@ const (
 	lateness = 8 * time.Second
 	// retention outlasts any run, so only the rooms that are made to expire do.
 	retention = 12 * time.Hour
-	// keepLocal is shorter than a room, so that most verdicts on one that has closed read the archive.
-	keepLocal = 20 * time.Second
 	// warmUp lets the rooms fill and the first history be sealed.
 	warmUp     = 4 * time.Second
 	recordName = "record.jsonl"
@@ -52,7 +50,7 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 		return nil, err
 	}
 	path := filepath.Join(r.dir, recordName)
-	events, err := record.Create(path, r.seed, lateness, retention, keepLocal)
+	events, err := record.Create(path, r.seed, lateness, retention, rig.KeepLocal)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +79,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		defer server.Close()
 		defer func() { fmt.Fprintf(r.progress, "%9d reads of a part of the archive\n", archive.RangeReads.Load()) }()
 		config.Env = append(config.Env, bucket.Environment(server.URL)...)
-		config.NodeFlags = append(config.NodeFlags, "--archive="+bucket.Location, "--keep-local="+keepLocal.String())
+		config.NodeFlags = append(config.NodeFlags, "--archive="+bucket.Location, "--keep-local="+rig.KeepLocal.String())
 	}
 	if r.oldBinary != "" {
 		config.EdgeFlags = []string{fmt.Sprint("--lane-size=", workload.WideLane)}

@@ -45,6 +45,8 @@ type Server struct {
 
 	mu      sync.Mutex
 	objects map[string][]byte
+	// born is when each key was first written.
+	born map[string]time.Time
 }
 
 // Environment returns what a node needs to find the server at a URL.
@@ -54,6 +56,23 @@ func Environment(url string) []string {
 
 // Set changes the condition.
 func (s *Server) Set(c Condition) { s.condition.Store(int32(c)) }
+
+// Decay inverts bytes of some of the packs that are younger than an age, and deletes others.
+func (s *Server) Decay(age time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, object := range s.objects {
+		if !strings.HasSuffix(key, ".pack") || time.Since(s.born[key]) >= age {
+			continue
+		}
+		switch rand.N(3) {
+		case 0:
+			delete(s.objects, key)
+		case 1:
+			s.objects[key] = garble(key, object)
+		}
+	}
+}
 
 func (s *Server) is(c Condition) bool { return Condition(s.condition.Load()) == c }
 
@@ -103,9 +122,12 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, key string, body 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.objects == nil {
-		s.objects = map[string][]byte{}
+		s.objects, s.born = map[string][]byte{}, map[string]time.Time{}
 	}
 	old, found := s.objects[key]
+	if s.born[key].IsZero() {
+		s.born[key] = time.Now()
+	}
 	switch version := r.Header.Get("If-Match"); {
 	case version != "" && !found:
 		refuse(w, http.StatusNotFound, "NoSuchKey")

@@ -22,6 +22,15 @@ func failArchive(c bucket.Condition) func(*Nemesis) error {
 	}
 }
 
+// KeepLocal is shorter than a room, so that most verdicts on one that has closed read the archive.
+const KeepLocal = 20 * time.Second
+
+// decayArchive damages and deletes packs that the nodes have checked once, and whose blocks they still hold.
+func (n *Nemesis) decayArchive() error {
+	n.Bucket.Decay(KeepLocal / 2)
+	return failArchive(bucket.Healthy)(n)
+}
+
 // wipeWithoutArchive has a node fetch its data while the archive is in any bad condition.
 func (n *Nemesis) wipeWithoutArchive() error {
 	n.Bucket.Set(bucket.Slow + bucket.Condition(n.rng.Int32N(int32(bucket.Rotting))))

@@ -62,6 +62,7 @@ var faults = map[string]fault{
 	"archive-flaky":        {1, failArchive(bucket.Flaky)},
 	"archive-garbles":      {1, failArchive(bucket.Garbling)},
 	"archive-rots":         {1, failArchive(bucket.Rotting)},
+	"archive-decays":       {1, (*Nemesis).decayArchive},
 	"archive-and-wipe":     {2, (*Nemesis).wipeWithoutArchive},
 	"wrong-flags":          {1, (*Nemesis).wrongFlags},
 	"stale-clean-majority": {1, (*Nemesis).staleCleanMajority},
