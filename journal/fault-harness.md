@@ -202,6 +202,7 @@ The promises were listed again from the contract and the docs, and the checks we
 | A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
 | A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | Fixed: it goes without them |
 | Reports were lost for good with an archive | Seed 6. A pack was damaged, and the whole copies noticed and kept its blocks. But wiped nodes linked to the pack instead of fetching them, and an export did not try another copy. An erasure could also write back a pack that it had misread | A copy that has the blocks mends the pack in place, and a rewrite reads twice. Seed 6 then passed |
+| A timeline silently went without other rooms that were out of reach | Seed 21: three, whose episodes differed from the replay's | OUTCOME-GAP |
 | Incidents stayed provisional for good | Seed 21: five, all of the slice in which the judging node's clock was minutes off. A judgement was stamped by that clock, and the final one was ignored as older | OUTCOME-INCIDENTS |
 
 The harness was wrong in these ways:
@@ -209,6 +210,7 @@ The harness was wrong in these ways:
 - Its stream client did not wait for the Welcome, so it left the new fields out and then missed them in exports.
 - It compared a provisional verdict's reply, and a person's status in a timeline, which have come to depend on when one asks.
 - It expected a backup to restore a room whose later erasure had reached the archive. The docs say that it gets 503.
+- A kill in the course of an upgrade was not recorded, so the streams that it broke counted against the next restart. It is now a fault of its own, and `prompt` holds during it too.
 - Clients of an erased call came back and registered again, which rightly brought the room back.
 - A fleet's first reports ended within a second of their registration. That excused every one of them as possibly late, so no relay's incident was ever compared. The count of comparisons showed it.
 

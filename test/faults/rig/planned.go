@@ -52,15 +52,7 @@ func (n *Nemesis) upgrade() error {
 			return err
 		}
 		n.hold(n.Lateness/2, n.Lateness+2*time.Second)
-		victim := n.anyOf(n.Nodes)
-		if n.coin() {
-			kill(victim)
-		} else {
-			signal(syscall.SIGSTOP, victim)
-		}
-		n.hold(time.Second, 4*time.Second)
-		signal(syscall.SIGCONT, victim)
-		if err := n.waitWhole(n.ctx); err != nil {
+		if err := n.interrupt(n.anyOf(n.Nodes)); err != nil {
 			return err
 		}
 		n.hold(time.Second, 2*time.Second)
@@ -71,6 +63,24 @@ func (n *Nemesis) upgrade() error {
 		}
 	}
 	return nil
+}
+
+// interrupt kills or pauses a node in the course of an upgrade, and records that as a fault of its own.
+func (n *Nemesis) interrupt(p *Process) error {
+	e := &record.Event{Kind: record.Fault, Start: record.Now(), Fault: record.Trouble{Name: "mid-upgrade", Alone: p.URL}}
+	if n.coin() {
+		kill(p)
+		e.Fault.Restarted = []string{p.URL}
+	} else {
+		signal(syscall.SIGSTOP, p)
+	}
+	n.hold(time.Second, 4*time.Second)
+	e.Fault.Until = record.Now()
+	signal(syscall.SIGCONT, p)
+	err := n.waitWhole(n.ctx)
+	e.End = record.Now()
+	n.Record.Add(e)
+	return err
 }
 
 func (n *Nemesis) upgraded(p *Process) error {

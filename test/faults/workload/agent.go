@@ -172,10 +172,13 @@ func (w *Workload) stays(ctx context.Context, node string, r *room, seat int) *r
 
 func (w *Workload) view(ctx context.Context, e *record.Event, route string) *record.Event {
 	w.call(ctx, e, ticketPatience, w.AgentKey, "/v1/rooms/"+e.Room+route, nil, func(text []byte) (err error) {
-		var mark struct{ Watermark int64 }
+		var mark struct {
+			Watermark int64
+			Gap       bool `json:"other_rooms_missing"`
+		}
 		e.View, err = record.ReadView(text)
 		err = errors.Join(err, json.Unmarshal(text, &mark))
-		e.Verdict.Watermark = mark.Watermark
+		e.Verdict.Watermark, e.Verdict.Gap = mark.Watermark, mark.Gap
 		return err
 	})
 	return w.note(e)
