@@ -202,8 +202,8 @@ The promises were listed again from the contract and the docs, and the checks we
 | A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
 | A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | Fixed: it goes without them |
 | Reports were lost for good with an archive | Seed 6. A pack was damaged, and the whole copies noticed and kept its blocks. But wiped nodes linked to the pack instead of fetching them, and an export did not try another copy. An erasure could also write back a pack that it had misread | A copy that has the blocks mends the pack in place, and a rewrite reads twice. Seed 6 then passed |
-| A timeline silently went without other rooms that were out of reach | Seed 21: three, whose episodes differed from the replay's | OUTCOME-GAP |
-| Incidents stayed provisional for good | Seed 21: five, all of the slice in which the judging node's clock was minutes off. A judgement was stamped by that clock, and the final one was ignored as older | OUTCOME-INCIDENTS |
+| A timeline silently went without other rooms that were out of reach | Seed 21: three, whose episodes differed from the replay's | Open |
+| Incidents stayed provisional for good | Seed 21: five, all of the slice in which the judging node's clock was minutes off. A judgement was stamped by that clock, and the final one was ignored as older | It is now dated by its shard's log |
 
 The harness was wrong in these ways:
 
