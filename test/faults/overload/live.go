@@ -120,7 +120,7 @@ func (t *trial) estimate(ctx context.Context, light audience) (int, error) {
 	return int(float64(light.participants) / cores), nil
 }
 
-// triple has three nodes on one core hold their clients themselves, of which ever more join, until they send three times what is saved.
+// triple has three nodes on one core hold their clients themselves, of which ever more join, until they send three times its capacity.
 func (t *trial) triple(ctx context.Context) error {
 	usual := audience{participants: 30_000, pack: 20, tickets: 300, flags: []string{"--wide"}}
 	capacity, err := t.estimate(ctx, usual)
@@ -128,16 +128,16 @@ func (t *trial) triple(ctx context.Context) error {
 		return err
 	}
 	const begins, full, ends = 10, 50, 50 + overloadFor
-	surge := audience{participants: capacity * overloadBy * 3 / 2, pack: 20, from: begins, ramp: full - begins, to: ends, flags: usual.flags}
+	surge := audience{participants: capacity * (2*overloadBy + 1) / 2, pack: 20, from: begins, ramp: full - begins, to: ends, flags: usual.flags}
 	usual.participants, usual.ramp, usual.to = capacity/4, 5, ends+40
 	m, err := t.playAll(ctx, func(*meter) error { return nil }, &usual, &surge)
 	if err != nil {
 		return err
 	}
-	offered := float64(usual.participants+surge.participants) / m.rate(savedMetric, full, ends)
-	fmt.Fprintf(t.out, "  offered: %.1f times what was saved\n", offered)
-	t.require(offered >= overloadBy, "the surge was only %.1f times what was saved", offered)
-	best := m.best(0, full)
+	best := max(m.best(0, full), float64(capacity))
+	offered := float64(usual.participants+surge.participants) / best
+	fmt.Fprintf(t.out, "  offered: %.1f times the best rate\n", offered)
+	t.require(offered >= overloadBy, "the surge was only %.1f times the best rate", offered)
 	t.judgeOverload(m, &usual, best, full, ends)
 	t.judgeRecovery(m, best, ends)
 	return nil
@@ -165,7 +165,7 @@ func (t *trial) quarter(ctx context.Context) error {
 		return err
 	}
 	t.require(m.rate(savedMetric, begins, ends) < nearBest*float64(usual.participants), "one core was no overload")
-	t.judgeOverload(m, &usual, m.best(0, full), begins, ends)
+	t.judgeOverload(m, &usual, max(m.best(0, full), float64(capacity)), begins, ends)
 	// The full rate is what four cores saved before, or all that there is to save.
 	due := float64(usual.participants)*(ends+recoverIn+sustainedFor-begins) - (m.at(savedMetric, ends+recoverIn) - m.at(savedMetric, begins))
 	t.judgeRecovery(m, min(m.best(full, begins), due/sustainedFor), ends)
