@@ -42,3 +42,17 @@ strayed through a bug, would overwrite the two good copies. So nothing rests on 
 - With a leader paused, followers hold a period's reports, and the log, 5 s longer.
 
 Coding yields its core every millisecond, and shards' seals are spread over the period. A limit on seals at once was not built: at the peak a node leads four shards, each busy for about 0.6 s in 30.
+
+## The cut goes in the log
+
+"Usually at the same index" failed when it mattered. A copy that was still writing its last seal cut at a later tick, and from then on its lanes held other reports than the leader's.
+On three nodes at the peak a sixth of the followers' blocks were coded again, and in an overload all of them, which made every seal later still.
+
+| option | |
+| --- | --- |
+| every copy waits at the tick for its last seal | It needs no command, but stops the leader's log, and its tickets, whenever a seal is slow |
+| several seals under way at once | A lane would need a list of sealing stretches, and every reader would have to know |
+| **the leader proposes a Cut once its own last seal is written** | The leader never waits, and a follower only for the write of blocks that it was given |
+
+The Cut names the coder, so a change of leader does not send followers to a copy that coded nothing. A follower now waits 2 minutes for the blocks, not 5 s: a call to a dead coder fails by itself,
+and a late one is short of the same CPU. The coder keeps four seals' blocks until they are taken. The hash check is as it was. In every overload since, 66.7% of sealed reports were borrowed.
