@@ -72,7 +72,7 @@ Three ideas carry it.
 ## Scores
 
 Each set was written and labelled by a model before the reader saw it, scored once, and then became test data (`internal/query/testdata/tickets`).
-The same model wrote the reader, so these flatter it: `tricky` and `hostile`, written to break it, show by how much.
+The same model wrote the reader, so these flatter it: `tricky`, `hostile` and `edges`, written to break it, show by how much.
 
 | set | 1.0.0: right, asked back, misread | first score | what had been tuned on |
 | --- | --- | --- | --- |
@@ -81,9 +81,10 @@ The same model wrote the reader, so these flatter it: `tricky` and `hostile`, wr
 | `mixed`, 72 | 38, 16, 18 | 69, 2, **1** | and `tricky` |
 | `hostile`, 97 | 39, 19, 39 | 78, 5, **14** | and `mixed` |
 | `everyday`, 68 | 38, 13, 17 | 56, 7, **5** | and `hostile`, and the composed tickets below |
+| `edges`, 64 | 20, 4, 40 | 51, 3, **10** | and `everyday` |
 
-So on new tickets about one in ten needs a needless question at worst, and misreadings fell from over a third to 32 in 428, but not to none: each new set found kinds that the last had not.
-All of those are now read rightly or asked back.
+So on new tickets about one in ten needs a needless question at worst, and misreadings fell from 189 in 492 to 42, but not to none: each new set found kinds that the last had not.
+None of the 535 is misread now, and 10 get a needless question.
 
 ## What went wrong
 

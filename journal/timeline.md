@@ -131,6 +131,8 @@ first room, a row said "fine" beside a list that had the same person as hit, or 
 It needs no new question to the lanes, so it works during an upgrade. At the bound, 190 viewers of 6 tracks for five minutes, a timeline takes 200 ms of CPU and a moment 11 ms
 (`go test ./internal/query/offline -run xxx -bench 'Keynote/(timeline|moment)' -viewers 190`).
 
+In the demo's first room, with a node down, rows, total and list then agreed in all 15 seconds with loss.
+
 The first version also gave up on a room of over four lanes, to spare a large roster. The test that splits one room into lanes in different ways caught that: no answer may depend on lanes.
 
 ## What is left

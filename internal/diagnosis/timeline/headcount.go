@@ -22,14 +22,16 @@ const (
 
 // Countable reports whether the room is small enough for a Headcount.
 func (c *Crowd) Countable() bool {
-	watchedMs := make([]int64, c.grid.Steps())
+	watchedMs, allMs := make([]int64, c.grid.Steps()), int64(0)
 	for _, series := range slices.Concat(slices.Concat(c.streams, c.more)...) {
 		for _, cell := range series.Cells {
 			watchedMs[cell.Step-c.first] += cell.WatchedMs
+			allMs += cell.WatchedMs
 		}
 	}
 	tracks := slices.Max(watchedMs) / c.grid.Step
-	return tracks <= mostTracksAtOnce && tracks*rules.Reads(c.grid.Span).Length()/second <= mostTrackSeconds
+	marginsMs := rules.Reads(c.grid.Span).Length() - c.grid.Length()
+	return tracks <= mostTracksAtOnce && (allMs+tracks*marginsMs)/second <= mostTrackSeconds
 }
 
 // AllSenders returns everyone whose tracks were watched, shown or not.

@@ -200,6 +200,9 @@ func (m *message) dayWordAt(i int) *day {
 	t := &m.tokens[i]
 	found := &day{extent: extent{i, i + 1}, role: roleFirm}
 	switch {
+	// "The Saturday before"
+	case t.is(daysAgo, weekday) && (t.owns && m.next(i+1).is(daysAgo) || m.next(i+1).is(before) && m.next(i+2).text == ""):
+		found.end++
 	case t.is(daysAgo):
 		if found.back = []int{t.meaning[daysAgo]}; t.meaning[daysAgo] < 0 {
 			return nil

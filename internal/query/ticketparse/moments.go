@@ -266,7 +266,7 @@ func (m *message) roleOf(o *moment) role {
 	case first.signature, m.stamps(o), o.clock != nil && (lead.is(forWord) || follows.is(present)):
 		return roleAside
 	case o.clock == nil:
-	case follows.is(trouble):
+	case follows.is(trouble) && m.token(o.end+1).pause != colon:
 		return roleFirm
 	// "The 7pm class" and "the class at 7pm" say when the class began.
 	case lead.is(determiner) && !lead.is(dayPart), lead.owns && !lead.is(at), follows.is(event, starts) && !follows.used && !lead.is(at),

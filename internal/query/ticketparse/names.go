@@ -39,6 +39,8 @@ type phrase struct {
 	owns, address, prose bool
 	// afterWriter says that the writer has told of their own trouble before it.
 	afterWriter bool
+	// denied marks "not Anna".
+	denied bool
 }
 
 func (p *phrase) String() string { return p.words.String() }
@@ -103,6 +105,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		}
 		e := m.runFrom(i)
 		p := phrase{standing: m.standingOf(e, told, end, v), owns: m.tokens[e.end-1].owns, address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
+		p.denied = m.prev(i).key == "not"
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
@@ -159,6 +162,8 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	case isNumber(t.text) && e.end == e.first+1 && !lead.is(label) && (!opens || !closes):
 		return bystander
 	case first == 0 && m.token(e.end).pause == newLine && m.token(e.end).opener == ',', before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
+		return bystander
+	case t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed

@@ -73,7 +73,7 @@ var (
 	webAddress = regexp.MustCompile(`(?i)^(?:[a-z]+://|(?:[a-z0-9-]+\.)+[a-z]{2,}(?::\d+)?/)[^\s<>"\])]+`)
 	labelled   = regexp.MustCompile(`^(\pL+)[:=]`)
 	// numberPiece cuts up words such as 8:10-8:25pm, 02-Jan-2027 and 2027-01-03T19:14:05Z.
-	numberPiece = regexp.MustCompile(`^(?:\d{4}-\d\d-\d\d|\d\d?[:.h]\d\d(?::\d\d(?:[.,]\d+)?)?|\d+|\+\d\d(?::?\d\d)?|[apAP]\.[mM]|\pL+)`)
+	numberPiece = regexp.MustCompile(`^(?:\d{4}-\d\d-\d\d|\d\d?[:.hH]\d\d(?::\d\d(?:[.,]\d+)?)?|\d+|\+\d\d(?::?\d\d)?|[apAP]\.[mM]|\pL+)`)
 )
 
 // tokenize cuts a text into words, and notes what stands between them.

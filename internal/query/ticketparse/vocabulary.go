@@ -54,6 +54,7 @@ const (
 	ordinal  kind = "ordinal" // third (3)
 	holiday  kind = "holiday" // Christmas Day (1225)
 	weekend  kind = "weekend"
+	period   kind = "period"  // year
 	someDay  kind = "someday" // a day that cannot be worked out: the other day
 	on       kind = "on"      // what stands before a date
 	of       kind = "of"
@@ -81,6 +82,7 @@ const (
 	denies      kind = "denies" // was fine, not, usually
 	previous    kind = "previous"
 	then        kind = "then"
+	repeated    kind = "repeated" // kept, a few times
 	again       kind = "again"
 )
 

@@ -232,6 +232,7 @@ func (m *message) qualifier(o *moment) string {
 		// In a language that we read only in part, any number or unit that is left over may be a qualifier.
 		moves := m.foreign && (t.is(unit, count, fraction, later, position) || isNumber(t.text) && len(t.text) <= 2) ||
 			t.is(fraction) && (near || follows && i <= o.end+3) && !m.next(i+1).is(of, determiner, article) || t.is(then) && o.role < roleFirm && i > o.first && m.clauseHas(i, trouble) && o.clock != nil && o.clock.minute%15 == 0 || t.meaning[unit] == 60 && isNumber(m.next(i+1).text) ||
+			t.is(repeated) && o.role < roleFirm && o.clock != nil && o.clock.minute == 0 && o.lasts == 0 ||
 			t.is(position) && (near && !t.is(later) || o.role < roleFirm && (follows || m.troubleNear(i)) || follows && t.clause == here.clause && !t.is(later))
 		// "Froze for ten minutes" is how long it lasted. Any other length may be how far the trouble is from the time.
 		if d, ok := m.durationAt(i); ok && d.length > margin && d.length < 24*time.Hour && (t.clause == here.clause || o.role < roleFirm) && !m.lasting(i) && !m.next(d.end).is(trouble, event) {
@@ -284,6 +285,9 @@ func (m *message) dayDoubt(w *When) string {
 			case chosen && d.vague() && !slices.ContainsFunc(o.days, func(d *day) bool { return len(d.dates) > 0 }):
 				return fmt.Sprintf("%q does not say which day", typed)
 			case len(o.days) == 0 && !ahead && !m.tokens[d.first].signature:
+				return fmt.Sprintf("%q may or may not be the day of the trouble", typed)
+			// "It froze on Friday. It happened again at 20:14."
+			case chosen && m.tokens[d.first].sentence < m.tokens[o.first].sentence && slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(again) && t.clause == m.tokens[o.first].clause }):
 				return fmt.Sprintf("%q may or may not be the day of the trouble", typed)
 			case !chosen && d.role == roleFirm && len(o.days) > 0 && d.first < o.days[0].first && !d.sameAs(o.days[0]):
 				return fmt.Sprintf("The ticket gives two days, %q and %q", typed, m.quote(o.days[0].extent))
@@ -338,6 +342,7 @@ func (m *message) unread(o *option) (words []string) {
 		}
 		// "The first lesson of the year", "on his birthday"
 		if t := &m.tokens[i]; t.is(ordinal, previous) && !t.used && m.next(i+1).is(event, dayPart, on) ||
+			t.is(period) && !t.used && t.clause == m.tokens[o.first].clause ||
 			t.unknown() && t.clause == m.tokens[o.first].clause && (m.prev(i).is(on) || m.prev(i).is(determiner) && m.prev(i-1).is(on)) {
 			words = append(words, t.text)
 		}

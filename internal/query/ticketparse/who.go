@@ -85,7 +85,8 @@ func standingIn(least, most standing) func(*phrase) bool {
 // Complainant returns those of the people, who all fit some of the Mention, who may be the one that the ticket is about.
 // Several who fit the same words are told apart by their stays. It is empty if the complainant is none of them, or is not named.
 func (r *Reading) Complainant(people []Person) []Person {
-	found := r.complainant(people)
+	denied := r.match(people, func(p *phrase) bool { return p.denied }).people
+	found := keep(r.complainant(people), func(p *Person) bool { return !includes(denied, p) })
 	relayers := r.match(people, standingIn(relayer, relayer))
 	switch {
 	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0:

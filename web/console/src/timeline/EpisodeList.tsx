@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { requestJSON, roomURL } from "../api/request";
+import { requestJSON, roomURL, serverNow } from "../api/request";
 import type { Episodes, SharedEpisode, Span } from "../api/types";
 import { useAction } from "../api/useAction";
 import { useLoad } from "../api/useLoad";
@@ -45,7 +45,8 @@ export function EpisodeList({ subject: { room, span, episode, verdict }, clock, 
   const searched = (found: number) =>
     load.loading
       ? "Searching…"
-      : data && `${found > 0 ? "Searched" : "None found"} from ${clock.minute(data.from)} to ${clock.minute(data.to)}.`;
+      : data &&
+        `${found > 0 ? "Searched" : "None found"} from ${clock.minute(data.from)} to ${data.to > serverNow() ? "now" : clock.minute(data.to)}.`;
   return (
     <>
       <section class="card" aria-label="Shared episodes">
