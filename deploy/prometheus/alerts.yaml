@@ -20,13 +20,13 @@ groups:
         annotations:
           summary: "Shards of {{ $labels.node }} are down, as it cannot prove that its disk is current. Start the nodes that are down. If you cannot, and it has the disk that it stopped with, run: freezeframe member vouch {{ $labels.node }}"
       - alert: FreezeframeTicketsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(freezeframe_http_request_seconds_bucket{route=~"verdict|ask"}[5m]))) > 1
+        expr: histogram_quantile(0.99, sum by (le) (rate(freezeframe_http_request_seconds_bucket{route=~"verdict|ask|ask_in_body"}[5m]))) > 1
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The slowest 1% of tickets take over a second, of the two that agents are promised."
       - alert: FreezeframeTicketsRefused
-        expr: sum(rate(freezeframe_http_refusals_total{route=~"verdict|ask", code=~"overloaded|unavailable|internal"}[5m])) / sum(rate(freezeframe_http_request_seconds_count{route=~"verdict|ask"}[5m])) > 0.01
+        expr: sum(rate(freezeframe_http_refusals_total{route=~"verdict|ask|ask_in_body", code=~"overloaded|unavailable|internal"}[5m])) / sum(rate(freezeframe_http_request_seconds_count{route=~"verdict|ask|ask_in_body"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
