@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -187,6 +188,19 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		check(t, err)
 		t.Run(fixture.Name()+"/directory", func(t *testing.T) {
 			fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) }).expectServed(dir)
+		})
+		t.Run(fixture.Name()+"/archived", func(t *testing.T) {
+			archive := t.TempDir()
+			c := fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) },
+				"--archive=file://"+archive, "--keep-local=0s", "--seal-every=1s")
+			eventually(t, "the blocks to leave the disk", func() error {
+				packs, _ := filepath.Glob(filepath.Join(archive, "*", "*", "*.pack"))
+				if left, _ := filepath.Glob(filepath.Join(c.Nodes[0].Dir, "shards", "*", "*", "segment-*")); len(packs) == 0 || len(left) > 0 {
+					return fmt.Errorf("the archive has %v, and the disk %v", packs, left)
+				}
+				return nil
+			})
+			c.expectServed(dir)
 		})
 		t.Run(fixture.Name()+"/backup", func(t *testing.T) {
 			fixtureNode(t, binary(), func(string) {}, "--restore="+filepath.Join(dir, "backup.zip")).expectServed(dir)
