@@ -43,23 +43,23 @@ func (q *Search) PeersOn(relay string, g *Group) ([]PeerLink, error) {
 	if runs := g.Episodes[0].core.within(spans{span}); len(runs) > 0 && g.Shift() == 0 {
 		worst = slices.MaxFunc(runs, func(a, b clock.Span) int { return cmp.Compare(a.Length(), b.Length()) })
 	}
-	moment := window.Moment{At: (worst.From + worst.To) / 2, Limit: sampledPeers, Relay: relay, Until: q.Reads.To}
+	moment := window.Moment{At: (worst.From + worst.To) / 2, Limit: SampledPeers, Relay: relay, Until: q.Reads.To}
 	for _, probed := range g.Probe.Streams {
 		if probed.Lost {
 			moment.Sending = append(moment.Sending, probed.Stream)
 		}
 	}
 	var hit []window.Sufferer
-	for complete := false; !complete; moment.Limit *= sampledPeers {
+	for complete := false; !complete; moment.Limit *= SampledPeers {
 		answer, err := Ask(q.Room, &window.Query{Moments: []window.Moment{moment}})
 		if err != nil {
 			return nil, err
 		}
 		listed := answer.Moments[0].Sufferers
 		hit = slices.DeleteFunc(slices.Clone(listed), func(s window.Sufferer) bool { return s.Relay != relay })
-		complete = len(hit) >= sampledPeers || len(listed) < moment.Limit
+		complete = len(hit) >= SampledPeers || len(listed) < moment.Limit
 	}
-	hit = hit[:min(len(hit), sampledPeers)]
+	hit = hit[:min(len(hit), SampledPeers)]
 	var people []string
 	for _, s := range hit {
 		people = append(people, s.Participant)

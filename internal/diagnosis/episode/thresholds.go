@@ -89,8 +89,8 @@ const (
 	// mostEpisodes and mostSentTracks bound the work that one client can cause. Both are far above real use.
 	mostEpisodes   = 256
 	mostSentTracks = 16
-	// sampledPeers is how many sessions on a relay have their round trips read.
-	sampledPeers = 12
+	// SampledPeers is how many sessions on a relay have their round trips read.
+	SampledPeers = 12
 	// PeersMs is for how much of an episode.
 	PeersMs = 30_000
 	// mostSenders bounds the accounts that one ticket reads.

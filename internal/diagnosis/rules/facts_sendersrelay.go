@@ -200,6 +200,10 @@ func (f *facts) peerLinks(relay string) []episode.PeerLink {
 func (f *facts) peerDelays() votes { return f.delaysOn(f.sender.Relay) }
 
 func (f *facts) delaysOn(relay string) (v votes) {
+	// The sample is of those who were frozen at one instant. If few of those hit were, they had trouble of their own.
+	if 2*len(f.peersOn(relay)) < min(episode.SampledPeers, f.count(f.From, on(relay)).hit) {
+		return v
+	}
 	for _, p := range f.peerLinks(relay) {
 		switch {
 		case p.TimerLate || p.UsualRTT == 0:
