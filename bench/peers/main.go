@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, lanes, gallery, flood and reuse")
+	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, lanes, gallery, flood, reuse and routes")
 	duckdb   = flag.String("duckdb", "duckdb", "the DuckDB `program`")
 	flinkLib = flag.String("flink-lib", "", "the `folder` of Flink's jars (default $FLINK_HOME/lib)")
 	scratch  = flag.String("scratch", "", "the `folder` in which to keep up to 8 GB while running (default: the system's temporary one)")
@@ -41,7 +41,7 @@ var jobs embed.FS
 var parts = map[string]func(dir string, t *table) error{
 	"engine": compareEngines, "ticket": compareTickets, "size": compareSizes,
 	"timeline": timeTimelines, "storm": timeStorm, "lanes": compareLaneSizes,
-	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse,
+	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse, "routes": timeRoutes,
 }
 
 func main() {

@@ -138,10 +138,7 @@ func timeFlood(dir string, t *table) error {
 			return err
 		}
 		if name == "flood" {
-			stays := func(c *client) bool {
-				return c.Person.Role == report.Viewer && c.Person.Leaves > opening+floodReports*1000
-			}
-			f.coming[slices.IndexFunc(f.coming, stays)].alter = inventTracks
+			f.stayer().alter = inventTracks
 		}
 		r, err := fill(filepath.Join(dir, name), f, floodReports, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
 		if err != nil {
@@ -158,6 +155,13 @@ func timeFlood(dir string, t *table) error {
 		}
 	}
 	return nil
+}
+
+// stayer returns a viewer who is there for all of a flood.
+func (f *feed) stayer() *client {
+	return f.coming[slices.IndexFunc(f.coming, func(c *client) bool {
+		return c.Person.Role == report.Viewer && c.Person.Leaves > opening+floodReports*1000
+	})]
 }
 
 // inventTracks gives new ids to all tracks of a report. Half of them are also from a new sender.

@@ -1,0 +1,40 @@
+package episode
+
+import "example.com/freezeframe/internal/lane/window"
+
+// trackCache remembers what takes a pass over all of a sender's reports. Any viewer can name thousands of
+// tracks that the sender never had, and those of one kind all get the same answer.
+type trackCache struct {
+	ids   map[string]bool
+	times map[window.Stream]trackTimes
+}
+
+type trackTimes struct{ off, sparse, dead spans }
+
+func (s *Sender) trackIDs() map[string]bool {
+	if s.tracks.ids == nil {
+		s.tracks = trackCache{map[string]bool{}, map[window.Stream]trackTimes{}}
+		for _, a := range s.accounts {
+			for i := range a.Reports {
+				for j := range a.Reports[i].Sent {
+					s.tracks.ids[a.Reports[i].Sent[j].Track] = true
+				}
+			}
+		}
+	}
+	return s.tracks.ids
+}
+
+func (s *Sender) timesOf(stream window.Stream) trackTimes {
+	key := stream
+	if !s.knows(stream) {
+		key.Track = ""
+	}
+	times, known := s.tracks.times[key]
+	if !known {
+		times.off, times.sparse = s.findIdle(stream)
+		times.dead = s.findDead(stream)
+		s.tracks.times[key] = times
+	}
+	return times
+}
