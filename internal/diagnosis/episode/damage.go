@@ -149,9 +149,15 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 func (s *Episode) findIntact(viewings []*viewing) {
 	core := s.CoreSpan()
 	flowing, troubled := map[string]bool{}, map[string]bool{s.From: true}
+	var senders []string
 	for _, v := range viewings {
 		var covered, signs int64
-		for _, b := range v.within(core) {
+		during := v.within(core)
+		if len(during) == 0 && !core.Empty() {
+			continue
+		}
+		senders = append(senders, v.From)
+		for _, b := range during {
 			switch ms := b.span.Intersect(core).Length(); {
 			case b.excused:
 			case b.lostMs > 0 || b.sign == symptom.Lossy || b.sign == symptom.Hurt:
@@ -171,9 +177,9 @@ func (s *Episode) findIntact(viewings []*viewing) {
 		flowing[v.From] = flowing[v.From] || comparable && 4*covered >= 3*core.Length()
 		troubled[v.From] = troubled[v.From] || 2*signs > core.Length()
 	}
-	for _, v := range viewings {
-		if flowing[v.From] && !troubled[v.From] && !slices.Contains(s.Intact, v.From) {
-			s.Intact = append(s.Intact, v.From)
+	for _, from := range slices.Compact(senders) {
+		if flowing[from] && !troubled[from] {
+			s.Intact = append(s.Intact, from)
 		}
 	}
 }

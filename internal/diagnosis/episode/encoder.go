@@ -35,7 +35,7 @@ type drop struct {
 
 // dropsOf returns the frames that a camera lost in the reports that pass the test.
 func (s *Sender) dropsOf(stream window.Stream, counts func(*drop) bool) (losses []Loss) {
-	if s == nil || stream.Kind != report.Video {
+	if !s.knows(stream) || stream.Kind != report.Video {
 		return nil
 	}
 	for _, a := range s.accounts {

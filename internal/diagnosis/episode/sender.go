@@ -17,7 +17,8 @@ type Sender struct {
 	// reported is when their reports say what they sent.
 	reported spans
 	// stats remembers its answers, as each episode in a gallery asks every sender about much the same time.
-	stats map[statsQuestion]SenderStats
+	stats  map[statsQuestion]SenderStats
+	tracks trackCache
 }
 
 func sends(a *account.Account) bool {
@@ -93,6 +94,11 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	if s == nil {
 		return nil, nil
 	}
+	found := s.timesOf(stream)
+	return slices.Clone(found.off), slices.Clone(found.sparse)
+}
+
+func (s *Sender) findIdle(stream window.Stream) (off, sparse spans) {
 	find := s.finder(stream)
 	var senders []*account.Account
 	var offs, sparses, live, dead []clock.Span
@@ -137,6 +143,10 @@ func (s *Sender) deadTimes(stream window.Stream) spans {
 	if s == nil {
 		return nil
 	}
+	return slices.Clone(s.timesOf(stream).dead)
+}
+
+func (s *Sender) findDead(stream window.Stream) spans {
 	var dead []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {
@@ -224,7 +234,7 @@ func carries(a *account.Account, find finder) bool {
 
 // knows reports whether any of the sender's reports lists the stream's id.
 func (s *Sender) knows(stream window.Stream) bool {
-	return s != nil && slices.ContainsFunc(s.accounts, func(a *account.Account) bool { return carries(a, byID(stream)) })
+	return s != nil && s.trackIDs()[stream.Track]
 }
 
 // disowns reports whether the sender is heard from, and sends nothing by that id.

@@ -22,6 +22,9 @@ const (
 
 // Countable reports whether the room is small enough for a Headcount.
 func (c *Crowd) Countable() bool {
+	if len(c.streams)+len(c.more) > window.MaxWitnessTracks {
+		return false // somebody invents ids
+	}
 	watchedMs, allMs := make([]int64, c.grid.Steps()), int64(0)
 	for _, series := range slices.Concat(slices.Concat(c.streams, c.more)...) {
 		for _, cell := range series.Cells {
