@@ -55,8 +55,9 @@ func (f foreseen) Ask(q *window.Query) (*window.Answer, error) {
 // searchesAtOnce is more stretches than a timeline of the default length has as a rule.
 const searchesAtOnce = 8
 
-func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
-	found := make([][]verdict.Shared, len(stretches))
+// episodes also reports whether some were judged without the other rooms on their relays.
+func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool, _ error) {
+	found, gaps := make([][]verdict.Shared, len(stretches)), make([]bool, len(stretches))
 	var searches errgroup.Group
 	searches.SetLimit(searchesAtOnce)
 	for i, stretch := range stretches {
@@ -68,7 +69,9 @@ func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 					return err
 				}
 			}
-			found[i], err = rules.SharedEpisodesAmong(s.others(stretch), room, stretch)
+			others := s.others(stretch)
+			found[i], err = rules.SharedEpisodesAmong(others, room, stretch)
+			gaps[i] = others.gap != nil || apierr.Is(err, apierr.Expired)
 			// Other rooms are read from further back than the timeline shows, so they expire before it does.
 			if apierr.Is(err, apierr.Expired) {
 				found[i], err = rules.SharedEpisodes(room, stretch)
@@ -77,7 +80,7 @@ func (s *sight) episodes(stretches []clock.Span) ([]verdict.Shared, error) {
 		})
 	}
 	err := searches.Wait()
-	return timeline.Join(found), err
+	return timeline.Join(found), slices.Contains(gaps, true), err
 }
 
 // foresee asks in one round for the seconds of a stretch, which a grid of longer steps lacks, and for its senders' reports.

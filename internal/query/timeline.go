@@ -96,7 +96,7 @@ func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.
 		})
 		stretches := s.Stretches(s.senders)
 		if t.EpisodesOmitted = !s.Affords(stretches); !t.EpisodesOmitted {
-			t.Episodes, err = s.episodes(stretches)
+			t.Episodes, t.OtherRoomsMissing, err = s.episodes(stretches)
 		}
 		return err
 	})
@@ -218,11 +218,11 @@ func (d *Desk) episodes(ctx context.Context, room string, span clock.Span, viewe
 	if err != nil {
 		return nil, err
 	}
-	episodes, err := s.episodes(s.Stretches(s.senders))
+	episodes, alone, err := s.episodes(s.Stretches(s.senders))
 	if err != nil {
 		return nil, err
 	}
-	found := &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes}
+	found := &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes, OtherRoomsMissing: alone}
 	if viewers {
 		_, count, err := v.media(s, false)
 		if err != nil {

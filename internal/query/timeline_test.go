@@ -171,26 +171,35 @@ func TestASenderIsFoundInALaneWhereNobodyWatchesThem(t *testing.T) {
 	}
 }
 
-// expiredVotes is a recording whose other rooms have expired up to a time.
-type expiredVotes struct {
+// spoiltVotes is a recording whose other rooms cannot all be read.
+type spoiltVotes struct {
 	*offline.Rooms
-	until int64
-	asked *atomic.Int32
+	spoil func(*query.Votes)
 }
 
-func (r expiredVotes) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
-	r.asked.Add(1)
+func (r spoiltVotes) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	votes, err := r.Rooms.Votes(ctx, q)
 	if err == nil {
-		votes.Expired = r.until
+		r.spoil(votes)
 	}
 	return votes, err
 }
 
-func TestATimelineOutlivesTheOtherRoomsBeforeIt(t *testing.T) {
-	rooms := expiredVotes{talk{hostOutage}.rooms(t), at(-1), new(atomic.Int32)}
-	got, err := query.New(rooms, rooms.End).Timeline(t.Context(), "1", query.View{Span: clock.Span{From: start, To: at(100)}})
-	if err != nil || len(got.Episodes) != 1 || rooms.asked.Load() == 0 {
-		t.Errorf("got %v after %d questions to other rooms; want the room's episode", err, rooms.asked.Load())
+func TestATimelineGoesWithoutOtherRoomsAndSaysSo(t *testing.T) {
+	span := clock.Span{From: start, To: at(100)}
+	for name, spoil := range map[string]func(*query.Votes){
+		"whole":        func(*query.Votes) {},
+		"expired":      func(v *query.Votes) { v.Expired = at(-1) },
+		"out of reach": func(v *query.Votes) { v.Gap = errors.New("a shard is down") },
+	} {
+		rooms := spoiltVotes{talk{hostOutage}.rooms(t), spoil}
+		agent := query.New(rooms, rooms.End)
+		whole, err := agent.Timeline(t.Context(), "1", query.View{Span: span})
+		if err != nil || len(whole.Episodes) != 1 || whole.OtherRoomsMissing != (name != "whole") {
+			t.Errorf("%s: the timeline is %+v, %v", name, whole, err)
+		}
+		if list, err := agent.Episodes(t.Context(), "1", span); err != nil || list.OtherRoomsMissing != (name != "whole") {
+			t.Errorf("%s: the episodes are %+v, %v", name, list, err)
+		}
 	}
 }

@@ -22,6 +22,8 @@ type Timeline struct {
 	Episodes []verdict.Shared `json:"episodes"`
 	// EpisodesOmitted says that finding them would have held up the rest. They can be asked for alone.
 	EpisodesOmitted bool `json:"episodes_omitted,omitzero"`
+	// OtherRoomsMissing says that other rooms on the relays were out of reach or have expired, so an episode may lack its blame.
+	OtherRoomsMissing bool `json:"other_rooms_missing,omitzero"`
 	// Person is set if the request named one.
 	Person *Person `json:"person,omitzero"`
 }
@@ -162,6 +164,8 @@ type Episodes struct {
 	clock.Span
 	Watermark int64            `json:"watermark"`
 	Episodes  []verdict.Shared `json:"episodes"`
+	// OtherRoomsMissing is as in a Timeline.
+	OtherRoomsMissing bool `json:"other_rooms_missing,omitzero"`
 	// Viewers has, on request, what single viewers lost outside those. ViewersOmitted says that the room or the span is too large for that.
 	Viewers        []ViewerEpisode `json:"viewers,omitzero"`
 	ViewersOmitted bool            `json:"viewers_omitted,omitzero"`

@@ -303,7 +303,7 @@ func (m *message) roleOfDay(d *day) role {
 // offTopic reports whether the sentence of the token at i tells of something, and not of the trouble, its time or the occasion.
 func (m *message) offTopic(i int) (tells bool) {
 	sentence := m.tokens[i].sentence
-	for j := range m.tokens {
+	for j := max(0, i-longestClause); j < min(len(m.tokens), i+longestClause); j++ {
 		t := &m.tokens[j]
 		switch {
 		case t.sentence != sentence:

@@ -108,6 +108,7 @@ export interface Episodes extends Span {
   episodes: SharedEpisode[];
   viewers?: (Someone & Episode)[];
   viewers_omitted?: boolean;
+  other_rooms_missing?: boolean;
 }
 
 export interface Names {

@@ -62,6 +62,12 @@ export function EpisodeList({ subject: { room, span, episode, verdict }, clock, 
         </div>
         <Refused {...load} />
         <Refused refusal={searchAll.refusal} retry={searchAll.run} />
+        {data?.other_rooms_missing && (
+          <p class="notice warn">
+            Some other rooms on these relays could not be read, so an episode may be missing here, or blame the wrong
+            side.
+          </p>
+        )}
         <ul class="episodes">
           {data?.episodes.map((e) => (
             <li key={`${e.start} ${e.culprit ?? ""}`}>
