@@ -339,6 +339,7 @@ paths:
                           allOf:
                             - $ref: "#/components/schemas/Episode"
                             - {type: object, required: [participant], properties: {participant: {type: string}, name: {type: string}}}
+                      other_rooms_missing: {type: boolean, description: "Other rooms on the relays were out of reach or have expired, so an episode may be absent or lack its blame."}
                       viewers_omitted: {type: boolean, description: The room or the span is too large to list them.}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/names:
@@ -1089,6 +1090,7 @@ components:
           properties:
             extent: {$ref: "#/components/schemas/Span"}
             episodes: {type: array, items: {$ref: "#/components/schemas/SharedEpisode"}}
+            other_rooms_missing: {type: boolean, description: "Other rooms on the relays were out of reach or have expired, so an episode may be absent or lack its blame."}
             episodes_omitted: {type: boolean, description: Finding the episodes would have held up the rest. Ask for them alone.}
             person: {$ref: "#/components/schemas/Person"}
     Person:
