@@ -57,7 +57,7 @@ them it gave 18 right, 13 asked back and 12 misread, each misreading a final ver
 | More regular expressions over the text | They cannot say what they left over, which is the whole fault. The old 15 cost 70 µs on a line, and cost grows with their number times the length. Not built |
 | A language model | The binary must build with Go alone, and `diagnose` must give the cluster's reading. Not built |
 | Always confirm the reading | No misreading, but every ticket takes a click, and a sheet of 5,000 takes 5,000. Not built |
-| **Tokens with kinds from word files; readers mark what they use; what is left over is checked** | chosen. 24 µs for a line, 0.2 ms for a mail of 450 bytes |
+| **Tokens with kinds from word files; readers mark what they use; what is left over is checked** | chosen. 25 to 45 µs for a line, 0.2 to 0.4 ms for a mail of 450 bytes, and about 0.1 s for the worst 32 KiB found, on a busy machine (`go test ./internal/query/ticketparse -bench Parse`) |
 
 Three ideas carry it.
 
