@@ -142,7 +142,8 @@ func (d *Desk) judgeRoom(
 	if err != nil {
 		return nil, "", err
 	}
-	h := &hearing{subject: &subject{room: room, id: c.Room, span: span.Widen(incident.LullMs+1000, 0)}, first: new(opening), lenient: true}
+	// The rules leave out an episode that only touches their span, as one does that starts at the slice's very end.
+	h := &hearing{subject: &subject{room: room, id: c.Room, span: span.Widen(incident.LullMs+1000, incident.LullMs)}, first: new(opening), lenient: true}
 	if h.first.Answer, err = room.Ask(ctx, &scan.Question{Late: new(h.reads())}); err != nil {
 		return nil, "", err
 	}

@@ -15,7 +15,7 @@ const (
 	// A pulse lists so many troubles whose time the allowance has passed, so many of the others, and so many events.
 	overdueInPulse, earlyInPulse, eventsInPulse = 256, 48, 128
 	// readAfterSlice, in ms, is what a case reads after its slice, as a rule.
-	readAfterSlice = 30_000
+	readAfterSlice = 30_000 + incident.LullMs
 )
 
 // PulseQuestion is what the cluster's monitor asks every shard.

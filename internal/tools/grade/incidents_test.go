@@ -25,8 +25,8 @@ var (
 
 // incidentScore counts how incidents fit the true faults, and how verdicts fit the incidents.
 type incidentScore struct {
-	relayFaults, relayFaultsFound, relayIncidents, falseRelayIncidents int
-	senderIncidents, falseSenderIncidents                              int
+	relayFaults, relayFaultsFound, relayIncidents, falseRelayIncidents     int
+	senderFaults, senderFaultsFound, senderIncidents, falseSenderIncidents int
 	// Of the tickets whose true cause has an incident, so many blame it, and so many of those name it.
 	ticketsOnOne, agreeing, linked int
 }
@@ -40,8 +40,8 @@ func TestIncidentsAreTrueFaultsAndTicketsAgree(t *testing.T) {
 	if s.falseRelayIncidents > 0 || s.relayFaultsFound < s.relayFaults || s.relayFaults == 0 {
 		t.Errorf("%d of %d whole relays' faults were found, and %d relay incidents are false", s.relayFaultsFound, s.relayFaults, s.falseRelayIncidents)
 	}
-	if s.senderIncidents == 0 || 100*s.falseSenderIncidents > s.senderIncidents {
-		t.Errorf("%d of %d senders' incidents are false", s.falseSenderIncidents, s.senderIncidents)
+	if s.senderFaults == 0 || 100*s.senderFaultsFound < 90*s.senderFaults || 100*s.falseSenderIncidents > s.senderIncidents {
+		t.Errorf("%d of %d uplinks' faults were found, and %d of %d senders' incidents are false", s.senderFaultsFound, s.senderFaults, s.falseSenderIncidents, s.senderIncidents)
 	}
 	if s.ticketsOnOne == 0 || 1000*s.linked < 995*s.ticketsOnOne {
 		t.Errorf("of %d tickets on incidents, %d agree and %d name theirs", s.ticketsOnOne, s.agreeing, s.linked)
@@ -107,7 +107,9 @@ func (s *incidentScore) checkFaults(t *testing.T, seed uint64, m *mix.Mix, found
 				continue
 			}
 			seen[f] = true
-			some := explain(f, func(i incident.Incident) bool { return i.Side == verdict.Relay && (i.Culprit == f.Relay || i.Culprit == f.Peer) })
+			some := explain(f, func(i incident.Incident) bool {
+				return i.Side == verdict.Relay && (i.Culprit == f.Relay || i.Culprit == f.Peer)
+			})
 			if f.Spares == 0 && f.Peer == "" && slices.Contains(m.Failures(), f) {
 				if s.relayFaults++; some {
 					s.relayFaultsFound++
@@ -118,7 +120,16 @@ func (s *incidentScore) checkFaults(t *testing.T, seed uint64, m *mix.Mix, found
 		}
 		for _, sender := range room.Stage {
 			for _, f := range sender.Faults {
-				explain(f, func(i incident.Incident) bool { return i.Room == room.ID && i.Culprit == sender.Participant })
+				some := explain(f, func(i incident.Incident) bool { return i.Room == room.ID && i.Culprit == sender.Participant })
+				// A room that is reused may be between meetings.
+				if f.Site != world.Uplink || room.Size <= incident.LeastHit+1 || !sender.Stay().Contains(f.From) || !sender.Stay().Contains(f.To) {
+					continue
+				}
+				if s.senderFaults++; some {
+					s.senderFaultsFound++
+				} else {
+					t.Logf("seed %d: no incident in room %s of %d for %s at %d to %d", seed, room.ID, room.Size, f.Effect, f.From-scenario.DefaultStart, f.To-scenario.DefaultStart)
+				}
 			}
 		}
 	}
