@@ -27,6 +27,8 @@ var (
 type incidentScore struct {
 	relayFaults, relayFaultsFound, relayIncidents, falseRelayIncidents     int
 	senderFaults, senderFaultsFound, senderIncidents, falseSenderIncidents int
+	// A sender's fault within seconds of one of the room's relays' can merge with that, so those are only counted.
+	besideRelays, besideRelaysFound int
 	// Of the tickets whose true cause has an incident, so many blame it, and so many of those name it.
 	ticketsOnOne, agreeing, linked int
 }
@@ -40,7 +42,7 @@ func TestIncidentsAreTrueFaultsAndTicketsAgree(t *testing.T) {
 	if s.falseRelayIncidents > 0 || s.relayFaultsFound < s.relayFaults || s.relayFaults == 0 {
 		t.Errorf("%d of %d whole relays' faults were found, and %d relay incidents are false", s.relayFaultsFound, s.relayFaults, s.falseRelayIncidents)
 	}
-	if s.senderFaults == 0 || 100*s.senderFaultsFound < 90*s.senderFaults || 100*s.falseSenderIncidents > s.senderIncidents {
+	if s.senderFaults == 0 || 100*s.senderFaultsFound < 98*s.senderFaults || 100*s.falseSenderIncidents > s.senderIncidents {
 		t.Errorf("%d of %d uplinks' faults were found, and %d of %d senders' incidents are false", s.senderFaultsFound, s.senderFaults, s.falseSenderIncidents, s.senderIncidents)
 	}
 	if s.ticketsOnOne == 0 || 1000*s.linked < 995*s.ticketsOnOne {
@@ -125,7 +127,11 @@ func (s *incidentScore) checkFaults(t *testing.T, seed uint64, m *mix.Mix, found
 				if f.Site != world.Uplink || room.Size <= incident.LeastHit+1 || !sender.Stay().Contains(f.From) || !sender.Stay().Contains(f.To) {
 					continue
 				}
-				if s.senderFaults++; some {
+				if slices.ContainsFunc(room.Faults, func(relay *world.Fault) bool { return relay.Widen(incident.LullMs, incident.LullMs).Overlaps(f.Span) }) {
+					if s.besideRelays++; some {
+						s.besideRelaysFound++
+					}
+				} else if s.senderFaults++; some {
 					s.senderFaultsFound++
 				} else {
 					t.Logf("seed %d: no incident in room %s of %d for %s at %d to %d", seed, room.ID, room.Size, f.Effect, f.From-scenario.DefaultStart, f.To-scenario.DefaultStart)
