@@ -1,5 +1,7 @@
 # A storm's tickets share a poll
 
+The code now calls a poll a partial scan, and its memo `ScanCache`. A shelf is a bucket, a stretch an interval, and a fate a class.
+
 ## The problem
 
 The crowd round judged every viewer for every ticket, at about 0.5 µs each. A storm of 20,000 tickets a minute on 250,000 viewers
@@ -98,7 +100,40 @@ The aim was ten times less for the crowd round, and the mean misses it. Of 3,380
 Nearly all new polls are stragglers'. They file a quarter of the tickets, each about three or four episodes that nobody else has, and take three quarters of the round's CPU.
 A cache helps them little. Asking about fewer rival episodes would, or bit-sliced columns.
 
-A fault that is still in the open set, for up to 30 s, is polled anew for each ticket.
-
 From history the rest is spread thin: two such polls take 17 ms, the collector about 15 in a heap that starts at 21 MB, loading nine lanes 14,
 reading windows 5, the complainant's and senders' series 5, and sorting and indexing rosters 7.
+
+## A fault that is not sealed yet
+
+For up to 30 s after a fault, which is when its tickets come, every session had news in the open set, so each ticket scanned every lane anew.
+
+| option | |
+| --- | --- |
+| Seal the windows every few seconds | not built: each report would be added to two sets, in every large lane, asked about or not |
+| Keep each session's share of a scan, to count it out later | not built: that is as large as the scan's input |
+| **A snapshot, taken when a probe needs one** | chosen |
+
+A snapshot is the open intervals in their stored form, and is cached like a stored set. From then on the set notes, for each session, the earliest time of which it has heard more.
+A probe whose ruler ends before that counts the session from the snapshot. A new one is taken at most every two reports a session, so it cannot cost more than one scan in 2 s.
+`BenchmarkOpenFault`, on 3,000 sessions: 350 µs without, and 9 µs with. A probe whose ruler reaches the present still shares nothing, as everybody has news of it.
+
+## A room of 250,000, and the first ticket
+
+On 12 nodes at 6 million reports a second, scans that missed the cache were half of the tickets' CPU, and p99 was 170 to 260 ms before the changes here. A straggler's six probes over a room-wide fault take 10 to 20 ms in each of 35 lanes.
+
+| tried or weighed | result |
+| --- | --- |
+| Keeping the inner loop's state in registers, and summing the witnesses in the same pass | 330 to 300 µs for a shared fault, barely outside the noise |
+| Merging a set's marks into bitmaps of ticks once | not built: a session has 5.5 marks on about 4 pairs of track and sign, so little would merge |
+| Two or three of the room's shards to a node, in place of four | 16 of 48 nodes are asked where 11 were, and all of 12 |
+
+The bottleneck stands: a probe that nobody shares must classify every session. Only fewer probes for a ticket would change that, and they decide which episode is the worst.
+
+A first ticket on five cold minutes has the same two scans, a third of its cost, and a quarter goes on loading nine rosters and their states from the catalog. It no longer builds a table of session ids.
+Storing each roster's order and hashes might save a tenth more, at 18 bytes a session. That would not reach 0.05 of DuckDB's CPU, so I left it.
+
+## The split
+
+`lane/summary` builds and stores, and `lane/window` answers. What tied them was the cache, which each set pointed to. A set now has only a serial number once it is frozen.
+The scanner's inner loops read records in place, so the summary exports its buckets. Grids stay with it, as they read its tallies' bits. The benchmarks did not move,
+nor did they when the windows' own varint reader gave way to the library's.

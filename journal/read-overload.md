@@ -1,0 +1,52 @@
+# Tickets that do not feed an overload
+
+## The problem
+
+Three nodes held to two cores each at the peak refused two tickets in three, and saved under a tenth of their reports. A review had named four loops
+on the read path. A profile of that run showed a fifth, which was the largest.
+
+| loop | how it showed |
+| --- | --- |
+| When reports back up, every session owes, and each ticket's coverage went through them all | 26 to 35% of a node's CPU, against 2% when calm |
+| A call that took 100 ms went to a second copy and a third, and the API client repeated the ticket at 300 and 600 ms | by reading: up to nine times the work. `Overloaded` was retried too |
+| Work went on after its caller had gone, and a room's home lane went round the only queue | by reading |
+| A copy 12 entries behind was passed over | at the peak a shard takes 450 entries a second, so that was 27 ms |
+
+## Coverage
+
+A ticket read three records of each session that owes: its stay, its ledger, and its names, to rank it among the five that a verdict names. Each was a cache miss.
+
+| option | |
+| --- | --- |
+| Cache the count for a tick | not built: a ticket must see all that was acknowledged before it |
+| Estimate from the dense list of frontiers | not built: a frontier is a report's end less its error, so a badly placed session would seem to owe |
+| **Read two cache lines of each steady session, prefetched, and rank nobody** | chosen. The five are the complainant, the stage, and the first by id, which the roster's order gives |
+
+## Hedges
+
+All hedges of a process share one token bucket (`lib/retrybudget`): a tenth of the first calls, and a burst of 50. The API client has its own.
+
+A budget alone would break the promise that a paused node costs no ticket, as a third of all calls may go to it. So a call that finds no token asks the node how far its log is,
+which queues behind nothing. If it is silent, or after 240 ms still has not applied what the call needs, it is not working on the call, and the hedge is free.
+The API client has no such question. It takes a node that has given no lasting answer to anybody for 300 ms as stuck. At first I counted any HTTP answer,
+but a node that is cut off from its peers answers 503 all the time.
+
+The calls that outlast 20 ms are mostly the dearest, a straggler's six probes. A tenth of the calls could then be half of the work, so each probe adds 8 ms to the wait.
+
+`Overloaded` is not retried. In its place, a node that was slow or refused is passed over by new tickets for 500 ms, which spreads a hot room over its other copies.
+
+`Known` is a CBOR array, so a lag in milliseconds would have needed a new method. Each router works out a log's entries a second from the indexes that it sees anyway.
+
+## The queue
+
+Every question to a lane waits in `lib/fairqueue`, which shares places between rooms by the time for which each held them. A limit on the number of questions would let a room with dear ones take everything.
+
+With one line, a ticket under overload would wait in each of its rounds, and time out with most of its work done. So later rounds go first, and only a first round is refused, after 1 s.
+
+## Results
+
+`TestHedgesAddLittleLoadAndOutliveAStuckNode` holds the bound: 2,000 questions to three slow copies make at most 2,250 calls.
+Offered four times their capacity for tickets, three nodes of one core accepted 75 to 92% of it, and a small room's p99 was 0.2 to 0.4 s (`go run ./test/faults overload tickets`, two runs on a busy machine).
+
+That trial also showed that its tickets had become five times dearer than in 1.0.0. The new rules ask who was hit at one moment of an outage, and the answer built a map of everybody's streams
+to list eight of them. It now marks who was hit, and looks up the streams of those that it lists. The rest of that cost is the rules' two further rounds.
