@@ -125,6 +125,8 @@ On 12 nodes at 6 million reports a second, scans that missed the cache were half
 | --- | --- |
 | Keeping the inner loop's state in registers, and summing the witnesses in the same pass | 330 to 300 µs for a shared fault, barely outside the noise |
 | Merging a set's marks into bitmaps of ticks once | not built: a session has 5.5 marks on about 4 pairs of track and sign, so little would merge |
+| Seeking a slot in a bucket by interpolation | no gain that a profile shows, so dropped |
+| Prefetching the names that a word may fit | a search takes a third of the time |
 | Two or three of the room's shards to a node, in place of four | 16 of 48 nodes are asked where 11 were, and all of 12 |
 
 The bottleneck stands: a probe that nobody shares must classify every session. Only fewer probes for a ticket would change that, and they decide which episode is the worst.
