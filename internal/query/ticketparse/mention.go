@@ -6,9 +6,11 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+	"unsafe"
 
 	"example.com/freezeframe/internal/lane/name"
 	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/internal/lib/prefetch"
 )
 
 // Mention is the words of a ticket that may name a person. It travels to each lane of the room.
@@ -104,7 +106,15 @@ func (m Mention) Find(r *roster.Roster, visit func(slot uint32, fit Fit)) {
 		slots = append(slots, rarest...)
 	}
 	slices.Sort(slots)
-	for _, slot := range slices.Compact(slots) {
+	slots = slices.Compact(slots)
+	// A keynote's names are cold, so they are all asked for before any is read.
+	for _, slot := range slots {
+		prefetch.Of(&parts[slot]).Fetch()
+	}
+	for _, slot := range slots {
+		prefetch.At(unsafe.SliceData(parts[slot])).Fetch()
+	}
+	for _, slot := range slots {
 		if fit := m.fit(parts[slot], ids[slot]); fit.Words != 0 {
 			visit(slot, fit)
 		}
