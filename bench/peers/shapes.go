@@ -223,7 +223,7 @@ func fillReused(dir string, earlier int) (*keynote, error) {
 			break
 		}
 		for _, c := range f.coming {
-			c.Person.Session.ID += fmt.Sprint("-", day)
+			c.Person.ID += fmt.Sprint("-", day)
 			c.Person.Participant += fmt.Sprint("-", day)
 			// Stragglers never say that they have ended, so only their backend does.
 			if c.Person.LeftAt = r.now + 5000; !c.Person.Straggles {

@@ -1,28 +1,16 @@
 package fanout
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"runtime"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
-	"example.com/freezeframe/internal/lib/fairqueue"
-	"example.com/freezeframe/internal/lib/panics"
-	"example.com/freezeframe/internal/lib/stack"
 )
 
 const (
@@ -51,29 +39,6 @@ type laneRef struct {
 	Name  command.LaneName
 	// After is a log index that the answer must include. With 0, it must include all that is committed.
 	After uint64
-}
-
-type askRequest struct {
-	Question *scan.Question
-	Lanes    []laneRef
-}
-
-type askResponse struct {
-	Answer scan.Answer
-	Seen   map[int]uint64 // by lane
-	Absent []int
-	// Room comes with the home lane's answer, and is no newer than it.
-	Room *command.Room
-}
-
-func (a *askResponse) merge(b *askResponse) {
-	a.Answer.Merge(&b.Answer)
-	a.Room = cmp.Or(a.Room, b.Room)
-	a.Absent = append(a.Absent, b.Absent...)
-	if a.Seen == nil {
-		a.Seen = map[int]uint64{}
-	}
-	maps.Copy(a.Seen, b.Seen)
 }
 
 type exportRequest struct {
@@ -155,70 +120,6 @@ func (replicas Replicas) notes(ctx context.Context, request *notesRequest) ([]No
 		return nil, err
 	}
 	return replica.Notes(request.Room, request.Prefix)
-}
-
-func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResponse, error) {
-	var all askResponse
-	var merging sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for _, lane := range request.Lanes {
-		group.Go(func() (err error) {
-			stack.Grow()
-			defer panics.Panic(askMethod, &err)
-			replica, err := replicas(ctx, lane.Shard, lane.After)
-			if err != nil {
-				return err
-			}
-			one, err := queueForLane(ctx, replica, lane.Name, request.Question)
-			if err != nil {
-				return err
-			}
-			merging.Lock()
-			defer merging.Unlock()
-			all.merge(one)
-			return nil
-		})
-	}
-	return &all, group.Wait()
-}
-
-// laneWork is the queue of every question to a lane, by room. One room may take three quarters of the cores, which leaves
-// the rest to reports and other rooms. There are more places than cores because a question keeps its own while it reads the disk.
-//
-// A ticket's later rounds go first and only its first is refused for waiting, so the work that is done under overload ends in verdicts.
-var laneWork = fairqueue.New(fairqueue.Limits{
-	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
-})
-
-func queueForLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (one *askResponse, err error) {
-	err = laneWork.Do(ctx, lane.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
-		one, err = askLane(ctx, replica, lane, q, pause)
-		return err
-	})
-	if errors.Is(err, fairqueue.ErrFull) {
-		return nil, apierr.New(apierr.Overloaded, "questions on room %q come faster than a node can answer them", lane.Room)
-	}
-	return one, err
-}
-
-func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question, pause fairqueue.Pause) (*askResponse, error) {
-	var one askResponse
-	if lane.Number == 0 {
-		room, err := replica.Room(lane.Room)
-		if err != nil {
-			return nil, err
-		}
-		one.Room = &room
-	}
-	answer, err := replica.AskPausing(ctx, lane, q, pause)
-	if errors.Is(err, shard.ErrNoLane) {
-		return &askResponse{Absent: []int{lane.Number}}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	one.Answer, one.Seen = *answer, map[int]uint64{lane.Number: replica.Begun()}
-	return &one, nil
 }
 
 func (replicas Replicas) export(ctx context.Context, request *exportRequest, w io.Writer) error {

@@ -131,7 +131,7 @@ func (l *seriesLoad) unread() (slots []uint32) {
 func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 	var projector account.Projector
 	var scratch []byte
-	add := func(e *history.Entry) error {
+	add := func(e *history.Entry) error { //nolint:unparam // it is a visitor
 		row := account.Row{Layout: e.Layout, At: e.At}
 		if l.projected {
 			row.Layout, row.Bytes = projector.Decoded(e.Layout, e.Row)
