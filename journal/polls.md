@@ -114,7 +114,7 @@ For up to 30 s after a fault, which is when its tickets come, every session had 
 | **A snapshot, taken when a probe needs one** | chosen |
 
 A snapshot is the open intervals in their stored form, and is cached like a stored set. From then on the set notes, for each session, the earliest time of which it has heard more.
-A probe whose ruler ends before that counts the session from the snapshot. A new one is taken at most every two reports a session, so it cannot cost more than one scan in 2 s.
+A probe whose ruler ends before that counts the session from the snapshot. A new one is taken at most every two reports a session, so it cannot cost more than one scan in 2 s. A set's first twelve probes go without, so that a lone ticket does not pay for it.
 `BenchmarkOpenFault`, on 3,000 sessions: 350 µs without, and 9 µs with. A probe whose ruler reaches the present still shares nothing, as everybody has news of it.
 
 ## A room of 250,000, and the first ticket

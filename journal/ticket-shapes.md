@@ -61,3 +61,6 @@ The first changes a reading: a namesake of last week no longer makes a ticket am
 ## A keynote that ages
 
 At minute 60 a room of 30,000 has 18 lanes, against 7 at minute 10, with the same number of viewers (`--only storm --viewers 30000 --storm-rate 40 --storm-age 60`).
+A ticket went from 8.9 to 10.1 ms before these changes, and from 7.7 to 9.1 after, with the same findings. So **flat within 5% is missed**. The crowd round hardly grows.
+The search of names does, from 0.6 to 1.4 ms, as everybody who was ever there may be meant. It was nearly all cache misses, and prefetching has since cut it to a third.
+The rest is the fixed cost of a lane. Only reusing the slots of those who have left would remove that, and history names sessions by slot.

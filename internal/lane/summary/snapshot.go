@@ -11,6 +11,9 @@ import (
 // snapshotEvery is how many reports of each session must come between two snapshots of a set, which each cost as much as a scan.
 const snapshotEvery = 2
 
+// snapshotAfter probes go without one. That is more than a ticket has, so a lone ticket does not pay for what nobody shares.
+const snapshotAfter = 12
+
 // snapshots lets the tickets on a fault share their scans before it is sealed, which is when most of them come.
 //
 // A snapshot is an open set's intervals as they once were. It never changes, so scans of it can be cached as those of a
@@ -19,6 +22,7 @@ type snapshots struct {
 	// taking is for readers. Add runs with none, so it needs no lock.
 	taking sync.Mutex
 	latest *snapshot
+	wanted int
 }
 
 type snapshot struct {
@@ -53,6 +57,9 @@ func (s *Set) SnapshotUntil(until int64, most int) (*Set, []uint32) {
 	all := &s.open.snapshots
 	all.taking.Lock()
 	defer all.taking.Unlock()
+	if all.wanted++; all.wanted <= snapshotAfter {
+		return nil, nil
+	}
 	if all.latest != nil {
 		if changed := all.latest.changedBefore(until); len(changed) <= most {
 			return all.latest.Set, changed
