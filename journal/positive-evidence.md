@@ -37,6 +37,9 @@ Saying `inconclusive` there would give up a third of all uplink loss, as [before
 | A new question to the lanes, "who was on this relay" (`e7e4cce`) | Worked, but 1.0.0 does not answer it. A rolling upgrade refused 77 of 9,170 tickets |
 | **The existing question "who was hit at this instant", with a filter that the asker checks** (`298fa61`) | Chosen. An old node ignores the filter, and the asker then asks for a longer list. None refused |
 
+That question lists only those who were frozen at one instant. In a slide show nobody is but the few with a bad link of their own, whose round trips had all risen,
+so the relay was called overloaded. A sample now counts only if it is at least half of what it could have been.
+
 I had first made every answer of `sender-all-relays` wait for such a sign. Provisional verdicts that name the right side fell to 94.2%.
 What mended it was the missing reports themselves: they do not pass through the relay, so if only the sender's stop, that points at the sender. It went to 98.7%, with no more innocents blamed.
 
@@ -72,6 +75,7 @@ That costs nothing once the episode is over. It is a fact about the set of repor
 
 The target is one innocent in 10,000. [Accuracy](../docs/accuracy.md) has what was reached. Nearly all that remain in the fleets are a person's own fault that
 began within a second or two of their relay's. The simulator puts a tenth of its rooms' own faults within 4 s of the relay's, which is far more often than chance would.
+I also tried `inconclusive` when a relay's blip could explain the sender's loss in a longer episode. It mended 2 of 24 wrong verdicts in 800 rooms and broke two Firefox tickets.
 I stopped there: each further condition fitted the simulator's coincidences and not a cause.
 
 ## The table
@@ -81,3 +85,9 @@ What differs between the two is behind one small interface. Rows ask the same fa
 
 I considered judging a small room's sender by its viewers' own reports, so that both would agree by construction. It would take another round for each viewer.
 With the rows shared, the disagreement that I found left was one track stuck between two relays in a call, so I did not build it.
+
+## Cost
+
+Twenty alternating runs of `BenchmarkJudge/panel`, on a busy machine, gave a median of 256 µs before and 262 µs after, and at best 173 and 186 µs.
+A keynote's ticket in `BenchmarkKeynote/verdict` took 32, 34 and 47 ms before and 32, 43 and 41 ms after, which is all noise. Both include later work on the lanes.
+The seeds from 9,100,000 and 9,200,000 were meant for the manual, but I read their misses and mended some, so it has those from 9,300,000.
