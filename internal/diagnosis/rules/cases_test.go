@@ -51,12 +51,18 @@ func casesIn(t *testing.T, folder string) (dirs []string) {
 	return dirs
 }
 
-func judgeCase(t *testing.T, dir string) (verdicts []*verdict.Verdict) {
+func loadCase(t *testing.T, dir string) *offline.Rooms {
 	t.Helper()
 	rooms, path := offline.New(offline.Options{}), filepath.Join(dir, "recording.jsonl.gz")
 	if err := rooms.Load(t.Context(), path, bytes.NewReader(must(os.ReadFile(path))(t))); err != nil {
 		t.Fatal(err)
 	}
+	return rooms
+}
+
+func judgeCase(t *testing.T, dir string) (verdicts []*verdict.Verdict) {
+	t.Helper()
+	rooms := loadCase(t, dir)
 	type ticket struct {
 		Room, Participant string
 		From, To          int64
