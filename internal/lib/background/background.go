@@ -19,7 +19,7 @@ type Turns struct {
 	waiting []chan struct{}
 }
 
-func (t *Turns) take() (end func()) {
+func (t *Turns) take(giveWay bool) (end func()) {
 	if t == nil {
 		return func() {}
 	}
@@ -32,7 +32,10 @@ func (t *Turns) take() (end func()) {
 		t.waiting = append(t.waiting, called)
 		t.mu.Unlock()
 		<-called
-		runtime.Gosched() // a goroutine that is woken jumps the run queue
+		giveWay = true // a goroutine that is woken jumps the run queue
+	}
+	if giveWay {
+		GiveWay()
 	}
 	overdue := time.AfterFunc(longestTurn, t.pass)
 	return func() {
@@ -62,7 +65,7 @@ type Job struct {
 
 // Start waits for the job's first turn.
 func (t *Turns) Start() *Job {
-	j := &Job{turns: t, end: t.take()}
+	j := &Job{turns: t, end: t.take(false)}
 	j.began = time.Now()
 	return j
 }
@@ -73,8 +76,7 @@ func (j *Job) Yield() bool {
 		return false
 	}
 	j.end()
-	runtime.Gosched()
-	j.end = j.turns.take()
+	j.end = j.turns.take(true)
 	j.began = time.Now()
 	return true
 }
