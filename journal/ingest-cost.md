@@ -80,3 +80,53 @@ The edge was [taken further](edge-event-loop.md#the-second-pass) since, and so w
 At five a message, applying and sealing on three replicas took about 6 µs, so no saving in transport could reach 8. Since then [one replica seals](sealing.md) and the others copy its blocks.
 
 An idle node cost 0.06 cores, and [now a fifth less](replication-cost.md#idle-cost), in heartbeats, four ticks a second in each shard's log, and presence signals to every other node.
+
+## Three nodes for the peak
+
+With [overload](overload.md) mended, the limit of three nodes was bytes. Entries of 280 reports from the mix, on one idle core:
+
+| bytes a report, and ns to encode and decode it | standard mix | wide mix |
+| --- | --- | --- |
+| plain | 93 | 143 |
+| **S2** | 58; 119 and 44 | 77; 179 and 71 |
+| S2's better mode | 55; 224 and 52 | 72; 311 and 77 |
+| zstd, fastest | 50; 793 and 93 | 65; 973 and 129 |
+| Huffman alone | 71; 127 and 65 | 93; 191 and 87 |
+
+I expected Huffman to win, as rows are small numbers. Their runs of zeros and the layout hashes that a room shares suit matching better.
+On a node S2 costs about what it saves in copying and encrypting, 4% of the CPU. The gain is room: a backlog drained at 3.7 million a second, against 2.3.
+
+Counting votes for relays had added two cache misses to each report, 8% of a node. Fetching them with the rest took that to 3%.
+
+What is left of a node at the peak: applying 46%, of which a quarter is waiting for memory; sealing 18%; the log 7%; tickets 10%; the collector 6%.
+Every node applies every report, so applying counts three times. A pace of 5 takes off only a quarter of it, which is why 6 µs is out of reach: the nodes alone take over 4.
+Sorting an entry by lane was not built: an edge has under one report of a room in each, so nothing would be shared. Followers that apply only what tickets ask for would halve it, and give up reads from any copy.
+
+## Each trick of the edge, alone
+
+Sixteen machines ran seven edges each at the peak, with 13,400 connections an edge. On each machine two edges were as shipped, and each other lacked one thing. CPU over 40 s, against the mean of those two:
+
+| without | median | range | |
+| --- | --- | --- | --- |
+| reflection into `crypto/tls`, to prefetch its state | +11% | +8 to +14% | kept |
+| any prefetching of a connection | +27% | +23 to +31% | kept |
+| the timer slack, and so the `exec` at the start | +15% | +12 to +18% | kept |
+| one thread and `GOGC=50` | +10% | +7 to +12% | kept the thread |
+| huge pages | +4% | +2 to +8% | kept |
+| the second poller, with 2,700 clients of JSON an edge | +60% | +28 to +95% | kept |
+
+I had expected to remove the reflection and the second poller. A second such run, which was noisier, tried changes:
+
+| with | median | range | |
+| --- | --- | --- | --- |
+| `GOGC=100` | -10% | -16 to -1% | taken. An edge has 180 MiB, not 148 |
+| 64 sockets for each call of epoll, not 512 | -3% | -14 to +8% | taken |
+| no compression | -2% | -14 to +8% | |
+| entries that linger 500 ms | 0 | -10 to +9% | |
+| reading every 100 ms | +3% | -9 to +12% | |
+
+## Connections dropped as silent
+
+Two runs of 1.0.0 had 1 connection in 10,000 given up by its client for want of an answer. I could not make it happen again. The generator was made to print each one's state, and printed nothing in
+6.8 million dials on 12 nodes, 8 million on 3, an hour with churn, and 1.6 million against 1.0.0 itself, with the same generator code. Reading the acks' timing found no gap: the longest wait was 33.3 s of the 45 allowed.
+The one cause that I did see is a front whose loop is over 10 s behind, on starved cores. The benchmark now says whether it was a Welcome or an Ack that did not come.
