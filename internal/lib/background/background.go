@@ -19,7 +19,7 @@ type Turns struct {
 	waiting []chan struct{}
 }
 
-func (t *Turns) take(giveWay bool) (end func()) {
+func (t *Turns) take() (end func()) {
 	if t == nil {
 		return func() {}
 	}
@@ -32,10 +32,7 @@ func (t *Turns) take(giveWay bool) (end func()) {
 		t.waiting = append(t.waiting, called)
 		t.mu.Unlock()
 		<-called
-		giveWay = true // a goroutine that is woken jumps the run queue
-	}
-	if giveWay {
-		GiveWay()
+		runtime.Gosched() // a goroutine that is woken jumps the run queue
 	}
 	overdue := time.AfterFunc(longestTurn, t.pass)
 	return func() {
@@ -65,7 +62,7 @@ type Job struct {
 
 // Start waits for the job's first turn.
 func (t *Turns) Start() *Job {
-	j := &Job{turns: t, end: t.take(false)}
+	j := &Job{turns: t, end: t.take()}
 	j.began = time.Now()
 	return j
 }
@@ -76,7 +73,8 @@ func (j *Job) Yield() bool {
 		return false
 	}
 	j.end()
-	j.end = j.turns.take(true)
+	runtime.Gosched()
+	j.end = j.turns.take()
 	j.began = time.Now()
 	return true
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/lib/prefetch"
 )
 
@@ -252,7 +252,7 @@ func (l *loop) yield() {
 	if l.uses++; l.server.config.Edge || l.uses%yieldEvery != 0 || time.Since(l.yielded) < loopTurn {
 		return
 	}
-	background.GiveWay()
+	runtime.Gosched()
 	l.yielded = time.Now()
 }
 
