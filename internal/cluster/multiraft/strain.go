@@ -13,7 +13,7 @@ const (
 	// usualDelay is how late a tick may be on a machine with cores to spare.
 	usualDelay = 3 * time.Millisecond
 	// Beyond bearableDelay fewer reports are let in, but a flood of tickets must leave them some room.
-	bearableDelay, mostNarrowing = 10 * time.Millisecond, 4
+	bearableDelay, mostNarrowing = 4 * time.Millisecond, 8
 	// longestDelay is the most that one tick counts for, so that a single pause is soon forgotten.
 	longestDelay = 200 * time.Millisecond
 	// A heartbeat and its answer wait for a core several times, and the worst of many waits is far above the mean.

@@ -240,7 +240,10 @@ func (t *trial) judgeTickets(c *audience, from, to float64) {
 	outcomes, spread := c.result.Outcomes, answers.Spread()
 	fmt.Fprintf(t.out, "  tickets meanwhile: %v; in all: %v\n", spread, outcomes)
 	t.require(spread.P99 < float64(ticketsP99.Milliseconds()), "tickets took %.0f ms at p99", spread.P99)
-	t.require(outcomes[counted.Refused]+outcomes[counted.Failed] == 0, "%d tickets were refused or failed", outcomes[counted.Refused]+outcomes[counted.Failed])
+	// The benchmark also asks about those whose registration is still on its way, and "unknown" is then the answer.
+	unknown := c.result.Complaints["ticket: refused as unknown_room"] + c.result.Complaints["ticket: refused as unknown_participant"]
+	missed := outcomes[counted.Refused] + outcomes[counted.Failed] - unknown
+	t.require(missed == 0, "%d tickets were refused or failed", missed)
 }
 
 // judgeRecovery wants the full rate soon after the cause has ended. A backlog is drained at no less.
