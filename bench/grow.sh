@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Grows a cluster on this machine from three nodes while `freezeframe bench` loads it and checks every report and verdict.
 # It prints each node's CPU time over the last minute, and fails if bench does. It needs Linux, curl and 1,000 ports.
+# bench's checks take up to five minutes after the load.
 #
 #   bench/grow.sh BINARY NODES SECONDS [bench flags]
 #
@@ -27,7 +28,8 @@ cpu() { for i in $(seq 0 $((nodes - 1))); do awk '{print $14 + $15}' "/proc/${pi
 for i in 0 1 2; do node $i "${FOUNDER:-$binary}"; done
 for i in 600 601; do serve $i "$binary" edge; done
 for i in 0 1 2 600 601; do ready $i; done
-"$binary" bench --keys "$dir/keys.json" --node-url "$(url 0),$(url 1),$(url 2)" --edge-url "$(url 600),$(url 601)" \
+# Tickets go to the edges too, or the founders alone would take them.
+"$binary" bench --keys "$dir/keys.json" --node-url "$(url 600),$(url 601)" \
 	--warmup 10s --duration "${seconds}s" --slice 30s "$@" >"$dir/bench.log" 2>&1 &
 bench=$! end=$((SECONDS + 20 + seconds))
 sleep 25
@@ -53,5 +55,5 @@ cat "$dir/bench.log" "$dir/status"
 for i in $(seq 0 $((nodes - 1))); do du -sk "$dir/node$i/shards" | cut -f1; done | sort -n |
 	awk '{kib[NR] = $1} END {print "History on a node: " kib[1] " to " kib[NR] " KiB"}'
 paste "$dir/before" "$dir/after" | awk '{print ($2 - $1) / 6000}' | sort -n |
-	awk '{cores[NR] = $1; sum += $1} END {printf "Cores a node: least %.3f, mean %.3f, most %.3f. Busiest: %.0f%% of the mean\n", cores[1], sum / NR, cores[NR], 100 * cores[NR] * NR / sum}'
+	awk '{cores[NR] = $1; sum += $1} END {printf "Cores a node: least %.3f, mean %.3f, second most %.3f, most %.3f\n", cores[1], sum / NR, cores[NR - 1], cores[NR]}'
 exit $failed
