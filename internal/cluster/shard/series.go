@@ -25,8 +25,8 @@ const (
 	keptBytes = 8 << 20
 	// rowBytes is what a kept row takes beside its own bytes, and trackBytes what a layout takes for each track.
 	rowBytes, trackBytes = 64, 256
-	// keptRows leaves out a backlog, and so bounds the cache's size.
-	keptRows = 64
+	// keptRows holds a client's longest backlog, and keeps a flood from emptying the cache. A block has usualRows of a session.
+	keptRows, usualRows = 640, 32
 )
 
 // seriesKey names one session's reports in one block.
@@ -141,7 +141,7 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 		}
 		rows := l.rows[e.Slot]
 		if *rows == nil {
-			*rows = make(account.Rows, 0, keptRows/2)
+			*rows = make(account.Rows, 0, usualRows)
 		}
 		*rows = append(*rows, row)
 		return nil
