@@ -1,0 +1,50 @@
+# Incidents
+
+## The problem
+
+Nobody heard of a failing relay until its tickets came. An incident must open within 10 s, be the same from the cluster and from `diagnose` once it is final,
+survive any node, and cost at most 5% more CPU.
+
+## Design
+
+**A stored incident is a cache of a pure function** of a room or relay and a slice of 30 s. It uses the tickets' own rules and votes, so tickets agree with it, and it can be judged twice without harm.
+
+| question | options | chosen |
+| --- | --- | --- |
+| what to judge | every room's every slice is 1,000 searches a second at the peak, at about 15 ms each when there is something to find. By the clock, a past room would never be judged | notes made while saving, only for reports that fail the sieve, and kept with the shard's state |
+| who judges | each shard's leader would need notes forwarded between shards, for keynotes and for relays | one node pulls all notes. It also renews the relays' lease, and has the Prometheus series |
+| the id | the exact start moves by a few ms with each late report, and every move would withdraw the incident | the start's 5 s. A lull of 5 s is what ends one, so two cannot collide |
+| the webhook's queue | in the judge's memory, a crash loses events | the shard derives events as it stores a judgement, in the same log entry |
+
+## What went wrong
+
+- **Cost.** My first note was "three sessions hurt". Any room of a hundred has three stragglers, and a relay's fault marks all its rooms, galleries included. Judging took 13% of the nodes' CPU in a wide mix of 40,000.
+  A report that lost several senders at once now counts against a note, and a relay that one room uses is found from the relay's own counts.
+- **Open for minutes.** Each round judged the 24 weightiest, so a small open incident was never looked at again. Open ones now have places of their own, oldest first.
+- **False senders.** Grading incidents against the true faults found a wrong rule that the graded tickets had not shown: when an overloaded relay spared some clients, its other senders were each blamed for their uplink.
+  That was 13 of 635 senders' incidents, and is now none.
+- **A clock that was ahead.** The fault harness left five incidents provisional for good. Their judgements were dated by the judge's clock, so the shard took the final ones for older.
+  They are now dated by the shard's own log, and the shard itself keeps a provisional incident's note.
+- **The slice's edge.** A fault that began in a slice's last 0.4 s belonged to neither: that slice's search left it out as too brief, and the next took it for the earlier one's. I had thought such a case too rare to matter,
+  and it was one in eighty. A cluster test that starts at the wall clock's time failed once by it. A test now moves a fault through a whole slice.
+- **Overload.** On nodes held to one core, judging took 7% of the CPU. It now goes two at a time while collecting the notes is slow.
+
+## Results
+
+`go test ./internal/tools/grade -run IncidentsAre -v -incident-seed 7200 -incident-seeds 12 -incident-seats 5000` is an hour of the wide mix on seeds not used before, with 6 relays.
+
+| | |
+| --- | --- |
+| faults of a whole relay that have an incident | 46 of 46 |
+| false incidents | 0 of 49 on relays, and 0 of 688 on senders |
+| faults of a sender's uplink that have an incident | 600 of 600. Of those within 5 s of a fault of one of the room's relays, 64 of 87 |
+| tickets on an incident that blame its culprit | 1,924 of 1,926 |
+
+On three nodes with a wide mix of 60,000, polled twice a second, a relay's incident was listed 4.1 s after its start, and three of a keynote's hosts after 2.4 to 4.2 s.
+In the same run's steady state the judge took 1.4% of the nodes' CPU, and its questions to lanes at most 4% more.
+Three earlier runs at 25,000, on a far busier machine, cost 8 to 10% more CPU with incidents than without. Neither the delay nor the steady cost has been measured at the peak.
+
+**One node is a hot spot.** On 24 nodes with 400,000 participants, the leader of shard 0 used 0.46 cores and the others 0.14. Half of that is asking every shard for each relay's slice.
+Asking for many relays in one round would remove most of it, and sharing the cases among the shards' leaders would spread the rest. Neither is built.
+
+A storm's tickets are not answered from the incident. They must list their own witnesses and give `diagnose`'s digest, and lanes already cache the counts that they share.
