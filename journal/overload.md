@@ -43,7 +43,7 @@ The round trip alone would not do as the signal, since a slow disk makes it long
 Some waste is left. In `TestOverloadDoesNotFeedItself` the shard receives 1.4 times what it saves, because one client's backlog is not split and is larger than an edge's share.
 I first blamed the doubling of entries after a quick round trip, and made that wait for eight. It changed nothing, and was taken out.
 
-The leader's bound on unapplied log was 8 MiB, which is 2.7 s for a starved machine, and a ticket waits behind it. It is now what the machine applies in 100 ms, plus what is on its way to the disks.
+The leader's bound on unapplied log was 8 MiB, which is 2.7 s for a starved machine, and a ticket waits behind it. It is now what the machine applies in 40 ms, plus what is on its way to the disks.
 The speed is measured over the time for which the machine had work, so a quiet shard keeps the full 8 MiB.
 
 ## Clients wait for a turn
@@ -79,9 +79,23 @@ Go has no priorities, so the run queue must be short. Three nodes on one core, w
 | and the front's loop yields as often | | | The loop got 8% of the CPU, its rounds took 8 s, and clients left |
 | without that, and the window narrows as the wait for a core grows | 84,000 | 140 to 470 ms | |
 | turns: no more appliers or sealers runnable than cores | 70,000 | 250 to 490 ms | the wait fell to 30 to 70 ms, and the loop's share rose to 36% |
-| turns, the narrower window, a loop that yields every 3 ms, and longer back-offs (kept) | 73,000 | 150 to 360 ms | |
+| turns, the narrower window, a loop that yields every 3 ms, and longer back-offs | 73,000 | 150 to 360 ms | |
 
 Acks are put off, so the second column is rough. Tickets cost reports about a fifth here, where a node has a third of a core.
+
+That left tickets at a p99 of about 1 s. The peak on two cores a node, with 10,000 tickets a minute, and the settings changed every 20 s within one run, twice round:
+
+| window; narrowed from a wait of, by up to | tickets' p99, ms | MB a second saved, second round |
+| --- | --- | --- |
+| 100 ms; 10 ms, 4 times | 901, 1,163 | 60 |
+| 40 ms; the same | 1,270, 725 | 56 |
+| **40 ms; 4 ms, 8 times** | 475, 315 | 56 |
+| as the first, and a machine that a ticket waits for does not yield | 2,359, 1,319 | 42 |
+
+I had most hope for the last. With a keynote in eight of twelve shards, it only brings the long run queue back.
+
+An execution trace on one core showed about 20 ms from the waking of any goroutine to its running. While a goroutine is runnable Go polls the network only every 10 ms, so I made the turns wait on a pipe in the poller
+in place of `Gosched` (`83d7388`). In 16 runs of the trial's `triple` and `quarter` it made no difference, and was taken out. A window of 15 ms gained little more, and saved less.
 
 ## Elections
 
@@ -102,3 +116,9 @@ A client whose post is waiting sends no other, which is the back-pressure that w
 | 1,024 and 16 | 88% | 3.3 |
 
 With still more turns the trial's 4,000 clients would all be waiting, and none would be refused. So this number is set by the trial as much as by the product. The queue for a shard bounds the wait whatever it is.
+
+## What is left
+
+- Turns are first come, first served, so in a long overload a keynote's host waits as long as any viewer. After two minutes on a quarter of the cores, a seventh of the provisional verdicts named the wrong sender.
+  They say what is missing, and the first minute had almost none. A front does not know who is a sender; the token could tell it.
+- A leader waits only for its best follower, so a node that is much slower than the others falls behind for as long as the overload lasts.

@@ -69,7 +69,7 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 	sleep.For(ctx, time.Duration(rng.Int64N(int64(time.Second))))
 	began, made := time.Now(), 0
 	tick := time.Tick(time.Second)
-	for backoff := time.Duration(0); ctx.Err() == nil; sleep.For(ctx, backoff+time.Second+time.Duration(rng.Int64N(int64(5*time.Second)))) {
+	for ctx.Err() == nil {
 		s, err := b.Open(at, func() {
 			select {
 			case woken <- struct{}{}:
@@ -108,8 +108,8 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 			case <-ctx.Done():
 			}
 		}
-		backoff = s.Backoff()
 		s.Close()
+		sleep.For(ctx, s.Backoff()+time.Second+time.Duration(rng.Int64N(int64(5*time.Second))))
 	}
 }
 
@@ -164,4 +164,28 @@ func TestOverloadDoesNotFeedItself(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASmallRoomDoesNotWaitBehindAKeynote(t *testing.T) {
+	run(t, ingest.Options{ShardBytes: 64 << 10, Timeout: time.Hour}, func(r rig) {
+		release, backlog := r.shards.Hold(), toRun(reports("a", 0, 100))
+		viewer := func(lane uint64, slot uint32) *ingest.Stream {
+			return r.open(command.Address{Shard: anna.Shard, Lane: lane, Slot: slot})
+		}
+		// Two lanes together fill over half of the queue.
+		for lane := range uint64(2) {
+			for s := viewer(lane, 0); s.Add(time.Now(), backlog); {
+			}
+		}
+		refused, neighbour, other := viewer(0, 0), viewer(0, 1), viewer(anna.Lane, 0)
+		if !refused.AwaitTurn(time.Now()) || !neighbour.AwaitTurn(time.Now()) || other.AwaitTurn(time.Now()) {
+			r.Errorf("waiting: the refused %t, its neighbour %t, another room %t", refused.Progress().Waiting, neighbour.Progress().Waiting, other.Progress().Waiting)
+		}
+		time.Sleep(time.Minute)
+		r.wantTrouble([]uint32{anna.Shard}, []uint32{anna.Shard})
+		release()
+		if time.Sleep(time.Second); refused.Progress().Waiting || neighbour.Progress().Waiting {
+			r.Error("they still wait at an empty queue")
+		}
+	})
 }
