@@ -34,7 +34,7 @@ These runs have three times the peak's tickets for each report, which counts aga
 The sums were: in a profile of three nodes at 1.5 million reports a second on 300 relays, counting took about 5% of the nodes' CPU, which is under 3% of the servers', and the tickets' p99 was 59 ms.
 
 I kept the sums. I had expected the panel to be the cheaper one, since it adds nothing to a report. But its cost is not fixed: a panel has a gallery or a keynote in it as often as the relay does,
-and decoding those is what makes a slow ticket. It also cannot say that a relay is failing until somebody asks, or how many rooms it hit, and incidents need both.
+and I take decoding those to be what makes its slow tickets, though I did not profile it. It also cannot say that a relay is failing until somebody asks, or how many rooms it hit, and incidents need both.
 
 A healthy report is not decoded for its vote. Its layout remembers the page that its last report was counted in, and the additions of a log entry are made together at its end, so that their waits for memory overlap.
 
@@ -71,7 +71,7 @@ The fault harness found one thing that I had missed. A verdict was final without
 
 - Witnesses are rooms, with one bit each, and the counts of sessions stay out of the digest. So a late report revises a verdict only if it turns a room's vote.
 - A report with no time exchange votes at its own `t`. Its neighbours could place it better, but it would then move as they arrive, and counts would need undoing.
-- I began with "all tracks dark is a hit". Two rooms in which everyone is muted would then convict a quiet relay for ever. Darkness counts only if it begins with another room's trouble.
+- My first idea was "all tracks dark is a hit". Two rooms in which everyone is muted would then convict a quiet relay for ever. Darkness counts only if it begins with another room's trouble.
 - The demo then showed a relay failing in the second in which its two rooms opened: everyone was waiting for a key frame. A session's first four reports now count only lost packets.
 - Two thirds, not BlameIt's 80%: a fault that spares a third of the clients spares many rooms of one viewer. I did not tune that figure.
 - I left out round trips. They need each session's baseline, which no sum of single reports has, and an overloaded relay loses packets too.
