@@ -202,7 +202,7 @@ The promises were listed again from the contract and the docs, and the checks we
 | A verdict went from `final` back to `provisional` when a shard was added | Seed 7, 54 times, in `drain` and `growth`. The new shard's watermark for the relay began behind | Fixed: seed 8 had none |
 | A timeline was refused as expired two minutes too soon | Every run with an aging room, once timelines read other rooms with a verdict's margin | Fixed: it goes without them |
 | Reports were lost for good with an archive | Seed 6. A pack was damaged, and the whole copies noticed and kept its blocks. But wiped nodes linked to the pack instead of fetching them, and an export did not try another copy. An erasure could also write back a pack that it had misread | A copy that has the blocks mends the pack in place, and a rewrite reads twice. Seed 6 then passed |
-| A timeline silently went without other rooms that were out of reach | Seed 21: three, whose episodes differed from the replay's | Open |
+| A timeline silently went without other rooms that were out of reach | Seed 21: three, whose episodes differed from the replay's. Seeds 23 and 24 had five more | It says `other_rooms_missing` |
 | Incidents stayed provisional for good | Seed 21: five, all of the slice in which the judging node's clock was minutes off. A judgement was stamped by that clock, and the final one was ignored as older | It is now dated by its shard's log |
 
 The harness was wrong in these ways:
@@ -214,6 +214,14 @@ The harness was wrong in these ways:
 - Clients of an erased call came back and registered again, which rightly brought the room back.
 - A fleet's first reports ended within a second of their registration. That excused every one of them as possibly late, so no relay's incident was ever compared. The count of comparisons showed it.
 
+The mutant `any-block-borrowed` was no longer caught, by its old faults or by eight failures of a disk: the run broke no check at all. Copies now cut their checkpoints at the same entry of the log,
+so a borrowed block has the right reports even when nobody compares them. It was removed, and `TestAFollowerTakesOnlyBlocksOfItsOwnReports` fails on the same bug.
+The other 33 mutants that run faults were each caught once, by the check that was meant to. `shed-reports-acknowledged` was not run again.
+
+| run | faults | reports acknowledged | verdicts | of those with other rooms as witnesses | broken |
+| --- | --- | --- | --- | --- | --- |
+| seed 31, after all of these fixes | 28 | 309,201 | 24,014 | 3,073 | nothing |
+RUNS
 ## Not covered
 
 The cluster has three to six nodes, no zones and no TLS on its public port. Its rooms have one or two senders, and last under two minutes.

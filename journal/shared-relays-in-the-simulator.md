@@ -42,3 +42,16 @@ An earlier study of the same faults had found 13 to 17%, 23%, 30 to 43%, and 34 
   and that was half of all wrong blame with the new rules. They now start within 20 s of each other. The figures above are from before this change.
 
 A blip of a relay under a room's only sender stays undecidable within the room. One to three seconds can fall between two connectivity checks.
+
+## The new rules on new seeds
+
+Seeds from 9000 on, which nobody had tuned on, at `b4d834a`.
+
+| rooms | decidable tickets | right | wrong blame | inconclusive | provisional verdicts that blame an innocent |
+| --- | --- | --- | --- | --- | --- |
+| all single rooms, 20 seeds | 6,927 | 99.91% | 0.01% | 0.04% | 8 of 20,675 |
+| fleets, 10 seeds | 8,216 | 99.38% | 0.29% | 0.29% | 22 of 23,457 |
+| the wide mix, 6 seeds | 6,206 | 99.92% | none | 0.08% | not graded |
+
+The fleets miss the targets for right and wrong blame, and both rows miss 1 in 10,000. Most of the fleets' misses are tickets on a person's own fault:
+96.8% of senders' are right, against 99.7% of relays'. A fleet starts such a fault within 4 s of the relay's in one room of ten, far more often than chance would.

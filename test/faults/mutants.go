@@ -84,10 +84,6 @@ var mutants = map[string]mutant{
 		patch("cluster/multiraft/known.go", "refreshed := ", "refreshed := true || "),
 		[]string{"stale-majority"}, check.Whole,
 	},
-	"any-block-borrowed": {
-		patch("cluster/shard/loan.go", "found && theirs.sum == sum", "found"),
-		[]string{"disk-full", "wipe", "fsync-fails", "relapse"}, check.Once,
-	},
 	"early-watermark": {
 		patch("lane/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
 		[]string{rig.Calm}, check.NotEarly,
