@@ -221,7 +221,9 @@ The other 33 mutants that run faults were each caught once, by the check that wa
 | run | faults | reports acknowledged | verdicts | of those with other rooms as witnesses | broken |
 | --- | --- | --- | --- | --- | --- |
 | seed 31, after all of these fixes | 28 | 309,201 | 24,014 | 3,073 | nothing |
-RUNS
+| seed 32, an upgrade from 1.0.0 | 9 | 259,660 | 13,485 | 194 | nothing |
+| seed 33, with an archive | 16 | 347,382 | 19,712 | 2,396 | nothing |
+
 ## Not covered
 
 The cluster has three to six nodes, no zones and no TLS on its public port. Its rooms have one or two senders, and last under two minutes.
