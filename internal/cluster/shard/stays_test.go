@@ -53,7 +53,8 @@ func (d *directory) seal() {
 	go func() { flushed <- d.Flush(d.tb.Context(), index) }()
 	for {
 		select {
-		case <-flushed:
+		case err := <-flushed:
+			must(0, err)
 			return
 		case <-time.After(time.Millisecond):
 			d.tick()
