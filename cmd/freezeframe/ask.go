@@ -1,12 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,15 +57,14 @@ func newAskCommand() *cobra.Command {
 		if sheet.path != "" {
 			return sheet.ask(cmd, client, cmp.Or(*zone, localZone()))
 		}
-		query := opt.Query(url.Values{"q": {strings.Join(args, " ")}, "tz": {cmp.Or(*zone, localZone())}})
-		return ask(cmd.Context(), client, query, *asJSON, cmd.OutOrStdout())
+		ticket := apiclient.Ticket{Text: strings.Join(args, " "), Zone: cmp.Or(*zone, localZone())}
+		return ask(cmd.Context(), client, ticket, opt, *asJSON, cmd.OutOrStdout())
 	}
 	return cmd
 }
 
-func ask(ctx context.Context, client *apiclient.Client, query url.Values, asJSON bool, out io.Writer) error {
-	var text jsontext.Value
-	err := client.Get(ctx, "/v1/verdict", query, &text)
+func ask(ctx context.Context, client *apiclient.Client, ticket apiclient.Ticket, opt apiclient.Options, asJSON bool, out io.Writer) error {
+	text, err := client.AskTicketJSON(ctx, ticket, opt)
 	if refused, ok := errors.AsType[*apierr.Error](err); ok {
 		if asJSON {
 			_ = json.MarshalEncode(jsontext.NewEncoder(out), map[string]any{"error": refused})
@@ -76,7 +75,7 @@ func ask(ctx context.Context, client *apiclient.Client, query url.Values, asJSON
 		return err
 	}
 	if asJSON {
-		_, err := fmt.Fprintf(out, "%s\n", text)
+		_, err := fmt.Fprintf(out, "%s\n", bytes.TrimSpace(text))
 		return err
 	}
 	var v verdict.Verdict

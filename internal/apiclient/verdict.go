@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -52,15 +53,22 @@ type Ticket struct {
 
 // AskTicket is Ask for a text that may not fit in a URL.
 func (c *Client) AskTicket(ctx context.Context, t Ticket) (*verdict.Verdict, error) {
-	body, err := json.Marshal(t)
-	if err == nil {
-		body, err = c.call(ctx, request{method: http.MethodPost, path: "/v1/verdict", key: c.config.AgentKey, body: body}, TicketPatience)
-	}
+	body, err := c.AskTicketJSON(ctx, t, Options{})
 	if err != nil {
 		return nil, err
 	}
 	var v verdict.Verdict
 	return &v, json.Unmarshal(body, &v)
+}
+
+// AskTicketJSON returns the answer as the API gives it.
+func (c *Client) AskTicketJSON(ctx context.Context, t Ticket, opt Options) ([]byte, error) {
+	t.Participant, opt.Participant = cmp.Or(opt.Participant, t.Participant), ""
+	body, err := json.Marshal(t)
+	if err != nil {
+		return nil, err
+	}
+	return c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, TicketPatience)
 }
 
 func (c *Client) verdict(ctx context.Context, path string, query url.Values) (*verdict.Verdict, error) {
