@@ -32,6 +32,8 @@ type contact struct {
 	heardAt time.Time
 	waiting bool
 	failed  bool
+	// stranger means that its last answer came from another cluster.
+	stranger bool
 }
 
 func (n *contact) suspect(now time.Time) bool {
@@ -57,6 +59,24 @@ func (c *Client) Reached() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.reached
+}
+
+// Estranged returns an error if none of the map's nodes answers, and another cluster has taken the address of one, as after a restore.
+func (c *Client) Estranged() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.layout == nil {
+		return nil
+	}
+	for _, node := range c.layout.Nodes {
+		switch n := c.contact(node.Addr); {
+		case !n.failed:
+			return nil
+		case n.stranger:
+			err = apierr.New(apierr.Unavailable, "node %s now belongs to another cluster; restart this edge to serve that one", node.Addr)
+		}
+	}
+	return err
 }
 
 // Refresh polls the nodes in the background.
@@ -185,14 +205,14 @@ func (c *Client) poll(ctx context.Context, addr string) (*Health, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.learn(health.Map)
-	if c.layout == nil || health.Cluster != c.layout.Cluster {
+	n := c.contact(addr)
+	if n.stranger = c.layout == nil || health.Cluster != c.layout.Cluster; n.stranger {
 		return nil, apierr.New(apierr.Unavailable, "node %s belongs to another cluster", addr)
 	}
 	if addr != c.config.Self && c.layout.NodeAt(addr) != nil {
 		c.reached = true
 		c.clock.Compare(addr, time.UnixMicro(health.WallMicros), roundTrip)
 	}
-	n := c.contact(addr)
 	n.health, n.heardAt = health, time.Now()
 	for _, state := range health.Copies {
 		if lead := c.leader(state.Group); state.Leads && state.Term >= lead.term {

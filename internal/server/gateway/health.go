@@ -51,7 +51,7 @@ func (h *health) ready() error {
 	case !h.member.ClockTrusted() && min(time.Since(h.joined), h.member.Route.ClockSteadyFor()) < clockPatience:
 		return cmp.Or(h.member.Ready(), errClockUnknown)
 	}
-	return cmp.Or(h.member.Ready(), h.contact.Err())
+	return cmp.Or(h.member.Ready(), h.contact.Err(), h.member.Route.Estranged())
 }
 
 // takesStreams sends new clients elsewhere at the start of a cut. In a long one all edges may be
@@ -60,7 +60,7 @@ func (h *health) takesStreams() error {
 	if h.contact.LostFor() >= listener.StrandedAfter {
 		return nil
 	}
-	return h.contact.Err()
+	return cmp.Or(h.contact.Err(), h.member.Route.Estranged())
 }
 
 func (h *health) watch(ctx context.Context) {
