@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -52,15 +53,15 @@ func (h *health) heardSince(addr string, since time.Time) bool {
 	return h.nodes[addr].heard.After(since)
 }
 
-// idle leaves out the nodes that were slow just now, unless all were.
-func (h *health) idle(addrs []string) (idle []string) {
+func (h *health) busy(addr string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, addr := range addrs {
-		if time.Since(h.nodes[addr].slow) > avoidFor {
-			idle = append(idle, addr)
-		}
-	}
+	return time.Since(h.nodes[addr].slow) <= avoidFor
+}
+
+// idle leaves out the nodes that were slow just now, unless all were.
+func (h *health) idle(addrs []string) []string {
+	idle := slices.DeleteFunc(slices.Clone(addrs), h.busy)
 	if len(idle) == 0 {
 		return addrs
 	}

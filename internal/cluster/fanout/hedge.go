@@ -38,6 +38,8 @@ type attempt struct {
 	number int
 	// probes is how many the call has.
 	probes int
+	// busy says that the node has been slow just now. It is then asked only if the other copies were too, so a hedge would not help.
+	busy   bool
 	budget *retrybudget.Budget
 	// stuck reports whether the node is not working on the call, so that asking another repeats no work. It may take hedgeAfter.
 	// A node that is merely behind with its log counts only if lagging is set.
@@ -46,7 +48,7 @@ type attempt struct {
 
 // attempt describes a call that needs a node to have applied each of some shards up to an index, as in laneRef.
 func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64) attempt {
-	return attempt{number: number, budget: &r.health.budget, stuck: func(ctx context.Context, lagging bool) bool {
+	return attempt{number: number, busy: r.health.busy(addr), budget: &r.health.budget, stuck: func(ctx context.Context, lagging bool) bool {
 		ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 		defer cancel()
 		after, began := needs(), time.Now()
@@ -79,11 +81,11 @@ func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
 	wait := hedgeAfter << min(a.number, 6)
 	if a.number == 0 {
 		early := min(hedgeEarly+time.Duration(a.probes)*probeTime, hedgeAfter*3/4)
-		if wait -= early; !sleep.For(ctx, early) || a.budget.SpendSpare() {
+		if wait -= early; !sleep.For(ctx, early) || !a.busy && a.budget.SpendSpare() {
 			return false
 		}
 	}
-	for lagging := a.number > 0; sleep.For(ctx, wait) && !a.budget.Spend(); lagging, wait = true, 2*max(wait, hedgeAfter) {
+	for lagging := a.number > 0; sleep.For(ctx, wait) && (a.busy || !a.budget.Spend()); lagging, wait = true, 2*max(wait, hedgeAfter) {
 		if a.stuck(ctx, lagging) {
 			return true
 		}

@@ -18,13 +18,14 @@ import (
 type copies struct {
 	take   [3]time.Duration
 	fail   [3]error
+	busy   bool
 	budget retrybudget.Budget
 	calls  atomic.Int64
 }
 
 func (c *copies) ask(ctx context.Context, number int) (int, error) {
 	n := number % 3
-	a := attempt{number: number, budget: &c.budget, stuck: func(context.Context, bool) bool { return c.take[n] == time.Hour }}
+	a := attempt{number: number, busy: c.busy, budget: &c.budget, stuck: func(context.Context, bool) bool { return c.take[n] == time.Hour }}
 	return hedge(ctx, a, func(ctx context.Context) (int, error) {
 		if c.calls.Add(1); !sleep.For(ctx, c.take[n]) {
 			return 0, ctx.Err()
@@ -43,6 +44,8 @@ func TestHedgesAddLittleLoadAndOutliveAStuckNode(t *testing.T) {
 		within    time.Duration
 	}{
 		"all are slow":               {&copies{take: [3]time.Duration{slow, slow, slow}}, nil, asked*11/10 + 50, slow},
+		"all have been slow":         {&copies{take: [3]time.Duration{slow, slow, slow}, busy: true}, nil, asked, slow},
+		"a busy one is stuck":        {&copies{take: [3]time.Duration{time.Hour}, busy: true}, nil, 2 * asked, hedgeAfter},
 		"the first is overloaded":    {&copies{fail: [3]error{busy}}, busy, asked, 0},
 		"the first is stuck":         {&copies{take: [3]time.Duration{time.Hour}}, nil, 2 * asked, hedgeAfter},
 		"two are away":               {&copies{fail: [3]error{away, away}}, nil, 3 * asked, retryAfter},
