@@ -28,6 +28,8 @@ type gate struct {
 type roomQueue struct {
 	turns   chan struct{}
 	present int
+	// refused is when the queue last turned work away.
+	refused time.Time
 }
 
 // admission is the size of a gate.
@@ -35,6 +37,9 @@ type admission struct {
 	turns int
 	queue int // for one room; all rooms together may have queuesInAll times as many
 	wait  time.Duration
+	// shortQueue, if set, replaces queue while a room's work is being refused. A queue that never
+	// drains absorbs no burst: it only makes everything wait, and gives the collector its stacks to scan.
+	shortQueue int
 }
 
 const queuesInAll = 4
@@ -66,6 +71,11 @@ func (g *gate) enter(ctx context.Context, room string) (leave func(), err error)
 	}
 	until := time.Now().Add(g.limit.wait)
 	if !take(ctx, q.turns, until) {
+		if ctx.Err() == nil {
+			g.mu.Lock()
+			q.refused = time.Now()
+			g.mu.Unlock()
+		}
 		g.quit(room, q)
 		return nil, g.roomBusy()
 	}
@@ -108,13 +118,22 @@ func (g *gate) join(room string) (*roomQueue, error) {
 		q = &roomQueue{turns: make(chan struct{}, max(1, g.limit.turns/2))}
 		g.rooms[room] = q
 	// A room holds no more than is still free, so that several floods together leave a place for a small room.
-	case q.present >= min(free, cap(q.turns)+g.limit.queue):
+	case q.present >= min(free, cap(q.turns)+g.queueFor(q)):
+		q.refused = time.Now()
 		return nil, g.roomBusy()
 	}
 	q.present++
 	g.present++
 	g.gauge.Inc()
 	return q, nil
+}
+
+func (g *gate) queueFor(q *roomQueue) int {
+	const calmAfter = 500 * time.Millisecond
+	if g.limit.shortQueue > 0 && time.Since(q.refused) < calmAfter {
+		return g.limit.shortQueue
+	}
+	return g.limit.queue
 }
 
 func (g *gate) quit(room string, q *roomQueue) {
