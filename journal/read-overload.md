@@ -34,6 +34,7 @@ but a node that is cut off from its peers answers 503 all the time.
 The calls that outlast 20 ms are mostly the dearest, a straggler's six probes. A tenth of the calls could then be half of the work, so each probe adds 8 ms to the wait.
 
 `Overloaded` is not retried. In its place, a node that was slow or refused is passed over by new tickets for 500 ms, which spreads a hot room over its other copies.
+If such a node is asked all the same, all copies are busy, and only a stuck call is hedged.
 
 `Known` is a CBOR array, so a lag in milliseconds would have needed a new method. Each router works out a log's entries a second from the indexes that it sees anyway.
 
@@ -46,7 +47,12 @@ With one line, a ticket under overload would wait in each of its rounds, and tim
 ## Results
 
 `TestHedgesAddLittleLoadAndOutliveAStuckNode` holds the bound: 2,000 questions to three slow copies make at most 2,250 calls.
-Offered four times their capacity for tickets, three nodes of one core accepted 75 to 92% of it, and a small room's p99 was 0.2 to 0.4 s (`go run ./test/faults overload tickets`, two runs on a busy machine).
+Offered four times their capacity for tickets, three nodes of one core accepted 72 to 94% of it in nine runs on a busy machine, and a small room's p99 was 0.2 to 0.4 s (`go run ./test/faults overload tickets`).
+With a node paused for 10 s under 15,000 tickets a minute, none was refused and the slowest took 639 ms (`bench --fault pause`).
+
+In that flood the room's queue at the API stood full, so each accepted ticket waited 1.4 s, and the collector spent 7% of the CPU on the waiters' stacks. The queue is now short for as long as it refuses, and the median is 0.3 s.
+I expected that, and the end of hedges on busy nodes, to raise the accepted share too. The last two runs gave 76 and 85%, which shows nothing either way.
 
 That trial also showed that its tickets had become five times dearer than in 1.0.0. The new rules ask who was hit at one moment of an outage, and the answer built a map of everybody's streams
-to list eight of them. It now marks who was hit, and looks up the streams of those that it lists. The rest of that cost is the rules' two further rounds.
+to list a few of them. It now marks who was hit, and looks up the streams of those that it lists, and those few people's reports are cached.
+That took the trial's capacity from 290 to between 570 and 770 tickets a second. 1.0.0 had 1,540, measured at a quieter time. The rest is the rules' two further rounds.
