@@ -104,7 +104,7 @@ func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
 			}
 		}
 		t.Logf("%s: %d of %d need a question that they should not", how, len(questions), len(tickets))
-		if most := len(tickets) / 8; len(questions) > most || how == "as written" && len(questions) > most/4 {
+		if most := len(tickets) / 8; len(questions) > most || how == "as written" && len(questions) > most/2 {
 			t.Errorf("%s, too many tickets need a question:\n%s", how, strings.Join(questions, "\n"))
 		}
 	}

@@ -108,13 +108,8 @@ func (r *Reading) chooseTime(p *Person, t *Times, unheard bool) (Span, error) {
 	case len(spans) > 1:
 		return ask(spans, "%q may mean %s or %s, and %s was in the room at both.", t.options[0].typed, spans[0], spans[1], p.label())
 	}
-	if place := firstNotIn(t.elsewhere, r.Room); place != "" {
-		return ask(t.offers(stays, false), "The time zone of %q is not known here.", place)
-	}
-	if word := firstNotIn(t.unread, p.Name, p.Participant, r.Room, r.named(p)); word != "" {
-		if all := t.offers(stays, true); len(all) > 1 {
-			return ask(all, "%q was not understood, and may name a day. %s was in the room at that time on several.", word, p.label())
-		}
+	if why, offers := r.unexplained(p, t, stays, spans[0]); why != "" {
+		return ask(offers, "%s.", why)
 	}
 	return spans[0], nil
 }

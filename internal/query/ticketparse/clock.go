@@ -76,6 +76,8 @@ func (m *message) clockSuffix(c *clockTime) {
 			c.half = t.meaning[meridiem]
 		case t.key == "p" && t.piece:
 			c.half = 12
+		case t.is(plus) && c.minute == 0:
+			c.minute, c.early = max(0, t.meaning[plus]), max(0, -t.meaning[plus])
 		case t.is(ish):
 			c.rough = true
 		// "2 hours" is a length, and "20h" and "2014 hours" are times.

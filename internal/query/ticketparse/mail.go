@@ -13,6 +13,8 @@ type message struct {
 	// quoted says that it stands below another, and forwarded that the other passes it on.
 	quoted, forwarded bool
 	foreign           bool
+	// cased says that the writer uses both capitals and small letters, so that they tell names from prose.
+	cased bool
 	// tokens has the subject and the body.
 	tokens []token
 
@@ -168,6 +170,7 @@ func (m *message) setText(text string) {
 	}
 	l := lexiconFor(words)
 	m.tokens, m.foreign = annotate(words, l), l.foreign
+	m.cased = slices.ContainsFunc(words, func(t token) bool { return capital(t.text) && !allCapitals(t.text) }) && slices.ContainsFunc(words, func(t token) bool { return small(t.text) })
 	m.markSignature()
 }
 

@@ -40,6 +40,9 @@ type moment struct {
 	zones   []Zone
 }
 
+// round reports whether it is a time at which meetings begin.
+func (o *moment) round() bool { return o.clock != nil && o.clock.minute%30 == 0 && o.clock.early == 0 }
+
 // takeMoments reads every time in the message, and what it is said of.
 func (m *message) takeMoments() {
 	for i := 0; i < len(m.tokens) && len(m.moments) <= maxMentions; i++ {
@@ -55,7 +58,7 @@ func (m *message) takeMoments() {
 		}
 	}
 	for _, found := range m.moments {
-		if found.role = min(found.role, m.roleOf(found)); m.prev(found.first).is(bound) {
+		if found.role = min(found.role, m.roleOf(found)); m.prev(found.first).is(bound) || m.prev(found.first).key == "by" {
 			found.doubt = fmt.Sprintf("%q does not say when", m.quote(extent{found.first - 1, found.end}))
 		}
 	}
@@ -261,7 +264,7 @@ func (m *message) instantAt(i int) *moment {
 // roleOf says what a time is said of, by the nearest telling word in its clause.
 func (m *message) roleOf(o *moment) role {
 	first, lead, follows := m.token(o.first), m.prev(o.first), m.next(o.end)
-	scheduled := o.clock != nil && o.clock.minute%30 == 0 && o.clock.early == 0
+	scheduled := o.round()
 	switch {
 	case first.signature, m.stamps(o), o.clock != nil && (lead.is(forWord) || follows.is(present)):
 		return roleAside
@@ -306,8 +309,8 @@ func (m *message) stamps(o *moment) bool {
 	if o.clock == nil || m.token(first).pause != newLine {
 		return false
 	}
-	for i := o.end; m.token(i).unknown() && m.token(i).pause != newLine; i++ {
-		if next := m.token(i + 1); next.pause == colon || next.is(errand) && next.is(reports) {
+	for i := o.end; i < o.end+4 && (m.token(i).unknown() || m.token(i).is(alsoName, presenter, label)) && m.token(i).pause != newLine; i++ {
+		if next := m.token(i + 1); next.pause == colon || next.opener == ':' || next.is(errand) && next.is(reports) {
 			return true
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	inProse
 	// relayer wrote a mail above the one that tells of the trouble.
 	relayer
+	// unplaced stands in the prose, and nothing says as what.
+	unplaced
 	// bystander is greeted, seen, heard or talked about.
 	bystander
 )
@@ -41,6 +43,8 @@ type phrase struct {
 	afterWriter bool
 	// denied marks "not Anna".
 	denied bool
+	// suspect says that it is more than a first name, or stands in a clause about the trouble.
+	suspect bool
 }
 
 func (p *phrase) String() string { return p.words.String() }
@@ -54,6 +58,8 @@ type voice struct {
 }
 
 var honorific = regexp.MustCompile(`(?:さん|さま|様|です|先生|女士|小姐|님|씨)$`)
+
+var particle = regexp.MustCompile(`^(?:v[ao]n|de[nrl]?|d[aiou]s?|della|l[ae]|ter|ten|[ae]l|bin|ibn|zu|af)$`)
 
 func wordOf(t *token, filler bool) Word {
 	text := honorific.ReplaceAllString(t.text, "")
@@ -78,7 +84,7 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 	case t.is(alsoName):
 		// "Will you" and "May I" ask.
 		return capital(t.text) && (goesOn || !follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
-			!goesOn && follows.unknown() && small(follows.text) && t.pause > space
+			!goesOn && follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord))
 	}
 	// "Anna Best" is not Anna Kowalska.
 	return goesOn && capital(t.text) && !allCapitals(t.text) && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
@@ -94,18 +100,18 @@ func (m *message) phrases() (found []phrase, v voice) {
 		if !t.signature && (t.used || t.is(trouble)) {
 			told, end = min(told, i), i+1
 		}
-		v.forOther = v.forOther || t.is(forOther)
+		v.forOther = v.forOther || t.is(forOther) || m.otherSuffers(i)
 		capitals = capitals || capital(t.text) && t.unknown()
 		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
 			t.is(suffers) || t.key == "me" && !t.signature
 	}
 	for i := 0; i < len(m.tokens); i++ {
-		if v.suffered = v.suffered || m.tokens[i].is(suffers); !m.nameLike(i, false) {
+		if v.suffered = v.suffered || m.tokens[i].is(suffers) && !m.unharmed(i); !m.nameLike(i, false) {
 			continue
 		}
 		e := m.runFrom(i)
 		p := phrase{standing: m.standingOf(e, told, end, v), owns: m.tokens[e.end-1].owns, address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
-		p.denied = m.prev(i).key == "not"
+		p.denied, p.suspect = m.prev(i).key == "not", e.end > e.first+1 || m.inTroubleClause(i)
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
@@ -124,6 +130,25 @@ func (m *message) phrases() (found []phrase, v voice) {
 	return found, v
 }
 
+// otherSuffers reports whether the token at i is somebody without a name who had the trouble: "one of my students lost the picture".
+func (m *message) otherSuffers(i int) bool {
+	t := &m.tokens[i]
+	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble) && !m.clauseHas(i, suffers, too, denies) && !m.prev(i).is(presenter)
+}
+
+// unharmed reports whether the words from i are like "mine was fine".
+func (m *message) unharmed(i int) bool {
+	return m.next(i+1).is(grammar) && m.next(i+2).is(denies) && m.next(i+2).is(aside)
+}
+
+// inTroubleClause reports whether the clause of the token at i tells of a trouble.
+func (m *message) inTroubleClause(i int) bool {
+	for clause := m.tokens[i].clause; m.token(i-1).clause == clause; {
+		i--
+	}
+	return m.clauseHas(i, trouble)
+}
+
 // runFrom returns the words from i that seem to be one name.
 func (m *message) runFrom(i int) extent {
 	e := extent{i, i + 1}
@@ -131,6 +156,10 @@ func (m *message) runFrom(i int) extent {
 		return strings.Contains(t.text, "@") || hasDigit(t.text) && strings.ContainsAny(t.text, "-_")
 	}
 	for e.end < i+8 && m.next(e.end).text != "" && m.nameLike(e.end, true) && !m.token(e.end-1).owns && !single(m.token(e.end)) && !single(m.token(i)) {
+		// A verb is no part of the name that follows it, but "van" is.
+		if last := m.token(e.end - 1); small(last.text) && capital(m.token(e.end).text) && !particle.MatchString(last.key) {
+			break
+		}
 		e.end++
 	}
 	// "Kowalska, Anna"
@@ -190,6 +219,8 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return bystander
 	case opens || lead.is(conjunction, determiner) && !small(t.text) || hasDigit(t.text) || first < told && t.clause == m.token(told).clause:
 		return inProse
+	case !owns || follows.is(media, trouble):
+		return unplaced
 	}
 	return bystander
 }
@@ -255,7 +286,7 @@ func castOf(thread []*message, source int) (c cast) {
 func (c *cast) mention() (m Mention) {
 	var kept []phrase
 	for _, p := range c.phrases {
-		if len(m)+len(p.words)+1 > maxWords || p.standing == bystander && (p.prose || len(m) > maxWords/2) {
+		if len(m)+len(p.words)+1 > maxWords || p.standing >= unplaced && (p.prose || len(m) > maxWords/2) {
 			continue
 		}
 		// A word with no parts ends a name.

@@ -220,7 +220,7 @@ func (m *message) unnamedRooms() (found []roomGuess) {
 		case t.is(trouble, daysAgo, weekday, suffers, signOff, greeting) || len(t.text) < 2:
 		case introduced && (capital(t.text) || m.next(i+1).unknown() || t.unknown() || t.is(event)):
 			found = append(found, m.wordyRooms(i, Unlikely)...)
-		case (t.pause > space || m.token(i-1).used || len(m.tokens) <= 6) && (!t.is(grammar) || t.key == "all"):
+		case (t.pause > space || m.token(i-1).used || len(m.tokens) <= 6 || t.meaning != nil && capital(t.text) && capital(m.next(i+1).text)) && (!t.is(grammar) || t.key == "all"):
 			found = append(found, m.wordyRooms(i, ordinary)...)
 		}
 	}

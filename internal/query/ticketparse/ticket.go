@@ -104,7 +104,7 @@ func (t *Ticket) reading(g roomGuess, thread []*message, source int) Reading {
 
 // OnlyNames reports whether the ticket has nothing but the reading's room: no name, no day and no time.
 func (t *Ticket) OnlyNames(r *Reading) bool {
-	return len(t.When.options)+len(t.When.asides)+len(t.When.days) == 0 && !slices.ContainsFunc(r.phrases, func(p phrase) bool { return p.standing != bystander })
+	return len(t.When.options)+len(t.When.asides)+len(t.When.days) == 0 && !slices.ContainsFunc(r.phrases, func(p phrase) bool { return p.standing < unplaced })
 }
 
 // InRoom returns the ticket as it reads if the room is known, whatever rooms it names.

@@ -19,6 +19,8 @@ const (
 	fastClock = 5 * minute
 	// oneOccasion is the longest span, in ms, in which two times are read as one trouble.
 	oneOccasion = 15 * minute
+	// punctual is how far, in ms, from a meeting's start people join it.
+	punctual = 3 * minute
 	// smallHours is the hour until which "today" may still mean the evening before.
 	smallHours = 5
 )
@@ -45,14 +47,21 @@ func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error
 	if w.sent != nil {
 		all = append(all, *w.sent)
 	}
+	var named []Zone
 	for _, o := range all {
-		for _, z := range o.zones {
-			zone, err := load(z)
-			if err != nil {
-				return nil, err
-			}
-			t.zones[z] = zone
+		named = append(named, o.zones...)
+	}
+	for _, l := range w.leftovers {
+		if l.stake == stakeZone {
+			named = append(named, l.zone)
 		}
+	}
+	for _, z := range named {
+		zone, err := load(z)
+		if err != nil {
+			return nil, err
+		}
+		t.zones[z] = zone
 	}
 	if w.sent != nil {
 		t.written = t.sentAt().In(written.Location())

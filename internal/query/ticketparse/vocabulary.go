@@ -25,6 +25,7 @@ const (
 	ish      kind = "ish"
 	noon     kind = "noon"     // midnight (0 h)
 	fraction kind = "fraction" // quarter (15 min); German "halb" counts back (-30)
+	plus     kind = "plus"     // follows the hour: y cuarto (15 min), moins le quart (-15)
 	past     kind = "past"     // ten past eight
 	to       kind = "to"       // ten to eight; 8:10 to 8:20
 	at       kind = "at"       // what stands before a time
@@ -101,6 +102,7 @@ const (
 	forWord    kind = "for"
 	title      kind = "title"
 	relation   kind = "relation"  // my colleague
+	others     kind = "others"    // several viewers, she
 	presenter  kind = "presenter" // stands before someone who is not the complainant
 	perceives  kind = "perceives" // could not hear
 	presents   kind = "presents"  // was talking

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -18,10 +17,8 @@ type When struct {
 
 	// timeDoubt and dayDoubt say why the agent has to be asked.
 	timeDoubt, dayDoubt string
-	// unread has words near the time that may name a day in a way that we do not know, unless they are the person's name or the room.
-	unread []string
-	// elsewhere has the places that the writer is in and whose zones we do not know, unless they are the room.
-	elsewhere []string
+	// leftovers are the words that nothing has read.
+	leftovers []leftover
 	// sent is the time in the mail's header, which its days count from.
 	sent *option
 }
@@ -80,12 +77,7 @@ func readWhen(thread []*message) (w When, source int) {
 	w.timeDoubt = m.timeDoubt(&w, unknownZones[source])
 	w.dayDoubt = cmp.Or(m.dayDoubt(&w), threadDoubt(thread, source, &w))
 	if len(w.options) > 0 {
-		w.unread = m.unread(&w.options[0])
-		for i := range m.tokens {
-			if t := &m.tokens[i]; t.unknown() && m.prev(i).is(livesIn) && len(m.hints) == 0 && w.options[0].ownZone && w.options[0].clock != nil {
-				w.elsewhere = append(w.elsewhere, t.text)
-			}
-		}
+		w.leftovers = m.leftovers(&w.options[0])
 	}
 	return w, source
 }
@@ -210,6 +202,9 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 		if o.relative && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) {
 			return fmt.Sprintf("%q and %q do not go together", m.quote(o.days[0].extent), o.typed)
 		}
+		if i := slices.IndexFunc(w.asides, m.mayBeNow); o.relative && i >= 0 {
+			return fmt.Sprintf("%q may count from %q", o.typed, w.asides[i].typed)
+		}
 		if doubt := m.qualifier(o.moment); doubt != "" {
 			return doubt
 		}
@@ -218,6 +213,12 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 		}
 	}
 	return ""
+}
+
+// mayBeNow reports whether a time that is not the trouble's may be that of the writing, as a chat's stamps are.
+func (m *message) mayBeNow(o option) bool {
+	clause := m.tokens[o.first].clause
+	return o.clock != nil && !slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == clause && t.is(joined, starts, event) })
 }
 
 // qualifier looks for words that nothing has read, and that may move a time.
@@ -256,20 +257,24 @@ func (m *message) saidOfOther(o *moment) bool {
 	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble, media, suffers) == nil {
 		return false
 	}
-	here, other := &m.tokens[o.first], false
+	here, other, known := &m.tokens[o.first], false, false
 	for i := range m.tokens {
 		switch t := &m.tokens[i]; {
-		case t.clause == here.clause && t.is(media, suffers, trouble) && !t.is(aside):
+		case t.clause == here.clause && t.is(media, suffers, trouble) && !t.is(aside) && (t.is(trouble) || !m.next(i+1).is(again)):
 			return false
+		case t.clause == here.clause && t.is(event) && o.round():
+			return true
 		case t.clause == here.clause && !t.used && (small(t.text) || t.meaning != nil && allCapitals(t.text)) && m.token(i+1).pause != colon && !t.is(grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on):
-			other = true
+			other, known = true, known || t.meaning != nil && !t.is(alsoName, count, month)
 		// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
 		case t.clause == here.clause+1 && t.sentence == here.sentence && t.is(trouble) && (o.clock == nil || o.clock.minute%30 != 0 || m.token(o.end).key == "when"):
 			return false
 		}
 	}
 	// In a note with no capitals, a few such words are the name and the room.
-	return other && slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == here.clause && t.is(grammar, writer) && !t.is(at, in, on) })
+	return other && slices.ContainsFunc(m.tokens, func(t token) bool {
+		return t.clause == here.clause && (t.is(grammar, writer) && !t.is(at, in, on) || (m.cased || known) && t.key == "at")
+	})
 }
 
 func (m *message) dayDoubt(w *When) string {
@@ -322,55 +327,3 @@ func threadDoubt(thread []*message, source int, w *When) string {
 	return ""
 }
 
-// unread returns the unknown words that may be the day of a time that has none: its neighbours, or all in a text that is not English.
-func (m *message) unread(o *option) (words []string) {
-	if o.relative || o.instant != 0 || slices.ContainsFunc(o.days, func(d *day) bool { return !d.orName }) {
-		return nil
-	}
-	for _, d := range m.days {
-		if d.orName {
-			words = append(words, m.tokens[d.first].text)
-		}
-	}
-	var unknown []string
-	english := 0
-	for i := range m.tokens {
-		if t := &m.tokens[i]; t.unknown() && (m.foreign || !capital(t.text)) {
-			unknown = append(unknown, t.text)
-		} else if t.meaning != nil {
-			english++
-		}
-		// "The first lesson of the year", "on his birthday"
-		if t := &m.tokens[i]; t.is(ordinal, previous) && !t.used && m.next(i+1).is(event, dayPart, on) ||
-			t.is(period) && !t.used && t.clause == m.tokens[o.first].clause ||
-			t.unknown() && t.clause == m.tokens[o.first].clause && (m.prev(i).is(on) || m.prev(i).is(determiner) && m.prev(i-1).is(on)) {
-			words = append(words, t.text)
-		}
-	}
-	if m.foreign || len(unknown) > english {
-		words = append(words, unknown...)
-	}
-	left := o.first - 1
-	if m.token(left).is(at) && m.token(left-1).pause > space || m.token(left).is(at) && (m.token(left-2).used || m.token(left-2).is(on)) {
-		left--
-	}
-	for _, i := range [...]int{left, o.end} {
-		t := m.token(i)
-		coded := hasDigit(t.text) && !t.used && !isNumber(t.text) && t.pause >= space && m.token(max(i, o.first)).pause == space
-		if coded || t.unknown() && t.sentence == m.tokens[o.first].sentence && (!capital(t.text) || i == o.first-1 || m.prev(i).is(on) || i == left && t.pause > space) {
-			words = append(words, t.text)
-		}
-	}
-	return words
-}
-
-// firstNotIn returns the first of the words that is no part of the texts.
-func firstNotIn(words []string, texts ...string) string {
-	known := keyOf(strings.Join(texts, " "))
-	for _, word := range words {
-		if slices.ContainsFunc(strings.Fields(keyOf(word)), func(part string) bool { return !strings.Contains(known, part) }) && !honorific.MatchString(word) {
-			return word
-		}
-	}
-	return ""
-}

@@ -124,7 +124,11 @@ func (r *Reading) complainant(people []Person) []Person {
 		case subjects.misses(declared), r.forOther && len(subjects.people) == 0:
 			return nil
 		}
-		return append(writers.people, subjects.people...)
+		// Everyone watches the host, but anyone else may be whom the writer writes for.
+		others := keep(r.match(people, func(p *phrase) bool { return p.suspect && (p.standing == inProse || p.standing == unplaced) }).people, func(p *Person) bool {
+			return p.Role != "host" && !includes(writers.people, p) && !includes(subjects.people, p)
+		})
+		return slices.Concat(writers.people, subjects.people, others)
 	case r.suffered && len(subjects.people) > 0:
 		// The writer had the trouble, so the subject must be the writer too.
 		if slices.ContainsFunc(subjects.found, func(p *phrase) bool { return p.afterWriter && p.standing == declared }) && !subjects.people[0].Fit.ID ||
@@ -208,7 +212,7 @@ const maxSearches = 3
 // Searches returns the participant ids and the names that may be the complainant's, likeliest first.
 func (r *Reading) Searches() (ids, names []string) {
 	for _, p := range r.phrases {
-		if p.standing == bystander || p.prose && p.standing >= inProse {
+		if p.standing >= unplaced || p.prose && p.standing >= inProse {
 			continue
 		}
 		var parts []string

@@ -109,6 +109,18 @@ func fixedZone(east bool, hours, minutes int) []Zone {
 	return []Zone{zone}
 }
 
+// placeFrom returns the zone of the longest name of a place that starts at token i, if there is one, and where it ends.
+func (m *message) placeFrom(i int) (zone string, end int) {
+	key := m.token(i).key
+	for next := i + 1; next <= i+3; next++ {
+		if found := places()[key]; found != "" {
+			zone, end = found, next
+		}
+		key += " " + m.next(next).key
+	}
+	return zone, end
+}
+
 // placeAt reads "Berlin time", "2pm Eastern" and "in London".
 func (m *message) placeAt(i int, afterTime bool) *typedZone {
 	t, lead := m.token(i), m.prev(i)
@@ -116,12 +128,8 @@ func (m *message) placeAt(i int, afterTime bool) *typedZone {
 		lead = m.prev(i - 1)
 	}
 	found := &typedZone{extent: extent{i, i + 1}, zones: abbreviations[t.key]}
-	key := t.key
-	for end := i + 1; end <= i+3; end++ {
-		if zone := places()[key]; zone != "" {
-			found.end, found.zones = end, []Zone{{Name: zone}}
-		}
-		key += " " + m.next(end).key
+	if zone, end := m.placeFrom(i); zone != "" {
+		found.end, found.zones = end, []Zone{{Name: zone}}
 	}
 	follows := m.next(found.end)
 	switch place := found.zones != nil && (abbreviations[t.key] == nil || found.end > i+1); {
