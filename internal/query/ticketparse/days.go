@@ -238,7 +238,7 @@ func (m *message) weekdayAt(i int) *day {
 	switch {
 	case follows.unknown() && capital(follows.text) || lead.unknown() && capital(lead.text) && m.zoneAt(i-1, true) == nil && t.pause == space:
 		found.role, found.orName = roleAside, true
-	case small(t.text) && (lead.is(writer, determiner, conjunction, just) || lead.is(grammar) && !follows.used && !follows.is(at, dayPart)):
+	case (small(t.text) || !m.cased) && (lead.is(writer, determiner, conjunction, just) || lead.is(grammar) && !follows.used && !follows.is(at, dayPart)):
 		return nil // "I sat there"
 	}
 	return found
@@ -258,7 +258,7 @@ func (m *message) dayOfMonthAt(i int) *day {
 	if lead.key == "the" {
 		lead = m.prev(i - 1)
 	}
-	introduced := lead.is(on, weekday, of)
+	introduced := lead.is(on, weekday) || lead.is(of) && marked
 	if !ok || n < 1 || n > 31 || follows.is(timeWord, unit, figure, event) && !lead.is(weekday) || !introduced && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
 		return nil
 	}
@@ -282,7 +282,7 @@ func (m *message) roleOfDay(d *day) role {
 		switch t := m.token(i); {
 		case t.is(trouble):
 			return roleFirm
-		case t.is(errand) && d.first-i <= 5 && !m.token(d.end-1).owns, t.is(aside) && !t.is(joined), i == d.first-1 && (t.is(after, before, to) && !t.is(recent) || t.key == "since" || t.key == "by"):
+		case t.is(errand) && d.first-i <= 5 && (!m.token(d.end-1).owns || t.is(denies)) && m.prev(d.first).key != "about", t.is(aside) && !t.is(joined), i == d.first-1 && (t.is(after, before, to) && !t.is(recent) || t.key == "since" || t.key == "by"):
 			return roleAside
 		}
 	}
@@ -307,7 +307,7 @@ func (m *message) offTopic(i int) (tells bool) {
 		t := &m.tokens[j]
 		switch {
 		case t.sentence != sentence:
-		case t.is(trouble, media, event, joined, roomLabel, perceives), t.used && (hasDigit(t.text) && !slices.ContainsFunc(m.days, func(d *day) bool { return d.first <= j && j < d.end })):
+		case t.is(trouble, media, event, joined, roomLabel, perceives), t.used && ((hasDigit(t.text) || t.is(count)) && !slices.ContainsFunc(m.days, func(d *day) bool { return d.first <= j && j < d.end })):
 			return false
 		// "I am off" has only small words, and "That was" too.
 		case !t.used && !m.foreign && (t.is(writer) || small(t.text) && !t.is(grammar, at, on, dayPart, recent) && !strings.Contains(t.text, "-")):

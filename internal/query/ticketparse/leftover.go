@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ const (
 	stakeTime
 	stakeZone
 	stakeRoom
+	// stakeNotRoom is a word after "not", which must not be the room.
+	stakeNotRoom
 	// stakeToday is the day that "yesterday" counts from.
 	stakeToday
 )
@@ -34,10 +37,14 @@ type leftover struct {
 func (m *message) leftovers(o *option) (found []leftover) {
 	byClock := !o.relative && o.instant == 0
 	dayless := byClock && !slices.ContainsFunc(o.days, func(d *day) bool { return !d.orName })
+	dayApart := byClock && !slices.ContainsFunc(o.days, func(d *day) bool { return m.tokens[d.first].sentence == m.tokens[o.first].sentence })
 	strange := m.strange()
 	for i := range m.tokens {
 		t := &m.tokens[i]
 		add := func(s stake) { found = append(found, leftover{word: t.text, stake: s}) }
+		if lead := m.prev(i); lead.key == "not" || lead.is(roomLabel, in) && m.prev(i-1).key == "not" {
+			add(stakeNotRoom)
+		}
 		if t.used {
 			continue
 		}
@@ -52,7 +59,7 @@ func (m *message) leftovers(o *option) (found []leftover) {
 		if byClock && m.mayMoveTime(i, o, strange) || m.mayMoveDay(i, o) {
 			add(stakeTime)
 		}
-		if dayless && (strange && t.unknown() || m.mayBeDay(i, o)) {
+		if dayless && (strange && t.unknown() || m.mayBeDay(i, o) || m.opensRemark(i, o)) || dayApart && m.speaksOfDays(i, o) {
 			add(stakeDay)
 		}
 		if t.unknown() && (capital(t.text) || !m.cased) && !t.owns && (m.next(i+1).is(event) || m.introducesRoom(i)) {
@@ -63,7 +70,7 @@ func (m *message) leftovers(o *option) (found []leftover) {
 	for _, d := range m.days {
 		if d.orName && dayless {
 			found = append(found, leftover{word: m.tokens[d.first].text, stake: stakeDay})
-		} else if counted && !d.orName && !slices.Contains(o.days, d) && m.datesText(d, o) {
+		} else if len(d.dates) > 0 && m.tokens[d.first].signature && (counted || dayless) || counted && !d.orName && !slices.Contains(o.days, d) && m.datesText(d, o) {
 			found = append(found, leftover{word: m.quote(d.extent), stake: stakeToday, day: d})
 		}
 	}
@@ -122,8 +129,11 @@ func (m *message) mayMoveTime(i int, o *option, strange bool) bool {
 	if !t.unknown() || o.clock == nil || m.acts(i) {
 		return false
 	}
-	_, right := m.beside(o.extent)
+	left, right := m.beside(o.extent)
 	switch {
+	// "The frozen picture cleared at 20:30"
+	case i == left && i < o.first-1 && m.cased && !strange && small(t.text) && m.prev(i).is(media, trouble) && m.inTroubleClause(i) && !m.clauseHas(i, trouble):
+		return !strings.HasSuffix(t.key, "ly")
 	case i == right:
 		alone := m.next(i+1).text == ""
 		return t.pause <= space && (strange || !small(t.text) || i == o.end && (alone || o.clock.minute == 0)) || o.ownZone && (t.opener == '(' || t.opener == ',' && alone && capital(t.text))
@@ -141,16 +151,39 @@ func (m *message) mayMoveDay(i int, o *option) bool {
 	})
 }
 
+// speaksOfDays reports whether the token at i is a word of the calendar: "the first lesson of the year", "the night of the storm".
+func (m *message) speaksOfDays(i int, o *option) bool {
+	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
+	inSentence := t.sentence == m.tokens[o.first].sentence
+	switch {
+	case t.is(ordinal, previous, recent) && follows.is(event, dayPart, on), t.key == "since" && (follows.text == "" || follows.is(conjunction)):
+		return true
+	case t.is(period, dayPart) || t.meaning[unit] >= 86400:
+		return lead.is(determiner, count, few) && !m.prev(i-1).is(in, forWord) && !lead.is(forWord) && (inSentence || lead.is(determiner)) || inSentence && !t.is(dayPart) && !lead.is(article)
+	}
+	return inSentence && (t.is(daysAgo) || t.meaning[later] < 0 || t.is(ago, before, previous, recent) && t.key != "back" && !lead.is(grammar))
+}
+
+// opensRemark reports whether the token at i opens a clause of the time's sentence that tells of nothing that we know.
+func (m *message) opensRemark(i int, o *option) bool {
+	t := &m.tokens[i]
+	if t.sentence != m.tokens[o.first].sentence || m.token(i-1).clause == t.clause {
+		return false
+	}
+	clause := m.clause(t.clause)
+	return !has(clause, trouble, media, suffers, aside, errand, figure, perceives, presents, says, reports, greeting, signOff, intro, here, label, writer) &&
+		!slices.ContainsFunc(clause, func(t token) bool { return t.used }) &&
+		slices.ContainsFunc(clause, func(t token) bool {
+			return isNumber(t.text) && len(t.text) <= 2 || t.unknown() && small(t.text) && m.cased && !strings.Contains(t.text, "-")
+		})
+}
+
 // mayBeDay reports whether the token at i may name the day of a time that has none.
 func (m *message) mayBeDay(i int, o *option) bool {
 	t, here, lead, follows := &m.tokens[i], &m.tokens[o.first], m.prev(i), m.next(i+1)
 	left, right := m.beside(o.extent)
 	inSentence := t.sentence == here.sentence
 	switch {
-	// "The first lesson of the year", "the night of the storm", "two lessons ago"
-	case t.is(ordinal, previous, recent) && follows.is(event, dayPart, on), t.is(ago, before, previous, recent) && t.key != "back" && inSentence && !lead.is(grammar),
-		(t.is(period, dayPart) || t.meaning[unit] >= 86400) && lead.is(determiner) && !m.prev(i-1).is(in), t.is(period) && t.clause == here.clause:
-		return true
 	case isNumber(t.text):
 		// A number that counts or measures nothing, and is too short to be a room.
 		counts := small(follows.text) && len(follows.text) > 1 && !follows.used && !follows.is(at, on) || follows.is(figure, unit) || lead.is(figure) || lead.unknown() && small(lead.text) || t.piece || m.token(i+1).piece
@@ -177,8 +210,7 @@ func (m *message) introducesRoom(i int) bool {
 
 // datesText reports whether a day that is not the trouble's may be the one on which the words were said: "Anna wrote on Monday: yesterday ...".
 func (m *message) datesText(d *day, o *option) bool {
-	clause := m.tokens[d.first].clause
-	return len(d.back) == 0 && len(d.weekdays) < 2 && d.first < o.first && !slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == clause && t.is(writer, denies, trouble) }) ||
+	return len(d.back) == 0 && len(d.weekdays) < 2 && d.first < o.first && !has(m.clause(m.tokens[d.first].clause), writer, denies, trouble) ||
 		d.first < o.first && m.tokens[d.first].sentence == m.tokens[o.first].sentence && m.prev(d.first).is(reports) && !m.prev(d.first-1).is(writer)
 }
 
@@ -192,7 +224,13 @@ func (r *Reading) unexplained(p *Person, t *Times, stays []clock.Span, read Span
 	}
 	known := " " + keyOf(strings.Join([]string{p.Name, p.Participant, r.Room, r.named(p)}, " ")) + " "
 	unknown := func(part string) bool { return !strings.Contains(known, " "+part+" ") }
+	inRoom := func(fits func(room string) bool) bool {
+		return slices.ContainsFunc(p.Stays, func(s Stay) bool { return s.Overlaps(read.Span) && fits(keyOf(cmp.Or(r.Room, s.Room))) })
+	}
 	for _, l := range t.leftovers {
+		if l.stake == stakeNotRoom && inRoom(func(room string) bool { return room == keyOf(l.word) }) {
+			return fmt.Sprintf("The ticket says that the room was not %s", l.word), t.offers(stays, false)
+		}
 		if honorific.MatchString(l.word) || !slices.ContainsFunc(strings.Fields(keyOf(l.word)), unknown) {
 			continue
 		}
@@ -200,7 +238,7 @@ func (r *Reading) unexplained(p *Person, t *Times, stays []clock.Span, read Span
 		case stakeTime:
 			return fmt.Sprintf("%q was not understood, and may change the time or its zone", l.word), t.offers(stays, false)
 		case stakeRoom:
-			if r.Room == "" && !slices.ContainsFunc(p.Stays, func(s Stay) bool { return s.Overlaps(read.Span) && strings.Contains(keyOf(s.Room), keyOf(l.word)) }) {
+			if r.Room == "" && !inRoom(func(room string) bool { return strings.Contains(room, keyOf(l.word)) }) {
 				return fmt.Sprintf("%q may name a room, and none is called so", l.word), []Span{read}
 			}
 		case stakeDay:

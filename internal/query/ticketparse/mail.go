@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -251,6 +252,18 @@ func (m *message) clauseHas(i int, kinds ...kind) bool {
 		}
 	}
 	return false
+}
+
+// clause returns the tokens of the clause with a number.
+func (m *message) clause(n int) []token {
+	start := func(n int) int {
+		return sort.Search(len(m.tokens), func(i int) bool { return m.tokens[i].clause >= n })
+	}
+	return m.tokens[start(n):start(n+1)]
+}
+
+func has(tokens []token, kinds ...kind) bool {
+	return slices.ContainsFunc(tokens, func(t token) bool { return t.is(kinds...) })
 }
 
 // find returns the first unused token of the kinds above the signature, or nil.

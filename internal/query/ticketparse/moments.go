@@ -306,8 +306,16 @@ func (m *message) stamps(o *moment) bool {
 	for m.token(first).pause != newLine && m.token(first-1).used {
 		first--
 	}
-	if o.clock == nil || m.token(first).pause != newLine {
+	if o.clock == nil {
 		return false
+	}
+	// A chat heads a message with its writer and its time.
+	head := first
+	for m.token(head).pause != newLine && m.token(head).opener != ',' && (capital(m.token(head-1).text) || !m.cased) && (m.token(head-1).meaning == nil || m.token(head-1).is(alsoName)) {
+		head--
+	}
+	if m.token(first).pause != newLine {
+		return m.token(head).pause == newLine && (m.token(o.end).pause == newLine || m.token(first).opener == '[') && o.end < len(m.tokens)
 	}
 	for i := o.end; i < o.end+4 && (m.token(i).unknown() || m.token(i).is(alsoName, presenter, label)) && m.token(i).pause != newLine; i++ {
 		if next := m.token(i + 1); next.pause == colon || next.opener == ':' || next.is(errand) && next.is(reports) {

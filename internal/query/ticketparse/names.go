@@ -53,6 +53,8 @@ func (p *phrase) String() string { return p.words.String() }
 type voice struct {
 	// firstPerson says that they say "I" or "we" at all, and suffered that the trouble was their own.
 	firstPerson, suffered bool
+	// struck says so in the very clause that tells of the trouble, as "I joined" does not.
+	struck bool
 	// forOther says that they write for somebody else.
 	forOther bool
 }
@@ -83,7 +85,7 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 		return capital(t.text) && follows.unknown() && capital(follows.text)
 	case t.is(alsoName):
 		// "Will you" and "May I" ask.
-		return capital(t.text) && (goesOn || !follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
+		return t.owns || capital(t.text) && (goesOn || !follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
 			!goesOn && follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord))
 	}
 	// "Anna Best" is not Anna Kowalska.
@@ -100,6 +102,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		if !t.signature && (t.used || t.is(trouble)) {
 			told, end = min(told, i), i+1
 		}
+		v.struck = v.struck || t.is(suffers) && !m.unharmed(i) && (m.inTroubleClause(i) || m.clauseHas(i, perceives))
 		v.forOther = v.forOther || t.is(forOther) || m.otherSuffers(i)
 		capitals = capitals || capital(t.text) && t.unknown()
 		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
@@ -142,12 +145,7 @@ func (m *message) unharmed(i int) bool {
 }
 
 // inTroubleClause reports whether the clause of the token at i tells of a trouble.
-func (m *message) inTroubleClause(i int) bool {
-	for clause := m.tokens[i].clause; m.token(i-1).clause == clause; {
-		i--
-	}
-	return m.clauseHas(i, trouble)
-}
+func (m *message) inTroubleClause(i int) bool { return has(m.clause(m.tokens[i].clause), trouble) }
 
 // runFrom returns the words from i that seem to be one name.
 func (m *message) runFrom(i int) extent {
@@ -196,12 +194,16 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && proper:
+	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && proper,
+		first < told && (lead.owns && lead.key == "it" && closes || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
 		return introduced
 	case t.signature && !before.signature && closes:
 		return signed
 	case lead.is(label) && (proper || owns), lead.is(at) && strings.Contains(t.text, "@"):
 		return declared
+	// "Owner: Grace Okafor" and "a friend of Anna's" do not say that she had the trouble.
+	case t.pause == colon && (lead.key == "by" || lead.unknown() && m.prev(first-1).text == "" && first > told), lead.is(of) && m.prev(first-1).is(relation):
+		return unplaced
 	case excused, follows.is(presents), follows.is(grammar) && m.next(e.end+1).is(presents):
 		return bystander
 	// In "Tom says that Grace lost the picture", either may be meant.

@@ -31,7 +31,7 @@ type roomGuess struct {
 	extent
 }
 
-var gluedRoom = regexp.MustCompile(`(?i)^(?:#(.+)|room#?(\d+))$`)
+var gluedRoom = regexp.MustCompile(`(?i)^(?:#(.+)|(?:room|rm)#?(\d+))$`)
 
 // takeNamedRooms reads the ids that the text marks as rooms. It goes first, as an id may look like a date or a time.
 func (m *message) takeNamedRooms() (found []roomGuess) {
@@ -202,7 +202,7 @@ func linkedRooms(address string) (ids []string) {
 func (m *message) unnamedRooms() (found []roomGuess) {
 	for i := 0; i < len(m.tokens); i++ {
 		t, end := &m.tokens[i], m.digitGroups(i)
-		if t.used || t.piece || t.signature || strings.Contains(t.text, "@") || m.prev(i).is(figure) || m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit) {
+		if t.used || t.piece || t.signature || strings.Contains(t.text, "@") || m.prev(i).is(figure, denies) || m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit) {
 			continue
 		}
 		add := func(id string, rank int) { found = append(found, roomGuess{id, rank, m, extent{i, end}}) }

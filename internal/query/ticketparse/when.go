@@ -50,8 +50,10 @@ func (m *message) troubled() []*moment {
 	if slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role > roleFaint }) {
 		best = rolePlain
 	}
-	firm := slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role == roleFirm })
-	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool { return o.role < best || firm && m.saidOfOther(o) })
+	firm := slices.IndexFunc(m.moments, func(o *moment) bool { return o.role == roleFirm })
+	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool {
+		return o.role < best || firm >= 0 && m.tokens[o.first].sentence != m.tokens[m.moments[firm].first].sentence && m.saidOfOther(o)
+	})
 }
 
 // readWhen returns the time of a thread, and which of its messages gives it: the newest that has one.
@@ -217,8 +219,7 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 
 // mayBeNow reports whether a time that is not the trouble's may be that of the writing, as a chat's stamps are.
 func (m *message) mayBeNow(o option) bool {
-	clause := m.tokens[o.first].clause
-	return o.clock != nil && !slices.ContainsFunc(m.tokens, func(t token) bool { return t.clause == clause && t.is(joined, starts, event) })
+	return o.clock != nil && !has(m.clause(m.tokens[o.first].clause), joined, starts, event)
 }
 
 // qualifier looks for words that nothing has read, and that may move a time.
@@ -252,37 +253,45 @@ func (m *message) lasting(i int) bool {
 	return slices.ContainsFunc(before, func(t token) bool { return t.is(forWord, every) }) && !slices.ContainsFunc(before, func(t token) bool { return t.is(aside) })
 }
 
-// saidOfOther notices a time whose clause tells of something else than the trouble, which another clause tells of.
+// saidOfOther reports whether a time is not shown to be the trouble's: another clause tells of that, and its own of something else.
 func (m *message) saidOfOther(o *moment) bool {
 	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble, media, suffers) == nil {
 		return false
 	}
-	here, other, known := &m.tokens[o.first], false, false
-	for i := range m.tokens {
-		switch t := &m.tokens[i]; {
-		case t.clause == here.clause && t.is(media, suffers, trouble) && !t.is(aside) && (t.is(trouble) || !m.next(i+1).is(again)):
-			return false
-		case t.clause == here.clause && t.is(event) && o.round():
+	here := &m.tokens[o.first]
+	own, before, after := m.clause(here.clause), m.clause(here.clause-1), m.clause(here.clause+1)
+	sameSentence := func(clause []token) bool { return len(clause) > 0 && clause[0].sentence == here.sentence }
+	switch {
+	case has(own, trouble, perceives), has(own, media, suffers) && !has(own, again) && !(sameSentence(before) && has(before, trouble)):
+		return false
+	// "The class was at 8", and "when I gave up, 20:45"
+	case has(own, event) && o.round(), here.pause == comma && sameSentence(before) && has(before, aside) && !has(before, denies, trouble):
+		return true
+	// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
+	case sameSentence(after) && has(after, trouble) && (o.clock == nil || o.clock.minute%5 != 0 || after[0].key == "when"):
+		return false
+	}
+	// Without capitals to tell by, unknown words are the name and the room unless they make a sentence.
+	prose := m.cased || slices.ContainsFunc(own, func(t token) bool { return t.is(grammar, writer) && !t.is(at, in, on) })
+	for i := range own {
+		t := &own[i]
+		label := i+1 < len(own) && own[i+1].pause == colon
+		if !t.used && !label && !t.is(framing...) && (small(t.text) || !m.cased && allCapitals(t.text)) && (prose || t.meaning != nil && !t.is(alsoName, count, month)) {
 			return true
-		case t.clause == here.clause && !t.used && (small(t.text) || t.meaning != nil && allCapitals(t.text)) && m.token(i+1).pause != colon && !t.is(grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on):
-			other, known = true, known || t.meaning != nil && !t.is(alsoName, count, month)
-		// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
-		case t.clause == here.clause+1 && t.sentence == here.sentence && t.is(trouble) && (o.clock == nil || o.clock.minute%30 != 0 || m.token(o.end).key == "when"):
-			return false
 		}
 	}
-	// In a note with no capitals, a few such words are the name and the room.
-	return other && slices.ContainsFunc(m.tokens, func(t token) bool {
-		return t.clause == here.clause && (t.is(grammar, writer) && !t.is(at, in, on) || (m.cased || known) && t.key == "at")
-	})
+	return false
 }
+
+// framing has the kinds of word that may stand with a time and tell of nothing.
+var framing = []kind{grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on, media}
 
 func (m *message) dayDoubt(w *When) string {
 	for _, o := range w.options {
 		for _, d := range m.days {
 			typed, chosen := m.quote(d.extent), slices.Contains(o.days, d)
 			lead := m.prev(d.first).key
-			ahead := lead == "by" || lead == "next" || lead == "until" || lead == "till" || slices.Equal(d.back, []int{0})
+			ahead := lead == "by" || lead == "next" || lead == "until" || lead == "till" || slices.Equal(d.back, []int{0}) && lead != "not"
 			switch {
 			case chosen && d.invalid:
 				return fmt.Sprintf("%q is not a date", typed)
@@ -326,4 +335,3 @@ func threadDoubt(thread []*message, source int, w *When) string {
 	}
 	return ""
 }
-

@@ -119,9 +119,12 @@ func (r *Reading) complainant(people []Person) []Person {
 		switch {
 		case len(same) > 0:
 			return same
-		case r.suffered:
+		case r.struck:
 			return writers.people
-		case subjects.misses(declared), r.forOther && len(subjects.people) == 0:
+		case r.suffered:
+			subjects = match{}
+		// A host writes for the audience as often as not.
+		case subjects.misses(declared), len(subjects.people) == 0 && (r.forOther || writers.people[0].Role == "host" && !r.firstPerson):
 			return nil
 		}
 		// Everyone watches the host, but anyone else may be whom the writer writes for.
