@@ -68,7 +68,7 @@ func (b *bench) measure(ctx context.Context, names []string) error {
 		return err
 	}
 	defer b.cluster.Stop()
-	log.Printf("restore: %.1f s, and a node has %d MB", time.Since(began).Seconds(), bytesIn(b.cluster.Nodes[0].Dir, "")/1e6)
+	log.Printf("restore: %.1f s, and a node has %d MB", time.Since(began).Seconds(), sizesIn(b.cluster.Nodes[0].Dir, "").grownSince(nil)/1e6)
 	steps := map[string]func(context.Context) error{
 		"rest": b.rest, "recent": b.recent, "wipe": b.wipe, "backup": b.backup, "away": b.away,
 		"cold": func(ctx context.Context) error { return b.cold(ctx, tickets) },
@@ -105,15 +105,27 @@ func (b *bench) checkExport(ctx context.Context) error {
 	return err
 }
 
-func bytesIn(dir, prefix string) (size int64) {
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+// fileSizes has those of a directory's files whose names have a prefix.
+type fileSizes map[string]int64
+
+func sizesIn(dir, prefix string) fileSizes {
+	sizes := fileSizes{}
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && strings.HasPrefix(entry.Name(), prefix) {
 			if info, err := entry.Info(); err == nil {
-				size += info.Size()
+				sizes[path] = info.Size()
 			}
 		}
 		return nil
 	})
+	return sizes
+}
+
+// grownSince leaves out the files that have gone, as segments do when --keep-local passes.
+func (now fileSizes) grownSince(before fileSizes) (size int64) {
+	for path := range now {
+		size += now[path] - before[path]
+	}
 	return size
 }
 
@@ -204,14 +216,14 @@ func (b *bench) wipe(ctx context.Context) error {
 func (b *bench) away(ctx context.Context) error {
 	return b.underLoad(ctx, *away+time.Minute, func() error {
 		b.cluster.Kill(victim)
-		sent, sealed := b.metric(ctx, sentMetric, 0, 1), bytesIn(b.cluster.Nodes[0].Dir, "segment-")
+		sent, sealed := b.metric(ctx, sentMetric, 0, 1), sizesIn(b.cluster.Nodes[0].Dir, "segment-")
 		for _, room := range b.Rooms {
 			if err := b.api.EraseRoom(ctx, room); err != nil {
 				return err
 			}
 		}
 		sleep.For(ctx, *away)
-		missed := bytesIn(b.cluster.Nodes[0].Dir, "segment-") - sealed
+		missed := sizesIn(b.cluster.Nodes[0].Dir, "segment-").grownSince(sealed)
 		took, err := b.start(ctx, victim)
 		log.Printf("after %v away a node votes in %v: it missed %.1f MB of blocks, and %.0f shards took %.1f MB; %.0f extents are not erased yet", *away, took, float64(missed)/1e6,
 			b.metric(ctx, "freezeframe_raft_snapshots_fetched_total", victim), (b.metric(ctx, sentMetric, 0, 1)-sent)/1e6, b.metric(ctx, "freezeframe_archive_unerased", 0, 1))

@@ -1,0 +1,64 @@
+# The archive: packs that copies agree on through the object store
+
+## The problem
+
+At the peak, 30 days are 14 TB in one copy and 43 TB on the nodes' disks. A backup streamed all of it through one process, and a rebuild copied a node's whole share.
+
+## Who decides what is in the archive
+
+The review proposed that the leader uploads a pack and commits `{pack, checksum, index}` to the log. I worked that design out first, and did not build it, for three reasons.
+
+- **Copies do not always have the same blocks.** 1.0.0 cuts a seal at another index on a copy that is busy, is backing up or has just restarted, and a copy whose disk fails still skips cuts.
+  "Drop your blocks up to index I" is then wrong for a copy whose block straddles I. It needs a record of common cuts, and a new leader that lacks the last pack's cut cannot go on from it.
+- **An upload and its command can be parted.** That leaves orphans, which may hold a room that is erased later, and it makes erasure race with a pack that is in flight. Each needed a guard of its own in Apply.
+- **The log would say that the archive holds a block,** where the requirement is that it does. A node with a mistyped bucket would believe it.
+
+So there is no command. A shard's packs are numbered, and each is created with `If-None-Match`. Every copy lists the folder, reads each new pack, and compares it with its own blocks, lane by lane.
+It marks what is the same. What no pack has is simply still waiting, and any copy may write it into the next one. That one rule covers different cuts, a damaged upload, and a leader that has no `--archive`.
+Of two copies' blocks with one commit index, one contains the other, so equal counts mean equal contents and no hash is stored.
+
+The price is reading: three copies read each pack twice, so the 5.4 MB/s that the peak writes become 33 MB/s of reads over all nodes.
+It also depends on conditional puts, so a node tests for them before its first pack.
+
+## Erasure overwrites in place
+
+Rewriting a pack without the room would move every offset, in three catalogs and in every backup. A key for each room, destroyed on erasure, would live on in backups and bring the room back with a restore.
+Zeros in place change nothing else, need no agreement between copies, and make a restored cluster fail its checksum on the erased room instead of serving it.
+Names never go to the archive, because Apply reads rosters, and Apply must not wait for S3.
+
+## Two clusters on one archive
+
+A restored cluster has to read the old one's packs, and in the end to expire and erase them. But a restore is more often a drill beside the live cluster, and a drill that erased a room would erase it for real.
+Each folder has an `owner` object with a time, which another cluster may take over after an hour. The same object tells a node that its mount is gone, where an empty directory would look like an empty archive.
+
+Wrong guess: I had every copy renew the owner and erase at once, trusting the conditional put to sort them out. SeaweedFS answers rival writers of one key with 500s and a lock that lingers, and a test with three copies made no progress.
+Now the leader goes first, and followers step in after a wait.
+
+## Cold tickets
+
+A lane's list of blocks is in the pack and not in the catalog: at the peak there are 2.6 billion blocks in 30 days, and 130 million extents. That costs one more request in a row.
+Reads go through a cache of aligned 256 KiB chunks, so the column coder and the windows' reader did not change. Three things were needed beside it.
+
+| change | why |
+| --- | --- |
+| 32 loads at once for archived blocks, in place of 4 | five minutes of a lane are 15 blocks, each with two or three reads in a row |
+| a question gives up its place among the cores while it waits | otherwise a stalled S3 holds every place, and recent keynotes are refused |
+| reading one session fetches all the block's rows at once | its header, its page and its layouts were three round trips |
+
+The last of them (`5b86276`) took the p99 of a storm after a cold ticket from 92 to 38 ms, against 32 from the disks, in one run of each. The first ticket stayed at 0.4 s.
+
+## What the fault harness found
+
+It lost data under `archive-garbles` with wipes, through two faults of mine.
+
+- **An erasure wrote back what it had read, unchecked.** One garbled read became permanent. A pack is now read twice, and replaced only if the readings agree.
+- **Writing damaged blocks to a later pack is not enough.** A copy that was rebuilt, and every backup, know a block only by its place in the first pack. I had seen that case and counted on the other copies to answer, but each rebuild passed the bad pointer on.
+  A copy that has the blocks now writes the pack again in place. A rebuilt copy brings recent packs back to its disk, which checks them too, and asks for that when one is bad.
+
+Sending a rebuilt copy all blocks within `--keep-local` would have been simpler, but that is 470 GB at the peak before it can vote.
+
+## What stays on the nodes
+
+Rosters, sessions' records and the people index stay in each copy's catalog: 77 bytes a session, and 4.7% of the archive in the measured mix.
+They are what a backup, a restore and a rebuild now consist of, and they grow with the retention. Moving them too would need a way for a registration or an erasure in an old lane to wait outside Apply.
+Two things that grew with them were changed: the hourly sweep now stops at the first lane that is too young to have expired, and a purge no longer holds up seals.
