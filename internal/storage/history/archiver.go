@@ -200,7 +200,7 @@ func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool
 	key := s.packKey(a.cluster, last+1)
 	if key == a.tried {
 		a.tried = ""
-		return false, fmt.Errorf("the archive does not list %s, which it has taken", key)
+		return false, fmt.Errorf("the archive does not list %s, although a write of it succeeded or met another", key)
 	}
 	err = a.step(ctx, func(ctx context.Context) error {
 		if err := a.owners.prepare(ctx, now); err != nil {
