@@ -112,12 +112,15 @@ func (f *File) Secrets(role Role) (secrets []string) {
 	return secrets
 }
 
-// Secret returns the secret of the role's last key, or "" if it has none.
+// Secret returns the secret of the role's newest key, or "" if it has none. That is the last, unless Promote has moved it.
 func (f *File) Secret(role Role) string {
-	if secrets := f.Secrets(role); len(secrets) > 0 {
-		return secrets[len(secrets)-1]
+	var newest Key
+	for _, key := range f.Keys {
+		if key.Role == role && (key.Created.IsZero() || !key.Created.Before(newest.Created)) {
+			newest = key
+		}
 	}
-	return ""
+	return newest.Secret
 }
 
 func (f *File) validate() error {
