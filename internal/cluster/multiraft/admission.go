@@ -14,15 +14,13 @@ import (
 
 const (
 	// applyWithin is how long a committed command should wait for the machine.
-	applyWithin = 40 * time.Millisecond
-	// speedMemory is how much of the machine's work its speed is judged by.
-	speedMemory = 100 * time.Millisecond
+	applyWithin = 100 * time.Millisecond
 	// queueWithin is how long a command may wait for room. Its refusal tells the sender to send less.
 	queueWithin = 500 * time.Millisecond
 	// queueBytes of commands may wait for one group.
 	queueBytes = 32 << 20
 	// leastWindow keeps a machine fed that has just been held up.
-	leastWindow = 16 << 10
+	leastWindow = 64 << 10
 )
 
 // queued is a command that waits for room in the log.
@@ -43,16 +41,16 @@ type admission struct {
 	uncommitted int64
 }
 
-// noteApplied forgets what is older than about speedMemory of the machine's work.
+// noteApplied forgets what is older than about applyWithin of the machine's work.
 func (a *admission) noteApplied(size int, took time.Duration) {
-	kept := math.Exp(-took.Seconds() / speedMemory.Seconds())
+	kept := math.Exp(-took.Seconds() / applyWithin.Seconds())
 	a.applied, a.busy = a.applied*kept+float64(size), a.busy*kept+took.Seconds()
 }
 
 // window is how much of the log may be unapplied: what is on its way to the disks, and applyWithin of the machine's work.
 func (a *admission) window() int64 {
 	// A few ticks or registrations say nothing of a machine's speed with reports.
-	if a.busy < speedMemory.Seconds()/2 {
+	if a.busy < applyWithin.Seconds()/2 {
 		return backlogBytes
 	}
 	return min(a.uncommitted+max(int64(a.applied/a.busy*applyWithin.Seconds()), leastWindow), backlogBytes)

@@ -14,6 +14,7 @@ const (
 	usualDelay = 3 * time.Millisecond
 	// Beyond bearableDelay fewer reports are let in, but a flood of tickets must leave them some room.
 	bearableDelay, mostNarrowing = 4 * time.Millisecond, 8
+	fewCores                     = 2
 	// longestDelay is the most that one tick counts for, so that a single pause is soon forgotten.
 	longestDelay = 200 * time.Millisecond
 	// A heartbeat and its answer wait for a core several times, and the worst of many waits is far above the mean.
@@ -61,7 +62,13 @@ func (s *strain) heardAfter(ticks int) {
 }
 
 // narrow shrinks a leader's window while the wait for a core is long, as each step of a ticket waits as long.
+//
+// With more than fewCores, ticks are late long before the cores are full. Reports that are held back
+// then only make a large room's tickets dearer, which makes the ticks later still.
 func (s *strain) narrow(window int64) int64 {
+	if runtime.GOMAXPROCS(0) > fewCores {
+		return window
+	}
 	return window * int64(bearableDelay) / min(max(s.delay.Load(), int64(bearableDelay)), mostNarrowing*int64(bearableDelay))
 }
 

@@ -39,8 +39,8 @@ func TestTheWindowFollowsTheMachinesSpeed(t *testing.T) {
 			t.Errorf("at %d bytes a second the window is %d, want %d to %d", perSecond, got, least, most)
 		}
 	}
-	want(400<<20, backlogBytes, backlogBytes)
-	want(3<<20, 120<<10, 128<<10)
+	want(200<<20, backlogBytes, backlogBytes)
+	want(3<<20, 300<<10, 320<<10)
 	a.uncommitted = 2 << 20 // a slow disk
-	want(3<<20, 2<<20+120<<10, 2<<20+128<<10)
+	want(3<<20, 2<<20+300<<10, 2<<20+320<<10)
 }
