@@ -29,6 +29,14 @@ func justBegun(f *facts) bool { return unfinished(f) && f.Span.Length() < episod
 
 func restsOnOtherRooms(f *facts) bool { return f.found.rule == ruleRelayRooms }
 
+// restsOnOneCall: all that accuses the relay is that two people on it lost each other, as they also do if they share a network.
+func restsOnOneCall(f *facts) bool {
+	if f.found.rule != ruleRelay && f.found.rule != ruleSenderRelay || !senderOnSameRelay(f) || len(f.others) != 1 {
+		return false
+	}
+	return !severalHit(f) && f.count(f.others[0], anywhere).hit < 2
+}
+
 // unfinished: the reports stop before the episode is seen to end, as they do while it goes on.
 func unfinished(f *facts) bool { return f.Unfinished && f.Span.To < f.search.Span.To+episode.LullMs }
 

@@ -178,10 +178,10 @@ func combine(findings []*finding) (faults []*finding) {
 // precedence says which of a fault's findings speaks for it.
 func (f *finding) precedence() int64 {
 	switch own := f.facts.Viewer != nil; {
+	case own && (f.Side == verdict.Relay || f.rule == ruleOneCall):
+		return 4
 	case f.Side == verdict.Inconclusive:
 		return 0
-	case own && f.Side == verdict.Relay:
-		return 4
 	case own:
 		return 2
 	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1:
@@ -196,6 +196,9 @@ func (f *finding) covers(other *finding) bool {
 	case f.Side == verdict.Relay && f.facts.Viewer != nil && other.facts.ownTicket() && other.Cause == verdict.Uplink:
 		// The relay that failed this person as a viewer lost their packets too, unless it let others' out.
 		return f.Culprit == other.facts.sender.Relay && episode.Alike(f.span, other.span) && !sendersRelayLetOthersOut(other.facts)
+	case f.rule == ruleOneCall && other.facts.ownTicket() && other.Cause == verdict.Uplink:
+		// Either of its suspects would have lost this person's packets too.
+		return episode.Alike(f.span, other.span)
 	case other.Side != verdict.Inconclusive:
 		return f.Culprit == other.Culprit && (f.Side == verdict.Relay) == (other.Side == verdict.Relay)
 	case f.Side == verdict.Inconclusive:

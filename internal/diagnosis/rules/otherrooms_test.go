@@ -46,6 +46,7 @@ func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.
 func TestOtherRooms(t *testing.T) {
 	const (
 		call      = "host relay=a sends=mic,cam\nv1 relay=a\n"
+		pair      = "host v1 relay=a sends=mic,cam\n"
 		twoRelays = "host relay=a sends=mic,cam\nv1 relay=b\n"
 		keynote   = "host sam relay=a sends=mic,cam\nv1..12 relay=a\nw1..12 relay=b\n"
 		soloist   = "host relay=a sends=mic,cam\nv1..12 relay=b\nw1..60 relay=a wavers=yes\n"
@@ -66,6 +67,8 @@ func TestOtherRooms(t *testing.T) {
 		{"a link that few rooms cross", twoRelays + "20..30 link a b loss=45", map[string]int{"b": 3}, "relay b", "ab", true},
 		{"a failure at another time", call + "36..50 uplink host loss=45", map[string]int{"a": 10}, "sender uplink host", "a", true},
 		{"healthy rooms acquit no relay that failed this one", "host relay=a sends=mic,cam\nv1..4 relay=a\n20..30 relay a loss=45", nil, "relay a", "a", false},
+		{"both ends of a call on a healthy relay", pair + "20..30 both-ways host v1 loss=45", nil, "inconclusive", "a", true},
+		{"both ends of a call on a failing relay", pair + "20..30 whole-relay a loss=45", map[string]int{"a": 10}, "relay a", "a", true},
 		{"a relay fails some of a gallery's senders", gallery + "20..30 both-ways host s1 s2 loss=45", map[string]int{"a": 6}, "relay a", "a", true},
 		{"a keynote's viewer", keynote + "20..30 downlink v1 loss=45", nil, "viewer downlink v1", "", false},
 		{"a keynote's host", keynote + "20..30 uplink host", nil, "sender uplink host", "", false},

@@ -158,6 +158,9 @@ var challengeTable = table{
 		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
 		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
 	}},
+	{all{blamesRelay, restsOnOneCall}, []row{
+		{"call-on-healthy-relay", all{otherRoomsClearViewersRelay}, suspect(viewersRelay, viewersDownlink), ruleOneCall},
+	}},
 	{all{blamesRelay, unfinished}, []row{
 		{"two-relays", all{bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
 		{"relay-or-uplink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(senderClean)}, suspect(sendersUplink, blamed), ruleContested},

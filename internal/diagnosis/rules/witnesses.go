@@ -59,14 +59,14 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 }
 
 // otherRooms returns the other rooms that the finding rests on: those that convicted its relay,
-// or that cleared the relay next to its culprit. It is nil if there are none.
+// or that spoke for the relay next to its culprit or among its suspects. It is nil if there are none.
 func (f *finding) otherRooms() *relayvote.Finding {
 	t := f.facts
 	relay := ""
 	switch {
 	case f.rule == ruleRelayRooms:
 		relay = f.Culprit
-	case f.sign == otherRooms:
+	case f.sign == otherRooms, f.rule == ruleOneCall:
 		relay = t.sender.Relay
 	case f.Cause == verdict.Downlink && (f.rule == ruleRoomsServed || f.rule == ruleQueue) && otherRoomsClearViewersRelay(t):
 		relay = t.Link.Relay

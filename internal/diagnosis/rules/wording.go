@@ -49,6 +49,11 @@ var (
 		sentence: "Inconclusive: either part of relay {here} or a network that {viewer} shares with others, because only {on relay} were hit, and the reports do not say what those have in common.",
 		missing:  "what the viewers who were hit have in common",
 	}
+	ruleOneCall = rule{
+		name:     "only-this-call",
+		sentence: "Inconclusive: either part of relay {here} or a network that both ends of the call share, because they lost each other while {rooms spared} on {here} were fine.",
+		missing:  "whether the two were on one network, or the relay's own record of which clients it failed",
+	}
 	ruleContested = rule{
 		name:     "two-causes",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media} while other rooms on the way were hit too, and the reports fit both.",
