@@ -139,3 +139,19 @@ Storing each roster's order and hashes might save a tenth more, at 18 bytes a se
 `lane/summary` builds and stores, and `lane/window` answers. What tied them was the cache, which each set pointed to. A set now has only a serial number once it is frozen.
 The scanner's inner loops read records in place, so the summary exports its buckets. Grids stay with it, as they read its tallies' bits. The benchmarks did not move,
 nor did they when the windows' own varint reader gave way to the library's.
+
+## Against 1.0.0
+
+`--only storm,ticket --seed 2`, three runs of each, side by side on three cores each of a busy machine, in ms of CPU. The rules differ too, so the findings do.
+
+| | `3c7ca7c` | now |
+| --- | --- | --- |
+| a storm's ticket | 17.3, 16.4, 18.7 | 13.0, 12.9, 14.1 |
+| its crowd round, at the median | 7.6, 7.4, 8.2 | 3.0, 3.1, 3.4 |
+| the crowd round's p99 | 42, 35, 42 | 36, 36, 39 |
+| first ticket on live lanes | 44, 47, 42 | 43, 39, 38 |
+| to DuckDB, target 0.05 | 0.07 to 0.09 | 0.06 to 0.09: missed |
+| first ticket from history | 82, 80, 74 | 71, 79, 66 |
+| to DuckDB, target 0.05 | 0.13 to 0.16 | 0.12 to 0.14: missed |
+
+An earlier three runs, made alternately, showed the first ticket on live lanes at 43 to 49 against 37 to 41. I took that for the cost of a snapshot that nobody shared, and it went once the first probes took none.
