@@ -84,7 +84,7 @@ The same model wrote the reader, so these flatter it: `tricky`, `hostile` and `e
 | `edges`, 64 | 20, 4, 40 | 51, 3, **10** | and `everyday` |
 
 So on new tickets about one in ten needs a needless question at worst, and misreadings fell from 189 in 492 to 42, but not to none: each new set found kinds that the last had not.
-None of the 535 is misread now, and 10 get a needless question.
+After the fixes none of the 535 was misread, and 10 got a needless question.
 
 ## What went wrong
 
@@ -99,7 +99,55 @@ None of the 535 is misread now, and 10 get a needless question.
   Its first runs misread about 1 in 100: "on the 2nd everything stopped" was no date because a noun seemed to follow, "since 2019" was 20:19, and "Tom Lee was fine" made Tom the complainant of an unsigned ticket.
   The common fault was to drop a doubtful match, where it should have been kept as an aside, which forces the question.
 
+# Leftovers: the default is a question
+
+## The problem
+
+Every fresh set had found misreadings, while only one ticket in twenty was asked back and one in five may be. A set written without sight of the code
+(`blind`) confirmed it: 5 of 118. The reader had three separate checks for unread words, and everywhere else an unknown word was harmless by default.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| More words in the lists | Each set brings new ones. Done only for plain gaps, such as "y media" |
+| Ask about any unknown word | Nearly every mail has one, so it fails "four in five". Not built |
+| **One pass over the unused tokens notes what each may change; the person's stays then say whether it does** | chosen (`leftover.go`). Parsing takes as long as before: 35 µs a line, 0.3 ms a mail |
+
+A leftover is dropped if it is the person's name or the room, and if its other reading gives the same span or finds nobody. So "Madrid" under a signature costs
+nothing at a desk in Berlin, "London" costs a question, and an unknown day costs none in a room that met once.
+
+Two more defaults were turned round. A time is the trouble's only if its clause tells of the trouble or of nothing. A name that no rule places
+is no longer a bystander: beside a writer who tells of no trouble of their own, it is a candidate.
+
+## Scores
+
+Each set was model-written and model-labelled, scored once, and then fixed for and added to the tests. All but `blind` were written with the code in view,
+and `indirect` and `roundabout` aim at its weak places, so the rows cannot be compared with each other. Each has right, asked back, **misread**.
+
+| set | the reader before this work | first score, with the fixes for the rows above |
+| --- | --- | --- |
+| `blind`, 118 | 100, 13, **5** | the same |
+| `indirect`, 111 | 89, 3, **19** | 92, 6, **13** |
+| `siblings`, 105 | 86, 9, **10** | 90, 8, **7** |
+| `roundabout`, 97 | 69, 4, **24** | 74, 4, **19** |
+| `wording`, 93 | 80, 2, **11** | 80, 5, **8** |
+| `ordinary`, 81 | 77, 3, **1** | 73, 7, **1** |
+| `last`, 70 | 62, 2, **6** | 61, 5, **4** |
+
+On the six later sets, misreadings at first sight fell from 71 to 52 in 557, and needless questions rose from 23 to 35. That is a gain of about a quarter, and not the "none" that was aimed at.
+Two labels were changed after scoring, and count as misread above: a range of 55 minutes that was rightly read whole, and "when we had the substitute teacher", which is now the stated limit.
+The test's bound on needless questions went from one in 32 to one in 16, on purpose.
+
+## What went wrong
+
+- The guess was that unknown words were the main cause. After the pass over leftovers, most misreadings were made of known words: who did what to whom
+  ("one of my students lost the picture"), and what a time is said of ("I switched to my phone at 20:35"). Word lists and clauses only approximate that.
+- Leftovers were compared with the name and the id as substrings, so "3" was explained by u-1893. They are now compared as whole words.
+- "I joined" and "I was in" counted as the writer's own trouble, and hid the person whom the mail was about.
+- Asking about every round time near the person's joining would also have refused the plain "Anna, room 7731, around 20:00". It now takes a word for a meeting.
+
 ## What it still cannot do
 
-A day that is named in words that no list has, and not next to the time ("the day my son was ill, it froze at 20:14"), is read as no day, which is the latest.
-Nicknames and names in another script are offered, not taken.
+A day that is told only by what happened on it is read as no day, which is the latest. Nicknames and names in another script are offered, not taken.
+New phrasings will still be misread, a few in a hundred. The one sure cure is to have the agent confirm each reading.

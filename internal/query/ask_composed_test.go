@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -91,6 +92,36 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 		}
 		if t.Logf("%s: %d of %d need a question", name, len(questions), tickets); 100*len(questions) > c.percent*tickets {
 			t.Errorf("%s: too many need a question:\n%s", name, strings.Join(questions, "\n"))
+		}
+	}
+}
+
+// A made-up word stands for any that the vocabulary lacks.
+func TestAnUnknownWordThatMayChangeTheReadingIsAskedBack(t *testing.T) {
+	desk, written := ticketsDesk(t), time.Date(2027, 1, 5, 7, 25, 0, 0, time.UTC).UnixMilli()
+	for text, asks := range map[string]bool{
+		"Tom Lee, room 7731, froze yesterday at 20:14 Blorvia":           true,
+		"Tom Lee, room 7731, froze yesterday at 20:14 (blorv)":           true,
+		"Tom Lee, room 7731, yesterday, blorv 8pm":                       true,
+		"Tom Lee is in Blorvia. Room 7731 froze yesterday at 20:14.":     true,
+		"Tom Lee, room 7731, blorv 20:14":                                true,
+		"Tom Lee, room 7731, Blorvday, 20:14":                            true,
+		"Tom Lee, room 7731, 20:14, the blorv one":                       true,
+		"Room 7731 froze. I blorved at 20:14 yesterday. Tom Lee":         true,
+		"The Blorv meeting froze yesterday at 20:14. Tom Lee":            true,
+		"Room 7731 blorved Grace Okafor at 20:14. Thanks, Tom Lee":       true,
+		"Room 7731 froze yesterday at 19:30.\nRegards\nTom Lee\nLondon":  true,
+		"Room 7731 froze yesterday at 19:30.\nRegards\nTom Lee\nMadrid":  false, // the agent's own time
+		"Room 7731 froze yesterday at 19:30.\nRegards\nTom Lee\nToronto": false, // he was not there at that time
+		"Tom Lee, room all-hands, Blorvday, 15:30":                       false, // he was there on one day only
+		"Room 7731 froze yesterday at 20:14. It was blorv. Tom Lee":      false,
+	} {
+		v, err := desk.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: written})
+		switch {
+		case err == nil && asks:
+			t.Errorf("%q was read as %s", text, v.Reading.Text)
+		case err != nil && (!asks || len(apierr.From(err).Choices)+len(apierr.From(err).Candidates) == 0):
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }

@@ -263,6 +263,9 @@ func (m *message) dayOfMonthAt(i int) *day {
 		return nil
 	}
 	found := dated(extent{i, end}, date{0, 0, n})
+	if follows.is(of) && m.next(end+1).is(grammar) && !m.next(end+1).is(determiner) { // "the first of those"
+		found.dates = nil
+	}
 	// "On the 3rd attempt" and "on 2 devices" go on with a noun.
 	if small(follows.text) && !follows.used && !follows.is(grammar, at, suffers, dayPart) {
 		if found.role = roleAside; !marked || !introduced {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -19,6 +20,8 @@ const (
 	stakeRoom
 	// stakeNotRoom is a word after "not", which must not be the room.
 	stakeNotRoom
+	// stakeStart is a word for a meeting, which a round time may be the start of.
+	stakeStart
 	// stakeToday is the day that "yesterday" counts from.
 	stakeToday
 )
@@ -59,10 +62,15 @@ func (m *message) leftovers(o *option) (found []leftover) {
 		if byClock && m.mayMoveTime(i, o, strange) || m.mayMoveDay(i, o) {
 			add(stakeTime)
 		}
-		if dayless && (strange && t.unknown() || m.mayBeDay(i, o) || m.opensRemark(i, o)) || dayApart && m.speaksOfDays(i, o) {
+		if dayless && (strange && t.unknown() || m.mayBeDay(i, o)) || dayApart && m.speaksOfDays(i, o) {
 			add(stakeDay)
+		} else if dayless && m.opensRemark(i, o) {
+			found = append(found, leftover{word: m.quote(extent{i, i + len(m.clause(t.clause))}), stake: stakeDay})
 		}
-		if t.unknown() && (capital(t.text) || !m.cased) && !t.owns && (m.next(i+1).is(event) || m.introducesRoom(i)) {
+		if t.is(event) && o.round() && o.lasts == 0 && o.shift == 0 {
+			add(stakeStart)
+		}
+		if m.mayBeRoom(i, o) {
 			add(stakeRoom)
 		}
 	}
@@ -93,7 +101,7 @@ func (m *message) strange() bool {
 // locates reports whether the name of a place says where somebody is, unlike those of "French class" and "Sofia Rossi".
 func (m *message) locates(e extent) bool {
 	follows := m.next(e.end)
-	return (!m.cased || !small(m.tokens[e.first].text)) && !follows.is(event, presenter) && !(follows.unknown() && capital(follows.text)) || m.prev(e.first).is(in)
+	return (!m.cased || !small(m.tokens[e.first].text)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text)) || m.prev(e.first).is(in)
 }
 
 // mayBePlace reports whether the token at i is a word that we do not know, where a place would stand.
@@ -126,19 +134,22 @@ func (m *message) beside(e extent) (left, right int) {
 // mayMoveTime reports whether the token at i stands where a zone or a qualifier would: "20:14 finsk tid", "kwart voor 8".
 func (m *message) mayMoveTime(i int, o *option, strange bool) bool {
 	t := &m.tokens[i]
-	if !t.unknown() || o.clock == nil || m.acts(i) {
-		return false
-	}
-	left, right := m.beside(o.extent)
+	left, right := o.left, o.right
 	switch {
+	case t.key == "or": // "7 or 8pm"
+		_, before := m.prev(i).number(2)
+		_, after := m.next(i + 1).number(2)
+		return i == left && before || i == right && after
+	case !t.unknown() || o.clock == nil || m.acts(i):
+		return false
 	// "The frozen picture cleared at 20:30"
 	case i == left && i < o.first-1 && m.cased && !strange && small(t.text) && m.prev(i).is(media, trouble) && m.inTroubleClause(i) && !m.clauseHas(i, trouble):
 		return !strings.HasSuffix(t.key, "ly")
 	case i == right:
 		alone := m.next(i+1).text == ""
-		return t.pause <= space && (strange || !small(t.text) || i == o.end && (alone || o.clock.minute == 0)) || o.ownZone && (t.opener == '(' || t.opener == ',' && alone && capital(t.text))
+		return t.pause <= space && (strange || !small(t.text) || i == o.end && (alone || !m.cased || o.clock.minute == 0)) || o.ownZone && (t.opener == '(' || t.opener == ',' && alone && capital(t.text))
 	case i == right+1 && t.pause == space:
-		return strange && m.token(right).pause == space && capital(t.text) && m.token(right).key != "das" && !m.token(right).is(roomLabel, greeting, signOff)
+		return strange && m.token(right).pause == space && capital(t.text) && !m.token(right).is(grammar) && !m.token(right).is(roomLabel, greeting, signOff)
 	}
 	return i == o.first-1 && m.token(o.first).pause <= space && o.clock.minute == 0
 }
@@ -171,7 +182,7 @@ func (m *message) opensRemark(i int, o *option) bool {
 		return false
 	}
 	clause := m.clause(t.clause)
-	return !has(clause, trouble, media, suffers, aside, errand, figure, perceives, presents, says, reports, greeting, signOff, intro, here, label, writer) &&
+	return !has(clause, trouble, media, suffers, aside, errand, figure, perceives, presents, says, reports, greeting, signOff, intro, here, label, writer, others) &&
 		!slices.ContainsFunc(clause, func(t token) bool { return t.used }) &&
 		slices.ContainsFunc(clause, func(t token) bool {
 			return isNumber(t.text) && len(t.text) <= 2 || t.unknown() && small(t.text) && m.cased && !strings.Contains(t.text, "-")
@@ -181,7 +192,7 @@ func (m *message) opensRemark(i int, o *option) bool {
 // mayBeDay reports whether the token at i may name the day of a time that has none.
 func (m *message) mayBeDay(i int, o *option) bool {
 	t, here, lead, follows := &m.tokens[i], &m.tokens[o.first], m.prev(i), m.next(i+1)
-	left, right := m.beside(o.extent)
+	left, right := o.left, o.right
 	inSentence := t.sentence == here.sentence
 	switch {
 	case isNumber(t.text):
@@ -200,33 +211,30 @@ func (m *message) mayBeDay(i int, o *option) bool {
 		i == left && inSentence && (!capital(t.text) && (i == o.first-1 || m.token(i-1).used) || i == o.first-1 || t.pause > space)
 }
 
-// introducesRoom reports whether "in" or "in the" stands before the token at i.
-func (m *message) introducesRoom(i int) bool {
-	if m.prev(i).is(determiner) {
-		i--
+// mayBeRoom reports whether the token at i is a word that we do not know, where a room's name would stand.
+func (m *message) mayBeRoom(i int, o *option) bool {
+	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
+	if lead.is(determiner) {
+		lead = m.prev(i - 1)
 	}
-	return m.prev(i).key == "in" || m.prev(i).key == "during"
+	field := t.pause > space && t.sentence == m.tokens[o.first].sentence && (capital(follows.text) || !m.cased && follows.unknown()) && !m.acts(i)
+	return t.unknown() && (capital(t.text) || !m.cased) && !t.owns && (field || follows.is(event) || lead.key == "in" || lead.key == "during")
 }
 
 // datesText reports whether a day that is not the trouble's may be the one on which the words were said: "Anna wrote on Monday: yesterday ...".
 func (m *message) datesText(d *day, o *option) bool {
-	return len(d.back) == 0 && len(d.weekdays) < 2 && d.first < o.first && !has(m.clause(m.tokens[d.first].clause), writer, denies, trouble) ||
+	return !d.vague() && len(d.back) == 0 && len(d.weekdays) < 2 && d.first < o.first && !has(m.clause(m.tokens[d.first].clause), writer, denies, trouble) ||
 		d.first < o.first && m.tokens[d.first].sentence == m.tokens[o.first].sentence && m.prev(d.first).is(reports) && !m.prev(d.first-1).is(writer)
 }
 
 // unexplained returns why a ticket that reads as one span must be asked back all the same, and the times to offer.
 func (r *Reading) unexplained(p *Person, t *Times, stays []clock.Span, read Span) (why string, offers []Span) {
-	// A round time at which the person came is more likely the meeting's than the trouble's.
-	if o := &t.options[0]; o.round() && o.lasts == 0 && o.shift == 0 && slices.ContainsFunc(merge(stays), func(s clock.Span) bool {
-		return read.Overlaps(clock.Span{From: s.From - punctual, To: s.From + punctual})
-	}) {
-		return fmt.Sprintf("%q may be when the meeting began", o.typed), t.offers(stays, false)
-	}
 	known := " " + keyOf(strings.Join([]string{p.Name, p.Participant, r.Room, r.named(p)}, " ")) + " "
 	unknown := func(part string) bool { return !strings.Contains(known, " "+part+" ") }
 	inRoom := func(fits func(room string) bool) bool {
 		return slices.ContainsFunc(p.Stays, func(s Stay) bool { return s.Overlaps(read.Span) && fits(keyOf(cmp.Or(r.Room, s.Room))) })
 	}
+	anyDay := sync.OnceValue(func() []Span { return t.offers(stays, true) })
 	for _, l := range t.leftovers {
 		if l.stake == stakeNotRoom && inRoom(func(room string) bool { return room == keyOf(l.word) }) {
 			return fmt.Sprintf("The ticket says that the room was not %s", l.word), t.offers(stays, false)
@@ -242,7 +250,7 @@ func (r *Reading) unexplained(p *Person, t *Times, stays []clock.Span, read Span
 				return fmt.Sprintf("%q may name a room, and none is called so", l.word), []Span{read}
 			}
 		case stakeDay:
-			if all := t.offers(stays, true); len(all) > 1 {
+			if all := anyDay(); len(all) > 1 {
 				return fmt.Sprintf("%q was not understood, and may name a day. %s was in the room at that time on several", l.word, p.label()), all
 			}
 		case stakeZone:
@@ -251,9 +259,15 @@ func (r *Reading) unexplained(p *Person, t *Times, stays []clock.Span, read Span
 			if other, _ := t.spans(&there, stays, false); len(other) > 0 && !other[0].Overlaps(read.Span) {
 				return fmt.Sprintf("The time may be that of %s", l.word), append([]Span{read}, other...)
 			}
+		case stakeStart:
+			if slices.ContainsFunc(merge(stays), func(s clock.Span) bool {
+				return read.Overlaps(clock.Span{From: s.From - punctual, To: s.From + punctual})
+			}) {
+				return fmt.Sprintf("%q may be when the %s began", t.options[0].typed, l.word), t.offers(stays, false)
+			}
 		case stakeToday:
 			if today := calendarDay(t.written); !slices.ContainsFunc(l.day.on(today), today.Equal) {
-				return fmt.Sprintf("The ticket may count its days from %q", l.word), t.offers(stays, true)
+				return fmt.Sprintf("The ticket may count its days from %q", l.word), anyDay()
 			}
 		}
 	}

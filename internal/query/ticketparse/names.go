@@ -86,7 +86,7 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 	case t.is(alsoName):
 		// "Will you" and "May I" ask.
 		return t.owns || capital(t.text) && (goesOn || !follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
-			!goesOn && follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord))
+			!goesOn && follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of))
 	}
 	// "Anna Best" is not Anna Kowalska.
 	return goesOn && capital(t.text) && !allCapitals(t.text) && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
@@ -106,7 +106,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		v.forOther = v.forOther || t.is(forOther) || m.otherSuffers(i)
 		capitals = capitals || capital(t.text) && t.unknown()
 		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
-			t.is(suffers) || t.key == "me" && !t.signature
+			t.is(suffers) || t.key == "me" && !t.signature || i == 0 && t.is(loses) // "Couldn't hear"
 	}
 	for i := 0; i < len(m.tokens); i++ {
 		if v.suffered = v.suffered || m.tokens[i].is(suffers) && !m.unharmed(i); !m.nameLike(i, false) {
@@ -136,7 +136,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 // otherSuffers reports whether the token at i is somebody without a name who had the trouble: "one of my students lost the picture".
 func (m *message) otherSuffers(i int) bool {
 	t := &m.tokens[i]
-	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble) && !m.clauseHas(i, suffers, too, denies) && !m.prev(i).is(presenter)
+	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble, loses) && !m.clauseHas(i, suffers, too, denies) && !m.prev(i).is(presenter)
 }
 
 // unharmed reports whether the words from i are like "mine was fine".
@@ -199,7 +199,7 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return introduced
 	case t.signature && !before.signature && closes:
 		return signed
-	case lead.is(label) && (proper || owns), lead.is(at) && strings.Contains(t.text, "@"):
+	case lead.is(label) && (proper || owns), lead.is(at) && strings.Contains(t.text, "@"), lead.is(from) && proper && quotes(m.token(e.end).opener):
 		return declared
 	// "Owner: Grace Okafor" and "a friend of Anna's" do not say that she had the trouble.
 	case t.pause == colon && (lead.key == "by" || lead.unknown() && m.prev(first-1).text == "" && first > told), lead.is(of) && m.prev(first-1).is(relation):
@@ -215,11 +215,14 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return trailing
 	case t.signature:
 		return bystander
+	// "Room 7731 (Mark Jensen)" may name its host.
+	case t.opener == '(' && before.used && !hasDigit(t.text):
+		return inProse
 	case opens && closes, lead.is(forWord) && closes && !v.firstPerson && !m.token(first-2).is(errand) && !m.token(first-2).is(too) && m.token(first-2).key != "as", before.is(relation) && closes:
 		return alone
 	case m.clauseHas(e.end, denies) && !m.clauseHas(e.end, trouble), m.offTopic(first):
 		return bystander
-	case opens || lead.is(conjunction, determiner) && !small(t.text) || hasDigit(t.text) || first < told && t.clause == m.token(told).clause:
+	case opens || lead.is(conjunction, determiner) && !small(t.text) || hasDigit(t.text) || first < told && t.clause == m.token(told).clause && !lead.is(of) && !follows.is(says):
 		return inProse
 	case !owns || follows.is(media, trouble):
 		return unplaced

@@ -6,6 +6,7 @@
 //
 // A thread is cut into messages (mail.go) and a message into tokens (token.go), which the vocabulary gives their kinds.
 // Readers then take the rooms, the times, the days and the zones, and what is left may be names.
+// Any other word that may matter is a leftover (leftover.go), and leads to a question.
 package ticketparse
 
 import (

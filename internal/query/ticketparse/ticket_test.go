@@ -76,6 +76,7 @@ func BenchmarkParse(b *testing.B) {
 	for name, text := range map[string]string{
 		"line": "Anna Kowalska, room 7731, around 20:14", "mail": mail, "thread": longest(mail),
 		"names": longest("Anna Bob "), "times": longest("at 8:14 on Monday "), "lengths": "20:14 " + longest("1 h "), "ends": "20:14 " + longest("the end "),
+		"leads": longest("at ") + "20:14",
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -27,6 +27,8 @@ type When struct {
 type option struct {
 	*moment
 	typed string
+	// left and right are the unused tokens beside it.
+	left, right int
 	// minutes from midnight: two if it may be morning or evening.
 	minutes []int
 	part    int
@@ -110,6 +112,7 @@ func (m *message) option(o *moment) option {
 		base = base.anchor
 	}
 	found := option{moment: o, typed: m.quote(o.extent), days: m.daysOf(o), zones: base.zones}
+	found.left, found.right = m.beside(o.extent)
 	if found.part = m.partOf(base, found.days); o.clock != nil {
 		found.minutes = o.clock.minutes(found.part)
 	}
@@ -219,7 +222,7 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 
 // mayBeNow reports whether a time that is not the trouble's may be that of the writing, as a chat's stamps are.
 func (m *message) mayBeNow(o option) bool {
-	return o.clock != nil && !has(m.clause(m.tokens[o.first].clause), joined, starts, event)
+	return o.clock != nil && m.prev(o.first).key != "since" && !has(m.clause(m.tokens[o.first].clause), joined, starts, event)
 }
 
 // qualifier looks for words that nothing has read, and that may move a time.
@@ -262,13 +265,14 @@ func (m *message) saidOfOther(o *moment) bool {
 	own, before, after := m.clause(here.clause), m.clause(here.clause-1), m.clause(here.clause+1)
 	sameSentence := func(clause []token) bool { return len(clause) > 0 && clause[0].sentence == here.sentence }
 	switch {
-	case has(own, trouble, perceives), has(own, media, suffers) && !has(own, again) && !(sameSentence(before) && has(before, trouble)):
+	case has(own, trouble, perceives), has(own, media, suffers) && !has(own, again) && (!sameSentence(before) || !has(before, trouble)):
 		return false
-	// "The class was at 8", and "when I gave up, 20:45"
-	case has(own, event) && o.round(), here.pause == comma && sameSentence(before) && has(before, aside) && !has(before, denies, trouble):
+	// "The class was at 8", "here since 19:05", and "when I gave up, 20:45"
+	case o.round() && (has(own, event) || own[0].is(dayPart) && len(own) > 1 && own[1].key == "was"), m.prev(o.first).key == "since",
+		here.pause == comma && sameSentence(before) && has(before, aside) && !has(before, denies, trouble):
 		return true
 	// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
-	case sameSentence(after) && has(after, trouble) && (o.clock == nil || o.clock.minute%5 != 0 || after[0].key == "when"):
+	case sameSentence(after) && has(after, trouble) && (o.clock == nil || o.clock.minute%5 != 0 || after[0].key == "when" || m.prev(o.first).is(to) && has(own, denies)):
 		return false
 	}
 	// Without capitals to tell by, unknown words are the name and the room unless they make a sentence.
@@ -303,7 +307,7 @@ func (m *message) dayDoubt(w *When) string {
 			// "It froze on Friday. It happened again at 20:14."
 			case chosen && m.tokens[d.first].sentence < m.tokens[o.first].sentence && slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(again) && t.clause == m.tokens[o.first].clause }):
 				return fmt.Sprintf("%q may or may not be the day of the trouble", typed)
-			case !chosen && d.role == roleFirm && len(o.days) > 0 && d.first < o.days[0].first && !d.sameAs(o.days[0]):
+			case !chosen && len(o.days) > 0 && !d.sameAs(o.days[0]) && (d.role == roleFirm && d.first < o.days[0].first || m.touches(d, &o)):
 				return fmt.Sprintf("The ticket gives two days, %q and %q", typed, m.quote(o.days[0].extent))
 			}
 		}
@@ -316,6 +320,11 @@ func (m *message) dayDoubt(w *When) string {
 		}
 	}
 	return ""
+}
+
+// touches reports whether no more than a word such as "at" or "on" parts a day from a time.
+func (m *message) touches(d *day, o *option) bool {
+	return o.left < d.first && d.end <= o.right || d.first == o.right+1 && m.next(o.right).is(on)
 }
 
 func (d *day) sameAs(other *day) bool {

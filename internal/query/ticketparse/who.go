@@ -119,10 +119,11 @@ func (r *Reading) complainant(people []Person) []Person {
 		switch {
 		case len(same) > 0:
 			return same
-		case r.struck:
-			return writers.people
 		case r.suffered:
-			subjects = match{}
+			// Beside the writer's own trouble, only a name that is marked as the subject's raises a doubt.
+			if subjects = r.match(people, func(p *phrase) bool { return p.standing == declared && p.suspect }); r.struck {
+				return append(writers.people, subjects.people...)
+			}
 		// A host writes for the audience as often as not.
 		case subjects.misses(declared), len(subjects.people) == 0 && (r.forOther || writers.people[0].Role == "host" && !r.firstPerson):
 			return nil
