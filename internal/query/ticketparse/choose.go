@@ -197,8 +197,10 @@ func (r *Reading) Sought() (words Mention) {
 // Unknown returns the refusal for a ticket whose complainant is not among the people that it mentions.
 func (r *Reading) Unknown(mentioned []Person, suggestions []apierr.Candidate) *apierr.Error {
 	var err *apierr.Error
+	writers := r.match(mentioned, standingIn(introduced, trailing))
+	signed := writers.full() && writers.certain()
 	missed := r.match(mentioned, func(p *phrase) bool {
-		return p.standing <= relayer && !p.prose && (p.standing != inProse || !r.firstPerson)
+		return p.standing <= relayer && (!signed || p.standing == declared || p.standing == relayer) && !p.prose && (p.standing != inProse || !r.firstPerson)
 	}).missed
 	switch {
 	case len(missed) > 0:

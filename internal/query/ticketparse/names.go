@@ -43,7 +43,7 @@ type phrase struct {
 	afterWriter bool
 	// denied marks "not Anna".
 	denied bool
-	// suspect says that it is more than a first name, or stands in a clause about the trouble.
+	// suspect says that it is more than a first name, or stands in a clause about the trouble. "Anna's video" is only what the writer saw.
 	suspect bool
 }
 
@@ -114,7 +114,8 @@ func (m *message) phrases() (found []phrase, v voice) {
 		}
 		e := m.runFrom(i)
 		p := phrase{standing: m.standingOf(e, told, end, v), owns: m.tokens[e.end-1].owns, address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
-		p.denied, p.suspect = m.prev(i).key == "not", e.end > e.first+1 || m.inTroubleClause(i)
+		p.denied = m.prev(i).key == "not"
+		p.suspect = (e.end > e.first+1 || m.inTroubleClause(i)) && (!p.owns || !m.next(e.end).is(media) || p.standing == declared)
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
@@ -136,7 +137,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 // otherSuffers reports whether the token at i is somebody without a name who had the trouble: "one of my students lost the picture".
 func (m *message) otherSuffers(i int) bool {
 	t := &m.tokens[i]
-	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble, loses) && !m.clauseHas(i, suffers, too, denies) && !m.prev(i).is(presenter)
+	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble, loses) && !m.clauseHas(i, suffers, too, denies, aside) && !m.prev(i).is(presenter)
 }
 
 // unharmed reports whether the words from i are like "mine was fine".
