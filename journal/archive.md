@@ -29,7 +29,13 @@ Names never go to the archive, because Apply reads rosters, and Apply must not w
 ## Two clusters on one archive
 
 A restored cluster has to read the old one's packs, and in the end to expire and erase them. But a restore is more often a drill beside the live cluster, and a drill that erased a room would erase it for real.
-Each folder has an `owner` object with a time, which another cluster may take over after an hour. The same object tells a node that its mount is gone, where an empty directory would look like an empty archive.
+Each folder has an `owner` object that names one cluster. The same object tells a node that its mount is gone, where an empty directory would look like an empty archive.
+
+| who changes the owner | why not |
+| --- | --- |
+| another cluster, after an hour of silence | built first. A forgotten drill and a long outage together deleted the real cluster's packs. No longer wait helps: silence does not tell down from gone |
+| a node's flag | it stays in the configuration that the next drill is copied from, and needs a restart |
+| **the operator, once, with `hand-over`** | chosen. The cost is that erased and expired bytes stay in inherited packs until then, which the log says each hour. The owner's time now only serves to refuse the command |
 
 Wrong guess: I had every copy renew the owner and erase at once, trusting the conditional put to sort them out. SeaweedFS answers rival writers of one key with 500s and a lock that lingers, and a test with three copies made no progress.
 Now the leader goes first, and followers step in after a wait.

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -50,6 +51,9 @@ type archiving struct {
 	sync.Mutex
 	archiver *history.Archiver
 	damaged  int
+	// warned is what the last warning about inherited packs said, and warnedAt its time.
+	warned   string
+	warnedAt int64
 }
 
 // TendArchive does a round of the work on the archive, unless the last is still under way. Nothing else waits for it, not even Close.
@@ -71,6 +75,9 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 	}
 	archiveDamaged.Add(float64(status.Damaged - a.damaged))
 	a.damaged = status.Damaged
+	if leads && err == nil {
+		s.warnOfInherited(cluster, &status, now)
+	}
 	failing := 0.0
 	if err != nil {
 		failing = 1
@@ -84,6 +91,20 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 		archiveMissing: float64(status.Missing), archiveUnerased: float64(status.Unerased),
 	} {
 		gauge.WithLabelValues(s.label()).Set(value)
+	}
+}
+
+// warnOfInherited says what waits for the operator, whenever that changes and each hour.
+func (s *Shard) warnOfInherited(cluster uint64, status *history.ArchiveStatus, now int64) {
+	a, waiting := &s.archiving, fmt.Sprint(status.Inherited, status.Unerased, status.Overdue)
+	if waiting == a.warned && now < a.warnedAt+time.Hour.Milliseconds() {
+		return
+	}
+	a.warned, a.warnedAt = waiting, now
+	for _, folder := range status.Inherited {
+		s.log.Warn("erasure and retention wait in packs that another cluster owns; if that one is gone for good, and this is no trial, run the command",
+			"unerased_parts", status.Unerased, "expired_packs", status.Overdue,
+			"command", fmt.Sprintf("freezeframe hand-over ARCHIVE %016x %016x", folder, cluster))
 	}
 }
 

@@ -116,7 +116,11 @@ type packFile struct {
 	read  []place
 }
 
-func (s *Store) folder(cluster uint64) string { return fmt.Sprintf("%016x/shard-%d", cluster, s.shard) }
+func shardFolder(cluster uint64, shard uint32) string {
+	return fmt.Sprintf("%016x/shard-%d", cluster, shard)
+}
+
+func (s *Store) folder(cluster uint64) string { return shardFolder(cluster, s.shard) }
 
 func (s *Store) packKey(cluster, id uint64) string {
 	return fmt.Sprintf("%s/%012d%s", s.folder(cluster), id, packSuffix)

@@ -29,7 +29,7 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 			info, err := s.archive.objects.Stat(ctx, key)
 			// One of another size is not the pack that this copy knows, and may be in use.
 			if err == nil && info.Size == p.size {
-				// If another cluster owns it, it is that one's to delete. The record stays in case that one stops first.
+				// If another cluster owns it, it is that one's to delete. The record stays in case the folder is handed over.
 				if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
 					return err
 				}

@@ -303,7 +303,7 @@ func TestErasureReachesTheArchive(t *testing.T) {
 	}
 }
 
-func TestARestoredClusterLeavesThePacksOfOneThatRuns(t *testing.T) {
+func TestARestoredClusterLeavesInheritedPacksUntilTheyAreHandedOver(t *testing.T) {
 	archive := newShelf(t)
 	live := archive.replica(t)
 	want := fill(t, live.Store, empty(), 10)
@@ -314,13 +314,42 @@ func TestARestoredClusterLeavesThePacksOfOneThatRuns(t *testing.T) {
 	c := begin(drill.Store, want)
 	c.drop(0)
 	fill(t, drill.Store, c.finish(t), 3)
-	must(t, drill.Expire(stretch(11).To))
+	handOver := func(folder uint64) error {
+		_, err := history.HandOver(t.Context(), archive, folder, 2, 4, time.UnixMilli(archive.now))
+		return err
+	}
 	must(t, archive.pass(16, live, drill))
+	if err := handOver(1); err == nil || !strings.Contains(err.Error(), "was running") {
+		t.Errorf("handing over the packs of a cluster that runs gives %v", err)
+	}
+
+	// The first cluster is down for a day, with an erasure waiting, and for another with its packs expired and its owner damaged.
+	must(t, archive.pass(96, drill))
+	if status, err := drill.round(true); err != nil || status.Unerased == 0 || !slices.Equal(status.Inherited, []uint64{1}) {
+		t.Errorf("got %+v, %v", status, err)
+	}
+	must(t, drill.Expire(stretch(11).To))
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(archive.packs()[0]), "owner"), []byte("cluster 2?"), 0o600))
+	must(t, archive.pass(96, drill))
+	if status, err := drill.round(true); err != nil || status.Overdue != 1 {
+		t.Errorf("got %+v, %v", status, err)
+	}
 	live.restart()
+	if status, err := live.round(true); err != nil || len(status.Inherited) > 0 {
+		t.Errorf("the first cluster comes back to %+v, %v", status, err)
+	}
 	expect(t, live.Store, want)
-	must(t, archive.pass(6, drill))
+
+	must(t, archive.pass(2, drill))
+	if handOver(3) == nil {
+		t.Error("a folder that does not exist was handed over")
+	}
+	must(t, errors.Join(handOver(1), archive.pass(1, drill), handOver(1)))
 	if left := archive.packs(); len(left) != 1 || !strings.Contains(left[0], "0002/") {
-		t.Errorf("once the first cluster has stopped, the archive has %v", left)
+		t.Errorf("after the hand-over, the archive has %v", left)
+	}
+	if status, err := drill.round(true); err != nil || len(status.Inherited)+status.Overdue+status.Unerased > 0 {
+		t.Errorf("got %+v, %v", status, err)
 	}
 }
 

@@ -54,11 +54,18 @@ type ArchiveStatus struct {
 	Damaged, Missing int
 	// Unerased counts the extents that have yet to be overwritten.
 	Unerased int
+	// Inherited lists the folders that have packs of this store and belong to another cluster. Nothing in them is erased or deleted.
+	Inherited []uint64
+	// Overdue counts their packs that have expired.
+	Overdue int
 }
 
 // NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
-	return &Archiver{store: s, cluster: cluster, refills: map[uint64]int{}, owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}}}
+	return &Archiver{
+		store: s, cluster: cluster, refills: map[uint64]int{},
+		owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}, foreign: map[uint64]bool{}},
+	}
 }
 
 // period is how long blocks wait for a pack that is not full. It is a small part of the time that they stay on the disks.
@@ -74,9 +81,11 @@ func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveSta
 	if err == nil {
 		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now, leads), a.expire(ctx, now), a.refill(ctx, now), a.survey(ctx, now))
 	}
-	a.status.Bytes = 0
+	a.status.Bytes, a.status.Overdue, a.status.Inherited = 0, 0, slices.Sorted(maps.Keys(a.owners.foreign))
 	for _, p := range a.store.packs.Load().byID {
-		a.status.Bytes += p.size
+		if a.status.Bytes += p.size; a.owners.foreign[p.cluster] && p.due <= a.store.expired.Load() {
+			a.status.Overdue++
+		}
 	}
 	var closed error
 	a.status.BacklogBytes, closed = a.store.backlogBytes()

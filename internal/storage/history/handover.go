@@ -1,0 +1,54 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/storage/objectstore"
+)
+
+// stoppedFor, in ms, is how long an owner must have been silent for HandOver to believe that it has stopped.
+const stoppedFor = 2 * renewEvery
+
+// HandOver makes heir the one cluster that may delete and overwrite the packs in a folder, for the shards below maxShards.
+// It returns how many shards have packs there, and changes nothing if their owner seems to run. It is safe to repeat.
+func HandOver(ctx context.Context, objects objectstore.Store, folder, heir uint64, maxShards uint32, now time.Time) (shards int, err error) {
+	const readsAtOnce = 16
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	versions := make([]string, maxShards)
+	for shard := range maxShards {
+		reads.Go(func() error {
+			owner, since, version, err := readOwner(ctx, objects, ownerKey(folder, shard))
+			if errors.Is(err, objectstore.ErrNotFound) {
+				return nil
+			} else if err == nil && owner != heir && now.UnixMilli() < since+stoppedFor {
+				return fmt.Errorf("cluster %016x owns these packs, and was running at %s, so nothing was changed; it must have been stopped for %d minutes",
+					owner, time.UnixMilli(since).UTC().Format(time.RFC3339), stoppedFor/60_000)
+			}
+			versions[shard] = version
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return 0, err
+	}
+	for shard, version := range versions {
+		if version == objectstore.Absent {
+			continue
+		}
+		// The heir writes the time. Until it has, a mistyped one can be corrected at once.
+		if err := writeOwner(ctx, objects, ownerKey(folder, uint32(shard)), version, heir, 0); err != nil {
+			return shards, fmt.Errorf("%w; run this again to finish", err)
+		}
+		shards++
+	}
+	if shards == 0 {
+		return 0, fmt.Errorf("the archive has no folder %016x", folder)
+	}
+	return shards, nil
+}
