@@ -93,7 +93,7 @@ groups:
         for: 2h
         labels: {severity: warn}
         annotations:
-          summary: "An erased room of shard {{ $labels.shard }} is still in the archive. It is down, or the cluster that this one was restored from still runs."
+          summary: "An erased room of shard {{ $labels.shard }} is still in the archive. It is down, or the packs that a restore inherited wait for freezeframe hand-over."
       - alert: FreezeframeFsyncSlow
         expr: histogram_quantile(0.99, rate(freezeframe_log_sync_seconds_bucket[5m])) > 0.25
         for: 10m
