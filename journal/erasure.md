@@ -23,6 +23,16 @@ Reading the code found two places that no erasure reached, and both are now clea
 The cluster that knows of the later erasures is usually gone by the time of a restore, so a list kept in it is of little use. The audit log already has each erasure, by id and not by name, and is meant to leave the machine.
 So `erase again` reads audit logs. It takes the backup too, for its time: an erasure from before it must not be repeated, as the id may have been used again since.
 
+At first a repeat was an ordinary erasure, so a second run erased an id that had been used again. Now it carries the first one's time.
+A tombstone that is as late shows that a room's erasure has been repeated, but not that the id was used again before the first run, so the room's own age counts too.
+For names a tombstone is not enough either: `erase person` finds rooms that the person has entered since, and a run may break off between lanes. So each lane blanks only the sessions that had joined by then.
+The cost is a session that was registered before the erasure with a `joined_at` after it, whose name a repeat leaves.
+
+## A registration that is overtaken
+
+A proposal whose caller got 503 can still reach the log, after an erasure that began later. It carries its proposer's time, so Apply passes over one that is older than the tombstone.
+Refusing it to the caller would fail good registrations from a node whose clock is behind. So the result has the erasure's time, and a proposer that still waits proposes again with that. One that has given up does not.
+
 ## Room ids that stay in use
 
 1.0.0 blanked old names at a lane's next registration, and kept everything else. A daily keynote gained eight lanes a day, every ticket asked them all, and the id was refused after 2 million sessions.

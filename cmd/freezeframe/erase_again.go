@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -25,7 +26,8 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 		Long: `After a restore, repeat the erasures that were made since the backup.
 
 Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
-Lines that are not about an erasure are passed over, so a process's whole output will do.`,
+Lines that are not about an erasure are passed over, so a process's whole output will do.
+It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -82,15 +84,8 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.Entry, out io.Writer) error {
 	absent := 0
 	for _, e := range erasures {
-		var err error
-		switch {
-		case e.Participant == "":
-			err = client.EraseRoom(ctx, e.Room)
-		case e.Room == "":
-			err = client.ErasePerson(ctx, e.Participant)
-		default:
-			err = client.EraseName(ctx, e.Room, e.Participant)
-		}
+		// An entry that was itself a repeat has the first one's time in From.
+		err := client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli()))
 		if apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant) {
 			absent++
 		} else if err != nil {

@@ -1,9 +1,16 @@
 package lane
 
-import "example.com/freezeframe/report"
+import (
+	"slices"
 
-// EraseName blanks a participant's name in a whole lane.
-func (l *Lane) EraseName(participant string) { l.blankNames(l.roster.Of(participant)) }
+	"example.com/freezeframe/report"
+)
+
+// EraseName blanks a participant's name in a whole lane, in the sessions that had joined by a time.
+func (l *Lane) EraseName(participant string, joinedBy int64) {
+	later := func(slot uint32) bool { return l.roster.Stay(slot).JoinedAt > joinedBy }
+	l.blankNames(slices.DeleteFunc(slices.Clone(l.roster.Of(participant)), later))
+}
 
 // ExpireNames is what release 1.0.0 does in place of ExpireSessions.
 // It blanks, in a whole lane, the names of the sessions that were over before a time, but for those

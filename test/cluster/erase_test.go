@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,8 +75,10 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	c.openRoom("reused", 2)
 	check(t, c.EraseRoom(ctx, "reused"))
 	reused, named, gone := c.openRoom("reused", 2), c.openRoom("named", 2), c.openRoom("gone", 2)
+	check(t, named.register(report.Session{ID: "left", Participant: "u-left", Name: "Lena Before"}))
 	mustRun(t, "backup", backup, "--data", c.Dir)
 	c.openRoom("later", 2)
+	check(t, c.ErasePerson(ctx, "u-left"))
 	check(t, c.EraseName(ctx, named.id, person(anna)))
 	check(t, c.EraseRoom(ctx, gone.id))
 	check(t, c.EraseRoom(ctx, "later"))
@@ -88,7 +91,7 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 		t.Fatal("the backup lacks the name")
 	}
 	out := mustRun(t, append([]string{"erase", "again", backup, "--data", restored.Dir}, logs...)...)
-	if strings.Contains(named.recording(), "Kowalska") || !strings.Contains(reused.recording(), "Kowalska") || !strings.Contains(out, "repeated 2, and 1") {
+	if strings.Contains(named.recording(), "Kowalska") || !strings.Contains(reused.recording(), "Kowalska") || !strings.Contains(out, "repeated 3, and 1") {
 		t.Errorf("the wrong names were erased: %s", out)
 	}
 	insist(t, func(ctx context.Context) (any, error) {
@@ -99,4 +102,18 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 		check(t, refusedAs(apierr.UnknownRoom, err))
 		return nil, nil
 	})
+
+	// The ids are used again, and the second run also gets the log of the first.
+	anew := report.Session{ID: "anew", Participant: person(anna), Name: "Anna Anew"}
+	rooms := []*room{named, restored.openRoom(gone.id, 2), restored.openRoom("later", 2), reused}
+	for _, r := range rooms {
+		check(t, r.register(anew, report.Session{ID: "back", Participant: "u-left", Name: "Lena After"}))
+	}
+	own, _ := filepath.Glob(filepath.Join(restored.Dir, "logs", "*.audit.jsonl"))
+	mustRun(t, slices.Concat([]string{"erase", "again", backup, "--data", restored.Dir}, logs, own)...)
+	for _, r := range rooms {
+		if text := r.recording(); !strings.Contains(text, "Anna Anew") || !strings.Contains(text, "Lena After") || strings.Contains(text, "Lena Before") {
+			t.Errorf("after a second run, room %s has: %s", r.id, text)
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"math"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -16,11 +18,18 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	if err != nil {
 		return result, err
 	} else if h == nil {
-		erasedAt, err := s.roomErasedAt(c.Lane.Room)
-		return command.Result{Repeated: erasedAt != 0}, err
+		return s.eraseAbsent(c)
+	}
+	if done, err := s.alreadyRepeated(c, h); done || err != nil {
+		// A name may still be in further lanes, if the last attempt broke off.
+		if result.Repeated = true; c.Participant != "" {
+			result.Room = s.room(h)
+		}
+		return result, err
 	}
 	tide := s.counters.Gauge.Tide
 	now, tombstone := max(c.Now, tide.Now), c.Lane.Number == 0 && s.ClusterVersion() >= 2
+	joinedBy := cmp.Or(c.Repeats, math.MaxInt64)
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
 		return command.Result{Refusal: apierr.New(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
 	}
@@ -30,11 +39,11 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	s.change(h)
 	result.Room = s.room(h)
 	if s.ClusterVersion() >= 2 && !c.Begin {
-		s.unindex(h, c.Participant)
+		s.unindex(h, c.Participant, joinedBy)
 	}
 	if c.Participant != "" {
-		if h.lane.EraseName(c.Participant); tombstone {
-			h.head.noteErasedName(c.Participant, now, tide)
+		if h.lane.EraseName(c.Participant, joinedBy); tombstone {
+			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, now), tide)
 		}
 	} else {
 		h.head.Erasing = true
@@ -65,6 +74,29 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		err = errors.Join(err, s.eraseIncidents(h))
 	}
 	return result, err
+}
+
+// eraseAbsent leaves the tombstone of a repeated erasure even if the backup lacks the room, as the backend may still close its sessions.
+func (s *Shard) eraseAbsent(c *command.Erase) (command.Result, error) {
+	erasedAt, err := s.roomErasedAt(c.Lane.Room)
+	if err == nil && c.Participant == "" && c.Repeats > erasedAt {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.table.put(tombstoneKey(c.Lane.Room), c.Repeats)
+	}
+	return command.Result{Repeated: erasedAt != 0}, err
+}
+
+// alreadyRepeated reports whether a command repeats an erasure that has nothing left to remove from a home lane.
+func (s *Shard) alreadyRepeated(c *command.Erase, home *held) (bool, error) {
+	switch {
+	case c.Repeats == 0 || c.Lane.Number > 0 || home.head.Erasing:
+		return false, nil
+	case c.Participant != "":
+		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats, nil
+	}
+	erasedAt, err := s.roomErasedAt(c.Lane.Room)
+	return max(erasedAt, home.head.Created) >= c.Repeats, err
 }
 
 func keysOf(id uint64) []string {

@@ -30,6 +30,10 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	if result.ErasedAt, err = s.erasedSince(c, home); result.ErasedAt != 0 || err != nil {
+		s.counters.Erased = s.Begun() // the log may have a name again
+		return result, err
+	}
 	var void bool
 	switch result.Nameless, void, err = s.withoutErased(c, home); {
 	case err != nil:

@@ -80,6 +80,27 @@ func (s *Shard) withoutErased(c *command.Assign, home *held) (nameless []int, vo
 	return nameless, void, nil
 }
 
+// erasedSince returns the time of an erasure of the room, or of one of the names, that was made after a registration was
+// proposed, or 0. A proposal can reach the log long after its caller was told that it failed.
+func (s *Shard) erasedSince(c *command.Assign, home *held) (at int64, err error) {
+	if s.ClusterVersion() < 2 {
+		return 0, nil
+	}
+	// Most registrations are younger than their room, and so than any erasure of its id.
+	if home == nil || c.Now < home.head.Weeded {
+		at, err = s.roomErasedAt(c.Room)
+	}
+	if home != nil && len(home.head.ErasedNames) > 0 {
+		for i := range c.Sessions {
+			at = max(at, home.head.ErasedNames[idHash(c.Sessions[i].Participant)])
+		}
+	}
+	if at <= c.Now {
+		at = 0
+	}
+	return at, err
+}
+
 // expiredTombstones finds the keys of the stored tombstones that already count as absent.
 func (s *Shard) expiredTombstones(tide watermark.Tide) (keys []string, err error) {
 	err = s.store.Scan([]byte(tombstonePrefix), func(key, value []byte) error {

@@ -1,0 +1,20 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+)
+
+// EraseAgain repeats an erasure that was made at a time, and spares what came after it.
+// With no participant it is of the room, and with no room it is of the name in every room.
+func (c *Client) EraseAgain(ctx context.Context, room, participant string, at int64) error {
+	path := RoomPath(room)
+	if room == "" {
+		path = "/v1/people/" + segment(participant) + "/name"
+	} else if participant != "" {
+		path += "/participants/" + segment(participant) + "/name"
+	}
+	_, err := c.Operate(ctx, http.MethodDelete, path+"?repeats="+strconv.FormatInt(at, 10), nil)
+	return err
+}
