@@ -141,9 +141,11 @@ func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.
 				return result, err
 			}
 		}
-		if result, err = r.proposeThawed(ctx, home, command.KindAssign, c); err != nil || !result.Later {
+		if result, err = r.proposeThawed(ctx, home, command.KindAssign, c); err != nil || !result.Later && result.ErasedAt == 0 {
 			return result, err
 		}
+		// The caller still waits, so the registration counts as made after the erasure, whatever the clocks say.
+		c.Now = max(c.Now, result.ErasedAt)
 	}
 }
 

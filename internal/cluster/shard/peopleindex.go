@@ -98,7 +98,7 @@ func (s *Shard) indexAdmitted(h *held, session *report.Session, slot uint32, add
 }
 
 // unindex takes a participant's name out of the index or, without one, a whole lane. It runs under the lock of a lane that is whole.
-func (s *Shard) unindex(h *held, participant string) {
+func (s *Shard) unindex(h *held, participant string, joinedBy int64) {
 	roster := h.lane.Roster()
 	slots := roster.Of(participant)
 	if participant == "" {
@@ -109,6 +109,8 @@ func (s *Shard) unindex(h *held, participant string) {
 		terms := name.Parts(session.Name)
 		if participant == "" {
 			terms = append(terms, idTerm(session.Participant))
+		} else if session.JoinedAt > joinedBy {
+			continue
 		}
 		for _, term := range terms {
 			s.postings.set(dayOf(session.JoinedAt), term, h.id, slot, nil)

@@ -103,7 +103,11 @@ func (f *fake) note(change string) error {
 	return nil
 }
 
-func (f *fake) NoteOverload(uint32)                            { _ = f.note("overload") }
+func (f *fake) NoteOverload(uint32) { _ = f.note("overload") }
+func (f *fake) EraseAgain(_ context.Context, room, _ string, _ int64) error {
+	return f.note("erase again " + room)
+}
+
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
 func (f *fake) EraseName(_ context.Context, room, participant string) error {
 	return f.note("erase " + room + " " + participant)

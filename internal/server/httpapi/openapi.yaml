@@ -638,7 +638,7 @@ paths:
       operationId: erase_room
       summary: Erase a room's sessions, reports and issued verdicts
       security: [{operatorKey: []}]
-      parameters: [{$ref: "#/components/parameters/room"}]
+      parameters: [{$ref: "#/components/parameters/room"}, {$ref: "#/components/parameters/repeats"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -649,6 +649,7 @@ paths:
       summary: Erase a participant's name, and the room's issued verdicts, which may quote it
       security: [{operatorKey: []}]
       parameters:
+        - {$ref: "#/components/parameters/repeats"}
         - {$ref: "#/components/parameters/room"}
         - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
       responses:
@@ -692,6 +693,7 @@ paths:
       summary: Erase a participant's name in every room, and those rooms' issued verdicts
       security: [{operatorKey: []}]
       parameters:
+        - {$ref: "#/components/parameters/repeats"}
         - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -720,6 +722,7 @@ components:
     console: {type: apiKey, in: cookie, name: freezeframe_console}
 
   parameters:
+    repeats: {name: repeats, in: query, description: "After a restore, the time in ms of the erasure that this repeats. What came after it stays.", schema: {type: integer}}
     room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     participant: {name: participant, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
     from: {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}}

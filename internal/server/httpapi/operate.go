@@ -42,7 +42,7 @@ func (s *Server) eraseRoom(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.change(w, c, func(ctx context.Context) error { return s.Rooms.EraseRoom(ctx, room) })
+	return s.eraseIn(w, c, room, "")
 }
 
 func (s *Server) eraseName(w http.ResponseWriter, c *call) error {
@@ -51,7 +51,7 @@ func (s *Server) eraseName(w http.ResponseWriter, c *call) error {
 	if err := cmp.Or(badRoom, badParticipant); err != nil {
 		return err
 	}
-	return s.change(w, c, func(ctx context.Context) error { return s.Rooms.EraseName(ctx, room, participant) })
+	return s.eraseIn(w, c, room, participant)
 }
 
 func (s *Server) status(w http.ResponseWriter, c *call) error {

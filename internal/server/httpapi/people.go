@@ -69,6 +69,10 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
+	repeats, err := c.repeats()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(c.Context(), erasePersonWait)
 	defer cancel()
 	return s.gates.upkeep.pass(ctx, "change", func() error {
@@ -83,7 +87,7 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 		group.SetLimit(roomsAtOnce)
 		for room := range rooms {
 			group.Go(func() error {
-				if err := s.Rooms.EraseName(ctx, room, participant); !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.UnknownParticipant) {
+				if err := s.erase(ctx, room, participant, repeats); !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.UnknownParticipant) {
 					return err
 				}
 				return nil // it has expired or been erased meanwhile

@@ -30,6 +30,8 @@ type Rooms interface {
 	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
 	EraseRoom(ctx context.Context, room string) error
 	EraseName(ctx context.Context, room, participant string) error
+	// EraseAgain repeats an erasure of that time, of a name or else of the room, and spares what came after it.
+	EraseAgain(ctx context.Context, room, participant string, at int64) error
 	// PutNote keeps a small record with a room. The first write of a key stands.
 	PutNote(ctx context.Context, room, key string, value []byte) error
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)

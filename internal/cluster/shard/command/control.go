@@ -45,6 +45,8 @@ type Erase struct {
 	Begin bool
 	// Now is the proposer's time, as the shard's own is behind by a tick or by an outage.
 	Now int64 `cbor:",omitempty"`
+	// Repeats is the time of an erasure that a restore has undone. What came after it stays. It needs cluster version 2.
+	Repeats int64 `cbor:",omitempty"`
 }
 
 // Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
@@ -87,6 +89,8 @@ type Result struct {
 	Empty bool `cbor:",omitempty"`
 	// Repeated says that an Erase found no room because it has been erased already.
 	Repeated bool `cbor:",omitempty"`
+	// ErasedAt says that an Assign did nothing, as its Now is before this erasure. A proposer that still waits can give a later one.
+	ErasedAt int64 `cbor:",omitempty"`
 }
 
 // Encode returns the command of a kind other than Reports.
