@@ -27,6 +27,12 @@ survive any node, and cost at most 5% more CPU.
   They are now dated by the shard's own log, and the shard itself keeps a provisional incident's note.
 - **The slice's edge.** A fault that began in a slice's last 0.4 s belonged to neither: that slice's search left it out as too brief, and the next took it for the earlier one's. I had thought such a case too rare to matter,
   and it was one in eighty. A cluster test that starts at the wall clock's time failed once by it. A test now moves a fault through a whole slice.
+- **Final, and out of date.** Only a report that showed trouble left a note. So after a healthy room came late, or one of 61 rooms was erased, the cluster kept "final, 61 rooms" while `diagnose` said 60.
+  Noting every late report as trouble would have judged every slice of every room after a long overload, just when there is no time for it, and an erased lane does not know its relays.
+  So a shard keeps one note of change for each lane or relay, and one for all erasures. The shard that keeps the incidents reopens only those that it has near that time.
+  A judgement that is under way when a change passes cannot settle its case, as that shard does not know its incidents yet.
+- **A count that began again.** A note was settled by its number of reports. A new note for the same slice, within the minute for which the judge remembers the old one, had a smaller number and was settled unread.
+  The judge now forgets the number as it settles.
 - **Overload.** On nodes held to one core, judging took 7% of the CPU. It now goes two at a time while collecting the notes is slow.
 
 ## Results

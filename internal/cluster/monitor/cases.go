@@ -62,8 +62,10 @@ type openCase struct {
 	isDue    bool // overdue on every shard that lists it
 
 	judging bool
-	due     time.Time
-	pause   time.Duration
+	// outdated says that the judgement under way may have missed a change.
+	outdated bool
+	due      time.Time
+	pause    time.Duration
 	// last is the latest judgement. It is kept to be sent again until its shard has stored it.
 	last   *result
 	stored bool
@@ -128,11 +130,20 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 			for at := range o.troubles {
 				if reports, judged := o.last.troubles[at]; judged {
 					reviews[at.shard].Settled = append(reviews[at.shard].Settled, command.Settled{Key: at.key, Reports: reports})
+					// If it is listed again it may be a new note, whose count began at zero.
+					delete(o.last.troubles, at)
 				}
 			}
 		case !o.judging && !o.lasts() && now.Sub(o.listed) > forgetAfter:
 			delete(d.all, c)
 		}
+	}
+}
+
+// outdate keeps the judgements under way from settling their cases, as the shards know nothing of their incidents yet.
+func (d *docket) outdate(change incident.Change) {
+	for c, o := range d.all {
+		o.outdated = o.outdated || o.judging && change.BearsOn(c)
 	}
 }
 
@@ -157,8 +168,7 @@ func (o *openCase) wanted(now time.Time) bool {
 		}
 	}
 	if o.last.Closed {
-		// A trouble that is still listed long after it was settled was pinned by another monitor's judgement.
-		return (reports > before || len(o.troubles) > known || now.Sub(o.due) > longestPause) && !now.Before(o.due)
+		return (reports > before || len(o.troubles) > known) && !now.Before(o.due)
 	}
 	return !now.Before(o.due) || 2*reports >= 3*before && reports > before
 }
@@ -211,11 +221,15 @@ func (d *docket) judge(ctx context.Context, r *result, pulses []*shard.Pulse) {
 		} else {
 			r.err = cmp.Or(r.err, errNoPulse)
 		}
-		r.gone = apierr.Is(r.err, apierr.UnknownRoom) || apierr.Is(r.err, apierr.Expired) || apierr.Is(r.err, apierr.TooLarge)
+		r.gone = isGone(r.err)
 	}
 	if r.gone {
 		r.Judgement, r.err = query.Judgement{Closed: true}, nil
 	}
+}
+
+func isGone(err error) bool {
+	return apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.Expired) || apierr.Is(err, apierr.TooLarge)
 }
 
 // collect takes the results that are there, and waits a little for so many early ones.
@@ -238,10 +252,16 @@ func (d *docket) collect(ctx context.Context, early int) {
 func (d *docket) take(ctx context.Context, r *result) {
 	o := r.of
 	o.judging, d.pending, o.pause = false, d.pending-1, min(max(2*o.pause, shortestPause), longestPause)
+	if o.outdated {
+		o.outdated, r.troubles = false, nil
+	}
 	switch {
 	case r.err == nil:
 		judgements.WithLabelValues("judged").Inc()
 		d.series.count(o.last, r)
+		if r.Closed && (o.last == nil || !o.last.Closed) {
+			o.pause = shortestPause // from now on it is judged only when its evidence changes
+		}
 		o.last, o.stored = r, r.gone
 	case ctx.Err() == nil:
 		judgements.WithLabelValues("failed").Inc()

@@ -62,6 +62,8 @@ type monitor struct {
 	series  *series
 	// inUse has the relays that several rooms are using.
 	inUse map[string]*usedRelay
+	// told has the changes that the last round delivered.
+	told []forwarded
 }
 
 type usedRelay struct {
@@ -105,6 +107,7 @@ func (m *monitor) round(ctx context.Context) {
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
 	m.events.step(ctx, pulses, reviews)
 	m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
+	sent := m.forwardChanges(ctx, pulses, reviews)
 	m.series.show(relays, m.cases.openRelays())
 
 	telling, cancel := context.WithTimeout(ctx, stepWait)
@@ -120,6 +123,7 @@ func (m *monitor) round(ctx context.Context) {
 	}
 	told.Wait()
 	m.cases.stored(reviews, failed)
+	m.told = slices.DeleteFunc(sent, func(f forwarded) bool { return failed[f.to] })
 	if !slices.Contains(failed, true) {
 		for _, name := range start {
 			m.inUse[name].started = len(pulses)

@@ -181,8 +181,11 @@ func (s *Shard) expireIncidents() error {
 	return err
 }
 
-// eraseIncidents removes a room's, and its events. It runs under Shard.mu.
+// eraseIncidents removes a room's, and its events. Those of relays are judged again without it. It runs under Shard.mu.
 func (s *Shard) eraseIncidents(home *held) error {
+	if s.voting() {
+		s.votes.Erased()
+	}
 	var gone []string
 	err := eachFrom(&s.table, casesOfLane(home.id), casesOfLane(home.id), func(key string, c *storedCase) bool {
 		gone = append(gone, key)

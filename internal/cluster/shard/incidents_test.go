@@ -1,10 +1,12 @@
 package shard_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -121,5 +123,60 @@ func TestAProvisionalIncidentStaysSuspect(t *testing.T) {
 		if got := must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Suspects; len(got) != step.suspects {
 			t.Errorf("after %+v the suspects are %v", step, got)
 		}
+	}
+}
+
+// forward does what the monitor does with a shard's changes, and returns the cases that are then suspect.
+func (v *voting) forward() (cases []incident.Case) {
+	var review command.Review
+	for _, c := range must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Changes {
+		review.Changed, review.Forwarded = append(review.Changed, c.Change), append(review.Forwarded, c.Note)
+	}
+	v.do(command.Encode(command.KindReview, &review))
+	for _, s := range must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Suspects {
+		cases = append(cases, s.Case)
+	}
+	slices.SortFunc(cases, func(a, b incident.Case) int {
+		return cmp.Or(cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Slice, b.Slice))
+	})
+	return cases
+}
+
+func TestLateReportsAndErasuresReopenTheIncidentsThatReadThem(t *testing.T) {
+	const now = start/incident.SliceMs + 1
+	at := func(relay string, slice int64) incident.Case {
+		return incident.Case{Subject: incident.Subject{Relay: relay}, Slice: slice}
+	}
+	near, earlier, elsewhere := at("r1", now), at("r1", now-20), at("r2", now)
+	for name, c := range map[string]struct {
+		change func(*voting, command.Address)
+		want   []incident.Case
+	}{
+		"nothing":          {func(*voting, command.Address) {}, nil},
+		"a healthy report": {func(v *voting, from command.Address) { v.do(reports(from, heard(0, "r1", 0))) }, []incident.Case{near}},
+		"an erasure": {func(v *voting, _ command.Address) {
+			v.do(command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "a"}}))
+		}, []incident.Case{earlier, near, elsewhere}},
+	} {
+		disk := vfs.NewMem()
+		v := newVoting(disk, command.Settings{ClusterVersion: 2})
+		from := v.join("a", "s")
+		v.startRelays("r1")
+		v.runTo(start + 150_000)
+		for _, c := range []incident.Case{near, earlier, elsewhere} {
+			i := incident.Incident{ID: fmt.Sprint(c), Blame: verdict.Blame{Side: verdict.Relay, Culprit: c.Relay}, Start: c.Span().From + 10_000, End: c.Span().From + 15_000}
+			v.judge(command.Judged{Case: c, At: v.now, Closed: true, Incidents: []incident.Incident{i}})
+		}
+		c.change(v, from)
+		v.seal(v.now)
+		must(0, v.shard.Close())
+		v.shard = open(disk, time.Hour)
+		if got := v.forward(); !slices.Equal(got, c.want) {
+			t.Errorf("%s reopens %v, want %v", name, got, c.want)
+		}
+		if left := must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Changes; len(left) > 0 {
+			t.Errorf("%s leaves the notes %v", name, left)
+		}
+		must(0, v.shard.Close())
 	}
 }

@@ -21,7 +21,7 @@ const (
 // PulseQuestion is what the cluster's monitor asks every shard.
 type PulseQuestion struct {
 	Seconds relayvote.Seconds
-	// Work asks for the suspects and the events too.
+	// Work asks for the suspects, the events and the changes too.
 	Work bool
 }
 
@@ -33,7 +33,8 @@ type Pulse struct {
 	Relays   map[string][]relayvote.Result
 	Suspects []Suspect
 	// Events are those that no webhook has taken yet, oldest first.
-	Events []PendingEvent
+	Events  []PendingEvent
+	Changes []PendingChange
 }
 
 // Suspect is a case that should be judged.
@@ -54,6 +55,9 @@ func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
 	}
 	return p, s.read(func() (err error) {
 		if p.Suspects, err = s.suspects(); err == nil {
+			p.Changes, err = s.pendingChanges()
+		}
+		if err == nil {
 			p.Events, err = s.pendingEvents()
 		}
 		return err
@@ -107,6 +111,9 @@ func (s *Shard) review(c *command.Review) (result command.Result, err error) {
 		if err := s.storeCase(&c.Judged[i], i, c.Audience); err != nil {
 			return result, err
 		}
+	}
+	if err := s.takeChanges(c); err != nil {
+		return result, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -38,6 +38,8 @@ type Book struct {
 	// rest is the watermark of every relay that is not in relays.
 	rest     progress
 	troubles map[TroubleKey]*Trouble
+	changes  map[Source]Change
+	serial   uint64 // of the latest change
 	overdue  int64
 	// born is the first tide's time, and lease how far the watermarks may go.
 	born, lease int64
@@ -72,7 +74,10 @@ func (p *page) tally() relayvote.Tally {
 
 // NewBook returns the book of a shard that has counted nothing.
 func NewBook() *Book {
-	return &Book{epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{}, troubles: map[TroubleKey]*Trouble{}}
+	return &Book{
+		epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
+		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{},
+	}
 }
 
 // relay runs under mu.
@@ -153,7 +158,9 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayvote.Sign) {
 	b, p := v.book, c.page
 	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || c.relay.isLate(second) {
-		if p = v.pageOf(layout.Shape.Relay, second); !p.late {
+		if p = v.pageOf(layout.Shape.Relay, second); p.late {
+			b.noteLateVote(layout.Shape.Relay, second)
+		} else {
 			c.page, c.relay, c.first, c.epoch = p, p.relay, p.first, b.epoch
 		}
 	}

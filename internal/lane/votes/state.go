@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -13,6 +14,8 @@ type State struct {
 	Relays                                 []relayState
 	Lanes                                  []laneState
 	Troubles                               []Trouble
+	Changes                                []Change `cbor:",omitempty"`
+	Serial                                 uint64   `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -54,6 +57,7 @@ func (b *Book) Seal() *Sealed {
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
+	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
 	b.mu.Unlock()
 	for lane, h := range b.lanes {
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
@@ -79,7 +83,10 @@ func (b *Book) Stored(index uint64) {
 func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
-	b.overdue = s.Overdue
+	b.overdue, b.serial = s.Overdue, s.Serial
+	for _, c := range s.Changes {
+		b.changes[c.Source] = c
+	}
 	for _, t := range s.Troubles {
 		b.troubles[t.Key] = &t
 	}

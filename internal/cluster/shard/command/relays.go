@@ -27,6 +27,9 @@ type Review struct {
 	Audience incident.Audience
 	// Settled has the shard's troubles whose cases are judged for good, and stored.
 	Settled []Settled `cbor:",omitempty"`
+	// Changed has changes to the evidence of incidents that this shard keeps. Forwarded has its own notes of changes that are done.
+	Changed   []incident.Change `cbor:",omitempty"`
+	Forwarded []votes.Change    `cbor:",omitempty"`
 	// Delivered has the keys of events that need no more attempts.
 	Delivered [][]byte `cbor:",omitempty"`
 }

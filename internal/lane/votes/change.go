@@ -1,0 +1,72 @@
+package votes
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Source is a lane, or else a relay. The zero value is every relay.
+type Source struct {
+	_     struct{} `cbor:",toarray"`
+	Lane  uint64
+	Relay string
+}
+
+// Change is a note that evidence has changed behind a watermark, so that incidents which were final may be out of date.
+// It stays until the shard that keeps those incidents has been told.
+type Change struct {
+	_      struct{} `cbor:",toarray"`
+	Source Source
+	Span   clock.Span
+	// Serial is that of the latest change that the note covers. No two of a book have the same.
+	Serial uint64
+}
+
+func (b *Book) noteChange(source Source, span clock.Span) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.serial++
+	b.changes[source] = Change{Source: source, Span: b.changes[source].Span.Cover(span), Serial: b.serial}
+}
+
+func (b *Book) noteLateVote(relay string, second int64) {
+	b.noteChange(Source{Relay: relay}, relayvote.Seconds{First: second, Next: second + 1}.Span())
+}
+
+// Late notes a report that was saved behind its lane's watermark.
+func (v Voter) Late(end int64) {
+	if v.book != nil {
+		v.book.noteChange(Source{Lane: v.lane}, clock.Span{From: end, To: end + 1})
+	}
+}
+
+// Erased notes that a lane's votes no longer count. Where and when it cast them is known only to history.
+func (b *Book) Erased() { b.noteChange(Source{}, clock.Always) }
+
+// Changes returns the notes, in no order.
+func (b *Book) Changes() []Change {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Collect(maps.Values(b.changes))
+}
+
+// Forwarded forgets a note, unless more has changed since.
+func (b *Book) Forwarded(c Change) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.changes[c.Source] == c {
+		delete(b.changes, c.Source)
+	}
+}
+
+// Reopen has a slice judged again, whatever its signs say.
+func (b *Book) Reopen(key TroubleKey) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t := b.trouble(key)
+	t.Signs.Add(0, false, true)
+	t.Pinned = true
+}
