@@ -80,6 +80,7 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 		l.hold(seat)
 	}
 	if saved.Late {
+		l.voter.Late(saved.At.End)
 		return Late, nil
 	}
 	return OnTime, nil
