@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/report"
@@ -141,7 +143,8 @@ func (c *call) span() (clock.Span, error) { return c.spanWithin(nil, nil) }
 // openSpan returns from and to, where one that is absent sets no bound.
 func (c *call) openSpan() (clock.Span, error) {
 	all := clock.Always
-	return c.spanWithin(&all.From, &all.To)
+	span, err := c.spanWithin(&all.From, &all.To)
+	return span, cmp.Or(err, query.CheckUnit("from", span.From), query.CheckUnit("to", span.To))
 }
 
 func (c *call) spanWithin(from, to *int64) (span clock.Span, err error) {

@@ -31,6 +31,9 @@ func TestTimesInSecondsAreRefused(t *testing.T) {
 			t.Errorf("%s: %s", route, got.Body)
 		}
 	}
+	for _, route := range []string{"incidents", "people/u-1/sessions"} {
+		b.want(http.StatusBadRequest, "GET /v1/"+route+"?"+seconds, b.as(auth.Agent), "")
+	}
 }
 
 func TestAMailIsPostedAndReadAsOfItsWriting(t *testing.T) {

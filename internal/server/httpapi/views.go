@@ -83,7 +83,7 @@ func (s *Server) recording(w http.ResponseWriter, c *call) error {
 	room, badRoom := c.room()
 	span, badSpan := c.openSpan()
 	write, badEvidence := s.exporter(c)
-	if err := cmp.Or(badRoom, badSpan, badEvidence, query.CheckUnit("from", span.From), query.CheckUnit("to", span.To)); err != nil {
+	if err := cmp.Or(badRoom, badSpan, badEvidence); err != nil {
 		return err
 	}
 	return s.gates.exports.pass(c.Context(), room, func() error {
