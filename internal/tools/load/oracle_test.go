@@ -1,0 +1,42 @@
+package load
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/storage/recording"
+	"example.com/freezeframe/internal/tools/load/crowd"
+	"example.com/freezeframe/internal/tools/sim/mix"
+)
+
+func TestOnlyAPunctualOracleLeavesOutLateReports(t *testing.T) {
+	rooms, err := mix.New(mix.Config{Seed: 1, Start: 1_799_000_000_000, Seats: 8, Keynote: 8})
+	if err != nil {
+		t.Fatal(err)
+	}
+	room, stream := rooms.Room(0), rooms.Stream(5, 0)
+	var export bytes.Buffer
+	w, r := recording.NewWriter(&export), crowd.Blank()
+	for seq := range 10 {
+		stream.Next(&r)
+		_ = w.Report(room.ID, stream.Person.ID, &r, seq >= 7)
+	}
+	_ = w.Flush()
+	span := clock.Span{From: room.Open.From, To: stream.Person.JoinedAt + 30_000}
+	reports := func(punctual bool) int {
+		desk, err := rebuild(room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v, err := desk.Verdict(t.Context(), room.ID, stream.Person.Participant, span, query.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v.Coverage.Reports
+	}
+	if all, punctual := reports(false), reports(true); all-punctual != 3 || punctual < 100 {
+		t.Errorf("of %d reports, %d are left without the 3 that were late", all, punctual)
+	}
+}
