@@ -4,17 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
-	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/tally"
@@ -83,19 +79,15 @@ func (c *conductor) checkExport(ctx context.Context, room *mix.Room, sessions []
 
 // compareExport counts the acknowledged reports, and those that the recording does not hold exactly once and unchanged.
 func compareExport(export io.Reader, room *mix.Room, sessions []crowd.Sample) (looked, faulty int64, err error) {
-	type identity struct {
-		session string
-		seq     int64
-	}
 	var row report.Row
 	encode := func(r *report.Report) string {
 		row.Set(r)
 		return string(row.Append(report.AppendLayout(nil, r)))
 	}
-	copies := map[identity][]string{}
+	copies := map[reportID][]string{}
 	err = recording.Read("the export", export, func(line *recording.Line) error {
 		if line.IsReport {
-			id := identity{line.Session.ID, line.Report.Seq}
+			id := reportID{line.Session.ID, line.Report.Seq}
 			copies[id] = append(copies[id], encode(&line.Report))
 		}
 		return nil
@@ -109,7 +101,7 @@ func compareExport(export io.Reader, room *mix.Room, sessions []crowd.Sample) (l
 		for seq := range s.Acked {
 			stream.Next(&r)
 			looked++
-			if found := copies[identity{stream.Person.ID, seq}]; len(found) != 1 || found[0] != encode(&r) {
+			if found := copies[reportID{stream.Person.ID, seq}]; len(found) != 1 || found[0] != encode(&r) {
 				faulty++
 			}
 		}
@@ -183,60 +175,64 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*
 		}
 	}
 	// The evidence is fetched last, when all that those verdicts read of other parts' rooms is in.
-	oracle, err := c.oracle(ctx, room, until)
+	whole, err := c.oracle(ctx, room, until, false)
 	if err != nil {
 		return err
 	}
-	same := func(participant string, span clock.Span, digest string, final bool) (bool, error) {
-		want, err := oracle.Verdict(ctx, room.ID, participant, span, query.Options{})
-		if err != nil {
-			return false, err
-		}
-		c.result.Checks.Digests++
-		if final {
-			c.result.Checks.Final++
-		}
-		if want.Digest != digest {
-			c.result.Checks.Different++
-			c.complain("differs from diagnose: room %s, participant %s, from %d to %d", room.ID, participant, span.From, span.To)
-		}
-		return want.Digest == digest, nil
-	}
+	punctual := sync.OnceValues(func() (*query.Desk, error) { return c.oracle(ctx, room, until, true) })
 	for _, t := range finals {
 		if t.span.To+readsAfter > until {
 			continue
 		}
-		if ok, err := same(t.participant, t.span, t.digest, true); err != nil {
+		oracle := whole
+		revised, err := c.revisedSince(ctx, whole, t)
+		if revised {
+			oracle, err = punctual()
+		}
+		if err != nil {
 			return err
-		} else if !ok {
+		}
+		if same, err := c.compare(ctx, oracle, room.ID, t.participant, t.span, t.digest, true); err != nil {
+			return err
+		} else if !same {
 			t.outcome = tally.Differs
 		}
 	}
 	for i, t := range fresh {
-		if _, err := same(t.Participant, clock.Span{From: t.From, To: t.To}, verdicts[i].Digest, verdicts[i].Status == verdict.Final); err != nil {
+		span, v := clock.Span{From: t.From, To: t.To}, verdicts[i]
+		if _, err := c.compare(ctx, whole, room.ID, t.Participant, span, v.Digest, v.Status == verdict.Final); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// oracle returns a desk on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
-func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64) (*query.Desk, error) {
-	rooms, err := regenerate(room, until)
+// revisedSince reports whether late reports have changed a final verdict, and the cluster says so and is right with them now.
+// It must then have been right without them.
+func (c *conductor) revisedSince(ctx context.Context, whole *query.Desk, t *ticket) (bool, error) {
+	want, err := whole.Verdict(ctx, t.room, t.participant, t.span, query.Options{})
+	if err != nil || want.Digest == t.digest {
+		return false, err
+	}
+	now, err := c.closed(ctx, truth.Ticket{Room: t.room, Participant: t.participant, From: t.span.From, To: t.span.To})
+	return err == nil && now.Status == verdict.Revised && now.Digest == want.Digest, err
+}
+
+// compare counts a digest, and whether the oracle gives the same.
+func (c *conductor) compare(ctx context.Context, oracle *query.Desk, room, participant string, span clock.Span, digest string, final bool) (bool, error) {
+	want, err := oracle.Verdict(ctx, room, participant, span, query.Options{})
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	span := clock.Always
-	if until != span.To {
-		span = clock.Span{From: room.Open.From - readsAfter, To: until}
+	c.result.Checks.Digests++
+	if final {
+		c.result.Checks.Final++
 	}
-	evidence, err := c.api.ExportWith(ctx, room.ID, span, apiclient.OnlyEvidence)
-	if err != nil {
-		return nil, err
+	if want.Digest != digest {
+		c.result.Checks.Different++
+		c.complain("differs from diagnose: room %s, participant %s, from %d to %d", room, participant, span.From, span.To)
 	}
-	defer evidence.Close()
-	err = rooms.Load(ctx, "the evidence of room "+room.ID, evidence)
-	return rooms.Desk(), err
+	return want.Digest == digest, nil
 }
 
 // freshTickets spreads tickets over the room's seats, from the host on, and over the span.
@@ -253,29 +249,4 @@ func (c *conductor) freshTickets(room *mix.Room, within world.Span) (tickets []t
 		}
 	}
 	return tickets
-}
-
-// regenerate returns all the room's sessions, and their reports that end before a time.
-func regenerate(room *mix.Room, until int64) (*offline.Rooms, error) {
-	rooms := offline.New(offline.Options{})
-	var seats errgroup.Group
-	seats.SetLimit(runtime.GOMAXPROCS(0))
-	for seat := range room.Size {
-		seats.Go(func() (err error) {
-			r := crowd.Blank()
-			for nth := 0; err == nil; nth++ {
-				p := room.Person(seat, nth)
-				if p == nil {
-					break
-				}
-				err = rooms.AddSession(room.ID, &p.Session)
-				stream := room.Stream(p)
-				for d, ok := stream.Next(&r); ok && d.End < until && err == nil; d, ok = stream.Next(&r) {
-					err = rooms.AddReport(room.ID, p.ID, &r)
-				}
-			}
-			return err
-		})
-	}
-	return rooms, seats.Wait()
 }
