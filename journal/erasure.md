@@ -32,6 +32,7 @@ The cost is a session that was registered before the erasure with a `joined_at` 
 
 A proposal whose caller got 503 can still reach the log, after an erasure that began later. It carries its proposer's time, so Apply passes over one that is older than the tombstone.
 Refusing it to the caller would fail good registrations from a node whose clock is behind. So the result has the erasure's time, and a proposer that still waits proposes again with that. One that has given up does not.
+A further lane keeps the times of erased names too, for a registration that had passed the home. A lane that does not exist yet has nowhere to keep them, which is left open.
 
 ## Room ids that stay in use
 

@@ -44,6 +44,9 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	if c.Participant != "" {
 		if h.lane.EraseName(c.Participant, joinedBy); tombstone {
 			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, now), tide)
+		} else if s.ClusterVersion() >= 2 {
+			// No later than the home's, which every registration that follows is at least as late as.
+			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, c.Now), tide)
 		}
 	} else {
 		h.head.Erasing = true

@@ -144,6 +144,9 @@ func (s *Shard) register(c *command.Register) (result command.Result, err error)
 	if h == nil {
 		h = s.create(c.Lane, c.Floor, now)
 	}
+	if h.head.blankOvertaken(c) {
+		s.counters.Erased = s.Begun() // the log has the name again
+	}
 	if err := s.expireAsInRelease1(h, c.Sessions); err != nil {
 		return result, err
 	}

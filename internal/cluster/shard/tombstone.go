@@ -101,6 +101,16 @@ func (s *Shard) erasedSince(c *command.Assign, home *held) (at int64, err error)
 	return at, err
 }
 
+// blankOvertaken takes out of a further lane's registration the names that were erased after it had passed the home.
+func (h *head) blankOvertaken(c *command.Register) (blanked bool) {
+	for i := 0; i < len(c.Sessions) && len(h.ErasedNames) > 0; i++ {
+		if session := &c.Sessions[i]; session.Name != "" && c.Now < h.ErasedNames[idHash(session.Participant)] {
+			session.Name, blanked = "", true
+		}
+	}
+	return blanked
+}
+
 // expiredTombstones finds the keys of the stored tombstones that already count as absent.
 func (s *Shard) expiredTombstones(tide watermark.Tide) (keys []string, err error) {
 	err = s.store.Scan([]byte(tombstonePrefix), func(key, value []byte) error {

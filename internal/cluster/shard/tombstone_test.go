@@ -40,3 +40,20 @@ func TestARegistrationThatAnErasureOvertookDoesNothing(t *testing.T) {
 	late("gone")
 	expect("gone/next", "named/first")
 }
+
+func TestAnOvertakenRegistrationBringsNoNameBackToAFurtherLane(t *testing.T) {
+	d := newDirectory(t, vfs.NewMem(), "/shard")
+	d.upgrade()
+	d.tick()
+	further := command.LaneName{Room: "large", Home: 9, Number: 1}
+	register := func(id string, now int64) {
+		d.do(command.KindRegister, &command.Register{Lane: further, Now: now, Sessions: []report.Session{{ID: id, Participant: "u-1", Name: "Anna"}}})
+	}
+	register("first", start)
+	d.do(command.KindErase, &command.Erase{Lane: further, Participant: "u-1", Now: start + 1000})
+	register("late", start+1)
+	register("next", start+1000)
+	if got := d.find(scan.StaysQuestion{Name: "Anna", Span: clock.Always}); !slices.Equal(got, []string{"large/next"}) {
+		t.Errorf("the name is in %v", got)
+	}
+}
