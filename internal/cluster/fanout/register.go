@@ -29,7 +29,8 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if err != nil {
 		return nil, err
 	}
-	assigned, err := r.assign(ctx, &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize})
+	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
+	assigned, err := r.assign(ctx, assign)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 			for j, i := range indexes {
 				share[j] = sessions[i]
 			}
-			places, err := r.register(ctx, room, assigned.Room, number, share, now)
+			places, err := r.register(ctx, room, assigned.Room, number, share, assign.Now)
 			for j, place := range places {
 				addresses[indexes[j]] = place.Address
 			}

@@ -27,7 +27,7 @@ type head struct {
 	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
 	Created int64 `cbor:",omitempty"`
 	Erasing bool
-	// ErasedNames has, in a home lane, when each was erased, by the hash of the participant's id.
+	// ErasedNames has when each was erased, by the hash of the participant's id.
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
