@@ -124,15 +124,10 @@ func TestPastIncidentsAreThoseOfDiagnose(t *testing.T) {
 		m.sendAll()
 		recording.WriteString((&room{cluster: c, id: m.id}).recording())
 	}
-	var want []incident.Incident
-	var gists []string
-	for line := range strings.Lines(mustRun(t, "diagnose", writeTemporary(t, recording.String()), "--incidents")) {
-		var i incident.Incident
-		check(t, json.Unmarshal([]byte(line), &i))
-		want, gists = append(want, i), append(gists, fmt.Sprint(i.Side, " ", i.Culprit, " ", i.Room, " ", i.Rooms, " ", i.Affected, " ", i.Status))
-	}
-	if !slices.Equal(gists, []string{"relay sin-1  1 5 final", "sender u-0 webinar 1 6 final", "relay fra-3  3 9 final"}) {
-		t.Fatalf("diagnose lists %q", gists)
+	want := diagnoseIncidents(t, recording.String())
+	gists := []string{"relay sin-1: 1 rooms, 5 of 5, final", "sender u-0: 1 rooms, 6 of 6, final", "relay fra-3: 3 rooms, 9 of 9, final"}
+	if !slices.Equal(gistsOf(want), gists) || want[1].Room != webinar.id {
+		t.Fatalf("diagnose lists %+v", want)
 	}
 	eventually(t, "the same incidents on the cluster", func() error {
 		if got := c.incidents(url.Values{}); !reflect.DeepEqual(got, want) {
@@ -173,6 +168,72 @@ func TestPastIncidentsAreThoseOfDiagnose(t *testing.T) {
 	if got := c.incidents(url.Values{"side": {"sender"}}); len(got) != 0 {
 		t.Errorf("an erased room still has %+v", got)
 	}
+}
+
+// expectIncidents waits until the cluster lists these, and they are what diagnose finds in the rooms but for their status.
+func (c *cluster) expectIncidents(when string, rooms []*meeting, gists ...string) {
+	c.t.Helper()
+	var recording strings.Builder
+	for _, m := range rooms {
+		recording.WriteString((&room{cluster: c, id: m.id}).recording())
+	}
+	want := diagnoseIncidents(c.t, recording.String())
+	eventually(c.t, "the incidents "+when, func() error {
+		got := c.incidents(url.Values{})
+		same := func(a, b incident.Incident) bool { a.Status = b.Status; return a == b }
+		if !slices.Equal(gistsOf(got), gists) || !slices.EqualFunc(got, want, same) {
+			return fmt.Errorf("the cluster has %+v, and diagnose %+v", got, want)
+		}
+		return nil
+	})
+}
+
+func diagnoseIncidents(t testing.TB, recording string) (found []incident.Incident) {
+	for line := range strings.Lines(mustRun(t, "diagnose", writeTemporary(t, recording), "--incidents")) {
+		var i incident.Incident
+		check(t, json.Unmarshal([]byte(line), &i))
+		found = append(found, i)
+	}
+	return found
+}
+
+func gistsOf(incidents []incident.Incident) (gists []string) {
+	for _, i := range incidents {
+		gists = append(gists, fmt.Sprintf("%s %s: %d rooms, %d of %d, %s", i.Side, i.Culprit, i.Rooms, i.Affected, i.Compared, i.Status))
+	}
+	return gists
+}
+
+func TestFinalIncidentsFollowLateReportsAndErasures(t *testing.T) {
+	c := start(t, launch.Config{Nodes: 3, NodeFlags: []string{"--lane-size=4"}})
+	opened := time.Now().Add(-10 * time.Minute).UnixMilli()
+	open := func(id string, hit bool) *meeting {
+		return c.openMeeting(meeting{id: id, relay: "fra-3", opened: opened, hit: hit}, 2)
+	}
+	webinar := c.openMeeting(meeting{id: "webinar", relay: "iad-1", opened: opened + 20_000, hit: true, uplink: true}, 7)
+	rooms := []*meeting{webinar, open("a", true), open("b", true), open("c", true), open("d", true), open("e", true)}
+	for _, m := range rooms {
+		m.sendAll()
+	}
+	sender := "sender u-0: 1 rooms, 6 of 6, final"
+	c.expectIncidents("at first", rooms, sender, "relay fra-3: 5 rooms, 5 of 5, final")
+
+	rooms = append(rooms, open("healthy", false))
+	rooms[6].sendAll()
+	c.expectIncidents("after a healthy room came late", rooms, sender, "relay fra-3: 5 rooms, 5 of 6, revised")
+
+	latecomer := c.openMeeting(meeting{id: webinar.id, relay: webinar.relay, opened: webinar.opened}, 8)
+	latecomer.sendAll() // only the eighth's are new
+	sender = "sender u-0: 1 rooms, 6 of 7, revised"
+	c.Kill(2)
+	insist(t, func(ctx context.Context) (any, error) { return nil, c.EraseRoom(ctx, "e") })
+	rooms = slices.Delete(rooms, 5, 6)
+	c.expectIncidents("after a healthy viewer came late and a room was erased", rooms, sender, "relay fra-3: 4 rooms, 4 of 5, revised")
+
+	for _, m := range rooms[2:5] {
+		insist(t, func(ctx context.Context) (any, error) { return nil, c.EraseRoom(ctx, m.id) })
+	}
+	c.expectIncidents("after all but one of the rooms that were hit are erased", slices.Delete(rooms, 2, 5), sender)
 }
 
 func TestAWebhookHearsOfAnIncidentThroughACrash(t *testing.T) {
