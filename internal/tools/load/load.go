@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/internal/tools/sim/mix"
@@ -36,9 +37,10 @@ type conductor struct {
 	api   *apiclient.Client
 	shown atomic.Int64
 
-	mu     sync.Mutex
-	result *tally.Result
-	asked  []*ticket
+	mu      sync.Mutex
+	result  *tally.Result
+	asked   []*ticket
+	delayed []crowd.Delayed
 }
 
 // Run runs one part of a benchmark against the plan's target, and ends by itself.

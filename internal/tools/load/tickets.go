@@ -10,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/internal/tools/sim/truth"
@@ -35,6 +36,22 @@ type ticket struct {
 	outcome           tally.Outcome
 	// digest is that of a final verdict.
 	digest string
+	// unknown is the session that it was about, if the cluster knew no such room or person.
+	unknown string
+}
+
+// countPremature counts the tickets that were rightly refused as unknown: they were due before their session's registration was acknowledged.
+func countPremature(asked []*ticket, delayed []crowd.Delayed) (count int64) {
+	registered := make(map[[2]string]int64, len(delayed))
+	for _, d := range delayed {
+		registered[[2]string{d.Room, d.Session}] = d.Registered
+	}
+	for _, t := range asked {
+		if t.unknown != "" && t.due <= registered[[2]string{t.room, t.unknown}] {
+			count++
+		}
+	}
+	return count
 }
 
 // draw returns the nth ticket, on what has happened by the time that it is due.
@@ -68,6 +85,9 @@ func (c *conductor) askTicket(ctx context.Context, n int64, due time.Time) {
 		if refused, ok := errors.AsType[*apierr.Error](err); ok {
 			t.outcome = tally.Refused
 			c.complain("ticket: refused as %s", refused.Code)
+			if refused.Code == apierr.UnknownRoom || refused.Code == apierr.UnknownParticipant {
+				t.unknown = drawn.Person.ID
+			}
 		} else {
 			c.complain("ticket: %s", tally.Reason(err))
 		}

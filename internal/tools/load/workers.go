@@ -55,7 +55,10 @@ func (c *conductor) runWorkers(ctx context.Context) (samples []crowd.Sample, err
 			if err != nil {
 				return fmt.Errorf("worker %d: %w", i, err)
 			}
-			c.count(func() { samples, err = append(samples, result.Samples...), c.result.Merge(result.Tally) })
+			c.count(func() {
+				samples, c.delayed = append(samples, result.Samples...), append(c.delayed, result.Delayed...)
+				err = c.result.Merge(result.Tally)
+			})
 			return err
 		})
 	}

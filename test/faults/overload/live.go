@@ -240,10 +240,8 @@ func (t *trial) judgeTickets(c *audience, from, to float64) {
 	outcomes, spread := c.result.Outcomes, answers.Spread()
 	fmt.Fprintf(t.out, "  tickets meanwhile: %v; in all: %v\n", spread, outcomes)
 	t.require(spread.P99 < float64(ticketsP99.Milliseconds()), "tickets took %.0f ms at p99", spread.P99)
-	// The benchmark also asks about those whose registration is still on its way, and "unknown" is then the answer.
-	unknown := c.result.Complaints["ticket: refused as unknown_room"] + c.result.Complaints["ticket: refused as unknown_participant"]
-	missed := outcomes[counted.Refused] + outcomes[counted.Failed] - unknown
-	t.require(missed == 0, "%d tickets were refused or failed", missed)
+	missed := outcomes[counted.Refused] + outcomes[counted.Failed] - c.result.Premature
+	t.require(missed == 0, "%d tickets were refused or failed, beside %d that came before their registration", missed, c.result.Premature)
 }
 
 // judgeRecovery wants the full rate soon after the cause has ended. A backlog is drained at no less.

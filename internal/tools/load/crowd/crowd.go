@@ -41,6 +41,7 @@ const (
 type Result struct {
 	Tally   *tally.Result
 	Samples []Sample
+	Delayed []Delayed
 }
 
 // Sample says that the first Acked reports of a seat's Nth session were acknowledged.
@@ -56,6 +57,8 @@ type session struct {
 	joins   int64 // when it registers and connects
 	keynote bool
 	token   string
+	// registered is when that was acknowledged, or 0.
+	registered int64
 
 	box     outbox.Outbox
 	backoff outbox.Backoff
@@ -110,7 +113,7 @@ func Run(ctx context.Context, p *plan.Plan, worker int) (*Result, error) {
 		return nil, err
 	}
 	c.countUnsent()
-	return &Result{Tally: c.tally, Samples: c.samples(rooms)}, c.tally.Merge(own)
+	return &Result{Tally: c.tally, Samples: c.samples(rooms), Delayed: c.delayed()}, c.tally.Merge(own)
 }
 
 // cast lists every session that the seats will hold.
@@ -150,7 +153,7 @@ func (c *crowd) register(ctx context.Context, arrivals chan<- *session) {
 		for room, joiners := range byRoom {
 			requests.Go(func() error {
 				for i, token := range c.tokens(ctx, room, joiners, due) {
-					joiners[i].token = token
+					joiners[i].token, joiners[i].registered = token, time.Now().UnixMilli()
 					arrivals <- joiners[i]
 				}
 				return nil

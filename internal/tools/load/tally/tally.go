@@ -42,6 +42,8 @@ type Result struct {
 	Checks       Checks   `json:"checks"`
 	Disk         Disk     `json:"disk"`
 	Chores       []Chore  `json:"chores,omitzero"`
+	// Premature counts the refused tickets whose person was unknown because their registration had not been acknowledged yet.
+	Premature int64 `json:"premature,omitzero"`
 	// Complaints counts what went wrong, by reason.
 	Complaints map[string]int64 `json:"complaints,omitzero"`
 }
@@ -202,6 +204,7 @@ func (r *Result) Merge(o *Result) error {
 	r.Reports.merge(o.Reports)
 	r.Keynote.merge(o.Keynote)
 	r.Dials += o.Dials
+	r.Premature += o.Premature
 	r.Chores = append(r.Chores, o.Chores...)
 	r.Lag.Merge(o.Lag)
 	r.Registration.Merge(o.Registration)
