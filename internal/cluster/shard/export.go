@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -87,7 +88,8 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 
 	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, ends: ends}
 	for _, block := range slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > c.sealed }) {
-		if err := s.exportBlock(ctx, block, &batch); err != nil {
+		// The oldest blocks of a room in constant use expire all the time. An export that began a moment later would lack them too.
+		if err := s.exportBlock(ctx, block, &batch); err != nil && (!errors.Is(err, errGone) || block.Ends.To > s.Tide().Expired) {
 			return err
 		}
 	}

@@ -667,7 +667,7 @@ paths:
         - {name: next, in: query, description: That of the page before., schema: {type: string}}
       responses:
         "200":
-          description: The sessions that overlap the span. There are none for an unknown person.
+          description: The sessions that overlap the span. A person who has none at any time gets 404.
           content:
             application/json:
               schema:

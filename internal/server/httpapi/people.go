@@ -46,6 +46,9 @@ func (s *Server) sessionsOfPerson(w http.ResponseWriter, c *call) error {
 	defer cancel()
 	return s.gates.timelines.pass(ctx, participant, func() error {
 		stays, err := s.desk.Stays(ctx, q)
+		if err == nil && len(stays.List) == 0 {
+			err = s.checkKnown(ctx, participant)
+		}
 		if err != nil {
 			return err
 		}
@@ -61,6 +64,19 @@ func (s *Server) sessionsOfPerson(w http.ResponseWriter, c *call) error {
 		}
 		return writeJSON(w, &page)
 	})
+}
+
+// checkKnown tells a person who was in no room during a span from one who never was.
+func (s *Server) checkKnown(ctx context.Context, participant string) error {
+	ever, err := s.desk.Stays(ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always, Limit: 1})
+	if err == nil && len(ever.List) == 0 {
+		return unknownPerson(participant)
+	}
+	return err
+}
+
+func unknownPerson(participant string) error {
+	return apierr.New(apierr.UnknownParticipant, "No room has a participant %q.", participant)
 }
 
 // erasePerson erases a participant's name in every room that they were in.
@@ -81,7 +97,7 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 			return err
 		}
 		if len(rooms) == 0 {
-			return apierr.New(apierr.UnknownParticipant, "No room has a participant %q.", participant)
+			return unknownPerson(participant)
 		}
 		var group errgroup.Group
 		group.SetLimit(roomsAtOnce)
