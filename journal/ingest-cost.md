@@ -130,3 +130,11 @@ I had expected to remove the reflection and the second poller. A second such run
 Two runs of 1.0.0 had 1 connection in 10,000 given up by its client for want of an answer. I could not make it happen again. The generator was made to print each one's state, and printed nothing in
 6.8 million dials on 12 nodes, 8 million on 3, an hour with churn, and 1.6 million against 1.0.0 itself, with the same generator code. Reading the acks' timing found no gap: the longest wait was 33.3 s of the 45 allowed.
 The one cause that I did see is a front whose loop is over 10 s behind, on starved cores. The benchmark now says whether it was a Welcome or an Ack that did not come.
+
+## An hour with churn
+
+The target was 5% from minute 10 to 60, and it is missed. I ran 90,000 real connections with a keynote of 60,000 and 5,000 tickets a minute, all on one machine of 8 cores.
+Memory went from 4.6 to 6.3 GiB, and the nodes' CPU from 2.4 to 4.8 cores. From minute 38 the machine was full, and 7% of the tickets were refused. The edges were flat, at 237 and 251 MB.
+
+Profiles put the growth in the tickets on an ageing keynote, and none in the write path. Reading blocks of history went from 6 to 19% of a node, and finding a name from 1 to 7%.
+The memory is the rosters and ledgers of people who have left, which a room keeps while it is asked about. The faster search of names in [polls](polls.md) came later, and the hour was not repeated.

@@ -43,7 +43,7 @@ The round trip alone would not do as the signal, since a slow disk makes it long
 Some waste is left. In `TestOverloadDoesNotFeedItself` the shard receives 1.4 times what it saves, because one client's backlog is not split and is larger than an edge's share.
 I first blamed the doubling of entries after a quick round trip, and made that wait for eight. It changed nothing, and was taken out.
 
-The leader's bound on unapplied log was 8 MiB, which is 2.7 s for a starved machine, and a ticket waits behind it. It is now what the machine applies in 40 ms, plus what is on its way to the disks.
+The leader's bound on unapplied log was 8 MiB, which is 2.7 s for a starved machine, and a ticket waits behind it. It is now what the machine applies in 100 ms, plus what is on its way to the disks.
 The speed is measured over the time for which the machine had work, so a quiet shard keeps the full 8 MiB.
 
 ## Clients wait for a turn
@@ -89,10 +89,13 @@ That left tickets at a p99 of about 1 s. The peak on two cores a node, with 10,0
 | --- | --- | --- |
 | 100 ms; 10 ms, 4 times | 901, 1,163 | 60 |
 | 40 ms; the same | 1,270, 725 | 56 |
-| **40 ms; 4 ms, 8 times** | 475, 315 | 56 |
+| 40 ms; 4 ms, 8 times | 475, 315 | 56 |
 | as the first, and a machine that a ticket waits for does not yield | 2,359, 1,319 | 42 |
 
 I had most hope for the last. With a keynote in eight of twelve shards, it only brings the long run queue back.
+
+I took the third, and it was wrong for larger machines. At 6 million on 12 nodes goroutines wait over 4 ms with cores to spare. The window closed, and the cluster saved 2 to 4 million a second.
+The floods of the trial fell to 51 to 62% too. So the window is 100 ms again, and it narrows only where Go has one or two cores. A node of 8 that is held to two from outside has the first row's p99.
 
 An execution trace on one core showed about 20 ms from the waking of any goroutine to its running. While a goroutine is runnable Go polls the network only every 10 ms, so I made the turns wait on a pipe in the poller
 in place of `Gosched` (`83d7388`). In 16 runs of the trial's `triple` and `quarter` it made no difference, and was taken out. A window of 15 ms gained little more, and saved less.
@@ -119,6 +122,7 @@ With still more turns the trial's 4,000 clients would all be waiting, and none w
 
 ## What is left
 
+- With a third of a core a node, as in the trial, tickets' p99 is 0.98 to 1.3 s, and the trial's limit is 1 s. A ticket is several rounds of goroutines, and each waits its turn in Go's run queue. Only a separate process or thread for reads would have a priority.
 - Turns are first come, first served, so in a long overload a keynote's host waits as long as any viewer. After two minutes on a quarter of the cores, a seventh of the provisional verdicts named the wrong sender.
   They say what is missing, and the first minute had almost none. A front does not know who is a sender; the token could tell it.
 - A leader waits only for its best follower, so a node that is much slower than the others falls behind for as long as the overload lasts.
