@@ -76,7 +76,38 @@ That costs nothing once the episode is over. It is a fact about the set of repor
 The target is one innocent in 10,000. [Accuracy](../docs/accuracy.md) has what was reached. Nearly all that remain in the fleets are a person's own fault that
 began within a second or two of their relay's. The simulator puts a tenth of its rooms' own faults within 4 s of the relay's, which is far more often than chance would.
 I also tried `inconclusive` when a relay's blip could explain the sender's loss in a longer episode. It mended 2 of 24 wrong verdicts in 800 rooms and broke two Firefox tickets.
-I stopped there: each further condition fitted the simulator's coincidences and not a cause.
+
+## Two faults at once
+
+The fleets still blamed an innocent in 0.32% of 31,754 tickets (40 seeds from 100), with 99.56% right. That left no room to decline right answers: 0.06% more would miss the other target.
+So I logged every verdict with its branch and facts, and counted the right and the wrong ones for each proposed condition before writing it.
+
+One branch, `senders-relay-failed-senders`, was wrong 16 times in 19. Other rooms had shown a 2 s blip, and rightly not convicted the relay of a 10 s episode.
+The rows after them then convicted it on the blip's marks in the room: both senders lost packets, or the round trips rose. Or they blamed the sender for the packets that the blip had lost.
+The cause was that other rooms only said whether the relay explains the episode, and not that it had failed in a part of it. They now say for how long.
+
+| step | right | wrong blame | provisional innocents in 10,000 |
+| --- | --- | --- | --- |
+| before | 99.56% | 0.32% | 14 |
+| a dated failure takes its marks with it, and half of an episode is explained only if the rooms began with it | 99.68% | 0.17% | 8 |
+| or ended with it; and a few rooms do not outweigh this room's round trips | 99.78% | 0.14% | 7 |
+| decline while only the sender's reports are missing, or its encoder fits too | 99.78% | 0.12% | 5 |
+
+The second row's condition broke 16 right verdicts: a person's hiccup just before a long failure makes the other rooms late, not unlike. The end tells more than the start.
+
+What is left is mostly two faults that start and end together, a failure of part of a relay that spares most of one room, and a link that few rooms cross. A ticket that ends wrong is
+wrong each time it is asked, so the provisional target needs about a tenth of the final one's misses. Declining cannot reach that without giving up right answers.
+
+I tried `inconclusive` for a blip of a room's only sender, with no sign of the relay, as undecidable tickets ask for.
+
+| declined | undecidable tickets mended, of 95 misled in 250 seeds | right verdicts lost |
+| --- | --- | --- |
+| half of the packets lost, for up to 3.5 s | 91 | 22 |
+| only an outage, under 3 s | 36 | 1, and both of Firefox's recorded `sender-blip` tickets |
+
+Both went. The recorded blip on a real uplink leaves the same reports as a relay's, and is held to be the sender's. For longer partial loss, declining would give up about nine right verdicts for each one mended.
+Those replies say "most likely", and other rooms settle them wherever the relay has any.
+One track that stops between two relays is now `inconclusive`. It had named the wrong relay 3 times in 7, and no customer is blamed either way.
 
 ## The table
 
@@ -90,4 +121,4 @@ With the rows shared, the disagreement that I found left was one track stuck bet
 
 Twenty alternating runs of `BenchmarkJudge/panel`, on a busy machine, gave a median of 256 µs before and 262 µs after, and at best 173 and 186 µs.
 A keynote's ticket in `BenchmarkKeynote/verdict` took 32, 34 and 47 ms before and 32, 43 and 41 ms after, which is all noise. Both include later work on the lanes.
-The seeds from 9,100,000 and 9,200,000 were meant for the manual, but I read their misses and mended some, so it has those from 9,300,000.
+The seeds from 9,100,000 and 9,200,000 were meant for the manual, but I read their misses and mended some, so it took those from 9,300,000, and after the work on two faults those from 9,400,000.

@@ -66,6 +66,8 @@ func (f *finding) notSender() string {
 		return fmt.Sprintf("%s of %s other viewers got the same sender well at that time.", number(others.spared), number(others.hit+others.spared))
 	case t.sender.Clean(t.HarmPercent):
 		return "The sender's own reports show no loss on the way to their relay."
+	case t.relaysLoss:
+		return "The sender lost only what a brief failure of their relay accounts for, and the interruption was longer."
 	case f.rule == ruleRelayRooms:
 		return "Other rooms on the relay, with other senders, were hit at the same time."
 	case f.rule == ruleRelayOverloaded, f.rule == ruleRelayStopped:
@@ -85,6 +87,8 @@ func (f *finding) notRelay() string {
 		return "The relay delivered the packets."
 	case f.Side == verdict.Viewer && peers.spared > 0:
 		return fmt.Sprintf("%s of %s others on the same relay were fine at that time.", number(peers.spared), number(peers.hit+peers.spared))
+	case f.Side == verdict.Viewer && t.relaysLoss:
+		return "The sender's relay failed briefly then, but its other rooms were back long before this person was."
 	case f.rule == ruleRoomsServed:
 		return "The other rooms on the same relay were fine at that time."
 	case f.Side == verdict.Viewer && t.Link.Queued():

@@ -31,6 +31,8 @@ type facts struct {
 	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
 	further *furtherEvidence
 	waits   waits
+	// relaysLoss says that the sender's lost packets are put down to a brief failure of its relay.
+	relaysLoss bool
 	// found is the result that is being challenged.
 	found result
 }
@@ -90,6 +92,7 @@ func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, bySender map[
 
 func (f *facts) decide() result {
 	f.waits = waits{}
+	f.relaysLoss = f.relaysLoss || f.lossWasRelays()
 	f.found = f.table().decide(f)
 	if challenged := challengeTable.decide(f); challenged.branch != "" {
 		return challenged

@@ -19,8 +19,15 @@ func blamesRelay(f *facts) bool { return f.found.Side == verdict.Relay }
 
 // blamesBelowSender: the blame is on the viewer's link, or on their relay for one stream. Both take the sender to be cleared.
 func blamesBelowSender(f *facts) bool {
-	return f.Viewer != nil && f.found.Cause == verdict.Downlink || f.found.rule == ruleRelayStream || f.found.rule == ruleRelayWithheld
+	return f.Viewer != nil && f.found.Cause == verdict.Downlink || blamesOneStream(f)
 }
+
+func blamesOneStream(f *facts) bool {
+	return f.found.rule == ruleRelayStream || f.found.rule == ruleRelayWithheld
+}
+
+// seenOnOneRelayOnly: all who took in the stream are on one relay and lost it, so nobody shows how far it got.
+func seenOnOneRelayOnly(f *facts) bool { return !f.elsewhere().any() && f.audience().spared == 0 }
 
 func nobodyGotItWhole(f *facts) bool { return f.fates(f.From, anywhere)[window.Clean] == 0 }
 
@@ -69,7 +76,23 @@ func bothRelaysTroubled(f *facts) bool {
 // or they lost another relay's senders. The sender took in nothing that would tell.
 func sendersRelayFailedSomeRooms(f *facts) bool {
 	home := f.sender.Relay
-	return f.failedInPart(home) && !f.senderReceivedWell() && (!sendersRelayLetOthersOut(f) || f.troubled(home))
+	if !f.failedInPart(home) || f.senderReceivedWell() {
+		return false
+	}
+	return f.troubled(home) || !sendersRelayLetOthersOut(f) && !f.peersUntroubled()
+}
+
+// peersUntroubled reports whether the round trips of several others in the room show that the part of the relay which serves it worked.
+func (f *facts) peersUntroubled() bool {
+	if f.Outage {
+		all, peers := f.peerAnswers()
+		return peers > 1 && answeredAsUsual(all)
+	}
+	if !f.sender.Queued() {
+		return false
+	}
+	delays := f.peerDelays()
+	return delays.hit == 0 && delays.spared > 1
 }
 
 // someRoomsSpared: the blamed relay failed only in part, so this room may have been spared too.

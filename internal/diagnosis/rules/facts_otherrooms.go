@@ -51,7 +51,7 @@ func (f *facts) roundTripsSettle() bool {
 	case !fetched && f.waits.own:
 		return true
 	case f.Outage:
-		return peersUnanswered(f) || all.Due >= 1000*convictingAnswers && stat.Percent(all.Seen, all.Due) >= usualAnswersPercent
+		return peersUnanswered(f) || answeredAsUsual(all)
 	}
 	return delays.hit+delays.spared >= unanimousWitnesses && (delays.hit == 0 || delays.spared == 0)
 }
@@ -68,11 +68,15 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	}
 	// A blip does not explain a long fault that happened to begin in it.
 	covered := rooms.Failure.Intersect(core).Length()
-	explains := 2*covered >= core.Length() || covered+lingersMs >= core.Length()
+	// Nor does a longer failure explain one that went on well after the other rooms were back.
+	endsAlike := rooms.Failure.To+lingersMs >= core.To || alikeShare(rooms) >= troubledPercent
+	explains := 2*covered >= core.Length() && endsAlike || covered+lingersMs >= core.Length()
 	// A mild fault spares some for a while by luck, but a severe one lasts as long for all whom it hits.
 	outlasts := !f.Cut && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+shift+f.ErrMs+lingersMs
 	severe := f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several
-	return explains && (!outlasts || !severe)
+	// An outage that began well into a failure is something new.
+	predates := f.Outage && !f.Midway && rooms.Alike < episode.Several && rooms.Failure.From < f.Span.From+shift-f.ErrMs-lingersMs
+	return explains && !predates && (!outlasts || !severe)
 }
 
 // failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers
@@ -84,6 +88,10 @@ func (f *facts) failedInPart(relay string) bool {
 	}
 	if alikeShare(rooms) < troubledPercent && !senderOnOtherRelay(f) && f.onRelay().hit < 2 {
 		// A worker serves whole rooms, and no link is on this way. Those few rooms lost some other relay's senders.
+		return false
+	}
+	if alikeShare(rooms) < troubledPercent && f.onRelay().hit < 2 && (viewerLostOwnPackets(f) || viewerQueued(f) && !f.Outage) {
+		// A link between relays neither delays a person's checks nor loses what they send.
 		return false
 	}
 	served := f.servedOn(relay)
@@ -151,7 +159,7 @@ func (f *facts) senderSingledOut(rooms *relayvote.Finding) bool {
 	case f.Outage:
 		// The relay's own trouble was a lesser one, if it went on answering the others as usual.
 		all, _ := f.peerAnswers()
-		return all.Due >= 1000*convictingAnswers && stat.Percent(all.Seen, all.Due) >= usualAnswersPercent
+		return answeredAsUsual(all)
 	}
 	delays := votes{}
 	if f.sender.Queued() {

@@ -13,20 +13,24 @@ import (
 func senderReported(f *facts) bool { return f.sender.Reported }
 
 // senderLostPackets: the relay told the sender of enough loss to explain what the viewers lost.
-func senderLostPackets(f *facts) bool { return f.sender.LossExplains(f.HarmPercent) }
+func senderLostPackets(f *facts) bool { return !f.relaysLoss && f.sender.LossExplains(f.HarmPercent) }
 
-func senderLostHeavily(f *facts) bool { return f.sender.LossPercent >= episode.SeverePercent }
+func senderLostHeavily(f *facts) bool {
+	return !f.relaysLoss && f.sender.LossPercent >= episode.SeverePercent
+}
 
 // senderLostAsMuch: the sender lost about as much as the viewer, who lost nobody else.
 func senderLostAsMuch(f *facts) bool {
-	return f.sender.LossPercent >= max(episode.SeverePercent, f.HarmPercent/2) && !lostOtherSenders(f) && !viewerQueued(f)
+	return senderLostHeavily(f) && f.sender.LossPercent >= f.HarmPercent/2 && !lostOtherSenders(f) && !viewerQueued(f)
 }
 
 // senderLostNoLess: the sender's loss is most of the viewer's, so little was added after it.
 func senderLostNoLess(f *facts) bool { return f.Lossy && 4*f.sender.LossPercent >= 3*f.LossPercent }
 
-// senderClean: the sender reported until a loss would have shown, and none did.
-func senderClean(f *facts) bool { return f.sender.Clean(f.HarmPercent) }
+// senderClean: the sender reported until a loss would have shown, and none did but what its relay caused.
+func senderClean(f *facts) bool {
+	return f.sender.Clean(f.HarmPercent) || f.relaysLoss && f.sender.Complete
+}
 
 // senderSteady: it kept its bitrate for longer than it would have on a bad path.
 func senderSteady(f *facts) bool { return f.sender.Steady(f.CoreSpan()) }

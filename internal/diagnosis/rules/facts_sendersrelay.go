@@ -232,6 +232,11 @@ func (f *facts) peerAnswers() (all episode.Answers, peers int) {
 
 func answered(a episode.Answers) bool { return a.Seen > 0 && a.Seen*strayAnswerShare >= a.Due }
 
+// answeredAsUsual reports whether many answers were due, and so many came that no large part of the relay had stopped.
+func answeredAsUsual(a episode.Answers) bool {
+	return a.Due >= 1000*convictingAnswers && stat.Percent(a.Seen, a.Due) >= usualAnswersPercent
+}
+
 // peersAnswered: their round trips went on changing while the stream was out.
 func peersAnswered(f *facts) bool {
 	all, _ := f.peerAnswers()

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,9 +14,12 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 )
 
-// otherRooms is ten rooms on each relay, of which so many are hit from second 20 to second 30. Their votes are counted as real ones are.
+// otherRooms is the rooms on each relay, ten unless given, of which so many are hit from second 20 to second 30, or in the seconds given.
+// Their votes are counted as real ones are.
 type otherRooms struct {
 	hit     map[string]int
+	rooms   int
+	seconds map[string][2]int
 	err     error
 	batches [][]string
 }
@@ -24,11 +28,12 @@ func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.
 	var relays []string
 	for _, q := range questions {
 		relays = append(relays, q.Relay)
+		failure := cmp.Or(o.seconds[q.Relay], [2]int{20, 30})
 		var tallies []relayvote.Tally
-		for room := range 10 {
+		for room := range cmp.Or(o.rooms, 10) {
 			tally := relayvote.Tally{Room: relayvote.IDOf(q.Relay, fmt.Sprint(room)), First: epoch / 1000, Counts: make([]relayvote.Counts, sceneMs/1000)}
 			for second := range tally.Counts {
-				if room < o.hit[q.Relay] && second >= 20 && second < 30 {
+				if room < o.hit[q.Relay] && second >= failure[0] && second < failure[1] {
 					tally.Counts[second][relayvote.Hit] = 3
 				} else {
 					tally.Counts[second][relayvote.Fine] = 3

@@ -44,7 +44,8 @@ var viewerTable = slices.Concat(
 			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
 			{"viewer-moved", all{viewerMoved, outage}, blame(viewersRelay), ruleRelayDied},
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
-			{"other-rooms-spared", all{otherRoomsClearViewersRelay}, blame(viewersDownlink), ruleRoomsServed},
+			// Few rooms cross a link between relays, and the rows for it need the sender's word on the whole episode.
+			{"other-rooms-spared", all{otherRoomsClearViewersRelay, not(allOf(unfinished, senderOnOtherRelay))}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
 			{"sender-kept-pace", all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
@@ -79,13 +80,16 @@ var upstream = table{
 	{all{everybodyHit}, []row{
 		{"senders-relay-abandoned", all{sendersRelayAbandoned}, blame(sendersRelay), ruleRelayDied},
 		{"senders-relay-other-rooms", all{otherRoomsConvictSendersRelay}, blame(sendersRelay), ruleRelayRooms},
-		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), not(senderLostPackets), otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
+		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), senderLostLittle, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 	}},
 	{all{everybodyHit, sendersRelayNamed}, []row{
 		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut)}, []row{
 		{"senders-relay-failed-viewers", all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
+	}},
+	// If other rooms date a failure of the relay and it was not convicted above, these are the marks of that lesser fault.
+	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut), not(sendersRelayFailedMeanwhile)}, []row{
 		{"senders-relay-failed-senders", all{sendersRelayFailedItsSenders}, blame(sendersRelay), ruleSenderRelay},
 		{"senders-relay-delayed-peers", all{not(sendersRelayServedOthers), not(senderUndelayed), peersDelayed}, blame(sendersRelay), ruleRelayOverloaded},
 		{"senders-relay-answered-nobody", all{outage, not(sendersRelayServedOthers), peersUnanswered}, blame(sendersRelay), ruleRelayStopped},
@@ -103,6 +107,7 @@ var upstream = table{
 	}},
 	{all{everybodyHit, hitOnSeveralRelays}, []row{
 		{"viewers-relay-delayed-peers", all{senderClean, senderOnOtherRelay, viewerQueued, viewersPeersDelayed}, blame(viewersRelay), ruleRelayOverloaded},
+		{"viewers-relay-failed-too", all{senderClean, senderOnOtherRelay, sendersRelayFailedMeanwhile, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 		{"senders-relay-kept-it", all{sendersRelayNamed, sparedOnSendersRelay}, blame(sendersRelay), ruleSenderRelay},
 		{"uplink-backed-off", all{senderClean, backedOffForUplink}, blame(sendersUplink), ruleUplink},
 		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
@@ -145,17 +150,28 @@ var challengeTable = table{
 	{all{blamesUplink}, []row{
 		{"several-senders", all{sendersRelayNamed, sendersLostTogether, not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleSeveralSenders},
 		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"queue-at-either", all{queueMayBeRelays}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"uplink-or-viewers-relay", all{not(senderLostPackets), not(severalHit), senderOnOtherRelay, viewersRelayFailedMeanwhile}, suspect(sendersUplink, viewersRelay), ruleContested},
 	}},
 	{all{blamesBelowSender, not(senderClean)}, []row{
 		{"sender-not-cleared", all{not(senderReported), nobodyGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"one-stream-before-sender-reports", all{not(senderReported), unfinished, blamesRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"relay-failed-before-sender-reports", all{not(senderReported), blamesCustomersLink, viewersRelayFailedMeanwhile}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"just-begun", all{not(senderReported), justBegun, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+	}},
+	{all{blamesBelowSender, senderShortOfCPU, senderMadeFewerFrames}, []row{
+		{"encoder-or-downlink", all{viewersRelayFailedMeanwhile}, suspect(sendersDevice, blamed), ruleContested},
+	}},
+	{all{blamesOneStream}, []row{
+		{"track-between-relays", all{oneTrackStopped, senderOnOtherRelay, seenOnOneRelayOnly}, suspect(sendersRelay, viewersRelay), ruleBetweenRelays},
 	}},
 	{all{blamesCustomersLink, unfinished}, []row{
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
 	}},
 	{all{blamesRelay, restsOnOtherRooms}, []row{
 		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
+		{"relay-or-encoder", all{senderMadeFewerFrames, not(lostInTransit)}, suspect(sendersDevice, blamed), ruleContested},
+		{"relay-before-sender-reports", all{not(senderReported), anyOf(unfinished, onlySenderStoppedReporting), everybodyHit, not(lostOtherSenders), not(sendersLostTogether)}, suspect(sendersUplink, blamed), ruleContested},
 		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
 	}},
 	{all{blamesRelay, restsOnOneCall}, []row{

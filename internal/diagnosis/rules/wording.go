@@ -74,6 +74,11 @@ var (
 		sentence: "Inconclusive: {viewer} lost {whose} {media} while their link carried the rest with no loss or delay, so either {suspects} held it back.",
 		missing:  "whether the relay or the app paused that stream",
 	}
+	ruleBetweenRelays = rule{
+		name:     "between-relays",
+		sentence: "Inconclusive: either {suspects}, because {sender}'s {media} left the sender and did not reach {audience}, and nobody shows how far it got.",
+		missing:  "a viewer of that track on another relay, or the relays' own records of it",
+	}
 	ruleUplinkOrRelay = rule{
 		name:     "uplink-or-relay",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} in an outage between the two, and nothing shows whether the relay was working.",
