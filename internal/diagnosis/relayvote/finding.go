@@ -51,6 +51,8 @@ type Finding struct {
 	Standing Standing
 	// Failure is, if the relay had Failed, from when to when. It is cut off soon after the episode's end.
 	Failure clock.Span
+	// FailedMs is for how much of the episode it had failed. A blip within a long one counts here, and is no Failure.
+	FailedMs int64
 	// Result counts the rooms and their sessions during the Failure, or else during the episode.
 	// Late reports often change Compared and Affected, so those must decide nothing and stay out of the digest.
 	Result
@@ -67,6 +69,9 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 	table := Count(tallies, reads)
 	episode := SecondsOver(q.Episode).Intersect(reads)
 	f := Finding{}
+	for _, run := range table.Failures(0) {
+		f.FailedMs += run.Span().Intersect(q.Episode).Length()
+	}
 	judged, counts := episode, func(Result) bool { return true }
 	if failure, found := table.explains(q.Episode, episode); found {
 		f.Standing, f.Failure = Failed, failure.Span()
