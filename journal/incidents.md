@@ -12,7 +12,7 @@ survive any node, and cost at most 5% more CPU.
 | question | options | chosen |
 | --- | --- | --- |
 | what to judge | every room's every slice is 1,000 searches a second at the peak, at about 15 ms each when there is something to find. By the clock, a past room would never be judged | notes made while saving, only for reports that fail the sieve, and kept with the shard's state |
-| who judges | each shard's leader would need notes forwarded between shards, for keynotes and for relays | one node pulls all notes. It also renews the relays' lease, and has the Prometheus series |
+| who judges | each shard's leader would need notes forwarded between shards, for keynotes and for relays | one node pulls all notes, and hands the cases out. It also renews the relays' lease, and has the Prometheus series |
 | the id | the exact start moves by a few ms with each late report, and every move would withdraw the incident | the start's 5 s. A lull of 5 s is what ends one, so two cannot collide |
 | the webhook's queue | in the judge's memory, a crash loses events | the shard derives events as it stores a judgement, in the same log entry |
 
@@ -50,7 +50,16 @@ On three nodes with a wide mix of 60,000, polled twice a second, a relay's incid
 In the same run's steady state the judge took 1.4% of the nodes' CPU, and its questions to lanes at most 4% more.
 Three earlier runs at 25,000, on a far busier machine, cost 8 to 10% more CPU with incidents than without. Neither the delay nor the steady cost has been measured at the peak.
 
-**One node is a hot spot.** On 24 nodes with 400,000 participants, the leader of shard 0 used 0.46 cores and the others 0.14. Half of that is asking every shard for each relay's slice.
-Asking for many relays in one round would remove most of it, and sharing the cases among the shards' leaders would spread the rest. Neither is built.
+**One node was a hot spot.** On 24 nodes with 400,000 participants, the leader of shard 0 used 0.46 cores and the others 0.14. Half of that was asking every shard for each relay's slice.
+A case is a pure function, so that leader now only picks the cases, and has each judged by the first copy to answer of the room's home shard, or of a shard that the relay's id picks.
+I did not take the shard's leader, as one that is paused would hold a turn for 10 s. The request carries the asker's time, so that a node with a wrong clock cannot end an incident.
+
+| 12 nodes on one machine, `bench --wide --relays 100 --participants 20000`, one run of each side by side | busiest node | over the mean | all nodes |
+| --- | --- | --- | --- |
+| one node judges | 0.156 cores | 1.24 | 1.51 cores |
+| the judging is spread | 0.135 cores | 1.09 | 1.48 cores |
+
+The run on 24 nodes has not been repeated. No more cases are judged early than before, so at the peak a small room's incident may still appear only when it is final.
+Asking for many relays in one round would cut the work itself, and is not built.
 
 A storm's tickets are not answered from the incident. They must list their own witnesses and give `diagnose`'s digest, and lanes already cache the counts that they share.

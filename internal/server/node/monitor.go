@@ -6,13 +6,13 @@ import (
 
 	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/webhook"
 )
 
-// monitoring describes the monitor, which runs while this node leads shard 0.
+// monitoring describes the monitor, which runs while this node leads shard 0, and lets this node judge for any.
 func (n *Node) monitoring(config Config) (monitor.Config, error) {
-	m := monitor.Config{Cluster: n.Router, Judge: query.New(n.Router, config.Now).JudgeCase, Now: config.Now, OnDuty: func() bool {
+	n.Router.ServeJudgements(n.server, n.admit)
+	m := monitor.Config{Cluster: n.Router, Judge: n.Router.JudgeCase, Now: config.Now, OnDuty: func() bool {
 		return n.Route.ClusterVersion() >= shard.VotesVersion && slices.Contains(n.host.Load().Leading(), 0)
 	}}
 	if config.Webhook == "" {

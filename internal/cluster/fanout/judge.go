@@ -1,0 +1,47 @@
+package fanout
+
+import (
+	"context"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/query"
+)
+
+const judgeMethod = "judge.v1"
+
+type judgeRequest struct {
+	Case     incident.Case
+	MayClose bool
+	// Now is the asker's, so that nodes whose clocks differ agree on whether an incident has ended.
+	Now int64
+}
+
+// JudgeCase has a case judged by a node that holds its room's home shard, or a shard that its relay's id picks.
+// Any node could judge it. This spreads the work over those that answer just now.
+func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j query.Judgement, err error) {
+	id := uint32(xxhash.Sum64String(c.Relay) % uint64(r.cluster.Shards()))
+	if c.Room != "" {
+		if id, err = r.ShardOfIncidents(ctx, c.Subject); err != nil {
+			return j, err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	addr := r.copyToTry(id, r.readQuorum(ctx, []uint32{id}).order()[id], 0)
+	judged, err := rpc.Ask[query.Judgement](ctx, r.peers, addr, judgeMethod, r.address(judgeRequest{c, mayClose, r.now().UnixMilli()}))
+	if err != nil {
+		return j, err
+	}
+	return *judged, nil
+}
+
+// ServeJudgements answers other nodes' JudgeCase.
+func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
+	on.Handle(judgeMethod, answering(gate, func(ctx context.Context, request *judgeRequest) (query.Judgement, error) {
+		return query.New(r, func() time.Time { return time.UnixMilli(request.Now) }).JudgeCase(ctx, request.Case, request.MayClose)
+	}))
+}
