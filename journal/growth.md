@@ -42,6 +42,6 @@ A step for evening out zones was built for one made-up case, twelve busy shards 
 - The first run looked like a planner that did nothing. One lane was 27% of its load, and no placement can split a lane.
 - In all but the fourth, tickets went to the three founders, which then used two to three times the CPU of the rest. The script now sends them to the edges.
 - **By CPU the busiest node is not within 20% of the mean.** The leader of shard 0 also watches for incidents, which cost it about 0.13 cores at 100,000 participants and 0.3 at 400,000.
-  In the fourth run it had 238% of the mean, the next node 129%, and the other 22 at most 115%. Spreading that work is what is left to do.
+  In the fourth run it had 238% of the mean, the next node 129%, and the other 22 at most 115%. The judging has since been [spread](incidents.md#results), and this run has not been repeated.
 - On 100 nodes, five minutes are too few. Twelve shards still had most sessions, and those stay for 5 to 35 minutes. Only a split would be quicker.
 - The run of 400,000 was also tried on a quiet machine, and had given no result when it was left, with a limit of 560 s for each try. Here it took 535 s, of which 150 were the load generator's own checks.
