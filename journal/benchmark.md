@@ -28,3 +28,13 @@ Regenerating them into `internal/query/offline` takes seconds, and also catches 
   where 9,805 were offered. Dividing by what was offered would flatter a cluster with a backlog. Now it is the offered count only if everything was acknowledged as the rooms closed.
 - The rooms first closed as the measured time ended. The rush of last reports and closing sockets raised the last slice's ack p99 from 93 ms to 737 ms. They now close 2 s later.
 - 18,000 participants an edge is exactly its limit. With churn, 300 to 700 connections a run were turned away, so an edge now gets 17,000.
+
+## Two false alarms of the digest check
+
+After an overload of minutes, four verdicts of one room once differed from `diagnose`. I suspected late votes. It was the check of that hour, which judged a room alone while the cluster already read other rooms.
+With no overload at all, `bench --wide --participants 8000 --seed 2` gives 21 differences in 175 digests just before 013abba, four or five to a room, and none in 193 at that commit.
+An overload of one core, with acks up to 65 s late and an allowance of 20 s, gave none in 205.
+
+The search found a second. A final verdict of the run was held against all the reports, also those that came late and revised it. With the clients stopped for 45 s and an allowance of 3 s, 7 of 24 final verdicts differed.
+Skipping those would have left unchecked the verdicts most likely to be wrong. Now such a verdict must be `revised` and right today, and its final digest must be that of the reports and votes that were in time. In the same trial none of 24 differ.
+Sessions that were registered late are still taken as present, as the export does not say when they came. That can raise a false alarm.

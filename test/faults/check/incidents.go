@@ -23,7 +23,7 @@ func (c *checker) scope(i record.Incident) []*room {
 	return rooms
 }
 
-// punctual reports whether all of the rooms' reports came within the allowance. A final incident is not judged again for healthy ones that did not.
+// punctual reports whether all of the rooms' reports came within the allowance. After one that did not, a final incident takes some seconds to be judged again.
 func (c *checker) punctual(rooms []*room) bool {
 	for _, r := range rooms {
 		for _, s := range r.sessions {
