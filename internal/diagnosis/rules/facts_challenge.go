@@ -95,6 +95,13 @@ func (f *facts) peersUntroubled() bool {
 	return delays.hit == 0 && delays.spared > 1
 }
 
+// fewBehindOneLink: the few who were hit all depend on one link between relays, which most other rooms do not cross.
+func fewBehindOneLink(f *facts) bool {
+	return senderOnOtherRelay(f) && !hitOnSeveralRelays(f) && f.audience().hit < crowd
+}
+
+func blamedRelayServedOtherRooms(f *facts) bool { return f.otherRoomsClear(f.found.Culprit) }
+
 // someRoomsSpared: the blamed relay failed only in part, so this room may have been spared too.
 func someRoomsSpared(f *facts) bool { return hitShare(f.otherRoomsOn(f.found.Culprit)) < wholePercent }
 

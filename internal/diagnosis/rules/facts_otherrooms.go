@@ -35,7 +35,7 @@ func (f *facts) settles(relay string) bool {
 		return false
 	}
 	// All of its crowd was hit. That is the relay's doing, unless it is the sender's.
-	return senderClean(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
+	return senderClean(f) && !outageUnbooked(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
 }
 
 // roundTripsSettle reports whether a crowd's round trips all agree on the sender's relay, as they do when a keynote loses its only sender.

@@ -63,6 +63,15 @@ func senderUnanswered(f *facts) bool {
 	return f.sender.CutOff || !answered(answers) && answers.Due >= 1000*tellingAnswers
 }
 
+// outageUnbooked: several viewers, and all, got nothing of this sender alone, who counts no loss and shows no answer from its relay.
+// Loss is booked only if the relay reports the gap afterwards, so its absence does not show that the uplink worked.
+func outageUnbooked(f *facts) bool {
+	if !f.Outage || !senderClean(f) || oneTrackStopped(f) || answered(f.sender.Answers) || f.sender.HeardRelay {
+		return false
+	}
+	return severalHit(f) && nobodyGotItWhole(f) && !f.anyOther(func(from string) bool { return f.countWithOwn(from, without(f.From)).most() })
+}
+
 // senderUndelayed: the sender's round trip is known, and did not rise. An overloaded relay would have delayed it.
 func senderUndelayed(f *facts) bool {
 	return f.sender.Reported && f.sender.UsualRTT > 0 && !f.sender.Delayed()

@@ -99,6 +99,35 @@ func TestOtherRooms(t *testing.T) {
 	}
 }
 
+// A relay need not report the packets that an outage cost, so a host's count of none does not convict it.
+func TestALostHostConvictsNoHealthyRelay(t *testing.T) {
+	t.Parallel()
+	for _, audience := range []string{"v1..4 relay=a", "v1..60 relay=a", "v1..12 relay=a\nw1..12 relay=b", "v1..60 relay=b"} {
+		for _, c := range []struct {
+			script string
+			hit    int
+			want   string
+		}{
+			{"20..30 uplink host", 0, "inconclusive"},
+			{"host backoff=no\n20..30 uplink host", 0, "inconclusive"},
+			{"20..30 whole-relay a", 10, "relay a"},
+		} {
+			room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam lies=fine\n"+audience+"\n"+c.script).play(), nil)
+			for _, person := range []string{"v1", "host"} {
+				v := must(rules.Judge(room, person, wholeSpan, rules.Options{Others: &otherRooms{hit: map[string]int{"a": c.hit}}}))(t)
+				if blame(v.Blame) != c.want {
+					t.Errorf("%q, %q, %s: [%s] %s; want %s", audience, c.script, person, v.Branch, v.Sentence, c.want)
+				}
+			}
+		}
+	}
+	// The host's round trip stands still while the viewers' go on changing.
+	room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam lies=fine wavers=yes\nv1..60 relay=a wavers=yes\n20..34 uplink host").play(), nil)
+	if v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{}))(t); blame(v.Blame) != "sender uplink host" {
+		t.Errorf("[%s] %s", v.Branch, v.Sentence)
+	}
+}
+
 func TestOtherRoomsOutOfReachGiveNoVerdict(t *testing.T) {
 	room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam\nv1 relay=a\n20..30 whole-relay a").play(), nil)
 	if v, err := rules.Judge(room, "v1", wholeSpan, rules.Options{Others: &otherRooms{err: errOutOfReach}}); !errors.Is(err, errOutOfReach) {

@@ -98,6 +98,7 @@ var upstream = table{
 		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(roundTripsCannotTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
 		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
 		{"uplink-unanswered", all{outage, not(senderClean), senderUnanswered, not(pointsAtViewersEnd), sendersRelayWorked}, blame(sendersUplink), ruleUplink},
+		{"uplink-unanswered-unbooked", all{outageUnbooked, senderUnanswered, peersAnswered}, blame(sendersUplink), ruleUplink},
 		{"encoder-cpu", all{encoderSaysCPU}, blame(sendersDevice), ruleEncoder},
 		{"uplink-queue", all{senderQueuedAlone}, blame(sendersUplink), ruleUplink},
 		{"uplink-bandwidth", all{encoderSaysBandwidth, not(lostInTransit)}, blame(sendersUplink), ruleUplink},
@@ -173,6 +174,9 @@ var challengeTable = table{
 		{"relay-or-encoder", all{senderMadeFewerFrames, not(lostInTransit)}, suspect(sendersDevice, blamed), ruleContested},
 		{"relay-before-sender-reports", all{not(senderReported), anyOf(unfinished, onlySenderStoppedReporting), everybodyHit, not(lostOtherSenders), not(sendersLostTogether)}, suspect(sendersUplink, blamed), ruleContested},
 		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms), outageUnbooked}, []row{
+		{"one-sender-on-healthy-relay", all{not(fewBehindOneLink), blamedRelayServedOtherRooms, not(peersUnanswered)}, suspect(sendersUplink, blamed), ruleUnbooked},
 	}},
 	{all{blamesRelay, restsOnOneCall}, []row{
 		{"call-on-healthy-relay", all{otherRoomsClearViewersRelay}, suspect(viewersRelay, viewersDownlink), ruleOneCall},

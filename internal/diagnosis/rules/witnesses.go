@@ -66,6 +66,8 @@ func (f *finding) otherRooms() *relayvote.Finding {
 	switch {
 	case f.rule == ruleRelayRooms:
 		relay = f.Culprit
+	case f.rule == ruleUnbooked:
+		relay = t.found.Culprit
 	case f.sign == otherRooms, f.rule == ruleOneCall, t.relaysLoss && f.Side == verdict.Viewer:
 		relay = t.sender.Relay
 	case f.Cause == verdict.Downlink && (f.rule == ruleRoomsServed || f.rule == ruleQueue) && otherRoomsClearViewersRelay(t):

@@ -74,6 +74,11 @@ var (
 		sentence: "Inconclusive: {viewer} lost {whose} {media} while their link carried the rest with no loss or delay, so either {suspects} held it back.",
 		missing:  "whether the relay or the app paused that stream",
 	}
+	ruleUnbooked = rule{
+		name:     "only-this-sender",
+		sentence: "Inconclusive: either {suspects}, because {audience} got nothing of {sender}, who counted no loss, while the relay's other rooms were fine.",
+		missing:  "the relay's own record of whether the sender's packets reached it",
+	}
 	ruleBetweenRelays = rule{
 		name:     "between-relays",
 		sentence: "Inconclusive: either {suspects}, because {sender}'s {media} left the sender and did not reach {audience}, and nobody shows how far it got.",
