@@ -109,6 +109,15 @@ Both went. The recorded blip on a real uplink leaves the same reports as a relay
 Those replies say "most likely", and other rooms settle them wherever the relay has any.
 One track that stops between two relays is now `inconclusive`. It had named the wrong relay 3 times in 7, and no customer is blamed either way.
 
+On the seeds from 9,400,000, whose misses I did not read, the fleets have 0.09% wrong blame and 800 rooms 0.15%, so the final targets are met. The provisional one is missed in every set, by 1.4 to 5.5 in 10,000,
+and 98 of 435 undecidable tickets in single rooms name a wrong culprit. The 57 kinds have the same counts there with the rules from before this work, so their 18 provisional innocents, against 4 on the earlier seeds, are the seeds' doing.
+
+## A host who books no loss
+
+A sender's `lost` comes from the relay, which need not report the gap after an outage. A count of none cleared the uplink, the crowd then settled the room, and its relay was blamed without a look at its other rooms.
+Such an outage no longer settles a room. If the host's round trip stood still while the viewers' changed, it is the uplink. Otherwise healthy other rooms make it `inconclusive`.
+Doing that for a few viewers behind one link between relays lost 6 right verdicts of 8,475, so those keep the link. The simulator's senders book an outage once it is over, so only scripts test this.
+
 ## The table
 
 The decision was 600 lines of control flow with 43 tests of whether there was a viewer. It is now rows of named facts, with one table for a viewer's episode and one for an audience's.
