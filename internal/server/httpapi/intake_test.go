@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -166,6 +167,7 @@ func TestIngestHearsWhichPostsArePatient(t *testing.T) {
 func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newRig(t)
+		b.gates.posts = newGate("posts of reports", admission{turns: 64, queue: maxPostsOfASession, wait: time.Second}) // the real sizes go by the cores
 		token := b.register("7731", "u-1", "Anna")
 		at, _, err := b.Keys.Session(token, b.Now())
 		if err != nil {

@@ -59,7 +59,7 @@ func newGates() gates {
 		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),
 		// A post holds its turn until it is committed, which takes 150 ms when a flood fills the cores. The turns must be enough
 		// to fill a core meanwhile, or it goes to refusals: a client whose post is waiting sends no other. They queue by lane, as a token names no room.
-		posts: newGate("posts of reports", admission{turns: 704 * cores, queue: 16 * cores, wait: 1300 * time.Millisecond}),
+		posts: newGate("posts of reports", admission{turns: 896 * cores, queue: 16 * cores, wait: 1300 * time.Millisecond}),
 		// An export keeps a core busy, so they get at most half of them.
 		exports: newGate("exports", admission{turns: max(2, cores/2), queue: 32, wait: 5 * time.Second}),
 		// One backup at a time, and beside it one other change.
