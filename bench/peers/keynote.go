@@ -60,7 +60,7 @@ func (k *keynote) complainants() (people []string, err error) {
 }
 
 func (k *keynote) ticket(participant string) (*verdict.Verdict, error) {
-	return k.desk().Verdict(context.Background(), k.room.ID, participant, k.last(ticketSeconds), query.Options{})
+	return k.service().Verdict(context.Background(), k.room.ID, participant, k.last(ticketSeconds), query.Options{})
 }
 
 // coldAndWarm asks each question after a restart, and then again. It returns the medians.
@@ -145,7 +145,7 @@ func timeTimelines(dir string, t *table) error {
 		for _, seconds := range []int{ticketSeconds, hourSeconds} {
 			var body []byte
 			cold, warm, err := k.coldAndWarm(fmt.Sprintf("timeline-%d-%s", seconds, state), people, func(participant string) error {
-				shown, err := k.desk().Timeline(context.Background(), k.room.ID, query.View{Span: k.last(seconds), Participant: participant})
+				shown, err := k.service().Timeline(context.Background(), k.room.ID, query.View{Span: k.last(seconds), Participant: participant})
 				if err == nil {
 					body, err = json.Marshal(shown, json.Deterministic(true))
 				}

@@ -13,7 +13,7 @@ import (
 	"example.com/freezeframe/internal/query"
 )
 
-func (r *replicas) desk() *query.Desk {
+func (r *replicas) service() *query.Service {
 	return query.New(r, func() time.Time { return time.UnixMilli(r.now) })
 }
 

@@ -38,7 +38,7 @@ func timeRoutes(dir string, t *table) error {
 func (k *keynote) routes(shape, viewer string) (costs []string, _ error) {
 	ctx, id, span := context.Background(), k.room.ID, k.last(ticketSeconds)
 	ticket := func(participant string, opt query.Options) func() (any, error) {
-		return func() (any, error) { return k.desk().Verdict(ctx, id, participant, span, opt) }
+		return func() (any, error) { return k.service().Verdict(ctx, id, participant, span, opt) }
 	}
 	for _, route := range []struct {
 		name string
@@ -47,10 +47,10 @@ func (k *keynote) routes(shape, viewer string) (costs []string, _ error) {
 		{"that viewer's ticket", ticket(viewer, query.Options{})},
 		{"the host's", ticket(k.room.Stage[0].Participant, query.Options{})},
 		{"a speaker's with all witnesses", ticket(k.room.Stage[1].Participant, query.Options{AllWitnesses: true})},
-		{"timeline", func() (any, error) { return k.desk().Timeline(ctx, id, query.View{Span: span}) }},
-		{"episodes", func() (any, error) { return k.desk().Episodes(ctx, id, span) }},
-		{"moment", func() (any, error) { return k.desk().Moment(ctx, id, span.To-60_000) }},
-		{"person", func() (any, error) { return k.desk().Person(ctx, id, query.View{Span: span, Participant: viewer}) }},
+		{"timeline", func() (any, error) { return k.service().Timeline(ctx, id, query.View{Span: span}) }},
+		{"episodes", func() (any, error) { return k.service().Episodes(ctx, id, span) }},
+		{"moment", func() (any, error) { return k.service().Moment(ctx, id, span.To-60_000) }},
+		{"person", func() (any, error) { return k.service().Person(ctx, id, query.View{Span: span, Participant: viewer}) }},
 	} {
 		cold, warm, err := k.coldAndWarm(shape+"-"+strings.Fields(route.name)[0], []string{""}, func(string) error {
 			_, err := route.ask()

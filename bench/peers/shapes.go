@@ -61,7 +61,7 @@ func (k *keynote) tickets(name string, n, seconds int) (string, time.Duration, e
 		}
 		span = clock.Span{From: span.From - earlier, To: span.To - earlier}
 		p := k.room.At((i*7919+k.room.Size/2)%k.room.Size, (span.From+span.To)/2)
-		return k.desk().Verdict(context.Background(), k.room.ID, p.Participant, span, query.Options{})
+		return k.service().Verdict(context.Background(), k.room.ID, p.Participant, span, query.Options{})
 	})
 }
 
@@ -115,7 +115,7 @@ func timeGallery(dir string, t *table) error {
 	}
 	for _, seconds := range []int{ticketSeconds, hourSeconds} {
 		cold, warm, err := k.coldAndWarm("gallery-timeline", []string{room.Stage[1].Participant}, func(participant string) error {
-			_, err := k.desk().Timeline(context.Background(), room.ID, query.View{Span: k.last(seconds), Participant: participant})
+			_, err := k.service().Timeline(context.Background(), room.ID, query.View{Span: k.last(seconds), Participant: participant})
 			return err
 		})
 		if err != nil {
@@ -192,7 +192,7 @@ func timeReuse(dir string, t *table) error {
 			at := k.now - 60_000
 			p := k.room.At((i*7919+100)%k.room.Size, at)
 			text := fmt.Sprintf("%s, room %s, around %s", p.Name, k.room.ID, time.UnixMilli(at).UTC().Format("15:04"))
-			return askAgain(k.desk(), text, p.Participant)
+			return askAgain(k.service(), text, p.Participant)
 		})
 		if k.close(); err != nil {
 			return err

@@ -105,7 +105,7 @@ func (s *storm) ask(n int, t mix.Ticket) (*verdict.Verdict, error) {
 }
 
 // askAgain asks in free text and, as an agent would, chooses the participant if several fit.
-func askAgain(d *query.Desk, text, participant string) (*verdict.Verdict, error) {
+func askAgain(d *query.Service, text, participant string) (*verdict.Verdict, error) {
 	ctx := context.Background()
 	v, err := d.Ask(ctx, text, "UTC", query.Options{})
 	if apierr.Is(err, apierr.Ambiguous) {

@@ -26,12 +26,12 @@ Edges can be started and stopped at will.`,
 			if err := cmp.Or(validateLaneSize(&config), validatePeers(config.Peers)); err != nil {
 				return usageError{err}
 			}
-			shared.front.Edge = true
+			shared.gateway.Edge = true
 			forgetDefaults(cmd.Flags(), &config)
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				member, err := node.Connect(ctx, config)
-				go runtimetune.Economize(ctx) // only now, as the front is about to size its queues by the number of threads
+				go runtimetune.Economize(ctx) // only now, as the gateway is about to size its queues by the number of threads
 				return member, err
 			})
 		},

@@ -35,13 +35,13 @@ func init() {
 
 // serving is the flags that a node and an edge share.
 type serving struct {
-	front               gateway.Config
+	gateway             gateway.Config
 	logLevel, logFormat string
 }
 
 // tuningFlags are those that up passes on to every process.
 func (s *serving) tuningFlags() *pflag.FlagSet {
-	f, c := pflag.NewFlagSet("", pflag.ContinueOnError), &s.front
+	f, c := pflag.NewFlagSet("", pflag.ContinueOnError), &s.gateway
 	f.StringSliceVar(&c.Origins, "origins", nil, "the `origins` of web pages that may send reports, such as https://app.example.com, or *")
 	f.DurationVar(&c.TokenLife, "token-life", auth.DefaultTokenLife, "how long a session's token lasts")
 	f.DurationVar(&c.TicketWait, "ticket-wait", httpapi.DefaultTicketWait, "how long a ticket may take before it is refused")
@@ -53,7 +53,7 @@ func (s *serving) tuningFlags() *pflag.FlagSet {
 }
 
 func (s *serving) addFlags(f *pflag.FlagSet) {
-	c := &s.front
+	c := &s.gateway
 	f.StringVar(&c.Listen, "listen", "127.0.0.1:7400", "the `host:port` of the API, the console and the report stream")
 	f.StringVar(&c.KeysFile, "keys", "", "the cluster's keys `file` (required)")
 	f.StringVar(&c.CertFile, "tls-cert", "", "a PEM `file` with the certificate chain; a renewed one is used within a minute")
@@ -96,13 +96,13 @@ func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
 	if err != nil {
 		return err
 	}
-	if err := s.front.Validate(); err != nil {
+	if err := s.gateway.Validate(); err != nil {
 		return usageError{err}
 	}
 	slog.SetDefault(slog.New(handler))
 	// Go does not see a container's memory limit. Where there is none, or GOMEMLIMIT is set, this does nothing.
 	_, _ = memlimit.Set()
 	go runtimetune.KeepHugePages(cmd.Context())
-	s.front.Version, s.front.Now = version(), wallClock
-	return gateway.Run(cmd.Context(), s.front, join)
+	s.gateway.Version, s.gateway.Now = version(), wallClock
+	return gateway.Run(cmd.Context(), s.gateway, join)
 }

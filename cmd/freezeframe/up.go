@@ -34,7 +34,7 @@ and the nodes keep the peer ports of the first run, whatever --port is now.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, badLog := shared.logHandler(cmd.ErrOrStderr())
-			if err := cmp.Or(config.Validate(), shared.front.ValidateTuning(), validateStorage(&storage), badLog); err != nil {
+			if err := cmp.Or(config.Validate(), shared.gateway.ValidateTuning(), validateStorage(&storage), badLog); err != nil {
 				return usageError{err}
 			}
 			config.EdgeFlags = changedFlags(tuning)

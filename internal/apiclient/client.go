@@ -1,6 +1,6 @@
 // Package apiclient calls a cluster's HTTP API, and tries another node when one is slow or away.
 //
-// A refusal by the cluster is returned as an *Error, which wraps a *refusal.Error.
+// A refusal by the cluster is returned as an *Error, which wraps a *apierr.Error.
 package apiclient
 
 import (

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// leastEntryBytes lets hundreds of fronts share a shard that is short of CPU.
+	// leastEntryBytes lets hundreds of gateways share a shard that is short of CPU.
 	leastEntryBytes = 4 << 10
 	// Entries double while they are saved within quickEntry, and grow slowly while they wait no longer than that in the leader's queue.
 	quickEntry = 200 * time.Millisecond
@@ -17,7 +17,7 @@ const (
 	firstPause, lastPause = 25 * time.Millisecond, 400 * time.Millisecond
 )
 
-// congestion finds this front's share of a shard, as TCP finds its share of a link. A leader queues the
+// congestion finds this gateway's share of a shard, as TCP finds its share of a link. A leader queues the
 // entries that it has no room for, and refuses those that have waited too long. Each refusal halves the next entry.
 type congestion struct {
 	entryBytes int
@@ -52,10 +52,10 @@ func (c *congestion) refused(took time.Duration, size int) time.Duration {
 	return rand.N(2 * c.pause) //nolint:gosec // jitter
 }
 
-// restart follows an outage, after which all fronts have a backlog at once.
+// restart follows an outage, after which all gateways have a backlog at once.
 func (c *congestion) restart() { c.entryBytes, c.roundTrip = leastEntryBytes, queueTime }
 
-// queueBytes is about what the shard takes from this front in queueTime.
+// queueBytes is about what the shard takes from this gateway in queueTime.
 func (c *congestion) queueBytes() int {
 	return max(c.entryBytes*int(queueTime/max(c.roundTrip, time.Millisecond)), 2*c.entryBytes, leastQueueBytes)
 }

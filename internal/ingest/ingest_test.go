@@ -207,15 +207,15 @@ func TestManyStreamsThatAwaitAcksShareTheNextRound(t *testing.T) {
 }
 
 func TestALayoutThatAnotherConnectionReplacedIsSentAgain(t *testing.T) {
-	for _, sameFront := range []bool{true, false} {
+	for _, sameGateway := range []bool{true, false} {
 		run(t, ingest.Options{}, func(r rig) {
 			s, other := r.open(anna), r
-			if !sameFront {
+			if !sameGateway {
 				other.Batcher = ingest.New(r.shards, ingest.Options{})
 				defer other.Close()
 			}
 			s.Add(time.Now(), toRun(reports("a", 0, 1)))
-			if !sameFront {
+			if !sameGateway {
 				time.Sleep(time.Second)
 			}
 			r.want(other.save(anna, reports("b", 1, 1)), "")
@@ -224,7 +224,7 @@ func TestALayoutThatAnotherConnectionReplacedIsSentAgain(t *testing.T) {
 			time.Sleep(time.Second)
 			r.wantSaved(anna, slices.Concat(reports("a", 0, 1), reports("b", 1, 1), reports("a", 2, 2)))
 			if got := s.Progress(); got != (ingest.Progress{Accepted: 3}) {
-				r.Errorf("same front %v: progress %+v", sameFront, got)
+				r.Errorf("same front %v: progress %+v", sameGateway, got)
 			}
 		})
 	}

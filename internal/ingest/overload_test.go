@@ -113,7 +113,7 @@ func (all *clients) run(ctx context.Context, b *ingest.Batcher, at command.Addre
 	}
 }
 
-// Twenty fronts share a shard, which loses most or all of its speed for a minute.
+// Twenty gateways share a shard, which loses most or all of its speed for a minute.
 func TestOverloadDoesNotFeedItself(t *testing.T) {
 	const fronts, clientsEach = 20, 100
 	wide := ingesttest.Reports("a", 0, 1)

@@ -167,7 +167,7 @@ func (q *queue) run() {
 	}
 }
 
-// take returns the next entry, of no more than this front's share.
+// take returns the next entry, of no more than this gateway's share.
 func (q *queue) take() *entry {
 	q.mu.Lock()
 	defer q.mu.Unlock()

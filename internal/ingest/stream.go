@@ -76,8 +76,8 @@ func (s *Stream) Close() {
 	s.queue.batcher.sessions.leave(s.at)
 }
 
-// Footprint is the session's memory that Add reads, for a caller that fetches it ahead.
-func (s *Stream) Footprint() (stream, allowance prefetch.Span) {
+// PrefetchList is the session's memory that Add reads, for a caller that fetches it ahead.
+func (s *Stream) PrefetchList() (stream, allowance prefetch.Span) {
 	return prefetch.Of(s), prefetch.Of(s.allowance)
 }
 

@@ -83,7 +83,7 @@ func (s *Stream) GiveUp() {
 	}
 }
 
-// Backoff is how much longer than usual a refused client should stay away. Each try costs its front three messages, and those
+// Backoff is how much longer than usual a refused client should stay away. Each try costs its gateway three messages, and those
 // who have waited long bring so much that a few of them fill the shard. A shard that is out of reach may be back with room for all.
 func (s *Stream) Backoff() time.Duration {
 	q := s.queue

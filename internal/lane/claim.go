@@ -10,19 +10,19 @@ import (
 func (l *Lane) VoteAs(voter votes.Voter) { l.voter = voter }
 
 // Claim returns what the lane's sessions owe their relays. It must directly follow Advance.
-func (l *Lane) Claim(tide watermark.Tide) votes.Claim {
+func (l *Lane) Claim(logTime watermark.LogTime) votes.Claim {
 	c := votes.Claim{Watermark: l.watermark, Frontier: l.watermark, Unheard: clock.Always.To, Registered: l.registered}
-	if l.watermark >= tide.Horizon() {
-		c.Frontier = l.Watermark(watermark.Tide{Now: clock.Always.To, Overdue: tide.Overdue})
+	if l.watermark >= logTime.Horizon() {
+		c.Frontier = l.Watermark(watermark.LogTime{Now: clock.Always.To, Overdue: logTime.Overdue})
 	}
-	if l.registered <= tide.Overdue {
+	if l.registered <= logTime.Overdue {
 		return c
 	}
 	for seat, irregular := range l.irregular {
 		if !irregular || l.frontiers[seat] >= c.Unheard {
 			continue
 		}
-		if s := &l.sessions[seat]; s.ledger.Next() == 0 && s.registered > tide.Overdue {
+		if s := &l.sessions[seat]; s.ledger.Next() == 0 && s.registered > logTime.Overdue {
 			c.Unheard = l.frontiers[seat]
 		}
 	}

@@ -65,7 +65,7 @@ func FuzzRestore(f *testing.F) {
 		l.Register(report.Session{ID: id, Participant: id, JoinedAt: 1}, int64(id[0]))
 	}
 	l.Drop(1, report.SeqRange{3, 4})
-	l.Advance(watermark.Tide{Now: 1000, Overdue: 'b'})
+	l.Advance(watermark.LogTime{Now: 1000, Overdue: 'b'})
 	l.Seal()
 	state := l.Snapshot().State()
 	f.Add(state.Seated, state.Sessions, l.departed.records)

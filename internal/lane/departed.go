@@ -59,7 +59,7 @@ func (d *departed) restore(records []byte, sessions *roster.Roster, visit func(s
 // isSilent reports whether a departed session still holds the watermark.
 func (r *record) isSilent() bool { return r.frontier != ledger.Settled && r.leftAt == 0 }
 
-// hasDeparted reports whether the lane needs no more of a session than isSilent, now and at any later tide.
+// hasDeparted reports whether the lane needs no more of a session than isSilent, now and at any later log time.
 func (l *Lane) hasDeparted(s *session, frontier int64) bool {
 	if s.heard >= l.overdue || s.registered > l.overdue {
 		return false

@@ -42,8 +42,8 @@ type sight struct {
 	Reports   [][]clock.Placement
 }
 
-func (w *twin) sight(tide watermark.Tide) sight {
-	s := sight{Watermark: w.Watermark(tide), Late: w.Late(clock.Always), Sessions: w.Sessions(), Reports: make([][]clock.Placement, w.Roster().Len())}
+func (w *twin) sight(logTime watermark.LogTime) sight {
+	s := sight{Watermark: w.Watermark(logTime), Late: w.Late(clock.Always), Sessions: w.Sessions(), Reports: make([][]clock.Placement, w.Roster().Len())}
 	for slot := range uint32(w.Roster().Len()) {
 		s.Ledgers = append(s.Ledgers, *w.Ledger(slot))
 		collect := func(saved *lane.Saved) { s.Reports[slot] = append(s.Reports[slot], saved.At) }
@@ -125,8 +125,8 @@ func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
 
 func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {
 	t.Helper()
-	tide := watermark.Tide{Now: now, Overdue: now - 4000}
-	if diff := cmp.Diff(steady.sight(tide), shaky.sight(tide), cmpopts.EquateEmpty()); diff != "" {
+	logTime := watermark.LogTime{Now: now, Overdue: now - 4000}
+	if diff := cmp.Diff(steady.sight(logTime), shaky.sight(logTime), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatalf("seed %d, second %d: %s", seed, (now-start)/1000, diff)
 	}
 	endings := maps.Collect(shaky.Endings())
@@ -144,15 +144,15 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		steady, shaky := &twin{Lane: lane.New(0, start)}, &twin{Lane: lane.New(0, start)}
 		for now := int64(start); now < start+100_000; now += 1000 {
-			tide := watermark.Tide{Now: now, Overdue: now - 4000}
-			steady.Advance(tide)
-			if shaky.Advance(tide); rng.IntN(3) == 0 {
+			logTime := watermark.LogTime{Now: now, Overdue: now - 4000}
+			steady.Advance(logTime)
+			if shaky.Advance(logTime); rng.IntN(3) == 0 {
 				if shaky.sealed = append(shaky.sealed, shaky.seal(shaky.Lane)); rng.IntN(4) == 0 {
 					shaky.Lane = shaky.restart(t)
 					compare(t, seed, steady, shaky, now+rng.Int64N(10_000))
 					checkMayOwe(t, shaky.Lane, now-rng.Int64N(20_000)+3000)
 					checkMayOwe(t, shaky.Lane, now+10_000+int64(seed)*500)
-					shaky.Advance(tide)
+					shaky.Advance(logTime)
 				} else if rng.IntN(3) > 0 {
 					shaky.Shed()
 				}
@@ -180,7 +180,7 @@ func TestACheckpointHoldsOnlyThosePresent(t *testing.T) {
 	l := lane.New(0, start)
 	for n := range 3000 {
 		now := start + int64(n)*1000
-		l.Advance(watermark.Tide{Now: now, Overdue: now - 10_000})
+		l.Advance(watermark.LogTime{Now: now, Overdue: now - 10_000})
 		slot, _ := l.Register(nthSession(n, now), now)
 		r := anchored(0, now+1000)
 		r.Last, r.Relay = report.FlagIf(n%2 == 0), strconv.Itoa(n)

@@ -20,7 +20,7 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 		}
 		d.forms = append(d.forms, known)
 	}
-	l.dormant, d.base, d.offsets = d, state.Tide, make([]uint32, 0, state.Seated)
+	l.dormant, d.base, d.offsets = d, state.LogTime, make([]uint32, 0, state.Seated)
 	l.frontiers, l.irregular, l.open.newest = make([]int64, state.Seated), make([]bool, state.Seated), make([]position, state.Seated)
 	waiting := false
 	ok = d.restore(state.Sessions, func(seat uint32, h *recordHead) bool {

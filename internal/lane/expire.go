@@ -12,7 +12,7 @@ import (
 // how many went and how many remain. One that never said that it had ended also stays while its token may still work.
 //
 // Tokens and blocks name sessions by slot, so a slot is never given out again. It is left vacant, in a few bytes.
-func (l *Lane) ExpireSessions(tide watermark.Tide, tokenLife int64) (removed, remaining int) {
+func (l *Lane) ExpireSessions(logTime watermark.LogTime, tokenLife int64) (removed, remaining int) {
 	l.wake()
 	var vacated []uint32
 	for slot := range uint32(l.Len()) {
@@ -22,7 +22,7 @@ func (l *Lane) ExpireSessions(tide watermark.Tide, tokenLife int64) (removed, re
 		s, stay := l.sessionAt(slot), l.roster.Stay(slot)
 		contact := max(s.heard, s.registered)
 		ended := s.ledger.Ending().Said || stay.LeftAt != 0
-		if max(stay.JoinedAt, stay.LeftAt, s.ledger.Ending().To, contact) < tide.Expired && (ended || contact < tide.Now-tokenLife) {
+		if max(stay.JoinedAt, stay.LeftAt, s.ledger.Ending().To, contact) < logTime.Expired && (ended || contact < logTime.Now-tokenLife) {
 			vacated = append(vacated, slot)
 		} else {
 			remaining++

@@ -64,7 +64,7 @@ func (l *Lane) Hear(slot uint32, layoutHash uint64) (known bool) {
 	if s.heard < l.overdue {
 		s.form = nil
 	}
-	s.heard = l.tide
+	s.heard = l.logTime
 	return s.form != nil && s.form.hash == layoutHash
 }
 

@@ -31,11 +31,11 @@ type Lane struct {
 	open      *Stretch
 	voter     votes.Voter
 
-	overdue   int64 // Tide.Overdue, as of the latest Advance
+	overdue   int64 // LogTime.Overdue, as of the latest Advance
 	watermark int64
 	// silent counts the departed that never said that they had ended. They keep the watermark at the overdue time.
-	silent int
-	tide   int64 // Tide.Now when the watermark last advanced
+	silent  int
+	logTime int64 // LogTime.Now when the watermark last advanced
 	// opening is when the lane was made, until its first report; then 0. Meanwhile the
 	// watermark stands still, so a backend may register a past room in several calls.
 	opening int64
@@ -168,49 +168,49 @@ func (l *Lane) setFrontier(seat uint32, frontier int64) {
 	l.frontiers[seat], l.irregular[seat] = frontier, !s.steady && !s.ledger.Finished()
 }
 
-// Advance brings the watermark up to the tide. It must be called before any
+// Advance brings the watermark up to the log time. It must be called before any
 // change to the lane, and at the first tick after one. Other ticks can be
 // skipped, so an idle lane costs nothing.
-func (l *Lane) Advance(tide watermark.Tide) {
+func (l *Lane) Advance(logTime watermark.LogTime) {
 	l.wake()
-	if l.overdue = tide.Overdue; tide.Now == l.tide {
+	if l.overdue = logTime.Overdue; logTime.Now == l.logTime {
 		return
 	}
 	for seat, frontier := range l.frontiers {
 		// No report accounts for time after it was saved, whatever its timestamp says.
-		if frontier > tide.Now && frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].ledger.Next() > 0) {
-			l.frontiers[seat] = tide.Now
+		if frontier > logTime.Now && frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].ledger.Next() > 0) {
+			l.frontiers[seat] = logTime.Now
 		}
 	}
-	l.watermark, l.tide = l.Watermark(tide), tide.Now
+	l.watermark, l.logTime = l.Watermark(logTime), logTime.Now
 }
 
 // Watermark returns the time before which the lane's windows are closed.
-func (l *Lane) Watermark(tide watermark.Tide) int64 {
-	if tide.Now <= l.tide || l.opening > tide.Overdue {
+func (l *Lane) Watermark(logTime watermark.LogTime) int64 {
+	if logTime.Now <= l.logTime || l.opening > logTime.Overdue {
 		return l.watermark
 	}
-	return max(l.watermark, l.limit(tide))
+	return max(l.watermark, l.limit(logTime))
 }
 
 // limit is how far the sessions' holds let the watermark go.
-func (l *Lane) limit(tide watermark.Tide) int64 {
-	least := tide.Horizon()
+func (l *Lane) limit(logTime watermark.LogTime) int64 {
+	least := logTime.Horizon()
 	if l.silent > 0 {
-		least = min(least, tide.Overdue)
+		least = min(least, logTime.Overdue)
 	}
-	if limit, ok := l.quietLimit(tide); ok {
+	if limit, ok := l.quietLimit(logTime); ok {
 		return min(least, limit)
 	}
 	for seat, frontier := range l.frontiers {
 		switch {
 		case frontier >= least:
-		case frontier >= tide.Overdue && !l.irregular[seat]:
+		case frontier >= logTime.Overdue && !l.irregular[seat]:
 			least = frontier // as its hold would say, without a wait for the session's memory
-		case least <= tide.Overdue && l.registered <= tide.Overdue:
+		case least <= logTime.Overdue && l.registered <= logTime.Overdue:
 			return least // as no hold goes lower
 		default:
-			least = min(least, l.holdAt(seat).Limit(tide))
+			least = min(least, l.holdAt(seat).Limit(logTime))
 		}
 	}
 	return least

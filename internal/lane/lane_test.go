@@ -108,16 +108,16 @@ func TestASessionWithoutExchangesTakesBoundedMemory(t *testing.T) {
 }
 
 func TestWatermarkAndLateness(t *testing.T) {
-	at := func(seconds int64) watermark.Tide {
-		return watermark.Tide{Now: start + seconds*1000, Overdue: start + (seconds-120)*1000}
+	at := func(seconds int64) watermark.LogTime {
+		return watermark.LogTime{Now: start + seconds*1000, Overdue: start + (seconds-120)*1000}
 	}
 	l := lane.New(0, start)
 	host, _ := l.Register(report.Session{ID: "host", Participant: "u-1", JoinedAt: start}, start)
 	anna, _ := l.Register(report.Session{ID: "anna", Participant: "u-2", JoinedAt: start}, start)
-	expect := func(why string, tide watermark.Tide, low, high int64) {
+	expect := func(why string, logTime watermark.LogTime, low, high int64) {
 		t.Helper()
-		if l.Advance(tide); l.Watermark(tide) < low || l.Watermark(tide) > high {
-			t.Fatalf("%s: the watermark is at %+d", why, l.Watermark(tide)-start)
+		if l.Advance(logTime); l.Watermark(logTime) < low || l.Watermark(logTime) > high {
+			t.Fatalf("%s: the watermark is at %+d", why, l.Watermark(logTime)-start)
 		}
 	}
 	expect("it waits for the first report", at(5), 0, 0)

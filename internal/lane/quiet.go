@@ -21,8 +21,8 @@ type quiet struct {
 }
 
 // quietLimit is how far the seated sessions' holds let the watermark go, if the lane has been dormant for long enough.
-func (l *Lane) quietLimit(tide watermark.Tide) (limit int64, ok bool) {
-	if l.dormant == nil || l.registered > tide.Overdue {
+func (l *Lane) quietLimit(logTime watermark.LogTime) (limit int64, ok bool) {
+	if l.dormant == nil || l.registered > logTime.Overdue {
 		return 0, false
 	}
 	q := &l.dormant.quiet
@@ -36,12 +36,12 @@ func (l *Lane) quietLimit(tide watermark.Tide) (limit int64, ok bool) {
 			}
 		}
 	})
-	return watermark.Hold{Frontier: q.frontier, Registered: l.registered}.Limit(tide), q.lastLeft <= tide.Overdue
+	return watermark.Hold{Frontier: q.frontier, Registered: l.registered}.Limit(logTime), q.lastLeft <= logTime.Overdue
 }
 
 // mayOweFrom lists the sessions of a dormant lane that may owe reports that end in a span.
 func (l *Lane) mayOweFrom(ends clock.Span) []uint32 {
-	if ends.From > l.tide {
+	if ends.From > l.logTime {
 		q := &l.dormant.quiet
 		q.debts.Do(func() {
 			for slot := range l.MayOwe(ledger.Settled) {

@@ -11,7 +11,7 @@ import (
 func BenchmarkRestore(b *testing.B) {
 	const sessions = 8192
 	l := lane.New(0, start)
-	l.Advance(watermark.Tide{Now: start})
+	l.Advance(watermark.LogTime{Now: start})
 	for n := range sessions {
 		slot, _ := l.Register(nthSession(n, start), start)
 		l.Hear(slot, 0)

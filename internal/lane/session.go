@@ -8,7 +8,7 @@ import (
 // session is the state of one that is seated. What an ordinary report needs comes first, and takes two cache lines.
 type session struct {
 	form *form // of its latest rows, or nil
-	// heard is the tide's time when it last sent rows.
+	// heard is the log time's time when it last sent rows.
 	heard int64
 	check uint32 // 0 until it is needed
 	// tipT, tipErr and tipLast are what the ledger lacks of the highest report's stamp.

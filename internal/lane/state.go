@@ -11,12 +11,12 @@ import (
 
 // State is a lane, but for its roster, its stretches and the records of the departed, as plain values to store.
 type State struct {
-	_                                    struct{} `cbor:",toarray"`
-	Watermark, Tide, Opening, Registered int64
-	LateReports                          []int64
-	LateSeconds                          []lateSecond
-	LateSessions                         []lateSession
-	Layouts                              [][]byte
+	_                                       struct{} `cbor:",toarray"`
+	Watermark, LogTime, Opening, Registered int64
+	LateReports                             []int64
+	LateSeconds                             []lateSecond
+	LateSessions                            []lateSession
+	Layouts                                 [][]byte
 	// Sessions has the records of the Seated.
 	Seated   int
 	Sessions []byte
@@ -59,7 +59,7 @@ type Snapshot struct {
 func (l *Lane) Snapshot() *Snapshot {
 	c := &Snapshot{
 		state: State{
-			Watermark: l.watermark, Tide: l.tide, Opening: l.opening, Registered: l.registered,
+			Watermark: l.watermark, LogTime: l.logTime, Opening: l.opening, Registered: l.registered,
 			LateReports: l.lateReports.ends, LateSeconds: l.lateReports.seconds, LateSessions: l.lateSessions,
 			Seated: len(l.sessions), Silent: l.silent, Slots: len(l.seats), Lengths: l.Lengths(),
 		},
@@ -101,7 +101,7 @@ func (c *Snapshot) State() *State {
 			w := &r.loose.Waiting[i]
 			r.waiting = append(r.waiting, waitingState{Seq: w.Seq, Layout: number(w.Layout), Row: w.Row, At: w.At, Late: w.Late})
 		}
-		out.framed(&r, state.Tide)
+		out.framed(&r, state.LogTime)
 	}
 	state.Sessions = out.data
 	return &state
@@ -116,7 +116,7 @@ func Restore(state *State, stored Stored) (*Lane, error) {
 		return nil, errState
 	}
 	l := New(state.Watermark, state.Opening)
-	l.tide, l.lateReports, l.lateSessions = state.Tide, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
+	l.logTime, l.lateReports, l.lateSessions = state.LogTime, lateReports{slices.Clip(state.LateReports), state.LateSeconds}, slices.Clip(state.LateSessions)
 	l.roster, l.enrolled, l.registered, l.silent = sessions, TrailAfter(len(stored.Roster)), state.Registered, state.Silent
 	if state.Slots > 0 {
 		l.joined = sessions.Stay(uint32(state.Slots - 1)).JoinedAt

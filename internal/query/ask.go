@@ -17,7 +17,7 @@ import (
 )
 
 // Ask judges a ticket in free text. Its times are in the IANA zone tz, or UTC if that is empty, unless the text names a zone.
-func (d *Desk) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.Verdict, error) {
+func (d *Service) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.Verdict, error) {
 	t, err := ticketparse.Parse(text)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func (d *Desk) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.
 }
 
 // AskParsed is Ask for a caller that has parsed the ticket already.
-func (d *Desk) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz string, opt Options) (*verdict.Verdict, error) {
+func (d *Service) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz string, opt Options) (*verdict.Verdict, error) {
 	zone, err := loadZone(ticketparse.Zone{Name: cmp.Or(tz, "UTC")})
 	if err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func (o *outcome) holdsPerson() bool {
 }
 
 // settle tries the ids that may be the room, likeliest first, and then the rooms that the person was in.
-func (d *Desk) settle(ctx context.Context, q *inquiry) (*subject, error) {
+func (d *Service) settle(ctx context.Context, q *inquiry) (*subject, error) {
 	var unknown []unknownRoom
 	var noPerson error
 	readings := q.ticket.Readings

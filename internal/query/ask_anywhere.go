@@ -15,7 +15,7 @@ const daysSearched = 30
 
 // anywhere finds the room of a ticket that names none, from the person's stays. unknown has the ids in it that are no room:
 // if one looks like a room all the same, the stays are only offered.
-func (d *Desk) anywhere(ctx context.Context, q *inquiry, unknown []unknownRoom) (*subject, error) {
+func (d *Service) anywhere(ctx context.Context, q *inquiry, unknown []unknownRoom) (*subject, error) {
 	r := &q.ticket.Anywhere
 	person, span, err := d.chooseAnywhere(ctx, q)
 	var choices []apierr.Choice
@@ -47,7 +47,7 @@ type unknownRoom struct {
 	err error
 }
 
-func (d *Desk) chooseAnywhere(ctx context.Context, q *inquiry) (person ticketparse.Person, span ticketparse.Span, err error) {
+func (d *Service) chooseAnywhere(ctx context.Context, q *inquiry) (person ticketparse.Person, span ticketparse.Span, err error) {
 	r := &q.ticket.Anywhere
 	ids, names := []string{q.chosen}, []string(nil)
 	if q.chosen == "" {

@@ -67,7 +67,7 @@ func composeTicket(dice *rand.Rand, days, times, frames []string) string {
 
 func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 	const tickets, longest = 1500, 30 * 60_000
-	desk, none := ticketsDesk(t), []string{""}
+	service, none := ticketsService(t), []string{""}
 	evening := func(day int) int64 { return time.Date(2027, 1, day, 19, 15, 0, 0, time.UTC).UnixMilli() }
 	for name, c := range map[string]struct {
 		days, times, frames []string
@@ -83,7 +83,7 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 		dice, questions := rand.New(rand.NewPCG(1, 1)), []string(nil)
 		for range tickets {
 			text := composeTicket(dice, c.days, c.times, c.frames)
-			v, err := desk.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: evening(5) - 8*3_600_000})
+			v, err := service.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: evening(5) - 8*3_600_000})
 			if err != nil {
 				questions = append(questions, fmt.Sprintf("%q -> %v", text, err))
 			} else if r := v.Reading; r.Participant != "u-4411" || r.Room != "7731" || r.From > c.froze || r.To <= c.froze || r.To-r.From > longest {
@@ -98,7 +98,7 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 
 // A made-up word stands for any that the vocabulary lacks.
 func TestAnUnknownWordThatMayChangeTheReadingIsAskedBack(t *testing.T) {
-	desk, written := ticketsDesk(t), time.Date(2027, 1, 5, 7, 25, 0, 0, time.UTC).UnixMilli()
+	service, written := ticketsService(t), time.Date(2027, 1, 5, 7, 25, 0, 0, time.UTC).UnixMilli()
 	for text, asks := range map[string]bool{
 		"Tom Lee, room 7731, froze yesterday at 20:14 Blorvia":           true,
 		"Tom Lee, room 7731, froze yesterday at 20:14 (blorv)":           true,
@@ -116,7 +116,7 @@ func TestAnUnknownWordThatMayChangeTheReadingIsAskedBack(t *testing.T) {
 		"Tom Lee, room all-hands, Blorvday, 15:30":                       false, // he was there on one day only
 		"Room 7731 froze yesterday at 20:14. It was blorv. Tom Lee":      false,
 	} {
-		v, err := desk.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: written})
+		v, err := service.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: written})
 		switch {
 		case err == nil && asks:
 			t.Errorf("%q was read as %s", text, v.Reading.Text)

@@ -15,7 +15,7 @@ import (
 var ticketFaults = []apierr.Code{apierr.UnknownParticipant, apierr.NotFound, apierr.Ambiguous, apierr.Invalid, apierr.Expired}
 
 // identify finds the ticket's person and time in one reading's room.
-func (d *Desk) identify(ctx context.Context, q *inquiry, r *ticketparse.Reading) (outcome, error) {
+func (d *Service) identify(ctx context.Context, q *inquiry, r *ticketparse.Reading) (outcome, error) {
 	room, err := d.rooms.Open(ctx, r.Room)
 	if err != nil {
 		return outcome{}, err
@@ -52,7 +52,7 @@ func (d *Desk) identify(ctx context.Context, q *inquiry, r *ticketparse.Reading)
 
 // lookUp returns the person that the agent chose. The day is certain only once their stays are known, but it
 // is nearly always the likely one, so the verdict's first round is asked on that.
-func (d *Desk) lookUp(ctx context.Context, s *subject) ([]ticketparse.Person, error) {
+func (d *Service) lookUp(ctx context.Context, s *subject) ([]ticketparse.Person, error) {
 	var answer *scan.Answer
 	err := checkSpan(s.span, MaxSpan)
 	if err == nil {

@@ -83,11 +83,11 @@ func TestACommonNameInAKeynoteIsRefusedAndARareOneFound(t *testing.T) {
 	for i := range 3000 {
 		enrol(t, rooms, fmt.Sprintf("1 | u-%d | Anna N%d | 2027-01-04T20:00 | 2027-01-04T21:00", i, i))
 	}
-	_, err := rooms.Desk().Ask(t.Context(), "Anna, room 1, 20:14", "", query.Options{})
+	_, err := rooms.Service().Ask(t.Context(), "Anna, room 1, 20:14", "", query.Options{})
 	if !apierr.Is(err, apierr.Ambiguous) || len(apierr.From(err).Candidates) != 20 || !strings.Contains(err.Error(), "over") {
 		t.Errorf("got %v, want a refusal with 20 of the many", err)
 	}
-	v, err := rooms.Desk().Ask(t.Context(), "Anna N2999, room 1, 20:14", "", query.Options{})
+	v, err := rooms.Service().Ask(t.Context(), "Anna N2999, room 1, 20:14", "", query.Options{})
 	if err != nil || v.Reading.Participant != "u-2999" {
 		t.Errorf("got %+v, %v, want u-2999", v, err)
 	}

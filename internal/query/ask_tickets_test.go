@@ -50,7 +50,7 @@ func labelledTickets(t testing.TB, pattern string) (tickets []labelledTicket) {
 	return tickets
 }
 
-func ticketsDesk(t testing.TB) *query.Desk {
+func ticketsService(t testing.TB) *query.Service {
 	t.Helper()
 	file, err := os.Open("testdata/tickets/recording.jsonl.gz")
 	if err != nil {
@@ -61,7 +61,7 @@ func ticketsDesk(t testing.TB) *query.Desk {
 	if err := rooms.Load(t.Context(), file.Name(), file); err != nil {
 		t.Fatal(err)
 	}
-	return rooms.Desk()
+	return rooms.Service()
 }
 
 // retyped has the ways in which a ticket changes on its way to an agent. None may turn it into a wrong reading.
@@ -76,12 +76,12 @@ var retyped = map[string]func(string) string{
 
 func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
 	const spare = 15 * 60_000
-	desk, tickets := ticketsDesk(t), labelledTickets(t, "testdata/tickets/*.jsonl")
+	service, tickets := ticketsService(t), labelledTickets(t, "testdata/tickets/*.jsonl")
 	for how, retype := range retyped {
 		var questions []string
 		for _, ticket := range tickets {
 			want, text := ticket.Expected, retype(ticket.Text)
-			v, err := desk.Ask(t.Context(), text, ticket.Zone, query.Options{At: ticket.At})
+			v, err := service.Ask(t.Context(), text, ticket.Zone, query.Options{At: ticket.At})
 			if err != nil {
 				refused := apierr.From(err)
 				if !slices.Contains([]apierr.Code{apierr.Invalid, apierr.Ambiguous, apierr.NotFound, apierr.UnknownRoom, apierr.UnknownParticipant}, refused.Code) {

@@ -28,7 +28,7 @@ const (
 
 // ExportEvidence writes what a room's verdicts can read of other rooms: their votes on the relays
 // that its reports name, around the times of those reports. Export writes the room as a recording.
-func (d *Desk) ExportEvidence(ctx context.Context, room string, export func(io.Writer) error, w io.Writer) error {
+func (d *Service) ExportEvidence(ctx context.Context, room string, export func(io.Writer) error, w io.Writer) error {
 	used, err := usageOf(ctx, export)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (d *Desk) ExportEvidence(ctx context.Context, room string, export func(io.W
 }
 
 // wholeVotes returns all that is wanted, or an error.
-func (d *Desk) wholeVotes(ctx context.Context, q *VotesQuestion) (*Votes, error) {
+func (d *Service) wholeVotes(ctx context.Context, q *VotesQuestion) (*Votes, error) {
 	if d.relays == nil {
 		return nil, apierr.New(apierr.Internal, "these rooms keep no votes")
 	}
@@ -63,7 +63,7 @@ func (d *Desk) wholeVotes(ctx context.Context, q *VotesQuestion) (*Votes, error)
 	return votes, votes.Gap
 }
 
-func (d *Desk) writeEvidence(ctx context.Context, room string, q *VotesQuestion, lines *recording.Writer) error {
+func (d *Service) writeEvidence(ctx context.Context, room string, q *VotesQuestion, lines *recording.Writer) error {
 	votes, err := d.wholeVotes(ctx, q)
 	if err != nil {
 		return err

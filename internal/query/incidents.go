@@ -29,7 +29,7 @@ type Incidents interface {
 }
 
 // link names the incident that a verdict agrees with. It fails no ticket.
-func (d *Desk) link(ctx context.Context, room string, v *verdict.Verdict) {
+func (d *Service) link(ctx context.Context, room string, v *verdict.Verdict) {
 	subject := incident.Subject{Room: room}
 	switch {
 	case d.incidents == nil:
@@ -52,7 +52,7 @@ type Judgement struct {
 }
 
 // JudgeCase works out a case's incidents. Unless it may close, it starts no relay's watermark.
-func (d *Desk) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j Judgement, err error) {
+func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j Judgement, err error) {
 	defer panics.Panic("an incident", &err)
 	var status verdict.Status
 	judge := d.judgeSenders
@@ -79,7 +79,7 @@ func (d *Desk) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j
 	return j, nil
 }
 
-func (d *Desk) judgeRelay(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
+func (d *Service) judgeRelay(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
 	reads := span.Widen(relayBaseline, 2*incident.LullMs)
 	want, until := relayvote.Want{Relay: c.Relay, Seconds: relayvote.SecondsOver(reads), Named: true}, reads.To+relayvote.GuardMs
 	votes, err := d.wholeVotes(ctx, &VotesQuestion{Wants: []relayvote.Want{want}, Until: until, Passive: !mayClose})
@@ -130,12 +130,12 @@ func (d *Desk) judgeRelay(ctx context.Context, c incident.Case, span clock.Span,
 	return incidents, status, nil
 }
 
-func (d *Desk) judgeSenders(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
+func (d *Service) judgeSenders(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
 	return d.judgeRoom(ctx, c, span, mayClose, func(i *incident.Incident) bool { return i.Side == verdict.Sender })
 }
 
 // judgeRoom returns those of a room's shared episodes that are wanted as incidents.
-func (d *Desk) judgeRoom(
+func (d *Service) judgeRoom(
 	ctx context.Context, c incident.Case, span clock.Span, mayClose bool, wanted func(*incident.Incident) bool,
 ) ([]incident.Incident, verdict.Status, error) {
 	room, err := d.rooms.Open(ctx, c.Room)

@@ -24,7 +24,7 @@ type Named struct {
 }
 
 // Names lists a room's participants.
-func (d *Desk) Names(ctx context.Context, room string) (*Names, error) {
+func (d *Service) Names(ctx context.Context, room string) (*Names, error) {
 	opened, err := d.open(ctx, room)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// stagedRooms is how many large rooms the desk remembers the senders of.
+	// stagedRooms is how many large rooms the query service remembers the senders of.
 	stagedRooms = 1024
 	// stagedSpan is the longest span, in ms, for which the senders' reports cost less to send unasked than a round does.
 	stagedSpan = 10 * 60_000
@@ -25,7 +25,7 @@ type opening struct {
 }
 
 // begin asks the first round. Nearly all tickets on a keynote are about the same few senders, so it asks for those of the earlier ones too.
-func (d *Desk) begin(ctx context.Context, s *subject) (*opening, error) {
+func (d *Service) begin(ctx context.Context, s *subject) (*opening, error) {
 	if stage, _ := d.stages.Get(s.id); len(stage) > 0 && s.span.Length() <= stagedSpan {
 		if o, err := s.begin(ctx, stage); !apierr.Is(err, apierr.TooLarge) {
 			return o, err
@@ -48,7 +48,7 @@ func (s *subject) begin(ctx context.Context, stage []string) (o *opening, err er
 }
 
 // noteStage remembers senders whose reports a ticket on a large room had to ask for, with as many of the earlier ones as fit.
-func (d *Desk) noteStage(room string, senders []string) {
+func (d *Service) noteStage(room string, senders []string) {
 	stage := slices.Clone(senders)
 	earlier, _ := d.stages.Get(room)
 	for _, sender := range earlier {

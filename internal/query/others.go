@@ -62,7 +62,7 @@ type others struct {
 	asFirstClosed bool
 }
 
-func (d *Desk) othersOf(ctx context.Context, h *hearing) *others {
+func (d *Service) othersOf(ctx context.Context, h *hearing) *others {
 	return &others{
 		ctx: ctx, relays: d.relays, room: h.id, reads: h.reads(), closed: h.closed(), revised: h.closed() && h.first.Late > 0,
 		read: map[relayvote.Want][]relayvote.Tally{},

@@ -17,7 +17,7 @@ type People interface {
 }
 
 // Stays returns the sessions, newest first, in which a person was in any room during a span.
-func (d *Desk) Stays(ctx context.Context, q scan.StaysQuestion) (scan.Stays, error) {
+func (d *Service) Stays(ctx context.Context, q scan.StaysQuestion) (scan.Stays, error) {
 	people, ok := d.rooms.(People)
 	if !ok {
 		return scan.Stays{}, apierr.New(apierr.Invalid, "People cannot be looked up here. Name the room.")

@@ -20,7 +20,7 @@ import (
 // Rooms is where the reports are.
 type Rooms interface {
 	// Open is the read barrier: the room's answers include all that was acknowledged before it.
-	// For a room that does not exist, it or the first Ask gives refusal.UnknownRoom.
+	// For a room that does not exist, it or the first Ask gives apierr.UnknownRoom.
 	Open(ctx context.Context, room string) (Room, error)
 }
 
@@ -31,9 +31,9 @@ type Room interface {
 	Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error)
 }
 
-// Desk answers questions about rooms. No answer depends on an earlier one. It is safe for concurrent use.
+// Service answers questions about rooms. No answer depends on an earlier one. It is safe for concurrent use.
 // The errors that a caller can act on are refusals.
-type Desk struct {
+type Service struct {
 	rooms     Rooms
 	relays    Relays    // may be nil
 	incidents Incidents // likewise
@@ -42,12 +42,12 @@ type Desk struct {
 	stages *lru.Cache[string, []string]
 }
 
-// New returns a desk. Now is what "yesterday" and "5 minutes ago" count from.
-func New(rooms Rooms, now func() time.Time) *Desk {
+// New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.
+func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
 	relays, _ := rooms.(Relays)
 	incidents, _ := rooms.(Incidents)
-	return &Desk{rooms: rooms, relays: relays, incidents: incidents, now: now, stages: stages}
+	return &Service{rooms: rooms, relays: relays, incidents: incidents, now: now, stages: stages}
 }
 
 // Options adjust a verdict.
@@ -60,7 +60,7 @@ type Options struct {
 	At int64
 }
 
-func (d *Desk) open(ctx context.Context, room string) (Room, error) {
+func (d *Service) open(ctx context.Context, room string) (Room, error) {
 	if err := checkID("room", room); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func checkExpiry(expired int64, reads clock.Span) error {
 }
 
 // shownWatermark turns the watermark of a room that is closed for good, as a recording's are, into a time.
-func (d *Desk) shownWatermark(watermark, passed int64) int64 {
+func (d *Service) shownWatermark(watermark, passed int64) int64 {
 	if watermark >= report.MaxTime {
 		return max(d.now().UnixMilli(), passed)
 	}

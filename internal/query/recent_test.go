@@ -16,7 +16,7 @@ func TestEarlierMeetingsCountOnlyIfTheLatestDoesNotSettleTheName(t *testing.T) {
 		7731 | u-3 | Bob Lee | 2027-01-01T20:00 | 2027-01-01T21:00
 		7731 | u-4 | Bob Lee Jones | 2027-01-04T20:00 | 2027-01-04T21:00
 		7731 | u-5 | Cleo Diaz | 2027-01-01T20:00 | 2027-01-01T21:00`)
-	desk := query.New(rooms, func() time.Time { return mustTime(t, "2027-01-04T22:00") })
+	service := query.New(rooms, func() time.Time { return mustTime(t, "2027-01-04T22:00") })
 	for text, want := range map[string]string{
 		"Anna Kowalska, room 7731, 20:14":       "u-2",
 		"Anna Kowalska, room 7731, 1 Jan 20:14": "u-1",
@@ -24,7 +24,7 @@ func TestEarlierMeetingsCountOnlyIfTheLatestDoesNotSettleTheName(t *testing.T) {
 		"Bob Lee, room 7731, 20:14":             "u-3",
 		"Anna, room 7731, 20:14":                "",
 	} {
-		switch v, err := desk.Ask(t.Context(), text, "", query.Options{}); {
+		switch v, err := service.Ask(t.Context(), text, "", query.Options{}); {
 		case want == "" && apierr.Is(err, apierr.Ambiguous):
 		case err != nil || v.Reading.Participant != want:
 			t.Errorf("%s: got %+v, %v, want %q", text, v, err, want)

@@ -44,7 +44,7 @@ type RelayRow struct {
 }
 
 // Relay shows a relay's rooms in a span. An empty one means the last ten minutes.
-func (d *Desk) Relay(ctx context.Context, relay string, span clock.Span) (*RelayTimeline, error) {
+func (d *Service) Relay(ctx context.Context, relay string, span clock.Span) (*RelayTimeline, error) {
 	if span == (clock.Span{}) {
 		span = clock.Instant(d.now().UnixMilli()-reportsLag).Widen(defaultRelaySpan-1000, 0)
 	}

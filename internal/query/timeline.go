@@ -37,7 +37,7 @@ type visit struct {
 	others func(clock.Span) *others
 }
 
-func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error) {
+func (d *Service) visit(ctx context.Context, room string, view View) (*visit, error) {
 	opened, err := d.open(ctx, room)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (d *Desk) visit(ctx context.Context, room string, view View) (*visit, error
 }
 
 // Timeline shows a room step by step.
-func (d *Desk) Timeline(ctx context.Context, room string, view View) (*timeline.Timeline, error) {
+func (d *Service) Timeline(ctx context.Context, room string, view View) (*timeline.Timeline, error) {
 	v, err := d.visit(ctx, room, view)
 	if err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (v *visit) look(need needs) (*sight, error) {
 }
 
 // Moment shows a room in the second that holds a time.
-func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Moment, error) {
+func (d *Service) Moment(ctx context.Context, room string, at int64) (*timeline.Moment, error) {
 	v, err := d.visit(ctx, room, View{Span: clock.Instant(max(at, 1))})
 	if err != nil {
 		return nil, err
@@ -185,7 +185,7 @@ func (d *Desk) Moment(ctx context.Context, room string, at int64) (*timeline.Mom
 }
 
 // Extent returns the time from a room's first join to its latest report, as far as it has come and is kept.
-func (d *Desk) Extent(ctx context.Context, room string) (clock.Span, error) {
+func (d *Service) Extent(ctx context.Context, room string) (clock.Span, error) {
 	opened, err := d.open(ctx, room)
 	if err != nil {
 		return clock.Span{}, err
@@ -200,16 +200,16 @@ func (d *Desk) Extent(ctx context.Context, room string) (clock.Span, error) {
 }
 
 // Episodes lists a room's shared episodes. The span has the defaults of a View's.
-func (d *Desk) Episodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
+func (d *Service) Episodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
 	return d.episodes(ctx, room, span, false)
 }
 
 // AllEpisodes is Episodes with the viewers' own.
-func (d *Desk) AllEpisodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
+func (d *Service) AllEpisodes(ctx context.Context, room string, span clock.Span) (*timeline.Episodes, error) {
 	return d.episodes(ctx, room, span, true)
 }
 
-func (d *Desk) episodes(ctx context.Context, room string, span clock.Span, viewers bool) (*timeline.Episodes, error) {
+func (d *Service) episodes(ctx context.Context, room string, span clock.Span, viewers bool) (*timeline.Episodes, error) {
 	v, err := d.visit(ctx, room, View{Span: span})
 	if err != nil {
 		return nil, err
@@ -236,7 +236,7 @@ func (d *Desk) episodes(ctx context.Context, room string, span clock.Span, viewe
 }
 
 // Person shows one participant step by step.
-func (d *Desk) Person(ctx context.Context, room string, view View) (*timeline.Person, error) {
+func (d *Service) Person(ctx context.Context, room string, view View) (*timeline.Person, error) {
 	v, err := d.visit(ctx, room, view)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ import (
 )
 
 // simulated returns a keynote of so many viewers, with its faults, and the two and a half minutes of it that are judged.
-func simulated(t *testing.T, seed uint64, viewers int) (*query.Desk, string, clock.Span) {
+func simulated(t *testing.T, seed uint64, viewers int) (*query.Service, string, clock.Span) {
 	t.Helper()
 	m, err := mix.New(mix.Config{Seed: seed, Start: start, Length: 170 * time.Second, Seats: viewers, Keynote: viewers})
 	if err != nil {
@@ -34,19 +34,19 @@ func simulated(t *testing.T, seed uint64, viewers int) (*query.Desk, string, clo
 			}
 		}
 	}
-	return rooms.Desk(), m.Room(0).ID, clock.Span{From: at(10), To: at(160)}
+	return rooms.Service(), m.Room(0).ID, clock.Span{From: at(10), To: at(160)}
 }
 
 // rowsOf returns each participant's own row.
-func rowsOf(t *testing.T, desk *query.Desk, room string, span clock.Span) map[string][]report.Num {
+func rowsOf(t *testing.T, service *query.Service, room string, span clock.Span) map[string][]report.Num {
 	t.Helper()
-	names, err := desk.Names(t.Context(), room)
+	names, err := service.Names(t.Context(), room)
 	if err != nil {
 		t.Fatal(err)
 	}
 	rows := map[string][]report.Num{}
 	for _, who := range names.People {
-		person, err := desk.Person(t.Context(), room, query.View{Span: span, Participant: who.Participant})
+		person, err := service.Person(t.Context(), room, query.View{Span: span, Participant: who.Participant})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -60,17 +60,17 @@ func TestRowsPanelAndTotalsAgreeOnWhoWasHit(t *testing.T) {
 		viewers, every int
 		estimated      bool
 	}{{40, 1, false}, {400, 6, true}} {
-		desk, room, span := simulated(t, 3, c.viewers)
-		whole, err := desk.Timeline(t.Context(), room, query.View{Span: span})
+		service, room, span := simulated(t, 3, c.viewers)
+		whole, err := service.Timeline(t.Context(), room, query.View{Span: span})
 		if err != nil || whole.Estimated != c.estimated || len(whole.Episodes) == 0 {
 			t.Fatalf("%d viewers: %v; want a room with episodes, estimated %t", c.viewers, err, c.estimated)
 		}
-		rows, listed := rowsOf(t, desk, room, span), 0
+		rows, listed := rowsOf(t, service, room, span), 0
 		for step := 0; step < whole.Steps(); step += c.every {
 			if whole.Everyone.Hit[step] == 0 && step%10 != 0 {
 				continue
 			}
-			m, err := desk.Moment(t.Context(), room, span.From+int64(step)*1000)
+			m, err := service.Moment(t.Context(), room, span.From+int64(step)*1000)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -95,14 +95,14 @@ func TestRowsPanelAndTotalsAgreeOnWhoWasHit(t *testing.T) {
 func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 	var witnesses, contradicted int
 	for seed := range uint64(4) {
-		desk, room, span := simulated(t, seed, 40)
-		rows := rowsOf(t, desk, room, span)
+		service, room, span := simulated(t, seed, 40)
+		rows := rowsOf(t, service, room, span)
 		during := func(participant string, from, to int64) bool {
 			first, last := max(0, from-span.From)/1000, (min(to, span.To)-1-span.From)/1000
 			return slices.ContainsFunc(rows[participant][first:last+1], func(ms report.Num) bool { return ms.Int() > 0 })
 		}
 		for participant := range rows {
-			v, err := desk.Verdict(t.Context(), room, participant, span, query.Options{AllWitnesses: true})
+			v, err := service.Verdict(t.Context(), room, participant, span, query.Options{AllWitnesses: true})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -112,7 +112,7 @@ func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 			if !during(participant, v.Start, v.End) {
 				t.Errorf("seed %d: %s's row shows nothing in their episode: %s", seed, participant, v.Sentence)
 			}
-			checkSeats(t, desk, v)
+			checkSeats(t, service, v)
 			for _, w := range v.Witnesses {
 				if w.Affected {
 					if witnesses++; !during(w.Participant, v.Start, v.End) {
@@ -129,9 +129,9 @@ func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 }
 
 // checkSeats counts a verdict's witnesses by relay, as a reader of witnesses.csv would.
-func checkSeats(t *testing.T, desk *query.Desk, v *verdict.Verdict) {
+func checkSeats(t *testing.T, service *query.Service, v *verdict.Verdict) {
 	t.Helper()
-	seats, err := desk.Seats(t.Context(), v)
+	seats, err := service.Seats(t.Context(), v)
 	if err != nil {
 		t.Fatal(err)
 	}

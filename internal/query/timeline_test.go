@@ -39,7 +39,7 @@ func eventful(who string, second int64, line *recording.Line) bool {
 }
 
 func TestTimelineTellsHitFromMissingAndFromSwitchedOff(t *testing.T) {
-	agent := talk{eventful}.rooms(t).Desk()
+	agent := talk{eventful}.rooms(t).Service()
 	got, err := agent.Timeline(t.Context(), "1", query.View{Span: clock.Span{From: at(23), To: at(30)}, Participant: "u-Bob", ByRelay: true})
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +60,7 @@ func TestTimelineTellsHitFromMissingAndFromSwitchedOff(t *testing.T) {
 }
 
 func TestTimelineDefaultsToTheRoomsLastMinutes(t *testing.T) {
-	agent := talk{}.rooms(t).Desk()
+	agent := talk{}.rooms(t).Service()
 	got, err := agent.Timeline(t.Context(), "1", query.View{Step: 30_000})
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +79,7 @@ func TestTimelineDefaultsToTheRoomsLastMinutes(t *testing.T) {
 }
 
 func TestMomentAndPerson(t *testing.T) {
-	agent := talk{eventful}.rooms(t).Desk()
+	agent := talk{eventful}.rooms(t).Service()
 	for second, want := range map[int64]string{10: "[]", 26: "[{s-Anna u-Anna Anna r1 [cam]}]", 65: "[]"} {
 		moment, err := agent.Moment(t.Context(), "1", at(second)+250)
 		if err != nil {
@@ -102,7 +102,7 @@ func TestNamesHasEachParticipantOnceUnderTheirLatestName(t *testing.T) {
 	if err := rooms.AddSession("1", &rejoin); err != nil {
 		t.Fatal(err)
 	}
-	got, err := rooms.Desk().Names(t.Context(), "1")
+	got, err := rooms.Service().Names(t.Context(), "1")
 	if err != nil {
 		t.Fatal(err)
 	}

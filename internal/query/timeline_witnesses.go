@@ -17,7 +17,7 @@ type Seat struct {
 }
 
 // Seats returns, by session, where the witnesses of a verdict's own room were. A verdict with no episode has no relays.
-func (d *Desk) Seats(ctx context.Context, v *verdict.Verdict) (map[string]Seat, error) {
+func (d *Service) Seats(ctx context.Context, v *verdict.Verdict) (map[string]Seat, error) {
 	room, err := d.open(ctx, v.Reading.Room)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ const strictHearings = 2
 var errLateReports = errors.New("late reports came between two rounds")
 
 // Verdict judges a participant's worst episode in a span.
-func (d *Desk) Verdict(ctx context.Context, room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
+func (d *Service) Verdict(ctx context.Context, room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
 	if err := checkID("participant", participant); err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ type subject struct {
 
 func (s *subject) reads() clock.Span { return s.span.Widen(readsBefore, readsAfter) }
 
-func (d *Desk) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.Verdict, err error) {
+func (d *Service) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.Verdict, err error) {
 	defer panics.Panic("the verdict", &err)
 	first := s.guessed
 	for earlier := 0; ; earlier++ {
@@ -70,7 +70,7 @@ func (d *Desk) judge(ctx context.Context, s *subject, opt Options) (_ *verdict.V
 	}
 }
 
-func (d *Desk) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verdict, error) {
+func (d *Service) hear(ctx context.Context, h *hearing, opt Options) (*verdict.Verdict, error) {
 	if err := checkKept(h.first.Answer, h.reads()); err != nil {
 		return nil, err
 	}

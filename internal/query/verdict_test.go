@@ -30,7 +30,7 @@ func outage(who string, second int64, line *recording.Line) bool {
 func TestStatusFollowsTheRounds(t *testing.T) {
 	passed := asked.To + 30_000
 	rooms := talk{outage}.rooms(t)
-	settled, err := rooms.Desk().Verdict(t.Context(), "1", "u-Anna", asked, query.Options{})
+	settled, err := rooms.Service().Verdict(t.Context(), "1", "u-Anna", asked, query.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +76,7 @@ func TestCoverageAndLateReports(t *testing.T) {
 		line.Late = who == "Cleo" && second >= 66
 		return who != "Bob" || second < 35 || second >= 50
 	}}.rooms(t)
-	v, err := rooms.Desk().Verdict(t.Context(), "1", "u-Anna", asked, query.Options{})
+	v, err := rooms.Service().Verdict(t.Context(), "1", "u-Anna", asked, query.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

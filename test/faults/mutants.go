@@ -85,15 +85,15 @@ var mutants = map[string]mutant{
 		[]string{"stale-majority"}, check.Whole,
 	},
 	"early-watermark": {
-		patch("lane/watermark/tide.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
+		patch("lane/watermark/logtime.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
 		[]string{rig.Calm}, check.NotEarly,
 	},
 	"allowance-runs-in-outage": {
-		patch("lane/watermark/tide.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:"),
+		patch("lane/watermark/logtime.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:"),
 		[]string{"outage-paused"}, check.NotEarly,
 	},
 	"watermark-goes-back": {
-		patch("lane/lane.go", "return max(l.watermark, l.limit(tide))", "return l.limit(tide) - tide.Now%3*1000"),
+		patch("lane/lane.go", "return max(l.watermark, l.limit(logTime))", "return l.limit(logTime) - logTime.Now%3*1000"),
 		[]string{"kill"}, check.Monotonic,
 	},
 	"late-not-revised": {
@@ -131,7 +131,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Expires,
 	},
 	"early-expiry": {
-		patch("lane/watermark/tide.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
+		patch("lane/watermark/logtime.go", "t.Now-t.Retention)", "t.Now-t.Retention+5000)"),
 		[]string{rig.Calm}, check.Expires,
 	},
 	"departed-forgotten": {
@@ -174,7 +174,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Understood,
 	},
 	"names-kept": {
-		withCache(patch("server/httpapi/views.go", "return s.desk.Names(ctx, room)", "names, err := s.desk.Names(ctx, room); if err == nil { names = kept(room, names) }; return names, err")),
+		withCache(patch("server/httpapi/views.go", "return s.service.Names(ctx, room)", "names, err := s.service.Names(ctx, room); if err == nil { names = kept(room, names) }; return names, err")),
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"witness-table-inverted": {

@@ -109,7 +109,7 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		Text: strings.TrimSpace(head.String() + "\n" + field("text")), Zone: cmp.Or(field("tz"), opt.Zone), Participant: field("participant"), Room: field("room"),
 	}
 	if s.columns.has("at") {
-		zone, err := time.LoadLocation(opt.Zone) // the desk writes its times in one zone, whatever the customer's
+		zone, err := time.LoadLocation(opt.Zone) // the query service writes its times in one zone, whatever the customer's
 		if err != nil {
 			return t, err
 		}

@@ -266,8 +266,8 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // Propose has a shard apply the command, and returns the result once a majority
 // has it on disk. It does not keep command. When a leader fails, the command is
-// sent to the next and may be applied twice. The error is refusal.Overloaded at
-// once, or refusal.Unavailable when ctx ends.
+// sent to the next and may be applied twice. The error is apierr.Overloaded at
+// once, or apierr.Unavailable when ctx ends.
 func (c *Client) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
 	if len(command) >= patientBytes {
 		return c.propose(ctx, rpc.Patient, MethodPropose, shard, command)

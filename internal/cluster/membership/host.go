@@ -160,7 +160,7 @@ func (h *Host) group(number uint32) (*multiraft.Group, error) {
 }
 
 // Barrier returns the local machine once it reflects all that was acknowledged before the call, and that index.
-// Any replica may be asked. The error is refusal.Unavailable.
+// Any replica may be asked. The error is apierr.Unavailable.
 func (h *Host) Barrier(ctx context.Context, shard uint32) (Machine, uint64, error) {
 	g, err := h.group(shard)
 	if err != nil {

@@ -58,12 +58,12 @@ func (a *admission) window() int64 {
 
 // hasRoom reports whether a command may go into the log now.
 func (g *Group) hasRoom(size int) bool {
-	own, deputy := g.node.strain.narrow(g.admission.window()), int64(deputyFactor*backlogBytes)
+	own, bestFollower := g.node.strain.narrow(g.admission.window()), int64(bestFollowerFactor*backlogBytes)
 	if size <= smallBytes {
-		own, deputy = 2*backlogBytes, 2*deputy
+		own, bestFollower = 2*backlogBytes, 2*bestFollower
 	}
 	return g.log.BytesAfter(g.apply.index) <= own && g.node.wal.Backlog() <= diskBacklogBytes &&
-		(g.lead.deputy == 0 || g.log.BytesAfter(g.lead.deputy) <= deputy)
+		(g.lead.bestFollower == 0 || g.log.BytesAfter(g.lead.bestFollower) <= bestFollower)
 }
 
 // admit appends a leader's command, or queues it.

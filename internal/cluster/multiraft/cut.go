@@ -79,9 +79,9 @@ func (g *Group) cut() {
 	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.log.Damaged() {
 		to = keep
 	}
-	// The deputy's backlog is measured in this log, and admit bounds it.
-	if g.lead != nil && g.lead.deputy != 0 {
-		to = min(to, g.lead.deputy)
+	// The best follower's backlog is measured in this log, and admit bounds it.
+	if g.lead != nil && g.lead.bestFollower != 0 {
+		to = min(to, g.lead.bestFollower)
 	}
 	if term, err := g.log.Term(to); err == nil {
 		g.state.Base, g.state.BaseTerm = to, term

@@ -21,8 +21,8 @@ type leading struct {
 	announced uint64
 	// due and overdue are the commit index at the last two multiples of syncedTicks.
 	due, overdue uint64
-	// deputy is the most that any live follower has applied, or 0.
-	deputy uint64
+	// best follower is the most that any live follower has applied, or 0.
+	bestFollower uint64
 	// quiet is set while appends with no entries are of no use.
 	quiet bool
 	// Nothing that may take a while is tried again before these ticks.
@@ -154,7 +154,7 @@ func (g *Group) tickLeader(beat bool) {
 		l.overdue, l.due = l.due, g.state.Commit
 	}
 	hears, slack := 0, g.node.strain.slackTicks()
-	l.deputy = 0
+	l.bestFollower = 0
 	var stuck []uint64
 	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
 		f := g.follower(placement.ReplicaID(id))
@@ -164,7 +164,7 @@ func (g *Group) tickLeader(beat bool) {
 		heard := g.ticks-f.heardAt < deafTicks+slack
 		if heard && kind == raft.ProgressTypePeer {
 			hears++
-			l.deputy = max(l.deputy, f.applied)
+			l.bestFollower = max(l.bestFollower, f.applied)
 		}
 		if !heard {
 			f.standing = absent

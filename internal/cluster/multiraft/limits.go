@@ -46,8 +46,8 @@ const (
 	inflightBytes = 8 << 20
 	// backlogBytes of a leader's log, at most, may wait to be committed or applied. See admission.go.
 	backlogBytes = 8 << 20
-	// The best follower may be deputyFactor times as far behind, so that one can always take over quickly.
-	deputyFactor = 4
+	// The best follower may be bestFollowerFactor times as far behind, so that one can always take over quickly.
+	bestFollowerFactor = 4
 	// Commands up to smallBytes may use twice the backlog, so that a flood of reports does not stop the watermarks.
 	smallBytes = 2 << 10
 	// diskBacklogBytes may wait for the node's disk, over all groups.

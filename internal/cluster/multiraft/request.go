@@ -56,7 +56,7 @@ const (
 
 // Submit calls answer with the command's result, once a majority has it on disk and this replica has applied it.
 // It does not wait, and does not keep command. answer must not block, nor call the group.
-// After refusal.Unavailable, the command may or may not be applied.
+// After apierr.Unavailable, the command may or may not be applied.
 func (g *Group) Submit(command []byte, fsync Fsync, answer func(result []byte, err error)) {
 	err := g.request(func() error {
 		switch {

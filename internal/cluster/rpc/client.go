@@ -49,7 +49,7 @@ type ClientConfig struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Client calls other processes. A peer that cannot be reached gives refusal.Unavailable.
+// Client calls other processes. A peer that cannot be reached gives apierr.Unavailable.
 type Client struct {
 	config ClientConfig
 	tls    *tls.Config

@@ -16,7 +16,7 @@ type kind byte
 const (
 	kindCall    kind = iota + 1 // a request that gets one reply or failure
 	kindReply                   // a call's result, or the good end of a stream
-	kindFailure                 // a refusal.Error
+	kindFailure                 // a apierr.Error
 	kindCancel                  // the caller has stopped waiting
 	kindMessage                 // a request that gets no answer
 	kindStream                  // a request that takes over the connection

@@ -58,7 +58,7 @@ type archiving struct {
 
 // TendArchive does a round of the work on the archive, unless the last is still under way. Nothing else waits for it, not even Close.
 func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
-	a, now := &s.archiving, s.Tide().Now
+	a, now := &s.archiving, s.LogTime().Now
 	if now == 0 || s.ClusterVersion() < 2 || !a.TryLock() {
 		return
 	}
@@ -86,11 +86,11 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 			go s.opt.Damaged(s.id, err)
 		}
 	}
-	for gauge, value := range map[*prometheus.GaugeVec]float64{
+	for timekeeper, value := range map[*prometheus.GaugeVec]float64{
 		archiveBytes: float64(status.Bytes), archiveBacklog: float64(status.BacklogBytes), archiveFailing: failing,
 		archiveMissing: float64(status.Missing), archiveUnerased: float64(status.Unerased),
 	} {
-		gauge.WithLabelValues(s.label()).Set(value)
+		timekeeper.WithLabelValues(s.label()).Set(value)
 	}
 }
 

@@ -54,7 +54,7 @@ type benchClient struct {
 // benchShard is a replica, its sessions, and the end of its log.
 type benchShard struct {
 	*shard.Shard
-	follower   *shard.Shard // borrows its blocks
+	follower   *shard.Shard // fetches its blocks
 	index      uint64
 	unfollowed [][]byte // the end of the log, which the follower has yet to apply
 	clients    []*benchClient
@@ -111,7 +111,7 @@ func applyAndSeal(b *testing.B, perPart int) {
 	for i := range shards {
 		shards[i] = &benchShard{Shard: must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour}))}
 		defer shards[i].Close()
-		shards[i].follower = must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour, Lender: &way{carry: shards[i].Lend}}))
+		shards[i].follower = must(shard.Open(uint32(i), b.TempDir(), shard.Options{SealEvery: 1000 * time.Hour, Shipper: &way{carry: shards[i].Ship}}))
 		defer shards[i].follower.Close()
 	}
 	enrol(shards)
@@ -130,11 +130,11 @@ func applyAndSeal(b *testing.B, perPart int) {
 		for _, s := range shards {
 			s.seal()
 		}
-		sealing, borrowing := cpu()-began, time.Duration(0)
+		sealing, fetching := cpu()-began, time.Duration(0)
 		for _, s := range shards {
-			borrowing += s.follow()
+			fetching += s.follow()
 		}
-		b.ReportMetric(float64(borrowing)/float64(reports), "follower-seal-ns/report")
+		b.ReportMetric(float64(fetching)/float64(reports), "follower-seal-ns/report")
 		b.ReportMetric(float64(applying)/float64(reports), "apply-ns/report")
 		b.ReportMetric(float64(sealing)/float64(reports), "seal-ns/report")
 		b.ReportMetric(float64(applying+sealing)/float64(reports), "all-ns/report")

@@ -39,8 +39,8 @@ type checkpoint struct {
 	erased   []uint64
 	purge    bool
 	votes    *votes.Sealed
-	coder    string // as in command.Cut, or empty for the leader
-	loan     *loan  // nil if another replica codes the blocks
+	coder    string    // as in command.Cut, or empty for the leader
+	shipment *shipment // nil if another replica codes the blocks
 }
 
 type sealedLane struct {
@@ -61,8 +61,8 @@ func (s *Shard) cut(index uint64) *checkpoint {
 	if s.changed.order != nil {
 		c.coder = s.changed.order.Coder
 	}
-	c.loan = s.promise(index, c.coder)
-	c.counters.Gauge, c.counters.Purge = s.counters.Gauge.Clone(), s.changed.purge || s.purger.unfinished()
+	c.shipment = s.promise(index, c.coder)
+	c.counters.Timekeeper, c.counters.Purge = s.counters.Timekeeper.Clone(), s.changed.purge || s.purger.unfinished()
 	s.mu.Lock()
 	s.evictIdle()
 	c.edits, s.table.sealing, s.table.fresh = s.table.fresh, s.table.fresh, nil
@@ -73,14 +73,14 @@ func (s *Shard) cut(index uint64) *checkpoint {
 			continue
 		}
 		h.mu.Lock()
-		h.lane.Forget(c.counters.Gauge.Tide.Expired - expiryMargin)
+		h.lane.Forget(c.counters.Timekeeper.LogTime.Expired - expiryMargin)
 		if h.sealing = h.lane.Seal(); h.unasked.Add(1) > unaskedSeals {
 			h.lane.Shed()
 		}
 		h.mu.Unlock()
 		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.trail.Seal()}
-		if mark := h.lane.Watermark(c.counters.Gauge.Tide); mark > 0 {
-			lag = max(lag, c.counters.Gauge.Tide.Now-mark)
+		if mark := h.lane.Watermark(c.counters.Timekeeper.LogTime); mark > 0 {
+			lag = max(lag, c.counters.Timekeeper.LogTime.Now-mark)
 		}
 		h.dirty = false
 		c.lanes = append(c.lanes, sealed)
@@ -129,7 +129,7 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 }
 
 func (s *Shard) tidy(c *checkpoint) {
-	err := s.store.Expire(c.counters.Gauge.Tide.Expired - expiryMargin)
+	err := s.store.Expire(c.counters.Timekeeper.LogTime.Expired - expiryMargin)
 	s.purge(c.purge)
 	if err != nil {
 		s.log.Error("cannot remove expired history; the next seal tries again", "error", err)

@@ -27,8 +27,8 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		}
 		return result, err
 	}
-	tide := s.counters.Gauge.Tide
-	now, tombstone := max(c.Now, tide.Now), c.Lane.Number == 0 && s.ClusterVersion() >= 2
+	logTime := s.counters.Timekeeper.LogTime
+	now, tombstone := max(c.Now, logTime.Now), c.Lane.Number == 0 && s.ClusterVersion() >= 2
 	joinedBy := cmp.Or(c.Repeats, math.MaxInt64)
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
 		return command.Result{Refusal: apierr.New(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
@@ -43,10 +43,10 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	}
 	if c.Participant != "" {
 		if h.lane.EraseName(c.Participant, joinedBy); tombstone {
-			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, now), tide)
+			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, now), logTime)
 		} else if s.ClusterVersion() >= 2 {
 			// No later than the home's, which every registration that follows is at least as late as.
-			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, c.Now), tide)
+			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, c.Now), logTime)
 		}
 	} else {
 		h.head.Erasing = true
@@ -107,16 +107,16 @@ func keysOf(id uint64) []string {
 }
 
 // sweep finds the keys of the stored lanes that have expired. They already count as absent, so any replica may remove them at any time.
-func (s *Shard) sweep(tide watermark.Tide, rewritten map[uint64]bool) (lanes []uint64, keys []string, err error) {
+func (s *Shard) sweep(logTime watermark.LogTime, rewritten map[uint64]bool) (lanes []uint64, keys []string, err error) {
 	stored := table{store: s.store}
 	names := map[uint64]string{}
-	err = s.eachHeadBefore(tide.Expired-tokenLife, func(id uint64, h *head) {
-		if h.expired(tide) && !rewritten[id] {
+	err = s.eachHeadBefore(logTime.Expired-tokenLife, func(id uint64, h *head) {
+		if h.expired(logTime) && !rewritten[id] {
 			names[id] = nameKey(h.Name)
 		}
 	})
 	if err == nil {
-		keys, err = s.expiredTombstones(tide)
+		keys, err = s.expiredTombstones(logTime)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -47,10 +47,10 @@ func (s *Shard) eachHeadBefore(created int64, visit func(id uint64, h *head)) er
 // DueToExpire lists the lanes that are older than the retention and still in use, and that have not had an Expire of late.
 // The others expire whole.
 func (s *Shard) DueToExpire() (due []command.LaneName, err error) {
-	tide, period := s.Tide(), s.expiryPeriod()
+	logTime, period := s.LogTime(), s.expiryPeriod()
 	err = s.read(func() error {
-		return s.eachHeadBefore(tide.Expired, func(_ uint64, h *head) {
-			if h.Active >= tide.Expired && !h.Erasing && tide.Now >= h.Weeded+period {
+		return s.eachHeadBefore(logTime.Expired, func(_ uint64, h *head) {
+			if h.Active >= logTime.Expired && !h.Erasing && logTime.Now >= h.LastExpiry+period {
 				due = append(due, h.Name)
 			}
 		})
@@ -63,9 +63,9 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	if h == nil || h.head.Erasing {
 		return command.Result{Empty: h == nil}, err
 	}
-	tide := s.counters.Gauge.Tide
-	tide.Expired -= expiryMargin
-	retire := h.head.mayRetire(c.Retire, tide.Expired)
+	logTime := s.counters.Timekeeper.LogTime
+	logTime.Expired -= expiryMargin
+	retire := h.head.mayRetire(c.Retire, logTime.Expired)
 	if retire > h.head.Retired {
 		err = s.loadOverflow(h)
 	}
@@ -74,8 +74,8 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	}
 	active := h.head.Active
 	s.change(h)
-	h.head.Active, h.head.Weeded = active, tide.Now // or this alone would keep the lane from expiring
-	removed, remaining := h.lane.ExpireSessions(tide, tokenLife)
+	h.head.Active, h.head.LastExpiry = active, logTime.Now // or this alone would keep the lane from expiring
+	removed, remaining := h.lane.ExpireSessions(logTime, tokenLife)
 	if result.Empty = remaining == 0; c.Lane.Number == 0 {
 		if retire > h.head.Retired && s.room(h).Home == c.Home {
 			h.retire(retire)
@@ -89,26 +89,26 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 // expireAsInRelease1 removes the expired names and notes of a lane in which some sessions are about to register,
 // for as long as replicas of release 1.0.0 may be doing the same.
 func (s *Shard) expireAsInRelease1(h *held, joining []report.Session) error {
-	tide := s.counters.Gauge.Tide
-	if s.ClusterVersion() >= 2 || tide.Now < h.head.Weeded+day {
+	logTime := s.counters.Timekeeper.LogTime
+	if s.ClusterVersion() >= 2 || logTime.Now < h.head.LastExpiry+day {
 		return nil
 	}
 	if err := s.lockAndRecall(h); err != nil {
 		return err
 	}
 	s.change(h)
-	h.head.Weeded = tide.Now
-	names := h.lane.ExpireNames(tide.Expired-tokenLife, joining)
+	h.head.LastExpiry = logTime.Now
+	names := h.lane.ExpireNames(logTime.Expired-tokenLife, joining)
 	h.mu.Unlock()
 	return s.expireNotesAndPurge(h, names, day)
 }
 
 // expireNotesAndPurge has what was removed leave the disk after a delay, in ms.
 func (s *Shard) expireNotesAndPurge(h *held, changed bool, delay int64) error {
-	tide := s.counters.Gauge.Tide
-	notes, err := s.expireNotes(h.id, tide.Expired)
+	logTime := s.counters.Timekeeper.LogTime
+	notes, err := s.expireNotes(h.id, logTime.Expired)
 	if (changed || notes) && s.counters.PurgeAt == 0 {
-		s.counters.PurgeAt = tide.Now + delay
+		s.counters.PurgeAt = logTime.Now + delay
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	}
 	defer h.mu.RUnlock()
 	c.sessions, c.late = h.lane.Sessions(), h.lane.LateSessions()
-	expired := s.Tide().Expired
+	expired := s.LogTime().Expired
 	for slot, ending := range h.lane.Endings() {
 		if session := &c.sessions[slot]; scan.StayOf(session, ending).To < expired {
 			session.Name = ""
@@ -89,7 +89,7 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, ends: ends}
 	for _, block := range slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > c.sealed }) {
 		// The oldest blocks of a room in constant use expire all the time. An export that began a moment later would lack them too.
-		if err := s.exportBlock(ctx, block, &batch); err != nil && (!errors.Is(err, errGone) || block.Ends.To > s.Tide().Expired) {
+		if err := s.exportBlock(ctx, block, &batch); err != nil && (!errors.Is(err, errGone) || block.Ends.To > s.LogTime().Expired) {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
 	return command.Result{RoomShards: s.Settings().RoomShards}, nil
 }
 
-func (s *Shard) holds(f command.Freeze) bool { return s.counters.Gauge.Tide.Now < f.Until }
+func (s *Shard) holds(f command.Freeze) bool { return s.counters.Timekeeper.LogTime.Now < f.Until }
 
 // frozen reports whether any backup is cutting the shards.
 func (s *Shard) frozen() bool { return slices.ContainsFunc(s.counters.Freezes, s.holds) }

@@ -21,9 +21,9 @@ const idleSeals = 10
 
 // head is the part of a lane that the sweep for expired ones reads.
 type head struct {
-	Name   command.LaneName
-	Active int64 // when the lane last changed
-	Weeded int64 // when it was made, or last rid of expired names and notes
+	Name       command.LaneName
+	Active     int64 // when the lane last changed
+	LastExpiry int64 `cbor:"Weeded"` // when it was made, or last rid of expired names and notes
 	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
 	Created int64 `cbor:",omitempty"`
 	Erasing bool
@@ -37,7 +37,7 @@ type head struct {
 	Placed             []placedLane  `cbor:",omitempty"`
 }
 
-func (h *head) expired(tide watermark.Tide) bool { return h.Active < tide.Expired-tokenLife }
+func (h *head) expired(logTime watermark.LogTime) bool { return h.Active < logTime.Expired-tokenLife }
 
 // held is a lane in memory.
 type held struct {
@@ -89,7 +89,7 @@ func (s *Shard) byName(name command.LaneName) (h *held, err error) {
 	}
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	if h.head.expired(s.Tide()) {
+	if h.head.expired(s.LogTime()) {
 		return nil, nil
 	}
 	return h, nil
@@ -120,7 +120,7 @@ func (s *Shard) load(id uint64) (*held, error) {
 
 func (s *Shard) create(name command.LaneName, floor, now int64) *held {
 	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, Weeded: now, Created: s.counters.Gauge.Tide.Now}, lane: lane.New(floor, now)}
+	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now}, lane: lane.New(floor, now)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lanes[h.id], s.ids[name] = h, h.id

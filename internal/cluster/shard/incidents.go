@@ -155,11 +155,11 @@ func eachFrom[V any](t *table, prefix, from string, visit func(key string, value
 
 // expireIncidents runs under Shard.mu.
 func (s *Shard) expireIncidents() error {
-	tide := s.counters.Gauge.Tide
+	logTime := s.counters.Timekeeper.LogTime
 	var gone []string
 	for _, l := range lists {
 		// A slice's worth later than the reports, so that a case goes whole.
-		before := tide.Expired - tide.Expired%incident.SliceMs - 1
+		before := logTime.Expired - logTime.Expired%incident.SliceMs - 1
 		err := eachFrom(&s.table, l.prefix(), newestFirst(l.prefix(), before), func(key string, listed *listedIncident) bool {
 			gone = append(gone, key, string(listed.Case))
 			return len(gone) < expiredAtOnce
@@ -169,7 +169,7 @@ func (s *Shard) expireIncidents() error {
 		}
 	}
 	err := eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		old := e.At < tide.Now-eventLife
+		old := e.At < logTime.Now-eventLife
 		if old {
 			gone = append(gone, key)
 		}
@@ -228,7 +228,7 @@ func (s *Shard) pendingEvents() (events []PendingEvent, _ error) {
 // Incidents returns the first page of those that the shard keeps.
 func (s *Shard) Incidents(f *incident.Filter) (*[]incident.Incident, error) {
 	var found []incident.Incident
-	expired := s.Tide().Expired
+	expired := s.LogTime().Expired
 	take := func(i *incident.Incident) {
 		if f.Takes(i) && i.Start >= expired {
 			found = append(found, *i)

@@ -83,7 +83,7 @@ func (s *Shard) passesOn(room string) (bool, error) {
 
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
-	room := command.Room{Home: home.id, Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.Tide())}
+	room := command.Room{Home: home.id, Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.LogTime())}
 	if home.head.Overflow > 0 {
 		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
 	}

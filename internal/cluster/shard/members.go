@@ -29,7 +29,7 @@ func (s *Shard) recall(h *held) error {
 	if err != nil {
 		return err
 	}
-	if err := h.lane.Recall(stored); err != nil && h.head.expired(s.Tide()) {
+	if err := h.lane.Recall(stored); err != nil && h.head.expired(s.LogTime()) {
 		return ErrNoLane // the sweep has just removed it
 	} else if err != nil {
 		return fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, h.id, err)

@@ -26,7 +26,7 @@ var (
 	reportsSealed = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "freezeframe_reports_sealed_total", Help: "Reports that this node's replicas have moved to history since it started.",
 	})
-	reportsBorrowed = promauto.NewCounter(prometheus.CounterOpts{
+	reportsFetched = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "freezeframe_reports_borrowed_total", Help: "Reports whose blocks this node's replicas took from their shard's leader, and did not code.",
 	})
 	sealSeconds = promauto.NewHistogram(prometheus.HistogramOpts{

@@ -35,7 +35,7 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 	found, err := s.table.get(owner+c.Key, new([]byte))
 	if !found {
 		s.table.put(owner+c.Key, c.Value)
-		s.table.put(owner+datePrefix+c.Key, max(s.counters.Gauge.Tide.Now, home.head.Active))
+		s.table.put(owner+datePrefix+c.Key, max(s.counters.Timekeeper.LogTime.Now, home.head.Active))
 	}
 	return command.Result{}, err
 }
@@ -78,7 +78,7 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 		owner := laneKey(notePrefix, home.id)
 		s.mu.Lock()
 		found, err := s.table.under(owner + prefix)
-		expired, undated := s.expiredNotes(owner, prefix, s.Tide().Expired)
+		expired, undated := s.expiredNotes(owner, prefix, s.LogTime().Expired)
 		s.mu.Unlock()
 		for _, key := range expired {
 			delete(found, owner+key)

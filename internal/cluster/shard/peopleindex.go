@@ -184,7 +184,7 @@ func (s *Shard) removeExpiredPostings(commit *history.Commit, c *checkpoint) err
 	var marker []byte
 	var part int
 	err := s.store.Scan([]byte(indexedDayPrefix), func(key, value []byte) error {
-		if marker == nil && binary.BigEndian.Uint16(key[1:]) < dayOf(c.counters.Gauge.Tide.Expired-scan.StayLookBack) {
+		if marker == nil && binary.BigEndian.Uint16(key[1:]) < dayOf(c.counters.Timekeeper.LogTime.Expired-scan.StayLookBack) {
 			marker, part = slices.Clone(key), int(value[0])
 		}
 		return nil

@@ -78,7 +78,7 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 
 func (s *Shard) savePart(h *held, part *command.Part) (outcome command.Outcome, err error) {
 	outcome.Status = command.UnknownSession
-	if h == nil || h.head.Erasing || h.head.expired(s.counters.Gauge.Tide) {
+	if h == nil || h.head.Erasing || h.head.expired(s.counters.Timekeeper.LogTime) {
 		return outcome, nil
 	}
 	if !h.lane.Seated(part.Address.Slot) {
@@ -118,8 +118,8 @@ func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
 	return nil
 }
 
-// advance brings the watermarks of the lanes that have changed up to a tide.
-func (s *Shard) advance(tide watermark.Tide) {
+// advance brings the watermarks of the lanes that have changed up to a log time.
+func (s *Shard) advance(logTime watermark.LogTime) {
 	for group := range slices.Chunk(s.touched, groupSize) {
 		for depth := range 2 {
 			for _, h := range group {
@@ -128,8 +128,8 @@ func (s *Shard) advance(tide watermark.Tide) {
 		}
 		for _, h := range group {
 			h.mu.Lock()
-			h.lane.Advance(tide)
-			s.holdRelays(h, tide)
+			h.lane.Advance(logTime)
+			s.holdRelays(h, logTime)
 			h.mu.Unlock()
 			h.lane.KeepUp()
 			h.touched = false

@@ -49,7 +49,7 @@ type Suspect struct {
 
 // Pulse says how the shard's rooms are faring.
 func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
-	p := &Pulse{Now: s.Tide().Now, Relays: s.votes.Pulse(q.Seconds)}
+	p := &Pulse{Now: s.LogTime().Now, Relays: s.votes.Pulse(q.Seconds)}
 	if !q.Work {
 		return p, nil
 	}
@@ -81,12 +81,12 @@ func SumRelays(pulses []*Pulse) map[string][]relayvote.Result {
 }
 
 func (s *Shard) suspects() (suspects []Suspect, _ error) {
-	troubles, tide := s.votes.Troubles(), s.Tide()
+	troubles, logTime := s.votes.Troubles(), s.LogTime()
 	slices.SortFunc(troubles, func(a, b votes.Trouble) int { return cmp.Compare(b.Weight(), a.Weight()) })
 	places := map[bool]int{true: overdueInPulse, false: earlyInPulse}
 	for _, t := range troubles {
 		c := incident.Case{Subject: incident.Subject{Relay: t.Key.Relay}, Slice: t.Key.Slice}
-		overdue := c.Span().To+readAfterSlice <= tide.Overdue
+		overdue := c.Span().To+readAfterSlice <= logTime.Overdue
 		if places[overdue]--; places[overdue] < 0 {
 			continue
 		}
@@ -103,7 +103,7 @@ func (s *Shard) suspects() (suspects []Suspect, _ error) {
 }
 
 func (s *Shard) review(c *command.Review) (result command.Result, err error) {
-	s.votes.Permit(c.Lease, c.Start, s.counters.Gauge.Tide)
+	s.votes.Permit(c.Lease, c.Start, s.counters.Timekeeper.LogTime)
 	for _, settled := range c.Settled {
 		s.votes.Judged(settled.Key, settled.Reports)
 	}

@@ -22,7 +22,7 @@ func UnknownRoom(room string) *apierr.Error {
 }
 
 func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
-	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Gauge.Tide.Now)
+	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	if result.Later, err = s.passesOn(c.Room); result.Later || err != nil {
 		return result, err
 	}
@@ -136,7 +136,7 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 }
 
 func (s *Shard) register(c *command.Register) (result command.Result, err error) {
-	now := max(c.Now, s.counters.Gauge.Tide.Now)
+	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	h, err := s.byName(c.Lane)
 	if err != nil {
 		return result, err
@@ -173,7 +173,7 @@ func (s *Shard) home(room string) (*held, error) {
 	if h != nil {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		if gone := h.head.Overflow == 0 && h.head.Active < s.Tide().Expired; !gone && !h.head.Erasing {
+		if gone := h.head.Overflow == 0 && h.head.Active < s.LogTime().Expired; !gone && !h.head.Erasing {
 			return h, nil
 		}
 	}

@@ -25,8 +25,8 @@ const (
 type sealer struct {
 	lastCut, sweepDue time.Time
 	cutAt             uint64  // the index of the last checkpoint, written or not
-	reportBytes       float64 // in the last loan; only the seal under way uses it
-	loans             loans
+	reportBytes       float64 // in the last shipment; only the seal under way uses it
+	shipments         shipments
 	wanted, proposing atomic.Bool
 	busy              atomic.Bool
 	// failing says that the checkpoint under way has met a write error, and is trying again.
@@ -38,7 +38,7 @@ type sealer struct {
 
 // onTime reports whether the log's time has reached the next seal.
 func (s *Shard) onTime() bool {
-	now, every, due := s.counters.Gauge.Tide.Now, max(1, s.opt.SealEvery.Milliseconds()), &s.counters.SealAt
+	now, every, due := s.counters.Timekeeper.LogTime.Now, max(1, s.opt.SealEvery.Milliseconds()), &s.counters.SealAt
 	switch {
 	case now == 0:
 	case *due == 0 || *due > now+2*every:
@@ -76,7 +76,7 @@ func (s *Shard) Flush(ctx context.Context, index uint64) error {
 	return nil
 }
 
-func (s *Shard) cutsInLog() bool { return s.opt.Lender != nil && s.ClusterVersion() >= 2 }
+func (s *Shard) cutsInLog() bool { return s.opt.Shipper != nil && s.ClusterVersion() >= 2 }
 
 // proposeCut does not wait. One that is lost is proposed again, as its reason remains.
 func (s *Shard) proposeCut(since uint64) {
@@ -87,7 +87,7 @@ func (s *Shard) proposeCut(since uint64) {
 		defer s.sealer.proposing.Store(false)
 		ctx, cancel := context.WithTimeout(s.closing, proposeWithin)
 		defer cancel()
-		if err := s.opt.Lender.ProposeCut(ctx, s.id, since); err != nil {
+		if err := s.opt.Shipper.ProposeCut(ctx, s.id, since); err != nil {
 			s.log.Debug("cannot propose a checkpoint", "error", err)
 		}
 	}()
@@ -123,7 +123,7 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 	case sealer.busy.Load():
 	case s.changed.order != nil, full, due && !s.cutsInLog():
 		s.checkpoint(index)
-	case due && s.opt.Lender.Codes(s.id, ""):
+	case due && s.opt.Shipper.Codes(s.id, ""):
 		s.proposeCut(sealer.cutAt + 1)
 	}
 	return nil

@@ -27,11 +27,11 @@ func (p *proposer) ProposeCut(_ context.Context, _ uint32, since uint64) error {
 	return nil
 }
 
-// The follower applies a log of three cuts long after the leader, and each loan is slow to come.
+// The follower applies a log of three cuts long after the leader, and each shipment is slow to come.
 func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		with := func(lender shard.Lender) *shard.Shard {
-			return must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Lender: lender, Windows: shard.NewWindowCache(1 << 20)}))
+		with := func(shipper shard.Shipper) *shard.Shard {
+			return must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Shipper: shipper, Windows: shard.NewWindowCache(1 << 20)}))
 		}
 		own := &proposer{cuts: make(chan uint64, 1)}
 		leader := with(own)
@@ -39,7 +39,7 @@ func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
 		follower := with(&way{carry: func(ctx context.Context, index uint64) ([]byte, error) {
 			time.Sleep(8 * time.Second)
 			asked = append(asked, index)
-			return leader.Lend(ctx, index)
+			return leader.Ship(ctx, index)
 		}})
 		defer func() { _, _ = leader.Close(), follower.Close() }()
 		from := places(leader)[0].Address
@@ -63,14 +63,14 @@ func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
 				cuts++
 			}
 		}
-		sealed, borrowed := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
+		sealed, fetched := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
 		for i, entry := range log {
 			must(follower.Apply(uint64(i+1), entry))
 		}
 		follower.WaitForSeal()
-		sealed, borrowed = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-borrowed
-		if len(asked) != cuts || follower.Durable() != leader.Durable() || borrowed == 0 || borrowed != sealed {
-			t.Errorf("it cut at %v, where the leader's last cut is %d, and borrowed %v of %v reports", asked, leader.Durable(), borrowed, sealed)
+		sealed, fetched = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-fetched
+		if len(asked) != cuts || follower.Durable() != leader.Durable() || fetched == 0 || fetched != sealed {
+			t.Errorf("it cut at %v, where the leader's last cut is %d, and borrowed %v of %v reports", asked, leader.Durable(), fetched, sealed)
 		}
 	})
 }

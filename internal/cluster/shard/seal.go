@@ -67,7 +67,7 @@ func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {
 	for _, l := range c.lanes {
 		rewritten[l.held.id] = true
 	}
-	lanes, keys, err := s.sweep(c.counters.Gauge.Tide, rewritten)
+	lanes, keys, err := s.sweep(c.counters.Timekeeper.LogTime, rewritten)
 	for _, id := range lanes {
 		err = errors.Join(err, s.dropLane(commit, id))
 	}

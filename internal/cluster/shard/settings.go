@@ -27,10 +27,10 @@ func (s *Shard) KeptUnder() (lateness, retention int64, laneSize int) {
 	return cmp.Or(known.Cluster.Lateness, known.LastLateness), cmp.Or(known.Cluster.Retention, known.LastRetention), known.Cluster.LaneSize
 }
 
-// openSettings works out from its tide what a shard of release 1.0.0 was kept under, as that release stored no settings.
+// openSettings works out from its log time what a shard of release 1.0.0 was kept under, as that release stored no settings.
 func (s *Shard) openSettings() {
 	if known := &s.counters.Settings; s.counters.Version == 1 && known.LastRetention == 0 {
-		known.LastLateness, known.LastRetention = s.counters.Gauge.Allowances()
+		known.LastLateness, known.LastRetention = s.counters.Timekeeper.Allowances()
 	}
 	s.publishSettings()
 }
@@ -51,7 +51,7 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 		// A backup has counted the shards. The leader proposes this again.
 	default:
 		if have.Retention == 0 {
-			s.counters.Gauge.StartRetention(c.Retention)
+			s.counters.Timekeeper.StartRetention(c.Retention)
 		}
 		*have = *c
 	}
@@ -63,7 +63,7 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 func (s *Shard) underSettings(t watermark.Tick) watermark.Tick {
 	switch known := &s.counters.Settings; {
 	case known.Cluster.Retention != 0:
-		t.Lateness, t.Retention = known.Cluster.Lateness, s.counters.Gauge.Retain(t.Now, known.Cluster.Retention)
+		t.Lateness, t.Retention = known.Cluster.Lateness, s.counters.Timekeeper.Retain(t.Now, known.Cluster.Retention)
 	case s.counters.Version == 1 && t.Retention != watermark.KeepAll && (t.Lateness != known.LastLateness || t.Retention != known.LastRetention):
 		known.LastLateness, known.LastRetention = t.Lateness, t.Retention
 		s.publishSettings()

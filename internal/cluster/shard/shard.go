@@ -31,8 +31,8 @@ type Options struct {
 	History history.Options
 	// SealEvery is how often a replica moves its reports from memory to history.
 	SealEvery time.Duration
-	// Lender is nil if each replica codes its own blocks.
-	Lender  Lender
+	// Shipper is nil if each replica codes its own blocks.
+	Shipper Shipper
 	Windows *WindowCache
 	// Sealing, if set, keeps seals from taking the cores from tickets.
 	Sealing *background.Turns
@@ -44,15 +44,15 @@ type Options struct {
 
 // counters is the shard's own state.
 type counters struct {
-	Version  int
-	Settings settings
-	Gauge    watermark.Gauge
-	LastLane uint64
-	Freezes  []command.Freeze // replaced and never changed, as a checkpoint may share it
-	SealAt   int64            // the tide at which the next checkpoint is due
+	Version    int
+	Settings   settings
+	Timekeeper watermark.Timekeeper `cbor:"Gauge"`
+	LastLane   uint64
+	Freezes    []command.Freeze // replaced and never changed, as a checkpoint may share it
+	SealAt     int64            // the log time at which the next checkpoint is due
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
 	Purge bool
-	// PurgeAt is the tide at which what has been weeded must leave the disk, or 0.
+	// PurgeAt is the log time at which what has been expired must leave the disk, or 0.
 	PurgeAt int64
 	// Erased is the log index of the last erasure.
 	Erased uint64
@@ -61,12 +61,12 @@ type counters struct {
 
 // Shard is one replica.
 type Shard struct {
-	id    uint32
-	opt   Options
-	log   *slog.Logger
-	store *history.Store
-	tide  atomic.Pointer[watermark.Tide]
-	begun atomic.Uint64
+	id      uint32
+	opt     Options
+	log     *slog.Logger
+	store   *history.Store
+	logTime atomic.Pointer[watermark.LogTime]
+	begun   atomic.Uint64
 	// indexed says that the people index has every session.
 	indexed atomic.Bool
 
@@ -118,8 +118,8 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	s.changed.purge = s.counters.Purge
 	s.openSettings()
-	tide := s.counters.Gauge.Tide
-	s.tide.Store(&tide)
+	logTime := s.counters.Timekeeper.LogTime
+	s.logTime.Store(&logTime)
 	s.begun.Store(store.Index())
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.sealer.lastCut, s.sealer.cutAt = time.Now(), store.Index()
@@ -140,8 +140,8 @@ func (s *Shard) Close() error {
 	return s.store.Close()
 }
 
-// Tide returns the times that the shard's ticks have reached.
-func (s *Shard) Tide() watermark.Tide { return *s.tide.Load() }
+// LogTime returns the times that the shard's ticks have reached.
+func (s *Shard) LogTime() watermark.LogTime { return *s.logTime.Load() }
 
 // Begun is the highest log index of which a reader can have seen anything.
 func (s *Shard) Begun() uint64 { return s.begun.Load() }
@@ -201,15 +201,15 @@ func refuse(why *apierr.Error) ([]byte, error) {
 }
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
-	s.counters.Gauge.Apply(s.underSettings(*t))
-	tide := s.counters.Gauge.Tide
-	s.advance(tide)
-	s.advanceRelays(tide, false)
-	s.opt.Windows.age(tide.Now)
-	s.series.Age(tide.Now, unusedLife)
-	s.opt.History.Archive.Age(tide.Now)
-	s.tide.Store(&tide)
-	if due := s.counters.PurgeAt; due != 0 && tide.Now >= due {
+	s.counters.Timekeeper.Apply(s.underSettings(*t))
+	logTime := s.counters.Timekeeper.LogTime
+	s.advance(logTime)
+	s.advanceRelays(logTime, false)
+	s.opt.Windows.age(logTime.Now)
+	s.series.Age(logTime.Now, unusedLife)
+	s.opt.History.Archive.Age(logTime.Now)
+	s.logTime.Store(&logTime)
+	if due := s.counters.PurgeAt; due != 0 && logTime.Now >= due {
 		s.changed.purge, s.counters.PurgeAt = true, 0
 	}
 	if err := s.indexEarlier(); err != nil {
@@ -221,7 +221,7 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 
 // change locks a lane for a command that changes it. The caller unlocks it.
 func (s *Shard) change(h *held) {
-	tide := s.counters.Gauge.Tide
+	logTime := s.counters.Timekeeper.LogTime
 	h.mu.Lock()
 	if h.touched {
 		return
@@ -230,7 +230,7 @@ func (s *Shard) change(h *held) {
 	if !h.dirty {
 		h.dirty, s.changed.lanes = true, append(s.changed.lanes, h)
 	}
-	h.lane.Advance(tide)
+	h.lane.Advance(logTime)
 	h.lane.VoteAs(s.voterOf(h))
-	h.head.Active = max(h.head.Active, tide.Now)
+	h.head.Active = max(h.head.Active, logTime.Now)
 }

@@ -15,7 +15,7 @@ func (s *Shard) signOut(c *command.SignOut) (command.Result, error) {
 	earlier, err := s.table.under(signOutPrefix)
 	for key, value := range earlier {
 		var until int64
-		if cborenc.Unmarshal(value, &until) == nil && until < s.counters.Gauge.Tide.Now {
+		if cborenc.Unmarshal(value, &until) == nil && until < s.counters.Timekeeper.LogTime.Now {
 			s.table.delete(key)
 		}
 	}

@@ -156,8 +156,8 @@ func (s *Shard) stayAt(q *scan.StaysQuestion, at place) (stay scan.Stay, fits bo
 		return stay, false, err
 	}
 	defer h.mu.RUnlock()
-	v := &view{shard: s, held: h, tide: s.Tide()}
-	if h.head.Erasing || h.head.expired(v.tide) {
+	v := &view{shard: s, held: h, logTime: s.LogTime()}
+	if h.head.Erasing || h.head.expired(v.logTime) {
 		return stay, false, nil
 	}
 	stay, fits = q.Stay(h.head.Name.Room, v, at.slot)

@@ -18,25 +18,25 @@ func tombstoneKey(room string) string {
 	return tombstonePrefix + string(sum[:16])
 }
 
-func tombstoneExpired(erasedAt int64, tide watermark.Tide) bool {
-	return erasedAt < tide.Expired-tokenLife
+func tombstoneExpired(erasedAt int64, logTime watermark.LogTime) bool {
+	return erasedAt < logTime.Expired-tokenLife
 }
 
 // roomErasedAt returns when a room of this id was last erased, or 0.
 func (s *Shard) roomErasedAt(room string) (at int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err = s.table.get(tombstoneKey(room), &at); tombstoneExpired(at, s.Tide()) {
+	if _, err = s.table.get(tombstoneKey(room), &at); tombstoneExpired(at, s.LogTime()) {
 		at = 0
 	}
 	return at, err
 }
 
 // noteErasedName replaces the map, as a checkpoint may share it.
-func (h *head) noteErasedName(participant string, at int64, tide watermark.Tide) {
+func (h *head) noteErasedName(participant string, at int64, logTime watermark.LogTime) {
 	names := map[uint64]int64{idHash(participant): at}
 	for hash, earlier := range h.ErasedNames {
-		if !tombstoneExpired(earlier, tide) {
+		if !tombstoneExpired(earlier, logTime) {
 			names[hash] = max(earlier, names[hash])
 		}
 	}
@@ -87,7 +87,7 @@ func (s *Shard) erasedSince(c *command.Assign, home *held) (at int64, err error)
 		return 0, nil
 	}
 	// Most registrations are younger than their room, and so than any erasure of its id.
-	if home == nil || c.Now < home.head.Weeded {
+	if home == nil || c.Now < home.head.LastExpiry {
 		at, err = s.roomErasedAt(c.Room)
 	}
 	if home != nil && len(home.head.ErasedNames) > 0 {
@@ -112,11 +112,11 @@ func (h *head) blankOvertaken(c *command.Register) (blanked bool) {
 }
 
 // expiredTombstones finds the keys of the stored tombstones that already count as absent.
-func (s *Shard) expiredTombstones(tide watermark.Tide) (keys []string, err error) {
+func (s *Shard) expiredTombstones(logTime watermark.LogTime) (keys []string, err error) {
 	err = s.store.Scan([]byte(tombstonePrefix), func(key, value []byte) error {
 		var at int64
 		err := cborenc.Unmarshal(value, &at)
-		if err == nil && tombstoneExpired(at, tide) {
+		if err == nil && tombstoneExpired(at, logTime) {
 			keys = append(keys, string(key))
 		}
 		return err

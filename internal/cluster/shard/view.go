@@ -92,9 +92,9 @@ func (v *view) load() error {
 
 // view is a lane as scan sees it: history, the stretch on its way there, the open stretch, and the waiting reports.
 type view struct {
-	shard *Shard
-	held  *held
-	tide  watermark.Tide
+	shard   *Shard
+	held    *held
+	logTime watermark.LogTime
 	// givenUp says why nobody waits for the answer any more, if so.
 	givenUp func() error
 
@@ -118,15 +118,15 @@ func (v *view) ask(q *scan.Question) (*scan.Answer, error) {
 	if v.held.head.Erasing {
 		return nil, UnknownRoom(v.held.head.Name.Room)
 	}
-	v.tide = v.shard.Tide()
+	v.logTime = v.shard.LogTime()
 	return scan.Ask(q, v)
 }
 
 func (v *view) Roster() *roster.Roster            { return v.held.lane.Roster() }
 func (v *view) Ledger(slot uint32) *ledger.Ledger { return v.held.lane.Ledger(slot) }
-func (v *view) Watermark() int64                  { return v.held.lane.Watermark(v.tide) }
+func (v *view) Watermark() int64                  { return v.held.lane.Watermark(v.logTime) }
 func (v *view) Late(ends clock.Span) (int, error) { return v.held.lane.Late(ends), nil }
-func (v *view) Expired() int64                    { return v.tide.Expired }
+func (v *view) Expired() int64                    { return v.logTime.Expired }
 
 func (v *view) Endings() iter.Seq2[uint32, ledger.Ending] { return v.held.lane.Endings() }
 
@@ -138,7 +138,7 @@ func (v *view) CountDebts(d *ledger.Debts) { v.held.lane.CountDebts(d) }
 
 // Now does not wait for a tick. Before the first, or after an outage, coverage would otherwise show nothing owed.
 func (v *view) Now() int64 {
-	return watermark.Tide{Now: max(v.tide.Now, v.shard.opt.Now().UnixMilli())}.Horizon()
+	return watermark.LogTime{Now: max(v.logTime.Now, v.shard.opt.Now().UnixMilli())}.Horizon()
 }
 
 // blocks lists the lane's history that overlaps a span, under the lane's lock.

@@ -53,30 +53,30 @@ func (s *Shard) voterOf(h *held) (none votes.Voter) {
 }
 
 // holdRelays books the claim of a lane that has changed since the last tick, and has been advanced.
-func (s *Shard) holdRelays(h *held, tide watermark.Tide) {
+func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 	switch {
 	case h.erased:
 		s.votes.Release(h.id)
 	case s.voting():
-		s.votes.Hold(h.id, h.lane.Claim(tide), tide)
+		s.votes.Hold(h.id, h.lane.Claim(logTime), logTime)
 	}
 }
 
-func (s *Shard) advanceRelays(tide watermark.Tide, now bool) {
+func (s *Shard) advanceRelays(logTime watermark.LogTime, now bool) {
 	if s.voting() {
-		s.votes.Advance(tide, now)
-		s.votes.blocks.Age(tide.Now, unusedLife)
+		s.votes.Advance(logTime, now)
+		s.votes.blocks.Age(logTime.Now, unusedLife)
 	}
 }
 
 func (s *Shard) startRelays(c *command.StartRelays) (command.Result, error) {
-	tide := s.counters.Gauge.Tide
-	s.votes.Permit(0, c.Relays, tide)
+	logTime := s.counters.Timekeeper.LogTime
+	s.votes.Permit(0, c.Relays, logTime)
 	// A ticket is waiting, so this does not wait for the next tick.
 	for _, h := range s.touched {
-		s.holdRelays(h, tide)
+		s.holdRelays(h, logTime)
 	}
-	s.advanceRelays(tide, true)
+	s.advanceRelays(logTime, true)
 	return command.Result{}, nil
 }
 
@@ -145,7 +145,7 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 		}
 		all.Evidence = append(all.Evidence, evidence)
 	}
-	all.Expired = s.Tide().Expired
+	all.Expired = s.LogTime().Expired
 	return all, nil
 }
 

@@ -69,7 +69,7 @@ func judgeCase(t *testing.T, dir string) (verdicts []*verdict.Verdict) {
 	}
 	for _, asked := range readLines[ticket](t, filepath.Join(dir, "tickets.jsonl")) {
 		span := clock.Span{From: asked.From, To: asked.To}
-		verdicts = append(verdicts, must(rooms.Desk().Verdict(t.Context(), asked.Room, asked.Participant, span, query.Options{}))(t))
+		verdicts = append(verdicts, must(rooms.Service().Verdict(t.Context(), asked.Room, asked.Participant, span, query.Options{}))(t))
 	}
 	return verdicts
 }

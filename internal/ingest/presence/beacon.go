@@ -2,7 +2,7 @@
 //
 // The lateness allowance runs only while they can: a session that is silent
 // because the service is down or refusing has done nothing to be given up on.
-// Every front, which is a node or an edge, runs a Beacon. Every node keeps a Watch.
+// Every gateway, which is a node or an edge, runs a Beacon. Every node keeps a Watch.
 package presence
 
 import (
@@ -20,7 +20,7 @@ const Method = "presence.v1"
 
 const beaconEvery = time.Second
 
-// Trouble is what a front could not do for its clients in the last few seconds.
+// Trouble is what a gateway could not do for its clients in the last few seconds.
 type Trouble struct {
 	// Overloaded lists the shards whose clients were told to wait.
 	Overloaded []uint32 `cbor:"1,keyasint,omitempty"`
@@ -35,7 +35,7 @@ type Trouble struct {
 }
 
 type signal struct {
-	Front     string  `cbor:"1,keyasint"`
+	Gateway   string  `cbor:"1,keyasint"`
 	Stateless bool    `cbor:"2,keyasint,omitempty"`
 	Goodbye   bool    `cbor:"3,keyasint,omitempty"`
 	Trouble   Trouble `cbor:"4,keyasint,omitempty"`
@@ -47,10 +47,10 @@ type Caller interface {
 	Call(ctx context.Context, addr, method string, body []byte) ([]byte, error)
 }
 
-// Beacon tells every node how this front is doing.
+// Beacon tells every node how this gateway is doing.
 type Beacon struct {
-	// Front names this process, and is the same after a restart: its host and port will do.
-	Front string
+	// Gateway names this process, and is the same after a restart: its host and port will do.
+	Gateway string
 	// Watch is this node's own, and nil in a stateless edge.
 	Watch  *Watch
 	Caller Caller
@@ -61,7 +61,7 @@ type Beacon struct {
 	Contact *Contact
 }
 
-// Contact is whether a front can reach the cluster at all. The zero value has not lost it.
+// Contact is whether a gateway can reach the cluster at all. The zero value has not lost it.
 type Contact struct {
 	// The signals in a row that no node answered, and that at most half did.
 	unanswered, outvoted atomic.Int32
@@ -72,7 +72,7 @@ const lostAfter = 3
 
 var errLost = errors.New("no node answers")
 
-// Err is nil unless the cluster is out of reach. Clients are then better off at another front.
+// Err is nil unless the cluster is out of reach. Clients are then better off at another gateway.
 func (c *Contact) Err() error {
 	if c.unanswered.Load() >= lostAfter {
 		return errLost
@@ -94,11 +94,11 @@ func count(inARow *atomic.Int32, again bool) {
 	}
 }
 
-// Run signals until ctx ends, and then says goodbye. Start it once the front
-// takes reports, and end it when the front starts to send its clients away.
+// Run signals until ctx ends, and then says goodbye. Start it once the gateway
+// takes reports, and end it when the gateway starts to send its clients away.
 func (b Beacon) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		// All fronts signal on the second, so that a node wakes once for many of them.
+		// All gateways signal on the second, so that a node wakes once for many of them.
 		tick := time.After(beaconEvery - time.Duration(time.Now().UnixNano())%beaconEvery)
 		b.tellAll(context.WithoutCancel(ctx), false)
 		select {
@@ -110,7 +110,7 @@ func (b Beacon) Run(ctx context.Context) {
 }
 
 func (b Beacon) tellAll(ctx context.Context, goodbye bool) {
-	s := signal{Front: b.Front, Stateless: b.Watch == nil, Goodbye: goodbye, Trouble: b.Trouble()}
+	s := signal{Gateway: b.Gateway, Stateless: b.Watch == nil, Goodbye: goodbye, Trouble: b.Trouble()}
 	if b.Watch != nil {
 		s.Edges = b.Watch.expectedEdges()
 	}

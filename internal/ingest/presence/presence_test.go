@@ -13,18 +13,18 @@ import (
 	"example.com/freezeframe/internal/ingest/presence"
 )
 
-// world is node n0, whose watch is under test, and the fronts that signal to it.
+// world is node n0, whose watch is under test, and the gateways that signal to it.
 type world struct {
 	*testing.T
 	path    string
 	running sync.WaitGroup
 
-	mu     sync.Mutex
-	watch  *presence.Watch
-	fronts map[string]*front
+	mu       sync.Mutex
+	watch    *presence.Watch
+	gateways map[string]*gateway
 }
 
-type front struct {
+type gateway struct {
 	world   *world
 	leave   context.CancelFunc
 	cut     bool
@@ -32,7 +32,7 @@ type front struct {
 	contact presence.Contact
 }
 
-func (f *front) Call(ctx context.Context, _, method string, body []byte) ([]byte, error) {
+func (f *gateway) Call(ctx context.Context, _, method string, body []byte) ([]byte, error) {
 	f.world.mu.Lock()
 	defer f.world.mu.Unlock()
 	if f.cut || method != presence.Method {
@@ -41,14 +41,14 @@ func (f *front) Call(ctx context.Context, _, method string, body []byte) ([]byte
 	return f.world.watch.Handle(ctx, body)
 }
 
-// start starts fronts: nodes if their names begin with n, and otherwise edges.
+// start starts gateways: nodes if their names begin with n, and otherwise edges.
 func (w *world) start(names ...string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, name := range names {
 		ctx, leave := context.WithCancel(w.Context())
-		f := &front{world: w, leave: leave}
-		beacon := presence.Beacon{Front: name, Caller: f, Contact: &f.contact, Nodes: func() []string { return []string{"n0"} }}
+		f := &gateway{world: w, leave: leave}
+		beacon := presence.Beacon{Gateway: name, Caller: f, Contact: &f.contact, Nodes: func() []string { return []string{"n0"} }}
 		beacon.Trouble = func() presence.Trouble {
 			w.mu.Lock()
 			defer w.mu.Unlock()
@@ -57,25 +57,27 @@ func (w *world) start(names ...string) {
 		if name[0] == 'n' {
 			beacon.Watch = w.watch // so the other nodes know what n0 knew when they started
 		}
-		w.fronts[name] = f
+		w.gateways[name] = f
 		w.running.Go(func() { beacon.Run(ctx) })
 	}
 }
 
-func (w *world) change(edit func(*front), names ...string) {
+func (w *world) change(edit func(*gateway), names ...string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, name := range names {
-		edit(w.fronts[name])
+		edit(w.gateways[name])
 	}
 }
 
-func (w *world) kill(names ...string) { w.change(func(f *front) { f.cut = true; f.leave() }, names...) }
+func (w *world) kill(names ...string) {
+	w.change(func(f *gateway) { f.cut = true; f.leave() }, names...)
+}
 
-func (w *world) drain(names ...string) { w.change(func(f *front) { f.leave() }, names...) }
+func (w *world) drain(names ...string) { w.change(func(f *gateway) { f.leave() }, names...) }
 
 func (w *world) say(t presence.Trouble, names ...string) {
-	w.change(func(f *front) { f.trouble = t }, names...)
+	w.change(func(f *gateway) { f.trouble = t }, names...)
 }
 
 func (w *world) restart(path string) {
@@ -116,12 +118,12 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(5, runs)
 		},
 		"a front that is cut off knows it, and pauses it briefly": func(w *world) {
-			w.change(func(f *front) { f.cut = true }, "e0")
+			w.change(func(f *gateway) { f.cut = true }, "e0")
 			w.after(9, runs)
-			cut, other := w.fronts["e0"].contact.Err(), w.fronts["e1"].contact.Err()
-			w.change(func(f *front) { f.cut = false }, "e0")
+			cut, other := w.gateways["e0"].contact.Err(), w.gateways["e1"].contact.Err()
+			w.change(func(f *gateway) { f.cut = false }, "e0")
 			w.after(2, runs)
-			if healed := w.fronts["e0"].contact.Err(); cut == nil || other != nil || healed != nil {
+			if healed := w.gateways["e0"].contact.Err(); cut == nil || other != nil || healed != nil {
 				w.Errorf("contact when cut off: %v; of another edge: %v; when healed: %v", cut, other, healed)
 			}
 		},
@@ -207,7 +209,7 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "edges")
 			synctest.Test(t, func(t *testing.T) {
-				w := &world{T: t, path: path, watch: presence.NewWatch(path, time.Now), fronts: map[string]*front{}}
+				w := &world{T: t, path: path, watch: presence.NewWatch(path, time.Now), gateways: map[string]*gateway{}}
 				t.Cleanup(w.running.Wait)
 				w.start("n0", "n1", "n2", "e0", "e1", "e2")
 				w.after(1, presence.Starting)
@@ -228,7 +230,7 @@ func (r reaching) Call(_ context.Context, addr, _ string, _ []byte) ([]byte, err
 	return nil, nil
 }
 
-func TestAFrontIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
+func TestAGatewayIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
 	nodes := []string{"n0", "n1", "n2"}
 	for reached, want := range []bool{true, true, false, false} {
 		synctest.Test(t, func(t *testing.T) {

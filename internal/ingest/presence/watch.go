@@ -11,25 +11,25 @@ import (
 )
 
 const (
-	// overdueAfter pauses the allowance before a front is known to be dead: a needless pause costs only a moment.
+	// overdueAfter pauses the allowance before a gateway is known to be dead: a needless pause costs only a moment.
 	overdueAfter = beaconEvery * 3 / 2
 	// silentAfter allows for two lost signals.
 	silentAfter = 3 * beaconEvery
-	// reconnectTime is how long clients take to move to another front. It is all
-	// the pause that one front's death, or its loss of a shard, can cause.
+	// reconnectTime is how long clients take to move to another gateway. It is all
+	// the pause that one gateway's death, or its loss of a shard, can cause.
 	reconnectTime = 5 * time.Second
 	// restartTime is how long the last edge is expected back after its goodbye. After that it counts as retired.
 	restartTime = 30 * time.Second
 	// shortfallMemory is how long edges that left with no goodbye are expected back while reports come in elsewhere.
 	shortfallMemory = 10 * time.Minute
-	// outageMemory is the same when no front gets any. After it, the cluster is taken to have no edges any more.
+	// outageMemory is the same when no gateway gets any. After it, the cluster is taken to have no edges any more.
 	outageMemory = 24 * time.Hour
 	// hushedCrowd is how many open streams must fall silent together before the network is the likelier cause.
-	// A front closes a silent stream in the end, which bounds the pause.
+	// A gateway closes a silent stream in the end, which bounds the pause.
 	hushedCrowd = 8
 )
 
-type front struct {
+type gateway struct {
 	signal
 	heard time.Time
 	// awaySince is when it began to send away the clients of each shard, and of allShards.
@@ -38,14 +38,14 @@ type front struct {
 
 const allShards = -1
 
-// Watch is what one node knows of the fronts.
+// Watch is what one node knows of the gateways.
 type Watch struct {
 	now     func() time.Time
 	started time.Time
 	memo    memo
 
-	mu     sync.Mutex
-	fronts map[string]*front
+	mu       sync.Mutex
+	gateways map[string]*gateway
 	// edges is how many stateless edges should be serving: the most seen at once, less
 	// those that left. It is a count, not names, so that any edge can replace a dead one.
 	edges      int
@@ -56,7 +56,7 @@ type Watch struct {
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
 // a restart of everything no window closes before they are back. An empty path keeps nothing.
 func NewWatch(path string, now func() time.Time) *Watch {
-	w := &Watch{now: now, started: now(), memo: memo(path), fronts: map[string]*front{}}
+	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}}
 	w.edges = w.memo.load()
 	return w
 }
@@ -74,13 +74,13 @@ func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
 func (w *Watch) hear(s signal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now, before := w.now(), w.fronts[s.Front]
-	f := &front{signal: s, heard: now}
+	now, before := w.now(), w.gateways[s.Gateway]
+	f := &gateway{signal: s, heard: now}
 	if before != nil {
 		f.awaySince = before.awaySince
 	}
 	f.noteAway(now)
-	w.fronts[s.Front] = f
+	w.gateways[s.Gateway] = f
 
 	edges := w.edges
 	switch {
@@ -99,7 +99,7 @@ func (w *Watch) hear(s signal) {
 	w.expect(edges)
 }
 
-func (f *front) noteAway(now time.Time) {
+func (f *gateway) noteAway(now time.Time) {
 	before := f.awaySince
 	f.awaySince = nil
 	note := func(shard int64) {
@@ -120,10 +120,10 @@ func (f *front) noteAway(now time.Time) {
 	}
 }
 
-func (f *front) live(now time.Time) bool { return !f.Goodbye && now.Sub(f.heard) < silentAfter }
+func (f *gateway) live(now time.Time) bool { return !f.Goodbye && now.Sub(f.heard) < silentAfter }
 
-// away says whether the front sends the shard's clients elsewhere, and whether they may still be on their way.
-func (f *front) away(shard uint32, now time.Time) (away, moving bool) {
+// away says whether the gateway sends the shard's clients elsewhere, and whether they may still be on their way.
+func (f *gateway) away(shard uint32, now time.Time) (away, moving bool) {
 	for _, key := range [...]int64{int64(shard), allShards} {
 		if since, ok := f.awaySince[key]; ok {
 			away, moving = true, moving || now.Sub(since) < reconnectTime
@@ -133,7 +133,7 @@ func (f *front) away(shard uint32, now time.Time) (away, moving bool) {
 }
 
 func (w *Watch) liveEdges(now time.Time) (n int) {
-	for _, f := range w.fronts {
+	for _, f := range w.gateways {
 		if f.Stateless && f.live(now) {
 			n++
 		}
@@ -153,13 +153,13 @@ func (w *Watch) expectedEdges() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	for name, f := range w.fronts {
+	for name, f := range w.gateways {
 		if now.Sub(f.heard) > silentAfter+reconnectTime {
-			delete(w.fronts, name)
+			delete(w.gateways, name)
 		}
 	}
 	live, memory := w.liveEdges(now), outageMemory
-	for _, f := range w.fronts {
+	for _, f := range w.gateways {
 		if f.live(now) && (f.Stateless || !f.Trouble.Hushed) {
 			memory = shortfallMemory
 		}
@@ -193,11 +193,11 @@ type Reason string
 
 // The reasons.
 const (
-	Starting     Reason = "starting"     // this node has not heard from the fronts yet
-	Overload     Reason = "overload"     // a front tells the shard's clients to wait
-	Reconnecting Reason = "reconnecting" // a front's clients are moving to another
+	Starting     Reason = "starting"     // this node has not heard from the gateways yet
+	Overload     Reason = "overload"     // a gateway tells the shard's clients to wait
+	Reconnecting Reason = "reconnecting" // a gateway's clients are moving to another
 	NoWayIn      Reason = "no_way_in"    // most edges, or most nodes, take no reports for the shard
-	Unheard      Reason = "unheard"      // the fronts hold open streams, and nothing reaches any of them
+	Unheard      Reason = "unheard"      // the gateways hold open streams, and nothing reaches any of them
 )
 
 // Paused says why the shard's allowance is paused, and is empty if it runs.
@@ -207,7 +207,7 @@ func (w *Watch) Paused(shard uint32) Reason {
 	now := w.now()
 	var overloaded, moving, heard bool
 	var usableEdges, usableNodes, nodes, waiting int
-	for _, f := range w.fronts {
+	for _, f := range w.gateways {
 		silence := now.Sub(f.heard)
 		moving = moving || !f.Goodbye && silence > overdueAfter && silence < silentAfter+reconnectTime
 		if !f.live(now) {

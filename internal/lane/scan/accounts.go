@@ -54,7 +54,7 @@ func reportsOf(lane Lane, slot uint32, ends clock.Span, projected bool) (account
 	return rows, err
 }
 
-// Packed is an account as lanes hold it. Only the desk unpacks it.
+// Packed is an account as lanes hold it. Only the query service unpacks it.
 type Packed struct {
 	Session report.Session
 	Rows    account.Rows

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// maxSteps bounds a total's memory. The desk's longest grid has a seventieth of it.
+// maxSteps bounds a total's memory. The query service's longest grid has a seventieth of it.
 const maxSteps = 1 << 20
 
 // scale says which positions of a column count, and how many of them make a step.

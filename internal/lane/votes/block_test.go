@@ -25,9 +25,9 @@ func TestBlocksOfVersion1(t *testing.T) {
 	}{{1, relayvote.Fine}, {3, relayvote.Hit}, {3, relayvote.Dark}} {
 		b.Voter(7, false).count(new(Cursor), layout, first+vote.second, vote.sign)
 	}
-	tide := watermark.Tide{Now: (first + 60) * 1000}
-	b.Permit(tide.Now, []string{wanted.Relay}, tide)
-	b.Advance(tide, true)
+	logTime := watermark.LogTime{Now: (first + 60) * 1000}
+	b.Permit(logTime.Now, []string{wanted.Relay}, logTime)
+	b.Advance(logTime, true)
 	b.Voter(300, false).count(new(Cursor), layout, first+2, relayvote.Fine)
 	b.Flush()
 	want := []Counted{

@@ -29,7 +29,7 @@ type Book struct {
 	pending []*uint32
 	open    map[pageKey]*page
 	lanes   map[uint64]*laneHold
-	// advanced and pruned are the tide's times when the watermarks last moved, and when idle lanes were last dropped.
+	// advanced and pruned are the log time's times when the watermarks last moved, and when idle lanes were last dropped.
 	advanced, pruned int64
 
 	// mu guards what follows, the pages' counts and the relays' fields, against readers.
@@ -41,7 +41,7 @@ type Book struct {
 	changes  map[Source]Change
 	serial   uint64 // of the latest change
 	overdue  int64
-	// born is the first tide's time, and lease how far the watermarks may go.
+	// born is the first log time's time, and lease how far the watermarks may go.
 	born, lease int64
 	// sealed is the log index of the last block that holds what is not in memory.
 	sealed uint64

@@ -99,9 +99,9 @@ func (b *Book) Judged(key TroubleKey, reports int) {
 }
 
 // pruneTroubles runs under mu.
-func (b *Book) pruneTroubles(tide watermark.Tide) {
+func (b *Book) pruneTroubles(logTime watermark.LogTime) {
 	maps.DeleteFunc(b.troubles, func(key TroubleKey, t *Trouble) bool {
 		span := incident.Case{Slice: key.Slice}.Span()
-		return span.To < tide.Expired || span.From > tide.Now+farFuture || !t.enough() && span.To+forgetAfter < tide.Overdue
+		return span.To < logTime.Expired || span.From > logTime.Now+farFuture || !t.enough() && span.To+forgetAfter < logTime.Overdue
 	})
 }

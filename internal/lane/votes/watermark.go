@@ -60,9 +60,9 @@ func (b *Book) holdOf(lane uint64) *laneHold {
 func (h *laneHold) heard(r *relay, until int64) { h.relays[r] = max(h.relays[r], until) }
 
 // Hold takes the claim of a lane that has changed. It must come before Advance.
-func (b *Book) Hold(lane uint64, claim Claim, tide watermark.Tide) {
+func (b *Book) Hold(lane uint64, claim Claim, logTime watermark.LogTime) {
 	h := b.holdOf(lane)
-	h.Claim, h.changed = claim, tide.Now
+	h.Claim, h.changed = claim, logTime.Now
 }
 
 // Release drops the claim of a lane that is gone.
@@ -72,40 +72,40 @@ func (b *Book) Release(lane uint64) { delete(b.lanes, lane) }
 //
 // The lease is renewed only while every shard answers. When one stalls, the others' watermarks stop too, and
 // so show by themselves that no later verdict can have been final. Those are then provisional, and not refused.
-func (b *Book) Permit(lease int64, start []string, tide watermark.Tide) {
+func (b *Book) Permit(lease int64, start []string, logTime watermark.LogTime) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.lease = max(b.lease, lease)
 	for _, name := range start {
 		if r := b.relay(name); r.Started == 0 {
-			r.Started = max(1, tide.Now)
+			r.Started = max(1, logTime.Now)
 		}
 	}
 }
 
-// Advance brings the watermarks up to a tide, if they are due or it is told to.
+// Advance brings the watermarks up to a log time, if they are due or it is told to.
 // Every lane that has changed since the last call must have been held.
-func (b *Book) Advance(tide watermark.Tide, now bool) {
-	if tide.Now == 0 || !now && tide.Now/advanceEvery == b.advanced/advanceEvery {
+func (b *Book) Advance(logTime watermark.LogTime, now bool) {
+	if logTime.Now == 0 || !now && logTime.Now/advanceEvery == b.advanced/advanceEvery {
 		return
 	}
-	b.advanced = tide.Now
-	if tide.Now/pruneEvery != b.pruned/pruneEvery {
-		b.prune(tide)
+	b.advanced = logTime.Now
+	if logTime.Now/pruneEvery != b.pruned/pruneEvery {
+		b.prune(logTime)
 	}
-	all := min(tide.Horizon(), b.lease)
+	all := min(logTime.Horizon(), b.lease)
 	startAll := false
 	for _, r := range b.relays {
-		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < tide.Now-startAllAfter
+		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < logTime.Now-startAllAfter
 	}
 	for _, h := range b.lanes {
-		if h.changed <= tide.Overdue {
+		if h.changed <= logTime.Overdue {
 			continue
 		}
-		if h.Registered > tide.Overdue {
+		if h.Registered > logTime.Overdue {
 			all = min(all, h.Unheard)
 		}
-		limit := watermark.Hold{Frontier: h.Frontier, Registered: h.Registered}.Limit(tide)
+		limit := watermark.Hold{Frontier: h.Frontier, Registered: h.Registered}.Limit(logTime)
 		if limit >= all {
 			continue
 		}
@@ -117,18 +117,18 @@ func (b *Book) Advance(tide watermark.Tide, now bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.overdue = tide.Overdue; b.born == 0 {
-		b.born = tide.Now
+	if b.overdue = logTime.Overdue; b.born == 0 {
+		b.born = logTime.Now
 	}
 	move := func(p *progress, limit int64) {
 		switch {
 		case p.Started == 0 && !startAll:
 			return
 		case p.Started == 0:
-			p.Started = tide.Now
-		case p.Started <= tide.Overdue:
+			p.Started = logTime.Now
+		case p.Started <= logTime.Overdue:
 			// A stream of sessions that joined in the past must not hold it for ever.
-			limit = max(limit, min(tide.Overdue, b.lease))
+			limit = max(limit, min(logTime.Overdue, b.lease))
 		}
 		p.Watermark = max(p.Watermark, limit)
 	}
@@ -141,10 +141,10 @@ func (b *Book) Advance(tide watermark.Tide, now bool) {
 func (h *laneHold) owes(until int64) bool { return until*1000+holdMargin > h.Watermark }
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
-func (b *Book) prune(tide watermark.Tide) {
-	b.pruned, b.epoch = tide.Now, b.epoch+1
+func (b *Book) prune(logTime watermark.LogTime) {
+	b.pruned, b.epoch = logTime.Now, b.epoch+1
 	maps.DeleteFunc(b.lanes, func(_ uint64, h *laneHold) bool {
-		if h.changed <= tide.Overdue {
+		if h.changed <= logTime.Overdue {
 			return true
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
@@ -155,11 +155,11 @@ func (b *Book) prune(tide watermark.Tide) {
 	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pruneTroubles(tide)
+	b.pruneTroubles(logTime)
 	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
 		used := r.held || len(r.open)+len(r.sealing) > 0
 		r.held = false
-		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= tide.Overdue }
+		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= logTime.Overdue }
 		return !used && (r.progress == b.rest || r.Watermark == b.rest.Watermark && longStarted(r.progress) && longStarted(b.rest))
 	})
 }

@@ -11,13 +11,13 @@ type Hold struct {
 }
 
 // Limit returns how far the hold lets a watermark go. It is never below the frontier
-// or the horizon, whichever is less, and it never falls as the tide rises.
-func (h Hold) Limit(tide Tide) int64 {
+// or the horizon, whichever is less, and it never falls as the log time rises.
+func (h Hold) Limit(logTime LogTime) int64 {
 	switch {
-	case h.Registered > tide.Overdue:
-		return min(tide.Horizon(), h.Frontier)
-	case h.LeftAt == 0 || h.LeftAt > tide.Overdue:
-		return min(tide.Horizon(), max(h.Frontier, tide.Overdue))
+	case h.Registered > logTime.Overdue:
+		return min(logTime.Horizon(), h.Frontier)
+	case h.LeftAt == 0 || h.LeftAt > logTime.Overdue:
+		return min(logTime.Horizon(), max(h.Frontier, logTime.Overdue))
 	}
-	return tide.Horizon()
+	return logTime.Horizon()
 }

@@ -22,11 +22,11 @@ const (
 func CountedGap(retention int64) int64 { return max(maxTickGap, min(retention/100, maxCountedGap)) }
 
 // Retain returns the Retention for the next tick, which is at now: the one wanted, and the gaps that fall within it.
-func (g *Gauge) Retain(now, retention int64) int64 {
-	if gap := (clock.Span{From: g.Tide.Now, To: now}); gap.From != 0 && gap.Length() > CountedGap(retention) {
+func (g *Timekeeper) Retain(now, retention int64) int64 {
+	if gap := (clock.Span{From: g.LogTime.Now, To: now}); gap.From != 0 && gap.Length() > CountedGap(retention) {
 		g.Gaps = append(g.Gaps, gap)
 	}
-	g.Gaps = slices.DeleteFunc(g.Gaps, func(gap clock.Span) bool { return gap.To <= g.Tide.Expired })
+	g.Gaps = slices.DeleteFunc(g.Gaps, func(gap clock.Span) bool { return gap.To <= g.LogTime.Expired })
 	if len(g.Gaps) > maxGaps {
 		// Moving a gap later only keeps more.
 		g.Gaps[1].From -= g.Gaps[0].Length()
@@ -41,18 +41,18 @@ func (g *Gauge) Retain(now, retention int64) int64 {
 }
 
 // StartRetention precedes the first Retain. If expiry has been held back until now, that time counts as a gap.
-func (g *Gauge) StartRetention(retention int64) {
-	if held := (clock.Span{From: g.Tide.Expired + retention, To: g.Tide.Now}); g.Tide.Expired != 0 && held.Length() > CountedGap(retention) {
+func (g *Timekeeper) StartRetention(retention int64) {
+	if held := (clock.Span{From: g.LogTime.Expired + retention, To: g.LogTime.Now}); g.LogTime.Expired != 0 && held.Length() > CountedGap(retention) {
 		g.Gaps = []clock.Span{held}
 	}
 }
 
 // Allowances returns the lateness and retention that the latest ticks must have had at least, or 0 for what does not show yet.
-func (g *Gauge) Allowances() (lateness, retention int64) {
-	if g.Tide.Overdue != 0 {
+func (g *Timekeeper) Allowances() (lateness, retention int64) {
+	if g.LogTime.Overdue != 0 {
 		for _, span := range g.Served {
 			lateness += span.Length()
 		}
 	}
-	return lateness, g.Tide.Now - g.Tide.Expired
+	return lateness, g.LogTime.Now - g.LogTime.Expired
 }

@@ -12,7 +12,7 @@ import (
 func TestRetentionRunsInRealTime(t *testing.T) {
 	const retention, step = 20_000, 250
 	rapid.Check(t, func(t *rapid.T) {
-		var g watermark.Gauge
+		var g watermark.Timekeeper
 		var dates []int64 // one for each step
 		now := int64(start)
 		for range 300 {
@@ -21,11 +21,11 @@ func TestRetentionRunsInRealTime(t *testing.T) {
 			}
 			g.Apply(watermark.Tick{Now: now, Serving: true, Retention: g.Retain(now, retention)})
 			dates = append(dates, now)
-			if kept := len(dates) - 1 - retention/step; kept >= 0 && g.Tide.Expired > dates[kept] {
+			if kept := len(dates) - 1 - retention/step; kept >= 0 && g.LogTime.Expired > dates[kept] {
 				t.Fatalf("%+v has expired %d early", g, dates[kept])
 			}
 			// Each jump also hides the step that came with it.
-			if gone := len(dates) - 2 - retention/step - len(g.Gaps) - 1; gone >= 0 && g.Tide.Expired <= dates[gone] {
+			if gone := len(dates) - 2 - retention/step - len(g.Gaps) - 1; gone >= 0 && g.LogTime.Expired <= dates[gone] {
 				t.Fatalf("%+v still keeps %d", g, dates[gone])
 			}
 		}
@@ -34,7 +34,7 @@ func TestRetentionRunsInRealTime(t *testing.T) {
 
 func TestTimeInWhichExpiryWasHeldBackDoesNotCount(t *testing.T) {
 	const retention = 3_600_000
-	var g watermark.Gauge
+	var g watermark.Timekeeper
 	g.Apply(watermark.Tick{Now: start, Retention: retention})
 	if _, got := g.Allowances(); got != retention {
 		t.Errorf("the tide shows a retention of %d", got)
@@ -43,7 +43,7 @@ func TestTimeInWhichExpiryWasHeldBackDoesNotCount(t *testing.T) {
 	g.Apply(watermark.Tick{Now: now, Retention: watermark.KeepAll})
 	g.StartRetention(retention)
 	g.Apply(watermark.Tick{Now: now + 250, Retention: g.Retain(now+250, retention)})
-	if want := int64(start - retention + 250); g.Tide.Expired != want {
-		t.Errorf("expiry is %d ms from where it should be", g.Tide.Expired-want)
+	if want := int64(start - retention + 250); g.LogTime.Expired != want {
+		t.Errorf("expiry is %d ms from where it should be", g.LogTime.Expired-want)
 	}
 }

@@ -14,7 +14,7 @@ const (
 )
 
 type shard struct {
-	watermark.Gauge
+	watermark.Timekeeper
 	now int64
 }
 
@@ -40,41 +40,41 @@ func TestASilentSessionHoldsForTheAllowanceInServingTime(t *testing.T) {
 	} {
 		var s shard
 		c.run(&s)
-		if held := silent.Limit(s.Tide) == silent.Frontier; held != c.held {
+		if held := silent.Limit(s.LogTime) == silent.Frontier; held != c.held {
 			t.Errorf("%s: held is %v", c.name, held)
 		}
 	}
 }
 
 func TestHolds(t *testing.T) {
-	tide := watermark.Tide{Now: start + 300_000, Overdue: start + 180_000}
+	logTime := watermark.LogTime{Now: start + 300_000, Overdue: start + 180_000}
 	for _, c := range []struct {
 		name string
 		hold watermark.Hold
 		want int64
 	}{
 		{"a struggler", watermark.Hold{Frontier: start + 250_000, Registered: start}, start + 250_000},
-		{"a crashed client", watermark.Hold{Frontier: start, Registered: start}, tide.Overdue},
-		{"one that crashed and has left", watermark.Hold{Frontier: start, Registered: start, LeftAt: start + 100_000}, tide.Horizon()},
+		{"a crashed client", watermark.Hold{Frontier: start, Registered: start}, logTime.Overdue},
+		{"one that crashed and has left", watermark.Hold{Frontier: start, Registered: start, LeftAt: start + 100_000}, logTime.Horizon()},
 		{"one just registered for the past", watermark.Hold{Frontier: start, Registered: start + 290_000}, start},
-		{"one that joins later", watermark.Hold{Frontier: start + 900_000, Registered: start}, tide.Horizon()},
+		{"one that joins later", watermark.Hold{Frontier: start + 900_000, Registered: start}, logTime.Horizon()},
 	} {
-		if got := c.hold.Limit(tide); got != c.want {
+		if got := c.hold.Limit(logTime); got != c.want {
 			t.Errorf("%s: %+d, want %+d", c.name, got-start, c.want-start)
 		}
 	}
 }
 
-func TestTheTideNeverFalls(t *testing.T) {
+func TestTheLogTimeNeverFalls(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var g watermark.Gauge
+		var g watermark.Timekeeper
 		now := int64(start)
 		for range 100 {
-			before := g.Tide
+			before := g.LogTime
 			now += rapid.Int64Range(-500, 2000).Draw(t, "step")
 			g.Apply(watermark.Tick{Now: now, Serving: rapid.IntRange(0, 9).Draw(t, "health") > 0, Lateness: rapid.Int64Range(0, 5000).Draw(t, "lateness"), Retention: 9000})
-			if g.Tide.Now < before.Now || g.Tide.Overdue < before.Overdue || g.Tide.Expired < before.Expired || g.Tide.Overdue > g.Tide.Now {
-				t.Fatalf("%+v after %+v", g.Tide, before)
+			if g.LogTime.Now < before.Now || g.LogTime.Overdue < before.Overdue || g.LogTime.Expired < before.Expired || g.LogTime.Overdue > g.LogTime.Now {
+				t.Fatalf("%+v after %+v", g.LogTime, before)
 			}
 		}
 	})

@@ -27,12 +27,12 @@ func (rs *Rooms) Incidents(ctx context.Context, f *incident.Filter) ([]incident.
 	for name := range rs.relays {
 		cases = append(cases, rs.casesOf(incident.Subject{Relay: name})...)
 	}
-	desk, found := rs.Desk(), make([][]incident.Incident, len(cases))
+	service, found := rs.Service(), make([][]incident.Incident, len(cases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, c := range cases {
 		group.Go(func() error {
-			judged, err := desk.JudgeCase(ctx, c, true)
+			judged, err := service.JudgeCase(ctx, c, true)
 			found[i] = judged.Incidents
 			return err
 		})
@@ -80,7 +80,7 @@ func (rs *Rooms) casesOf(subject incident.Subject) (cases []incident.Case) {
 // linking is rooms that no longer change, and whose verdicts name their incidents. Each case is judged once, when it is first needed.
 type linking struct {
 	*Rooms
-	desk          *query.Desk
+	service       *query.Service
 	cases, judged sync.Map // by subject and by case, of functions
 }
 
@@ -90,7 +90,7 @@ func (l *linking) IncidentsAt(ctx context.Context, subject incident.Subject, spa
 		if !c.Span().Overlaps(clock.Instant(span.From).Widen(linkReach, incident.LullMs)) {
 			continue
 		}
-		judge, _ := l.judged.LoadOrStore(c, sync.OnceValues(func() (query.Judgement, error) { return l.desk.JudgeCase(ctx, c, true) }))
+		judge, _ := l.judged.LoadOrStore(c, sync.OnceValues(func() (query.Judgement, error) { return l.service.JudgeCase(ctx, c, true) }))
 		judged, err := judge.(func() (query.Judgement, error))()
 		if err != nil {
 			return nil, err

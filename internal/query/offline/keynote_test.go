@@ -58,7 +58,7 @@ func BenchmarkKeynote(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	d, whole := rooms.Desk(), clock.Span{From: room.Open.From, To: room.Open.To}
+	d, whole := rooms.Service(), clock.Span{From: room.Open.From, To: room.Open.To}
 	span := clock.Span{From: max(whole.From, whole.To-300_000), To: whole.To}
 	person := func(i int) *report.Session { return &room.Person(100+i*7919%(room.Size-100), 0).Session }
 	text := func(who string) string {

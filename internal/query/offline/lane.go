@@ -18,7 +18,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// lanes is a desk.Room.
+// lanes is a query.Room.
 type lanes []*lane
 
 func (ls lanes) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {

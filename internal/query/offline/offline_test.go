@@ -57,7 +57,7 @@ func captures(t testing.TB) (lines map[string][]*recording.Line, tickets map[str
 	return lines, tickets
 }
 
-// wired puts the wire between the desk and each lane, and merges the lanes in a random order.
+// wired puts the wire between the query service and each lane, and merges the lanes in a random order.
 type wired struct {
 	*Rooms
 	lanes lanes
@@ -90,8 +90,8 @@ func (w wired) Ask(_ context.Context, q *scan.Question) (*scan.Answer, error) {
 	return all, nil
 }
 
-// answers returns, as JSON, all that a desk says about the tickets.
-func answers(t *rapid.T, d *query.Desk, tickets []Ticket) (all []string) {
+// answers returns, as JSON, all that a query service says about the tickets.
+func answers(t *rapid.T, d *query.Service, tickets []Ticket) (all []string) {
 	note := func(answer any, err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -147,14 +147,14 @@ func TestAnswersDependOnTheSetOfReportsAlone(t *testing.T) {
 				}
 			}
 		}
-		want, got := answers(t, plain.Desk(), tickets[id]), answers(t, query.New(wired{Rooms: split, seed: seed}, split.End), tickets[id])
+		want, got := answers(t, plain.Service(), tickets[id]), answers(t, query.New(wired{Rooms: split, seed: seed}, split.End), tickets[id])
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Fatal(diff)
 		}
 	})
 }
 
-// The desk searches for shared episodes only where a coarser grid shows trouble.
+// The query service searches for shared episodes only where a coarser grid shows trouble.
 func TestTimelinesFindTheEpisodesOfAFullSearch(t *testing.T) {
 	lines, tickets := captures(t)
 	total := 0
@@ -164,7 +164,7 @@ func TestTimelinesFindTheEpisodesOfAFullSearch(t *testing.T) {
 			mustHold(rooms.Add(line))
 		}
 		for _, step := range []int64{1000, 5000, 30_000} {
-			got, err := rooms.Desk().Timeline(t.Context(), id, query.View{Step: step})
+			got, err := rooms.Service().Timeline(t.Context(), id, query.View{Step: step})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -203,7 +203,7 @@ func TestTheFirstOfTwoDuplicatesStands(t *testing.T) {
 	if err := rooms.Load(t.Context(), "small", strings.NewReader(small)); err != nil {
 		t.Fatal(err)
 	}
-	person, err := rooms.Desk().Person(t.Context(), "1", query.View{Participant: "u", Step: 10_000})
+	person, err := rooms.Service().Person(t.Context(), "1", query.View{Participant: "u", Step: 10_000})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -300,7 +300,7 @@ func TestOnlyThoseWhoHoldTheWatermarkAreAwaited(t *testing.T) {
 	}
 }
 
-// FuzzLoad checks that no recording can break the binary rows, or the desk.
+// FuzzLoad checks that no recording can break the binary rows, or the query service.
 func FuzzLoad(f *testing.F) {
 	f.Add(small)
 	f.Add(small + `{"type":"report","room":"1","session":"s","seq":1,"t":1799093522000,"dur":0.5,"clock":[{"sent":1,"server":2,"received":3}],` +
@@ -311,9 +311,9 @@ func FuzzLoad(f *testing.F) {
 			return
 		}
 		span := clock.Span{From: 1799093500000, To: 1799093560000}
-		if v, err := rooms.Desk().Verdict(t.Context(), "1", "u", span, query.Options{}); err == nil && v.Coverage.Reports > v.Coverage.Expected {
+		if v, err := rooms.Service().Verdict(t.Context(), "1", "u", span, query.Options{}); err == nil && v.Coverage.Reports > v.Coverage.Expected {
 			t.Fatalf("coverage is %+v", v.Coverage)
 		}
-		_, _ = rooms.Desk().Timeline(t.Context(), "1", query.View{Span: span, Participant: "u"})
+		_, _ = rooms.Service().Timeline(t.Context(), "1", query.View{Span: span, Participant: "u"})
 	})
 }

@@ -1,4 +1,4 @@
-// Package offline holds recordings in memory, so that the desk can judge them with no cluster.
+// Package offline holds recordings in memory, so that the query service can judge them with no cluster.
 //
 // Reports are kept as binary rows, about a tenth of their JSON. A room is
 // deduplicated, placed and windowed only when it is first asked about.
@@ -30,7 +30,7 @@ type Options struct {
 // defaultLaneSize gives a keynote enough lanes to be built on every core.
 const defaultLaneSize = 2048
 
-// Rooms is a desk.Rooms in memory. Questions may run together, and so may
+// Rooms is a query.Rooms in memory. Questions may run together, and so may
 // additions, but not one with the other. Adding after a question is fine.
 type Rooms struct {
 	options Options
@@ -155,8 +155,8 @@ func (s *session) register(as *report.Session, late bool) {
 // End is when the latest report ends. It stands for "now" in a recording.
 func (rs *Rooms) End() time.Time { return time.UnixMilli(cmp.Or(rs.anchoredEnd, rs.claimedEnd)) }
 
-// Desk returns a desk on these rooms, for which now is their End.
-func (rs *Rooms) Desk() *query.Desk { return query.New(rs, rs.End) }
+// Service returns a query service on these rooms, for which now is their End.
+func (rs *Rooms) Service() *query.Service { return query.New(rs, rs.End) }
 
 // Open returns a room as it is now.
 func (rs *Rooms) Open(_ context.Context, id string) (query.Room, error) {

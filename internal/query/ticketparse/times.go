@@ -177,8 +177,8 @@ func (t *Times) spans(o *option, stays []clock.Span, anyDay bool) (found []Span,
 		written := t.written.In(zone)
 		days, agree := namedDays(o.days, calendarDay(written))
 		// Where it is another day than at the agent's desk, "yesterday" may count from either.
-		atDesk, _ := namedDays(o.days, calendarDay(t.written))
-		for _, d := range atDesk {
+		atService, _ := namedDays(o.days, calendarDay(t.written))
+		for _, d := range atService {
 			if !slices.Contains(days, d) {
 				days = append(days, d)
 			}

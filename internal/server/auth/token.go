@@ -27,7 +27,7 @@ func (k *Keys) Token(at command.Address, now time.Time) string {
 }
 
 // Session returns the address that a token reports to, and when the token expires.
-// Its error is refusal.Unauthorized.
+// Its error is apierr.Unauthorized.
 func (k *Keys) Session(token string, now time.Time) (at command.Address, expires time.Time, err error) {
 	b, expires, err := k.unseal(sessionToken, token, now)
 	if errors.Is(err, errExpired) {

@@ -1,5 +1,5 @@
 // Package gateway runs the public side of a process: one port with the report
-// stream, the HTTP API and the console. A node and an edge have the same front.
+// stream, the HTTP API and the console. A node and an edge have the same gateway.
 package gateway
 
 import (
@@ -31,8 +31,8 @@ const drainLimit = 5 * time.Second
 // Join brings the process into the cluster, as a node or an edge. It may wait for other nodes.
 type Join func(ctx context.Context, secrets []string) (*node.Node, error)
 
-// front is what can be prepared, and so found wrong, before the cluster is joined.
-type front struct {
+// gateway is what can be prepared, and so found wrong, before the cluster is joined.
+type gateway struct {
 	Config
 	api     httpapi.Config
 	tls     *tls.Config
@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config, join Join) error {
 	return errors.Join(err, member.Close())
 }
 
-func prepare(config Config) (*front, error) {
+func prepare(config Config) (*gateway, error) {
 	file, err := auth.ReadFile(config.KeysFile)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func prepare(config Config) (*front, error) {
 	}
 	keys := auth.NewKeys(file)
 	keys.TokenLife = config.TokenLife
-	f := &front{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{
+	f := &gateway{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{
 		Keys: keys, SignIn: auth.NewConsole(keys, config.https()), Page: console.Handler(),
 		Origins: config.Origins, TicketWait: config.TicketWait, Version: config.Version, Now: config.Now,
 	}}
@@ -95,7 +95,7 @@ func prepare(config Config) (*front, error) {
 	return f, err
 }
 
-func (f *front) serveWaiting(socket net.Listener) (stop func()) {
+func (f *gateway) serveWaiting(socket net.Listener) (stop func()) {
 	server := &http.Server{
 		Handler: httpapi.Unavailable("this process is starting, or waiting for the cluster's other nodes"), ReadHeaderTimeout: drainLimit,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -112,7 +112,7 @@ func (f *front) serveWaiting(socket net.Listener) (stop func()) {
 	}
 }
 
-func (f *front) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
+func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
 	batcher := ingest.New(member.Route, ingest.Options{})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
@@ -135,7 +135,7 @@ func (f *front) serve(ctx context.Context, socket net.Listener, member *node.Nod
 	defer leave()
 	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
 	beacon := presence.Beacon{
-		Front: host + "/" + socket.Addr().String(), Watch: member.Watch, Caller: member.Peers, Trouble: port.Trouble, Contact: &state.contact,
+		Gateway: host + "/" + socket.Addr().String(), Watch: member.Watch, Caller: member.Peers, Trouble: port.Trouble, Contact: &state.contact,
 		Nodes: func() []string { return addresses(member.Route.Nodes()) },
 	}
 	background.Go(func() { beacon.Run(open) })

@@ -19,7 +19,7 @@ func (s *Server) exporter(c *call) (func(ctx context.Context, room string, span 
 		return nil, apierr.New(apierr.Invalid, "evidence must be relays, only, or absent")
 	}
 	return func(ctx context.Context, room string, span clock.Span, out io.Writer) error {
-		return s.desk.ExportEvidence(ctx, room, func(scanned io.Writer) error {
+		return s.service.ExportEvidence(ctx, room, func(scanned io.Writer) error {
 			if evidence == "relays" {
 				scanned = io.MultiWriter(out, scanned)
 			}

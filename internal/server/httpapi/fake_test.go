@@ -18,7 +18,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// fake is a cluster in memory, with the real desk's data behind it. The hooks are set before a request.
+// fake is a cluster in memory, with the real query service's data behind it. The hooks are set before a request.
 type fake struct {
 	*offline.Rooms
 	onOpen     func(context.Context) error

@@ -105,5 +105,5 @@ func (s *Server) relayTimeline(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.overview(w, c, func(ctx context.Context) (any, error) { return s.desk.Relay(ctx, relay, span) })
+	return s.overview(w, c, func(ctx context.Context) (any, error) { return s.service.Relay(ctx, relay, span) })
 }

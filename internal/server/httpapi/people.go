@@ -45,7 +45,7 @@ func (s *Server) sessionsOfPerson(w http.ResponseWriter, c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), longWait)
 	defer cancel()
 	return s.gates.timelines.pass(ctx, participant, func() error {
-		stays, err := s.desk.Stays(ctx, q)
+		stays, err := s.service.Stays(ctx, q)
 		if err == nil && len(stays.List) == 0 {
 			err = s.checkKnown(ctx, participant)
 		}
@@ -68,7 +68,7 @@ func (s *Server) sessionsOfPerson(w http.ResponseWriter, c *call) error {
 
 // checkKnown tells a person who was in no room during a span from one who never was.
 func (s *Server) checkKnown(ctx context.Context, participant string) error {
-	ever, err := s.desk.Stays(ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always, Limit: 1})
+	ever, err := s.service.Stays(ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always, Limit: 1})
 	if err == nil && len(ever.List) == 0 {
 		return unknownPerson(participant)
 	}
@@ -119,7 +119,7 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 func (s *Server) roomsOf(ctx context.Context, participant string) (map[string]bool, error) {
 	rooms, q := map[string]bool{}, scan.StaysQuestion{Participant: participant, Span: clock.Always, Expired: true}
 	for {
-		stays, err := s.desk.Stays(ctx, q)
+		stays, err := s.service.Stays(ctx, q)
 		for _, stay := range stays.List {
 			rooms[stay.Room], q.After = true, new(stay.Key())
 		}

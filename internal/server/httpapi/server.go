@@ -89,7 +89,7 @@ type Config struct {
 // Server is an http.Handler for all routes.
 type Server struct {
 	Config
-	desk    *query.Desk
+	service *query.Service
 	mux     *http.ServeMux
 	gates   gates
 	senders senders
@@ -100,7 +100,7 @@ type Server struct {
 // New returns a Server, which must be closed.
 func New(config Config) *Server {
 	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
-	s := &Server{Config: config, desk: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
+	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
 	s.mux = s.newMux()
 	return s
 }

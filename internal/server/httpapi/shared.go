@@ -90,7 +90,7 @@ func (s *Server) customerView(ctx context.Context, v *verdict.Verdict) (*custome
 	if v.End > v.Start {
 		shown = clock.Span{From: v.Start, To: v.End}.Widen(shareMargin, shareMargin)
 	}
-	t, err := s.desk.Timeline(ctx, v.Reading.Room, query.View{Span: shown, Participant: v.Reading.Participant})
+	t, err := s.service.Timeline(ctx, v.Reading.Room, query.View{Span: shown, Participant: v.Reading.Participant})
 	if err != nil {
 		return nil, err
 	}

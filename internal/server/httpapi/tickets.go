@@ -57,7 +57,7 @@ func (s *Server) judgeSpan(c *call, opt query.Options, send deliver) error {
 		return err
 	}
 	return s.judge(c, room, s.patience(opt, span), send, func(ctx context.Context) (*verdict.Verdict, error) {
-		return s.desk.Verdict(ctx, room, participant, span, opt)
+		return s.service.Verdict(ctx, room, participant, span, opt)
 	})
 }
 
@@ -103,12 +103,12 @@ func (s *Server) judgeText(w http.ResponseWriter, c *call, t freeText) error {
 	if err != nil {
 		return err
 	}
-	// The ticket queues with the room that it most likely means. The desk settles which it is.
+	// The ticket queues with the room that it most likely means. The query service settles which it is.
 	if c.subject.Room = t.Room; t.Room == "" && len(parsed.Readings) > 0 {
 		c.subject.Room = parsed.Readings[0].Room
 	}
 	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
-		return s.desk.AskParsed(ctx, parsed, t.Zone, opt)
+		return s.service.AskParsed(ctx, parsed, t.Zone, opt)
 	})
 }
 
@@ -144,7 +144,7 @@ func (s *Server) judge(c *call, room string, patience time.Duration, send delive
 
 func (s *Server) witnesses(w http.ResponseWriter, c *call) error {
 	return s.judgeSpan(c, query.Options{AllWitnesses: true}, func(ctx context.Context, a answer) error {
-		seats, err := s.desk.Seats(ctx, a.Verdict)
+		seats, err := s.service.Seats(ctx, a.Verdict)
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"example.com/freezeframe/internal/storage/recording"
 )
 
-// show answers with one of the desk's views of a room.
+// show answers with one of the query service's views of a room.
 func (s *Server) show(w http.ResponseWriter, c *call, badInput error, look func(ctx context.Context, room string) (any, error)) error {
 	room, badRoom := c.room()
 	if err := cmp.Or(badRoom, badInput); err != nil {
@@ -28,7 +28,7 @@ func (s *Server) show(w http.ResponseWriter, c *call, badInput error, look func(
 	})
 }
 
-// view reads the span, step and participant of a timeline. The desk chooses what is absent.
+// view reads the span, step and participant of a timeline. The query service chooses what is absent.
 func (c *call) view() (v query.View, err error) {
 	var badSpan, badStep, badParticipant error
 	if c.param("from")+c.param("to") != "" {
@@ -47,36 +47,36 @@ func (c *call) view() (v query.View, err error) {
 
 func (s *Server) timeline(w http.ResponseWriter, c *call) error {
 	view, err := c.view()
-	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return s.desk.Timeline(ctx, room, view) })
+	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return s.service.Timeline(ctx, room, view) })
 }
 
 func (s *Server) person(w http.ResponseWriter, c *call) error {
 	view, err := c.view()
 	_, noParticipant := c.participant()
-	return s.show(w, c, cmp.Or(noParticipant, err), func(ctx context.Context, room string) (any, error) { return s.desk.Person(ctx, room, view) })
+	return s.show(w, c, cmp.Or(noParticipant, err), func(ctx context.Context, room string) (any, error) { return s.service.Person(ctx, room, view) })
 }
 
 func (s *Server) episodes(w http.ResponseWriter, c *call) error {
 	view, err := c.view()
-	list := s.desk.Episodes
+	list := s.service.Episodes
 	if c.param("viewers") == "true" {
-		list = s.desk.AllEpisodes
+		list = s.service.AllEpisodes
 	}
 	return s.show(w, c, err, func(ctx context.Context, room string) (any, error) { return list(ctx, room, view.Span) })
 }
 
 func (s *Server) extent(w http.ResponseWriter, c *call) error {
-	return s.show(w, c, nil, func(ctx context.Context, room string) (any, error) { return s.desk.Extent(ctx, room) })
+	return s.show(w, c, nil, func(ctx context.Context, room string) (any, error) { return s.service.Extent(ctx, room) })
 }
 
 func (s *Server) moment(w http.ResponseWriter, c *call) error {
 	at, err := c.millis("at", nil)
 	c.subject.From = at
-	return s.show(w, c, cmp.Or(err, query.CheckTime("at", at)), func(ctx context.Context, room string) (any, error) { return s.desk.Moment(ctx, room, at) })
+	return s.show(w, c, cmp.Or(err, query.CheckTime("at", at)), func(ctx context.Context, room string) (any, error) { return s.service.Moment(ctx, room, at) })
 }
 
 func (s *Server) names(w http.ResponseWriter, c *call) error {
-	return s.show(w, c, nil, func(ctx context.Context, room string) (any, error) { return s.desk.Names(ctx, room) })
+	return s.show(w, c, nil, func(ctx context.Context, room string) (any, error) { return s.service.Names(ctx, room) })
 }
 
 func (s *Server) recording(w http.ResponseWriter, c *call) error {

@@ -57,8 +57,8 @@ func (s *Server) tlsConfig() *tls.Config {
 	return own
 }
 
-// shareTickets keeps config's ticket keys the same as those of all other fronts.
-// The clients of a front that dies resume at another, which is when it matters.
+// shareTickets keeps config's ticket keys the same as those of all other gateways.
+// The clients of a gateway that dies resume at another, which is when it matters.
 func (s *Server) shareTickets(config *tls.Config) *tls.Config {
 	if len(s.config.TicketSecret) == 0 {
 		return config
@@ -77,7 +77,7 @@ func (s *Server) shareTickets(config *tls.Config) *tls.Config {
 	return config
 }
 
-// ticketKeys returns today's key, which seals, then yesterday's, and tomorrow's for a front that turned first.
+// ticketKeys returns today's key, which seals, then yesterday's, and tomorrow's for a gateway that turned first.
 func ticketKeys(secret []byte, now time.Time) (keys [][32]byte) {
 	today := now.Unix() / (24 * 60 * 60)
 	for _, day := range []int64{today, today - 1, today + 1} {

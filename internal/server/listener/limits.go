@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// StrandedAfter is how long a front keeps clients whose shard it cannot reach. Most often no other front could do better, and the
-// handshakes of all who moved would drown the cluster. But the fault may be this front's alone, so they move in time for the lateness allowance.
+// StrandedAfter is how long a gateway keeps clients whose shard it cannot reach. Most often no other gateway could do better, and the
+// handshakes of all who moved would drown the cluster. But the fault may be this gateway's alone, so they move in time for the lateness allowance.
 const StrandedAfter = 90 * time.Second
 
 type timeouts struct {
@@ -15,7 +15,7 @@ type timeouts struct {
 	ack        time.Duration // the longest that an ack is put off
 	crowdedAck time.Duration // the same for a connection that joins a crowd
 	turn       time.Duration // the longest that a Welcome is put off
-	stranded   time.Duration // how long a client is kept at a front that cannot reach its shard
+	stranded   time.Duration // how long a client is kept at a gateway that cannot reach its shard
 	close      time.Duration // for the client to read a refusal, which closing first could lose to a reset
 }
 

@@ -12,17 +12,17 @@ import (
 // are let in to be told 503, and past the capacity of `places` they wait in the kernel.
 type listener struct {
 	net.Listener
-	dozer   *dozer
-	places  chan struct{}
-	served  int64
-	serving atomic.Int64
-	closed  chan struct{}
-	closing sync.Once
+	batchPoller *batchPoller
+	places      chan struct{}
+	served      int64
+	serving     atomic.Int64
+	closed      chan struct{}
+	closing     sync.Once
 }
 
-func limitListener(tcp net.Listener, streams int, z *dozer) net.Listener {
+func limitListener(tcp net.Listener, streams int, z *batchPoller) net.Listener {
 	spare := spareConnections(streams)
-	return &listener{Listener: tcp, dozer: z, places: make(chan struct{}, streams+2*spare), served: int64(streams + spare), closed: make(chan struct{})}
+	return &listener{Listener: tcp, batchPoller: z, places: make(chan struct{}, streams+2*spare), served: int64(streams + spare), closed: make(chan struct{})}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -36,7 +36,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		<-l.places
 		return nil, err
 	}
-	s := &socket{Conn: l.dozer.wrap(conn), listener: l, excess: l.serving.Load() >= l.served}
+	s := &socket{Conn: l.batchPoller.wrap(conn), listener: l, excess: l.serving.Load() >= l.served}
 	if !s.excess {
 		l.serving.Add(1)
 	}

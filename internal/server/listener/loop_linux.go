@@ -34,17 +34,17 @@ const (
 // loop is the carrier on Linux: one goroutine and one epoll set for all connections.
 type loop struct {
 	epoll
-	server     *Server
-	conns      []*conn         // by descriptor
-	footprints []footprint     // likewise
-	dues       []time.Duration // likewise, since epoch, so that a sweep need not touch each connection
-	work       workspace
-	raw, plain [readBytes]byte
-	done       chan struct{}
-	lapBegan   time.Time
-	yielded    time.Time
-	uses       uint
-	lapReads   int
+	server        *Server
+	conns         []*conn         // by descriptor
+	prefetchLists []prefetchList  // likewise
+	dues          []time.Duration // likewise, since epoch, so that a sweep need not touch each connection
+	work          workspace
+	raw, plain    [readBytes]byte
+	done          chan struct{}
+	lapBegan      time.Time
+	yielded       time.Time
+	uses          uint
+	lapReads      int
 
 	mu      sync.Mutex
 	mail    mail
@@ -117,7 +117,7 @@ func (l *loop) run() {
 		behind := len(ready) == len(events)
 		for i, event := range ready {
 			if i+1 < len(ready) && int(ready[i+1].Fd) != l.bell {
-				prefetch.Of(&l.footprints[ready[i+1].Fd]).Fetch()
+				prefetch.Of(&l.prefetchLists[ready[i+1].Fd]).Fetch()
 			}
 			if int(event.Fd) == l.bell {
 				stopped = l.readMail()
@@ -176,14 +176,14 @@ func (l *loop) readMail() (stopped bool) {
 		c, fd := a.conn, detachedOf(a.conn).fd
 		if fd >= len(l.conns) {
 			l.conns = append(l.conns, make([]*conn, fd+1-len(l.conns))...)
-			l.footprints = append(l.footprints, make([]footprint, fd+1-len(l.footprints))...)
+			l.prefetchLists = append(l.prefetchLists, make([]prefetchList, fd+1-len(l.prefetchLists))...)
 			l.dues = append(l.dues, make([]time.Duration, fd+1-len(l.dues))...)
 		}
 		l.conns[fd] = c
 		c.gone = l.watch(unix.EPOLL_CTL_ADD, fd) != nil
 		c.feed(&l.work, a.early)
 		l.decrypt(c) // TLS may hold a record that it read with the request
-		l.footprints[fd].traceTLS(c)
+		l.prefetchLists[fd].traceTLS(c)
 		if l.server.draining.Err() != nil {
 			c.attend(&l.work)
 		}
@@ -213,15 +213,15 @@ func (l *loop) sweep(all bool) {
 
 // read makes one system call, and reports whether more may be waiting.
 func (l *loop) read(c *conn, fd int, hungUp bool) (more bool) {
-	l.footprints[fd].fetch()
+	l.prefetchLists[fd].fetch()
 	n, err := call(unix.SYS_RECVFROM, fd, l.raw[:], 0)
 	if err == nil && n > 0 {
 		d := detachedOf(c)
 		d.unread = l.raw[:n]
 		l.decrypt(c)
 		d.unread = nil
-		if l.footprints[fd].traceOwn(c); n > movedBytes {
-			l.footprints[fd].traceTLS(c)
+		if l.prefetchLists[fd].traceOwn(c); n > movedBytes {
+			l.prefetchLists[fd].traceTLS(c)
 		}
 	} else if !errors.Is(err, unix.EAGAIN) { // a call that does not wait is never interrupted
 		c.gone = true

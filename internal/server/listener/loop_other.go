@@ -9,9 +9,9 @@ import (
 
 func newCarrier(*Server) carrier { return newGoroutines() }
 
-// dozer does nothing on this system.
-type dozer struct{}
+// batch poller does nothing on this system.
+type batchPoller struct{}
 
-func newDozer(time.Duration) *dozer        { return nil }
-func (*dozer) wrap(conn net.Conn) net.Conn { return conn }
-func (*dozer) close()                      {}
+func newBatchPoller(time.Duration) *batchPoller  { return nil }
+func (*batchPoller) wrap(conn net.Conn) net.Conn { return conn }
+func (*batchPoller) close()                      {}

@@ -10,8 +10,8 @@ const (
 	postPath = "/v1/reports"
 	// restedAfter is the pause between an answer and a connection's next post that shows a client with time to spare.
 	restedAfter = 250 * time.Millisecond
-	// A connection dozes from its dozeFrom'th such post in a row, if that is small enough to come in one piece.
-	dozeFrom, dozeBytes = 2, 32 << 10
+	// A connection is batched from its batchFrom'th such post in a row, if that is small enough to come in one piece.
+	batchFrom, batchBytes = 2, 32 << 10
 )
 
 // rhythm is what a connection's requests, which come in turn, know of each other.
@@ -31,8 +31,8 @@ func (s *socket) arrive(r *http.Request) (post bool) {
 		s.rhythm = rhythm{}
 	}
 	// With a body still to be read, net/http has no read of its own under way.
-	if d, ok := s.Conn.(interface{ setDozing(bool) }); ok {
-		d.setDozing(s.rested >= dozeFrom && r.ContentLength > 0 && r.ContentLength <= dozeBytes)
+	if d, ok := s.Conn.(interface{ setBatched(bool) }); ok {
+		d.setBatched(s.rested >= batchFrom && r.ContentLength > 0 && r.ContentLength <= batchBytes)
 	}
 	return post
 }

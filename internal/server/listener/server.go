@@ -50,7 +50,7 @@ type Config struct {
 
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// TicketSecret, if all fronts share it, lets a client resume its TLS session at any of them.
+	// TicketSecret, if all gateways share it, lets a client resume its TLS session at any of them.
 	TicketSecret []byte
 	// Origins are the pages, beside this server's own, that may open a stream. "*" allows all.
 	Origins []string
@@ -66,11 +66,11 @@ type Config struct {
 
 // Server serves the public port.
 type Server struct {
-	config  Config
-	http    *http.Server
-	carrier carrier
-	dozer   *dozer
-	started time.Time
+	config      Config
+	http        *http.Server
+	carrier     carrier
+	batchPoller *batchPoller
+	started     time.Time
 
 	streams  atomic.Int64 // WebSocket connections
 	channels atomic.Int64
@@ -98,7 +98,7 @@ func New(config Config) *Server {
 	if config.carrier == nil {
 		config.carrier = newCarrier
 	}
-	s.carrier, s.dozer = config.carrier(s), newDozer(config.timeouts.hello/4)
+	s.carrier, s.batchPoller = config.carrier(s), newBatchPoller(config.timeouts.hello/4)
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       withSocket,
@@ -115,7 +115,7 @@ func New(config Config) *Server {
 
 // Serve takes connections from a plain TCP listener until Shutdown, and then returns nil.
 func (s *Server) Serve(tcp net.Listener) error {
-	listener := limitListener(tcp, s.config.MaxConnections, s.dozer)
+	listener := limitListener(tcp, s.config.MaxConnections, s.batchPoller)
 	if s.config.TLS != nil {
 		listener = tls.NewListener(listener, s.tlsConfig())
 	}
@@ -136,11 +136,11 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	}
 	s.carrier.close()
-	defer s.dozer.close()
+	defer s.batchPoller.close()
 	return errors.Join(err, s.http.Close())
 }
 
-// Trouble is what this front's presence.Beacon tells the nodes.
+// Trouble is what this gateway's presence.Beacon tells the nodes.
 func (s *Server) Trouble() presence.Trouble {
 	overloaded, unreachable := s.config.Batcher.Trouble()
 	trouble := presence.Trouble{Overloaded: overloaded, Unreachable: unreachable, TurningAway: s.turnedAway.within(turnedAwayMemory)}

@@ -77,7 +77,7 @@ func TestAServerCutOffFromTheClusterTakesNoStreams(t *testing.T) {
 	r.join("1")
 }
 
-func TestATLSSessionResumesAtAnotherFrontOfTheCluster(t *testing.T) {
+func TestATLSSessionResumesAtAnotherGatewayOfTheCluster(t *testing.T) {
 	cache := tls.NewLRUClientSessionCache(1)
 	resumes := func(secret string) bool {
 		r := start(t, Config{TicketSecret: []byte(secret)}, defaults, true)

@@ -50,7 +50,7 @@ func (c *cluster) archived() {
 
 func (c *cluster) digests(s *show) (digests []string, err error) {
 	for i := 0; i < len(s.sessions) && err == nil; i += 5 {
-		v, failed := c.desk(i%len(c.nodes)).Verdict(c.ctx, s.room, s.sessions[i].Participant, s.span, query.Options{})
+		v, failed := c.service(i%len(c.nodes)).Verdict(c.ctx, s.room, s.sessions[i].Participant, s.span, query.Options{})
 		if err = failed; err == nil {
 			digests = append(digests, v.Digest)
 		}
@@ -145,7 +145,7 @@ func TestHistoryInS3ThatStalls(t *testing.T) {
 	c.play(recent)
 	brief, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	if v, err := c.desk(0).Verdict(brief, old.room, old.sessions[0].Participant, old.span, query.Options{}); err == nil {
+	if v, err := c.service(0).Verdict(brief, old.room, old.sessions[0].Participant, old.span, query.Options{}); err == nil {
 		t.Errorf("without the archive, an old ticket got: %s", v.Sentence)
 	}
 	recentDigests := must(c.digests(recent))

@@ -22,7 +22,7 @@ func TestASessionNeverJoinsAtAnOldTick(t *testing.T) {
 	must(router.Register(c.ctx, "r", []report.Session{{ID: "first", Participant: "u"}}))
 	c.eventually("the shard has had a tick", func() bool {
 		at := now().UnixMilli()
-		v, err := c.desk(0).Verdict(c.ctx, "r", "u", clock.Span{From: at - 1000, To: at}, query.Options{})
+		v, err := c.service(0).Verdict(c.ctx, "r", "u", clock.Span{From: at - 1000, To: at}, query.Options{})
 		return err == nil && v.Watermark > 0
 	})
 

@@ -111,7 +111,7 @@ func (c *cluster) eventually(what string, done func() bool) {
 	}
 }
 
-func (c *cluster) desk(i int) *query.Desk { return query.New(c.nodes[i].Router, time.Now) }
+func (c *cluster) service(i int) *query.Service { return query.New(c.nodes[i].Router, time.Now) }
 
 // export returns a room's recording as sorted lines.
 func (c *cluster) export(room string) ([]string, error) {

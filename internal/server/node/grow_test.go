@@ -87,7 +87,7 @@ func TestAGrownClusterFindsEveryRoomAndUsesEveryShard(t *testing.T) {
 	restored := start(t, 1, node.Config{Restore: path})
 	for i, s := range shows {
 		ask := func(c *cluster, node int) string {
-			return must(c.desk(node).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{})).Digest
+			return must(c.service(node).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{})).Digest
 		}
 		lines := must(c.export(s.room))
 		if want := len(s.sessions) + len(slices.Concat(s.reports...)); len(lines) != want {

@@ -161,8 +161,8 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
-	blocks := lender{n}
-	server.Handle(methodBlocks, blocks.lend)
+	blocks := shipper{n}
+	server.Handle(methodBlocks, blocks.ship)
 	fanout.Serve(server, n.admit, n.replica, n.known)
 
 	hosting := membership.Config{
@@ -170,7 +170,7 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{
-			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Lender: blocks, Sealing: new(background.Turns),
+			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: new(background.Turns),
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}

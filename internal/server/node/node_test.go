@@ -54,8 +54,8 @@ func TestVerdictsDependOnTheReportsAlone(t *testing.T) {
 			blamed := 0
 			for i, session := range s.sessions {
 				span := s.span.Widen(-rng.Int64N(60_000), -rng.Int64N(60_000))
-				want, wantErr := oracle.Desk().Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
-				got, err := c.desk(i%3).Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
+				want, wantErr := oracle.Service().Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
+				got, err := c.service(i%3).Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
 				if err != nil || wantErr != nil {
 					if err == nil || wantErr == nil || apierr.From(err).Code != apierr.From(wantErr).Code {
 						t.Fatalf("%s: the cluster says %v and the recording %v", session.ID, err, wantErr)
@@ -89,7 +89,7 @@ func TestANewLaneDoesNotReopenAFinalVerdict(t *testing.T) {
 	c := start(t, 1, node.Config{LaneSize: 4})
 	c.play(s)
 	ask := func() *verdict.Verdict {
-		return must(c.desk(0).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{}))
+		return must(c.service(0).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{}))
 	}
 	c.eventually("the verdict is final", func() bool { return ask().Status == verdict.Final })
 	final := ask()
@@ -258,10 +258,10 @@ func TestRetention(t *testing.T) {
 		lines, err := c.export(old.room)
 		return err == nil && len(lines) == len(old.sessions)
 	})
-	if _, err := c.desk(0).Verdict(c.ctx, old.room, old.sessions[0].Participant, old.span, query.Options{}); !apierr.Is(err, apierr.Expired) {
+	if _, err := c.service(0).Verdict(c.ctx, old.room, old.sessions[0].Participant, old.span, query.Options{}); !apierr.Is(err, apierr.Expired) {
 		t.Errorf("a verdict on an expired span: %v", err)
 	}
-	if v := must(c.desk(0).Verdict(c.ctx, recent.room, recent.sessions[0].Participant, recent.span, query.Options{})); v.Coverage.Reports == 0 {
+	if v := must(c.service(0).Verdict(c.ctx, recent.room, recent.sessions[0].Participant, recent.span, query.Options{})); v.Coverage.Reports == 0 {
 		t.Error("recent reports have gone too")
 	}
 }

@@ -20,25 +20,27 @@ type blocksRequest struct {
 	Index uint64
 }
 
-// lender is a node's way to the other copies of its shards. It makes a shard's leader the copy
+// shipper is a node's way to the other copies of its shards. It makes a shard's leader the copy
 // that codes the blocks: that is the first to apply the log, and leaders are spread evenly.
-type lender struct{ node *Node }
+type shipper struct{ node *Node }
 
 // find returns the coder's address. A copy that knows of no leader takes itself for it.
-func (l lender) find(id uint32, coder string) string {
+func (l shipper) find(id uint32, coder string) string {
 	if host := l.node.host.Load(); host != nil && coder == "" {
 		coder = host.Leader(id)
 	}
 	return cmp.Or(coder, l.node.server.Addr())
 }
 
-func (l lender) Codes(id uint32, coder string) bool { return l.find(id, coder) == l.node.server.Addr() }
+func (l shipper) Codes(id uint32, coder string) bool {
+	return l.find(id, coder) == l.node.server.Addr()
+}
 
-func (l lender) Borrow(ctx context.Context, id uint32, coder string, index uint64) ([]byte, error) {
+func (l shipper) FetchBlocks(ctx context.Context, id uint32, coder string, index uint64) ([]byte, error) {
 	return l.node.Peers.CallAs(ctx, rpc.Bulk, l.find(id, coder), methodBlocks, cborenc.Marshal(blocksRequest{id, index}))
 }
 
-func (l lender) ProposeCut(ctx context.Context, id uint32, since uint64) error {
+func (l shipper) ProposeCut(ctx context.Context, id uint32, since uint64) error {
 	host := l.node.host.Load()
 	if host == nil {
 		return errStarting
@@ -47,7 +49,7 @@ func (l lender) ProposeCut(ctx context.Context, id uint32, since uint64) error {
 	return err
 }
 
-func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {
+func (l shipper) ship(ctx context.Context, body []byte) ([]byte, error) {
 	var request blocksRequest
 	if err := cborenc.Unmarshal(body, &request); err != nil {
 		return nil, err
@@ -64,5 +66,5 @@ func (l lender) lend(ctx context.Context, body []byte) ([]byte, error) {
 	if !ok {
 		return nil, apierr.New(apierr.Unavailable, "group %d is no shard", request.Shard)
 	}
-	return replica.Lend(ctx, request.Index)
+	return replica.Ship(ctx, request.Index)
 }

@@ -10,7 +10,7 @@ import (
 	"example.com/freezeframe/internal/server/node"
 )
 
-func borrowed() float64 {
+func fetched() float64 {
 	for _, family := range must(prometheus.DefaultGatherer.Gather()) {
 		if family.GetName() == "freezeframe_reports_borrowed_total" {
 			return family.GetMetric()[0].GetCounter().GetValue()
@@ -19,9 +19,9 @@ func borrowed() float64 {
 	return 0
 }
 
-// A follower that cannot borrow codes its own blocks, so no other test would notice if borrowing never worked.
-func TestFollowersBorrowTheirLeadersBlocks(t *testing.T) {
-	c, before := start(t, 4, node.Config{LaneSize: 8, SealEvery: time.Second}), borrowed()
+// A follower that cannot fetch codes its own blocks, so no other test would notice if fetching never worked.
+func TestFollowersFetchTheirLeadersBlocks(t *testing.T) {
+	c, before := start(t, 4, node.Config{LaneSize: 8, SealEvery: time.Second}), fetched()
 	s := simulate(1, 20, time.Minute, time.Minute)
 	addresses, batches := c.register(s), s.batches(rand.New(rand.NewPCG(1, 1)))
 	c.eventually("a follower has borrowed a block", func() bool {
@@ -30,6 +30,6 @@ func TestFollowersBorrowTheirLeadersBlocks(t *testing.T) {
 			batches = batches[1:]
 			time.Sleep(time.Second / 2) // so that many seals have a try
 		}
-		return borrowed() > before
+		return fetched() > before
 	})
 }

@@ -34,7 +34,7 @@ func (c *cluster) status() *dispatch.Status { return must(c.nodes[0].Route.Statu
 func (c *cluster) ask(s *show, now func() time.Time) (err error) {
 	began := now().UnixMilli()
 	c.eventually("the room's shard has had a tick", func() bool {
-		v, failed := c.desk(0).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{})
+		v, failed := c.service(0).Verdict(c.ctx, s.room, s.sessions[0].Participant, s.span, query.Options{})
 		err = failed
 		return apierr.Is(err, apierr.Expired) || apierr.Is(err, apierr.UnknownRoom) || err == nil && v.Watermark > began
 	})

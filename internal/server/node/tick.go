@@ -41,7 +41,7 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			}
 			allowances := m.Settings.Or(placement.FirstSettings(config.settings(), keptUnder(replica)))
 			t := watermark.Tick{Now: now, Serving: serving(id), Lateness: allowances.Lateness.Milliseconds(), Retention: watermark.KeepAll}
-			if retention := allowances.Retention.Milliseconds(); m.ClusterVersion() == 1 && current && expiresSteadily(replica.Tide(), now, retention) {
+			if retention := allowances.Retention.Milliseconds(); m.ClusterVersion() == 1 && current && expiresSteadily(replica.LogTime(), now, retention) {
 				t.Retention = retention
 			}
 			// A lost tick is made up for by the next.
@@ -52,6 +52,6 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 
 // expiresSteadily guards expiry at cluster version 1, where a shard does whatever its ticks say.
 // After a long gap or a jump of the clock, nothing more expires until the upgrade is over.
-func expiresSteadily(tide watermark.Tide, now, retention int64) bool {
-	return tide.Expired == 0 || now-retention-tide.Expired <= watermark.CountedGap(retention)
+func expiresSteadily(logTime watermark.LogTime, now, retention int64) bool {
+	return logTime.Expired == 0 || now-retention-logTime.Expired <= watermark.CountedGap(retention)
 }

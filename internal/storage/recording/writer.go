@@ -17,16 +17,16 @@ type Writer struct {
 	report  reportLine // kept here so that a line costs no allocation
 
 	// Row's last line, how much of it names whose report it is, and whose that was.
-	line         []byte
-	named        int
-	owner        owner
-	stencils     map[outline]*stencil
-	stencilBytes int
-	numbers      []report.Num
+	line              []byte
+	named             int
+	owner             owner
+	lineTemplates     map[outline]*lineTemplate
+	lineTemplateBytes int
+	numbers           []report.Num
 }
 
-// maxStencilBytes bounds the layouts that a Writer keeps stencils for. A stencil is about 30 times its layout.
-const maxStencilBytes = 64 << 10
+// maxLineTemplateBytes bounds the layouts that a Writer keeps templates for. A template is about 30 times its layout.
+const maxLineTemplateBytes = 64 << 10
 
 type owner struct {
 	Type    string `json:"type"`
@@ -50,7 +50,7 @@ type reportLine struct {
 // NewWriter returns a Writer on w.
 func NewWriter(w io.Writer) *Writer {
 	out := bufio.NewWriterSize(w, 64<<10)
-	return &Writer{out: out, encoder: jsontext.NewEncoder(out), stencils: map[outline]*stencil{}}
+	return &Writer{out: out, encoder: jsontext.NewEncoder(out), lineTemplates: map[outline]*lineTemplate{}}
 }
 
 // Session writes a registration. Late says that it was saved behind the watermark.
@@ -73,7 +73,7 @@ func (w *Writer) Row(room, session string, layout *report.Layout, row *report.Ro
 		}
 		w.owner, w.line, w.named = whose, append(append(w.line[:0], text[:len(text)-1]...), ','), len(text)
 	}
-	s, err := w.stencil(layout, row)
+	s, err := w.lineTemplate(layout, row)
 	if err != nil {
 		return err
 	}
@@ -86,17 +86,17 @@ func (w *Writer) Row(room, session string, layout *report.Layout, row *report.Ro
 	return err
 }
 
-func (w *Writer) stencil(layout *report.Layout, row *report.Row) (s *stencil, err error) {
+func (w *Writer) lineTemplate(layout *report.Layout, row *report.Row) (s *lineTemplate, err error) {
 	key := outlineOf(layout, row)
-	if s = w.stencils[key]; s != nil {
+	if s = w.lineTemplates[key]; s != nil {
 		return s, nil
 	}
-	if w.stencilBytes += len(key.layout); w.stencilBytes > maxStencilBytes {
-		clear(w.stencils)
-		w.stencilBytes = len(key.layout)
+	if w.lineTemplateBytes += len(key.layout); w.lineTemplateBytes > maxLineTemplateBytes {
+		clear(w.lineTemplates)
+		w.lineTemplateBytes = len(key.layout)
 	}
-	if s, err = newStencil(layout, row); err == nil {
-		w.stencils[key] = s
+	if s, err = newLineTemplate(layout, row); err == nil {
+		w.lineTemplates[key] = s
 	}
 	return s, err
 }

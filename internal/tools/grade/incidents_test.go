@@ -72,7 +72,7 @@ func (s *incidentScore) add(t *testing.T, seed uint64) {
 		if !graded || answer.Side != string(verdict.Relay) && answer.Side != string(verdict.Sender) {
 			continue
 		}
-		v, err := rooms.Desk().Verdict(t.Context(), ticket.Room, ticket.Participant, clock.Span{From: ticket.From, To: ticket.To}, query.Options{})
+		v, err := rooms.Service().Verdict(t.Context(), ticket.Room, ticket.Participant, clock.Span{From: ticket.From, To: ticket.To}, query.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -51,13 +51,13 @@ func (s *Sheet) mix(ctx context.Context, m *mix.Mix) error {
 	if err := inParallel(m.Seats(), func(seat int) error { return addSeat(rooms, m, seat) }); err != nil {
 		return err
 	}
-	desk := rooms.Desk()
+	service := rooms.Service()
 	cases, verdicts := make([]truth.Case, mixTickets), make([]*verdict.Verdict, mixTickets)
 	err := inParallel(mixTickets, func(n int) (err error) {
 		t := m.Ticket(int64(n), world.Span{To: scenario.DefaultStart + mixLength.Milliseconds()})
 		if answer, graded := t.Truth(); graded {
 			cases[n] = truth.Case{Ticket: t.Ticket, Truth: answer}
-			verdicts[n], err = desk.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
+			verdicts[n], err = service.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
 		}
 		return err
 	})

@@ -75,7 +75,7 @@ func Seeds(ctx context.Context, plan Plan) (*Sheet, error) {
 	return all, nil
 }
 
-// replay feeds a scenario's reports to a desk in the order of their delivery.
+// replay feeds a scenario's reports to a query service in the order of their delivery.
 type replay struct {
 	*offline.Rooms
 	streams []*world.Stream
@@ -123,7 +123,7 @@ func (r *replay) owed(t int64) bool {
 }
 
 func (r *replay) judge(ctx context.Context, t truth.Ticket) (*verdict.Verdict, error) {
-	return r.Desk().Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
+	return r.Service().Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
 }
 
 // each judges every case once all reports are in.

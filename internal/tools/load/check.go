@@ -180,7 +180,7 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*
 	if err != nil {
 		return err
 	}
-	punctual := sync.OnceValues(func() (*query.Desk, error) { return c.oracle(ctx, room, until, true) })
+	punctual := sync.OnceValues(func() (*query.Service, error) { return c.oracle(ctx, room, until, true) })
 	for _, t := range finals {
 		if t.span.To+readsAfter > until {
 			continue
@@ -210,7 +210,7 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, finals []*
 
 // revisedSince reports whether late reports have changed a final verdict, and the cluster says so and is right with them now.
 // It must then have been right without them.
-func (c *conductor) revisedSince(ctx context.Context, whole *query.Desk, t *ticket) (bool, error) {
+func (c *conductor) revisedSince(ctx context.Context, whole *query.Service, t *ticket) (bool, error) {
 	want, err := whole.Verdict(ctx, t.room, t.participant, t.span, query.Options{})
 	if err != nil || want.Digest == t.digest {
 		return false, err
@@ -220,7 +220,7 @@ func (c *conductor) revisedSince(ctx context.Context, whole *query.Desk, t *tick
 }
 
 // compare counts a digest, and whether the oracle gives the same.
-func (c *conductor) compare(ctx context.Context, oracle *query.Desk, room, participant string, span clock.Span, digest string, final bool) (bool, error) {
+func (c *conductor) compare(ctx context.Context, oracle *query.Service, room, participant string, span clock.Span, digest string, final bool) (bool, error) {
 	want, err := oracle.Verdict(ctx, room, participant, span, query.Options{})
 	if err != nil {
 		return false, err

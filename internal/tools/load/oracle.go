@@ -22,9 +22,9 @@ type reportID struct {
 	seq     int64
 }
 
-// oracle returns a desk on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
+// oracle returns a query service on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
 // If punctual is set it leaves out what the cluster saved late, and so judges as a verdict did while it was final.
-func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, punctual bool) (*query.Desk, error) {
+func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, punctual bool) (*query.Service, error) {
 	span, evidence := clock.Always, apiclient.OnlyEvidence
 	if until != span.To {
 		span = clock.Span{From: room.Open.From - readsAfter, To: until}
@@ -41,7 +41,7 @@ func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, pun
 }
 
 // rebuild takes from an export only the other rooms' votes, and which of the room's own reports were late.
-func rebuild(room *mix.Room, until int64, export io.Reader, punctual bool) (*query.Desk, error) {
+func rebuild(room *mix.Room, until int64, export io.Reader, punctual bool) (*query.Service, error) {
 	rooms, omitted := offline.New(offline.Options{}), map[reportID]bool{}
 	err := recording.Read("the export of room "+room.ID, export, func(line *recording.Line) error {
 		switch {
@@ -55,7 +55,7 @@ func rebuild(room *mix.Room, until int64, export io.Reader, punctual bool) (*que
 	if err == nil {
 		err = regenerate(rooms, room, until, omitted)
 	}
-	return rooms.Desk(), err
+	return rooms.Service(), err
 }
 
 // regenerate adds all the room's sessions, and their reports that end before a time.

@@ -26,11 +26,11 @@ func TestOnlyAPunctualOracleLeavesOutLateReports(t *testing.T) {
 	_ = w.Flush()
 	span := clock.Span{From: room.Open.From, To: stream.Person.JoinedAt + 30_000}
 	reports := func(punctual bool) int {
-		desk, err := rebuild(room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
+		service, err := rebuild(room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
 		if err != nil {
 			t.Fatal(err)
 		}
-		v, err := desk.Verdict(t.Context(), room.ID, stream.Person.Participant, span, query.Options{})
+		v, err := service.Verdict(t.Context(), room.ID, stream.Person.Participant, span, query.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

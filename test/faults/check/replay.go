@@ -127,7 +127,7 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 // oracle is the offline desk on what had been acknowledged before a moment.
 type oracle struct {
 	at      int64
-	desk    *query.Desk
+	service *query.Service
 	answers map[asked]record.View
 }
 
@@ -141,7 +141,7 @@ func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (
 			return nil, err
 		}
 	}
-	return &oracle{at, rooms.Desk(), map[asked]record.View{}}, nil
+	return &oracle{at, rooms.Service(), map[asked]record.View{}}, nil
 }
 
 // addTo adds what had been acknowledged before a moment.
@@ -234,15 +234,15 @@ func (o *oracle) answer(a asked) (any, error) {
 	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
 	switch a.kind {
 	case record.Timeline:
-		return o.desk.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
+		return o.service.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
 	case record.Moment:
-		return o.desk.Moment(ctx, a.Room, a.From)
+		return o.service.Moment(ctx, a.Room, a.From)
 	case record.Person:
-		return o.desk.Person(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant})
+		return o.service.Person(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant})
 	case record.Episodes:
-		return o.desk.Episodes(ctx, a.Room, span)
+		return o.service.Episodes(ctx, a.Room, span)
 	case record.Names:
-		return o.desk.Names(ctx, a.Room)
+		return o.service.Names(ctx, a.Room)
 	}
-	return o.desk.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all || a.kind == record.Witnesses})
+	return o.service.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all || a.kind == record.Witnesses})
 }

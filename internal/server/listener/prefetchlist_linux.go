@@ -10,15 +10,15 @@ import (
 // recordBytes is how much of TLS's buffer a usual message fills.
 const recordBytes = 256
 
-// footprint is where the state lies that handling a connection's message reads. After a second's silence none of
+// prefetch list is where the state lies that handling a connection's message reads. After a second's silence none of
 // it is in the cache, and the loop would wait for each piece in turn. With the addresses in a flat table it
 // fetches them all while the kernel receives.
-type footprint struct {
+type prefetchList struct {
 	own [7]prefetch.Span
 	tls [4]prefetch.Span
 }
 
-func (f *footprint) fetch() {
+func (f *prefetchList) fetch() {
 	for _, s := range &f.own {
 		s.Fetch()
 	}
@@ -27,16 +27,16 @@ func (f *footprint) fetch() {
 	}
 }
 
-func (f *footprint) traceOwn(c *conn) {
+func (f *prefetchList) traceOwn(c *conn) {
 	f.own = [...]prefetch.Span{prefetch.Of(c), prefetch.Of(c.socket), prefetch.Of(detachedOf(c)), {}, {}, {}, {}}
 	if first := c.first; first != nil {
 		f.own[3], f.own[4] = prefetch.Of(first), prefetch.Of(first.layout)
-		f.own[5], f.own[6] = first.stream.Footprint()
+		f.own[5], f.own[6] = first.stream.PrefetchList()
 	}
 }
 
 // traceTLS finds the connection, its buffer, and its cipher inside a wrapper. It skips what another version of Go names otherwise.
-func (f *footprint) traceTLS(c *conn) {
+func (f *prefetchList) traceTLS(c *conn) {
 	f.tls = [len(f.tls)]prefetch.Span{}
 	secure, ok := c.stream.(*tls.Conn)
 	if !ok {

@@ -8,39 +8,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// restPerPost is the rest that each socket found ready earns the dozer, up to pollEvery. So a quiet server delays nothing.
+// restPerPost is the rest that each socket found ready earns the batch poller, up to pollEvery. So a quiet server delays nothing.
 const restPerPost = 2 * time.Millisecond
 
-// dozer watches the sockets of HTTP clients that post by the clock, in place of Go's poller. That one would
+// batch poller watches the sockets of HTTP clients that post by the clock, in place of Go's poller. That one would
 // wake threads for each request, which costs several times what serving it does. This wakes them once a round.
-type dozer struct {
+type batchPoller struct {
 	epoll
 	sweepEvery time.Duration
 	start      sync.Once // most servers never need it
 	running    sync.WaitGroup
 
 	mu      sync.Mutex
-	sockets map[int]*dozable // nil once closed
+	sockets map[int]*batchConn // nil once closed
 }
 
-// newDozer returns nil if there is no epoll. Read deadlines are kept to within sweepEvery.
-func newDozer(sweepEvery time.Duration) *dozer {
+// newBatchPoller returns nil if there is no epoll. Read deadlines are kept to within sweepEvery.
+func newBatchPoller(sweepEvery time.Duration) *batchPoller {
 	set, err := newEpoll()
 	if err != nil {
 		return nil
 	}
-	return &dozer{epoll: set, sweepEvery: sweepEvery, sockets: map[int]*dozable{}}
+	return &batchPoller{epoll: set, sweepEvery: sweepEvery, sockets: map[int]*batchConn{}}
 }
 
-func (z *dozer) wrap(conn net.Conn) net.Conn {
+func (z *batchPoller) wrap(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok && z != nil {
-		return &dozable{Conn: tcp, dozer: z, tcp: tcp}
+		return &batchConn{Conn: tcp, batchPoller: z, tcp: tcp}
 	}
 	return conn
 }
 
 // close must follow the closing of the sockets.
-func (z *dozer) close() {
+func (z *batchPoller) close() {
 	if z == nil {
 		return
 	}
@@ -55,7 +55,7 @@ func (z *dozer) close() {
 	}
 }
 
-func (z *dozer) add(fd int, d *dozable) bool {
+func (z *batchPoller) add(fd int, d *batchConn) bool {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if z.sockets == nil || z.watch(unix.EPOLL_CTL_ADD, fd) != nil {
@@ -67,7 +67,7 @@ func (z *dozer) add(fd int, d *dozable) bool {
 }
 
 // remove is needed even before a close: epoll goes on watching a socket that has another descriptor.
-func (z *dozer) remove(fd int) {
+func (z *batchPoller) remove(fd int) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if z.sockets != nil {
@@ -76,7 +76,7 @@ func (z *dozer) remove(fd int) {
 	}
 }
 
-func (z *dozer) run() {
+func (z *batchPoller) run() {
 	events := make([]unix.EpollEvent, 1024)
 	for swept := time.Now(); ; {
 		ready := z.wait(events, z.sweepEvery)

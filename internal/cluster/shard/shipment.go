@@ -16,68 +16,68 @@ import (
 )
 
 // Coding blocks is nearly all of a seal's work, and replicas that cut at the same index have the
-// same reports to code. So one codes them and the others borrow its bytes. No replica depends on that:
+// same reports to code. So one codes them and the others fetch its bytes. No replica depends on that:
 // it takes a block only if it was made from reports with the same sum as its own, and codes any other itself.
 
 const (
-	// borrowWithin is the most that a seal waits for a loan. It is long, because a coder that is late is short of CPU,
+	// fetchWithin is the most that a seal waits for a shipment. It is long, because a coder that is late is short of CPU,
 	// and so are the others. The call to one that is dead or paused fails in seconds.
-	borrowWithin = 2 * time.Minute
-	// keptLoans are kept for a replica that is behind or away.
-	keptLoans = 4
-	// mostReportBytes bounds the guess at a loan's size. A few reports take more each than many.
+	fetchWithin = 2 * time.Minute
+	// keptShipments are kept for a replica that is behind or away.
+	keptShipments = 4
+	// mostReportBytes bounds the guess at a shipment's size. A few reports take more each than many.
 	mostReportBytes = 32
 )
 
-// Lender is the way to a shard's other replicas. An empty coder stands for the leader.
-type Lender interface {
+// Shipper is the way to a shard's other replicas. An empty coder stands for the leader.
+type Shipper interface {
 	// Codes reports whether coder is this replica, as far as is known.
 	Codes(shard uint32, coder string) bool
-	// Borrow returns what the coder's Lend returns.
-	Borrow(ctx context.Context, shard uint32, coder string, index uint64) ([]byte, error)
+	// FetchBlocks returns what the coder's Ship returns.
+	FetchBlocks(ctx context.Context, shard uint32, coder string, index uint64) ([]byte, error)
 	// ProposeCut puts a command.Cut in the log, with the leader as its coder.
 	ProposeCut(ctx context.Context, shard uint32, since uint64) error
 }
 
-// loan is the blocks of one checkpoint, for other replicas.
-type loan struct {
+// shipment is the blocks of one checkpoint, for other replicas.
+type shipment struct {
 	index uint64
 	ready chan struct{}
-	taken int // times; guarded by loans.mu
+	taken int // times; guarded by shipments.mu
 	// bytes is, for each block, its lane, the sum of its reports and the block; then a hash of all that.
 	bytes []byte
 }
 
-const loanHashBytes = 8
+const shipmentHashBytes = 8
 
-// loans are those that some replica has yet to take, oldest first.
-type loans struct {
+// shipments are those that some replica has yet to take, oldest first.
+type shipments struct {
 	mu   sync.Mutex
-	kept []*loan
+	kept []*shipment
 }
 
-func (all *loans) add(l *loan) {
+func (all *shipments) add(l *shipment) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.kept = append(all.kept, l)
-	all.kept = slices.Delete(all.kept, 0, max(len(all.kept)-keptLoans, 0))
+	all.kept = slices.Delete(all.kept, 0, max(len(all.kept)-keptShipments, 0))
 }
 
-// take returns nil if there is no such loan. The newest stays, since a new replica may come to need it.
-func (all *loans) take(index uint64) (found *loan) {
+// take returns nil if there is no such shipment. The newest stays, since a new replica may come to need it.
+func (all *shipments) take(index uint64) (found *shipment) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if i := slices.IndexFunc(all.kept, func(l *loan) bool { return l.index == index }); i >= 0 {
+	if i := slices.IndexFunc(all.kept, func(l *shipment) bool { return l.index == index }); i >= 0 {
 		found = all.kept[i]
 		found.taken++
 	}
-	all.kept = slices.DeleteFunc(all.kept, func(l *loan) bool { return l.index < index && l.taken >= placement.Copies-1 })
+	all.kept = slices.DeleteFunc(all.kept, func(l *shipment) bool { return l.index < index && l.taken >= placement.Copies-1 })
 	return found
 }
 
-// Lend returns the blocks of the checkpoint at a log index that this replica has applied, once they are coded.
-func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
-	if l := s.sealer.loans.take(index); l != nil {
+// Ship returns the blocks of the checkpoint at a log index that this replica has applied, once they are coded.
+func (s *Shard) Ship(ctx context.Context, index uint64) ([]byte, error) {
+	if l := s.sealer.shipments.take(index); l != nil {
 		select {
 		case <-l.ready:
 		case <-ctx.Done():
@@ -91,30 +91,30 @@ func (s *Shard) Lend(ctx context.Context, index uint64) ([]byte, error) {
 }
 
 // promise decides, at the cut, whether this replica codes the checkpoint for others.
-func (s *Shard) promise(index uint64, coder string) (l *loan) {
-	if s.opt.Lender == nil || s.opt.Lender.Codes(s.id, coder) {
-		l = &loan{index: index, ready: make(chan struct{})}
-		s.sealer.loans.add(l)
+func (s *Shard) promise(index uint64, coder string) (l *shipment) {
+	if s.opt.Shipper == nil || s.opt.Shipper.Codes(s.id, coder) {
+		l = &shipment{index: index, ready: make(chan struct{})}
+		s.sealer.shipments.add(l)
 	}
 	return l
 }
 
-// lent is a borrowed block, and the sum of the reports that it was made from.
+// shipped is a fetched block, and the sum of the reports that it was made from.
 type lent struct {
 	sum   uint64
 	block history.Coded
 }
 
-// borrow returns the coder's blocks by lane, or none.
-func (s *Shard) borrow(c *checkpoint) map[uint64]lent {
-	ctx, cancel := context.WithTimeout(s.closing, min(borrowWithin, 10*s.opt.SealEvery))
+// fetch returns the coder's blocks by lane, or none.
+func (s *Shard) fetchBlocks(c *checkpoint) map[uint64]lent {
+	ctx, cancel := context.WithTimeout(s.closing, min(fetchWithin, 10*s.opt.SealEvery))
 	defer cancel()
-	bytes, err := s.opt.Lender.Borrow(ctx, s.id, c.coder, c.index)
+	bytes, err := s.opt.Shipper.FetchBlocks(ctx, s.id, c.coder, c.index)
 	if err != nil {
-		s.log.Debug("cannot borrow blocks; coding them here", "error", err)
+		s.log.Debug("cannot fetch the leader's blocks; coding them here", "error", err)
 		return nil
 	}
-	end := len(bytes) - loanHashBytes
+	end := len(bytes) - shipmentHashBytes
 	if end < 0 || xxhash.Sum64(bytes[:end]) != binary.LittleEndian.Uint64(bytes[end:]) {
 		s.log.Warn("borrowed blocks fail their checksum; coding them here")
 		return nil
@@ -129,19 +129,19 @@ func (s *Shard) borrow(c *checkpoint) map[uint64]lent {
 	return blocks
 }
 
-// findBlocks gives each lane of the checkpoint that has reports its block, and keeps the promise of a loan if it made one.
+// findBlocks gives each lane of the checkpoint that has reports its block, and keeps the promise of a shipment if it made one.
 func (s *Shard) findBlocks(c *checkpoint) error {
-	var borrowed map[uint64]lent
+	var fetched map[uint64]lent
 	reports := 0
 	for _, l := range c.lanes {
 		reports += l.stretch.Reports()
 	}
 	var own []byte
-	if c.loan != nil {
-		defer close(c.loan.ready)
+	if c.shipment != nil {
+		defer close(c.shipment.ready)
 		own = make([]byte, 0, int(s.sealer.reportBytes*1.1*float64(reports)))
 	} else if reports > 0 {
-		borrowed = s.borrow(c)
+		fetched = s.fetchBlocks(c)
 	}
 	coder := blockCoder{job: s.opt.Sealing.Start()}
 	defer coder.job.Stop()
@@ -152,9 +152,9 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 			continue
 		}
 		sum := l.stretch.Sum()
-		if theirs, found := borrowed[l.held.id]; found && theirs.sum == sum {
+		if theirs, found := fetched[l.held.id]; found && theirs.sum == sum {
 			l.block = theirs.block
-			reportsBorrowed.Add(float64(l.stretch.Reports()))
+			reportsFetched.Add(float64(l.stretch.Reports()))
 			continue
 		}
 		block, err := coder.code(l.stretch)
@@ -164,9 +164,9 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 		own = varint.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(own, l.held.id), sum), block)
 		l.block = own[len(own)-len(block):]
 	}
-	if c.loan != nil {
+	if c.shipment != nil {
 		s.sealer.reportBytes = min(float64(len(own))/float64(max(reports, 1)), mostReportBytes)
-		c.loan.bytes = binary.LittleEndian.AppendUint64(own, xxhash.Sum64(own))
+		c.shipment.bytes = binary.LittleEndian.AppendUint64(own, xxhash.Sum64(own))
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 // echo answers with the request's body, and tells in headers how its connection stood.
 func echo(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Rested", fmt.Sprint(Rested(r.Context())))
-	w.Header().Set("Dozing", fmt.Sprint(socketOf(r.Context()).Conn.(*dozable).awake() == nil))
+	w.Header().Set("Dozing", fmt.Sprint(socketOf(r.Context()).Conn.(*batchConn).awake() == nil))
 	body, _ := io.ReadAll(r.Body)
 	if string(body) == "wait" {
 		<-r.Context().Done()
@@ -27,26 +27,26 @@ func postOf(body string) []byte {
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: reports.example\r\nContent-Length: %d\r\n\r\n%s", postPath, len(body), body)
 }
 
-func (c *client) wantEcho(body string, rested, dozing bool) {
+func (c *client) wantEcho(body string, rested, batched bool) {
 	c.Helper()
 	response, err := http.ReadResponse(c.reader, nil)
 	c.check(err)
 	got, err := io.ReadAll(response.Body)
 	c.check(err)
 	c.check(response.Body.Close())
-	if string(got) != body || response.Header.Get("Rested") != fmt.Sprint(rested) || response.Header.Get("Dozing") != fmt.Sprint(dozing) {
-		c.Fatalf("got %d bytes and %v, want %d bytes, rested %v and dozing %v", len(got), response.Header, len(body), rested, dozing)
+	if string(got) != body || response.Header.Get("Rested") != fmt.Sprint(rested) || response.Header.Get("Dozing") != fmt.Sprint(batched) {
+		c.Fatalf("got %d bytes and %v, want %d bytes, rested %v and dozing %v", len(got), response.Header, len(body), rested, batched)
 	}
 }
 
-func (c *client) postRested(body string, rested, dozing bool) {
+func (c *client) postRested(body string, rested, batched bool) {
 	c.Helper()
 	time.Sleep(restedAfter + 50*time.Millisecond)
 	c.raw(postOf(body))
-	c.wantEcho(body, rested, dozing)
+	c.wantEcho(body, rested, batched)
 }
 
-func (r *rig) dozing() *client {
+func (r *rig) batched() *client {
 	r.Helper()
 	c := r.connect()
 	c.postRested("first", false, false)
@@ -55,10 +55,10 @@ func (r *rig) dozing() *client {
 	return c
 }
 
-func (r *rig) dozers() int {
-	r.dozer.mu.Lock()
-	defer r.dozer.mu.Unlock()
-	return len(r.dozer.sockets)
+func (r *rig) batchPollers() int {
+	r.batchPoller.mu.Lock()
+	defer r.batchPoller.mu.Unlock()
+	return len(r.batchPoller.sockets)
 }
 
 func (c *client) wantHungUp() {
@@ -68,13 +68,13 @@ func (c *client) wantHungUp() {
 	}
 }
 
-func TestADozingConnectionIsAnyOther(t *testing.T) {
+func TestABatchedConnectionIsAnyOther(t *testing.T) {
 	for name, then := range map[string]func(c *client){
 		"a post in pieces": func(c *client) {
 			c.tcp.piece = 7
 			c.postRested("in pieces", true, true)
 		},
-		"a post of several reads": func(c *client) { c.postRested(strings.Repeat("x", dozeBytes), true, true) },
+		"a post of several reads": func(c *client) { c.postRested(strings.Repeat("x", batchBytes), true, true) },
 		"a large post wakes it": func(c *client) {
 			c.postRested(strings.Repeat("x", 8<<20), true, false)
 			c.postRested("small again", true, true)
@@ -92,13 +92,13 @@ func TestADozingConnectionIsAnyOther(t *testing.T) {
 		},
 		"its client leaves": func(c *client) {
 			c.check(c.tcp.Close())
-			c.eventually("it is closed", func() bool { return c.dozers() == 0 })
+			c.eventually("it is closed", func() bool { return c.batchPollers() == 0 })
 		},
 		"its client leaves during a request": func(c *client) {
 			time.Sleep(restedAfter + 50*time.Millisecond)
 			c.raw(postOf("wait"))
 			c.check(c.tcp.Close())
-			c.eventually("it is closed", func() bool { return c.dozers() == 0 })
+			c.eventually("it is closed", func() bool { return c.batchPollers() == 0 })
 		},
 		"the server shuts down": func(c *client) {
 			c.check(c.Shutdown(context.Background()))
@@ -108,7 +108,7 @@ func TestADozingConnectionIsAnyOther(t *testing.T) {
 		for _, secure := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/tls=", secure), func(t *testing.T) {
 				t.Parallel()
-				then(start(t, Config{Handler: http.HandlerFunc(echo)}, defaults, secure).dozing())
+				then(start(t, Config{Handler: http.HandlerFunc(echo)}, defaults, secure).batched())
 			})
 		}
 	}
@@ -122,11 +122,11 @@ func TestAPostRightAfterAnAnswerIsNotRested(t *testing.T) {
 	}
 }
 
-func TestADozingConnectionTimesOut(t *testing.T) {
+func TestABatchedConnectionTimesOut(t *testing.T) {
 	t.Parallel()
 	config := Config{Handler: http.HandlerFunc(echo), timeouts: never}
 	config.timeouts.hello, config.timeouts.idle = 8*time.Second, 5*time.Second
 	r := start(t, config, defaults, false)
-	r.dozing().wantHungUp()
-	r.eventually("it is forgotten", func() bool { return r.dozers() == 0 })
+	r.batched().wantHungUp()
+	r.eventually("it is forgotten", func() bool { return r.batchPollers() == 0 })
 }

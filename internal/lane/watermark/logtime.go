@@ -30,8 +30,8 @@ type Tick struct {
 	Lateness, Retention int64
 }
 
-// Tide is the times that a shard's ticks have reached. None of them goes back.
-type Tide struct {
+// LogTime is the times that a shard's ticks have reached. None of them goes back.
+type LogTime struct {
 	_   struct{} `cbor:",toarray"`
 	Now int64
 	// Overdue is the time since which the service has served for the whole lateness allowance.
@@ -41,31 +41,31 @@ type Tide struct {
 }
 
 // Horizon is the watermark of a lane in which nobody owes a report.
-func (t Tide) Horizon() int64 { return max(0, t.Now-joinMargin) }
+func (t LogTime) Horizon() int64 { return max(0, t.Now-joinMargin) }
 
-// Gauge turns ticks into the tide. Its fields are exported for storage only.
-type Gauge struct {
-	Tide Tide
-	// Served is the serving time since Tide.Overdue.
+// Timekeeper turns ticks into the log time. Its fields are exported for storage only.
+type Timekeeper struct {
+	LogTime LogTime `cbor:"Tide"`
+	// Served is the serving time since LogTime.Overdue.
 	Served []clock.Span
 	// Comeback is how much more serving time passes before the allowance runs again.
 	Comeback int64
-	// Gaps are the times after Tide.Expired that do not count toward retention.
+	// Gaps are the times after LogTime.Expired that do not count toward retention.
 	Gaps []clock.Span `cbor:",omitempty"`
 }
 
 // Clone returns a copy that shares nothing.
-func (g *Gauge) Clone() Gauge {
-	return Gauge{g.Tide, slices.Clone(g.Served), g.Comeback, slices.Clone(g.Gaps)}
+func (g *Timekeeper) Clone() Timekeeper {
+	return Timekeeper{g.LogTime, slices.Clone(g.Served), g.Comeback, slices.Clone(g.Gaps)}
 }
 
 // Apply takes the next tick.
-func (g *Gauge) Apply(t Tick) {
-	since := clock.Span{From: g.Tide.Now, To: t.Now}
+func (g *Timekeeper) Apply(t Tick) {
+	since := clock.Span{From: g.LogTime.Now, To: t.Now}
 	if since.Empty() {
 		return
 	}
-	g.Tide.Now, g.Tide.Expired = t.Now, max(g.Tide.Expired, t.Now-t.Retention)
+	g.LogTime.Now, g.LogTime.Expired = t.Now, max(g.LogTime.Expired, t.Now-t.Retention)
 	switch {
 	case !t.Serving || since.Length() > maxTickGap:
 		// Clients back off for about as long as they have been failing. A shard that has never served has none.
@@ -79,7 +79,7 @@ func (g *Gauge) Apply(t Tick) {
 	}
 }
 
-func (g *Gauge) serve(since clock.Span, lateness int64) {
+func (g *Timekeeper) serve(since clock.Span, lateness int64) {
 	if last := len(g.Served) - 1; last >= 0 && g.Served[last].To == since.From {
 		g.Served[last].To = since.To
 	} else {
@@ -87,9 +87,9 @@ func (g *Gauge) serve(since clock.Span, lateness int64) {
 	}
 	for i, span := range slices.Backward(g.Served) {
 		if span.Length() >= lateness {
-			g.Tide.Overdue = span.To - lateness
+			g.LogTime.Overdue = span.To - lateness
 			g.Served = slices.Delete(g.Served, 0, i)
-			g.Served[0].From = g.Tide.Overdue
+			g.Served[0].From = g.LogTime.Overdue
 			return
 		}
 		lateness -= span.Length()

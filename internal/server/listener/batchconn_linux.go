@@ -13,41 +13,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dozable is a TCP connection that can move between Go's poller and the dozer.
-// While it dozes a write never waits, so it must wake before any answer but a short one.
-type dozable struct {
-	net.Conn // as accepted, and kept for its addresses
-	dozer    *dozer
+// batchConn is a TCP connection that can move between Go's poller and the batch poller.
+// While it is batched a write never waits, so it must wake before any answer but a short one.
+type batchConn struct {
+	net.Conn    // as accepted, and kept for its addresses
+	batchPoller *batchPoller
 
-	// The dozer reads and sets these without the lock.
+	// The batch poller reads and sets these without the lock.
 	bell            chan struct{}
 	stirred, hungUp atomic.Bool
 	deadline        atomic.Int64 // for reads, in ns since epoch; 0 is none
 
 	mu     sync.Mutex
-	tcp    *net.TCPConn // nil while it dozes
-	fd     int          // only while it dozes
+	tcp    *net.TCPConn // nil while it is batched
+	fd     int          // only while it is batched
 	closed bool
 }
 
 // epoch turns deadlines into numbers on the steady clock.
 var epoch = time.Now()
 
-// setDozing must be called with no deadline that matters, and to doze also with no read under way.
-func (d *dozable) setDozing(dozing bool) {
+// setBatched must be called with no deadline that matters, and to be batched also with no read under way.
+func (d *batchConn) setBatched(batched bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.closed:
-	case dozing && d.tcp != nil:
-		d.doze()
-	case !dozing && d.tcp == nil:
+	case batched && d.tcp != nil:
+		d.batch()
+	case !batched && d.tcp == nil:
 		d.wake()
 	}
 }
 
-// doze leaves the connection as it is if it fails.
-func (d *dozable) doze() {
+// be batched leaves the connection as it is if it fails.
+func (d *batchConn) batch() {
 	fd, err := duplicate(d.tcp)
 	if err != nil {
 		return
@@ -56,7 +56,7 @@ func (d *dozable) doze() {
 		d.bell = make(chan struct{}, 1)
 	}
 	d.deadline.Store(0)
-	if !d.dozer.add(fd, d) {
+	if !d.batchPoller.add(fd, d) {
 		_ = unix.Close(fd)
 		return
 	}
@@ -65,8 +65,8 @@ func (d *dozable) doze() {
 }
 
 // wake closes the connection if it fails, for want of a descriptor.
-func (d *dozable) wake() {
-	d.dozer.remove(d.fd)
+func (d *batchConn) wake() {
+	d.batchPoller.remove(d.fd)
 	file := os.NewFile(uintptr(d.fd), "")
 	conn, _ := net.FileConn(file)
 	_ = file.Close()
@@ -75,7 +75,7 @@ func (d *dozable) wake() {
 	d.nudge()
 }
 
-func (d *dozable) stir(hungUp bool) {
+func (d *batchConn) stir(hungUp bool) {
 	if hungUp {
 		d.hungUp.Store(true)
 	}
@@ -84,25 +84,25 @@ func (d *dozable) stir(hungUp bool) {
 }
 
 // nudge makes a read that waits look again.
-func (d *dozable) nudge() {
+func (d *batchConn) nudge() {
 	select {
 	case d.bell <- struct{}{}:
 	default:
 	}
 }
 
-func (d *dozable) expired() bool {
+func (d *batchConn) expired() bool {
 	deadline := d.deadline.Load()
 	return deadline != 0 && deadline <= int64(time.Since(epoch))
 }
 
-func (d *dozable) awake() *net.TCPConn {
+func (d *batchConn) awake() *net.TCPConn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.tcp
 }
 
-func (d *dozable) Read(b []byte) (int, error) {
+func (d *batchConn) Read(b []byte) (int, error) {
 	for {
 		d.mu.Lock()
 		if tcp := d.tcp; tcp != nil {
@@ -119,7 +119,7 @@ func (d *dozable) Read(b []byte) (int, error) {
 }
 
 // receive makes no system call unless something has come since one found all that there was.
-func (d *dozable) receive(b []byte) (int, error) {
+func (d *batchConn) receive(b []byte) (int, error) {
 	switch {
 	case d.closed:
 		return 0, net.ErrClosed
@@ -139,7 +139,7 @@ func (d *dozable) receive(b []byte) (int, error) {
 	return n, err
 }
 
-func (d *dozable) Write(b []byte) (int, error) {
+func (d *batchConn) Write(b []byte) (int, error) {
 	d.mu.Lock()
 	if tcp := d.tcp; tcp != nil {
 		d.mu.Unlock()
@@ -152,11 +152,11 @@ func (d *dozable) Write(b []byte) (int, error) {
 	return send(d.fd, b)
 }
 
-func (d *dozable) SetDeadline(t time.Time) error {
+func (d *batchConn) SetDeadline(t time.Time) error {
 	return errors.Join(d.SetReadDeadline(t), d.SetWriteDeadline(t))
 }
 
-func (d *dozable) SetReadDeadline(t time.Time) error {
+func (d *batchConn) SetReadDeadline(t time.Time) error {
 	if tcp := d.awake(); tcp != nil {
 		return tcp.SetReadDeadline(t)
 	}
@@ -168,29 +168,29 @@ func (d *dozable) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
-func (d *dozable) SetWriteDeadline(t time.Time) error {
+func (d *batchConn) SetWriteDeadline(t time.Time) error {
 	if tcp := d.awake(); tcp != nil {
 		return tcp.SetWriteDeadline(t)
 	}
 	return nil
 }
 
-func (d *dozable) CloseWrite() error {
-	d.setDozing(false)
+func (d *batchConn) CloseWrite() error {
+	d.setBatched(false)
 	if tcp := d.awake(); tcp != nil {
 		return tcp.CloseWrite()
 	}
 	return net.ErrClosed
 }
 
-func (d *dozable) SyscallConn() (syscall.RawConn, error) {
+func (d *batchConn) SyscallConn() (syscall.RawConn, error) {
 	if tcp := d.awake(); tcp != nil {
 		return tcp.SyscallConn()
 	}
 	return nil, net.ErrClosed
 }
 
-func (d *dozable) Close() error {
+func (d *batchConn) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
@@ -199,7 +199,7 @@ func (d *dozable) Close() error {
 	if d.closed = true; d.tcp != nil {
 		return d.tcp.Close()
 	}
-	d.dozer.remove(d.fd)
+	d.batchPoller.remove(d.fd)
 	d.nudge()
 	return unix.Close(d.fd)
 }

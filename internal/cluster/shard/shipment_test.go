@@ -21,7 +21,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// way is a follower's way to its leader. It counts the loans that were asked for.
+// way is a follower's way to its leader. It counts the shipments that were asked for.
 type way struct {
 	carry func(ctx context.Context, index uint64) ([]byte, error)
 	asked atomic.Int64
@@ -31,7 +31,7 @@ func (*way) Codes(uint32, string) bool { return false }
 
 func (*way) ProposeCut(context.Context, uint32, uint64) error { return nil }
 
-func (w *way) Borrow(ctx context.Context, _ uint32, _ string, index uint64) ([]byte, error) {
+func (w *way) FetchBlocks(ctx context.Context, _ uint32, _ string, index uint64) ([]byte, error) {
 	w.asked.Add(1)
 	return w.carry(ctx, index)
 }
@@ -47,27 +47,27 @@ func counter(name string) float64 {
 
 // One replica never seals. The follower must show the same, whatever comes of asking its leader for blocks.
 func TestAFollowerTakesOnlyBlocksOfItsOwnReports(t *testing.T) {
-	type lend = func(context.Context) ([]byte, error)
+	type ship = func(context.Context) ([]byte, error)
 	for name, c := range map[string]struct {
-		carry      func(context.Context, lend) ([]byte, error)
+		carry      func(context.Context, ship) ([]byte, error)
 		every      time.Duration
 		otherRTT   bool // the leader's memory holds other reports
 		takesBlock bool
 	}{
 		"a sound leader":       {takesBlock: true},
 		"a leader that strays": {otherRTT: true},
-		"a dead leader":        {carry: func(context.Context, lend) ([]byte, error) { return nil, errors.New("no answer") }},
-		"an empty answer":      {carry: func(context.Context, lend) ([]byte, error) { return nil, nil }},
-		"a paused leader": {every: 20 * time.Millisecond, carry: func(ctx context.Context, _ lend) ([]byte, error) {
+		"a dead leader":        {carry: func(context.Context, ship) ([]byte, error) { return nil, errors.New("no answer") }},
+		"an empty answer":      {carry: func(context.Context, ship) ([]byte, error) { return nil, nil }},
+		"a paused leader": {every: 20 * time.Millisecond, carry: func(ctx context.Context, _ ship) ([]byte, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}},
-		"a flipped bit": {carry: func(ctx context.Context, lend lend) ([]byte, error) {
-			loan, err := lend(ctx)
-			if loan = bytes.Clone(loan); err == nil {
-				loan[len(loan)*2/3] ^= 4
+		"a flipped bit": {carry: func(ctx context.Context, ship ship) ([]byte, error) {
+			shipment, err := ship(ctx)
+			if shipment = bytes.Clone(shipment); err == nil {
+				shipment[len(shipment)*2/3] ^= 4
 			}
-			return loan, err
+			return shipment, err
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,12 +78,12 @@ func TestAFollowerTakesOnlyBlocksOfItsOwnReports(t *testing.T) {
 			steady, leader := open(vfs.NewMem(), 1000*time.Hour), open(vfs.NewMem(), every)
 			path := &way{carry: func(ctx context.Context, index uint64) ([]byte, error) {
 				if c.carry == nil {
-					return leader.Lend(ctx, index)
+					return leader.Ship(ctx, index)
 				}
-				return c.carry(ctx, func(ctx context.Context) ([]byte, error) { return leader.Lend(ctx, index) })
+				return c.carry(ctx, func(ctx context.Context) ([]byte, error) { return leader.Ship(ctx, index) })
 			}}
 			follower := must(shard.Open(0, "/shard", shard.Options{
-				History: history.Options{FS: vfs.NewMem()}, SealEvery: every, Now: time.Now, Windows: shard.NewWindowCache(1 << 20), Lender: path,
+				History: history.Options{FS: vfs.NewMem()}, SealEvery: every, Now: time.Now, Windows: shard.NewWindowCache(1 << 20), Shipper: path,
 			}))
 			defer func() { _, _, _ = steady.Close(), leader.Close(), follower.Close() }()
 			sessions, index, rng := places(steady), uint64(1), rand.New(rand.NewPCG(1, 2))
@@ -97,7 +97,7 @@ func TestAFollowerTakesOnlyBlocksOfItsOwnReports(t *testing.T) {
 				leader.WaitForSeal()
 				follower.WaitForSeal()
 			}
-			sealed, borrowed := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
+			sealed, fetched := counter("freezeframe_reports_sealed_total"), counter("freezeframe_reports_borrowed_total")
 			for seq := int64(0); seq < 300; seq += 1 + rng.Int64N(9) {
 				at := start + seq*1000
 				r := &report.Report{Seq: seq, T: at, RTT: report.N(40), Clock: []report.Exchange{{Sent: at - 40, Server: at - 20, Received: at}}}
@@ -116,32 +116,32 @@ func TestAFollowerTakesOnlyBlocksOfItsOwnReports(t *testing.T) {
 					t.Fatalf("after entry %d one has\n%v\nand the follower\n%v", index, visible(steady), visible(follower))
 				}
 			}
-			sealed, borrowed = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-borrowed
-			if path.asked.Load() < 4 || follower.Durable() < index/2 || (borrowed > 0) != c.takesBlock {
-				t.Errorf("it asked %d times, sealed up to %d of %d, and borrowed %v of %v reports", path.asked.Load(), follower.Durable(), index, borrowed, sealed)
+			sealed, fetched = counter("freezeframe_reports_sealed_total")-sealed, counter("freezeframe_reports_borrowed_total")-fetched
+			if path.asked.Load() < 4 || follower.Durable() < index/2 || (fetched > 0) != c.takesBlock {
+				t.Errorf("it asked %d times, sealed up to %d of %d, and borrowed %v of %v reports", path.asked.Load(), follower.Durable(), index, fetched, sealed)
 			}
 		})
 	}
 }
 
-func TestOnlyTheReplicaThatCodedACheckpointLendsIt(t *testing.T) {
+func TestOnlyTheReplicaThatCodedACheckpointShipsIt(t *testing.T) {
 	path := &way{carry: func(context.Context, uint64) ([]byte, error) { return nil, errors.New("no answer") }}
 	leader := open(vfs.NewMem(), time.Minute)
-	follower := must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Lender: path}))
+	follower := must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Shipper: path}))
 	for _, s := range []*shard.Shard{leader, follower} {
 		defer s.Close()
 		must(s.Apply(1, tick(start)))
 		must(s.Apply(2, tick(start+120_000)))
 		for index := range uint64(4) {
-			if _, err := s.Lend(t.Context(), index); (err == nil) != (s == leader && index == 2) {
+			if _, err := s.Ship(t.Context(), index); (err == nil) != (s == leader && index == 2) {
 				t.Errorf("the loan of index %d gave %v", index, err)
 			}
 		}
 	}
 }
 
-// A loan passes its checksum here, so the fuzzer reaches what lies behind that.
-func FuzzNoLoanStopsASeal(f *testing.F) {
+// A shipment passes its checksum here, so the fuzzer reaches what lies behind that.
+func FuzzNoShipmentStopsASeal(f *testing.F) {
 	play := func(s *shard.Shard) {
 		r := &report.Report{T: start, RTT: report.N(40), Clock: []report.Exchange{{Sent: start - 40, Server: start - 20, Received: start}}}
 		for i, entry := range [][]byte{reports(places(s)[0].Address, r), tick(start), tick(start + 120_000)} {
@@ -152,14 +152,14 @@ func FuzzNoLoanStopsASeal(f *testing.F) {
 	leader := open(vfs.NewMem(), time.Minute)
 	defer leader.Close()
 	play(leader)
-	want, sound := visible(leader), must(leader.Lend(f.Context(), 4))
+	want, sound := visible(leader), must(leader.Ship(f.Context(), 4))
 	sound = sound[:len(sound)-8]
 	f.Add(sound)
-	f.Fuzz(func(t *testing.T, loan []byte) {
+	f.Fuzz(func(t *testing.T, shipment []byte) {
 		follower := must(shard.Open(0, "/shard", shard.Options{
 			History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Windows: shard.NewWindowCache(1 << 20),
-			Lender: &way{carry: func(context.Context, uint64) ([]byte, error) {
-				return binary.LittleEndian.AppendUint64(slices.Clip(loan), xxhash.Sum64(loan)), nil
+			Shipper: &way{carry: func(context.Context, uint64) ([]byte, error) {
+				return binary.LittleEndian.AppendUint64(slices.Clip(shipment), xxhash.Sum64(shipment)), nil
 			}},
 		}))
 		defer follower.Close()
@@ -169,7 +169,7 @@ func FuzzNoLoanStopsASeal(f *testing.F) {
 		// A block under the right sum is the lender's word, and is not decoded.
 		_, laneBytes := binary.Uvarint(sound)
 		sum, _ := binary.Uvarint(sound[laneBytes:])
-		if trusted := bytes.Contains(loan, binary.AppendUvarint(nil, sum)[:8]); (!trusted || bytes.Equal(loan, sound)) && !slices.Equal(visible(follower), want) {
+		if trusted := bytes.Contains(shipment, binary.AppendUvarint(nil, sum)[:8]); (!trusted || bytes.Equal(shipment, sound)) && !slices.Equal(visible(follower), want) {
 			t.Fatalf("it shows %v, want %v", visible(follower), want)
 		}
 	})

@@ -8,8 +8,8 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// stencil is the JSON of the reports that differ only in their numbers. Filling it in takes a fifth of the time of marshalling one.
-type stencil struct {
+// template is the JSON of the reports that differ only in their numbers. Filling it in takes a fifth of the time of marshalling one.
+type lineTemplate struct {
 	gaps []gap
 	end  []byte
 }
@@ -20,7 +20,7 @@ type gap struct {
 	number int
 }
 
-// outline is all that decides a stencil.
+// outline is all that decides a template.
 type outline struct {
 	layout       string
 	exchanges    int // -1 if there is no list
@@ -45,9 +45,9 @@ func numbersOf(dst []report.Num, row *report.Row) []report.Num {
 	return dst
 }
 
-// newStencil marshals a report in which each number is its own index, and cuts the numbers out.
-// So a stencil cannot come to differ from a report's JSON. It starts after the opening brace, and ends before the closing one.
-func newStencil(layout *report.Layout, row *report.Row) (*stencil, error) {
+// newLineTemplate marshals a report in which each number is its own index, and cuts the numbers out.
+// So a template cannot come to differ from a report's JSON. It starts after the opening brace, and ends before the closing one.
+func newLineTemplate(layout *report.Layout, row *report.Row) (*lineTemplate, error) {
 	r, next := layout.Shape, int64(layout.Columns)
 	r.Seq, r.T, r.Hidden, r.Last = next, next+1, row.Hidden, row.Last
 	if row.Dur.Known() {
@@ -65,7 +65,7 @@ func newStencil(layout *report.Layout, row *report.Row) (*stencil, error) {
 		return nil, err
 	}
 	text = text[1 : len(text)-1]
-	s, from, quoted := new(stencil), 0, false
+	s, from, quoted := new(lineTemplate), 0, false
 	for at := 0; at < len(text); at++ {
 		switch c := text[at]; {
 		case c == '\\':
@@ -84,7 +84,7 @@ func newStencil(layout *report.Layout, row *report.Row) (*stencil, error) {
 	return s, nil
 }
 
-func (s *stencil) fill(dst []byte, numbers []report.Num) []byte {
+func (s *lineTemplate) fill(dst []byte, numbers []report.Num) []byte {
 	for _, g := range s.gaps {
 		dst = append(dst, g.text...)
 		if n := numbers[g.number]; n.Whole() {

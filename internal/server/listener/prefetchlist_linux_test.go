@@ -8,7 +8,7 @@ import (
 )
 
 // A new version of Go may rename the fields that are traced, which would cost speed and break nothing else.
-func TestTheFootprintFindsAllOfTLS(t *testing.T) {
+func TestThePrefetchListFindsAllOfTLS(t *testing.T) {
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
 	stream, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
@@ -16,7 +16,7 @@ func TestTheFootprintFindsAllOfTLS(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stream.Close()
-	var f footprint
+	var f prefetchList
 	f.traceTLS(&conn{stream: stream})
 	for i, span := range f.tls {
 		if span.From == 0 || span.To <= span.From {
