@@ -126,3 +126,30 @@ With still more turns the trial's 4,000 clients would all be waiting, and none w
 - Turns are first come, first served, so in a long overload a keynote's host waits as long as any viewer. After two minutes on a quarter of the cores, a seventh of the provisional verdicts named the wrong sender.
   They say what is missing, and the first minute had almost none. A front does not know who is a sender; the token could tell it.
 - A leader waits only for its best follower, so a node that is much slower than the others falls behind for as long as the overload lasts.
+- At the full peak a node still stands for election about once a minute with no fault, and so at 6 million. The cause is not measured. The trial, and the peak on two cores, had none.
+
+## The large runs
+
+[The figures](../docs/performance.md) are from `d091d0f` (the peak, standard), `0aabbf7` (wide, and 6 million with faults), and code of an hour earlier (the minute on fast hosts, the pace, 6 million for 100 s, the hour with churn).
+
+Both five-minute runs at 6 million were spoilt by my set-up, and the budget allowed no third.
+
+1. `d091d0f`, 20,000 tickets a minute. Tickets were overloaded from 20 s, before any fault: 54% were refused, and answers had a p99 of 4.4 s. The data volume had 8 GiB. It filled on the node that was restarted,
+   and then on four neighbours. The cluster fell to 4.5 million a second, and 89 million of 2,176 million reports were unacknowledged at the end. No digest was compared.
+2. `0aabbf7`, on a larger volume, with 5,000 tickets a minute. My certificate did not name the new machines, so 48% of the tickets failed at the client. Every report was saved.
+
+In the wide run, at least 92 of the checks afterwards got no verdict to compare within 20 s, while all generators exported at once, and nodes stood for election then too. I have not looked into it.
+
+`bench_run` with 200,000 participants and a keynote of 60,000 on 32 cores, three alternating runs of each pair:
+
+| | `3c7ca7c` | `d091d0f` | `6d99d84` | `55ae813` |
+| --- | --- | --- | --- | --- |
+| µs a report | 24.2 to 25.3 | 23.9 to 26.1 | 71 to 79 | 23.2 to 23.6 |
+| of which edges | 9.9 to 10.3 | 9.3 to 10.3 | 22 to 25 | 8.9 to 9.1 |
+| prompt acks, p50 and p99, ms | 231, 395 | 210, 352 | 62, 141 | 208, 350 |
+| registrations, the same | 44, 129 | 33, 85 | 19, 2,327 | 31, 80 |
+| time to final, median, ms | 267 | 227 to 266 | 66 | 268 |
+| right verdict, median, s | 1.64 | 1.85 | 1.52 | 1.84 |
+| memory, GiB | 6.0 | 6.7 | 8.2 | 6.4 |
+
+So a calm cluster costs what 1.0.0 did. In each run of `55ae813` at least one of 30 viewers had no right verdict within 20 s.
