@@ -79,6 +79,17 @@ func laneKey(at command.Address) string {
 }
 
 func (s *Server) saveReports(w http.ResponseWriter, c *call) error {
+	err := s.savePost(w, c)
+	switch {
+	case err == nil:
+		s.refusals.saved()
+	case apierr.Is(err, apierr.Overloaded):
+		s.refusals.hold(c.Context())
+	}
+	return err
+}
+
+func (s *Server) savePost(w http.ResponseWriter, c *call) error {
 	at, err := s.reporter(c)
 	if err != nil {
 		return err

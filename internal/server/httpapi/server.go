@@ -89,18 +89,19 @@ type Config struct {
 // Server is an http.Handler for all routes.
 type Server struct {
 	Config
-	service *query.Service
-	mux     *http.ServeMux
-	gates   gates
-	senders senders
-	bodies  bodyBudget
-	finals  *finals
+	service  *query.Service
+	mux      *http.ServeMux
+	gates    gates
+	refusals *refusalPacer
+	senders  senders
+	bodies   bodyBudget
+	finals   *finals
 }
 
 // New returns a Server, which must be closed.
 func New(config Config) *Server {
 	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
-	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
+	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), refusals: newRefusalPacer(), finals: newFinals(config.Rooms)}
 	s.mux = s.newMux()
 	return s
 }

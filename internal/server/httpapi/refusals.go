@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A refusal costs about a quarter of a post, so at this many for each ten posts, refusals take about a third of the CPU.
+	refusalsPerTenPosts = 22
+	// refusalBurst refusals go out at once on a process that has been calm.
+	refusalBurst = 1024
+	// longestHold is well under Retry-After, so a client that heeds that loses little.
+	longestHold = 500 * time.Millisecond
+)
+
+// refusalPacer keeps clients that ignore Retry-After from spending the CPU on being refused. It sends
+// refusals in step with the posts that are saved, and a client whose refusal is held sends nothing more.
+type refusalPacer struct {
+	credits chan struct{}
+	posts   atomic.Int64
+}
+
+func newRefusalPacer() *refusalPacer {
+	p := &refusalPacer{credits: make(chan struct{}, refusalBurst)}
+	p.add(refusalBurst)
+	return p
+}
+
+func (p *refusalPacer) add(credits int64) {
+	for range credits {
+		select {
+		case p.credits <- struct{}{}:
+		default:
+			return
+		}
+	}
+}
+
+// saved notes a post that was saved.
+func (p *refusalPacer) saved() {
+	n := p.posts.Add(1)
+	p.add(n*refusalsPerTenPosts/10 - (n-1)*refusalsPerTenPosts/10)
+}
+
+// hold returns when a refusal may be sent.
+func (p *refusalPacer) hold(ctx context.Context) {
+	select {
+	case <-p.credits:
+	case <-time.After(longestHold):
+	case <-ctx.Done():
+	}
+}
