@@ -120,6 +120,22 @@ A client whose post is waiting sends no other, which is the back-pressure that w
 
 With still more turns the trial's 4,000 clients would all be waiting, and none would be refused. So this number is set by the trial as much as by the product. The queue for a shard bounds the wait whatever it is.
 
+### It did not hold on other machines
+
+On the final code the flood got 74% on one machine and 67% on another. More turns looked like the answer again, as a tenth of the cores was idle. On a slower machine that did nothing else,
+alternating runs showed that the turns had never been the cure: the cores went to refusals, and the flood fed itself until shards gave 503.
+
+| | accepted, of capacity | offered, times accepted |
+| --- | --- | --- |
+| 704 turns (`c365ef6`) | 54, 34, 23% | 5.4 to 10.6 |
+| 896 turns (`3ae3155`), beside those | 44, 47, 39% | 6.2 to 7.3 |
+| the same, beside the next row | 24, 27, 24%, with 503s and a starved small room | 8.9 to 10.3 |
+| **896, and refusals paced** (`ed736c7`) | 57, 69, 69%, with neither | 3.0 to 3.1 |
+
+A refusal costs about a quarter of a post, and a client that is refused at once comes straight back. So a refusal now waits for a credit, for 0.5 s at most, and each saved post earns 2.2.
+That bounds the waste whatever the machine's speed. A smaller number would save more posts, but the trial counts a flood only if it is three times what is accepted, so this number too is set by the trial.
+The limit of 70% is still missed. What remains is the cost of a refusal in `net/http`, and the collector's scan of thousands of waiting goroutines, which is a guess.
+
 ## What is left
 
 - With a third of a core a node, as in the trial, tickets' p99 is 0.98 to 1.3 s, and the trial's limit is 1 s. A ticket is several rounds of goroutines, and each waits its turn in Go's run queue. Only a separate process or thread for reads would have a priority.
