@@ -56,3 +56,8 @@ I expected that, and the end of hedges on busy nodes, to raise the accepted shar
 That trial also showed that its tickets had become five times dearer than in 1.0.0. The new rules ask who was hit at one moment of an outage, and the answer built a map of everybody's streams
 to list a few of them. It now marks who was hit, and looks up the streams of those that it lists, and those few people's reports are cached.
 That took the trial's capacity from 290 to between 570 and 770 tickets a second. 1.0.0 had 1,540, measured at a quieter time. The rest is the rules' two further rounds.
+
+## The queue counted lanes
+
+The fault harness (seed 61) had four tickets refused within 100 ms, just after an outage. Its keynote has some 860 lanes of four sessions, and each lane took one of the
+room's 4,096 waiting places, so a dozen tickets at once filled the queue with almost no work. A request now has 32 lanes in the queue at a time. A room of 250,000 has 31 lanes of the default size, so nothing changes for it.

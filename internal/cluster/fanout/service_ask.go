@@ -47,6 +47,7 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 	var all askResponse
 	var merging sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lanesAtOnce)
 	for _, lane := range request.Lanes {
 		group.Go(func() (err error) {
 			stack.Grow()
@@ -67,6 +68,9 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 	}
 	return &all, group.Wait()
 }
+
+// lanesAtOnce of one request may be in laneWork. Its bound counts lanes, so a few tickets on a room of many small ones would otherwise fill it.
+const lanesAtOnce = 32
 
 // laneWork is the queue of every question to a lane, by room. One room may take three quarters of the cores, which leaves
 // the rest to reports and other rooms. There are more places than cores because a question keeps its own while it reads the disk.

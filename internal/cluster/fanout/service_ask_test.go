@@ -1,0 +1,28 @@
+package fanout
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+func TestARequestOnManyLanesCannotFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int32
+		stalled := Replicas(func(ctx context.Context, _ uint32, _ uint64) (*shard.Shard, error) {
+			begun.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		go func() {
+			_, _ = stalled.ask(t.Context(), &askRequest{Question: &scan.Question{}, Lanes: make([]laneRef, 5000)})
+		}()
+		if synctest.Wait(); begun.Load() != lanesAtOnce {
+			t.Errorf("%d lanes were begun at once", begun.Load())
+		}
+	})
+}
