@@ -156,7 +156,7 @@ Both five-minute runs at 6 million were spoilt by my set-up, and the budget allo
 
 In the wide run, at least 92 of the checks afterwards got no verdict to compare within 20 s, while all generators exported at once, and nodes stood for election then too. I have not looked into it.
 
-`bench_run` with 200,000 participants and a keynote of 60,000 on 32 cores, three alternating runs of each pair:
+`freezeframe bench` with 200,000 participants and a keynote of 60,000 on 32 cores, three alternating runs of each pair:
 
 | | `3c7ca7c` | `d091d0f` | `6d99d84` | `55ae813` |
 | --- | --- | --- | --- | --- |
