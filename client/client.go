@@ -28,6 +28,9 @@ type Options struct {
 	URLs []string
 	// Token is what the backend got when it registered the session.
 	Token string
+	// RenewToken fetches a new token for the same session, after a server has refused the old one, which lasts a day.
+	// If it fails it is called again. Without it, a refused token ends the session.
+	RenewToken func(context.Context) (string, error)
 	// TLS is for private certificates. Nil trusts the system's.
 	TLS *tls.Config
 	// MaxBytes bounds the unacknowledged reports. Beyond it the oldest are dropped.

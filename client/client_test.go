@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -168,6 +169,21 @@ func TestAWrongTokenStopsTheClient(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	check(t, c.Close(t.Context()))
+}
+
+func TestARefusedTokenIsRenewedAndNoReportIsLost(t *testing.T) {
+	var shards ingesttest.Shards
+	url, _ := serve(t, &shards, nil)
+	var calls atomic.Int32
+	c, err := New(Options{URLs: []string{url}, Token: "expired", RenewToken: func(context.Context) (string, error) {
+		if calls.Add(1) == 1 {
+			return strings.Repeat("<p>Bad gateway</p>", 1000), nil
+		}
+		return token + "\n", nil
+	}})
+	check(t, err)
+	send(t, c, 20)
+	closeAndCompare(t, c, &shards, 0)
 }
 
 // scripted serves connections by the script, which hears of each message.

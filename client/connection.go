@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/wire"
 )
@@ -18,6 +19,7 @@ import (
 const (
 	// networkPatience bounds a dial or a write, so that a dead address costs seconds.
 	networkPatience = 5 * time.Second
+	renewalPatience = 30 * time.Second
 	// checkEvery is how often an idle connection looks for a silent server or a due time exchange.
 	checkEvery = 250 * time.Millisecond
 )
@@ -26,9 +28,9 @@ var errSilent = errors.New("the server has stopped answering")
 
 // refused is a server's refusal, by a frame or by an HTTP status.
 type refused struct {
-	action     wire.Action
-	retryAfter int64 // ms
-	reason     string
+	action       wire.Action
+	retryAfter   int64 // ms
+	code, reason string
 }
 
 func (r *refused) Error() string { return r.reason }
@@ -44,6 +46,9 @@ func (c *Client) run(ctx context.Context) {
 		c.mu.Lock()
 		c.box.Hangup()
 		c.mu.Unlock()
+		if errors.Is(err, errTryTheSocket) {
+			continue
+		}
 		if err == nil || ctx.Err() != nil || !c.pause(ctx, fmt.Errorf("%s: %w", target, err)) {
 			return
 		}
@@ -56,9 +61,14 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 	if !ok {
 		r = &refused{action: wire.Elsewhere}
 	}
+	renewable := r.code == string(apierr.Unauthorized) && c.options.RenewToken != nil
+	if renewable {
+		err = errors.Join(err, c.renewToken(ctx))
+	}
+	fatal := r.action == wire.Stop && !renewable
 	c.mu.Lock()
 	wait := c.backoff.Fail(r.retryAfter)
-	if r.action == wire.Stop {
+	if fatal {
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 		c.rejected = err
 	}
@@ -66,10 +76,22 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 	if c.options.OnError != nil {
 		c.options.OnError(err)
 	}
-	if r.action == wire.Stop {
-		return false
+	return !fatal && sleep.For(ctx, time.Duration(wait)*time.Millisecond)
+}
+
+// renewToken runs on the goroutine that says Hello, which alone uses the token.
+func (c *Client) renewToken(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, renewalPatience)
+	defer cancel()
+	token, err := c.options.RenewToken(ctx)
+	if token = strings.TrimSpace(token); err == nil && (token == "" || len(token) > wire.MaxFirstMessage/2) {
+		err = errors.New("that is no token")
 	}
-	return sleep.For(ctx, time.Duration(wait)*time.Millisecond)
+	if err != nil {
+		return fmt.Errorf("RenewToken: %w", err)
+	}
+	c.options.Token = token
+	return nil
 }
 
 // connect uses one connection for as long as it works. It returns nil once the last report is saved.
@@ -78,8 +100,13 @@ func (c *Client) connect(ctx context.Context, transport http.RoundTripper, targe
 	defer cancel()
 	conn, response, err := websocket.Dial(dialing, target, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}}) //nolint:bodyclose // Dial closes it
 	if err != nil && response != nil {
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31)
-		return &refused{action: wire.Elsewhere, retryAfter: int64(seconds) * 1000, reason: "the server answered " + response.Status}
+		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
+			return refusedBy(response)
+		}
+		if c.options.OnError != nil {
+			c.options.OnError(fmt.Errorf("%s: a WebSocket got %s, so reports are posted; check the proxy", target, response.Status))
+		}
+		return c.postAll(ctx, target)
 	}
 	if err != nil {
 		return err
@@ -196,7 +223,7 @@ func (c *Client) handle(f *wire.Frame, refusals chan<- error) error {
 		c.time.answer(int64(f.Number), int64(f.Millis), now)
 	case wire.Refusal:
 		select {
-		case refusals <- &refused{action: f.Action, retryAfter: int64(f.Millis), reason: f.Code + ": " + string(f.Bytes)}:
+		case refusals <- &refused{action: f.Action, retryAfter: int64(f.Millis), code: f.Code, reason: f.Code + ": " + string(f.Bytes)}:
 		default:
 		}
 	}

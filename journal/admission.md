@@ -60,3 +60,8 @@ and a 429 about 55 µs, nearly all in `net/http` and the kernel. At three times 
 
 Not built: holding a 429 back, or not reading from its connection for a second, to slow a client that ignores `Retry-After`. A refusal should be quick,
 and behind a proxy a connection is shared. Our own clients back off, and WebSocket floods stay above capacity.
+
+## Turns on one core
+
+Beside a flood of posts, each of a ticket's hops waits behind hundreds of them, so 32 turns let tickets have only a fifth of their capacity, and `both` accepted 73 and 78% in all.
+With at least 64 they got a third, and `both` 90% of a low capacity, in one run. A small room's median in the flood of tickets alone rose from 31 to 74 ms. Nodes of four cores or more had 64 already.

@@ -62,7 +62,6 @@ On a node at the peak, applying fell from 34% of 1.3 cores to 20% of 1.0, or fro
 | idea | why not |
 | --- | --- |
 | a session's state in one cache line | It takes two, and they are neighbours. One would need a second copy of the ledger's logic for the short path |
-| reusing the arena's chunks | They are 28% of what a node allocates, and the collector is 5% of its CPU. One row kept too long would be another session's report, with no error |
 | holding a lane's lock over several parts | The lock is an eighth of applying, but a slow ticket on one lane would then hold up tickets on others |
 
-None of these was built.
+Neither was built. The arena's chunks [are now reused](ingest-cost.md#a-third-pass).

@@ -68,3 +68,11 @@ Sending a rebuilt copy all blocks within `--keep-local` would have been simpler,
 Rosters, sessions' records and the people index stay in each copy's catalog: 77 bytes a session, and 4.7% of the archive in the measured mix.
 They are what a backup, a restore and a rebuild now consist of, and they grow with the retention. Moving them too would need a way for a registration or an erasure in an old lane to wait outside Apply.
 Two things that grew with them were changed: the hourly sweep now stops at the first lane that is too young to have expired, and a purge no longer holds up seals.
+
+## Read against S3's documentation
+
+The conditional puts, their 404, 409 and 412, and the listing's pages were as AWS describes them, and `s3_test.go` now plays those answers.
+Two things that HTTP allows a proxy were taken on trust: an answer with no `Content-Length` read as an empty object, and so as one that was already erased, and a `Range` could be ignored. Both now fail.
+
+Packs that the old cluster wrote after a backup were in no catalog, so they outlived the retention. Deleting them at `hand-over` would spoil a later backup that turns up the next day.
+They now go with the last inherited pack, when the backup itself is a retention old.

@@ -79,3 +79,14 @@ The Pion relay adapts to nothing and forwards everything, so it never showed wha
 mediasoup's installer downloads its dependencies, so the test compiles the worker's 165 sources against Debian's libraries. As one unit they do not compile,
 since several use the same private names. Dealt into 8, 9, 10 or 11 units some still met. In 13 none do, and 8 or 9 took about 40 s of CPU without optimisation.
 On its first run the rules of release 1.0.0 got 8 of its 9 tickets wrong, while they got all of the Pion rooms right.
+
+## Firefox's closing windows
+
+Firefox lost the last report of 6 in 56 closed windows, and its room then stayed provisional for two minutes. With six windows open and closed together on an idle machine, it lost 36 of 60.
+
+My guess was the CORS preflight, which a dying page might not live to finish, and the cure would have been a beacon with the token in its body. A bare page that tried each way disproved it:
+the preflighted post arrived 40 times in 40, and the beacon 11. They differed only in which came first in the listener. Marks sent each millisecond then showed listeners stopping midway.
+When a window is its process's last, Firefox interrupts whatever script is running, once (`dom.abort_script_on_child_shutdown`), and the next listener runs whole.
+
+So the client listens twice, and its work can start again from any point: the session counts as ended only once its last report is queued, and a stream that was cut off within a message is closed.
+120 of 120 last reports then arrived. `beforeunload` comes earlier, but the user can still cancel it, and a last report cannot be taken back.

@@ -38,3 +38,9 @@ With 20 GB in the archive and 950 MB of keys on a node, one run of each:
 
 I expected the rate limit to be the whole of a wiped node's time, and compressed the stream. But a third of the CPU was compaction: every edit carried the store's state key, so every table overlapped the one before.
 An edit now leaves that key out unless it has changed. The restore also runs its shards side by side.
+
+## Not built: voting before the catalog has come
+
+A wiped node votes only once it has the whole catalog, which at weeks of the peak takes hours. A copy whose history is damaged already goes on voting while it fetches.
+An empty one could do the same, if it took a snapshot's index and term first and kept the log from there. The shard would then survive a second failure during a rebuild, though its old history would have one copy.
+It changes what an acknowledged entry's two copies mean, and the consensus simulation sends no snapshots, so that has to come first.

@@ -64,3 +64,31 @@ Ageing frees only what nobody reads, so tickets that range over a keynote's whol
 
 A lane that is asked about at least every two minutes stays whole, at about 105 bytes for each who has left and more for its index of names.
 A keynote's home lane keeps some 20 bytes, by the size of a map's entry, for everyone who ever joined. Both end with the room.
+
+## An hour of a keynote that is asked about
+
+90,000 participants with a keynote of 60,000 and 5,000 tickets a minute, on one machine. From minute 10 to 60, the nodes' CPU had doubled and memory had risen by a third.
+We had put that down to the ageing keynote's lanes and departed sessions. Heap profiles showed mostly caches, and that [all three copies filled theirs](rasters.md#all-three-copies-did-the-work).
+
+A backfill of an hour is no stand-in for age. It makes blocks that each span many minutes, and their profile is another one.
+
+With rasters and the wait for the usual copies (`27da619`), one run on a quiet machine. From minute 10 to 30 the three nodes went from 1.72 to 2.07 cores by their profiles, and their live heaps from 1,307 to 1,809 MB:
+
+| growth | MB | |
+| --- | --- | --- |
+| rasters | 160 | at their bound by then, 96 MB a node. Half of it was kept counts and groupings, which now hold less |
+| cached windows | 81 | at their bound too |
+| the catalog's own memory | 57 | |
+| departed sessions: rosters, names and records | about 80 | this goes on growing. Their ledgers, a tenth of it, are no longer kept |
+| recent reports | 52 | it depends on where the seals stand |
+
+About a third of the added CPU is the lanes' answers. Half of the tickets are about any earlier time, so fewer of them share a page, and by the mix's stays a time's viewers come to be spread over some 14 lanes in place of 10.
+
+| weighed | |
+| --- | --- |
+| Rasters only for pages that are asked about often | built (`3aa08ce`) |
+| Rasters that need no stored windows, so that an eviction costs no raster | built (`4cca9c0`), after that run began |
+| Caches small enough to be full by minute 10 | not tried. It would move the growth from memory to CPU, and the departed alone pass 5% |
+| Shedding the departed of a lane that is asked about | not built: any ticket may name one of them, and each lists the first witnesses of its time by id |
+
+So both targets are missed. What bounds the growth is the caches' 192 MB a node, and the room's end.

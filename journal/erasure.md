@@ -32,7 +32,11 @@ The cost is a session that was registered before the erasure with a `joined_at` 
 
 A proposal whose caller got 503 can still reach the log, after an erasure that began later. It carries its proposer's time, so Apply passes over one that is older than the tombstone.
 Refusing it to the caller would fail good registrations from a node whose clock is behind. So the result has the erasure's time, and a proposer that still waits proposes again with that. One that has given up does not.
-A further lane keeps the times of erased names too, for a registration that had passed the home. A lane that does not exist yet has nowhere to keep them, which is left open.
+A further lane keeps the times of erased names too, for a registration that had passed the home. They are the home's times, as the eraser's own clock may be in doubt.
+
+A further lane that did not exist yet, or no longer did, had nowhere to keep anything. I had believed that what a late registration put there was at least never served.
+It was: a shard's people index confirms a hit by the lane's own roster, which knows nothing of the home. Such a lane now has a tombstone, which is read once, when the lane is made.
+Making the lane at the erasure would have needed no new key, but an empty lane holds its room's watermark for an allowance.
 
 ## Room ids that stay in use
 

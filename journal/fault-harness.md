@@ -224,9 +224,61 @@ The other 33 mutants that run faults were each caught once, by the check that wa
 | seed 32, an upgrade from 1.0.0 | 9 | 259,660 | 13,485 | 194 | nothing |
 | seed 33, with an archive | 16 | 347,382 | 19,712 | 2,396 | nothing |
 
+## Real clients, overloads and wrong clocks
+
+The promises were listed once more. The browser client had never met a node's fault, and no overload had had every answer checked. Nor did any run have `vouch`, a jump of all clocks,
+a person's erasure, a verdict's `incident`, a slide show, a gallery, churn or a reused id, though the read path treats the last three in ways of their own.
+
+| question | options | choice |
+| --- | --- | --- |
+| Where does the browser client run? | Chromium with real peers; or Node with scripted `getStats()` | Node. Real media cannot say what each report must hold, and a script can: the checker compares every count. The price is that no page is hidden or reloaded |
+| How to run the clients of 1.0.0? | A copy of their source here; or a checkout | A checkout. The Go app is laid over it with `-overlay`, and the browser client is built by its own `npm run build` |
+| How to overload nodes on a shared machine? | Pin them to a core; or stop and continue them, as a CPU quota does | The quota, which needs no idle core and no Linux. The overload trial has the other kind |
+| What overloads them? | Only clients whose reports are recorded; or a flood beside those | Both were built. With 3,000 recorded clients, tickets were refused and not one report was, and the record was already 625 MB. The flood's 2 to 3 million reports are only counted. With it, 26,767 deliveries got 429 in two overloads |
+| How to jump all clocks? | Forward under load; or back under load, and forward at the end | The latter. After a jump forward every later report is late, and the rest of the run would test little |
+| How to show a stale read index? | Starve whole nodes; or slow only their applying | Both were built. The mutant `shown-by-a-majority` passed three `starve` and an `overload`, as a stopped node is as late to answer as to apply. With `slow-apply` it broke `whole` 166 times. That hook is a patch in the harness's build |
+
+| finding | evidence | outcome |
+| --- | --- | --- |
+| A verdict named an earlier incident of the same culprit | Seeds 104 and 103: 68 verdicts after outages, and 18 in an overload. An open incident counted as lasting for ever, also while nothing judged it | It counts only as far as it has been judged |
+| A slide show's ticket got 503 in mid-upgrade | Seed 105: 9 breaches of `prompt` and one of `seamless`. The docs admitted it, and 1.0.0 answered such tickets | The rules no longer need a question that old lanes lack |
+| A new rule made every fleet's relay inconclusive | Seeds 116 to 118. It declined wherever the host's relay had no votes | A sender that stayed clean keeps the blame on the viewers' relay |
+| A provisional verdict's `advice` came to depend on when one asks | The same seeds, against the replay | The same reports give the same advice again |
+| A shard stayed without a leader for as long as one node was down and the other two had slow, busy disks | Seed 134: 210 s after a right `vouch`. In a repeat, making the disks fast gave it a leader within 2 s. After a failed election, a copy put off the next while its node was syncing, and the other shards kept it syncing. The same fault had passed on two earlier seeds | That wait is bounded |
+| The cluster listed an incident that `diagnose` lacked | Seed 204, in the room with churn. Judging that slice offline gave the same incident, so only the choice of slices differed | [The filter no longer depends on the order of reports](incidents.md#a-filter-that-a-later-report-could-take-back) |
+| An edge was slow for 18 s after an overload | Seed 205, on a saturated machine: 89 calls, all at the edge, where even `/v1/time` took hundreds of ms. Alone, the seed broke nothing. My guess is that an edge on one thread got too little CPU to seem busy | A second that ends late brings its threads back. The guess was not tested apart |
+| `late` is too high for a client with few time exchanges | Seed 118: 28 for 20 late reports. One that a late neighbour moves counts at both places, as either may have been read | A stated term. Copies of 1.0.0 count the same way |
+
+Incidents of rooms with late reports used to be left out. They are now compared if the last report came 45 s before the list, which took seed 111 from 92 comparisons to 167.
+
+The harness was wrong, or weaker than I thought, in these ways:
+
+- It wanted a session that joins in a span's last second to be counted as owing. Its first report is due only at the span's end. Only the room with churn has such sessions.
+- While all clocks were back, it still wanted the true time in a default `joined_at`, and the right verdict from a library that had asked for the time (seed 119). The cluster cannot know better.
+  That library still held the wrong exchanges 28 s after the clocks were right, as it renews one every 30 s.
+- It wanted the host blamed in a library's room that the end of the run had cut short before the fault.
+- A mutant that ignores only the pause for `overload` was not caught, though every shard refused for 21 s. The watermarks hardly moved in it: throttled nodes also pause for other reasons, probably the gaps between their ticks.
+  So no fault shows that pause alone. The mutant that is kept ignores every pause.
+
+The four digests that once differed in the overload trial are [explained](benchmark.md#two-false-alarms-of-the-digest-check) by the benchmark's own check. A surge of ten times what three nodes on one shared core could save gave no difference in 125.
+
+The release check is seven runs side by side, which between them hold every kind of fault, the archive's, and an upgrade from 1.0.0 with its clients.
+
+| commit | seeds | faults | reports recorded, and in floods | verdicts | broken |
+| --- | --- | --- | --- | --- | --- |
+| `fb6074d` | 201 to 207 | 110 | 2,582,910 and 2,751,800 | 174,334 | **`incidents` once, and `overload` 89 times** |
+| `6ef5c25` | 204, 205, 211 to 213, 216, 217 | 110 | 2,797,382 and 4,093,000 | 174,924 | nothing |
+
+The machine was less busy in the second. Of the 41 mutants, 40 were each caught once, on the code of one to two hours before. `shed-reports-acknowledged` was not run again.
+
 ## Not covered
 
-The cluster has three to six nodes, no zones and no TLS on its public port. Its rooms have one or two senders, and last under two minutes.
-Of a revised verdict's `late`, only that it is above zero is checked. Damage to history stays on one node at a time. No fault moves all clocks at once,
-and none uses `vouch`. The browser client, a person's erasure in all rooms and a verdict's `incident` have only their own tests.
-Whether a liar can outvote honest witnesses is a matter for the rules, and is not checked here.
+The cluster has three to six nodes and one edge, no zones and no TLS on its public port. Its nodes have `GOMAXPROCS` set, so they keep no spare threads. Its largest room has 3,460 sessions, and its longest lasts 400 s.
+A revised verdict's `late` and `earlier` are checked only in rooms that share no relay. Damage to history stays on one node at a time. The archive is not a real S3 server.
+A mistaken `vouch`, `erase again`, a link for a customer, a relay's timeline and a page's reload have only their own tests. An upgrade meets only kills and pauses until it is over.
+Whether a liar can outvote honest witnesses, and how often a provisional verdict blames an innocent, are matters for the rules, and are not checked here.
+
+## The timed checks need their cores
+
+Seeds 301 to 307 ran on `9069d53` on 12 cores in all, beside the race detector's tests, at a load average over 55. Four broke a timed check: 503s and 429s where a ticket should have been prompt, or service normal again.
+No check of data or verdicts broke. The same four seeds broke nothing on an idle machine, on `5b65241`. The 503s have the words of [the large run's open fault](large-runs.md#what-they-found), so seed 302 on too few cores may be a cheap way to study it.

@@ -63,3 +63,25 @@ The run on 24 nodes has not been repeated. No more cases are judged early than b
 Asking for many relays in one round would cut the work itself, and is not built.
 
 A storm's tickets are not answered from the incident. They must list their own witnesses and give `diagnose`'s digest, and lanes already cache the counts that they share.
+
+## The webhook, read against its specification
+
+Standard Webhooks advises retries over days with jitter, a pause for `Retry-After`, 429, 502 and 504, and an end on 410. The first version had none of those, and dropped an event after an hour.
+
+- An event now waits for a day, which is as long as its shard kept it anyway. A shard lists only its oldest 128, so events that a receiver always refuses could hold up the rest for that day.
+  The status does not tell those from an outage, as a wrong secret is often answered with 400 too. So an event is given up early only if other posts got through between its failures.
+- 410 pauses and drops nothing. The URL is a flag, so there is no endpoint to disable, and a proxy's mistake should not lose events.
+- Posts began only in the monitor's rounds, 16 every 2 s, however quick the receiver. A post that succeeds now starts the next.
+- Erasing a room removed its incidents and events, and left the receiver with an alarm that never ended. It now gets a withdrawal that holds only the id.
+
+## A filter that a later report could take back
+
+A slice was skipped if over three times as many of its reports had lost several senders as had lost one, since that is how a relay's failure looks. But a cluster sees the reports in some order,
+and `diagnose` sees them all. In the fault harness (seed 204) two senders failed together, 58 reports were broad and 18 narrow, and only the cluster found the incident. It was a real one, of 22 viewers.
+
+| option | |
+| --- | --- |
+| apply the same filter inside the judgement | Not built. It must read every report of the slice, and would make both miss the incident |
+| **count broad harm too: three harmed sessions make a slice suspect** | No report takes that back. It costs the nodes 5 to 6%: 7.7 to 8.2 µs a report, and 8.9 to 9.3 with the wide mix, in one pair of runs each at 150,000 participants |
+
+A cluster still judges more slices than `diagnose` does, where one report is overdue or the room has several lanes. Those have under three harmed sessions, so they should hold no incident.

@@ -125,11 +125,43 @@ I had expected to remove the reflection and the second poller. A second such run
 | entries that linger 500 ms | 0 | -10 to +9% | |
 | reading every 100 ms | +3% | -9 to +12% | |
 
+## A third pass
+
+The target of 10 µs is still missed, and this is where the time goes. The peak with real connections took 15.9 µs on slow hosts. The three nodes do the same work, and took 2.5, 3.0 and 4.0 cores for it, so only shares can be compared.
+
+| an edge, 8.3 µs | | a node, 2.5 µs, three times | |
+| --- | --- | --- | --- |
+| the kernel's `recvfrom` and epoll | 31% | applying; over a third of it waits for memory | 44% |
+| decrypting, checking and queueing a report | 21% | sealing | 19% |
+| writes: time answers, and acks | 9% | tickets, registrations and timelines | 10% |
+| handshakes of those who join | 8% | the log, and calls between processes | 10% |
+| entries to the nodes | 7% | the collector | 5% |
+
+Each message and each session is cold when it is reached, in four processes. No part is large enough to give the third that is needed.
+
+| design | result |
+| --- | --- |
+| **Reuse the chunks of sealed stretches** | I had rejected it, as a row that is kept too long would become another session's. But only an export keeps rows outside the lane's lock, and it now marks its stretch. A node allocates 230 to 350 MB a second, not 450 to 550. With the wide mix, two nodes with it beside one without spent 13.2 and 14.5% in the allocator and the collector, against 16.7% |
+| **Fewer cache lines for each report**: about 21 in place of 27, by my count | `BenchmarkApplyAndSeal`, side by side: 404, 430 and 424 ns against 461, 436 and 418. That is within the noise. It stays, as it is no more code |
+| [A pace of 5](pace.md#at-the-peak) | 11.1 µs against 15.9. It is the only design that removes messages, and it costs verdicts |
+| A third copy that keeps only the log, and takes finished checkpoints | Not built. It would save a third of applying, 1.1 µs. Its node would answer no ticket, and after a failure it would first have to apply up to 30 s of log |
+| The edge holds healthy reports for 5 s, and clients send as now | Not built. It has the pace's cost to verdicts, and only the nodes' part of its gain, which is under 1 µs |
+| `GOGC=200` | Not built. It would save about 3% of a node, for half as much memory again |
+
+**Memory with the wide mix.** Of a live heap of 7 GB, 38% is unsealed reports and 25% parsed layouts, as each member of a gallery has one of its own. The collector doubles that.
+The rest of the 56 GiB came with the ramp. The first touch of a page costs these virtual machines about 6 CPU-seconds a GB, so seals fell behind while the heap grew, and held twice the reports. Go gives that back over some minutes.
+
+**A log that fills the disk.** While a peer is away a node's log grows by 5 GB a minute, up to 512 MiB a shard. A smaller bound would turn each restart into a transfer of history.
+So the bound is the disk: with under 2 GiB free, nothing is kept for an absent copy.
+
+**Six million.** There a ticket makes some tens of calls, and waits for the slowest of each round. A bare TCP echo between two loaded nodes took 3 ms at the median, 7 at p90 and 12 to 45 at p99.
+That, and the slowest of twelve hosts, which was nearly full, are the tail.
+
 ## Connections dropped as silent
 
 Two runs of 1.0.0 had 1 connection in 10,000 given up by its client for want of an answer. I could not make it happen again. The generator was made to print each one's state, and printed nothing in
 6.8 million dials on 12 nodes, 8 million on 3, an hour with churn, and 1.6 million against 1.0.0 itself, with the same generator code. Reading the acks' timing found no gap: the longest wait was 33.3 s of the 45 allowed.
-The one cause that I did see is a front whose loop is over 10 s behind, on starved cores. The benchmark now says whether it was a Welcome or an Ack that did not come.
+Nor did it show in over 25 million more dials at the peak and at 6 million, with faults and overloads. The one cause that I did see is a front whose loop is over 10 s behind, on starved cores. The benchmark now says whether it was a Welcome or an Ack that did not come.
 
 ## An hour with churn
 

@@ -78,10 +78,22 @@ A session's layout now goes to the log once, as on a WebSocket, and not with eac
 Three runs in 15 answered a first post with `"saved": 0, "duplicate": 1`, in a healthy cluster. A shard's leadership was being handed over, and the front abandoned a call that then committed.
 A call now outlives a hand-over. After a real failure the counts can still say `duplicate` for a report that this very request saved.
 
-## What is left
+## A loop for plain posts
 
-A live post still costs a front 95 µs and 60 KiB. The profile is flat: 13% is the kernel sending the answer, 10% parsing, under 2% the token, and over a third `net/http`,
-all on memory that has been cold for a second. Only the second HTTP server would halve it, and the WebSocket is there for those who need that.
+A live post cost a gateway 95 µs, of which over a third was `net/http`, all on memory that had been cold for a second. A refusal in a flood was little else.
+From a connection's second post in a row, the listener now takes it over. It reads a head that is plain in every way, calls the same handler, and hands the connection back for anything else.
+
+| option | a live post at the edge, two runs side by side | |
+| --- | --- | --- |
+| `net/http` (`0c5cc6e`) | 73 and 77 µs | |
+| `fasthttp` | not built | It would serve every route or none, and the streams and exports need `net/http` |
+| the loop, with `http.ReadRequest` | not built | A request that it has read cannot be handed back |
+| **the loop, with a reader of plain heads** (`714fd7b`) | 57 and 61 µs | 350 lines. A fuzz test holds that `net/http` reads whatever it takes in the same way |
+
+That is `freezeframe bench --json-reports --participants 12000`. I expected half, and got a fifth. In a flood it saves only 5 µs of 48, as the rest is the kernel and cache misses.
+A post whose client has left is now saved all the same, since nothing watches the connection meanwhile. Its wait is bounded by 5 s.
+
+## What is left
 
 Registration was measured and left alone. On a busy machine 10,000 sessions in a call took 75 to 87 ms, of which the handler is an eighth, and 93 to 99 at `f6c4168`, probably for a busy log's longer pauses. Single joins reached 21,000 a second from 512 clients,
 and 3,000 a second waited 7 ms at the median and 14 at p99, for 830 µs of CPU each, as each is an entry. Merging a room's concurrent joins would pay only far above a keynote's thousand a second.

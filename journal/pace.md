@@ -47,3 +47,18 @@ A later run of the second way, with 12,000 participants and newer rules, had non
 Both stay, since the pace is one number that the server tells its clients: `--pace`. Every client sends trouble at once.
 At 1 nothing waits in a client, so a crash loses less, and a room turns final up to 4 s sooner.
 Where CPU matters, `--pace 5` costs a live verdict nothing that this run could measure. An overloaded edge raises the pace by itself, for the same reason.
+
+## At the peak
+
+The pace was to become the default if it reached 6 µs and kept a right verdict within 3 s. 1.5 million real connections on three nodes, for 80 s each, one after the other on the same machines:
+
+| | each second | pace 5, trouble at once |
+| --- | --- | --- |
+| µs a report: nodes, edges | 7.6, 8.3 | 6.7, 4.5 |
+| tickets, p50 and p99 | 31 and 105 ms | 23 and 81 ms |
+| of 6,667 tickets, undecided | 330 | 716 |
+| a shared fault's first right verdict, median | 1.86 s | 1.92 s |
+| prompt acks, median | 0.26 s | 2.3 s |
+
+The verdict comes in time, but 6 µs is missed, and twice as many live tickets get no answer. A viewer's own link shows only against healthy witnesses, and theirs are the reports that wait.
+So the default stays at 1. Nodes gain less than they once did, as most of their cost is now in each report and not in each message.

@@ -1,6 +1,6 @@
 # A storm's tickets share a poll
 
-The code now calls a poll a partial scan, and its memo `ScanCache`. A shelf is a bucket, a stretch an interval, and a fate a class.
+[Rasters](rasters.md) have since replaced the polls' memo and the snapshots. A poll is now a partial, a shelf a bucket, a stretch an interval, and a fate a class.
 
 ## The problem
 

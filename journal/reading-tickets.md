@@ -151,3 +151,121 @@ The test's bound on needless questions went from one in 32 to one in 16, on purp
 
 A day that is told only by what happened on it is read as no day, which is the latest. Nicknames and names in another script are offered, not taken.
 New phrasings will still be misread, a few in a hundred. The one sure cure is to have the agent confirm each reading.
+
+# Support: a reading needs a known shape
+
+## The problem
+
+Both earlier rounds listed what is suspicious, and took everything else. Each new set of hard tickets found what the lists lacked, while only one ordinary
+ticket in ten was asked back needlessly, and one in five may be.
+
+## Options
+
+Each score is right, needless question, **misread**. All sets are model-written and model-labelled.
+
+| option | commit | what happened |
+| --- | --- | --- |
+| Lists of suspicious words | f1917d0 | No misreading in 480 unseen ordinary tickets, but 7 in 160 unseen hard ones |
+| Closed lists only: every word of the time's clause, and of a ticket with no day, must be a listed one | 4cf1eba | With the old checks removed and no tuning it had 1,103, 103, **4** on the 1,210 that those were fitted to. But it asked back 20% of unseen ordinary mail, and more with each set. People have endless words for a freeze |
+| **Closed lists for grammar, and an open class of nouns** | | chosen. As few questions on ordinary mail as before, and no misreading in the unseen sets |
+
+The chosen rules ask what could be the rival reading. Another verb or a preposition can take a time from the trouble, and a noun cannot. A correction or a qualifier
+needs a number, a unit or a word such as "later", and those are a closed class, so each must be accounted for. An occasion is picked out by a noun after a preposition or before a word for a meeting.
+Anybody who is mentioned is a rival until a known shape clears them. The minute is evidence too: nothing is planned for 20:14, so such a time needs less support than 20:00.
+The person's stays rule out a rival time or day at no cost.
+
+The rules run after the roster has been searched (`support*.go`), so names and the room's words are known, and need no guessing. They replace the pass over leftovers,
+the search for qualifiers, the rule for a time "said of something else" and three special cases for writers.
+
+## Scores
+
+Sets 1 to 4 and 7 to 10 were written by models that had not seen the code. Each was scored once, in this order, and then fixed for and added to the tests.
+
+| set of 80 | lists of suspicious words | first score of the new rules | which |
+| --- | --- | --- | --- |
+| 1, ordinary | 74, 6, **0** | 68, 12, **0** | closed lists |
+| 2, ordinary | 72, 8, **0** | 63, 17, **0** | closed lists |
+| 3, ordinary | 69, 11, **0** | 64, 16, **0** | closed lists |
+| 4, ordinary | 67, 13, **0** | 62, 18, **0** | closed lists |
+| 7, ordinary | 72, 8, **0** | 72, 8, **0** | chosen |
+| 9, hard | 58, 20, **2** | 49, 31, **0** | chosen |
+| 8, ordinary | 73, 7, **0** | 72, 8, **0** | chosen |
+| 10, hard | 50, 25, **5** | 45, 35, **0** | chosen |
+
+Five more sets were written with the code in view, between those. They show what the table hides.
+
+| set | lists of suspicious words | first score of the new rules |
+| --- | --- | --- |
+| `aimed`, first 107 | 40, 0, **67** | 67, 0, **40** |
+| `colloquial`, 100 | 79, 21, **0** | 64, 36, **0** |
+| `offhand`, 60 | 49, 11, **0** | 41, 19, **0** |
+| `aimed`, 65 more | 34, 0, **31** | 44, 0, **21** |
+| `dayless`, 40 | 32, 8, **0** | 30, 10, **0** |
+
+So somebody who knows the rules can still get past them, and colourful mail costs more questions than before. Three of the aimed tickets are left out of the tests.
+One is still misread: only "Brighton" and "+44" in its signature give its zone away. Asking about every foreign phone number would cost more than it saves, as most such writers in the sets mean the desk's time. Two had a doubtful label: "half an hour prior to 20:44" is rightly 20:14, and "Peter's video froze. Thanks, Anna" is Anna's by the manual.
+
+On the first 1,210 tickets both designs misread none, and ask 43 and 44 needless questions. No bound in the tests was moved.
+Parsing takes as long as before: 40 µs a line, and 0.3 to 0.4 ms a mail. The package grew from 4,400 lines to 5,500.
+
+Of the 442 questions on tickets that have a right reading, 430 offer it, and 164 offer it first (`TestAQuestionBackOffersTheRightAnswer`).
+
+## What went wrong
+
+- The guess was that a whitelist would cost 15% in questions. It cost 20%, and 36% on colourful mail, until nouns were let through.
+- The first version walked back from each word over the words that lead up to it, with no bound. 32 KiB of "a a a" took 58 s. Every such walk now stops after six words or a clause,
+  and the slowest of 246 such texts takes 0.44 s on a busy machine.
+- Letting any word stand before "froze" let "always freezes" and "in the next one it froze" through. The tests caught both.
+- Longer word lists took names with them: "Ella Kowalska" was no longer found, as "ella" is Spanish. Trying every listed word as a first and a last name showed it.
+  A listed word that begins a full name now loses its meaning, and 6,556 of those 8,656 tickets are read, against 5,452 before the lists grew.
+- A question about the person first offered only the likely one, although the ticket named the right one too.
+- Each case of five of the older functions was switched off in turn, to find those that the new rules cover. Of 46, 22 could go without failing a test, but most of those save questions or guard a wording that no test has. Two went.
+
+# The held-out sets, letter case and phone numbers
+
+## Blind scores
+
+Sets 5, 6 and 11 stayed closed until the design was finished (43c9f7e), so these are its only blind scores. They are model-written and model-labelled.
+Each is right, needless question, **misread**.
+
+| set of 80 | lists of suspicious words | the finished design | after the changes below, no longer blind |
+| --- | --- | --- | --- |
+| 5, ordinary | 67, 13, **0** | 70, 10, **0** | 75, 5, **0** |
+| 6, ordinary | 68, 12, **0** | 67, 13, **0** | 70, 10, **0** |
+| 11, hard | 46, 32, **2** | 43, 37, **0** | 45, 35, **0** |
+
+Added to the tests, they failed twice: one ticket was misread in capitals, and 174 of 2,459 got a needless question, where the bound allows 153. No bound was moved.
+
+## Letter case
+
+In "COULDN'T HEAR A WORD JOSÉ GARCÍA SAID", the accents were not the cause. Said is also a surname, so its capital joined it to the name, and the verb that
+made José a bystander was gone. A later "HIS" also cancelled the writer that "couldn't" implies. The kind is a capital taken for a sign of a name where it says nothing.
+
+The test now also retypes each ticket in title case, with either half in capitals, and with decomposed accents. That found five more misreadings:
+"Priya Raman Sounded Robotic" and two like it, a shouted "HUSBAND" taken for a job title, and a shouted "READING JOHN 7:37" taken for a name. Decomposed accents found none.
+A listed word now joins a name only if it is written as a name is, in a text that is not all in title case.
+
+## A zone that only the signature gives
+
+The cost is in new needless questions, on the 640 ordinary tickets of sets 1 to 8 and on all 2,459.
+
+| option | ordinary | all | |
+| --- | --- | --- | --- |
+| A calling code counts as a place: ask if its clock differs and the person was there at both times | 0 | 1 | chosen |
+| 64 more towns in the list of places | 0 | 0 | chosen |
+| Any unknown word with a capital in the signature may be a town, an hour east or west | 0 | 6 | not chosen |
+
+The earlier guess, that phone numbers would cost more than they save, was wrong for these sets. But only 6 of the 640 have an international number, so real mail will pay more.
+The third option passes on these figures too, but it has no second reading to compare, and the words that it asked about were "Buyer", "Payroll", "Acme" and the like, never a town.
+It would ask about most signatures that name a firm, if the meeting is over an hour long. So a town that is not listed is still read in the desk's zone.
+A code that also covers the desk's zone raises no question, or a desk in New York would be asked about nearly every signed mail.
+
+## Needless questions
+
+The 23 in sets 5 and 6 have about as many causes, and no common kind. Eight went with small rules and words: "the freeze came at", "..., says Anna Kowalska",
+"our client meeting", a student number under a name, and sign-offs in other languages. With a few from older sets ("the 1st of the month", "my booking of 28 December",
+"19,90 €"), the 2,459 tickets have 153, which is exactly the bound. Expect 14% on new ordinary mail still.
+
+Near misses were then written for the looser rules (`neighbours.jsonl`), and three rules misread them: "the email about the freeze came at 20:50",
+"no problem at all, says Tom Lee" and "Teacher Mark Jensen saw a student freeze". The first two were narrowed, and the third was taken out.
+The 2,459 tickets had shown none of this, so a rule that lets more through needs near misses of its own.

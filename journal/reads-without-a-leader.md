@@ -81,3 +81,5 @@ address had led. Dropping its answer from the poll would have left those, and th
 Choosing by the order of replies alone spread a keynote's tickets over all three copies of each lane, and each had to count a storm's shared polls for itself:
 a third of the nodes' CPU on a room of 250,000. Since `0df064a` every process sends a large room's tickets to the same copies, and leaves one only while it is slow.
 I did not measure that change alone, and [stragglers' tickets](polls.md) turned out to cause most of the misses.
+
+In an overload the commit index is too far ahead to wait for. [A later rule](tickets-on-a-starved-node.md) lowers it where all three copies answer.

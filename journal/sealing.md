@@ -55,4 +55,4 @@ On three nodes at the peak a sixth of the followers' blocks were coded again, an
 | **the leader proposes a Cut once its own last seal is written** | The leader never waits, and a follower only for the write of blocks that it was given |
 
 The Cut names the coder, so a change of leader does not send followers to a copy that coded nothing. A follower now waits 2 minutes for the blocks, not 5 s: a call to a dead coder fails by itself,
-and a late one is short of the same CPU. The coder keeps four seals' blocks until they are taken. The hash check is as it was. In every overload since, 66.3 to 66.7% of sealed reports were borrowed.
+and a late one is short of the same CPU. The coder keeps eight seals' blocks until they are taken. The hash check is as it was. In every overload since, 66.3 to 66.7% of sealed reports were borrowed.

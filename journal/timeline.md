@@ -137,5 +137,11 @@ The first version also gave up on a room of over four lanes, to spare a large ro
 
 ## What is left
 
-A verdict's `affected` still comes from the marks, as it must for a keynote. In four simulated rooms of 40, 32 of 4,992 affected witnesses had a row with no loss
-in the episode (`TestAVerdictAgreesWithItsWitnessesRowsAndSeats`, which fails above 1%).
+A verdict's `affected` still comes from the marks, as it must for a keynote. In 80 simulated rooms of 40, 193 of 105,147 affected witnesses had a row with no loss in the episode.
+I had taken that for noise in the marks. It is a handful of people, each listed by all 40 verdicts on one fault, and every one of them joined or left during it
+(`TestAVerdictAgreesWithItsWitnessesRowsAndSeats` now fails on any other).
+
+| who | why the two differ | not done, and why |
+| --- | --- | --- |
+| left as the fault began | A witness need only be hit for half of what they saw of it. That can be under the half second that makes an episode of their own | A least time for witnesses is a change in the lanes, which 1.0.0's copies would not make. Final verdicts would then differ by the copy that answered during an upgrade |
+| joined during it | Their stream was slow to start, which is only a hint. A verdict counts it because the room shows a fault, and a row reads no other viewer | Every row and count would need the room's shared episodes first, which are the dearest part of a timeline |

@@ -148,12 +148,43 @@ func (p *layoutParser) presence(nums []*Num) {
 }
 
 // Report joins the layout and one of its rows into the report that was sent.
-func (l *Layout) Report(row *Row) Report {
-	r := l.Shape
-	r.Seq, r.T, r.Dur, r.Hidden, r.Last = row.Seq, row.T, row.Dur, row.Hidden, row.Last
-	r.Clock, r.Sent, r.Received = slices.Clone(row.Clock()), slices.Clone(r.Sent), slices.Clone(r.Received)
-	r.eachNumber(func(n *Num) { *n = row.At(*n) })
+func (l *Layout) Report(row *Row) (r Report) {
+	l.Fill(&r, row)
 	return r
+}
+
+// Fill is Report for one who has the memory: it reuses that of r's lists.
+func (l *Layout) Fill(r *Report, row *Row) {
+	clock, sent, received := r.Clock, r.Sent, r.Received
+	*r = l.Shape
+	r.Seq, r.T, r.Dur, r.Hidden, r.Last = row.Seq, row.T, row.Dur, row.Hidden, row.Last
+	r.Clock, r.Sent, r.Received = copyInto(clock, row.Clock()), copyInto(sent, r.Sent), copyInto(received, r.Received)
+	own, extra := r.numbers(), r.extraNumbers()
+	row.resolve(own[:])
+	row.resolve(extra[:])
+	for i := range r.Sent {
+		numbers := r.Sent[i].numbers()
+		row.resolve(numbers[:])
+	}
+	for i := range r.Received {
+		numbers := r.Received[i].numbers()
+		row.resolve(numbers[:])
+	}
+}
+
+// resolve replaces numbers of a layout's Shape with their values.
+func (r *Row) resolve(numbers []*Num) {
+	for _, n := range numbers {
+		*n = r.At(*n)
+	}
+}
+
+// copyInto keeps an absent list apart from an empty one.
+func copyInto[T any](memory, list []T) []T {
+	if len(list) == 0 || cap(memory) < len(list) {
+		return slices.Clone(list)
+	}
+	return append(memory[:0], list...)
 }
 
 func (r *Report) eachNumber(visit func(*Num)) {

@@ -84,7 +84,11 @@ func (r *Row) Append(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, e.Server-e.Sent)
 	}
 	for _, n := range r.Values {
-		dst = appendNum(dst, n)
+		if v := uint64(n >> tagBits); n.Whole() && v < 0x80-codeZero {
+			dst = append(dst, byte(v+codeZero))
+		} else {
+			dst = appendNum(dst, n)
+		}
 	}
 	return dst
 }

@@ -38,11 +38,15 @@ func newFeedAt(start int64, seats, keynote int) (*feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &feed{Mix: m, coming: make([]*client, seats)}
+	return feedOf(m), nil
+}
+
+func feedOf(m *mix.Mix) *feed {
+	f := &feed{Mix: m, coming: make([]*client, m.Seats())}
 	for seat := range f.coming {
 		f.queue(seat, 0)
 	}
-	return f, nil
+	return f
 }
 
 func (f *feed) queue(seat, nth int) {

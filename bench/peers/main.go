@@ -18,20 +18,24 @@ import (
 )
 
 var (
-	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, lanes, gallery, flood, reuse and routes")
+	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, lanes, gallery, flood, reuse, routes and small")
 	duckdb   = flag.String("duckdb", "duckdb", "the DuckDB `program`")
 	flinkLib = flag.String("flink-lib", "", "the `folder` of Flink's jars (default $FLINK_HOME/lib)")
 	scratch  = flag.String("scratch", "", "the `folder` in which to keep up to 8 GB while running (default: the system's temporary one)")
 	seed     = flag.Uint64("seed", 1, "the seed of the mix")
 	repeats  = flag.Int("repeats", 5, "how often each side runs; the median is shown")
 	profiles = flag.String("profiles", "", "a `folder` for CPU profiles of our side")
+	check    = flag.Bool("check", true, "compare the digests of gallery, flood, reuse, routes and small with those of diagnose")
 
-	engineSeats = flag.Int("engine-seats", 100_000, "sessions in the engine's minute of the mix")
-	sizeSeats   = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
-	viewers     = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
-	stormRate   = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
-	stormAge    = flag.Int("storm-age", ticketSeconds/60, "the `minutes` for which the keynote has run, with its churn, when the storm begins")
-	laneSize    = flag.Int("lane-size", fanout.DefaultLaneSize, "sessions in a lane")
+	engineSeats  = flag.Int("engine-seats", 100_000, "sessions in the engine's minute of the mix")
+	sizeSeats    = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
+	viewers      = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
+	stormRate    = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
+	stormAge     = flag.Int("storm-age", ticketSeconds/60, "the `minutes` for which the keynote has run, with its churn, when the storm begins")
+	shapeTickets = flag.Int("tickets", 200, "how many tickets of each shape gallery, flood and reuse ask")
+	routeViewers = flag.Int("route-viewers", 2000, "the size of the largest room of routes")
+	routeQuirk   = flag.String("quirk", "", "run routes only on the quirks whose `name` has this")
+	laneSize     = flag.Int("lane-size", fanout.DefaultLaneSize, "sessions in a lane")
 )
 
 //go:embed flink/*.java sql/*.sql
@@ -41,7 +45,7 @@ var jobs embed.FS
 var parts = map[string]func(dir string, t *table) error{
 	"engine": compareEngines, "ticket": compareTickets, "size": compareSizes,
 	"timeline": timeTimelines, "storm": timeStorm, "lanes": compareLaneSizes,
-	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse, "routes": timeRoutes,
+	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse, "routes": timeRoutes, "small": timeSmallRooms,
 }
 
 func main() {
@@ -58,8 +62,8 @@ func run(names []string) error {
 			return fmt.Errorf("--only: there is no part %q", name)
 		}
 	}
-	if *repeats < 1 || *laneSize < 1 || *stormRate < 1 {
-		return errors.New("--repeats, --lane-size and --storm-rate must be at least 1")
+	if *repeats < 1 || *laneSize < 1 || *stormRate < 1 || *shapeTickets < 1 {
+		return errors.New("--repeats, --lane-size, --storm-rate and --tickets must be at least 1")
 	}
 	root, err := os.MkdirTemp(*scratch, "freezeframe-peers-")
 	if err != nil {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -35,6 +37,8 @@ func measure(name string, work func() error) (cost, error) {
 			return cost{}, err
 		}
 		defer file.Close()
+		writeAllocations(file.Name() + ".before")
+		defer writeAllocations(file.Name() + ".after")
 		if err := pprof.StartCPUProfile(file); err != nil {
 			return cost{}, err
 		}
@@ -43,6 +47,15 @@ func measure(name string, work func() error) (cost, error) {
 	cpu, began := processCPU(), time.Now()
 	err := work()
 	return cost{processCPU() - cpu, time.Since(began)}, err
+}
+
+// writeAllocations is for pprof's -base, which leaves what was allocated between two of them.
+func writeAllocations(path string) {
+	runtime.GC()
+	var profile bytes.Buffer
+	if err := cmp.Or(pprof.Lookup("allocs").WriteTo(&profile, 0), os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
+		log.Print(err)
+	}
 }
 
 func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }

@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/query"
 )
 
 const (
@@ -35,6 +36,8 @@ type replicas struct {
 	shards          []*replica
 	rooms           map[string]command.Room
 	now             int64
+	queries         *query.Service
+	answered        []answered
 }
 
 type replica struct {
@@ -100,6 +103,7 @@ func (r *replicas) each(do func(id int, s *replica) error) error {
 // That brings back to memory the lanes that were live, and no others.
 func (r *replicas) restart() error {
 	r.close()
+	r.queries = nil
 	caches := make([]*shard.WindowCache, r.nodes)
 	for node := range caches {
 		caches[node] = shard.NewWindowCache(windowCacheBytes)

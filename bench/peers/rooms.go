@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,12 +10,17 @@ import (
 
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/inturn"
 	"example.com/freezeframe/internal/lib/stack"
 	"example.com/freezeframe/internal/query"
 )
 
+// service lasts until a restart, as a gateway's does. It remembers a large room's senders.
 func (r *replicas) service() *query.Service {
-	return query.New(r, func() time.Time { return time.UnixMilli(r.now) })
+	if r.queries == nil {
+		r.queries = query.New(r, func() time.Time { return time.UnixMilli(r.now) })
+	}
+	return r.queries
 }
 
 // room asks lanes as a router does: one encoded question to each node, and one encoded answer back.
@@ -23,56 +29,85 @@ type room struct {
 	*replicas
 	id    string
 	lanes int
+	mu    sync.Mutex
+	idle  scan.IdleLanes
 }
 
 func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
 	home, _ := r.lane(id, 0)
 	info, err := r.shards[home].Room(id)
-	return &room{r, id, info.Lanes}, err
+	return &room{replicas: r, id: id, lanes: info.Lanes}, err
 }
 
-func (m *room) Ask(_ context.Context, q *scan.Question) (*scan.Answer, error) {
-	byNode := make([][]int, m.nodes)
+// reply is one node's.
+type reply struct {
+	Answer scan.Answer
+	Idle   []int `cbor:",omitempty"`
+}
+
+func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	m.mu.Lock()
+	spared := m.idle.Spared(q)
+	m.mu.Unlock()
+	byNode := map[int][]int{}
 	for number := range m.lanes {
-		id, _ := m.lane(m.id, number)
-		byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
+		if _, idle := slices.BinarySearch(spared, number); !idle || number == 0 {
+			id, _ := m.lane(m.id, number)
+			byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
+		}
 	}
-	return gather(byNode, func(lanes []int) (*scan.Answer, error) {
-		if len(lanes) == 0 {
-			return new(scan.Answer), nil
-		}
-		asked, err := overTheWire(q)
-		if err != nil {
-			return nil, err
-		}
-		answer, err := gather(lanes, func(number int) (*scan.Answer, error) {
-			id, name := m.lane(m.id, number)
-			return m.shards[id].Ask(name, asked)
-		})
-		if err != nil {
-			return nil, err
-		}
-		return overTheWire(answer)
-	})
-}
-
-func gather[T any](whom []T, ask func(T) (*scan.Answer, error)) (*scan.Answer, error) {
-	var all scan.Answer
-	var merging sync.Mutex
-	var group errgroup.Group
-	for _, one := range whom {
-		group.Go(func() error {
+	var all merged
+	var nodes errgroup.Group
+	for _, lanes := range byNode {
+		nodes.Go(func() error {
 			stack.Grow()
-			answer, err := ask(one)
+			got, err := m.askNode(ctx, q, lanes)
 			if err == nil {
-				merging.Lock()
-				defer merging.Unlock()
-				all.Merge(answer)
+				all.add(&got.Answer, got.Idle...)
 			}
 			return err
 		})
 	}
-	return &all, group.Wait()
+	err := nodes.Wait()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.idle.Note(q, all.Idle)
+	return &all.Answer, err
+}
+
+func (m *room) askNode(ctx context.Context, q *scan.Question, lanes []int) (*reply, error) {
+	const lanesAtOnce, helpAfter = 32, time.Millisecond
+	asked, err := overTheWire(q)
+	if err != nil {
+		return nil, err
+	}
+	var all merged
+	err = inturn.Each(ctx, lanes, lanesAtOnce, helpAfter, func(_ context.Context, number int) error {
+		id, name := m.lane(m.id, number)
+		answer, err := m.shards[id].Ask(name, asked)
+		if err == nil && answer.Idle {
+			all.add(answer, number)
+		} else if err == nil {
+			all.add(answer)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return overTheWire(&all.reply)
+}
+
+type merged struct {
+	sync.Mutex
+	reply
+}
+
+func (m *merged) add(answer *scan.Answer, idle ...int) {
+	m.Lock()
+	defer m.Unlock()
+	m.Answer.Merge(answer)
+	m.Idle = append(m.Idle, idle...)
 }
 
 func overTheWire[T any](sent *T) (*T, error) {

@@ -24,21 +24,21 @@ const (
 	// One viewer sends floodReports reports, each with floodTracks track ids that nobody has used.
 	floodReports, floodTracks = 300, 256
 	earlierKeynotes           = 30
-	shapeTickets              = 40
 )
 
 // series times questions one by one, and hashes their findings, so that a change that should alter none can show it.
-func series(name string, n int, ask func(i int) (*verdict.Verdict, error)) (summary string, mean time.Duration, err error) {
+func (r *replicas) series(name string, n int, ask func(d *query.Service, i int) (*verdict.Verdict, error)) (summary string, mean time.Duration, err error) {
 	findings := xxhash.New()
 	var cpus, walls []time.Duration
 	all, err := measure(name, func() error {
 		for i := range n {
 			before, began := processCPU(), time.Now()
-			v, err := ask(i)
+			v, err := ask(r.service(), i)
 			if err != nil {
 				return err
 			}
 			cpus, walls = append(cpus, processCPU()-before), append(walls, time.Since(began))
+			r.answered = append(r.answered, answered{func(d *query.Service) (*verdict.Verdict, error) { return ask(d, i) }, v.Digest})
 			fmt.Fprintln(findings, v.Digest, v.Sentence)
 		}
 		return nil
@@ -53,7 +53,7 @@ func series(name string, n int, ask func(i int) (*verdict.Verdict, error)) (summ
 
 // tickets asks about one person after another. Each span is so many seconds long, and every other one holds one of the room's shared faults.
 func (k *keynote) tickets(name string, n, seconds int) (string, time.Duration, error) {
-	return series(name, n, func(i int) (*verdict.Verdict, error) {
+	return k.series(name, n, func(d *query.Service, i int) (*verdict.Verdict, error) {
 		span := k.last(seconds)
 		earlier := int64(i) * 7_919_000 % max(1, span.From-opening)
 		if past := slices.DeleteFunc(slices.Clone(k.room.Faults), func(f *world.Fault) bool { return f.To > k.now || f.Site == world.Downlink }); i%2 == 0 {
@@ -61,7 +61,7 @@ func (k *keynote) tickets(name string, n, seconds int) (string, time.Duration, e
 		}
 		span = clock.Span{From: span.From - earlier, To: span.To - earlier}
 		p := k.room.At((i*7919+k.room.Size/2)%k.room.Size, (span.From+span.To)/2)
-		return k.service().Verdict(context.Background(), k.room.ID, p.Participant, span, query.Options{})
+		return d.Verdict(context.Background(), k.room.ID, p.Participant, span, query.Options{})
 	})
 }
 
@@ -98,20 +98,28 @@ func timeGallery(dir string, t *table) error {
 	}
 	defer r.close()
 	k := &keynote{r, room}
-	for _, shape := range []struct {
-		tickets, seconds int
-		cold             bool
-	}{{1, 60, true}, {shapeTickets, 60, false}, {1, ticketSeconds, true}, {shapeTickets, ticketSeconds, false}, {1, hourSeconds, true}, {3, hourSeconds, false}} {
-		if shape.cold {
-			if err := k.restart(); err != nil {
-				return err
-			}
+	// The webinar stays in memory, as a node's other rooms do. With a gallery alone, the collector would run for every ticket.
+	webinar, err := fillKeynote(dir+"-webinar", ticketSeconds, *laneSize, nil)
+	if err != nil {
+		return err
+	}
+	defer webinar.close()
+	for _, shape := range []struct{ tickets, seconds int }{{*shapeTickets, 60}, {*shapeTickets, ticketSeconds}, {3, hourSeconds}} {
+		if err := k.restart(); err != nil {
+			return err
 		}
-		summary, _, err := k.tickets(fmt.Sprintf("gallery-%d", shape.seconds), shape.tickets, shape.seconds)
+		summary, mean, err := k.tickets(fmt.Sprint("gallery-", shape.seconds), shape.tickets, shape.seconds)
 		if err != nil {
 			return err
 		}
-		t.note("Gallery of %d, %d tickets on %d minutes: %s.", gallerySize, shape.tickets, shape.seconds/60, summary)
+		if t.note("Gallery of %d, %d tickets on %d minutes: %s.", gallerySize, shape.tickets, shape.seconds/60, summary); shape.seconds == hourSeconds {
+			break
+		}
+		_, usual, err := webinar.tickets(fmt.Sprint("webinar-", shape.seconds), shape.tickets, shape.seconds)
+		if err != nil {
+			return err
+		}
+		t.compare(fmt.Sprintf("a gallery's ticket on %d minutes, ms of CPU", shape.seconds/60), ms(mean), "a webinar's", ms(usual), atMost(2))
 	}
 	for _, seconds := range []int{ticketSeconds, hourSeconds} {
 		cold, warm, err := k.coldAndWarm("gallery-timeline", []string{room.Stage[1].Participant}, func(participant string) error {
@@ -126,25 +134,25 @@ func timeGallery(dir string, t *table) error {
 	r.close()
 	stored, err := r.diskBytes()
 	t.note("Its reports take %.1f bytes each, and %.1f µs to simulate and save.", float64(stored)/float64(r.reports()), 1000*ms(filling.cpu)/float64(r.reports()))
-	return err
+	return errors.Join(err, r.checkAnswers(t, func() (*feed, error) {
+		f, _, err := newGallery()
+		return f, err
+	}))
 }
 
 // timeFlood compares other people's tickets with and without one viewer who invents track ids.
 func timeFlood(dir string, t *table) error {
 	var calm time.Duration
 	for _, name := range []string{"calm", "flood"} {
-		f, err := newFeed(*viewers, *viewers)
+		f, _, err := newFlood(*viewers, name == "flood")
 		if err != nil {
 			return err
-		}
-		if name == "flood" {
-			f.stayer().alter = inventTracks
 		}
 		r, err := fill(filepath.Join(dir, name), f, floodReports, clusterNodes, placement.DefaultShards(clusterNodes), *laneSize, nil)
 		if err != nil {
 			return err
 		}
-		summary, mean, err := (&keynote{r, f.Room(0)}).tickets(name, 5*shapeTickets, floodReports-60)
+		summary, mean, err := (&keynote{r, f.Room(0)}).tickets(name, *shapeTickets, floodReports-60)
 		if r.close(); err != nil {
 			return err
 		}
@@ -153,15 +161,33 @@ func timeFlood(dir string, t *table) error {
 		} else {
 			t.compare("a ticket beside a viewer who invents track ids, ms of CPU", ms(mean), "without", ms(calm), atMost(2))
 		}
+		if err := r.checkFlood(t, *viewers, name == "flood"); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// stayer returns a viewer who is there for all of a flood.
-func (f *feed) stayer() *client {
-	return f.coming[slices.IndexFunc(f.coming, func(c *client) bool {
+// newFlood returns a feed of one room, and a viewer who is there for all of a flood, and who may be its cause.
+func newFlood(size int, invents bool) (*feed, *client, error) {
+	f, err := newFeed(size, size)
+	if err != nil {
+		return nil, nil, err
+	}
+	viewer := f.coming[slices.IndexFunc(f.coming, func(c *client) bool {
 		return c.Person.Role == report.Viewer && c.Person.Leaves > opening+floodReports*1000
 	})]
+	if invents {
+		viewer.alter = inventTracks
+	}
+	return f, viewer, nil
+}
+
+func (r *replicas) checkFlood(t *table, size int, invents bool) error {
+	return r.checkAnswers(t, func() (*feed, error) {
+		f, _, err := newFlood(size, invents)
+		return f, err
+	})
 }
 
 // inventTracks gives new ids to all tracks of a report. Half of them are also from a new sender.
@@ -188,11 +214,11 @@ func timeReuse(dir string, t *table) error {
 		if err != nil {
 			return err
 		}
-		summary, mean, err := series(fmt.Sprint("reused-", earlier), 5*shapeTickets, func(i int) (*verdict.Verdict, error) {
+		summary, mean, err := k.series(fmt.Sprint("reused-", earlier), *shapeTickets, func(d *query.Service, i int) (*verdict.Verdict, error) {
 			at := k.now - 60_000
 			p := k.room.At((i*7919+100)%k.room.Size, at)
 			text := fmt.Sprintf("%s, room %s, around %s", p.Name, k.room.ID, time.UnixMilli(at).UTC().Format("15:04"))
-			return askAgain(k.service(), text, p.Participant)
+			return askAgain(d, text, p.Participant)
 		})
 		if k.close(); err != nil {
 			return err
@@ -201,6 +227,10 @@ func timeReuse(dir string, t *table) error {
 			fresh = mean
 		} else {
 			t.compare("free text on an id that held earlier keynotes, ms of CPU", ms(mean), "a new id", ms(fresh), atMost(1.25))
+		}
+		// The earlier keynotes are left out, as they must change no verdict.
+		if err := k.checkFlood(t, *viewers, false); err != nil {
+			return err
 		}
 	}
 	return nil

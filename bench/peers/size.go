@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -29,7 +30,7 @@ func compareSizes(dir string, t *table) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(r.sealAll(), r.export(filepath.Join(dir, "recording.jsonl")))
+	err = errors.Join(r.sealAll(), r.exportTo(filepath.Join(dir, "recording.jsonl")))
 	if r.close(); err != nil {
 		return err
 	}
@@ -59,16 +60,20 @@ func compareSizes(dir string, t *table) error {
 	return nil
 }
 
-func (r *replicas) export(path string) error {
+func (r *replicas) exportTo(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	return r.export(file)
+}
+
+func (r *replicas) export(w io.Writer) error {
 	for room, info := range r.rooms {
 		for number := range info.Lanes {
 			id, name := r.lane(room, number)
-			if err := r.shards[id].Export(context.Background(), name, clock.Always, file); err != nil {
+			if err := r.shards[id].Export(context.Background(), name, clock.Always, w); err != nil {
 				return err
 			}
 		}

@@ -86,7 +86,7 @@ func (s *storm) askAll(tickets []mix.Ticket) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(&s.findings, v.Rule, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Witnesses, v.Coverage, v.Sentence)
+		fmt.Fprintln(&s.findings, v.Rule, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Witnesses, v.Coverage, v.Sentence, v.Digest)
 	}
 	return nil
 }

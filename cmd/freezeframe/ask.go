@@ -97,6 +97,9 @@ func explain(refused *apierr.Error) error {
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
 		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s", person.Participant, person.Name)))
 	}
+	if len(refused.Choices) > 0 {
+		lines = append(lines, "Each of these lines is a ticket to ask:")
+	}
 	for _, choice := range refused.Choices {
 		lines = append(lines, "  "+printable(choice.Text))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -35,7 +36,27 @@ func newBackupCommand() *cobra.Command {
 	return cmd
 }
 
+// checkReplaceable keeps a slip such as "backup keys.json" from destroying that file. An earlier backup may go, even a damaged one.
+func checkReplaceable(path string) error {
+	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+		return nil //nolint:nilerr // there is nothing to keep, or writing will say what is wrong
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	const zipMagic = "PK"
+	if start, _ := io.ReadAll(io.LimitReader(file, int64(len(zipMagic)))); string(start) != zipMagic {
+		return fmt.Errorf("%s exists and is not a backup, so it was left alone", path)
+	}
+	return nil
+}
+
 func backUp(ctx context.Context, client *apiclient.Client, path string, progress io.Writer) error {
+	if err := checkReplaceable(path); err != nil {
+		return err
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err

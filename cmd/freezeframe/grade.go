@@ -58,6 +58,7 @@ right verdicts with clock correction off and with late reports left out. "prov."
 				return usagef("--misses takes any of %v, not %q", grade.Flaws, flaw)
 			}
 		}
+		plan := grade.Plan{Kinds: kinds, FirstSeed: rooms.seed, Seeds: rooms.seeds, Options: rooms.options, FinalOnly: finalOnly}
 		var sheet *grade.Sheet
 		switch {
 		case len(args) == 1 && tickets != "" && truth != "":
@@ -65,9 +66,9 @@ right verdicts with clock correction off and with late reports left out. "prov."
 		case len(args) == 1 || tickets != "" || truth != "":
 			return usagef("a recording, --tickets and --truth go together")
 		case wide:
-			sheet, err = grade.WideMix(cmd.Context(), rooms.seed, rooms.seeds)
+			sheet, err = grade.WideMix(cmd.Context(), plan)
 		default:
-			sheet, err = grade.Seeds(cmd.Context(), grade.Plan{Kinds: kinds, FirstSeed: rooms.seed, Seeds: rooms.seeds, Options: rooms.options, FinalOnly: finalOnly})
+			sheet, err = grade.Seeds(cmd.Context(), plan)
 		}
 		if err != nil {
 			return err
@@ -109,6 +110,9 @@ func printMisses(out io.Writer, sheet *grade.Sheet, flaws []string, simulated bo
 		}
 		if options.OldClients {
 			fmt.Fprint(out, " --old-clients")
+		}
+		if options.Backlog {
+			fmt.Fprint(out, " --backlog")
 		}
 		if m.AskedAt != 0 {
 			fmt.Fprintf(out, " --until %d", m.AskedAt)

@@ -13,6 +13,8 @@ import (
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/internal/server/webhook"
 )
@@ -38,6 +40,7 @@ To add a node, give it the peer addresses of some members. With no --peers, the 
 				return usageError{err}
 			}
 			forgetDefaults(cmd.Flags(), &config)
+			runtimetune.KeepSpareThreads(cmd.Context(), background.All)
 			return shared.run(cmd, func(ctx context.Context, secrets []string) (*node.Node, error) {
 				config.Secrets, config.Now, config.Dial = secrets, wallClock, dialPeer
 				return node.Start(ctx, config)

@@ -100,8 +100,8 @@ func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
 		return usageError{err}
 	}
 	slog.SetDefault(slog.New(handler))
-	// Go does not see a container's memory limit. Where there is none, or GOMEMLIMIT is set, this does nothing.
-	_, _ = memlimit.Set()
+	// Go sees neither a container's memory limit nor the machine's, and would let garbage fill either. GOMEMLIMIT overrides this.
+	_, _ = memlimit.Set(memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
 	go runtimetune.KeepHugePages(cmd.Context())
 	s.gateway.Version, s.gateway.Now = version(), wallClock
 	return gateway.Run(cmd.Context(), s.gateway, join)

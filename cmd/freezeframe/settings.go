@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -57,7 +56,8 @@ a node's flags count only when it is founded. A change needs an operator key, an
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), describeSettings(status))
+		// Another node may have answered, which has yet to hear of the change.
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), describeSettings(status, wanted))
 		return err
 	}
 	return cmd
@@ -82,13 +82,12 @@ func postSettings(ctx context.Context, client *apiclient.Client, query url.Value
 	return err
 }
 
-func describeSettings(status *dispatch.Status) string {
-	s := status.Settings
-	if s == nil {
+func describeSettings(status *dispatch.Status, changed placement.Settings) string {
+	if status.Settings == nil {
 		return "No settings yet: the cluster takes them once every node and edge runs this release, and every shard is up."
 	}
-	ms := func(n int64) string { return placement.FormatDuration(time.Duration(n) * time.Millisecond) }
-	return fmt.Sprintf("Retention %s, lateness %s, lane size %d.", ms(s.RetentionMs), ms(s.LatenessMs), s.LaneSize)
+	s := changed.Or(status.Settings.Placement())
+	return fmt.Sprintf("Retention %s, lateness %s, lane size %d.", placement.FormatDuration(s.Retention), placement.FormatDuration(s.Lateness), s.LaneSize)
 }
 
 // forgetDefaults leaves only the settings that the process was really given, as a default must not count against the cluster's.

@@ -29,6 +29,7 @@ func (f *roomFlags) add(cmd *cobra.Command, seeds int) {
 	flags.IntVar(&f.seeds, "seeds", seeds, "how many rooms of each kind")
 	flags.IntVar(&f.options.Size, "size", 0, "make each room a keynote of so many people")
 	flags.BoolVar(&f.options.OldClients, "old-clients", false, "keep clients to the report fields of release 1.0.0")
+	flags.BoolVar(&f.options.Backlog, "backlog", false, "save any share of the sessions' reports up to two minutes late, as an overloaded service does")
 	flags.IntVar(&f.options.Rooms, "rooms", 0, "how many rooms share relays in each kind of the group \"shared\" (default 18 to 99)")
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
 )
 
 func init() { commands = append(commands, newStatusCommand) }
@@ -82,7 +83,7 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 		}
 	}
 	fmt.Fprintf(table, "\n%d shards: %d without a leader, %d with a copy behind, %d moving\n", len(status.Shards), leaderless, behind, moving)
-	fmt.Fprintf(table, "Cluster version %d. %s\n", max(1, status.ClusterVersion), describeSettings(status))
+	fmt.Fprintf(table, "Cluster version %d. %s\n", max(1, status.ClusterVersion), describeSettings(status, placement.Settings{}))
 	for _, n := range status.Nodes {
 		for _, warning := range n.Warnings {
 			fmt.Fprintf(table, "Warning: %s: %s\n", n.Addr, warning)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,10 +54,15 @@ func (t *target) client() (*apiclient.Client, error) {
 }
 
 func (t *target) remoteClient() (*apiclient.Client, error) {
-	key := os.Getenv("FREEZEFRAME_KEY")
+	key := strings.TrimSpace(os.Getenv("FREEZEFRAME_KEY"))
 	config := apiclient.Config{URLs: t.urls, BackendKey: key, AgentKey: key, OperatorKey: key}
 	if cmp.Or(t.keys, key) == "" {
 		return nil, usagef("--url needs a key: set FREEZEFRAME_KEY, or give --keys")
+	}
+	for _, address := range t.urls {
+		if !strings.Contains(address, "://") {
+			return nil, usagef("--url: %q must start with https:// or http://", address)
+		}
 	}
 	if t.keys != "" {
 		file, err := auth.ReadFile(t.keys)

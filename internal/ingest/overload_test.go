@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/report"
 )
 
 // leader is one shard that saves so many bytes a second, and refuses an entry that would wait over half a second.
@@ -188,4 +190,40 @@ func TestASmallRoomDoesNotWaitBehindAKeynote(t *testing.T) {
 			r.Error("they still wait at an empty queue")
 		}
 	})
+}
+
+func TestSendersGoFirstInAnOverloadButDoNotTakeItAll(t *testing.T) {
+	const clientsInAll = 500
+	wide := ingesttest.Reports("a", 0, 1)
+	wide[0].Received = slices.Repeat(wide[0].Received, 200)
+	viewing := toRun(wide)
+	wide[0].Sent = []report.Sent{{Track: "cam", Kind: report.Video}}
+	sending := toRun(wide)
+	// The least percentage of each kind's reports that is saved, by how many of ten clients are senders.
+	for ofTen, want := range map[uint32]struct{ senders, viewers int64 }{1: {80, 15}, 7: {25, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			var shard leader
+			var senders, viewers clients
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer time.Sleep(time.Minute) // for the leader's sleeps
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			shard.perSecond.Store(int64(clientsInAll * len(sending.Rows) / 3))
+			b := ingest.New(&shard, ingest.Options{})
+			defer b.Close()
+			for slot := range uint32(clientsInAll) {
+				kind, row := &viewers, viewing
+				if slot%10 < ofTen {
+					kind, row = &senders, sending
+				}
+				running.Go(func() { kind.run(ctx, b, command.Address{Slot: slot}, row, rand.New(rand.NewPCG(1, uint64(slot)))) })
+			}
+			time.Sleep(3 * time.Minute)
+			saved := func(c *clients) int64 { return 100 * c.acked.Load() / c.made.Load() }
+			if saved(&senders) < want.senders || saved(&viewers) < want.viewers {
+				t.Errorf("with %d senders in ten, %d%% of their reports are saved, and %d%% of the viewers'", ofTen, saved(&senders), saved(&viewers))
+			}
+		})
+	}
 }

@@ -18,6 +18,8 @@ const (
 	// laneBuckets is how many lanes are told apart for fairness. Lanes are numbered
 	// densely, and few are heavy, so a small lane seldom shares a heavy one's bucket.
 	laneBuckets = 1024
+	// Senders are let into a full queue while they hold under one sendersShare of it.
+	sendersShare = 2
 	// coolOff is how long after a failed entry reports are refused without a try.
 	coolOff = 500 * time.Millisecond
 )
@@ -33,6 +35,7 @@ type queue struct {
 	waiting      []*entry
 	spare        *entry
 	held         int
+	sendersHeld  int // of held
 	laneHeld     [laneBuckets]int32
 	congestion   congestion
 	turns        turns
@@ -86,6 +89,10 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 		q.turns.use(s, size)
 		late = q.held > 2*capacity
 	}
+	// A verdict that lacks one viewer's reports has the others', but none can stand in for a sender's.
+	if s.allowance.sender && q.sendersHeld+size <= capacity/sendersShare {
+		late = false
+	}
 	if late || laneHeld+size > free {
 		q.overloadedAt = now
 		return q.errFull
@@ -104,7 +111,9 @@ func (q *queue) noteOverload() {
 
 func (q *queue) hold(s *Stream, size int) {
 	q.held += size
-	s.allowance.held += size
+	if s.allowance.held += int32(size); s.allowance.sender {
+		q.sendersHeld += size
+	}
 	q.laneHeld[s.at.Lane%laneBuckets] += int32(size)
 }
 
@@ -205,7 +214,7 @@ func (q *queue) send(e *entry) (pause time.Duration) {
 	var wake []*Stream
 	switch {
 	case err == nil:
-		q.congestion.saved(took, len(q.waiting)+len(q.turns.waiting) > 0)
+		q.congestion.saved(took, len(q.waiting)+q.turns.waiting.len() > 0)
 		q.turns.credit = min(q.turns.credit+e.held/rotation, q.capacity()/rotation)
 		q.failure, q.failingSince, q.failedAt = nil, time.Time{}, time.Time{}
 		wake = q.settle(nil, e, outcomes, nil)

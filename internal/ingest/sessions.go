@@ -46,14 +46,15 @@ type allowance struct {
 	// The lock of its queue guards the rest.
 	// refusedAt is the Batcher's second of its first refusal since its last turn, for want of room or of a shard, or 0.
 	refusedAt int32
-	held      int
+	held      int32
+	sender    bool   // it has reported a sent track
 	layout    uint64 // the hash of the last layout sent
 }
 
 func (a *allowance) take(now time.Duration, size, surcharge int) error {
 	fullAt := max(time.Duration(a.fullAt.Load()), now) + time.Duration(size+surcharge)*time.Second/sessionPerSecond
 	switch {
-	case a.held+size > sessionHeld:
+	case int(a.held)+size > sessionHeld:
 		return errHeld
 	case fullAt-now > sessionBurst/sessionPerSecond*time.Second:
 		return errRate

@@ -14,6 +14,7 @@ type Layout struct {
 	Columns int
 	// Extended says that it is of version 2, which replicas of release 1.0.0 cannot read.
 	Extended bool
+	sends    bool // it has a sent track
 	encoded  []byte
 	hash     uint64
 	rowCost  int // against a session's rate limit, beside the row's bytes
@@ -25,7 +26,7 @@ func ParseLayout(b []byte) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
+	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
 }
 
 // Run is valid items of one session: rows of one layout, and dropped ranges.
@@ -104,6 +105,9 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 	for i := range runs {
 		if l := runs[i].Layout; l != nil && l.hash != latest {
 			size, latest = size+len(l.encoded), l.hash
+			if l.sends && !s.allowance.sender {
+				s.allowance.sender, q.sendersHeld = true, q.sendersHeld+int(s.allowance.held)
+			}
 		}
 	}
 	// The rate limit comes first, so that a runaway's excess never counts as the service's overload.

@@ -24,10 +24,11 @@ const (
 
 // turns are the streams that wait for room in a queue, and those that have been promised some.
 type turns struct {
-	waiting, begun []*Stream      // oldest first
-	lanes          map[uint64]int // of those waiting
-	promised       int
-	credit         int
+	waiting  line
+	begun    []*Stream      // oldest first
+	lanes    map[uint64]int // of those waiting
+	promised int
+	credit   int
 	// bytes and count are of the last few dozen turns.
 	bytes, count float64
 	// awayUntil is when the last client that was told to back off may return. The overload lasts till then.
@@ -51,10 +52,11 @@ func (s *Stream) AwaitTurn(now time.Time) (waiting bool) {
 	switch {
 	case s.allowance.refusedAt == 0 && q.failure == nil && len(q.turns.lanes) <= fewLanes && q.turns.lanes[s.at.Lane] == 0:
 		return false
-	case len(q.turns.waiting) == 0 && q.hasRoomForTurn():
+	case q.turns.waiting.len() == 0 && q.hasRoomForTurn():
 		q.beginTurn(s, now)
 	default:
-		s.turn, q.turns.waiting = &turn{waiting: true}, append(q.turns.waiting, s)
+		s.turn = &turn{waiting: true}
+		q.turns.waiting.join(s)
 		q.turns.lanes[s.at.Lane]++
 	}
 	q.timeTurns()
@@ -124,11 +126,11 @@ func (t *turns) use(s *Stream, size int) {
 }
 
 func (t *turns) dequeue() {
-	lane := t.waiting[0].at.Lane
+	lane := t.waiting.first().at.Lane
 	if t.lanes[lane]--; t.lanes[lane] == 0 {
 		delete(t.lanes, lane)
 	}
-	t.waiting[0], t.waiting = nil, t.waiting[1:]
+	t.waiting.advance()
 }
 
 // giveTurns appends the streams whose turn has come to wake.
@@ -137,8 +139,8 @@ func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
 	for ; len(t.begun) > 0 && now.After(t.begun[0].turn.until); t.begun[0], t.begun = nil, t.begun[1:] {
 		t.promised, t.begun[0].turn = t.promised-t.begun[0].turn.promise, nil
 	}
-	for ; len(t.waiting) > 0; t.dequeue() {
-		s := t.waiting[0]
+	for ; t.waiting.len() > 0; t.dequeue() {
+		s := t.waiting.first()
 		if !s.waitsForTurn() {
 			continue
 		}
@@ -150,7 +152,7 @@ func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
 		wake = append(wake, s)
 	}
 	// With all its clients waiting, only an empty entry can show that the shard is back.
-	if len(t.waiting) > 0 && q.failure != nil && len(q.waiting) == 0 && q.sentAt.IsZero() && now.Sub(q.failedAt) >= coolOff {
+	if t.waiting.len() > 0 && q.failure != nil && len(q.waiting) == 0 && q.sentAt.IsZero() && now.Sub(q.failedAt) >= coolOff {
 		q.waiting = append(q.waiting, q.newEntry())
 		signal(q.ready)
 	}
@@ -159,7 +161,7 @@ func (q *queue) giveTurns(wake []*Stream, now time.Time) []*Stream {
 }
 
 func (q *queue) timeTurns() {
-	if t := &q.turns; t.timed || q.closed || len(t.waiting)+len(t.begun) == 0 {
+	if t := &q.turns; t.timed || q.closed || t.waiting.len()+len(t.begun) == 0 {
 		return
 	}
 	q.turns.timed = true

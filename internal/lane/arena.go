@@ -9,7 +9,7 @@ import (
 
 // arena holds a stretch's reports in the order in which they settled. They are most of a node's memory,
 // so it takes that only as they come, in a few chunks that the garbage collector need not scan.
-// A copy of an arena stays as it is.
+// A copy of an arena stays as it is, until its stretch is released.
 type arena struct {
 	tail  []byte
 	full  [][]byte
@@ -92,7 +92,7 @@ func (a *arena) grow(size int) {
 	for room < mostChunkBytes && 2*room <= a.bytes/chunkShare {
 		room *= 2
 	}
-	a.tail = make([]byte, 0, max(size, room))
+	a.tail = newChunk(max(size, room))
 }
 
 func (a *arena) chunk(number int) []byte {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -24,7 +25,7 @@ func (l *Lane) CountDebts(d *ledger.Debts) {
 		for seats = seats[:0]; seat < len(l.frontiers) && len(seats) < batch; seat++ {
 			if l.mayOwe(seat, behind) {
 				s := &l.sessions[seat]
-				front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Ends)).Fetch()
+				prefetch.Front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Ends)).Fetch()
 				seats = append(seats, seat)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Questions read ledgers one by one until they have read 1/unpackShare of them. Then all are unpacked and kept.
+	// Questions read ledgers one by one until they have read 1/unpackShare of them between two seals. Then all are unpacked and kept.
 	unpackShare = 4
 	// unreadSeals is how many seals they are kept for.
 	unreadSeals = 10
@@ -73,8 +73,8 @@ func (p *packed) ledger(number uint32) *ledger.Ledger {
 // sealed must follow any new record. It frees the ledgers once questions have stopped.
 func (p *packed) sealed() {
 	p.unpacked.Store(false)
+	p.reads.Store(0)
 	if p.seals++; p.seals > unreadSeals {
 		p.ledgers, p.seals = nil, 0
-		p.reads.Store(0)
 	}
 }

@@ -22,6 +22,7 @@ type session struct {
 
 	loose              *loose
 	registered, leftAt int64
+	_                  [8]byte // to three whole cache lines
 }
 
 // isSteady reports whether the session's frontier is simply as far as its next report will reach.

@@ -3,7 +3,9 @@ package lane
 import (
 	"iter"
 	"slices"
+	"sync/atomic"
 
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
@@ -30,6 +32,15 @@ func (s *Saved) Decode(row *report.Row) *report.Row {
 	return row
 }
 
+// Projected returns the report as an account.Projector cuts it.
+func (s *Saved) Projected(p *account.Projector) account.Row {
+	whole := account.Row{Layout: s.Layout, Bytes: s.Row, At: s.At}
+	if s.plain {
+		return p.Plain(whole)
+	}
+	return p.Row(whole)
+}
+
 // Stretch is the reports that a lane settled between two seals, whatever their times.
 type Stretch struct {
 	arena   arena
@@ -41,6 +52,7 @@ type Stretch struct {
 	seats   seating
 	layouts []*report.Layout // that its entries name
 	windows windows
+	frozen  atomic.Bool // a copy shares its arena
 }
 
 func (s *Stretch) add(slot, seat uint32, layout *form, saved *Saved) {
@@ -70,7 +82,7 @@ func (s *Stretch) newestOf(slot uint32) position {
 	return nowhere
 }
 
-// Each visits one session's reports in the order in which they settled. Their rows never change.
+// Each visits one session's reports in the order in which they settled. Their rows are valid until Release.
 func (s *Stretch) Each(slot uint32, visit func(*Saved)) {
 	var chain []entry
 	for at := s.newestOf(slot); at != nowhere; at = chain[len(chain)-1].previous() {
@@ -147,5 +159,6 @@ func (s *Stretch) gather(c *chains, slot uint32) uint32 {
 
 // Frozen returns the stretch's reports as they are now, to read while the lane goes on.
 func (s *Stretch) Frozen() *Stretch {
+	s.frozen.Store(true)
 	return &Stretch{arena: s.arena, newest: slices.Clone(s.newest), seats: slices.Clone(s.seats), layouts: s.layouts, ends: s.ends, reports: s.reports}
 }

@@ -77,3 +77,22 @@ func TestAStretchGivesBackEachRowAndTheSameWindowsAsDecodingThemAll(t *testing.T
 		}
 	}
 }
+
+func TestLaterStretchesDoNotOverwriteAFrozenOneThatWasReleased(t *testing.T) {
+	rng, l := rand.New(rand.NewPCG(1, 4)), lane.New(0, start)
+	l.Register(nthSession(0, start), start)
+	frozen := map[*lane.Stretch]uint64{}
+	for seq := range int64(6000) {
+		if save(t, l, 0, viewing(rng, seq)); seq%1000 == 499 {
+			frozen[l.Open().Frozen()] = l.Open().Sum()
+		}
+		if seq%500 == 499 {
+			l.Seal().Release()
+		}
+	}
+	for stretch, sum := range frozen {
+		if stretch.Sum() != sum {
+			t.Error("a frozen stretch has changed")
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// touchDepth is how many pointers Save follows, one after the other, from a lane.
-	touchDepth = 5
+	touchDepth = 4
 	// touchStride reports take longer to save than memory takes to answer.
 	touchStride = 3
 )
@@ -42,13 +42,13 @@ func Fetching(targets []Target) iter.Seq[int] {
 func (l *Lane) touch(depth int, slot uint32) {
 	switch {
 	case depth == 0:
-		front(l, unsafe.Offsetof(l.lateReports)).Fetch()
+		prefetch.Front(l, unsafe.Offsetof(l.lateReports)).Fetch()
 		return
 	case int(slot) >= len(l.seats):
 		return
 	case depth == 1:
 		prefetch.Of(&l.seats[slot]).Fetch()
-		front(l.open, unsafe.Offsetof(l.open.seats)).Fetch()
+		prefetch.Front(l.open, unsafe.Offsetof(l.open.seats)).Fetch()
 		return
 	}
 	seat := l.seats[slot]
@@ -58,14 +58,12 @@ func (l *Lane) touch(depth int, slot uint32) {
 	s := &l.sessions[seat]
 	switch {
 	case depth == 2:
-		front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Earlier)).Fetch()
+		prefetch.Front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Earlier)).Fetch()
 		prefetch.Of(&l.frontiers[seat]).Fetch()
 		prefetch.Of(&l.open.newest[seat]).Fetch()
 	case s.form == nil:
-	case depth == 4:
-		s.form.vote.Touch()
 	default:
-		front(s.form, usualFormBytes).Fetch()
+		prefetch.Front(s.form, usualFormBytes).Fetch()
 		prefetch.After(l.open.arena.tail, usualEntryBytes).Fetch()
 	}
 }
@@ -76,13 +74,7 @@ func (l *Lane) TouchHolds(depth int) {
 		l.touch(0, 0)
 	} else if len(l.frontiers) > 0 {
 		// The processor sees the rest coming.
-		front(&l.frontiers[0], uintptr(min(len(l.frontiers), 32))*unsafe.Sizeof(l.frontiers[0])).Fetch()
+		prefetch.Front(&l.frontiers[0], uintptr(min(len(l.frontiers), 32))*unsafe.Sizeof(l.frontiers[0])).Fetch()
 		prefetch.Of(&l.irregular[0]).Fetch()
 	}
-}
-
-// front is the first bytes of what p points to.
-func front[T any](p *T, bytes uintptr) prefetch.Span {
-	span := prefetch.Of(p)
-	return prefetch.Span{From: span.From, To: span.From + bytes}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -16,6 +17,8 @@ const (
 	currentFrom = 1024
 	// From storedFrom sessions, they are made when the stretch is sealed and stored with it. Below, only for a ticket.
 	storedFrom = 128
+	// They are stored too if the layouts list storedTracksFrom tracks in all, as where a client invents ids. Each costs a ticket 3 µs to rebuild.
+	storedTracksFrom = 2048
 	// They are stored too if a sender takes in galleryFrom tracks, as so few such sessions have as much to read as a large lane.
 	galleryFrom = 24
 )
@@ -37,6 +40,7 @@ func (s *Stretch) Windows() *summary.Set {
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
 		w.set = summary.NewSet()
+		w.set.Keep()
 	}
 	for _, layout := range s.layouts[len(w.plans):] {
 		w.plans = append(w.plans, w.set.Plan(layout))
@@ -57,7 +61,16 @@ func (s *Stretch) Windows() *summary.Set {
 }
 
 // WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
-func (s *Stretch) WorthStoring() bool { return len(s.newest) >= storedFrom }
+func (s *Stretch) WorthStoring() bool {
+	tracks := 0
+	for _, layout := range s.layouts {
+		tracks += len(layout.Shape.Received)
+	}
+	return s.HasMany() || tracks >= storedTracksFrom
+}
+
+// HasMany reports whether the stretch has so many sessions that a ticket reads only parts of its windows.
+func (s *Stretch) HasMany() bool { return len(s.newest) >= storedFrom }
 
 // InGallery reports whether a layout is that of a sender who takes in many others.
 func InGallery(layout *report.Layout) bool {
@@ -81,6 +94,9 @@ func (l *Lane) WaitingWindows(ends clock.Span) (set *summary.Set) {
 	}
 	var row report.Row
 	for seat := range l.sessions {
+		if !l.irregular[seat] && l.frontiers[seat] != ledger.Settled {
+			continue // it is steady, which spares a wait for its memory
+		}
 		s := &l.sessions[seat]
 		s.loose.each(func(saved *Saved) {
 			if !ends.Contains(saved.At.End) {

@@ -131,7 +131,7 @@ func (o *outcome) holdsPerson() bool {
 // settle tries the ids that may be the room, likeliest first, and then the rooms that the person was in.
 func (d *Service) settle(ctx context.Context, q *inquiry) (*subject, error) {
 	var unknown []unknownRoom
-	var noPerson error
+	var absent, noPerson, unmarked error
 	readings := q.ticket.Readings
 	for len(readings) > 0 {
 		rank, equal := readings[0].Rank, 1
@@ -150,17 +150,31 @@ func (d *Service) settle(ctx context.Context, q *inquiry) (*subject, error) {
 				outcomes = append(outcomes, o)
 			case rank < ticketparse.Unlikely:
 				noPerson = cmp.Or(noPerson, error(o.refused))
+			default:
+				unmarked = cmp.Or(unmarked, error(o.refused))
 			}
 		}
 		if len(outcomes) > 0 {
-			return oneOf(outcomes, rank == ticketparse.Named)
+			s, err := oneOf(outcomes, rank == ticketparse.Named)
+			// A number that is only mentioned gives way to a room that the person was in then.
+			if rank == ticketparse.Named || !apierr.Is(err, apierr.NotFound) {
+				return s, err
+			}
+			absent = cmp.Or(absent, err)
 		}
 		readings = readings[equal:]
 	}
-	if noPerson != nil {
-		return nil, noPerson
+	if err := cmp.Or(absent, noPerson); err != nil {
+		return nil, err
 	}
-	return d.anywhere(ctx, q, unknown)
+	s, err := d.anywhere(ctx, q, unknown)
+	// If the person is nowhere, a word that is a room's id after all gives the people to choose from.
+	if unmarked != nil && (apierr.Is(err, apierr.Invalid) || apierr.Is(err, apierr.UnknownParticipant)) {
+		if refused := apierr.From(err); len(refused.Choices)+len(refused.Suggestions) == 0 {
+			return nil, unmarked
+		}
+	}
+	return s, err
 }
 
 // oneOf returns the subject of the one room that fits. If the ticket names them all as rooms, another that does not fit is still a doubt.

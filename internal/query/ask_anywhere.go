@@ -37,7 +37,7 @@ func (d *Service) anywhere(ctx context.Context, q *inquiry, unknown []unknownRoo
 		refused.Choices = choices
 		return nil, refused
 	}
-	room, err := d.rooms.Open(ctx, choices[0].Room)
+	room, err := d.openBounded(ctx, choices[0].Room)
 	return &subject{room: room, id: choices[0].Room, participant: person.Participant, span: span.Span, zone: span.Zone}, err
 }
 

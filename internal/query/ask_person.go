@@ -16,7 +16,7 @@ var ticketFaults = []apierr.Code{apierr.UnknownParticipant, apierr.NotFound, api
 
 // identify finds the ticket's person and time in one reading's room.
 func (d *Service) identify(ctx context.Context, q *inquiry, r *ticketparse.Reading) (outcome, error) {
-	room, err := d.rooms.Open(ctx, r.Room)
+	room, err := d.openBounded(ctx, r.Room)
 	if err != nil {
 		return outcome{}, err
 	}

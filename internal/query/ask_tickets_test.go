@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
@@ -72,6 +75,18 @@ var retyped = map[string]func(string) string{
 	"on one line":      func(s string) string { return strings.Join(strings.Fields(s), " ") },
 	"in lower case":    strings.ToLower,
 	"in capitals":      strings.ToUpper,
+	"in title case":    func(s string) string { return cases.Title(language.Und, cases.NoLower).String(s) },
+	"half in capitals": func(s string) string {
+		words := strings.SplitAfter(s, " ")
+		half := len(words) / 2
+		return strings.ToUpper(strings.Join(words[:half], "")) + strings.Join(words[half:], "")
+	},
+	"ending in capitals": func(s string) string {
+		words := strings.SplitAfter(s, " ")
+		half := len(words) / 2
+		return strings.Join(words[:half], "") + strings.ToUpper(strings.Join(words[half:], ""))
+	},
+	"with loose accents": norm.NFD.String,
 }
 
 func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
@@ -107,5 +122,49 @@ func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
 		if most := len(tickets) / 8; len(questions) > most || how == "as written" && len(questions) > most/2 {
 			t.Errorf("%s, too many tickets need a question:\n%s", how, strings.Join(questions, "\n"))
 		}
+	}
+}
+
+// An agent who knows the answer picks the person, if asked for one, and then the time.
+func TestAQuestionBackOffersTheRightAnswer(t *testing.T) {
+	service := ticketsService(t)
+	var asked, first int
+	var deadEnds []string
+	for _, ticket := range labelledTickets(t, "testdata/tickets/*.jsonl") {
+		want := ticket.Expected
+		v, err := service.Ask(t.Context(), ticket.Text, ticket.Zone, query.Options{At: ticket.At})
+		if err == nil || want.Ask {
+			continue
+		}
+		asked++
+		refused, place := apierr.From(err), 0
+		if people := append(refused.Candidates, refused.Suggestions...); len(people) > 0 {
+			if place = slices.IndexFunc(people, func(c apierr.Candidate) bool { return c.Participant == want.Participant }); place >= 0 {
+				v, err = service.Ask(t.Context(), ticket.Text, ticket.Zone, query.Options{At: ticket.At, Participant: want.Participant})
+			}
+		}
+		right := func(c apierr.Choice) bool {
+			return c.Participant == want.Participant && c.Room == want.Room && c.From <= want.Covers[0] && want.Covers[1] <= c.To
+		}
+		if err != nil {
+			line := slices.IndexFunc(apierr.From(err).Choices, right)
+			if place = max(place, line); line < 0 {
+				deadEnds = append(deadEnds, ticket.Text+" -> "+err.Error())
+				continue
+			}
+			// On the command line, a choice is made by asking its text.
+			choice := apierr.From(err).Choices[line]
+			if v, err := service.Ask(t.Context(), choice.Text, ticket.Zone, query.Options{At: ticket.At}); err != nil || v.Reading.Room != choice.Room || v.Reading.Participant != choice.Participant || v.Reading.From != choice.From || v.Reading.To < choice.To {
+				t.Errorf("the choice %q, asked as a ticket: %v, %v", choice.Text, v, err)
+			}
+		} else if r := v.Reading; !right(apierr.Choice{Participant: r.Participant, Room: r.Room, From: r.From, To: r.To}) {
+			t.Errorf("once the person was chosen, %q was misread as %s", ticket.Text, r.Text)
+		}
+		if place == 0 {
+			first++
+		}
+	}
+	if t.Logf("of %d questions, %d have the right answer first, and %d lack it", asked, first, len(deadEnds)); len(deadEnds) > asked/30 {
+		t.Errorf("too many questions lack the right answer:\n%s", strings.Join(deadEnds, "\n"))
 	}
 }

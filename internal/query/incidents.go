@@ -73,7 +73,7 @@ func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool)
 	for at := range j.Incidents {
 		i := &j.Incidents[at]
 		if i.Status = status; !j.Closed && i.End+incident.LullMs+reportsLag > d.now().UnixMilli() {
-			i.End = 0
+			i.Through, i.End = i.End, 0
 		}
 	}
 	return j, nil
@@ -138,7 +138,7 @@ func (d *Service) judgeSenders(ctx context.Context, c incident.Case, span clock.
 func (d *Service) judgeRoom(
 	ctx context.Context, c incident.Case, span clock.Span, mayClose bool, wanted func(*incident.Incident) bool,
 ) ([]incident.Incident, verdict.Status, error) {
-	room, err := d.rooms.Open(ctx, c.Room)
+	room, err := d.openBounded(ctx, c.Room)
 	if err != nil {
 		return nil, "", err
 	}

@@ -64,7 +64,7 @@ func (d *Service) open(ctx context.Context, room string) (Room, error) {
 	if err := checkID("room", room); err != nil {
 		return nil, err
 	}
-	return d.rooms.Open(ctx, room)
+	return d.openBounded(ctx, room)
 }
 
 func checkID(field, id string) error {

@@ -16,8 +16,12 @@ func findSessions(ctx context.Context, room Room, r *ticketparse.Reading, times 
 		return recent, err
 	}
 	present := times.Present(r.Complainant(gather(slices.Clone(recent.Found))))
-	if !slices.ContainsFunc(present, func(p ticketparse.Person) bool { return p.Fit.Whole || p.Fit.ID }) {
+	switch len(slices.DeleteFunc(slices.Clone(present), func(p ticketparse.Person) bool { return !p.Fit.Whole && !p.Fit.ID })) {
+	case 0:
 		return room.Ask(ctx, &scan.Question{Find: r.Mention})
+	case 1:
+	default: // the agent must choose among them, whatever else is known
+		return recent, nil
 	}
 	// Their own earlier stays do count, as they can leave the day in doubt.
 	var q scan.Question

@@ -8,49 +8,12 @@ import (
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
-
-// foreseen is a room for the rules that answers from an earlier round where it can, so that only their probes take one.
-type foreseen struct {
-	rounds
-	// accounts has those of the people, with the reports that end in ends.
-	people   []string
-	ends     clock.Span
-	accounts scan.Accounts
-	// seconds is for a search for shared episodes, and nil for anything else.
-	seconds *timeline.Seconds
-}
-
-func (f foreseen) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
-	if f.ends.Cover(ends) != f.ends || slices.ContainsFunc(participants, func(p string) bool { return !slices.Contains(f.people, p) }) {
-		return f.rounds.Accounts(participants, ends)
-	}
-	var found scan.Accounts
-	for _, a := range f.accounts {
-		if slices.Contains(participants, a.Session.Participant) {
-			a.Rows = slices.DeleteFunc(slices.Clone(a.Rows), func(r account.Row) bool { return !ends.Contains(r.At.End) })
-			if len(a.Rows) > 0 || a.Session.JoinedAt < ends.To {
-				found = append(found, a)
-			}
-		}
-	}
-	return found.Unpack(), nil
-}
-
-func (f foreseen) Ask(q *window.Query) (*window.Answer, error) {
-	if f.seconds != nil && len(q.Grids) == 1 && len(q.Probes)+len(q.Moments) == 0 {
-		if surging, known := f.seconds.Surging(&q.Grids[0]); known {
-			return &window.Answer{Grids: []window.GridAnswer{surging}}, nil
-		}
-	}
-	return f.rounds.Ask(q)
-}
 
 // searchesAtOnce is more stretches than a timeline of the default length has as a rule.
 const searchesAtOnce = 8

@@ -258,10 +258,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		return nil, unknownParticipant(v.id, participant)
 	}
 	room.accounts = answer.Accounts
-	shown, err := room.Accounts(room.people, v.grid.Widen(0, timeline.Context))
-	if err != nil {
-		return nil, err
-	}
+	shown := room.accountsOf(room.people, v.grid.Widen(0, timeline.Context))
 	episodes, losses, err := rules.Episodes(room, participant, v.grid.Span)
 	if err != nil {
 		return nil, err

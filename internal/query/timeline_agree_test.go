@@ -117,6 +117,7 @@ func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 				if w.Affected {
 					if witnesses++; !during(w.Participant, v.Start, v.End) {
 						contradicted++
+						checkPassedThrough(t, service, v, w.Participant)
 					}
 				}
 			}
@@ -125,6 +126,19 @@ func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 	t.Logf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
 	if witnesses < 1000 || contradicted*100 > witnesses {
 		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
+	}
+}
+
+// checkPassedThrough fails unless a person joined or left during a verdict's episode. Only such a witness can be affected with no loss in their row.
+func checkPassedThrough(t *testing.T, service *query.Service, v *verdict.Verdict, participant string) {
+	t.Helper()
+	episode := clock.Span{From: v.Start, To: v.End}.Widen(1000, 1000)
+	person, err := service.Person(t.Context(), v.Reading.Room, query.View{Span: episode, Participant: participant})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(person.Stays, func(s timeline.Stay) bool { return episode.Contains(s.Joined) || episode.Contains(s.Left) }) {
+		t.Errorf("%s was there throughout, and has no loss: %s", participant, v.Sentence)
 	}
 }
 

@@ -31,7 +31,7 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcou
 			present = append(present, answer.People[i].Participant)
 		}
 	}
-	count, err := v.headcount(present, s.AllSenders())
+	count, err := v.headcount(present, s.AllSenders(), nil)
 	if apierr.Is(err, apierr.TooLarge) {
 		return m, nil, nil
 	}
@@ -41,11 +41,11 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcou
 	return m, count, err
 }
 
-// headcount reads the people's reports as a verdict would.
-func (v *visit) headcount(people, senders []string) (*timeline.Headcount, error) {
+// headcount reads the people's reports as a verdict would. Of some of them it may be told to read only some sessions.
+func (v *visit) headcount(people, senders []string, sessions map[string][]string) (*timeline.Headcount, error) {
 	people = slices.Compact(slices.Sorted(slices.Values(people)))
 	room := foreseen{rounds: v.ask, people: slices.Concat(people, senders), ends: rules.Reads(v.grid.Span)}
-	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
+	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}, Sessions: sessions})
 	if err != nil {
 		return nil, err
 	}
@@ -65,13 +65,18 @@ func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
 		return nil, err
 	}
 	var people, senders []string
+	sessions := map[string][]string{}
 	for _, moment := range answer.Moments {
 		for _, sufferer := range moment.Sufferers {
-			people = append(people, sufferer.Participant)
+			people, sessions[sufferer.Participant] = append(people, sufferer.Participant), append(sessions[sufferer.Participant], sufferer.Session)
 			for _, stream := range sufferer.Streams {
 				senders = append(senders, stream.From)
 			}
 		}
 	}
-	return v.headcount(people, slices.Compact(slices.Sorted(slices.Values(append(senders, s.Senders()...)))))
+	senders = slices.Compact(slices.Sorted(slices.Values(append(senders, s.Senders()...))))
+	for _, sender := range senders {
+		delete(sessions, sender)
+	}
+	return v.headcount(people, senders, sessions)
 }

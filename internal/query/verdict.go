@@ -7,11 +7,8 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
-	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -77,14 +74,9 @@ func (d *Service) hear(ctx context.Context, h *hearing, opt Options) (*verdict.V
 	if len(h.first.People) == 0 {
 		return nil, unknownParticipant(h.id, h.participant)
 	}
-	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
-		if q.Accounts != nil && h.first.Lanes > 1 {
-			d.noteStage(h.id, q.Accounts.Participants)
-		}
-		return h.ask(ctx, q)
-	}}
+	room := d.roomFor(ctx, h)
 	h.others = d.othersOf(ctx, h)
-	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses, Others: h.others})
+	v, err := rules.Judge(room, h.participant, h.span, rules.Options{AllWitnesses: opt.AllWitnesses, Others: h.others, Audience: h.audience(), Now: d.now().UnixMilli()})
 	if err == nil {
 		err = h.checkOthers(room, v)
 	}
@@ -107,7 +99,7 @@ func (h *hearing) checkOthers(room rules.Room, v *verdict.Verdict) error {
 		return nil
 	}
 	o.asFirstClosed = true
-	first, err := rules.Judge(room, h.participant, h.span, rules.Options{Others: o})
+	first, err := rules.Judge(room, h.participant, h.span, rules.Options{Others: o, Audience: h.audience()})
 	if err == nil && first.Digest == v.Digest {
 		o.late, o.erased = 0, 0
 	}
@@ -144,27 +136,3 @@ func (h *hearing) ask(ctx context.Context, q *scan.Question) (*scan.Answer, erro
 }
 
 func (h *hearing) closed() bool { return h.first.Watermark >= h.reads().To }
-
-// rounds is a rules.Room that asks each thing in one round.
-type rounds func(*scan.Question) (*scan.Answer, error)
-
-func (ask rounds) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
-	answer, err := ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: participants, Ends: ends}})
-	if err != nil {
-		return nil, err
-	}
-	return answer.Accounts.Unpack(), nil
-}
-
-func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
-	answer, err := ask(&scan.Question{Windows: q})
-	switch {
-	case err != nil:
-		return nil, err
-	case answer.Windows == nil:
-		return new(window.Answer), nil
-	case q.Extended() && answer.Windows.Extended != answer.Lanes:
-		return nil, apierr.New(apierr.Unavailable, "a node that holds this room has not been upgraded yet, and cannot answer all that this ticket needs")
-	}
-	return answer.Windows, nil
-}

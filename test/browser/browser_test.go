@@ -155,15 +155,13 @@ func (p *participant) start(session string) {
 }
 
 // leave has the viewers just close their windows, and then the senders leave in good order.
-// So do viewers in Firefox, which may drop a closing window's last post.
 func (r room) leave(t *testing.T) {
 	for _, senders := range []bool{false, true} {
 		for _, p := range r {
 			if p.sends != senders {
 				continue
 			}
-			_, inFirefox := p.window.(firefoxWindow)
-			if problems := p.call(map[bool]string{true: "leave", false: "problems"}[p.sends || inFirefox], nil); problems != "" {
+			if problems := p.call(map[bool]string{true: "leave", false: "problems"}[p.sends], nil); problems != "" {
 				t.Errorf("%s's client: %s", p.id, problems)
 			}
 			check(t, p.close())

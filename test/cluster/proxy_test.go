@@ -1,74 +1,79 @@
 package cluster_test
 
 import (
-	"bufio"
+	"context"
 	"errors"
-	"io"
-	"net"
+	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/freezeframe/client"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/internal/tools/launch"
+	"example.com/freezeframe/report"
 )
 
-// cuttingProxy answers as HTTP/1.0 does, where only the connection's end ends a body. It sends as much of each body as keep says.
-func cuttingProxy(t *testing.T, upstream string, keep func(body []byte) int) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	relay := func(conn net.Conn) {
-		defer conn.Close()
-		in, err := http.ReadRequest(bufio.NewReader(conn))
-		if err != nil {
-			return
-		}
-		out, _ := http.NewRequestWithContext(t.Context(), in.Method, upstream+in.RequestURI, nil)
-		out.Header.Set("Authorization", in.Header.Get("Authorization"))
-		if response, err := http.DefaultClient.Do(out); err == nil {
-			defer response.Body.Close()
-			body, _ := io.ReadAll(response.Body)
-			_, _ = io.WriteString(conn, "HTTP/1.0 "+response.Status+"\r\n\r\n"+string(body[:keep(body)]))
-		}
-	}
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go relay(conn)
-		}
-	}()
-	return "http://" + listener.Addr().String()
-}
-
-func TestABodyThatIsCutOffBehindAProxyIsNoticed(t *testing.T) {
+// The proxy is like nginx with its defaults: it passes no Upgrade, and no body of over 1 MiB. It also loses one answer.
+func TestTheGoClientDeliversBehindAProxyWithoutWebSockets(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 1})
-	r, dir := c.openRoom("7731", 3), t.TempDir()
-	r.sendAll(roomSeconds)
-	whole := cuttingProxy(t, c.Nodes[0].URL, func(body []byte) int { return len(body) })
-	lineEnd := func(body []byte) int { return strings.LastIndexByte(string(body[:len(body)/2]), '\n') + 1 }
-	cut := cuttingProxy(t, c.Nodes[0].URL, func(body []byte) int { return lineEnd(body) + 30 })
-	cutAtALinesEnd := cuttingProxy(t, c.Nodes[0].URL, lineEnd)
-
-	backup, keys := filepath.Join(dir, "backup.zip"), filepath.Join(c.Dir, "keys.json")
-	_, stderr, code := run(t, nil, "backup", backup, "--url", cut, "--keys", keys)
-	if left, _ := os.ReadDir(dir); code == 0 || len(left) > 0 || !strings.Contains(stderr, "cut short") {
-		t.Errorf("a backup that was cut off exits with %d, and leaves %v: %s", code, left, stderr)
-	}
-	mustRun(t, "backup", backup, "--url", whole, "--keys", keys)
-
-	tickets, export := filepath.Join(dir, "tickets.jsonl"), filepath.Join(dir, "export.jsonl")
-	check(t, os.WriteFile(tickets, []byte(`{"text":"`+r.ticket()+`"}`), 0o600))
-	for url, want := range map[string]error{whole: nil, cut: recording.ErrCutShort, cutAtALinesEnd: recording.ErrCutShort} {
-		body, err := c.at(url).Export(t.Context(), r.id, clock.Always)
-		check(t, err)
-		text, err := io.ReadAll(body)
-		check(t, errors.Join(body.Close(), os.WriteFile(export, text, 0o600)))
-		_, stderr, code := run(t, nil, "diagnose", export, "--tickets", tickets)
-		if !errors.Is(err, want) || (code == 0) != (url != cut) || strings.Contains(stderr, "cut off") != (want != nil) {
-			t.Errorf("the download gave %v, want %v; diagnose exits with %d: %s", err, want, code, stderr)
+	node, err := url.Parse(c.Nodes[0].URL)
+	check(t, err)
+	forward := httputil.NewSingleHostReverseProxy(node)
+	var large atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.Header.Del("Upgrade"); {
+		case r.ContentLength > 1<<20:
+			t.Errorf("a post has %d bytes", r.ContentLength)
+		case r.ContentLength > 100<<10 && large.Add(1) == 2:
+			forward.ServeHTTP(httptest.NewRecorder(), r)
+			fmt.Fprint(w, "<p>Welcome to the hotel's network</p>")
+		default:
+			forward.ServeHTTP(w, r)
 		}
+	}))
+	defer proxy.Close()
+	api := c.at(c.Nodes[0].URL)
+	tokens, err := api.Register(t.Context(), "7731", []report.Session{{ID: "s", Participant: "u", Role: report.Viewer}})
+	check(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stranger, err := client.New(client.Options{URLs: []string{proxy.URL}, Token: "wrong"})
+	check(t, err)
+	if err := stranger.Close(ctx); !errors.Is(err, client.ErrRejected) {
+		t.Errorf("a wrong token gives %v", err)
+	}
+
+	sender, err := client.New(client.Options{URLs: []string{proxy.URL}, Token: tokens[0]})
+	check(t, err)
+	const reports = 100
+	tracks := make([]report.Received, 100)
+	for seq := range reports {
+		for i := range tracks {
+			tracks[i] = report.Received{Track: fmt.Sprint(strings.Repeat("t", 100), i), From: "h", Kind: report.Audio, Packets: report.N(seq)}
+		}
+		check(t, sender.Report(report.Report{Responses: report.N(seq), Received: tracks}))
+	}
+	check(t, sender.Close(ctx))
+
+	export, err := api.Export(t.Context(), "7731", clock.Always)
+	check(t, err)
+	defer export.Close()
+	whole := 0
+	check(t, recording.Read("the export", export, func(line *recording.Line) error {
+		if r := &line.Report; len(r.Received) == len(tracks) && r.Received[0].Packets == report.N(r.Seq) && r.Responses == report.N(r.Seq) {
+			whole++
+		}
+		return nil
+	}))
+	if stats := sender.Stats(); whole != reports || stats.Saved != stats.Made || large.Load() < 2 {
+		t.Errorf("%d reports are stored as they were sent, by %d large posts; %+v", whole, large.Load(), stats)
 	}
 }

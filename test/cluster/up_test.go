@@ -136,6 +136,8 @@ func TestCommandLineMistakes(t *testing.T) {
 		{"edge --keys " + keys, 2, "peers"},
 		{"keys init --keys " + keys, 1, "exists already"},
 		{"keys remove signing first --keys " + keys, 1, "must be a signing key"},
+		{"backup " + keys + " --url http://127.0.0.1:1 --keys " + keys, 1, "not a backup"},
+		{"status --url a.internal:7400 --keys " + keys, 2, "must start with https://"},
 		{"ask", 2, "--help"},
 	} {
 		if stdout, stderr, code := run(t, nil, strings.Fields(test.args)...); code != test.code || stdout != "" || !strings.Contains(stderr, test.says) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,7 +31,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	for _, p := range []check.Promise{
 		check.Durable, check.Once, check.Whole, check.FinalStands, check.SameAsOffline, check.Monotonic, check.NotEarly, check.RightTime,
-		check.UpToDate, check.Timelines, check.OtherRooms, check.GoClient, check.Understood, check.Erased, check.Expires, check.Restores,
+		check.UpToDate, check.Timelines, check.OtherRooms, check.Clients, check.Understood, check.Erased, check.Expires, check.Restores,
 	} {
 		if result.Checked[p] == 0 {
 			t.Errorf("the run never put %s to the test", p)
@@ -43,7 +44,9 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 
 // The mutants take minutes to run, but a change that leaves one behind shows at once.
 func TestMutantsFitTheSource(t *testing.T) {
-	for name, m := range mutants {
+	patched := maps.Clone(mutants)
+	patched["the hook for slow-apply"] = mutant{patch: rig.ApplyHook}
+	for name, m := range patched {
 		source, err := os.ReadFile(filepath.Join("..", "..", m.patch.File))
 		if n := strings.Count(string(source), m.patch.Old); err != nil || n != 1 {
 			t.Errorf("%s: %s holds %q %d times (%v); move the patch in mutants.go with the code", name, m.patch.File, m.patch.Old, n, err)

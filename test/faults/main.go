@@ -36,7 +36,7 @@ func main() {
 const timedUsage = "also require tickets within 2 s while one process or the archive is away, and no refusal in a rolling restart"
 
 func newRunCommand() *cobra.Command {
-	r := run{progress: os.Stdout}
+	r := run{progress: os.Stdout, leap: true, shapes: true}
 	var count int
 	var names []string
 	cmd := &cobra.Command{
@@ -60,12 +60,12 @@ func newRunCommand() *cobra.Command {
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
 	cmd.PersistentFlags().Int("port", rig.DefaultPort, "the first of the 1000 ports on which local clusters may listen")
 	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of release 1.0.0, and upgrade it under load before the faults")
+	cmd.Flags().StringSliceVar(&r.checkouts, "clients-from", nil, "also report through the Go and browser clients of these `checkouts`, which needs Node")
 	cmd.Flags().BoolVar(&r.archive, "archive", false, fmt.Sprintf("move history to an archive after %s, and add its faults", rig.KeepLocal))
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
-	cmd.Flags().IntVar(&count, "faults", 66, "how many faults to inflict")
+	cmd.Flags().IntVar(&count, "faults", 76, "how many faults to inflict")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
 	cmd.Flags().BoolVar(&r.timed, "timed", true, timedUsage)
-	cmd.MarkFlagsMutuallyExclusive("archive", "upgrade-from")
 	return cmd
 }
 
@@ -149,7 +149,7 @@ func newOverloadCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return overload.Run(cmd.Context(), binary, dir, scenarios, os.Stdout)
+				return overload.Run(cmd.Context(), binary, dir, portOf(cmd), scenarios, os.Stdout)
 			})
 		},
 	}

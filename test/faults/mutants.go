@@ -51,6 +51,10 @@ func withCache(p rig.Patch) rig.Patch {
 	return p
 }
 
+var allowanceRuns = patch("lane/watermark/logtime.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:")
+
+var shedAcknowledged = patch("ingest/stream.go", "err = q.admit(now, s, size)", "if q.admit(now, s, size) != nil { for i := range runs { runs[i].Rows = nil } }")
+
 var mutants = map[string]mutant{
 	"ack-before-fsync": {
 		patch("storage/wal/log.go", "if l.needs <= l.wal.finished {", "if true {"),
@@ -69,12 +73,16 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Once,
 	},
 	"lane-skipped": {
-		patch("cluster/fanout/round.go", "byNode[addr] = append(byNode[addr], lane)", "if lane.Name.Number != 1 { byNode[addr] = append(byNode[addr], lane) }"),
+		patch("cluster/fanout/round.go", "request.Lanes = append(request.Lanes, lane)", "if lane.Name.Number != 1 { request.Lanes = append(request.Lanes, lane) }"),
 		[]string{"kill"}, check.Whole,
 	},
 	"no-read-barrier": {
-		patch("cluster/multiraft/known.go", "len(covered) > highest.Voters/2", "len(covered) > 0"),
+		patch("cluster/multiraft/known.go", "> highest.Voters/2", "> 0"),
 		[]string{"isolate", "isolate"}, check.Whole,
+	},
+	"shown-by-a-majority": {
+		patch("cluster/multiraft/known.go", "== highest.Voters {", "> highest.Voters/2 {"),
+		[]string{"slow-apply", "slow-apply", "slow-apply", "slow-apply"}, check.Whole,
 	},
 	"commit-known-to-one": {
 		patch("cluster/multiraft/known.go", "(with != g.id || len(m.voters) == 1)", "true"),
@@ -88,10 +96,7 @@ var mutants = map[string]mutant{
 		patch("lane/watermark/logtime.go", "g.serve(since, t.Lateness)", "g.serve(since, t.Lateness/2)"),
 		[]string{rig.Calm}, check.NotEarly,
 	},
-	"allowance-runs-in-outage": {
-		patch("lane/watermark/logtime.go", "case !t.Serving || since.Length() > maxTickGap:", "case false:"),
-		[]string{"outage-paused"}, check.NotEarly,
-	},
+	"allowance-runs-in-outage": {allowanceRuns, []string{"outage-paused"}, check.NotEarly},
 	"watermark-goes-back": {
 		patch("lane/lane.go", "return max(l.watermark, l.limit(logTime))", "return l.limit(logTime) - logTime.Now%3*1000"),
 		[]string{"kill"}, check.Monotonic,
@@ -138,10 +143,7 @@ var mutants = map[string]mutant{
 		patch("lane/departed.go", "seat = l.seat(&r.session)", "r.ledger = ledger.Ledger{}\nseat = l.seat(&r.session)"),
 		slices.Repeat([]string{rig.Calm}, 5), check.Once, // until so many have left that each lies unvisited for an allowance
 	},
-	"shed-reports-acknowledged": {
-		patch("ingest/stream.go", "err = q.admit(now, s, size)", "if q.admit(now, s, size) != nil { for i := range runs { runs[i].Rows = nil } }"),
-		[]string{flooded}, check.Durable,
-	},
+	"shed-reports-acknowledged": {shedAcknowledged, []string{flooded}, check.Durable},
 	"anchor-not-binding": {
 		patch("cluster/multiraft/anchor.go", "g.release()\n\treturn true", "return false"),
 		slices.Repeat([]string{"stale-clean-disk"}, 4), check.Durable,
@@ -170,7 +172,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.OtherRooms,
 	},
 	"shard-of-people-skipped": {
-		patch("cluster/fanout/people.go", "all.Add(found.Stays, q.Limit)", "if shard != 1 { all.Add(found.Stays, q.Limit) }"),
+		patch("cluster/fanout/people.go", "all.Add(got.reply.Stays, q.Limit)", "if got.shard != 1 { all.Add(got.reply.Stays, q.Limit) }"),
 		[]string{rig.Calm}, check.Understood,
 	},
 	"names-kept": {
@@ -187,6 +189,24 @@ var mutants = map[string]mutant{
 	},
 	"shard-of-incidents-skipped": {
 		patch("cluster/fanout/incidents.go", "if got.reply != nil {", "if got.reply != nil && got.shard != 0 {"),
+		untilIncidentsClose, check.Incidents,
+	},
+	"shed-streams-acknowledged":  {shedAcknowledged, []string{"overload"}, check.Durable},
+	"allowance-runs-in-overload": {allowanceRuns, []string{"overload"}, check.NotEarly},
+	"vouch-ignored": {
+		patch("cluster/multiraft/recovery.go", "g.recovery.vouched = true\n", "if true { return }\n"),
+		[]string{"vouch-blackout"}, check.Recovers,
+	},
+	"leap-expires": {
+		patch("lane/watermark/retention.go", "g.Gaps = append(g.Gaps, gap)", "_ = gap"),
+		[]string{rig.Calm, rig.Leap}, check.Expires,
+	},
+	"person-erased-in-one-room": {
+		patch("server/httpapi/people.go", "for room := range rooms {", "for room := range rooms {\nclear(rooms)"),
+		[]string{rig.Calm, rig.Calm}, check.Erased,
+	},
+	"incident-never-named": {
+		patch("query/incidents.go", "case d.incidents == nil:", "case true:"),
 		untilIncidentsClose, check.Incidents,
 	},
 	"backup-of-last-seal": {
@@ -214,7 +234,9 @@ func newMutantsCommand() *cobra.Command {
 						m := mutants[name]
 						result, err := m.run(cmd.Context(), run{dir: filepath.Join(dir, name), seed: seed, port: portOf(cmd)})
 						if err == nil {
-							failures[i] = m.report(name, result)
+							if failures[i] = m.report(name, result); failures[i] == nil {
+								err = os.RemoveAll(filepath.Join(dir, name)) // together they would fill a disk
+							}
 						}
 						return err
 					})
@@ -235,13 +257,16 @@ func (m mutant) run(ctx context.Context, r run) (*check.Result, error) {
 	}
 	if m.schedule[0] != flooded {
 		r.schedule, r.patches, r.progress = m.schedule, []rig.Patch{m.patch}, io.Discard
+		if last := len(r.schedule) - 1; r.schedule[last] == rig.Leap {
+			r.schedule, r.leap = r.schedule[:last], true
+		}
 		return r.execute(ctx)
 	}
 	binary, err := rig.Build(ctx, dir, m.patch)
 	if err != nil {
 		return nil, err
 	}
-	if err = overload.Run(ctx, binary, dir, []string{"streams"}, io.Discard); !errors.Is(err, overload.ErrMiscounted) {
+	if err = overload.Run(ctx, binary, dir, r.port, []string{"streams"}, io.Discard); !errors.Is(err, overload.ErrMiscounted) {
 		return &check.Result{}, err
 	}
 	return &check.Result{Broken: map[check.Promise][]string{check.Durable: {overload.ErrMiscounted.Error()}}}, nil

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/test/faults/app"
 	"example.com/freezeframe/test/faults/bucket"
 	"example.com/freezeframe/test/faults/check"
 	"example.com/freezeframe/test/faults/record"
@@ -38,14 +39,20 @@ type run struct {
 	patches  []rig.Patch
 	// oldBinary, if set, founds the cluster, and an upgrade comes before the schedule.
 	oldBinary string
+	// checkouts are those whose client libraries report too.
+	checkouts []string
 	port      int
 	archive   bool
 	timed     bool
-	progress  io.Writer
+	// leap adds that fault after the closing audit, and repeats the audit.
+	leap bool
+	// shapes adds the rooms that take the checker longest.
+	shapes   bool
+	progress io.Writer
 }
 
 func (r run) execute(ctx context.Context) (*check.Result, error) {
-	binary, err := rig.Build(ctx, r.dir, r.patches...)
+	binary, err := rig.Build(ctx, r.dir, append(r.patches, rig.ApplyHook)...)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +68,14 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 }
 
 func (r run) suffer(ctx context.Context, binary string, events *record.Writer) error {
+	var apps []app.Program
+	for _, checkout := range r.checkouts {
+		built, err := app.Build(ctx, r.dir, checkout)
+		if err != nil {
+			return err
+		}
+		apps = append(apps, built...)
+	}
 	config := rig.Config{
 		Binary: binary, OldBinary: r.oldBinary, Port: r.port, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
 		// Rooms of a few people then have several lanes, and reports pass from the log into history all the time.
@@ -79,7 +94,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		defer server.Close()
 		defer func() { fmt.Fprintf(r.progress, "%9d reads of a part of the archive\n", archive.RangeReads.Load()) }()
 		config.Env = append(config.Env, bucket.Environment(server.URL)...)
-		config.NodeFlags = append(config.NodeFlags, "--archive="+bucket.Location, "--keep-local="+rig.KeepLocal.String())
+		config.NewFlags = []string{"--archive=" + bucket.Location, "--keep-local=" + rig.KeepLocal.String()}
 	}
 	if r.oldBinary != "" {
 		config.EdgeFlags = []string{fmt.Sprint("--lane-size=", workload.WideLane)}
@@ -99,11 +114,11 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		upgrading.Store(true)
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, Keynotes: true, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive,
+		URLs: cluster.URLs, Keynotes: true, Shapes: r.shapes, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive, Apps: apps,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
-	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, Bucket: archive}
+	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, OpenSurge: load.OpenSurge, Bucket: archive}
 	for i, name := range r.schedule {
 		began := time.Now()
 		victim, err := nemesis.Inflict(ctx, name)
@@ -115,7 +130,11 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 			upgrading.Store(false)
 		}
 	}
-	load.Finish(ctx)
+	if load.Finish(ctx) && r.leap {
+		if _, err := nemesis.Inflict(ctx, rig.Leap); err == nil {
+			load.AuditAgain(ctx)
+		}
+	}
 	err = cluster.Stop()
 	config.OldBinary, config.Webhook = "", ""
 	for _, backup := range nemesis.Backups {

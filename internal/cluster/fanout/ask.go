@@ -27,6 +27,7 @@ type room struct {
 	seen map[int]uint64
 	// order is, by shard, the copies in the order in which to ask them. The one that answered last comes first.
 	order map[uint32][]string
+	idle  scan.IdleLanes
 }
 
 // Open returns a room, whose every answer includes all that was acknowledged before the call. If it is unknown, Ask says so.
@@ -54,6 +55,16 @@ func (m *room) lanes(info command.Room, from int) (lanes []laneRef) {
 	return lanes
 }
 
+func (m *room) withoutIdle(q *scan.Question, lanes []laneRef) []laneRef {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	spared := m.idle.Spared(q)
+	return slices.DeleteFunc(lanes, func(lane laneRef) bool {
+		_, idle := slices.BinarySearch(spared, lane.Name.Number)
+		return idle
+	})
+}
+
 func (m *room) known() command.Room {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -63,7 +74,7 @@ func (m *room) known() command.Room {
 // Ask puts a question to every lane, and merges the answers.
 func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
 	asked := m.known()
-	all, err := m.read(ctx, q, m.lanes(asked, 0))
+	all, err := m.read(ctx, q, m.withoutIdle(q, m.lanes(asked, 0)))
 	if err != nil {
 		if err := m.relocate(ctx, asked, err); err != nil {
 			return nil, err
@@ -95,6 +106,9 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 	}
 	// A lane that the room gains from now on starts from the home lane's watermark, so no more than that is promised.
 	all.Answer.Watermark = min(all.Answer.Watermark, info.Watermark)
+	m.mu.Lock()
+	m.idle.Note(q, all.Idle)
+	m.mu.Unlock()
 	return &all.Answer, m.learn(info, all.Seen)
 }
 

@@ -16,21 +16,25 @@ func shardsANode(shards int) int {
 	return 3
 }
 
-// choose picks the copy to ask first for each shard that has quick ones.
+// usualCopies picks, from the map alone, the copy of each of a large room's shards that its tickets go to.
 //
-// A copy remembers the work that a storm's tickets share, so every process sends a large room's
-// tickets to the same copies. Only where such a copy is slow does another stand in.
-func choose(copies, quick map[uint32][]string) map[uint32]string {
-	var usual map[uint32]string
-	if len(copies) > 1 {
-		sorted := map[uint32][]string{}
-		for shard, addrs := range copies {
-			if len(addrs) > 0 {
-				sorted[shard] = slices.Sorted(slices.Values(addrs))
-			}
-		}
-		usual = cover(sorted)
+// A copy remembers the work that a storm's tickets share, so every process must send them to the same ones.
+func usualCopies(copies map[uint32][]string) map[uint32]string {
+	if len(copies) <= 1 {
+		return nil
 	}
+	sorted := map[uint32][]string{}
+	for shard, addrs := range copies {
+		if len(addrs) > 0 {
+			sorted[shard] = slices.Sorted(slices.Values(addrs))
+		}
+	}
+	return cover(sorted)
+}
+
+// choose picks the copy to ask first for each shard that has quick ones. Only where the usual one is slow does another stand in.
+func choose(usual map[uint32]string, quick map[uint32][]string) map[uint32]string {
+	usual = maps.Clone(usual)
 	maps.DeleteFunc(usual, func(shard uint32, addr string) bool { return !slices.Contains(quick[shard], addr) })
 	rest := maps.Clone(quick)
 	maps.DeleteFunc(rest, func(shard uint32, _ []string) bool { return usual[shard] != "" })

@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/placement"
 )
 
 // ring gives shard i the nodes i, i+1 and i+2.
@@ -35,6 +38,23 @@ func TestAKeynoteIsReadFromFewNodes(t *testing.T) {
 	}
 }
 
+func TestACopyThatWouldTakeLongToCatchUpIsNotAskedFirst(t *testing.T) {
+	from := func(addr string, applied uint64, lag time.Duration) reply {
+		return reply{addr, multiraft.Known{Self: placement.ReplicaID(addr[0]), Voters: 3, Index: 510, Applied: applied, Shown: applied, Lag: lag}}
+	}
+	replies := []reply{from("a", 499, time.Second), from("b", 500, time.Second), from("c", 498, time.Millisecond)}
+	if got := new(health).current(0, replies); !slices.Equal(got, []string{"b", "c"}) {
+		t.Errorf("got %v", got)
+	}
+	if suffice(replies[:2]) {
+		t.Error("two lagging copies settled a read, though the third may spare the wait")
+	}
+	away := from("c", 100, 0)
+	if away.Index = 100; suffice([]reply{replies[0], away}) {
+		t.Error("a copy that lacks most of the log counted as prompt")
+	}
+}
+
 func TestAHugeRoomIsSpreadOverASmallCluster(t *testing.T) {
 	load := loads(cover(ring(30, 3)))
 	if got := slices.Collect(maps.Values(load)); !slices.Equal(got, []int{10, 10, 10}) {
@@ -43,19 +63,19 @@ func TestAHugeRoomIsSpreadOverASmallCluster(t *testing.T) {
 }
 
 func TestASmallRoomIsReadFromTheQuickestCopy(t *testing.T) {
-	if got := choose(map[uint32][]string{7: {"a", "b", "c"}}, map[uint32][]string{7: {"b", "a", "c"}})[7]; got != "b" {
+	if got := choose(usualCopies(map[uint32][]string{7: {"a", "b", "c"}}), map[uint32][]string{7: {"b", "a", "c"}})[7]; got != "b" {
 		t.Errorf("it went to %q", got)
 	}
 }
 
 func TestAKeynoteKeepsItsCopiesWhileTheyAreQuick(t *testing.T) {
-	usual, quick := choose(ring(8, 12), ring(8, 12)), ring(8, 12)
+	usual, quick := choose(usualCopies(ring(8, 12)), ring(8, 12)), ring(8, 12)
 	slow := usual[0]
 	for shard, addrs := range quick {
 		slices.Reverse(addrs)
 		quick[shard] = slices.DeleteFunc(addrs, func(addr string) bool { return addr == slow })
 	}
-	chosen := choose(ring(8, 12), quick)
+	chosen := choose(usualCopies(ring(8, 12)), quick)
 	for shard, was := range usual {
 		if now := chosen[shard]; !slices.Contains(quick[shard], now) || was != slow && now != was {
 			t.Errorf("with %s slow, shard %d went from %s to %q", slow, shard, was, now)
@@ -92,4 +112,17 @@ func TestAHugeRoomUsesTheNodesThatThereAre(t *testing.T) {
 			t.Errorf("31 shards on %d nodes went to %v", nodes, load)
 		}
 	}
+}
+
+func TestAReadWaitsALittleForTheUsualCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for takes, want := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond, time.Second: usualGrace} {
+			p := &quorumRead{usual: map[uint32]string{0: "a"}, answered: map[string]chan struct{}{"a": make(chan struct{}), "b": nil}}
+			began, answer := time.Now(), time.AfterFunc(takes, func() { close(p.answered["a"]) })
+			if p.awaitUsual(); time.Since(began) != want {
+				t.Errorf("for a copy that takes %v, it waited %v", takes, time.Since(began))
+			}
+			answer.Stop()
+		}
+	})
 }

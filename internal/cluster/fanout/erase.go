@@ -76,7 +76,7 @@ func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
 		group.Go(func() error {
-			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant, Now: home.Now, Repeats: home.Repeats}
+			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant, Now: max(home.Now, found.ErasedAt), Repeats: home.Repeats}
 			_, err := r.proposeThawed(ctx, r.laneShard(room, found.Room, number), command.KindErase, erase)
 			return err
 		})

@@ -6,12 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/multiraft"
-	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/retrybudget"
 	"example.com/freezeframe/internal/lib/sleep"
-	"example.com/freezeframe/internal/lib/stack"
 )
 
 const (
@@ -21,7 +18,7 @@ const (
 	// slowest of many nodes, so one that stalls for a moment would hold up every ticket.
 	hedgeEarly = 20 * time.Millisecond
 	// probeTime is added to it for each probe. Or else the retries would all go to the dearest questions, and double their cost.
-	probeTime = 8 * time.Millisecond
+	probeTime = 2 * time.Millisecond
 	// retryAfter spaces the rounds through a shard's copies while none can answer, as in an election.
 	retryAfter = 25 * time.Millisecond
 )
@@ -65,27 +62,19 @@ func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64
 	}}
 }
 
-func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (map[uint32]multiraft.Known, error) {
-	known, err := rpc.Ask[map[uint32]multiraft.Known](ctx, r.peers, addr, knownMethod, r.address(shards))
-	if err != nil {
-		return nil, err
-	}
-	r.health.noteHeard(addr)
-	return *known, nil
-}
-
-// awaitHedge returns once a second copy may be asked too, and says whether that is because the first is stuck.
-// A node that is slow and at work is as a rule busy, as the others then are too, so that hedge needs the budget.
+// awaitHedge returns once a second copy may be asked too, and says whether that is because the first is stuck. It is called hedgeEarly
+// after the first. A node that is slow and at work is as a rule busy, as the others then are too, so that hedge needs the budget.
 func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
 	// Waiting longer each time bounds the extra work that a slow question causes.
 	wait := hedgeAfter << min(a.number, 6)
+	pause := wait - hedgeEarly
 	if a.number == 0 {
 		early := min(hedgeEarly+time.Duration(a.probes)*probeTime, hedgeAfter*3/4)
-		if wait -= early; !sleep.For(ctx, early) || !a.busy && a.budget.SpendSpare() {
+		if pause = wait - early; !sleep.For(ctx, early-hedgeEarly) || !a.busy && a.budget.SpendSpare() {
 			return false
 		}
 	}
-	for lagging := a.number > 0; sleep.For(ctx, wait) && (a.busy || !a.budget.Spend()); lagging, wait = true, 2*max(wait, hedgeAfter) {
+	for lagging := a.number > 0; sleep.For(ctx, pause) && (a.busy || !a.budget.Spend()); lagging, pause, wait = true, 2*wait, 2*wait {
 		if a.stuck(ctx, lagging) {
 			return true
 		}
@@ -93,36 +82,56 @@ func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
 	return false
 }
 
-// hedge runs first and, if that is slow or fails, also second, which tries on until ctx ends. It returns the earlier success.
-// A refusal for overload is never a reason to try elsewhere.
-func hedge[T any](ctx context.Context, a attempt, first, second func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		value T
-		err   error
-	}
-	outcomes, running := make(chan outcome, 2), 1
-	run := func(try func(context.Context) (T, error)) {
-		stack.Grow()
-		value, err := try(ctx)
-		outcomes <- outcome{value, err}
-	}
+type outcome[T any] struct {
+	value T
+	err   error
+}
+
+// hedge runs first and, if that is slow or fails, also second, which tries on until ctx ends. It calls done once, with the
+// earlier success, and that may be before or after it returns. A quick success takes no other goroutine.
+func hedge[T any](ctx context.Context, a attempt, first, second func(context.Context) (T, error), done func(T, error)) {
 	if a.number == 0 {
 		a.budget.Earn()
 	}
-	go run(first)
+	ctx, cancel := context.WithCancel(ctx)
+	outcomes := make(chan outcome[T], 2)
+	watch := func() {
+		defer cancel()
+		done(race(ctx, a, outcomes, second))
+	}
+	slow := time.AfterFunc(hedgeEarly, watch)
+	value, err := first(ctx)
+	outcomes <- outcome[T]{value, err}
+	switch {
+	case !slow.Stop():
+	case err == nil:
+		cancel()
+		done(value, nil)
+	default:
+		watch()
+	}
+}
+
+// race waits for the outcome of a first try, and starts the second when it is due. A refusal for overload is never a reason to try elsewhere.
+func race[T any](ctx context.Context, a attempt, outcomes chan outcome[T], second func(context.Context) (T, error)) (T, error) {
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	due := make(chan bool, 1)
-	go func() { due <- a.awaitHedge(waiting) }()
-	var failed outcome
-	for hedged, stuck := false, false; ; {
+	if len(outcomes) == 0 {
+		go func() { due <- a.awaitHedge(waiting) }()
+	} else {
+		context.AfterFunc(waiting, func() { due <- false })
+	}
+	var failed outcome[T]
+	for running, hedged, stuck := 1, false, false; ; {
 		select {
 		case stuck = <-due:
 			if ctx.Err() == nil && (failed.err == nil || a.number == 0 || sleep.For(ctx, retryAfter)) {
 				hedged, running = true, running+1
-				go run(second)
+				go func() {
+					value, err := second(ctx)
+					outcomes <- outcome[T]{value, err}
+				}()
 			}
 		case o := <-outcomes:
 			if o.err == nil || settled(o.err) {

@@ -26,12 +26,15 @@ type copies struct {
 func (c *copies) ask(ctx context.Context, number int) (int, error) {
 	n := number % 3
 	a := attempt{number: number, busy: c.busy, budget: &c.budget, stuck: func(context.Context, bool) bool { return c.take[n] == time.Hour }}
-	return hedge(ctx, a, func(ctx context.Context) (int, error) {
+	result := make(chan outcome[int], 1)
+	go hedge(ctx, a, func(ctx context.Context) (int, error) {
 		if c.calls.Add(1); !sleep.For(ctx, c.take[n]) {
 			return 0, ctx.Err()
 		}
 		return n, c.fail[n]
-	}, func(ctx context.Context) (int, error) { return c.ask(ctx, number+1) })
+	}, func(ctx context.Context) (int, error) { return c.ask(ctx, number+1) }, func(n int, err error) { result <- outcome[int]{n, err} })
+	o := <-result
+	return o.value, o.err
 }
 
 func TestHedgesAddLittleLoadAndOutliveAStuckNode(t *testing.T) {

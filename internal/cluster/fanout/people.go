@@ -2,10 +2,8 @@ package fanout
 
 import (
 	"context"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 )
@@ -23,33 +21,25 @@ func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Sta
 	if r.cluster.ClusterVersion() < 2 {
 		return all, apierr.New(apierr.Unavailable, "people can be looked up once the upgrade has ended; name the room")
 	}
-	var merging sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	shards := r.cluster.Shards()
-	for shard := range uint32(shards) {
-		group.Go(func() error {
-			found, err := readShard[staysReply](ctx, r, shard, staysMethod, q)
-			if found.RoomShards > shards {
-				return errShardsAdded
-			}
-			merging.Lock()
-			defer merging.Unlock()
-			all.Add(found.Stays, q.Limit)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return scan.Stays{}, err
+	replies := scatter[staysReply](ctx, r, shards, staysMethod, q)
+	for range shards {
+		switch got := <-replies; {
+		case got.err != nil:
+			return scan.Stays{}, outOfReach(got.err, got.shard)
+		case got.reply.RoomShards > shards:
+			return scan.Stays{}, errShardsAdded
+		default:
+			all.Add(got.reply.Stays, q.Limit)
+		}
 	}
 	return all, nil
 }
 
-func (replicas Replicas) stays(ctx context.Context, request *shardRequest[scan.StaysQuestion]) (reply staysReply, err error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return reply, err
-	}
-	reply.RoomShards = replica.Settings().RoomShards
-	reply.Stays, err = replica.Stays(ctx, &request.Question)
+func staysOn(ctx context.Context, replica *shard.Shard, q *scan.StaysQuestion) (reply *staysReply, err error) {
+	reply = &staysReply{RoomShards: replica.Settings().RoomShards}
+	reply.Stays, err = replica.Stays(ctx, q)
 	return reply, err
 }

@@ -23,19 +23,13 @@ func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	quorum := r.readQuorum(ctx, []uint32{shard})
-	order := quorum.order()[shard]
-	var from func(attempt int) func(context.Context) (*Reply, error)
-	from = func(attempt int) func(context.Context) (*Reply, error) {
-		return func(ctx context.Context) (*Reply, error) {
-			addr := r.copyToTry(shard, order, attempt)
-			return hedge(ctx, r.attempt(attempt, addr, func() map[uint32]uint64 { return quorum.indexes(shard) }), func(ctx context.Context) (*Reply, error) {
-				return rpc.Ask[Reply](ctx, r.peers, addr, method, r.address(request(quorum.index(shard))))
-			}, from(attempt+1))
-		}
+	s := spread[uint32, Reply]{router: r, order: quorum.order(), need: quorum.need}
+	s.call = func(ctx context.Context, addr string, _ []uint32) (*Reply, error) {
+		return rpc.Ask[Reply](ctx, r.peers, addr, method, r.address(request(quorum.index(shard))))
 	}
-	reply, err := from(0)(ctx)
+	reply, err := s.gather(ctx, []uint32{shard}, 0)
 	if err != nil {
-		return none, outOfReach(err, shard)
+		return none, err
 	}
 	return *reply, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/lib/stack"
 )
 
 // quorumRead asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
@@ -15,11 +16,17 @@ import (
 // The order of the replies also shows which nodes are quick just now.
 type quorumRead struct {
 	router *Router
+	// copies and usual are by shard, and answered has a channel for each node that is closed once it has.
+	copies   map[uint32][]string
+	usual    map[uint32]string
+	answered map[string]chan struct{}
 
 	mu      sync.Mutex
 	replies map[uint32][]reply // by shard, in order of arrival
 	awaited map[uint32]int
-	changed chan struct{}
+	// settled is closed once no shard is unsettled, which is to lack a majority that may still come.
+	unsettled map[uint32]bool
+	settled   chan struct{}
 }
 
 type reply struct {
@@ -27,63 +34,114 @@ type reply struct {
 	multiraft.Known
 }
 
-// readQuorum returns once each shard has a majority or cannot get one soon. Later replies come in until ctx ends.
+const (
+	// promptLag is the longest that a read waits for the usual copy to apply, when another could answer sooner.
+	promptLag = 25 * time.Millisecond
+	// usualGrace is how long a read that has its majorities waits for the usual copies to answer too.
+	usualGrace = 3 * time.Millisecond
+	// starvedPatience replaces hedgeAfter as the wait for replies once one shows that its copy lags. Each call then takes long.
+	starvedPatience = 2 * hedgeAfter
+)
+
+// prompt reports whether the copy can soon answer a read that must include an index.
+func (r reply) prompt(index uint64) bool { return r.Applied >= index || r.Lag <= promptLag }
+
+// readQuorum returns once each shard has a majority with a prompt copy, or cannot get one soon. Later replies come in until ctx ends.
 func (r *Router) readQuorum(ctx context.Context, shards []uint32) *quorumRead {
-	p := &quorumRead{router: r, replies: map[uint32][]reply{}, awaited: map[uint32]int{}, changed: make(chan struct{}, 1)}
+	p := &quorumRead{
+		router: r, copies: map[uint32][]string{}, answered: map[string]chan struct{}{},
+		replies: map[uint32][]reply{}, awaited: map[uint32]int{}, unsettled: map[uint32]bool{}, settled: make(chan struct{}),
+	}
 	byNode := map[string][]uint32{}
 	for _, shard := range shards {
 		if _, listed := p.awaited[shard]; listed {
 			continue
 		}
-		for _, addr := range r.cluster.Replicas(shard) {
+		p.copies[shard] = r.cluster.Replicas(shard)
+		for _, addr := range p.copies[shard] {
 			byNode[addr] = append(byNode[addr], shard)
-			p.awaited[shard]++
+			p.awaited[shard], p.unsettled[shard] = p.awaited[shard]+1, true
 		}
 	}
 	for addr, shards := range byNode {
-		go p.ask(ctx, addr, shards)
+		answered := make(chan struct{})
+		p.answered[addr] = answered
+		go func() {
+			defer close(answered)
+			p.ask(ctx, addr, shards)
+		}()
+	}
+	if p.usual = usualCopies(p.copies); len(byNode) == 0 {
+		return p
 	}
 	patience := time.NewTimer(hedgeAfter)
 	defer patience.Stop()
-	for !p.settled() {
+	for extended := false; ; extended = true {
 		select {
-		case <-p.changed:
-		case <-patience.C:
+		case <-p.settled:
 			return p
 		case <-ctx.Done():
 			return p
+		case <-patience.C:
+			if extended || !p.starved() {
+				return p
+			}
+			patience.Reset(starvedPatience - hedgeAfter)
 		}
 	}
-	return p
+}
+
+// awaitUsual gives the usual copies a little longer to answer. Some node is always the last, and if its
+// tickets went to others for that alone, every copy would come to do and hold the work that they share.
+// On starved nodes it does not wait, as a timer's end would wait for a core too.
+func (p *quorumRead) awaitUsual() {
+	if len(p.usual) == 0 || p.starved() {
+		return
+	}
+	late := time.After(usualGrace)
+	for _, addr := range p.usual {
+		select {
+		case <-p.answered[addr]:
+		case <-late:
+			return
+		}
+	}
 }
 
 func (p *quorumRead) ask(ctx context.Context, addr string, shards []uint32) {
+	stack.Grow()
 	known, err := p.router.askKnown(ctx, addr, shards)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, shard := range shards {
-		if p.awaited[shard]--; err != nil {
-			continue
-		}
-		if k, ok := known[shard]; ok {
+		p.awaited[shard]--
+		if k, ok := known[shard]; ok && err == nil {
 			p.replies[shard] = append(p.replies[shard], reply{addr, k})
 		}
-	}
-	select {
-	case p.changed <- struct{}{}:
-	default:
+		if p.unsettled[shard] && (p.awaited[shard] == 0 || suffice(p.replies[shard])) {
+			if delete(p.unsettled, shard); len(p.unsettled) == 0 {
+				close(p.settled)
+			}
+		}
 	}
 }
 
-func (p *quorumRead) settled() bool {
+// suffice reports whether a shard's replies give an index that one of them is prompt for. If not, the last reply may lower it.
+func suffice(replies []reply) bool {
+	index := readIndex(replies)
+	// A copy whose log is behind may have applied all that it has, and so have no lag.
+	return index != 0 && slices.ContainsFunc(replies, func(r reply) bool { return r.Index >= index && r.prompt(index) })
+}
+
+func (p *quorumRead) starved() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for shard, awaited := range p.awaited {
-		if awaited > 0 && readIndex(p.replies[shard]) == 0 {
-			return false
+	for _, replies := range p.replies {
+		if slices.ContainsFunc(replies, func(r reply) bool { return r.Lag > promptLag }) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // index returns the log index that a read of a shard must include, or 0 if only a read barrier can tell. It may fall as replies come in.
@@ -93,14 +151,8 @@ func (p *quorumRead) index(shard uint32) uint64 {
 	return readIndex(p.replies[shard])
 }
 
-// indexes returns the index of each of some shards.
-func (p *quorumRead) indexes(shards ...uint32) map[uint32]uint64 {
-	indexes := make(map[uint32]uint64, len(shards))
-	for _, shard := range shards {
-		indexes[shard] = p.index(shard)
-	}
-	return indexes
-}
+// need is a spread's, for items that are shards.
+func (p *quorumRead) need(shard uint32) (_ uint32, after uint64) { return shard, p.index(shard) }
 
 func readIndex(replies []reply) uint64 {
 	known := make([]multiraft.Known, len(replies))
@@ -117,13 +169,13 @@ func (p *quorumRead) order() map[uint32][]string {
 	defer p.mu.Unlock()
 	order, quick := map[uint32][]string{}, map[uint32][]string{}
 	for shard := range p.awaited {
-		order[shard] = p.router.cluster.Replicas(shard)
+		order[shard] = p.copies[shard]
 		// Without an index the leader is best, as a barrier goes through it.
 		if replies := p.replies[shard]; readIndex(replies) != 0 {
 			quick[shard] = p.router.health.current(shard, replies)
 		}
 	}
-	for shard, first := range choose(order, quick) {
+	for shard, first := range choose(p.usual, quick) {
 		for _, addr := range slices.Backward(promote(quick[shard], first)) {
 			order[shard] = promote(order[shard], addr)
 		}
@@ -134,9 +186,9 @@ func (p *quorumRead) order() map[uint32][]string {
 // current returns the copies that are not behind with applying, nor busy if others are not.
 func (h *health) current(shard uint32, replies []reply) (addrs []string) {
 	best := slices.MaxFunc(replies, func(a, b reply) int { return cmp.Compare(a.Applied, b.Applied) }).Applied
-	lag := h.lagEntries(shard, best)
+	lag, index := h.lagEntries(shard, best), readIndex(replies)
 	for _, r := range replies {
-		if r.Applied+lag >= best {
+		if r.Applied == best || r.Applied+lag >= best && r.prompt(index) {
 			addrs = append(addrs, r.addr)
 		}
 	}

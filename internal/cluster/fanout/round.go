@@ -3,10 +3,7 @@ package fanout
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lane/scan"
@@ -19,7 +16,6 @@ type round struct {
 	question *scan.Question
 	// quorum covers the lanes that no earlier round has read.
 	quorum *quorumRead
-	order  map[uint32][]string
 }
 
 // read puts a question to some lanes. Those without an index to start from answer with all that was acknowledged before the call.
@@ -33,70 +29,29 @@ func (m *room) read(ctx context.Context, q *scan.Question, lanes []laneRef) (*as
 		}
 	}
 	r := round{room: m, question: q, quorum: m.router.readQuorum(ctx, unread)}
+	r.quorum.awaitUsual()
+	s := spread[laneRef, askResponse]{router: m.router, need: r.need, call: r.call, merge: (*askResponse).merge}
 	m.mu.Lock()
 	maps.Copy(m.order, r.quorum.order())
-	r.order = maps.Clone(m.order)
+	s.order = maps.Clone(m.order)
 	m.mu.Unlock()
-	return r.gather(ctx, lanes, 0)
+	if q.Windows != nil {
+		s.probes = len(q.Windows.Probes)
+	}
+	return s.gather(ctx, lanes, 0)
 }
 
-// gather sends each node one request, for all the lanes that it is asked about.
-func (r *round) gather(ctx context.Context, lanes []laneRef, attempt int) (*askResponse, error) {
-	router := r.room.router
-	byNode := map[string][]laneRef{}
-	for _, lane := range lanes {
-		addr := router.copyToTry(lane.Shard, r.order[lane.Shard], attempt)
-		byNode[addr] = append(byNode[addr], lane)
-	}
-	var all askResponse
-	var merging sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for addr, lanes := range byNode {
-		group.Go(func() error {
-			a := router.attempt(attempt, addr, func() map[uint32]uint64 { return r.needs(lanes) })
-			if r.question.Windows != nil {
-				a.probes = len(r.question.Windows.Probes)
-			}
-			got, err := hedge(ctx, a, func(ctx context.Context) (*askResponse, error) {
-				return r.call(ctx, addr, lanes)
-			}, func(ctx context.Context) (*askResponse, error) {
-				return r.gather(ctx, lanes, attempt+1)
-			})
-			if err != nil {
-				if attempt == 0 {
-					err = outOfReach(err, lanes[0].Shard)
-				}
-				return err
-			}
-			merging.Lock()
-			defer merging.Unlock()
-			all.merge(got)
-			return nil
-		})
-	}
-	return &all, group.Wait()
-}
-
-// after returns the log index that a lane's answer must include.
-func (r *round) after(lane laneRef) uint64 {
+func (r *round) need(lane laneRef) (shard uint32, after uint64) {
 	if lane.After != 0 {
-		return lane.After
+		return lane.Shard, lane.After
 	}
-	return r.quorum.index(lane.Shard)
-}
-
-func (r *round) needs(lanes []laneRef) map[uint32]uint64 {
-	needs := map[uint32]uint64{}
-	for _, lane := range lanes {
-		needs[lane.Shard] = max(needs[lane.Shard], r.after(lane))
-	}
-	return needs
+	return r.quorum.need(lane.Shard)
 }
 
 func (r *round) call(ctx context.Context, addr string, lanes []laneRef) (*askResponse, error) {
 	m, request := r.room, askRequest{Question: r.question}
 	for _, lane := range lanes {
-		lane.After = r.after(lane)
+		_, lane.After = r.need(lane)
 		request.Lanes = append(request.Lanes, lane)
 	}
 	began := time.Now()

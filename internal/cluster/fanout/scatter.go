@@ -2,12 +2,13 @@ package fanout
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lib/inturn"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -33,74 +34,50 @@ func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method st
 		all[i] = uint32(i)
 	}
 	quorum := r.readQuorum(ctx, all)
-	order := quorum.order()
 	// A shard's first answer is passed on at once, so that one that is out of reach holds up none that shares its nodes.
 	answered := make([]sync.Once, shards)
-	var ask func(ctx context.Context, shards []uint32, attempt int) error
-	call := func(ctx context.Context, addr string, shards []uint32) error {
-		request := scatterRequest[Q]{Question: question, After: quorum.indexes(shards...)}
+	s := spread[uint32, struct{}]{router: r, order: quorum.order(), need: quorum.need, merge: func(_, _ *struct{}) {}}
+	s.call = func(ctx context.Context, addr string, shards []uint32) (*struct{}, error) {
+		request := scatterRequest[Q]{Question: question, After: s.needs(shards)}
 		got, err := rpc.Ask[map[uint32]*Reply](ctx, r.peers, addr, method, r.address(request))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, shard := range shards {
 			answered[shard].Do(func() { replies <- shardReply[Reply]{shard: shard, reply: (*got)[shard]} })
 		}
-		return nil
+		return new(struct{}), nil
 	}
-	ask = func(ctx context.Context, shards []uint32, attempt int) error {
-		type target struct {
-			addr  string
-			alone uint32
-		}
-		targets := map[target][]uint32{}
+	s.failed = func(shards []uint32, err error) {
 		for _, shard := range shards {
-			t := target{addr: r.copyToTry(shard, order[shard], attempt)}
-			if quorum.index(shard) == 0 { // it has no majority just now
-				t.alone = 1 + shard
-			}
-			targets[t] = append(targets[t], shard)
+			answered[shard].Do(func() { replies <- shardReply[Reply]{shard: shard, err: err} })
 		}
-		var group errgroup.Group
-		for t, shards := range targets {
-			group.Go(func() error {
-				_, err := hedge(ctx, r.attempt(attempt, t.addr, func() map[uint32]uint64 { return quorum.indexes(shards...) }),
-					func(ctx context.Context) (any, error) { return nil, call(ctx, t.addr, shards) },
-					func(ctx context.Context) (any, error) { return nil, ask(ctx, shards, attempt+1) })
-				for _, shard := range shards {
-					if err != nil && attempt == 0 {
-						answered[shard].Do(func() { replies <- shardReply[Reply]{shard: shard, err: err} })
-					}
-				}
-				return err
-			})
-		}
-		return group.Wait()
 	}
-	go ask(ctx, all, 0) //nolint:errcheck // each shard's error is in its reply
+	go s.gather(ctx, all, 0) //nolint:errcheck // each shard's error is in its reply
 	return replies
 }
 
 // eachShard answers a scatterRequest.
 func eachShard[Q, Reply any](replicas Replicas, answer func(*shard.Shard, *Q) (*Reply, error)) func(context.Context, *scatterRequest[Q]) (map[uint32]*Reply, error) {
+	return eachShardWhileWanted(replicas, func(_ context.Context, replica *shard.Shard, q *Q) (*Reply, error) { return answer(replica, q) })
+}
+
+// eachShardWhileWanted is eachShard for an answer that takes long enough to stop once its caller has given up.
+func eachShardWhileWanted[Q, Reply any](replicas Replicas, answer func(context.Context, *shard.Shard, *Q) (*Reply, error)) func(context.Context, *scatterRequest[Q]) (map[uint32]*Reply, error) {
 	return func(ctx context.Context, request *scatterRequest[Q]) (map[uint32]*Reply, error) {
 		replies := make(map[uint32]*Reply, len(request.After))
 		var adding sync.Mutex
-		group, ctx := errgroup.WithContext(ctx)
-		for id, after := range request.After {
-			group.Go(func() (err error) {
-				defer panics.Panic("a question to every shard", &err)
-				replica, err := replicas(ctx, id, after)
-				if err != nil {
-					return err
-				}
-				reply, err := answer(replica, &request.Question)
-				adding.Lock()
-				defer adding.Unlock()
-				replies[id] = reply
+		return replies, inturn.Each(ctx, slices.Collect(maps.Keys(request.After)), len(request.After), helpAfter, func(ctx context.Context, id uint32) (err error) {
+			defer panics.Panic("a question to every shard", &err)
+			replica, err := replicas(ctx, id, request.After[id])
+			if err != nil {
 				return err
-			})
-		}
-		return replies, group.Wait()
+			}
+			reply, err := answer(ctx, replica, &request.Question)
+			adding.Lock()
+			defer adding.Unlock()
+			replies[id] = reply
+			return err
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 
-	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -14,7 +13,6 @@ import (
 )
 
 const (
-	knownMethod    = "known.v1"
 	askMethod      = "ask.v1"
 	notesMethod    = "notes.v1"
 	exportMethod   = "export.v1"
@@ -22,7 +20,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
+var AgentMethods = []string{knownMethod, knownMethodV1, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -49,19 +47,6 @@ type exportRequest struct {
 // Replicas gives a node's copy of a shard once it has applied the log up to an index or, with 0, all that is committed.
 type Replicas func(ctx context.Context, shard uint32, after uint64) (*shard.Shard, error)
 
-// Logs says how far a node's copy of a shard is committed, if that copy may count towards a read index.
-type Logs func(shard uint32) (multiraft.Known, bool)
-
-func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]multiraft.Known, error) {
-	known := make(map[uint32]multiraft.Known, len(*shards))
-	for _, shard := range *shards {
-		if k, ok := logs(shard); ok {
-			known[shard] = k
-		}
-	}
-	return known, nil
-}
-
 // addressed is a request to the nodes of one cluster.
 type addressed[Request any] struct {
 	_       struct{} `cbor:",toarray"`
@@ -78,12 +63,14 @@ type Gate func(cluster uint64) error
 
 // Serve answers routers from a node's replicas.
 func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
-	on.Handle(knownMethod, answering(gate, logs.known))
+	for method, known := range map[string]rpc.Handler{knownMethod: answering(gate, logs.known), knownMethodV1: answering(gate, logs.knownV1)} {
+		on.HandleInline(method, func(body []byte, answer func([]byte, error)) { answer(known(context.Background(), body)) })
+	}
 	on.Handle(askMethod, answering(gate, replicas.ask))
 	on.Handle(locateMethod, answering(gate, replicas.locate))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
-	on.Handle(staysMethod, answering(gate, replicas.stays))
+	on.Handle(staysMethod, answering(gate, eachShardWhileWanted(replicas, staysOn)))
 	on.Handle(votesMethod, answering(gate, eachShard(replicas, (*shard.Shard).Votes)))
 	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
 	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))

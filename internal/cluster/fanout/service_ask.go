@@ -9,15 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/fairqueue"
+	"example.com/freezeframe/internal/lib/inturn"
 	"example.com/freezeframe/internal/lib/panics"
-	"example.com/freezeframe/internal/lib/stack"
 )
 
 type askRequest struct {
@@ -29,6 +27,7 @@ type askResponse struct {
 	Answer scan.Answer
 	Seen   map[int]uint64 // by lane
 	Absent []int
+	Idle   []int `cbor:",omitempty"`
 	// Room comes with the home lane's answer, and is no newer than it.
 	Room *command.Room
 }
@@ -36,7 +35,7 @@ type askResponse struct {
 func (a *askResponse) merge(b *askResponse) {
 	a.Answer.Merge(&b.Answer)
 	a.Room = cmp.Or(a.Room, b.Room)
-	a.Absent = append(a.Absent, b.Absent...)
+	a.Absent, a.Idle = append(a.Absent, b.Absent...), append(a.Idle, b.Idle...)
 	if a.Seen == nil {
 		a.Seen = map[int]uint64{}
 	}
@@ -46,28 +45,25 @@ func (a *askResponse) merge(b *askResponse) {
 func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResponse, error) {
 	var all askResponse
 	var merging sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lanesAtOnce)
-	for _, lane := range request.Lanes {
-		group.Go(func() (err error) {
-			stack.Grow()
-			defer panics.Panic(askMethod, &err)
-			replica, err := replicas(ctx, lane.Shard, lane.After)
-			if err != nil {
-				return err
-			}
-			one, err := queueForLane(ctx, replica, lane.Name, request.Question)
-			if err != nil {
-				return err
-			}
-			merging.Lock()
-			defer merging.Unlock()
-			all.merge(one)
-			return nil
-		})
-	}
-	return &all, group.Wait()
+	return &all, inturn.Each(ctx, request.Lanes, lanesAtOnce, helpAfter, func(ctx context.Context, lane laneRef) (err error) {
+		defer panics.Panic(askMethod, &err)
+		replica, err := replicas(ctx, lane.Shard, lane.After)
+		if err != nil {
+			return err
+		}
+		one, err := queueForLane(ctx, replica, lane.Name, request.Question)
+		if err != nil {
+			return err
+		}
+		merging.Lock()
+		defer merging.Unlock()
+		all.merge(one)
+		return nil
+	})
 }
+
+// helpAfter is how long a request's lanes or shards are answered in turn. Most take a tenth of that.
+const helpAfter = time.Millisecond
 
 // lanesAtOnce of one request may be in laneWork. Its bound counts lanes, so a few tickets on a room of many small ones would otherwise fill it.
 const lanesAtOnce = 32
@@ -108,5 +104,8 @@ func askLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q
 		return nil, err
 	}
 	one.Answer, one.Seen = *answer, map[int]uint64{lane.Number: replica.Begun()}
+	if answer.Idle && lane.Number > 0 {
+		one.Idle = []int{lane.Number}
+	}
 	return &one, nil
 }

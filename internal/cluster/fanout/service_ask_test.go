@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lane/scan"
@@ -21,6 +22,7 @@ func TestARequestOnManyLanesCannotFillTheQueue(t *testing.T) {
 		go func() {
 			_, _ = stalled.ask(t.Context(), &askRequest{Question: &scan.Question{}, Lanes: make([]laneRef, 5000)})
 		}()
+		time.Sleep(helpAfter)
 		if synctest.Wait(); begun.Load() != lanesAtOnce {
 			t.Errorf("%d lanes were begun at once", begun.Load())
 		}

@@ -5,14 +5,17 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 const signedOutMethod = "signed-out.v1"
 
-// SignOut ends a sign-in to the console, for every process. While 1.0.0 runs in the cluster, nothing can record that.
+var errNoSignOuts = apierr.New(apierr.Unavailable, "sign-ins can be checked once this process has reached a cluster of version 2")
+
+// SignOut ends a sign-in to the console, for every process.
 func (r *Router) SignOut(ctx context.Context, id string, until time.Time) error {
 	if r.cluster.ClusterVersion() < 2 {
-		return nil
+		return errNoSignOuts
 	}
 	_, err := r.propose(ctx, r.keyShard(id), command.KindSignOut, &command.SignOut{ID: id, Until: until.UnixMilli()})
 	return err
@@ -21,7 +24,7 @@ func (r *Router) SignOut(ctx context.Context, id string, until time.Time) error 
 // SignedOut reports whether a sign-in was ended.
 func (r *Router) SignedOut(ctx context.Context, id string) (bool, error) {
 	if r.cluster.ClusterVersion() < 2 {
-		return false, nil
+		return false, errNoSignOuts
 	}
 	return readShard[bool](ctx, r, r.keyShard(id), signedOutMethod, id)
 }

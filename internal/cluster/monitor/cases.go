@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -45,6 +45,8 @@ type docket struct {
 	pending        int
 	// strained says that reports and tickets need the time. Notes of trouble keep, so only the weightiest cases are judged.
 	strained bool
+	// overloaded says that reports do. Cases that are over then wait, as the backlog would have them judged again and again.
+	overloaded bool
 }
 
 // troubleAt is a trouble on a shard.
@@ -84,7 +86,7 @@ type result struct {
 }
 
 func newDocket(m *monitor) *docket {
-	atOnce := max(2, runtime.GOMAXPROCS(0)/2) // of each kind
+	atOnce := max(2, runtimetune.Cores()/2) // of each kind
 	return &docket{
 		monitor: m, all: map[incident.Case]*openCase{}, results: make(chan result, mostPending),
 		early: make(chan struct{}, atOnce), overdue: make(chan struct{}, atOnce),
@@ -190,7 +192,7 @@ func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Puls
 			return early
 		case slices.Contains(chosen, o) && d.pending < mostPending:
 			turns, early = d.early, early+1
-		case !o.isDue || d.pending >= mostPending-earlyInRound:
+		case !o.isDue || d.pending >= mostPending-earlyInRound, d.overloaded && d.pending >= strainedPending:
 			continue
 		}
 		o.judging, d.pending = true, d.pending+1

@@ -2,8 +2,10 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,10 +15,21 @@ import (
 
 const (
 	postsAtOnce = 16
-	// An event is tried again after a pause that doubles, and given up once it has failed and is so old.
+	// An event is tried again after a pause that doubles.
 	firstRetry, longestRetry = time.Second, 5 * time.Minute
-	giveUpAfter              = time.Hour
+	// A failing event is given up at this age, which is just before its shard would forget it.
+	giveUpAfter = shard.EventLife*time.Millisecond - 2*longestRetry
+	// So is one that has failed so often while the receiver took others, in about an hour. Enough of them would hold up the rest.
+	mostRefusals = 20
 )
+
+// ThrottledError is the failure of a post whose receiver asks for a pause in all posts.
+type ThrottledError struct {
+	Cause error
+	Pause time.Duration
+}
+
+func (e *ThrottledError) Error() string { return e.Cause.Error() }
 
 // courier has events delivered beside the rounds, so that a slow receiver holds up nothing.
 // An event leaves its shard only once it is done, so a crash can repeat it and cannot lose it.
@@ -24,13 +37,21 @@ type courier struct {
 	*monitor
 	mu       sync.Mutex
 	attempts map[string]*attempt // by the event's id
-	posting  int
+	// due is what the last round found, less what has been started since.
+	due     []*attempt
+	posting int
+	// resumes is when the receiver wants posts again, and delivered when it last took one.
+	resumes, delivered time.Time
 }
 
 type attempt struct {
+	event         *shard.PendingEvent
+	age           time.Duration
 	posting, done bool
-	listed, due   time.Time
-	pause         time.Duration
+	// listed, failed and next are the times of the last round that had it, of its last failure, and of its next attempt.
+	listed, failed, next time.Time
+	pause                time.Duration
+	refusals             int
 }
 
 func newCourier(m *monitor) *courier { return &courier{monitor: m, attempts: map[string]*attempt{}} }
@@ -40,6 +61,7 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, waiting := time.Now(), 0
+	c.due = nil
 	for id, p := range pulses {
 		if p == nil {
 			continue
@@ -49,40 +71,66 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 			e := &p.Events[i]
 			a := c.attempts[e.ID]
 			if a == nil {
-				a = new(attempt)
+				a = &attempt{event: e}
 				c.attempts[e.ID] = a
 			}
-			if a.listed = now; a.done {
+			if a.listed, a.age = now, time.Duration(p.Now-e.At)*time.Millisecond; a.done {
 				reviews[id].Delivered = append(reviews[id].Delivered, e.Key)
 				continue
 			}
-			if c.Deliver != nil && !heldUp[e.Incident.ID] && !a.posting && !now.Before(a.due) && c.posting < postsAtOnce {
-				a.posting, c.posting = true, c.posting+1
-				c.running.Go(func() { c.post(ctx, e, a, time.Duration(p.Now-e.At)*time.Millisecond) })
+			if c.Deliver != nil && !heldUp[e.Incident.ID] && !a.posting && !now.Before(a.next) {
+				c.due = append(c.due, a)
 			}
 			heldUp[e.Incident.ID], waiting = true, waiting+1
 		}
 	}
 	eventsWaiting.Set(float64(waiting))
 	maps.DeleteFunc(c.attempts, func(_ string, a *attempt) bool { return !a.posting && now.Sub(a.listed) > forgetAfter })
+	c.start(ctx)
 }
 
-func (c *courier) post(ctx context.Context, e *shard.PendingEvent, a *attempt, age time.Duration) {
-	err := c.Deliver(ctx, &e.Event)
+// start runs under the lock.
+func (c *courier) start(ctx context.Context) {
+	for ; len(c.due) > 0 && c.posting < postsAtOnce && !time.Now().Before(c.resumes) && ctx.Err() == nil; c.due = c.due[1:] {
+		a := c.due[0]
+		a.posting, c.posting = true, c.posting+1
+		c.running.Go(func() { c.post(ctx, a) })
+	}
+}
+
+func (c *courier) post(ctx context.Context, a *attempt) {
+	err := c.Deliver(ctx, &a.event.Event)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a.posting, c.posting, a.pause = false, c.posting-1, min(max(2*a.pause, firstRetry), longestRetry)
-	switch a.due = time.Now().Add(a.pause); {
+	a.posting, c.posting = false, c.posting-1
+	switch {
 	case err == nil:
-		a.done = true
+		a.done, c.delivered = true, time.Now()
 		posts.WithLabelValues("delivered").Inc()
-	case ctx.Err() != nil:
-	case age > giveUpAfter:
+		// Only success starts the next at once, so a receiver that is down gets few posts a round.
+		c.start(ctx)
+	case ctx.Err() == nil:
+		c.noteFailure(a, err)
+	}
+}
+
+func (c *courier) noteFailure(a *attempt, err error) {
+	now := time.Now()
+	a.pause = min(max(2*a.pause, firstRetry), longestRetry)
+	pause := a.pause - rand.N(a.pause/4) //nolint:gosec // jitter
+	if throttled, is := errors.AsType[*ThrottledError](err); is && now.Add(throttled.Pause).After(c.resumes) {
+		c.resumes = now.Add(throttled.Pause)
+	}
+	if c.delivered.After(a.failed) {
+		a.refusals++
+	}
+	a.failed, a.next = now, now.Add(pause)
+	if a.refusals >= mostRefusals || a.age > giveUpAfter {
 		a.done = true
 		posts.WithLabelValues("given_up").Inc()
-		slog.Error("giving up on telling the webhook", "event", e.ID, "error", err)
-	default:
-		posts.WithLabelValues("failed").Inc()
-		slog.Warn("cannot tell the webhook; trying again", "event", e.ID, "in", a.pause, "error", err)
+		slog.Error("giving up on telling the webhook", "event", a.event.ID, "error", err)
+		return
 	}
+	posts.WithLabelValues("failed").Inc()
+	slog.Warn("cannot tell the webhook; trying again", "event", a.event.ID, "in", max(pause, c.resumes.Sub(now)).Round(time.Millisecond), "error", err)
 }

@@ -50,7 +50,9 @@ type Config struct {
 	Audience incident.Audience
 	// OnDuty reports whether this node is the one to watch.
 	OnDuty func() bool
-	Now    func() time.Time
+	// Overloaded, if set, reports whether clients are being told to wait.
+	Overloaded func() bool
+	Now        func() time.Time
 }
 
 // monitor is one turn of duty. Only its rounds use its fields.
@@ -102,6 +104,7 @@ func (m *monitor) round(ctx context.Context) {
 	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true})
 	cancel()
 	m.cases.strained = time.Since(began) > slowPulse
+	m.cases.overloaded = m.Overloaded != nil && m.Overloaded()
 	relays := shard.SumRelays(pulses)
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))

@@ -47,10 +47,20 @@ func (a *admission) noteApplied(size int, took time.Duration) {
 	a.applied, a.busy = a.applied*kept+float64(size), a.busy*kept+took.Seconds()
 }
 
+// timeToApply is 0 while the machine has had too little work to tell.
+func (a *admission) timeToApply(bytes int64) time.Duration {
+	if !a.knowsSpeed() {
+		return 0
+	}
+	return time.Duration(float64(max(bytes, 0)) * a.busy / max(a.applied, 1) * float64(time.Second))
+}
+
+// knowsSpeed is false after a few ticks or registrations, which say nothing of a machine's speed with reports.
+func (a *admission) knowsSpeed() bool { return a.busy >= applyWithin.Seconds()/2 }
+
 // window is how much of the log may be unapplied: what is on its way to the disks, and applyWithin of the machine's work.
 func (a *admission) window() int64 {
-	// A few ticks or registrations say nothing of a machine's speed with reports.
-	if a.busy < applyWithin.Seconds()/2 {
+	if !a.knowsSpeed() {
 		return backlogBytes
 	}
 	return min(a.uncommitted+max(int64(a.applied/a.busy*applyWithin.Seconds()), leastWindow), backlogBytes)

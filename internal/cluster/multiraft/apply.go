@@ -185,6 +185,7 @@ func (g *Group) stillBehind() error {
 
 func (g *Group) applyOne(machine Machine, e *pb.Entry) (err error) {
 	var result []byte
+	g.begin(e.GetIndex())
 	if e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 {
 		if result, err = machine.Apply(e.GetIndex(), e.GetData()); err != nil {
 			return err

@@ -1,9 +1,16 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // cutEvery is how often the machine is asked how much of the log it still needs.
 const cutEvery = time.Second
+
+// spareDiskBytes is the log of a busy node from one seal to the next.
+const spareDiskBytes = 2 << 30
 
 // erasures are those that the log may still hold the bytes of, oldest first. One is noted at each cut at most.
 type erasures struct {
@@ -60,9 +67,15 @@ func (p *pin) allowance(now int, usual int64, keep uint64, lacks int64) (bytes i
 	return usual*pinFactor + p.sent/pinShare, true
 }
 
+// shortOfSpace reports whether a disk is too full to keep log for a copy that is away. That copy
+// can fetch history in its place, while a full disk would leave the shard with one copy that works.
+func shortOfSpace(disk vfs.DiskUsage, err error) bool {
+	return err == nil && disk.AvailBytes < min(spareDiskBytes, disk.TotalBytes/4)
+}
+
 // cut drops the entries that the machine has on disk, except a bounded amount that a follower still lacks.
 func (g *Group) cut() {
-	durable, erased := g.apply.machine.Durable(), g.apply.machine.Erased()
+	durable, erased, short := g.apply.machine.Durable(), g.apply.machine.Erased(), shortOfSpace(g.node.config.FS.GetDiskUsage(g.node.config.Dir))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a, config := &g.apply, &g.node.config
@@ -73,7 +86,7 @@ func (g *Group) cut() {
 	switch pinned, holds := a.pin.allowance(g.ticks, retain, g.follow.keep, g.log.BytesAfter(g.follow.keep)); {
 	case holds:
 		retain = pinned // erasures wait too, or a large shard could never be fetched
-	case a.erasures.olderThan(g.ticks - int(config.RetainErased/tick)):
+	case short, a.erasures.olderThan(g.ticks - int(config.RetainErased/tick)):
 		retain = 0
 	}
 	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.log.Damaged() {

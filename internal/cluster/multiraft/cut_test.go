@@ -1,6 +1,10 @@
 package multiraft
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func TestAPinLastsWhileItsCopyGetsOn(t *testing.T) {
 	const usual = 100
@@ -39,5 +43,16 @@ func TestErasuresAreDueInTurn(t *testing.T) {
 	}
 	if e.drop(e.latest - 1); len(e.pending) != 1 || cap(e.pending) > 2*maxErasures {
 		t.Errorf("%d are left of a flood, want the last", len(e.pending))
+	}
+}
+
+func TestADiskIsShortOfSpaceBelowAQuarterOrTwoGiB(t *testing.T) {
+	const gib = 1 << 30
+	for disk, want := range map[vfs.DiskUsage]bool{
+		{AvailBytes: gib, TotalBytes: 8 * gib}: true, {AvailBytes: 3 * gib, TotalBytes: 1000 * gib}: false, {AvailBytes: gib, TotalBytes: 2 * gib}: false,
+	} {
+		if shortOfSpace(disk, nil) != want || shortOfSpace(disk, vfs.ErrUnsupported) {
+			t.Errorf("%+v: want %v, and never on a disk that cannot tell", disk, want)
+		}
 	}
 }

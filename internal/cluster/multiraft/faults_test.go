@@ -282,3 +282,44 @@ func TestAnOperatorCanReleaseAnAnchor(t *testing.T) {
 		s.expectProgress()
 	})
 }
+
+// The two vouches may each start an era, or both the same one.
+func TestTwoCopiesThatAreVouchedForAfterABlackoutGoOn(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		for range 3 {
+			_, b, c := s.cast()
+			s.unruly = true
+			s.run(s.random.IntN(30))
+			s.unruly = false
+			for _, h := range s.hosts {
+				s.crash(h)
+			}
+			s.start(b)
+			s.start(c)
+			s.run(60)
+			b.group().Vouch()
+			s.run(s.random.IntN(3))
+			c.group().Vouch()
+			s.expectProgress()
+			s.mend()
+			s.expectProgress()
+		}
+	})
+}
+
+func TestAnElectionThatFailsIsRepeatedThoughOtherGroupsKeepTheDisksBusy(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		for _, h := range s.hosts {
+			h.node.syncing.Store(true)
+		}
+		leader := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.group() != nil && h.group().lead != nil })]
+		s.crash(leader)
+		s.run(2)
+		for _, h := range s.hosts {
+			if g := h.group(); g != nil {
+				g.do(g.sawElection) // as after a split vote
+			}
+		}
+		s.expectProgress()
+	})
+}

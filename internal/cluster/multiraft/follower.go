@@ -9,6 +9,9 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 )
 
+// voteSyncTicks is the longest that a first election waits for a busy disk. It doubles with each that fails.
+const voteSyncTicks = 30
+
 // following is what a replica knows of its leader, and when it will stand against it.
 // Raft's own election timer never runs: its random wait is up to twice the least one, and can split the vote.
 type following struct {
@@ -18,6 +21,8 @@ type following struct {
 	// elections counts those since a leader was last heard.
 	elections int
 	stood     bool // likewise
+	// syncWait is for how many more ticks the last of them may wait for the disk.
+	syncWait int
 	// commit is the leader's commit index, and keep the index that all its followers have.
 	commit, keep uint64
 	// announced is the last commit index in a heartbeat, with its term. It may have overtaken the entries.
@@ -67,6 +72,7 @@ func (g *Group) patience() int {
 // sawElection waits longer after each election that gives no leader: on a slow disk, votes take that long to sync.
 func (g *Group) sawElection() {
 	g.follow.campaignAt = g.ticks + g.patience()<<min(g.follow.elections, 3)
+	g.follow.syncWait = voteSyncTicks << min(g.follow.elections, 3)
 	if g.follow.elections++; g.follow.elections > 1 {
 		g.follow.campaignAt += g.random.IntN(staggerTicks + 1) // two replicas may have the same patience
 	}
@@ -74,8 +80,9 @@ func (g *Group) sawElection() {
 
 func (g *Group) tickFollower() {
 	// A vote counts only once it is synced, so an election is not called a failure while this disk is still at it.
-	if g.follow.elections > 0 && g.node.syncing.Load() {
-		g.follow.campaignAt++
+	// Other groups may keep the disk at it for ever, so the wait has an end.
+	if g.follow.elections > 0 && g.follow.syncWait > 0 && g.node.syncing.Load() {
+		g.follow.campaignAt, g.follow.syncWait = g.follow.campaignAt+1, g.follow.syncWait-1
 	}
 	if g.ticks >= g.follow.campaignAt+g.node.strain.slackTicks() && g.mayLead() {
 		if silent := g.ticks - g.follow.heardAt; g.follow.leader != 0 && !g.follow.stood {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,8 @@ type Group struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 	done   chan struct{}
+	// begun is the highest index that any of its machines has held or begun to apply. Only the machine's goroutine changes it.
+	begun atomic.Uint64
 
 	mu      sync.Mutex
 	raft    *raft.RawNode // nil in quarantine
@@ -238,6 +241,7 @@ func (g *Group) store(m *pb.Message) {
 	}
 	for _, e := range m.GetEntries() {
 		g.rate.bytes += len(e.GetData())
+		g.node.strain.traffic.bytes.Add(int64(len(e.GetData())))
 		if e.GetType() == pb.EntryConfChange {
 			g.knowledge.changeAt = max(g.knowledge.changeAt, e.GetIndex())
 		}

@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -32,7 +34,13 @@ type Known struct {
 	// Members tells one set of members, or one era, from another, and Voters is its size.
 	Members uint64
 	Voters  int
+	// Shown is no less than any index that this copy has ever acknowledged or let a reader see, or 0 if it does not say.
+	Shown uint64
+	// Lag is about how long its machine needs to reach Index.
+	Lag time.Duration
 }
+
+func (g *Group) begin(index uint64) { g.begun.Store(max(g.begun.Load(), index)) }
 
 // Known answers at once, whether or not there is a leader. It is false while the copy has not made up
 // for a restart, and while members change: two copies that know need not then meet every majority.
@@ -46,26 +54,41 @@ func (g *Group) Known() (Known, bool) {
 	known := Known{Index: commit, Self: g.id, Members: era(g.last().term)<<eraBits | m.seq, Voters: len(m.voters)}
 	if g.apply.machine != nil {
 		known.Applied = g.apply.index
+		known.Lag = g.admission.timeToApply(g.log.BytesAfter(g.apply.index) - g.log.BytesAfter(commit))
+	}
+	if g.recovery == nil {
+		// The refresher covers what it showed before a restart, and the last change what the copies that have left did.
+		known.Shown = max(g.begun.Load(), k.refresher.index, k.changeAt)
 	}
 	return known, refreshed && settled && g.ctx.Err() == nil
 }
 
 // ReadIndex returns the least index that is sure to cover all that was acknowledged, or read from
 // any copy, before the copies were asked. It is false unless a majority with the same members has answered.
+//
+// Where all have answered, it leaves out what is committed but nowhere applied. In an overload a reader would wait long for that.
 func ReadIndex(answers []Known) (uint64, bool) {
 	var least uint64
 	for _, highest := range answers {
-		var covered []placement.ReplicaID
-		for _, k := range answers {
-			if k.Members == highest.Members && k.Index <= highest.Index && !slices.Contains(covered, k.Self) {
-				covered = append(covered, k.Self)
-			}
+		if countCopies(answers, highest.Members, func(k Known) bool { return k.Index <= highest.Index }) > highest.Voters/2 {
+			least = min(cmp.Or(least, highest.Index), highest.Index)
 		}
-		if len(covered) > highest.Voters/2 && (least == 0 || highest.Index < least) {
-			least = highest.Index
+		if countCopies(answers, highest.Members, func(k Known) bool { return k.Shown != 0 && k.Shown <= highest.Shown }) == highest.Voters {
+			least = min(cmp.Or(least, highest.Shown), highest.Shown)
 		}
 	}
 	return least, least != 0
+}
+
+// countCopies counts the different copies with these members whose answers fit.
+func countCopies(answers []Known, members uint64, fits func(Known) bool) int {
+	var copies []placement.ReplicaID
+	for _, k := range answers {
+		if k.Members == members && fits(k) && !slices.Contains(copies, k.Self) {
+			copies = append(copies, k.Self)
+		}
+	}
+	return len(copies)
 }
 
 // share notes that a copy knows of commit. It judges by the members as of this copy's own commit index.

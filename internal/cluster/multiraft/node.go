@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,7 @@ import (
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -85,7 +85,7 @@ type Node struct {
 	// syncing means that a change has waited for its fsync for all of the last tick.
 	syncing atomic.Bool
 
-	applying background.Turns
+	applying *background.Turns
 	strain   strain
 	born     time.Time
 	tickedAt atomic.Int64 // since born
@@ -121,6 +121,7 @@ func Open(config Config) (*Node, error) {
 func open(config Config) (*Node, error) {
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
 	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
+	n.applying = background.NewTurns(background.Applying)
 	n.copyLimit = newThrottle(cmp.Or(config.CopyRate, DefaultCopyRate))
 	n.view.Store(&view{})
 	var err error
@@ -149,7 +150,7 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 	}
 	self := genesis.NodeAt(n.config.addr).ID
 	var restores errgroup.Group
-	restores.SetLimit(runtime.GOMAXPROCS(0))
+	restores.SetLimit(runtimetune.Cores())
 	for number, want := range genesis.Groups {
 		switch {
 		case want.On(self) == 0:
@@ -306,6 +307,7 @@ func (n *Node) Run(clockTrusted func() bool) {
 			if n.syncing.Load() {
 				n.flush(withSync) // the followers can commit without this disk
 			}
+			n.strain.traffic.tick()
 			n.strain.note(due)
 			due = time.Now().Add(skew.UntilNext(tick))
 			next.Reset(time.Until(due))

@@ -66,6 +66,7 @@ func (g *Group) openMachine() error {
 	var index uint64
 	if err == nil {
 		index = machine.Durable()
+		g.begin(index)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

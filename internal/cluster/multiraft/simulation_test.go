@@ -40,6 +40,8 @@ type simulation struct {
 	history map[uint64]string
 	acked   uint64
 	acks    []string
+	// shown is the highest index that a reader could have seen at any replica.
+	shown uint64
 	// forked suspends the checks while a mistaken vouch has left two histories.
 	forked bool
 }
@@ -284,13 +286,15 @@ func (s *simulation) work(h *host) {
 	if !g.apply.tried {
 		s.must(g.openMachine())
 	}
-	for g.apply.index < g.knowledge.shared {
+	// In turn, each machine is too busy for a few ticks, and sometimes all are.
+	busy := s.unruly && (s.now+int(g.id))%7 < 4
+	for g.apply.index < g.knowledge.shared && !busy {
 		s.must(g.applyCommitted(nil))
 	}
 	h.node.flush(prompt)
 }
 
-// read checks that any majority's answers cover what has been acknowledged.
+// read checks that any majority's answers cover what has been acknowledged, or could have been read.
 func (s *simulation) read() {
 	var answers []Known
 	for _, h := range s.awake() {
@@ -300,8 +304,8 @@ func (s *simulation) read() {
 			}
 		}
 	}
-	if index, ok := ReadIndex(answers); ok && index < s.acked && !s.forked {
-		s.t.Fatalf("tick %d: a read at index %d misses %d, which was acknowledged: %+v", s.now, index, s.acked, answers)
+	if index, ok := ReadIndex(answers); ok && index < max(s.acked, s.shown) && !s.forked {
+		s.t.Fatalf("tick %d: a read at index %d misses %d, which was acknowledged or applied: %+v", s.now, index, max(s.acked, s.shown), answers)
 	}
 }
 
@@ -353,6 +357,9 @@ func (l *list) Apply(index uint64, command []byte) ([]byte, error) {
 		l.t.Fatalf("tick %d: index %d held %q, and now %q", l.now, index, earlier, command)
 	}
 	l.history[index], l.commands[string(command)] = string(command), true
+	if !l.forked {
+		l.shown = max(l.shown, index)
+	}
 	return binary.LittleEndian.AppendUint64(nil, index), nil
 }
 

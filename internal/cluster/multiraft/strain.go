@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -36,6 +37,8 @@ type strain struct {
 	slack atomic.Int32
 	// lapse is the longest recent silence of a live leader, in ticks times forgetTicks.
 	lapse atomic.Int32
+	// traffic is the least slack.
+	traffic traffic
 }
 
 // note is called at the end of a tick's work.
@@ -66,11 +69,11 @@ func (s *strain) heardAfter(ticks int) {
 // With more than fewCores, ticks are late long before the cores are full. Reports that are held back
 // then only make a large room's tickets dearer, which makes the ticks later still.
 func (s *strain) narrow(window int64) int64 {
-	if runtime.GOMAXPROCS(0) > fewCores {
+	if runtimetune.Cores() > fewCores {
 		return window
 	}
 	return window * int64(bearableDelay) / min(max(s.delay.Load(), int64(bearableDelay)), mostNarrowing*int64(bearableDelay))
 }
 
 // slackTicks is what to add to each wait for a peer.
-func (s *strain) slackTicks() int { return int(s.slack.Load()) }
+func (s *strain) slackTicks() int { return int(max(s.slack.Load(), s.traffic.slack.Load())) }

@@ -34,7 +34,7 @@ type changes struct {
 type checkpoint struct {
 	index    uint64
 	counters counters
-	edits    edits
+	edits    layer
 	lanes    []sealedLane
 	erased   []uint64
 	purge    bool
@@ -118,6 +118,7 @@ func (s *Shard) writeUntilDone(c *checkpoint) error {
 		l.held.mu.Lock()
 		l.held.sealing, l.held.sealed = nil, c.index
 		l.held.mu.Unlock()
+		l.stretch.Release() // readers use it only under that lock
 	}
 	s.mu.Lock()
 	s.table.sealing = nil

@@ -96,7 +96,7 @@ func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *summary.Coun
 }
 
 func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *summary.Counts, err error) {
-	err = s.readSummary(b, func(_, stored history.Source) error {
+	err = s.readWindows(b, func(stored history.Source) error {
 		if stored.Size() == 0 {
 			return nil
 		}

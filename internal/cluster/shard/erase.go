@@ -43,10 +43,11 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 	}
 	if c.Participant != "" {
 		if h.lane.EraseName(c.Participant, joinedBy); tombstone {
-			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, now), logTime)
+			h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, cmp.Or(c.Repeats, now), logTime)
+			result.ErasedAt = now
 		} else if s.ClusterVersion() >= 2 {
-			// No later than the home's, which every registration that follows is at least as late as.
-			h.head.noteErasedName(c.Participant, cmp.Or(c.Repeats, c.Now), logTime)
+			// It is the home's time, which every registration that follows is at least as late as.
+			h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, cmp.Or(c.Repeats, c.Now), logTime)
 		}
 	} else {
 		h.head.Erasing = true
@@ -70,6 +71,8 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 		}
 		if tombstone {
 			s.table.put(tombstoneKey(c.Lane.Room), now)
+		} else if c.Lane.Number > 0 {
+			err = errors.Join(err, s.noteInLaneTombstone(c))
 		}
 		delete(s.lanes, h.id)
 		delete(s.ids, c.Lane)
@@ -81,6 +84,11 @@ func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
 
 // eraseAbsent leaves the tombstone of a repeated erasure even if the backup lacks the room, as the backend may still close its sessions.
 func (s *Shard) eraseAbsent(c *command.Erase) (command.Result, error) {
+	if c.Lane.Number > 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return command.Result{}, s.noteInLaneTombstone(c)
+	}
 	erasedAt, err := s.roomErasedAt(c.Lane.Room)
 	if err == nil && c.Participant == "" && c.Repeats > erasedAt {
 		s.mu.Lock()

@@ -39,13 +39,15 @@ type head struct {
 
 func (h *head) expired(logTime watermark.LogTime) bool { return h.Active < logTime.Expired-tokenLife }
 
-// held is a lane in memory.
+// held is a lane in memory. What a report needs comes first, and takes hotBytes.
 type held struct {
 	id uint64
 
+	touched, dirty bool // only Apply uses these
+
 	mu   sync.RWMutex
-	head head
 	lane *lane.Lane
+	head head
 	// sealing is on its way to history. Blocks up to the log index sealed are what lies behind it.
 	sealing *lane.Stretch
 	sealed  uint64
@@ -54,9 +56,8 @@ type held struct {
 	unasked atomic.Int32 // checkpoints that it was in since the last question
 
 	// Only Apply uses these.
-	overflow       overflow
-	touched, dirty bool
-	erased         bool
+	overflow overflow
+	erased   bool
 }
 
 // hold returns a lane, which it loads if need be, or nil if there is none. It runs under Shard.mu.

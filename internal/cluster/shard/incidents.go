@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -31,8 +30,8 @@ const (
 	longMs = incident.LongestMs + incident.SliceMs
 	// expiredAtOnce bounds the work of one review.
 	expiredAtOnce = 512
-	// eventLife, in ms, is for when no node has a webhook any more.
-	eventLife = 24 * 60 * 60 * 1000
+	// EventLife, in ms, is how long an event waits for the webhook.
+	EventLife = 24 * 60 * 60 * 1000
 )
 
 type storedCase struct {
@@ -106,22 +105,25 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	} else if found {
 		s.table.delete(key)
 	}
+	s.queueEvents(events, nth, judged.At)
+	return nil
+}
+
+// queueEvents adds the nth list of events of the command that is being applied. It runs under Shard.mu.
+func (s *Shard) queueEvents(events []incident.Event, nth int, at int64) {
 	for i, e := range events {
-		e.ID, e.At = fmt.Sprintf("msg_%s-%x-%d", e.Incident.ID, s.Begun(), i), judged.At
+		e.ID, e.At = fmt.Sprintf("msg_%s-%x-%d", e.Incident.ID, s.Begun(), i), at
 		place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(eventPrefix), s.Begun()), uint64(nth)<<32|uint64(i))
 		s.table.put(string(place), e)
 	}
-	return nil
 }
 
 // eachFrom visits in order the values under a prefix, from a key on, while visit asks for more. It runs under Shard.mu.
 func eachFrom[V any](t *table, prefix, from string, visit func(key string, value *V) (more bool)) (err error) {
 	edited := edits{}
-	for _, layer := range []edits{t.sealing, t.fresh} {
-		for key, value := range layer {
-			if strings.HasPrefix(key, prefix) && key >= from {
-				edited[key] = value
-			}
+	for key, value := range t.unsealed(prefix) {
+		if key >= from {
+			edited[key] = value
 		}
 	}
 	keys, more := slices.Sorted(maps.Keys(edited)), true
@@ -169,7 +171,7 @@ func (s *Shard) expireIncidents() error {
 		}
 	}
 	err := eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		old := e.At < logTime.Now-eventLife
+		old := e.At < logTime.Now-EventLife
 		if old {
 			gone = append(gone, key)
 		}
@@ -187,8 +189,10 @@ func (s *Shard) eraseIncidents(home *held) error {
 		s.votes.Erased()
 	}
 	var gone []string
+	var records []incident.Record
+	var undelivered []incident.Event
 	err := eachFrom(&s.table, casesOfLane(home.id), casesOfLane(home.id), func(key string, c *storedCase) bool {
-		gone = append(gone, key)
+		gone, records = append(gone, key), append(records, c.Records...)
 		for _, r := range c.Records {
 			gone = append(gone, incidentKey(&r.Incident))
 		}
@@ -199,13 +203,14 @@ func (s *Shard) eraseIncidents(home *held) error {
 	}
 	err = eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
 		if e.Incident.Room == home.head.Name.Room {
-			gone = append(gone, key)
+			gone, undelivered = append(gone, key), append(undelivered, *e)
 		}
 		return true
 	})
 	for _, key := range gone {
 		s.table.delete(key)
 	}
+	s.queueEvents(incident.Retract(records, undelivered), 0, s.LogTime().Now)
 	return err
 }
 

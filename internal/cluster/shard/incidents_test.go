@@ -105,6 +105,20 @@ func TestIncidentsAndEventsGoWithTheirRoomOrTheirTime(t *testing.T) {
 	expect("after the retention", 0)
 }
 
+func TestAnErasedRoomsOpenIncidentIsWithdrawn(t *testing.T) {
+	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})
+	defer v.shard.Close()
+	v.join("a", "s")
+	open := incident.Incident{ID: "i", Blame: verdict.Blame{Side: verdict.Sender, Culprit: "u-1"}, Room: "a", Start: start, Compared: 9}
+	v.judge(command.Judged{Case: incident.Case{Subject: incident.Subject{Room: "a"}, Slice: start / incident.SliceMs}, At: start, Incidents: []incident.Incident{open}})
+	waiting := func() []shard.PendingEvent { return must(v.shard.Pulse(&shard.PulseQuestion{Work: true})).Events }
+	v.do(command.Encode(command.KindReview, &command.Review{Delivered: [][]byte{waiting()[0].Key}}))
+	v.do(command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "a"}}))
+	if got := waiting(); len(got) != 1 || got[0].Type != incident.Withdrawn || got[0].Incident.ID != "i" || got[0].Incident.Room != "" {
+		t.Errorf("got %+v", got)
+	}
+}
+
 // Whatever a monitor believes, a provisional incident is judged again until the shard has stored a closed judgement.
 func TestAProvisionalIncidentStaysSuspect(t *testing.T) {
 	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})

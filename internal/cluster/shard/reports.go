@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"unsafe"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
@@ -17,6 +18,8 @@ const (
 	usualPartBytes = 96
 	keptBodyBytes  = 1 << 20
 )
+
+const hotBytes = unsafe.Offsetof(held{}.head) + unsafe.Offsetof(head{}.Erasing) + 1
 
 // recentLanes is several times the live lanes of a shard at the peak.
 const recentLanes = 4096
@@ -97,7 +100,7 @@ func (s *Shard) find(parts []command.Part, lanes []*held) (err error) {
 	recent := &s.saver.recent
 	for i := range parts {
 		lanes[i] = recent[parts[i].Address.Lane%recentLanes]
-		prefetch.Of(lanes[i]).Fetch()
+		prefetch.Front(lanes[i], hotBytes).Fetch()
 	}
 	for i, h := range lanes {
 		if id := parts[i].Address.Lane; h == nil || h.id != id {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -39,8 +38,7 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 	case err != nil:
 		return result, err
 	case void:
-		// No lane has the id 0, so these tokens work no better than those from before the erasure.
-		result.Places = slices.Repeat([]command.Place{{Address: command.Address{Shard: s.id}}}, len(c.Sessions))
+		result.Places = s.voidPlaces(len(c.Sessions))
 		return result, nil
 	case now == 0:
 		return refused(apierr.Unavailable, "no node trusts its clock yet")
@@ -138,11 +136,14 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 func (s *Shard) register(c *command.Register) (result command.Result, err error) {
 	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	h, err := s.byName(c.Lane)
+	if h == nil && err == nil {
+		h, err = s.createFurther(c, now)
+	}
 	if err != nil {
 		return result, err
-	}
-	if h == nil {
-		h = s.create(c.Lane, c.Floor, now)
+	} else if h == nil {
+		s.counters.Erased = s.Begun() // the log has the names again
+		return command.Result{Places: s.voidPlaces(len(c.Sessions))}, nil
 	}
 	if h.head.blankOvertaken(c) {
 		s.counters.Erased = s.Begun() // the log has the name again

@@ -19,6 +19,8 @@ const (
 	// catchUpWithin is how long a Cut waits for the checkpoint before it. A replica whose disk takes longer cuts later, and codes its own blocks.
 	catchUpWithin = 10 * time.Second
 	proposeWithin = 5 * time.Second
+	// mostSkipped is the most periods in a row that pass without a seal. See skipsAfter.
+	mostSkipped = 2
 )
 
 // sealer paces checkpoints. One is written at a time, beside Apply.
@@ -26,9 +28,11 @@ type sealer struct {
 	lastCut, sweepDue time.Time
 	cutAt             uint64  // the index of the last checkpoint, written or not
 	reportBytes       float64 // in the last shipment; only the seal under way uses it
+	highestRate       float64 // see shortfall
 	shipments         shipments
 	wanted, proposing atomic.Bool
 	busy              atomic.Bool
+	skips             int // set before busy is cleared
 	// failing says that the checkpoint under way has met a write error, and is trying again.
 	failing atomic.Bool
 	running sync.WaitGroup
@@ -116,11 +120,16 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 	if err := sealer.failed.Load(); err != nil {
 		return *err
 	}
+	if s.changed.due = s.onTime() || s.changed.due; sealer.busy.Load() {
+		return nil
+	}
 	// The log's time stands still while no clock is trusted.
-	s.changed.due = s.onTime() || s.changed.due || time.Since(sealer.lastCut) > 2*s.opt.SealEvery
+	s.changed.due = s.changed.due || time.Since(sealer.lastCut) > 2*time.Duration(1+sealer.skips)*s.opt.SealEvery
+	if s.changed.due && sealer.skips > 0 {
+		s.changed.due, sealer.skips = false, sealer.skips-1
+	}
 	due := s.changed.due || s.changed.bytes > sealBytes || s.changed.purge || sealer.wanted.Load()
 	switch {
-	case sealer.busy.Load():
 	case s.changed.order != nil, full, due && !s.cutsInLog():
 		s.checkpoint(index)
 	case due && s.opt.Shipper.Codes(s.id, ""):
@@ -133,14 +142,32 @@ func (s *Shard) checkpoint(index uint64) {
 	sealer := &s.sealer
 	sealer.wanted.Store(false)
 	sealer.busy.Store(true)
-	sealer.lastCut, sealer.cutAt = time.Now(), index
+	began := time.Now()
+	shortfall := sealer.shortfall(float64(s.changed.bytes) / max(began.Sub(sealer.lastCut), s.opt.SealEvery, 1).Seconds())
+	sealer.lastCut, sealer.cutAt = began, index
 	c := s.cut(index)
-	cutSeconds.Observe(time.Since(sealer.lastCut).Seconds())
+	cutSeconds.Observe(time.Since(began).Seconds())
 	sealer.running.Go(func() {
 		if err := s.writeUntilDone(c); err != nil {
 			sealer.failed.Store(&err)
 		}
+		sealer.skips = skipsAfter(time.Since(began), s.opt.SealEvery, shortfall)
 		sealer.failing.Store(false)
 		sealer.busy.Store(false)
 	})
+}
+
+// shortfall notes the log's bytes a second since the last checkpoint, and returns the highest recent rate as a multiple of that.
+func (s *sealer) shortfall(rate float64) float64 {
+	const kept = 0.95 // from one seal to the next
+	s.highestRate = max(rate, kept*s.highestRate)
+	return s.highestRate / max(rate, 1)
+}
+
+// skipsAfter is how many periods to let pass after a seal: one for each half period that it took.
+//
+// Much of a seal's cost is by session and not by report, so a starved node would otherwise do little else, and its followers would
+// still be sealing at the next cut. It skips only as far as the log has slowed, so a stretch takes no more memory than it did before.
+func skipsAfter(took, period time.Duration, shortfall float64) int {
+	return max(0, min(int(2*took/max(1, period)), int(min(shortfall, mostSkipped+1))-1))
 }

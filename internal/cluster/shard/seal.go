@@ -27,17 +27,19 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			return err
 		}
 	}
-	for key, value := range c.edits {
-		if value == nil {
-			commit.Delete([]byte(key))
-		} else {
-			commit.Put([]byte(key), value)
+	job := s.opt.Sealing.Start()
+	defer job.Stop()
+	for _, ofAKind := range c.edits {
+		for key, value := range ofAKind {
+			if job.Yield(); value == nil {
+				commit.Delete([]byte(key))
+			} else {
+				commit.Put([]byte(key), value)
+			}
 		}
 	}
 	put := func(key string, v any) { commit.Put([]byte(key), cborenc.Marshal(v)) }
 	put(countersKey, &c.counters)
-	job := s.opt.Sealing.Start()
-	defer job.Stop()
 	for _, l := range c.lanes {
 		job.Yield()
 		id := l.held.id

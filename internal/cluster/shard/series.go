@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	rowBytes, trackBytes = 64, 256
 	// keptRows holds a client's longest backlog, and keeps a flood from emptying the cache. A block has usualRows of a session.
 	keptRows, usualRows = 640, 32
+	// usualBlocks hold what a ticket of five minutes reads.
+	usualBlocks = 16
 )
 
 // seriesKey names one session's reports in one block.
@@ -59,22 +62,29 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 		}
 		shape := &row.Layout.Shape
 		if tracks += reportTracks + len(shape.Sent) + len(shape.Received); tracks <= maxAccountTracks {
+			if rows == nil {
+				rows = make(account.Rows, 0, min(keptRows, 2+ends.Length()/report.DefaultDur))
+			}
 			rows = append(rows, row)
 		}
 	}
+	sealed := make([]account.Rows, 0, usualBlocks)
 	err = v.eachBlock(ends, func(b history.Block) {
-		for _, row := range v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}) {
-			add(row)
-		}
+		sealed = append(sealed, v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}))
 	})
 	if len(v.wanted) > 0 || err != nil {
 		return nil, err
+	}
+	for _, series := range sealed {
+		for _, row := range series {
+			add(row)
+		}
 	}
 	unsealed := func(saved *lane.Saved) {
 		switch {
 		case !ends.Contains(saved.At.End):
 		case projected:
-			add(v.projector.Row(account.Row{Layout: saved.Layout, Bytes: saved.Row, At: saved.At}))
+			add(saved.Projected(&v.projector))
 		default:
 			add(account.Row{Layout: saved.Layout, Bytes: slices.Clone(saved.Row), At: saved.At})
 		}
@@ -147,7 +157,7 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 		return nil
 	}
 	if l.projected {
-		err = s.readSummary(l.block, func(projections, _ history.Source) error {
+		err = s.readSummary(l.block, func(projections, _ history.Source, _ bool) error {
 			if projections.Size() == 0 {
 				return nil
 			}

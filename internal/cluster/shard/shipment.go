@@ -23,8 +23,9 @@ const (
 	// fetchWithin is the most that a seal waits for a shipment. It is long, because a coder that is late is short of CPU,
 	// and so are the others. The call to one that is dead or paused fails in seconds.
 	fetchWithin = 2 * time.Minute
-	// keptShipments are kept for a replica that is behind or away.
-	keptShipments = 4
+	// keptShipments are kept for a replica that is behind or away. They reach as far back as the log that is kept for it,
+	// since one that must code its own blocks has three times the sealing to do while it catches up.
+	keptShipments = 8
 	// mostReportBytes bounds the guess at a shipment's size. A few reports take more each than many.
 	mostReportBytes = 32
 )

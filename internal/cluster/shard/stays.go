@@ -114,11 +114,9 @@ func (s *Shard) unsealedPostings(terms []string) edits {
 	found := edits{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, layer := range []edits{s.table.sealing, s.table.fresh} {
-		for key, value := range layer {
-			if value != nil && strings.HasPrefix(key, postingPrefix) && slices.Contains(hashes, key[hashAt:hashAt+termHashBytes]) {
-				found[key] = value
-			}
+	for key, value := range s.table.unsealed(postingPrefix) {
+		if value != nil && slices.Contains(hashes, key[hashAt:hashAt+termHashBytes]) {
+			found[key] = value
 		}
 	}
 	return found

@@ -18,9 +18,9 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// fillGallery has 15 people send and 3 only watch. In second 5 nothing arrives, and in second 6 only the last track does.
-func fillGallery(s *shard.Shard, seal bool) (people []string) {
-	const senders, watchers, seconds = 15, 3, 12
+// fillGallery has some people send and 3 only watch. In second 5 nothing arrives, and in second 6 only the last track does.
+func fillGallery(s *shard.Shard, senders int, seal bool) (people []string) {
+	const watchers, seconds = 3, 12
 	assign := command.Assign{Room: lane.Room, Now: start, LaneSize: 100}
 	for i := range senders + watchers {
 		people = append(people, fmt.Sprint("u-", i))
@@ -56,18 +56,24 @@ func fillGallery(s *shard.Shard, seal bool) (people []string) {
 	return people
 }
 
-func TestAGallerysProjectionsAreTheSameFromMemoryAndFromHistory(t *testing.T) {
+func TestAGallerysProjectionsAreTheSameFromMemoryAndFromHistory(t *testing.T) { testGallery(t, 15) }
+
+// The outage of so many makes windows of over 64 KiB.
+func TestALargeGallerysWindowsArePacked(t *testing.T) { testGallery(t, 70) }
+
+func testGallery(t *testing.T, senders int) {
 	steady, disk := open(vfs.NewMem(), time.Hour), vfs.NewMem()
 	defer steady.Close()
-	people := fillGallery(steady, false)
+	people := fillGallery(steady, senders, false)
 	sealer := open(disk, time.Microsecond)
-	fillGallery(sealer, true)
+	fillGallery(sealer, senders, true)
 	_ = sealer.Close()
 	cold := open(disk, time.Hour)
 	defer cold.Close()
 
 	span := clock.Span{From: start, To: start + 60_000}
 	q := scan.Question{Accounts: &scan.AccountsQuestion{Participants: people, Ends: span}, Windows: &window.Query{Grids: []window.Grid{{Span: span}}}}
+	q.Windows.Moments = []window.Moment{{At: start + 5500, Limit: 5, Until: span.To, Sending: []window.Stream{{From: people[0], Track: "0", Kind: report.Video}}}}
 	whole := must(steady.Ask(lane, &q))
 	// Of all but one person, the rules get only a track that says whether anything arrived.
 	want := whole.Accounts.Unpack()
@@ -88,6 +94,9 @@ func TestAGallerysProjectionsAreTheSameFromMemoryAndFromHistory(t *testing.T) {
 		}
 		if diff := cmp.Diff(whole.Windows.Grids[0].Series(), got.Windows.Grids[0].Series()); diff != "" {
 			t.Errorf("the grids differ: %s", diff)
+		}
+		if diff := cmp.Diff(whole.Windows.Moments, got.Windows.Moments); diff != "" || got.Windows.Moments[0].Hit != len(people) {
+			t.Errorf("the moments differ, or %d were hit: %s", got.Windows.Moments[0].Hit, diff)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
 	"strings"
 
@@ -36,10 +37,13 @@ func nameKey(name command.LaneName) string {
 // edits is values by key. Nil deletes the key.
 type edits map[string][]byte
 
+// layer is edits by their keys' first byte. A burst of joins makes a million, and a search for another kind must not go through them.
+type layer map[byte]edits
+
 // table is the store's keys as they will be once all that is applied has been sealed.
 type table struct {
 	store          *history.Store
-	fresh, sealing edits
+	fresh, sealing layer
 }
 
 func (t *table) put(key string, v any) { t.set(key, cborenc.Marshal(v)) }
@@ -48,15 +52,18 @@ func (t *table) delete(key string) { t.set(key, nil) }
 
 func (t *table) set(key string, value []byte) {
 	if t.fresh == nil {
-		t.fresh = edits{}
+		t.fresh = layer{}
 	}
-	t.fresh[key] = value
+	if t.fresh[key[0]] == nil {
+		t.fresh[key[0]] = edits{}
+	}
+	t.fresh[key[0]][key] = value
 }
 
 func (t *table) get(key string, into any) (found bool, err error) {
-	value, edited := t.fresh[key]
+	value, edited := t.fresh[key[0]][key]
 	if !edited {
-		value, edited = t.sealing[key]
+		value, edited = t.sealing[key[0]][key]
 	}
 	if !edited {
 		value, err = t.store.Get([]byte(key))
@@ -70,6 +77,19 @@ func (t *table) get(key string, into any) (found bool, err error) {
 	return true, nil
 }
 
+// unsealed yields the edits whose keys start with prefix. Of two with one key, the later one stands.
+func (t *table) unsealed(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, l := range []layer{t.sealing, t.fresh} {
+			for key, value := range l[prefix[0]] {
+				if strings.HasPrefix(key, prefix) && !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // under returns the keys that start with prefix, and their values.
 func (t *table) under(prefix string) (edits, error) {
 	found := edits{}
@@ -77,13 +97,7 @@ func (t *table) under(prefix string) (edits, error) {
 		found[string(key)] = append([]byte(nil), value...)
 		return nil
 	})
-	for _, layer := range []edits{t.sealing, t.fresh} {
-		for key, value := range layer {
-			if strings.HasPrefix(key, prefix) {
-				found[key] = value
-			}
-		}
-	}
+	maps.Insert(found, t.unsealed(prefix))
 	maps.DeleteFunc(found, func(_ string, value []byte) bool { return value == nil })
 	return found, err
 }

@@ -32,15 +32,15 @@ func (s *Shard) roomErasedAt(room string) (at int64, err error) {
 	return at, err
 }
 
-// noteErasedName replaces the map, as a checkpoint may share it.
-func (h *head) noteErasedName(participant string, at int64, logTime watermark.LogTime) {
+// withErasedName returns a new map, as a checkpoint may share the old one.
+func withErasedName(before map[uint64]int64, participant string, at int64, logTime watermark.LogTime) map[uint64]int64 {
 	names := map[uint64]int64{idHash(participant): at}
-	for hash, earlier := range h.ErasedNames {
+	for hash, earlier := range before {
 		if !tombstoneExpired(earlier, logTime) {
 			names[hash] = max(earlier, names[hash])
 		}
 	}
-	h.ErasedNames = names
+	return names
 }
 
 func closing(s report.Session) bool { return s.LeftAt != 0 }
@@ -111,12 +111,26 @@ func (h *head) blankOvertaken(c *command.Register) (blanked bool) {
 	return blanked
 }
 
+// voidPlaces answers a registration that an erasure has made void. No lane has the id 0, so its tokens work no better than those from before.
+func (s *Shard) voidPlaces(sessions int) []command.Place {
+	return slices.Repeat([]command.Place{{Address: command.Address{Shard: s.id}}}, sessions)
+}
+
 // expiredTombstones finds the keys of the stored tombstones that already count as absent.
-func (s *Shard) expiredTombstones(logTime watermark.LogTime) (keys []string, err error) {
-	err = s.store.Scan([]byte(tombstonePrefix), func(key, value []byte) error {
-		var at int64
-		err := cborenc.Unmarshal(value, &at)
-		if err == nil && tombstoneExpired(at, logTime) {
+func (s *Shard) expiredTombstones(logTime watermark.LogTime) ([]string, error) {
+	rooms, err := expiredUnder(s, tombstonePrefix, logTime, func(at int64) int64 { return at })
+	if err != nil {
+		return nil, err
+	}
+	lanes, err := expiredUnder(s, laneTombstonePrefix, logTime, func(t laneTombstone) int64 { return t.At })
+	return append(rooms, lanes...), err
+}
+
+func expiredUnder[T any](s *Shard, prefix string, logTime watermark.LogTime, erasedAt func(T) int64) (keys []string, err error) {
+	err = s.store.Scan([]byte(prefix), func(key, value []byte) error {
+		var tombstone T
+		err := cborenc.Unmarshal(value, &tombstone)
+		if err == nil && tombstoneExpired(erasedAt(tombstone), logTime) {
 			keys = append(keys, string(key))
 		}
 		return err

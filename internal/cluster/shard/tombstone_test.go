@@ -46,14 +46,56 @@ func TestAnOvertakenRegistrationBringsNoNameBackToAFurtherLane(t *testing.T) {
 	d.upgrade()
 	d.tick()
 	further := command.LaneName{Room: "large", Home: 9, Number: 1}
-	register := func(id string, now int64) {
-		d.do(command.KindRegister, &command.Register{Lane: further, Now: now, Sessions: []report.Session{{ID: id, Participant: "u-1", Name: "Anna"}}})
-	}
-	register("first", start)
+	d.registerIn(further, start, "first", "u-1")
 	d.do(command.KindErase, &command.Erase{Lane: further, Participant: "u-1", Now: start + 1000})
-	register("late", start+1)
-	register("next", start+1000)
-	if got := d.find(scan.StaysQuestion{Name: "Anna", Span: clock.Always}); !slices.Equal(got, []string{"large/next"}) {
-		t.Errorf("the name is in %v", got)
+	d.registerIn(further, start+1, "late", "u-1")
+	d.registerIn(further, start+1000, "next", "u-1")
+	d.expectName("large/next")
+}
+
+func TestAnErasureWaitsForAFurtherLaneThatIsNotMadeYet(t *testing.T) {
+	further := command.LaneName{Room: "large", Home: 9, Number: 1}
+	for _, sealed := range []bool{false, true} {
+		d := newDirectory(t, vfs.NewMem(), "/shard")
+		d.upgrade()
+		d.tick()
+		d.do(command.KindErase, &command.Erase{Lane: further, Participant: "u-1", Now: start + 1000})
+		if sealed {
+			d.seal()
+		}
+		d.registerIn(further, start, "other", "u-2")
+		d.registerIn(further, start, "late", "u-1")
+		d.registerIn(further, start+1000, "next", "u-1")
+		d.expectName("large/next", "large/other")
+	}
+}
+
+func TestALateRegistrationDoesNotMakeAFurtherLaneOfAnErasedRoom(t *testing.T) {
+	for _, made := range []bool{false, true} {
+		d := newDirectory(t, vfs.NewMem(), "/shard")
+		d.upgrade()
+		d.tick()
+		erased, again := command.LaneName{Room: "large", Home: 9, Number: 1}, command.LaneName{Room: "large", Home: 10, Number: 1}
+		if made {
+			d.registerIn(erased, start, "first", "u-1")
+		}
+		d.do(command.KindErase, &command.Erase{Lane: erased, Now: start + 1000})
+		d.registerIn(erased, start, "late", "u-1")
+		d.registerIn(erased, start+2000, "by a fast clock", "u-1")
+		d.registerIn(again, start+2000, "next", "u-1")
+		d.expectName("large/next")
+	}
+}
+
+// registerIn adds somebody called Anna to a further lane.
+func (d *directory) registerIn(lane command.LaneName, now int64, session, participant string) {
+	d.do(command.KindRegister, &command.Register{Lane: lane, Now: now, Sessions: []report.Session{{ID: session, Participant: participant, Name: "Anna"}}})
+}
+
+func (d *directory) expectName(sessions ...string) {
+	d.tb.Helper()
+	got := d.find(scan.StaysQuestion{Name: "Anna", Span: clock.Always})
+	if slices.Sort(got); !slices.Equal(got, sessions) {
+		d.tb.Errorf("the name is in %v, want %v", got, sessions)
 	}
 }

@@ -6,8 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
@@ -19,8 +18,8 @@ import (
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/inturn"
 	"example.com/freezeframe/internal/lib/panics"
-	"example.com/freezeframe/internal/lib/stack"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -71,23 +70,21 @@ func (s *Shard) AskPausing(ctx context.Context, name command.LaneName, q *scan.Q
 // loaders is how many blocks one question reads at once, and archiveLoaders how many if it waits for the archive.
 const loaders, archiveLoaders = 4, 32
 
+// helpAfter is how long a question reads its blocks in turn. A ticket's usual dozen then take no other goroutine.
+const helpAfter = 2 * time.Millisecond
+
 func (v *view) load() error {
-	var group errgroup.Group
-	if group.SetLimit(loaders); v.archived {
-		group.SetLimit(archiveLoaders)
+	atOnce, patience, wanted := loaders, helpAfter, v.wanted
+	if v.wanted, v.seriesLoads = nil, nil; v.archived {
+		atOnce, patience = archiveLoaders, 0
 	}
-	for _, load := range v.wanted {
-		group.Go(func() (err error) {
-			stack.Grow()
-			defer panics.Panic("reading a block", &err)
-			if err := v.givenUp(); err != nil {
-				return err
-			}
-			return load()
-		})
-	}
-	v.wanted, v.seriesLoads = nil, nil
-	return group.Wait()
+	return inturn.Each(context.Background(), wanted, atOnce, patience, func(_ context.Context, load func() error) (err error) {
+		defer panics.Panic("reading a block", &err)
+		if err := v.givenUp(); err != nil {
+			return err
+		}
+		return load()
+	})
 }
 
 // view is a lane as scan sees it: history, the stretch on its way there, the open stretch, and the waiting reports.
@@ -174,25 +171,28 @@ func (v *view) Windows(need *summary.Need) (sets []*summary.Set, err error) {
 	if need.Ends.Empty() {
 		return nil, nil
 	}
-	err = v.eachBlock(need.Ends, func(b history.Block) {
-		var set *summary.Set
-		if loaded := v.windows[b.Index]; loaded != nil {
-			set = *loaded
-		}
-		if set == nil {
-			set = v.shard.opt.Windows.get(blockKey{v.shard.store, b.Lane, b.Index})
-		}
-		if v.windows[b.Index], sets = &set, append(sets, set); set == nil || set.Lacks(need) {
-			v.wanted = append(v.wanted, func() (err error) {
-				set, err = v.shard.loadWindows(b, set, need)
-				return err
-			})
-		}
-	})
+	err = v.eachBlock(need.Ends, func(b history.Block) { sets = append(sets, v.sealedWindows(b, need)) })
 	if len(v.wanted) > 0 {
 		return nil, err
 	}
 	return append(sets, v.unsealedWindows(need.Ends)...), err
+}
+
+// sealedWindows returns a block's windows, and notes if they must be read first.
+func (v *view) sealedWindows(b history.Block, need *summary.Need) (set *summary.Set) {
+	if loaded := v.windows[b.Index]; loaded != nil {
+		set = *loaded
+	}
+	if set == nil {
+		set = v.shard.opt.Windows.get(blockKey{v.shard.store, b.Lane, b.Index})
+	}
+	if v.windows[b.Index] = &set; set == nil || set.Lacks(need) {
+		v.wanted = append(v.wanted, func() (err error) {
+			set, err = v.shard.loadWindows(b, set, need)
+			return err
+		})
+	}
+	return set
 }
 
 func (v *view) unsealedWindows(ends clock.Span) (sets []*summary.Set) {

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/ttlcache"
@@ -48,7 +49,7 @@ const unusedLife = 120_000
 func (c *WindowCache) age(now int64) {
 	if c != nil {
 		c.sets.Age(now, unusedLife)
-		c.scans.Age(now, unusedLife)
+		c.scans.Age(now)
 	}
 }
 
@@ -57,6 +58,19 @@ func (v *view) ScanCache() *window.ScanCache {
 		return nil
 	}
 	return v.shard.opt.Windows.scans
+}
+
+// Outlines reads no block. If it cannot list them, it leaves the reason to Windows.
+func (v *view) Outlines(ends clock.Span) []*summary.Set {
+	blocks, err := v.held.blocks(v.shard.store, ends)
+	if err != nil {
+		return nil
+	}
+	sets := make([]*summary.Set, len(blocks))
+	for i, b := range blocks {
+		sets[i] = summary.Outline(b.Index, b.Ends)
+	}
+	return append(sets, v.unsealedWindows(ends)...)
 }
 
 func (c *WindowCache) get(key blockKey) *summary.Set {
@@ -94,9 +108,9 @@ func (c *WindowCache) putCounts(key countsKey, counts *summary.Counts) {
 // A small lane's were not kept, and another release's do not fit these rules, so those are worked out from the reports.
 func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Need) (*summary.Set, error) {
 	fresh := set == nil
-	err := s.readSummary(b, func(_, stored history.Source) (err error) {
+	err := s.readWindows(b, func(stored history.Source) (err error) {
 		if fresh && stored.Size() > 0 {
-			set, err = summary.Open(stored)
+			set, err = openWindows(stored)
 		}
 		if set == nil {
 			return err
@@ -112,10 +126,12 @@ func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Nee
 			set.Add(e.Slot, e.At, e.Layout, e.Row)
 			return nil
 		})
-		set.Freeze()
 	}
 	if err != nil {
 		return nil, err
+	}
+	if fresh {
+		set.KeepAs(b.Index)
 	}
 	s.opt.Windows.put(blockKey{s.store, b.Lane, b.Index}, set)
 	return set, nil

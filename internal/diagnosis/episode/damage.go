@@ -40,7 +40,7 @@ type Damage struct {
 // describe finds the episode's core and nature in its viewer's viewings.
 func (s *Episode) describe(watched []*viewing) {
 	s.viewings = watched
-	viewings := slices.DeleteFunc(slices.Clone(watched), func(v *viewing) bool { return v.From != s.From })
+	viewings := ofSender(watched, s.From)
 	var all, network []clock.Span
 	slides := 0
 	for _, l := range s.Losses {
@@ -111,7 +111,7 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 			continue
 		}
 		lostMs, hurt = lostMs+b.lostMs, hurt+1
-		n.Uncounted = n.Uncounted && !b.booksDamage()
+		n.Uncounted = n.Uncounted && !booksDamage(&b.Sample)
 		n.Jittery = n.Jittery || samples[0].usual.known && count(b.jitter) >= samples[0].usual.jitter+jitterMs
 		n.Short[kind] = n.Short[kind] || b.short()
 		if b.Dark() && (n.darkBy == 0 || b.span.From < n.darkBy) {
@@ -148,37 +148,41 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 // findIntact notes the other senders whom the viewer got without a sign of trouble during the episode.
 func (s *Episode) findIntact(viewings []*viewing) {
 	core := s.CoreSpan()
-	flowing, troubled := map[string]bool{}, map[string]bool{s.From: true}
-	var senders []string
+	// Of a client that keeps inventing ids, few streams are of that time.
+	near := make([]*viewing, 0, min(len(viewings), report.MaxTracks))
 	for _, v := range viewings {
-		var covered, signs int64
-		during := v.within(core)
-		if len(during) == 0 && !core.Empty() {
-			continue
+		if core.Empty() || v.reach.To > core.From && v.reach.From < core.To {
+			near = append(near, v)
 		}
-		senders = append(senders, v.From)
-		for _, b := range during {
-			switch ms := b.span.Intersect(core).Length(); {
-			case b.excused:
-			case b.lostMs > 0 || b.sign == symptom.Lossy || b.sign == symptom.Hurt:
-				troubled[v.From] = true
-			case b.sign == symptom.Light:
-				signs += ms
-			case b.sign == symptom.Fine:
-				covered += ms
-			}
-		}
-		if v.From == s.From && !slices.Contains(s.streams, v.Stream) && 4*covered >= 3*core.Length() {
-			s.SiblingIntact = s.SiblingIntact || !slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.sign != symptom.Fine || b.pps() == 0 }) &&
-				slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.pps() > pausePackets*1000 })
-		}
-		// Only a track as easily hurt as the lost ones speaks for the viewer's link.
-		comparable := v.Kind != report.Audio || s.Speech && s.Severe()
-		flowing[v.From] = flowing[v.From] || comparable && 4*covered >= 3*core.Length()
-		troubled[v.From] = troubled[v.From] || 2*signs > core.Length()
 	}
-	for _, from := range slices.Compact(senders) {
-		if flowing[from] && !troubled[from] {
+	for from, own := range bySender(near) {
+		flowing, troubled := false, from == s.From
+		for _, v := range own {
+			first, end := v.overlapping(core)
+			if first == end && !core.Empty() || troubled && from != s.From {
+				continue
+			}
+			var covered, signs int64
+			for i := first; i < end; i++ {
+				switch b := v.at(i); {
+				case b.excused:
+				case b.lostMs > 0 || b.sign == symptom.Lossy || b.sign == symptom.Hurt:
+					troubled = true
+				case b.sign == symptom.Light:
+					signs += b.span.Intersect(core).Length()
+				case b.sign == symptom.Fine:
+					covered += b.span.Intersect(core).Length()
+				}
+			}
+			if from == s.From && !slices.Contains(s.streams, v.Stream) && 4*covered >= 3*core.Length() {
+				s.SiblingIntact = s.SiblingIntact || !slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.sign != symptom.Fine || b.pps() == 0 }) &&
+					slices.ContainsFunc(v.within(core), func(b *sample) bool { return b.pps() > pausePackets*1000 })
+			}
+			// Only a track as easily hurt as the lost ones speaks for the viewer's link.
+			comparable := v.Kind != report.Audio || s.Speech && s.Severe()
+			flowing, troubled = flowing || comparable && 4*covered >= 3*core.Length(), troubled || 2*signs > core.Length()
+		}
+		if flowing && !troubled {
 			s.Intact = append(s.Intact, from)
 		}
 	}

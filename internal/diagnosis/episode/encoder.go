@@ -1,6 +1,8 @@
 package episode
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
@@ -11,7 +13,7 @@ import (
 // starvedOfCPU returns when, by the sender's account, the processor held a camera to a fraction of its usual frames.
 // Viewers may book no freeze for that, as the few frames come evenly.
 func (s *Sender) starvedOfCPU(stream window.Stream) []Loss {
-	return s.dropsOf(stream, func(d *drop) bool {
+	return s.dropsOf(stream, func(d drop) bool {
 		// Not every browser says why, but none makes a slideshow of a camera by choice.
 		slideshow := d.frames > 0 && d.frames < symptom.SlideshowFPS*1000 && 3*d.frames <= d.usual
 		return slideshow || d.cpu && stat.Percent(d.frames, d.usual) <= collapsePercent
@@ -21,7 +23,7 @@ func (s *Sender) starvedOfCPU(stream window.Stream) []Loss {
 // shortOfFrames returns when a camera made fewer frames than backing off leaves it, or half of them for want of CPU.
 // Only a freeze counter could show that those came evenly.
 func (s *Sender) shortOfFrames(stream window.Stream) spans {
-	return spansOf(s.dropsOf(stream, func(d *drop) bool {
+	return spansOf(s.dropsOf(stream, func(d drop) bool {
 		kept := stat.Percent(d.frames, d.usual)
 		return kept <= collapsePercent || d.cpu && kept <= backoffPercent
 	}))
@@ -34,12 +36,12 @@ type drop struct {
 }
 
 // dropsOf returns the frames that a camera lost in the reports that pass the test.
-func (s *Sender) dropsOf(stream window.Stream, counts func(*drop) bool) (losses []Loss) {
+func (s *Sender) dropsOf(stream window.Stream, counts func(drop) bool) (losses []Loss) {
 	if !s.knows(stream) || stream.Kind != report.Video {
 		return nil
 	}
 	for _, a := range s.accounts {
-		var usual []int64
+		usual := make([]int64, 0, usualReports)
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			t := sentIn(r, stream.Track)
@@ -48,10 +50,10 @@ func (s *Sender) dropsOf(stream window.Stream, counts func(*drop) bool) (losses 
 			}
 			interval := r.Interval()
 			d := drop{frames: rate(t.Frames, interval.Length()), usual: stat.Median(usual), cpu: t.Limited == report.LimitCPU}
-			if len(usual) > 0 && counts(&d) {
+			if len(usual) > 0 && counts(d) {
 				losses = append(losses, Loss{Stream: stream, Span: interval, LostMs: interval.Length() * (100 - stat.Percent(d.frames, d.usual)) / 100})
 			} else if !d.cpu {
-				usual = append(usual[max(0, len(usual)-usualReports+1):], d.frames)
+				usual = append(slices.Delete(usual, 0, len(usual)/usualReports), d.frames)
 			}
 		}
 	}

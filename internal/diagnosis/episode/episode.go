@@ -3,7 +3,6 @@ package episode
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -54,6 +53,11 @@ func (s *Episode) CoreSpan() clock.Span {
 
 func (s *Episode) Severe() bool { return s.Outage || s.HarmPercent >= SeverePercent }
 
+// OnlySender reports whether it is a viewer's, who took in no other sender meanwhile.
+func (s *Episode) OnlySender() bool {
+	return s.Viewer != nil && !slices.ContainsFunc(s.viewings, func(v *viewing) bool { return v.From != s.From && len(v.within(s.Span)) > 0 })
+}
+
 // Cost is the picture and speech that the episode lost within a span.
 func (s *Episode) Cost(span clock.Span) (ms int64) {
 	for _, l := range s.Losses {
@@ -64,15 +68,10 @@ func (s *Episode) Cost(span clock.Span) (ms int64) {
 
 // episodesOf finds the costliest noticeable episodes of the span in one session's measured viewings, which are sorted by sender.
 func episodesOf(viewings []*viewing, span clock.Span) (episodes []*Episode) {
-	for rest := viewings; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].From == rest[0].From {
-			n++
-		}
+	for _, own := range bySender(viewings) {
 		for _, doubtful := range []bool{false, true} {
-			episodes = append(episodes, cluster(rest[:n], doubtful)...)
+			episodes = append(episodes, cluster(own, doubtful)...)
 		}
-		rest = rest[n:]
 	}
 	episodes = costliest(episodes, span)
 	for _, s := range episodes {
@@ -187,14 +186,4 @@ func (s *Episode) weigh() bool {
 
 func Noticeable(kind report.Kind, lostMs int64) bool {
 	return lostMs >= NoticeMs || kind == report.Audio && lostMs >= noticeSpeechMs
-}
-
-// within returns the samples that overlap the span.
-func (v *viewing) within(span clock.Span) (samples []*sample) {
-	// Samples are in order of seq, and so of time, unless a clock is wild.
-	first := sort.Search(len(v.samples), func(i int) bool { return v.samples[i].span.To > span.From })
-	for i := first; i < len(v.samples) && v.samples[i].span.From < span.To; i++ {
-		samples = append(samples, &v.samples[i])
-	}
-	return samples
 }

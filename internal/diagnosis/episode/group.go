@@ -26,6 +26,17 @@ func (h *Group) cost(span clock.Span) (ms int64) {
 	return ms
 }
 
+// Span covers all its episodes.
+func (h *Group) Span() (span clock.Span) {
+	for _, s := range h.Episodes {
+		span = span.Cover(s.Span)
+	}
+	return span
+}
+
+// vague reports whether the viewer's own reports cannot date it.
+func (h *Group) vague() bool { return h.Episodes[0].Coarse || h.Episodes[0].ErrMs > VagueErrMs }
+
 // GroupsOf groups the episodes that cost something in the span. The costliest come first, and the doubtful last.
 func GroupsOf(episodes []*Episode, span clock.Span) (groups []*Group) {
 	for _, s := range costliest(episodes, span) {
@@ -101,8 +112,7 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 	for _, s := range episodes {
 		p.Named = append(p.Named, s.From)
 		for _, stream := range s.streams {
-			// An unheard sender's screen may stand still at any time, so their other streams are the better test.
-			if stream.Kind != report.Screen || q.Senders[s.From].ReportedOn(core) || !slices.ContainsFunc(s.streams, notScreen) {
+			if q.Senders[s.From].ReportedOn(core) || !q.mayIdle(s, stream) {
 				lost[stream] = true
 			}
 		}
@@ -120,7 +130,21 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 	return p
 }
 
-func notScreen(s window.Stream) bool { return s.Kind != report.Screen }
+// mayIdle reports whether, of an unheard sender's lost streams, another is the better test. A screen may stand still
+// at any time, and speech that has paused before may do so again, which some witnesses book as an outage.
+func (q *Search) mayIdle(e *Episode, stream window.Stream) bool {
+	switch stream.Kind {
+	case report.Screen:
+		return slices.ContainsFunc(e.streams, func(s window.Stream) bool { return s.Kind != report.Screen })
+	case report.Audio:
+		var lost [report.Screen + 1]int64
+		for _, l := range e.Losses {
+			lost[l.Kind] += l.LostMs
+		}
+		return e.Dark[report.Video] && 3*lost[report.Video] >= 2*lost[report.Audio] && len(q.Senders[e.From].pausesOf(stream)) > 0
+	}
+	return false
+}
 
 // idleTicks is when a stream's silence or freezes say nothing of the way to its viewers.
 func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (idle window.Ticks) {
@@ -190,9 +214,10 @@ func (h *Group) Onset() (at int64, known bool) {
 
 // Shift is how much later than its viewer's own reports the witnesses place the group, where those are too vague to date it.
 func (h *Group) Shift() int64 {
-	lead := h.Episodes[0]
-	if onset, known := h.Onset(); known && (lead.Coarse || lead.ErrMs > VagueErrMs) {
-		return onset - lead.Span.From
+	if h.vague() {
+		if onset, known := h.Onset(); known {
+			return onset - h.Episodes[0].Span.From
+		}
 	}
 	return 0
 }
@@ -215,59 +240,4 @@ func (h *Group) Middle() (at int64, known bool) {
 	}
 	ruler := &h.Probe.Ruler
 	return ruler.Span.From + (sum<<ruler.Shift)/max(1, weight) + 1<<ruler.Shift/2, all.Affected >= averagedClocks
-}
-
-// Compare puts the groups to the room in one round.
-func Compare(room Room, groups []*Group) error {
-	if len(groups) == 0 {
-		return nil
-	}
-	var q window.Query
-	for _, h := range groups {
-		q.Probes = append(q.Probes, h.Probe)
-	}
-	answer, err := Ask(room, &q)
-	if err != nil {
-		return err
-	}
-	for i, h := range groups {
-		h.Answer = &answer.Probes[i]
-	}
-	return nil
-}
-
-// Ask returns an answer to every question, also from a room with no lanes.
-func Ask(room Room, q *window.Query) (*window.Answer, error) {
-	answer, err := room.Ask(q)
-	if err != nil {
-		return nil, err
-	}
-	if answer == nil || len(answer.Grids) != len(q.Grids) || len(answer.Probes) != len(q.Probes) || len(answer.Moments) != len(q.Moments) {
-		return &window.Answer{
-			Grids: make([]window.GridAnswer, len(q.Grids)), Probes: make([]window.ProbeAnswer, len(q.Probes)),
-			Moments: make([]window.MomentAnswer, len(q.Moments)),
-		}, nil
-	}
-	return answer, nil
-}
-
-// Rivals splits the groups into those that could turn out to be the worst episode, and the rest.
-// An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
-func Rivals(groups []*Group, span clock.Span) (heard, unheard []*Group) {
-	var own, audience []*Group
-	for _, h := range groups {
-		beside := func(other *Group) bool { return other.Episodes[0].Span.Overlaps(h.Episodes[0].Span) }
-		switch {
-		case h.Episodes[0].Viewer == nil:
-			if len(audience) < mostProbes {
-				audience = append(audience, h)
-			}
-		// A group may split between culprits, and so lose to a smaller one.
-		case len(own) == 0 || len(own) < mostProbes && (slices.ContainsFunc(own, beside) || 3*h.cost(span) >= own[0].cost(span)):
-			own = append(own, h)
-		default:
-			unheard = append(unheard, h)
-		}
-	}
-	return append(own, audience...), unheard
 }

@@ -1,6 +1,8 @@
 package episode
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -16,6 +18,8 @@ type Link struct {
 	UsualRTT, RTT int64
 	// TimerLate says that the app, in the foreground, could not even report on time.
 	TimerLate bool
+	// CountsChecks says that the client counts the relay's responses, as those of release 1.0.0 do not.
+	CountsChecks bool
 }
 
 // Queued reports whether packets were waiting in line on this session's own link.
@@ -28,13 +32,15 @@ type phases struct{ usual, during, until []*account.Placed }
 // A session that began in the span takes its baseline from afterwards.
 // If the fault may be older than the span, the baseline is the earliest within baselineMs and not the latest.
 func phasesOf(a *account.Account, span clock.Span, older bool) (p phases) {
-	var after []*account.Placed
+	// One allocation holds them, unless the episode is long. Only the last reports before it can be its baseline.
+	const usualUntil = 20
+	memory := make([]*account.Placed, 2*usualReports+2*usualUntil)
+	p.during, p.until = memory[2*usualReports:][:0:usualUntil], memory[2*usualReports+usualUntil:][:0]
+	after, before := memory[usualReports:][:0:usualReports], 0
 	for i := range a.Reports {
-		r := &a.Reports[i]
-		blur := max(0, min(int64(r.At.Err), window.Blur)-VagueErrMs/2)
-		switch interval := r.Interval().Widen(blur, blur); {
+		switch r, interval := &a.Reports[i], blurred(&a.Reports[i]); {
 		case interval.To <= span.From:
-			p.usual = append(p.usual, r)
+			before = i + 1
 		case interval.From < span.To:
 			p.during, p.until = append(p.during, r), append(p.until, r)
 		case interval.From < span.To+feedbackMs-report.DefaultDur:
@@ -43,18 +49,38 @@ func phasesOf(a *account.Account, span clock.Span, older bool) (p phases) {
 			after = append(after, r)
 		}
 	}
-	first := max(0, len(p.usual)-usualReports)
-	for older && first > 0 && p.usual[first-1].At.End >= span.From-baselineMs {
-		first--
+	usual := memory[:0:usualReports]
+	for i := before - 1; i >= 0; i-- {
+		r := &a.Reports[i]
+		if blurred(r).To > span.From {
+			continue
+		}
+		if len(usual) == usualReports {
+			if !older || r.At.End < span.From-baselineMs {
+				break
+			}
+			usual = slices.Delete(usual, 0, 1)
+		}
+		usual = append(usual, r)
 	}
-	if p.usual = p.usual[first:min(len(p.usual), first+usualReports)]; len(p.usual) == 0 {
+	slices.Reverse(usual)
+	if p.usual = usual; len(usual) == 0 {
 		p.usual = after
 	}
 	return p
 }
 
+func blurred(r *account.Placed) clock.Span {
+	blur := max(0, min(int64(r.At.Err), window.Blur)-VagueErrMs/2)
+	return r.Interval().Widen(blur, blur)
+}
+
 func linkOf(a *account.Account, span clock.Span, older bool) Link {
 	p := phasesOf(a, span, older)
+	return p.link(a, span)
+}
+
+func (p *phases) link(a *account.Account, span clock.Span) Link {
 	var l Link
 	for i := range a.Reports {
 		// A report names the relay at its end, which may be the one that the session fled to.
@@ -66,12 +92,13 @@ func linkOf(a *account.Account, span clock.Span, older bool) Link {
 			l.Moved = r.Relay != l.Relay
 		}
 	}
-	var usual []int64
+	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
 		if r.RTT.Known() {
 			usual = append(usual, max(1, count(r.RTT)))
 		}
 	}
+	l.CountsChecks = len(p.usual) > 0 && p.usual[0].Responses.Known()
 	l.UsualRTT = stat.Median(usual)
 	for _, r := range p.until {
 		if r.Relay == l.Relay {
@@ -85,7 +112,7 @@ func linkOf(a *account.Account, span clock.Span, older bool) Link {
 // timerRanLate reports whether most of the span lies in reports, at least two, that took much longer than usual.
 // It weighs them by time, since a timer on a fixed grid follows each long interval with a short one.
 func (p *phases) timerRanLate() bool {
-	var usual []int64
+	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
 		usual = append(usual, r.Interval().Length())
 	}

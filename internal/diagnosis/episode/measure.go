@@ -33,6 +33,7 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		}
 	}
 	excuses := v.withKeyFrames(unite(slices.Concat(off.widen(worstErr), v.away, v.starts(hints))))
+	v.excuses = excuses
 	for i := range v.samples {
 		b := &v.samples[i]
 		free := excuses.Overlap(b.span)
@@ -190,6 +191,7 @@ func (v *viewing) countDeadSource(from *Sender) {
 		return
 	}
 	for _, dead := range from.deadTimes(v.Stream) {
+		v.keepAll()
 		for _, b := range v.within(dead) {
 			if ms := b.span.Intersect(dead).Length(); 2*ms > b.Dur {
 				b.lostMs, b.excused, b.sparse = max(b.lostMs, ms), false, false

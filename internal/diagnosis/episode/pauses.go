@@ -66,10 +66,13 @@ func (p pauses) mostly() spans {
 // booksPauses reports whether the viewer booked most of the sender's pauses as lost.
 func (v *viewing) booksPauses(p pauses) bool {
 	silent, balance, booked := p.mostly(), 0, false
-	for i := range v.samples {
-		switch b := &v.samples[i]; {
-		case 4*silent.Overlap(b.span) < 3*b.Dur || b.picture == pictureDark || b.Loss() != symptom.Fine:
-		case b.booked > 0:
+	for i, e := range v.entries {
+		switch span := v.spanAt(i); {
+		case 4*silent.Overlap(span) < 3*span.Length() || e.picture == pictureDark:
+		case e.sample == skipped:
+			balance--
+		case v.at(i).Loss() != symptom.Fine:
+		case v.at(i).booked > 0:
 			balance, booked = balance+1, true
 		default:
 			balance--
@@ -146,22 +149,33 @@ func notePictures(viewings []*viewing) {
 }
 
 func (v *viewing) notePicture(picture *viewing) {
-	seen := picture.samples
-	for i := range v.samples {
-		b := &v.samples[i]
-		for len(seen) > 0 && seen[0].report.Seq < b.report.Seq {
+	seen := picture.entries
+	for i := range v.entries {
+		e := &v.entries[i]
+		for len(seen) > 0 && seen[0].report < e.report {
 			seen = seen[1:]
 		}
-		switch {
-		case len(seen) == 0 || seen[0].report != b.report:
-		case seen[0].Dark():
-			b.picture = max(b.picture, pictureDark)
-		case seen[0].sign == symptom.Fine && !seen[0].unusual():
-			b.picture = pictureFine
-		default:
-			b.picture = max(b.picture, pictureTroubled)
+		if len(seen) == 0 || seen[0].report != e.report {
+			continue
+		}
+		state := pictureFine
+		if at := seen[0].sample; at != skipped {
+			state = picture.samples[at].pictureState()
+		}
+		if e.picture = max(e.picture, state); e.sample != skipped {
+			v.samples[e.sample].picture = e.picture
 		}
 	}
+}
+
+func (b *sample) pictureState() pictureState {
+	switch {
+	case b.Dark():
+		return pictureDark
+	case b.sign == symptom.Fine && !b.unusual():
+		return pictureFine
+	}
+	return pictureTroubled
 }
 
 // withoutPauses returns a series of speech less the seconds that its sender's pauses explain, if it books them.

@@ -1,14 +1,12 @@
 package episode
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -22,6 +20,8 @@ type PeerLink struct {
 	Timed bool
 	// Answers is of the reports in which it got no media at all.
 	Answers
+	// Checks is of all its reports that count the relay's responses. Each response is 1000.
+	Checks Answers
 }
 
 // Answers counts the round trips that a session measured in some of its reports. A round trip goes stale until the relay answers.
@@ -32,71 +32,9 @@ type Answers struct {
 	Ms int64
 }
 
-// PeersOn returns the links of the first few sessions, by id, that were hit on a relay in the thick of a group's time.
-// So nearly everybody who asks about one episode gets the same. It takes two rounds.
-func (q *Search) PeersOn(relay string, g *Group) ([]PeerLink, error) {
-	span := g.Time().Intersect(q.Reads.Widen(-window.Blur, -window.Reach))
-	if span.To = min(span.To, span.From+PeersMs); span.Empty() {
-		return nil, nil
-	}
-	worst := span
-	if runs := g.Episodes[0].core.within(spans{span}); len(runs) > 0 && g.Shift() == 0 {
-		worst = slices.MaxFunc(runs, func(a, b clock.Span) int { return cmp.Compare(a.Length(), b.Length()) })
-	}
-	moment := window.Moment{At: (worst.From + worst.To) / 2, Limit: SampledPeers, Relay: relay, Until: q.Reads.To}
-	for _, probed := range g.Probe.Streams {
-		if probed.Lost {
-			moment.Sending = append(moment.Sending, probed.Stream)
-		}
-	}
-	var hit []window.Sufferer
-	for complete := false; !complete; moment.Limit *= SampledPeers {
-		answer, err := Ask(q.Room, &window.Query{Moments: []window.Moment{moment}})
-		if err != nil {
-			return nil, err
-		}
-		listed := answer.Moments[0].Sufferers
-		hit = slices.DeleteFunc(slices.Clone(listed), func(s window.Sufferer) bool { return s.Relay != relay })
-		complete = len(hit) >= SampledPeers || len(listed) < moment.Limit
-	}
-	hit = hit[:min(len(hit), SampledPeers)]
-	var people []string
-	for _, s := range hit {
-		people = append(people, s.Participant)
-	}
-	slices.Sort(people)
-	accounts, err := q.fetch(slices.Compact(people), span.Widen(baselineMs, feedbackMs))
-	var links []PeerLink
-	for i := range accounts {
-		if a := &accounts[i]; slices.ContainsFunc(hit, func(s window.Sufferer) bool { return s.Session == a.Session.ID }) {
-			links = append(links, peerLinkOf(a, span))
-		}
-	}
-	return links, err
-}
-
-// ViewersBefore returns, for each sender of a group, how many on a relay were taking them in just before its time. It takes one round.
-func (q *Search) ViewersBefore(relay string, g *Group) (map[string]int, error) {
-	at := max(g.Episodes[0].Span.From-leadGapMs, q.Reads.From+report.DefaultDur)
-	grid := window.Grid{Span: clock.Instant(min(at, q.Reads.To-window.Reach-report.DefaultDur))}
-	for _, e := range g.Episodes {
-		grid.From = append(grid.From, e.From)
-	}
-	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
-	if err != nil {
-		return nil, err
-	}
-	viewers := map[string]int{}
-	for _, series := range answer.Grids[0].Series() {
-		if series.Relay == relay && len(series.Cells) > 0 {
-			viewers[series.From] = max(viewers[series.From], int((series.Cells[0].WatchedMs+500)/1000))
-		}
-	}
-	return viewers, nil
-}
-
 func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
 	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, Answers: answersOf(a, span, gotNothing)}
+	p.Checks = checksOf(a, span)
 	p.Timed = slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
 		return r.Interval().Overlaps(span) && (r.RTT.Known() && p.UsualRTT > 0 || r.Responses.Known())
 	})
@@ -133,6 +71,26 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 	}
 	// A session that has only just joined has no pace to go by.
 	found.Seen, found.Due = weight*found.Seen, weight*usual*found.Ms/max(usualMs, baselineMs/3)
+	return found
+}
+
+// checksOf counts the connectivity checks that were answered in a span, and how many would have been at the pace of the time before it.
+func checksOf(a *account.Account, span clock.Span) (found Answers) {
+	var usual, usualMs int64
+	for i := range a.Reports {
+		switch r, interval := &a.Reports[i], a.Reports[i].Interval(); {
+		case !r.Responses.Known() || r.Seq == 0:
+		case 2*interval.Intersect(span).Length() > interval.Length():
+			found.Seen, found.Ms = found.Seen+1000*max(0, count(r.Responses)), found.Ms+interval.Length()
+		case interval.To <= span.From && r.Seq*report.DefaultDur > baselineMs/3:
+			// A new connection checks more often.
+			usual, usualMs = usual+1000*min(max(0, count(r.Responses)), mostChecks), usualMs+interval.Length()
+		}
+	}
+	if usualMs < baselineMs/3 {
+		return Answers{}
+	}
+	found.Due = usual * found.Ms / usualMs
 	return found
 }
 

@@ -75,22 +75,27 @@ func (q *Search) signedOff() bool {
 
 // othersReported returns when, in or near the gaps, somebody else reported on a stream.
 func (q *Search) othersReported(outer spans) (spans, error) {
-	var query window.Query
-	for _, gap := range outer {
-		query.Grids = append(query.Grids, window.Grid{Span: gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs).Intersect(q.Reads.Widen(-1000, -window.Reach-1000))})
+	var grids []*pendingGrid
+	relay := ""
+	if last := q.lastReportBy(clock.Always.To); last != nil {
+		relay = q.narrowedTo(last.Relay)
 	}
-	answer, err := Ask(q.Room, &query)
-	if err != nil {
-		return nil, err
+	for _, gap := range outer {
+		near := gap.Widen(togetherMs+2*window.Blur+gapMs, togetherMs+2*window.Blur+gapMs)
+		grids = append(grids, q.askSoon(window.Grid{Span: near.Intersect(q.Reads.Widen(-1000, -window.Reach-1000)), Relay: relay}))
 	}
 	own := reportedBy(q.Accounts)
 	var times []clock.Span
 	var senders []string
-	for i := range query.Grids {
-		for _, series := range answer.Grids[i].Series() {
+	for _, grid := range grids {
+		all, err := q.await(grid)
+		if err != nil {
+			return nil, err
+		}
+		for _, series := range all {
 			senders = append(senders, series.From)
 			for _, c := range series.Cells {
-				second := secondOf(&query.Grids[i], c)
+				second := secondOf(&grid.Grid, c)
 				if series.From == q.Person || c.WatchedMs > own.Overlap(second)+NoticeMs {
 					times = append(times, second)
 				}
@@ -104,7 +109,7 @@ func (q *Search) othersReported(outer spans) (spans, error) {
 	}
 	slices.Sort(senders)
 	senders = slices.DeleteFunc(slices.Compact(senders), func(from string) bool { return from == q.Person })
-	around := query.Grids[0].Span.Cover(query.Grids[len(outer)-1].Span)
+	around := grids[0].Span.Cover(grids[len(outer)-1].Span)
 	accounts, err := q.read(senders[:min(len(senders), mostSenders)], around)
 	return unite(append(times, reportedBy(accounts)...)), err
 }

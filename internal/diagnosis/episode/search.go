@@ -18,6 +18,8 @@ type Search struct {
 	// Person is whose ticket it is, and empty for the whole room's episodes.
 	Person   string
 	Accounts []account.Account
+	// Crowded says that the room is so large that a question to all of it is dear.
+	Crowded bool
 	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
 	Unwitnessed bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
@@ -26,6 +28,12 @@ type Search struct {
 	Episodes  []*Episode
 	// bookPauses holds the streams of speech in which viewers book the sender's pauses as lost.
 	bookPauses map[window.Stream]bool
+	pending    []*pendingGrid
+	// audience is how the person's streams fared, or everybody's, once that is asked for.
+	audience *pendingGrid
+	// suffering has the answers to the moments that were asked ahead of need.
+	suffering  []foreseenMoment
+	unreported *unreported
 }
 
 // NewSearch starts a search for one person's episodes or, with none named, for the room's.
@@ -38,27 +46,6 @@ func (q *Search) read(participants []string, ends clock.Span) ([]account.Account
 	accounts, err := q.fetch(participants, ends)
 	maps.Copy(q.Senders, sendersOf(accounts))
 	return accounts, err
-}
-
-// fetch returns accounts, placed as well as they can be and with no impossible number. It changes nothing that the room gave it.
-func (q *Search) fetch(participants []string, ends clock.Span) ([]account.Account, error) {
-	if len(participants) == 0 {
-		return nil, nil
-	}
-	accounts, err := q.Room.Accounts(participants, ends.Intersect(q.Reads))
-	if err != nil {
-		return nil, err
-	}
-	accounts = slices.Clone(accounts)
-	for i := range accounts {
-		a := &accounts[i]
-		if slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {
-			a.Reports = slices.Clone(a.Reports)
-			sharpen(a)
-		}
-		dropImpossible(a)
-	}
-	return accounts, nil
 }
 
 // readSenders fetches the accounts of those who were lost most, around the losses.
@@ -77,8 +64,18 @@ func (q *Search) readSenders(losses []Loss) error {
 	return err
 }
 
+// Find finds what the person lost as a viewer and, if they may send, what their audience lost of them.
+func (q *Search) Find() error {
+	if err := q.findAsViewer(true); err != nil || !q.maySend() {
+		return err
+	}
+	return q.FindInAudience()
+}
+
 // FindAsViewer finds what the person lost as a viewer.
-func (q *Search) FindAsViewer() (err error) {
+func (q *Search) FindAsViewer() error { return q.findAsViewer(false) }
+
+func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	if q.Accounts, err = q.read([]string{q.Person}, q.Reads); err != nil {
 		return err
 	}
@@ -93,6 +90,9 @@ func (q *Search) FindAsViewer() (err error) {
 	}
 	if !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
 		return nil
+	}
+	if audienceNext && q.maySend() {
+		q.askAudience()
 	}
 	if err := q.readSenders(suspected); err != nil {
 		return err
@@ -121,17 +121,36 @@ func AudienceGrid(span clock.Span) window.Grid {
 	return window.Grid{Span: span.Widen(readBeforeMs/2, readAfterMs-window.Reach-1000)}
 }
 
-// FindInAudience finds what the audience lost of the person, or of every sender.
-func (q *Search) FindInAudience() error {
+func (q *Search) askAudience() {
 	grid := AudienceGrid(q.Span)
 	if q.Person != "" {
-		grid.From = []string{q.Person}
+		grid.From, grid.Tracks = []string{q.Person}, q.Senders[q.Person].fewTrackIDs()
 	}
-	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
+	q.audience = q.askSoon(grid)
+}
+
+func (q *Search) audienceSeries() ([]window.Series, error) {
+	grid := q.audience.Grid
+	all, err := q.await(q.audience)
+	if series := grid.WithoutFlood(all); len(series) > 0 || len(all) == 0 {
+		return series, err
+	}
+	// No viewer has the sender's own ids, so the real streams are among the others.
+	grid.Tracks = nil
+	q.audience = q.askSoon(grid)
+	return q.audienceSeries()
+}
+
+// FindInAudience finds what the audience lost of the person, or of every sender.
+func (q *Search) FindInAudience() error {
+	if q.audience == nil {
+		q.askAudience()
+	}
+	grid := q.audience.Grid
+	series, err := q.audienceSeries()
 	if err != nil {
 		return err
 	}
-	series := answer.Grids[0].Series()
 	if q.Person == "" {
 		var suspected []Loss
 		for _, g := range q.spikesOf(&grid, series) {
@@ -159,23 +178,14 @@ func (q *Search) FindInAudience() error {
 	return nil
 }
 
-// MaySend reports whether the person sends, or may do so without a report to show it.
-func (q *Search) MaySend() bool {
+// maySend reports whether the person sends, or may do so without a report to show it.
+func (q *Search) maySend() bool {
 	for i := range q.Accounts {
 		if a := &q.Accounts[i]; sends(a) || a.Session.Role != report.Viewer {
 			return true
 		}
 	}
 	return false
-}
-
-// Room is a room's reports. Each call may be a round over the network.
-type Room interface {
-	// Accounts returns, by session id, every session of these people that joined before
-	// ends.To or has a report that ends in ends, with those reports.
-	Accounts(participants []string, ends clock.Span) ([]account.Account, error)
-	// Ask returns the answer merged over all lanes.
-	Ask(q *window.Query) (*window.Answer, error)
 }
 
 // Loss is a stretch of one stream that a person lost all or part of.

@@ -44,7 +44,7 @@ func sendersOf(accounts []account.Account) map[string]*Sender {
 			for i := range a.Reports {
 				if r := &a.Reports[i]; len(r.Sent) > 0 {
 					blur := min(int64(r.At.Err), window.Blur)
-					heard = append(heard, r.Interval().Widen(VagueErrMs+blur, blur))
+					heard = appendSpan(heard, r.Interval().Widen(VagueErrMs+blur, blur))
 				}
 			}
 		}
@@ -119,12 +119,12 @@ func (s *Sender) findIdle(stream window.Stream) (off, sparse spans) {
 			wide := interval.Widen(slack, slack+nextDur(a, i))
 			switch {
 			case t == nil || t.EverMuted():
-				offs = append(offs, wide)
+				offs = appendSpan(offs, wide)
 			case t.SourceFailed.On():
 			case hasNothing(t, r):
 				offs = append(offs, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
 			case isSparse(t, interval.Length()):
-				sparses = append(sparses, interval.Widen(slack, slack))
+				sparses = appendSpan(sparses, interval.Widen(slack, slack))
 			}
 			if r.Seq == 0 {
 				// Viewers may list a track some time before its first frame.

@@ -70,8 +70,8 @@ type statsQuestion struct {
 func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool) SenderStats {
 	span = span.Widen(blur, blur)
 	a := s.SessionAt(span)
-	t := SenderStats{Link: linkOf(a, span, older), Session: &a.Session, Reported: s.ReportedOn(span)}
 	p := phasesOf(a, span, older)
+	t := SenderStats{Link: p.link(a, span), Session: &a.Session, Reported: s.ReportedOn(span)}
 	t.SentUnknown = !sends(a) && unbroken(p.until, span.To)
 	shown := span.To + promptFeedbackMs
 	if outage {
@@ -100,7 +100,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 				slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > pausePackets })
 		})
 	}
-	var tracks []string
+	tracks := make([]string, 0, mostSentTracks)
 	for _, r := range p.during {
 		for i := range r.Sent {
 			if sent := &r.Sent[i]; len(tracks) < mostSentTracks && !slices.Contains(tracks, sent.Track) {
@@ -116,6 +116,9 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 
 // SessionAt picks the session that was there as the span began, and has the most to say of it.
 func (s *Sender) SessionAt(span clock.Span) *account.Account {
+	if len(s.accounts) == 1 {
+		return s.accounts[0]
+	}
 	best, bestScore := s.accounts[0], clock.Always.From
 	opening := clock.Span{From: span.From - leadMs, To: span.From + report.DefaultDur}
 	for _, a := range s.accounts {
@@ -185,7 +188,7 @@ func sourceFailed(track string, p *phases, span clock.Span) bool {
 
 func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
 	var usualLost, usualMs, lost, lostMs, packets int64
-	var usual []int64
+	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
 		if sent := sentIn(r, track); sent != nil {
 			usual = append(usual, rate(sent.Lost, r.Interval().Length()))
@@ -215,7 +218,7 @@ func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
 func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span) {
 	// series returns the usual rate, the least during the episode, and the mean, weighted by overlap.
 	series := func(of func(*report.Sent) report.Num) (usual, least, mean int64, known bool) {
-		var before []int64
+		before := make([]int64, 0, usualReports)
 		for _, r := range p.usual {
 			if sent := sentIn(r, track.Track); sent != nil && of(sent).Known() && !sent.Muted.On() {
 				before = append(before, rate(of(sent), r.Interval().Length()))

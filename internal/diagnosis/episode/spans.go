@@ -27,6 +27,15 @@ func unite(all []clock.Span) spans {
 	return set
 }
 
+// appendSpan adds to a list that will be united. Most spans only prolong the one before.
+func appendSpan(all []clock.Span, s clock.Span) []clock.Span {
+	if last := len(all) - 1; last >= 0 && !s.Empty() && all[last].From <= s.From && s.From <= all[last].To {
+		all[last].To = max(all[last].To, s.To)
+		return all
+	}
+	return append(all, s)
+}
+
 // since returns the spans that end after t.
 func (set spans) since(t int64) spans {
 	return set[sort.Search(len(set), func(i int) bool { return set[i].To > t }):]

@@ -84,6 +84,8 @@ const (
 	vagueDurMs = 2200
 	// averagedClocks is how many uncorrected clocks it takes for their errors to cancel.
 	averagedClocks = 5
+	// joinMs is how far apart two episodes can be and still turn out to be one fault, once the witnesses have dated them.
+	joinMs = 2 * LullMs
 	// mostProbes bounds the work of one ticket.
 	mostProbes = 6
 	// mostEpisodes and mostSentTracks bound the work that one client can cause. Both are far above real use.
@@ -93,6 +95,8 @@ const (
 	SampledPeers = 12
 	// PeersMs is for how much of an episode.
 	PeersMs = 30_000
+	// Samples whose reports lie within sampledTogetherMs are read in one round. Further apart, the reports in between cost more than another.
+	sampledTogetherMs = 120_000
 	// mostSenders bounds the accounts that one ticket reads.
 	mostSenders = 64
 )
@@ -109,6 +113,8 @@ const (
 	LongMs = 4000
 	// MostPercent of some viewers being hit is far above that.
 	MostPercent = 50
+	// leastSharedMs reported on one second takes two witnesses.
+	leastSharedMs = 1500
 	// SpikePercent of a relay's viewers hit in one second is worth a probe.
 	SpikePercent = 30
 )
@@ -133,6 +139,8 @@ const (
 	// No connection outlives longestOutageMs without a packet, or a round trip of longestRTTMs.
 	longestOutageMs = 300_000
 	longestRTTMs    = 60_000
+	// mostChecks in one report are more than any browser makes on a settled connection.
+	mostChecks = 4
 	// lateTimerPercent of the usual interval is a device that has no time to spare. Healthy timers are under 10% late.
 	lateTimerPercent = 125
 	// jitterMs more jitter than usual is the network's doing.

@@ -1,6 +1,11 @@
 package episode
 
-import "example.com/freezeframe/internal/lane/window"
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/window"
+)
 
 // trackCache remembers what takes a pass over all of a sender's reports. Any viewer can name thousands of
 // tracks that the sender never had, and those of one kind all get the same answer.
@@ -23,6 +28,14 @@ func (s *Sender) trackIDs() map[string]bool {
 		}
 	}
 	return s.tracks.ids
+}
+
+// fewTrackIDs returns the ids in order, or none if they are more than a question should carry.
+func (s *Sender) fewTrackIDs() []string {
+	if s == nil || len(s.trackIDs()) > 4*mostSentTracks {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(s.trackIDs()))
 }
 
 func (s *Sender) timesOf(stream window.Stream) trackTimes {

@@ -37,7 +37,7 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 		return nil, nil
 	}
 	grid := window.Grid{Span: clock.Span{From: found.Span.From, To: min(found.Span.To, found.Span.From+ProbeMs)}}
-	answer, err := Ask(q.Room, &window.Query{Grids: []window.Grid{grid}})
+	answer, err := q.ask(&window.Query{Grids: []window.Grid{grid}})
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package episode
 
 import (
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -41,6 +43,8 @@ type sample struct {
 	picture pictureState
 	// follows says that the sample before it in the viewing is the report before it.
 	follows bool
+	// lastKept says that calm samples are skipped after it, and calm that it is one of those that go on from there.
+	lastKept, calm bool
 	// excused says that there was nothing to lose, sparse that there was little, and lostMs is what was lost.
 	excused, sparse bool
 	lostMs          int64
@@ -54,9 +58,16 @@ type usual struct {
 
 // viewing is one session's reports on one stream, for as long as it was watching.
 type viewing struct {
+	// reach runs from the earliest start of its reports to the latest end.
+	reach clock.Span
 	window.Stream
 	account *account.Account
+	// entries has each report on the stream, and samples all but the calm ones that are far from any other.
+	entries []entry
 	samples []sample
+	pace    pace
+	// excuses is when there was nothing to lose, as last measured.
+	excuses spans
 	// away is when the session reported that it was not watching.
 	away []clock.Span
 	// starting is the first moments after each such time.
@@ -70,13 +81,16 @@ type viewing struct {
 }
 
 // viewingsOf reads an account stream by stream.
-func viewingsOf(a *account.Account) (all []*viewing) {
+func viewingsOf(a *account.Account) []*viewing { return readViewings(a, calmMargin) }
+
+func readViewings(a *account.Account, margin int) (all []*viewing) {
 	// Space is set aside for the first streams only, as a client may use new ids in every report.
 	const usualSamples, usualStreams = 4000, 128
 	var byPlace [usualStreams]*viewing // as in the report before, which spares the map
 	byStream := map[window.Stream]*viewing{}
 	for i := range a.Reports {
 		r := &a.Reports[i]
+		interval, follows := r.Interval(), i > 0 && isNext(&a.Reports[i-1], r)
 		for j := range r.Received {
 			t := &r.Received[j]
 			if !symptom.Watched(t, r.Hidden.On()) || t.EverPaused() || !symptom.Legible(t) {
@@ -87,37 +101,69 @@ func viewingsOf(a *account.Account) (all []*viewing) {
 				v = byStream[stream]
 			}
 			if v == nil {
-				v = &viewing{Stream: stream, account: a}
+				v = &viewing{Stream: stream, account: a, reach: interval}
 				if byStream[stream] = v; len(byStream) <= usualStreams {
-					v.samples = make([]sample, 0, min(len(a.Reports)-i, usualSamples))
+					v.entries = make([]entry, 0, min(len(a.Reports)-i, usualSamples))
 				}
 			}
-			byPlace[j%len(byPlace)] = v
-			v.add(a, i, t)
+			byPlace[j%len(byPlace)], v.reach = v, clock.Span{From: min(v.reach.From, interval.From), To: max(v.reach.To, interval.To)}
+			sample := symptom.Of(t, interval.Length())
+			v.enter(i, j, follows, &sample)
 		}
 	}
 	all = slices.SortedFunc(maps.Values(byStream), func(a, b *viewing) int { return a.Compare(b.Stream) })
 	for _, v := range all {
-		v.learnUsual()
+		v.read(margin)
 	}
 	findDips(all)
 	notePictures(all)
 	return all
 }
 
-func (v *viewing) add(a *account.Account, index int, t *report.Received) {
-	r := &a.Reports[index]
-	b := sample{report: r, span: r.Interval(), jitter: t.Jitter}
-	b.Sample = symptom.Of(t, b.span.Length())
+// bySender yields each sender's viewings, of some that are sorted by sender.
+func bySender(viewings []*viewing) iter.Seq2[string, []*viewing] {
+	return func(yield func(string, []*viewing) bool) {
+		for len(viewings) > 0 {
+			own := leading(viewings, viewings[0].From)
+			if viewings = viewings[len(own):]; !yield(own[0].From, own) {
+				return
+			}
+		}
+	}
+}
+
+func ofSender(viewings []*viewing, from string) []*viewing {
+	first, _ := slices.BinarySearchFunc(viewings, from, func(v *viewing, from string) int { return strings.Compare(v.From, from) })
+	return leading(viewings[first:], from)
+}
+
+func leading(viewings []*viewing, from string) []*viewing {
+	n := 0
+	for n < len(viewings) && viewings[n].From == from {
+		n++
+	}
+	return viewings[:n]
+}
+
+// isNext reports whether a report goes on where an earlier one ended.
+func isNext(earlier, r *account.Placed) bool {
+	return earlier.Seq == r.Seq-1 && stat.Distance(earlier.At.End, r.Interval().From) < gapMs+int64(r.At.Err)
+}
+
+func (v *viewing) sampleOf(e *entry) sample {
+	r := &v.account.Reports[e.report]
+	t, span := &r.Received[e.track], r.Interval()
+	return sample{Sample: symptom.Of(t, span.Length()), report: r, span: span, jitter: t.Jitter}
+}
+
+func (v *viewing) add(e *entry) {
+	a, index, b := v.account, e.report, v.sampleOf(e)
+	r := b.report
 	b.sign, b.booked = b.Read()
 	since := b.span.From - report.MaxDur
 	if n := len(v.samples); n > 0 {
 		last := &v.samples[n-1]
-		if last.report == r {
-			return
-		}
-		b.follows = last.report.Seq == r.Seq-1 && stat.Distance(last.span.To, b.span.From) < gapMs+int64(r.At.Err)
-		since = last.span.To
+		b.follows, since = isNext(last.report, r), last.span.To
 	}
 	// A report that is here and lacks the stream, or a sleep, is time away. A missing report is not.
 	if !b.follows && (r.Seq == 0 || index > 0 && a.Reports[index-1].Seq == r.Seq-1) {
@@ -138,17 +184,21 @@ func (v *viewing) add(a *account.Account, index int, t *report.Received) {
 }
 
 // learnUsual gives each troubled sample and its neighbours the median of the last healthy ones, or of the first.
-func (v *viewing) learnUsual() {
-	var healthy []*sample
+// It fails if samples were skipped that may not be healthy.
+func (v *viewing) learnUsual() bool {
+	healthy := make([]*sample, 0, len(v.samples))
 	for i := range v.samples {
 		b := &v.samples[i]
-		if n := len(healthy); n >= Several {
+		if n := len(healthy); n >= Several && !b.calm {
 			v.compare(i, healthy[n-Several:])
 		}
 		// The report after trouble may hold all the frames that were held up.
 		catchesUp := b.follows && v.samples[i-1].sign >= symptom.Lossy && len(healthy) >= Several
 		if !b.unusual() && !catchesUp && (b.sign == symptom.Fine || b.sign == symptom.Light && !b.Slideshow()) {
 			healthy = append(healthy, b)
+		}
+		if n := len(healthy); b.lastKept && (n < usualReports || healthy[n-Several] != &v.samples[i+1-Several]) {
+			return false
 		}
 	}
 	seen := 0
@@ -162,6 +212,7 @@ func (v *viewing) learnUsual() {
 			v.samples[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
 		}
 	}
+	return true
 }
 
 func usualOf(healthy []*sample) usual {
@@ -194,7 +245,7 @@ func (v *viewing) compare(i int, recent []*sample) {
 			b.delayed = !b.Frozen.Known() && kept <= 100-deficitPercent && count(b.jitter) >= count(recent[0].jitter)+jitterMs
 		}
 	}
-	if b.Packets.Known() && !b.booksDamage() {
+	if b.Packets.Known() && !booksDamage(&b.Sample) {
 		pps := stat.Median([]int64{recent[0].pps(), recent[1].pps(), recent[2].pps()})
 		b.fell = stat.Percent(b.pps(), pps) <= shortAudioPercent && v.recovers(i, pps)
 	}
@@ -208,7 +259,7 @@ func (v *viewing) recovers(i int, pps int64) bool {
 }
 
 // booksDamage reports whether the browser counts the speech or picture that it lost.
-func (b *sample) booksDamage() bool { return b.Concealed.Known() || b.Frozen.Known() }
+func booksDamage(s *symptom.Sample) bool { return s.Concealed.Known() || s.Frozen.Known() }
 
 func (b *sample) pps() int64 { return rate(b.Packets, b.Dur) }
 

@@ -1,6 +1,10 @@
 package incident
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
 
 // EventType says what happened to an incident.
 type EventType string
@@ -63,4 +67,24 @@ func Replace(before []Record, judged []Incident, audience Audience) (records []R
 		}
 	}
 	return records, events
+}
+
+// Retract returns the events that take the place of an erased room's undelivered ones, which are in order.
+// They withdraw each incident that a webhook takes to be open, and say nothing of the room.
+func Retract(records []Record, undelivered []Event) (events []Event) {
+	seen := map[string]bool{}
+	note := func(i *Incident, open bool) {
+		if open && !seen[i.ID] {
+			bare := Incident{ID: i.ID, Blame: verdict.Blame{Side: i.Side}, Start: i.Start, Status: verdict.Revised, Sentence: "Its room has been erased."}
+			events = append(events, Event{Type: Withdrawn, Incident: bare})
+		}
+		seen[i.ID] = true
+	}
+	for _, e := range undelivered {
+		note(&e.Incident, e.Type != Opened)
+	}
+	for _, r := range records {
+		note(&r.Incident, r.Announced && r.End == 0)
+	}
+	return events
 }

@@ -46,6 +46,8 @@ type Incident struct {
 	Compared int            `json:"compared"`
 	Status   verdict.Status `json:"status"`
 	Sentence string         `json:"sentence"`
+	// Through is how far one that lasts was seen to go, when it was last judged.
+	Through int64 `json:"-" cbor:"through,omitempty"`
 }
 
 // Span is the incident's time, which has no end while it lasts.
@@ -104,7 +106,7 @@ func SlicesNear(from, to int64) (first, last int64) {
 type Signs struct {
 	_             struct{} `cbor:",toarray"`
 	Narrow, Broad int
-	// Sessions has the first few whose harm was narrow. None is 0.
+	// Sessions has the first few that were harmed. None is 0.
 	Sessions [LeastHit]uint32
 }
 
@@ -112,9 +114,9 @@ type Signs struct {
 func (s *Signs) Add(session uint32, broad, alone bool) {
 	if broad {
 		s.Broad++
-		return
+	} else {
+		s.Narrow++
 	}
-	s.Narrow++
 	if free := slices.Index(s.Sessions[:], 0); alone {
 		s.Sessions[LeastHit-1] = session + 1
 	} else if free >= 0 && !slices.Contains(s.Sessions[:], session+1) {
@@ -122,11 +124,9 @@ func (s *Signs) Add(session uint32, broad, alone bool) {
 	}
 }
 
-// Suspect reports whether the slice can hold a sender's incident. A fault of a relay or a downlink looks narrow in a few reports too.
-func (s *Signs) Suspect() bool {
-	const broadToNarrow = 3
-	return s.Sessions[LeastHit-1] != 0 && broadToNarrow*s.Narrow >= s.Broad
-}
+// Suspect reports whether the slice can hold a sender's incident. Broad harm counts, as two senders may fail together.
+// No further report takes it back, or which incidents are found would depend on the order of the reports.
+func (s *Signs) Suspect() bool { return s.Sessions[LeastHit-1] != 0 }
 
 // OfRelay returns the incidents that the votes of all its rooms show of a relay's case.
 func OfRelay(c Case, votes *relayvote.Table) (incidents []Incident) {
@@ -221,8 +221,13 @@ func Behind(v *verdict.Verdict, incidents []Incident) string {
 	var id string
 	var most int64
 	for _, i := range incidents {
+		known := i.Span()
+		if i.End == 0 {
+			// It may have ended since it was judged. Only trouble that follows within a lull is sure to belong to it.
+			known.To = i.Through + LullMs - 1000
+		}
 		// A relay's incident is dated in whole seconds, and a picture freezes a moment after its cause.
-		shared := i.Span().Widen(1000, 1000).Intersect(clock.Span{From: v.Start, To: v.End}).Length()
+		shared := known.Widen(1000, 1000).Intersect(clock.Span{From: v.Start, To: v.End}).Length()
 		if i.Side == v.Side && i.Culprit == v.Culprit && shared > most {
 			id, most = i.ID, shared
 		}

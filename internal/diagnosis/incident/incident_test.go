@@ -3,9 +3,11 @@ package incident
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 func TestEventsFollowAnIncident(t *testing.T) {
@@ -67,5 +69,36 @@ func TestARoomsEpisodesBecomeIncidents(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestAVerdictNamesAnOpenIncidentOnlyAsFarAsItWasJudged(t *testing.T) {
+	blame := verdict.Blame{Side: verdict.Sender, Culprit: "u-1"}
+	open := []Incident{{ID: "first", Blame: blame, Start: 100_000, Through: 104_000}}
+	for start, want := range map[int64]string{100_200: "first", 108_500: "first", 109_000: "", 140_000: ""} {
+		if got := Behind(&verdict.Verdict{Blame: blame, Start: start, End: start + 4000}, open); got != want {
+			t.Errorf("an episode from %d names %q, want %q", start, got, want)
+		}
+	}
+	var stored Incident
+	if err := cborenc.Unmarshal(cborenc.Marshal(&open[0]), &stored); err != nil || stored != open[0] {
+		t.Errorf("it is stored as %+v: %v", stored, err)
+	}
+}
+
+func TestErasingARoomWithdrawsWhatAWebhookTakesToBeOpen(t *testing.T) {
+	of := func(id string, end int64) Incident {
+		return Incident{ID: id, Blame: verdict.Blame{Side: verdict.Sender, Culprit: "u-1"}, Room: "7731", End: end, Sentence: "Sender u-1 in room 7731"}
+	}
+	records := []Record{{of("open", 0), true}, {of("ended", 9), true}, {of("small", 0), false}, {of("untold", 9), true}, {of("end untold", 9), true}}
+	undelivered := []Event{{Type: Opened, Incident: of("untold", 0)}, {Type: Ended, Incident: of("untold", 9)}, {Type: Ended, Incident: of("end untold", 9)}}
+	var withdrawn []string
+	for _, e := range Retract(records, undelivered) {
+		if withdrawn = append(withdrawn, e.Incident.ID); e.Type != Withdrawn || strings.ContainsAny(e.Incident.Room+e.Incident.Culprit+e.Incident.Sentence, "17") {
+			t.Errorf("got %+v", e)
+		}
+	}
+	if !slices.Equal(withdrawn, []string{"end untold", "open"}) {
+		t.Errorf("withdrawn: %q", withdrawn)
 	}
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -11,6 +12,8 @@ type counsel struct {
 	advice string
 	// found is what happened, as a clause, and next is what the customer can do about it.
 	found, next string
+	// soFar, if set, opens a provisional reply.
+	soFar string
 	// open, if set, is a cause that is not ruled out. partial says that some of the person's own reports are missing.
 	open    string
 	partial bool
@@ -25,7 +28,7 @@ func (c counsel) reply(provisional bool) string {
 	case c.found == "":
 		return c.next
 	case provisional:
-		return "So far it looks as if " + c.found + ". Data on that time is still coming in, so we will look again in a few minutes."
+		return cmp.Or(c.soFar, "So far it looks as if ") + c.found + ". Data on that time is still coming in, so we will look again in a few minutes."
 	}
 	opening, caveats := "", ""
 	if c.open != "" {
@@ -98,6 +101,7 @@ var (
 	}
 	counselNone = counsel{
 		advice: "Check the time and the room with them, and whether the presenter had the camera or microphone off.",
+		soFar:  "So far ",
 		found:  "our records show no interruption of picture or sound at that time",
 		next:   "If it was at another time, please tell us when, and we will look again.",
 	}

@@ -11,6 +11,10 @@ import (
 type (
 	// Room is a room's reports.
 	Room = episode.Room
+	// Question is all that one round asks of it.
+	Question = episode.Question
+	// Answer is what its lanes say.
+	Answer = episode.Answer
 	// Loss is a stretch of one stream that a person lost all or part of.
 	Loss = episode.Loss
 )

@@ -70,7 +70,7 @@ func (f *finding) notSender() string {
 		return "The sender lost only what a brief failure of their relay accounts for, and the interruption was longer."
 	case f.rule == ruleRelayRooms:
 		return "Other rooms on the relay, with other senders, were hit at the same time."
-	case f.rule == ruleRelayOverloaded, f.rule == ruleRelayStopped:
+	case f.rule == ruleRelayOverloaded, f.rule == ruleRelayStopped, f.rule == ruleRelayLossy:
 		return "The round trips of the others on the relay suffered too, which one sender's uplink does not cause."
 	case f.rule == ruleRelayDied:
 		return "Sessions had to leave the relay, which one sender's trouble does not cause."

@@ -27,24 +27,23 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 		}
 	}
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
-	if ms := episode.MissingFrom(q.Accounts, q.Span, q.Reads).Overlap(q.Span); ms > 0 {
-		r.sentence = strings.TrimSuffix(r.sentence, ".") + "; this rests on " + q.reportedPart(ms) + "."
-		c.advice += " {viewer}'s reports for " + seconds(ms) + " of the span are missing, and could hold a worse episode."
+	if missing := episode.MissingFrom(q.Accounts, q.Span, q.Reads); len(missing) > 0 && r != ruleWorseUnreported {
+		ms, why := missing.Overlap(q.Span), "the rest is still to come"
+		if q.now == 0 || q.now > q.Span.To || missing[0].From < q.now-episode.LullMs {
+			why = "{viewer}'s reports on the rest are missing"
+		}
+		c.advice += " {viewer}'s reports for " + seconds(ms) + " of the span are not in, and could hold a worse episode."
+		part := "the " + seconds(q.Span.Length()-ms)
+		if missing[0].To == q.Span.To {
+			part = "the first " + seconds(missing[0].From-q.Span.From)
+		}
+		r.sentence = strings.TrimSuffix(r.sentence, ".") + "; this rests on " + part + " of the span's " + seconds(q.Span.Length()) + ", as " + why + "."
 		c.partial = true
 		v.Figures = append(v.Figures, missingFigure(ms))
 	}
 	say(v, r, c, q.wordsFor(f, v.Affected, v.Compared))
 	v.RuledOut = f.ruledOut()
 	v.Picture = q.picture(f)
-}
-
-// reportedPart words the part of the span for which the person's reports are there.
-func (q *evaluation) reportedPart(missingMs int64) string {
-	part := "the " + seconds(q.Span.Length()-missingMs)
-	if first := episode.MissingFrom(q.Accounts, q.Span, q.Reads)[0]; first.To == q.Span.To {
-		part = "the first " + seconds(first.From-q.Span.From)
-	}
-	return part + " of the span's " + seconds(q.Span.Length()) + ", as {viewer}'s reports on the rest are missing"
 }
 
 func say(v *verdict.Verdict, r rule, c counsel, words *strings.Replacer) {

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
@@ -18,7 +17,7 @@ type facts struct {
 	group  *episode.Group
 	// viewer is the participant whose episode it is, and empty for an audience's.
 	viewer   string
-	bySender map[string][]window.Outcome
+	outcomes *outcomes
 	// others lists every other sender that the room had then, the viewer included.
 	others []string
 	// sender is the sender's own account, and self the viewer's of what they sent.
@@ -27,6 +26,8 @@ type facts struct {
 	// settled and served remember, by relay, two facts that go through every sender.
 	settled map[string]bool
 	served  map[string]int
+	// onSendersRelay remembers the neighbours.
+	onSendersRelay []string
 
 	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
 	further *furtherEvidence
@@ -41,7 +42,7 @@ type facts struct {
 type vantage interface {
 	table() table
 	// statsSpan is the time for which senders' accounts are read.
-	statsSpan(f *facts) clock.Span
+	statsSpan(e *episode.Episode) clock.Span
 	// weigh turns witnesses' fates into votes.
 	weigh(f *facts, fates [window.Classes]int) votes
 	// own is the vote on a sender of the person whose episode it is.
@@ -54,12 +55,11 @@ type vantage interface {
 	shares(f *facts, other *episode.Episode) bool
 }
 
-func outcomesBySender(g *episode.Group) map[string][]window.Outcome {
-	bySender := map[string][]window.Outcome{}
-	for _, o := range g.Answer.Outcomes {
-		bySender[o.From] = append(bySender[o.From], o)
+func vantageOf(e *episode.Episode) vantage {
+	if e.Viewer != nil {
+		return fromViewer{}
 	}
-	return bySender
+	return fromAudience{}
 }
 
 func remembered[T any](known map[string]T, key string, find func(string) T) T {
@@ -71,19 +71,16 @@ func remembered[T any](known map[string]T, key string, find func(string) T) T {
 	return value
 }
 
-func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, bySender map[string][]window.Outcome) *facts {
+func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, outcomes *outcomes) *facts {
 	f := &facts{
-		Episode: e, vantage: fromAudience{}, search: q.Search, group: g, further: &q.further,
-		bySender: bySender, settled: map[string]bool{}, served: map[string]int{}, stats: map[string]episode.SenderStats{},
+		Episode: e, vantage: vantageOf(e), search: q.Search, group: g, further: &q.further,
+		outcomes: outcomes, settled: map[string]bool{}, served: map[string]int{}, stats: map[string]episode.SenderStats{},
 	}
-	f.others = append(slices.Collect(maps.Keys(f.bySender)), e.Intact...)
-	for _, other := range g.Episodes {
-		f.others = append(f.others, other.From)
-	}
+	f.others = slices.Concat(outcomes.senders, e.Intact)
 	slices.Sort(f.others)
 	f.others = slices.DeleteFunc(slices.Compact(f.others), func(from string) bool { return from == e.From })
 	if e.Viewer != nil {
-		f.vantage, f.viewer = fromViewer{}, e.Viewer.Session.Participant
+		f.viewer = e.Viewer.Session.Participant
 		f.self = f.statsOf(f.viewer)
 	}
 	f.sender = f.statsOf(e.From)
@@ -107,7 +104,9 @@ func (f *facts) decide() result {
 
 // statsOf returns what a sender's own reports say of the episode's time.
 func (f *facts) statsOf(from string) episode.SenderStats {
-	return remembered(f.stats, from, func(from string) episode.SenderStats { return f.StatsOf(f.search.Senders[from], f.statsSpan(f)) })
+	return remembered(f.stats, from, func(from string) episode.SenderStats {
+		return f.StatsOf(f.search.Senders[from], f.statsSpan(f.Episode))
+	})
 }
 
 // ownTicket reports whether it is the sender who asks.
@@ -122,8 +121,8 @@ func (f *facts) severe() bool {
 // concurrent returns the episode of another sender that was seen from the same place during this one, or nil.
 func (f *facts) concurrent(from string) *episode.Episode {
 	core := f.CoreSpan()
-	for _, e := range f.search.Episodes {
-		if e.From == from && f.shares(f, e) && e.Doubtful == f.Doubtful && 2*e.Span.Intersect(core).Length() >= core.Length() {
+	for _, e := range f.outcomes.episodesOf(from) {
+		if f.shares(f, e) && e.Doubtful == f.Doubtful && 2*e.Span.Intersect(core).Length() >= core.Length() {
 			return e
 		}
 	}

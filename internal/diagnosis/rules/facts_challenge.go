@@ -1,15 +1,69 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // Facts about a blame that the first table has found, and about its rivals.
 
 func blamesUplink(f *facts) bool { return f.found.Cause == verdict.Uplink }
+
+func blamesSender(f *facts) bool { return f.found.Side == verdict.Sender }
+
+func blamesSendersRelay(f *facts) bool { return blamesRelay(f) && f.found.Culprit == f.sender.Relay }
+
+// restsOnSendersLost: all that accuses the relay is that its senders were lost together. Unheard, one may just have gone quiet.
+func restsOnSendersLost(f *facts) bool { return f.found.branch == branchSendersLost }
+
+// restsOnSpared: all that clears the sender is that some on its own relay got the stream.
+func restsOnSpared(f *facts) bool { return f.found.branch == branchKeptIt }
+
+func fewServedBySendersRelay(f *facts) bool {
+	return f.fates(f.From, on(f.sender.Relay))[window.Clean] < episode.Several
+}
+
+// restsOnSendersCount: all that clears the sender is that it counts no loss.
+func restsOnSendersCount(f *facts) bool { return f.found.branch == branchGotIt }
+
+// senderCutOff: its transport gave up on the relay, so the relay could not tell it of any loss yet.
+func senderCutOff(f *facts) bool { return f.sender.CutOff }
+
+func sendersRelayFailedThroughout(f *facts) bool { return f.failedThroughout(f.sender.Relay) }
+
+func viewersRelayFailedThroughout(f *facts) bool { return f.failedThroughout(f.Link.Relay) }
+
+// onlyViewersRelayFailed: other rooms show a failure of it in these seconds, and none of the sender's.
+func onlyViewersRelayFailed(f *facts) bool {
+	return viewersRelayFailedMeanwhile(f) && !sendersRelayFailedMeanwhile(f)
+}
+
+// mayBeSpillover: no more of the blamed relay's rooms were hit than may have lost another relay's senders.
+func mayBeSpillover(f *facts) bool {
+	rooms := f.otherRoomsOn(f.found.Culprit)
+	return max(hitShare(rooms), alikeShare(rooms)) < spilloverPercent
+}
+
+// failedThroughout reports whether most of a relay's other rooms were hit for most of the episode.
+func (f *facts) failedThroughout(relay string) bool {
+	rooms := f.otherRoomsOn(relay)
+	return rooms != nil && rooms.Standing == relayvote.Failed && rooms.RoomsHit >= episode.Several && 3*rooms.FailedMs >= 2*f.CoreSpan().Length()
+}
+
+// briefSpeechOnly: a moment of speech was lost, with no packet counted as lost and no harm to the picture.
+func briefSpeechOnly(f *facts) bool {
+	return !f.Lossy && f.WorstMs < firstMomentMs && !slices.ContainsFunc(f.Losses, func(l episode.Loss) bool { return l.Kind != report.Audio })
+}
+
+func senderSentLessSpeech(f *facts) bool { return f.sender.Dipped[report.Audio] }
+
+// onlyPictureFroze: speech went on and no packet was lost, as when the encoder stalls.
+func onlyPictureFroze(f *facts) bool { return !f.Speech && !f.Lossy }
 
 func blamesCustomersLink(f *facts) bool {
 	return blamesUplink(f) || f.found.Cause == verdict.Downlink && f.Viewer != nil
@@ -114,4 +168,56 @@ func fewRoomsConvict(f *facts) bool {
 func blamedRelayFitsClosely(f *facts) bool {
 	rooms := f.otherRoomsOn(f.found.Culprit)
 	return 2*rooms.Alike > rooms.Rooms
+}
+
+func blamesSomebody(f *facts) bool { return f.found.Culprit != "" }
+
+// firstMoment: the reports hold less than a second of it, so neither the sender nor other rooms can have told yet.
+func firstMoment(f *facts) bool { return unfinished(f) && f.Span.Length() < firstMomentMs }
+
+// senderSlowedUnprompted: the sender made fewer frames with no loss, queue or silent relay to make it. A fault further on does not slow it.
+func senderSlowedUnprompted(f *facts) bool {
+	s := &f.sender
+	return senderClean(f) && s.FramesFell && !s.Queued() && (!f.Outage || f.HarmPercent < episode.SeverePercent)
+}
+
+func blamedRelayTroubled(f *facts) bool { return f.troubled(f.found.Culprit) }
+
+func blamesViewer(f *facts) bool { return f.found.Side == verdict.Viewer }
+
+// senderLostOthers: the sender, as a viewer, lost somebody in the same seconds.
+func senderLostOthers(f *facts) bool {
+	return f.anyOther(func(from string) bool { return f.count(from, by(f.From)).most() })
+}
+
+// nobodyWatchesOnSendersRelay: this room has no witness on it, and no other stream came out of it.
+func nobodyWatchesOnSendersRelay(f *facts) bool {
+	return senderOnOtherRelay(f) && !f.count(f.From, on(f.sender.Relay)).any() && !sendersRelayLetOthersOut(f)
+}
+
+// sendersRelayHasNoVotes: no other room takes in a stream on it, as on one that only senders are attached to.
+// When it fails, all the rooms that it feeds are hit on their viewers' relays.
+func sendersRelayHasNoVotes(f *facts) bool {
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	return rooms != nil && rooms.Rooms == 0
+}
+
+// viewersRelayTroubledAlike: several of its other rooms suffered for the same seconds.
+func viewersRelayTroubledAlike(f *facts) bool {
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	return rooms != nil && rooms.Alike >= episode.Several && alikeShare(rooms) >= alikePercent
+}
+
+// viewersOwnWayFailed: the viewer's checks or own packets suffered too, which no relay before theirs causes.
+func viewersOwnWayFailed(f *facts) bool {
+	if f.Viewer == nil {
+		return false
+	}
+	answers := f.ViewersAnswers()
+	return viewerQueued(f) || viewerLostOwnPackets(f) || !answered(answers) && answers.Due >= 1000*tellingAnswers
+}
+
+// lostOtherRelaysSenders: the viewer also lost a sender who is on another relay than this sender.
+func lostOtherRelaysSenders(f *facts) bool {
+	return f.anyOther(func(from string) bool { return f.concurrent(from) != nil && f.statsOf(from).Relay != f.sender.Relay })
 }

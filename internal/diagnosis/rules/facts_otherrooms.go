@@ -42,16 +42,19 @@ func (f *facts) settles(relay string) bool {
 // It is true while they are being fetched, so that other rooms are not asked too soon.
 func (f *facts) roundTripsSettle() bool {
 	crowd := f.count(f.From, on(f.sender.Relay)).hit >= crowdOnRelay
-	if !crowd || !f.Outage && !f.sender.Queued() || !everybodyHit(f) || sendersRelayServedOthers(f) {
+	checksTell := senderLostHeavily(f) && (f.sender.CountsChecks || f.Link.CountsChecks)
+	if !crowd || !f.Outage && !f.sender.Queued() && !checksTell || !everybodyHit(f) || sendersRelayServedOthers(f) {
 		return false
 	}
 	all, _ := f.peerAnswers()
 	delays := f.peerDelays()
-	switch _, fetched := f.further.peers[subject{f.group, f.sender.Relay}]; {
+	switch _, fetched := f.further.peers[f.subject(f.sender.Relay)]; {
 	case !fetched && f.waits.own:
 		return true
 	case f.Outage:
 		return peersUnanswered(f) || answeredAsUsual(all)
+	case !f.sender.Queued():
+		return peersLostChecks(f) || peersCheckedAsUsual(f)
 	}
 	return delays.hit+delays.spared >= unanimousWitnesses && (delays.hit == 0 || delays.spared == 0)
 }

@@ -22,7 +22,7 @@ func viewersRelayFailedMeanwhile(f *facts) bool { return f.failedMeanwhile(f.Lin
 // accounts for all that the sender lost, while the viewers lost clearly more.
 func (f *facts) lossWasRelays() bool {
 	// This asks nothing: a row about the sender's relay has, if its other rooms matter.
-	rooms := f.further.rooms[subject{f.group, f.sender.Relay}]
+	rooms := f.further.rooms[f.subject(f.sender.Relay)]
 	if rooms == nil || !sendersRelayFailedMeanwhile(f) || f.convicts(f.sender.Relay) || f.sender.Queued() {
 		return false
 	}

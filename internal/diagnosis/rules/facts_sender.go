@@ -19,6 +19,11 @@ func senderLostHeavily(f *facts) bool {
 	return !f.relaysLoss && f.sender.LossPercent >= episode.SeverePercent
 }
 
+// senderLostNearlyAll: it was an outage, though one too short for an audience's seconds to show as such.
+func senderLostNearlyAll(f *facts) bool {
+	return senderLostHeavily(f) && f.sender.LossPercent >= wholePercent && f.CoreSpan().Length() < episode.LongMs
+}
+
 // senderLostAsMuch: the sender lost about as much as the viewer, who lost nobody else.
 func senderLostAsMuch(f *facts) bool {
 	return senderLostHeavily(f) && f.sender.LossPercent >= f.HarmPercent/2 && !lostOtherSenders(f) && !viewerQueued(f)
@@ -53,7 +58,7 @@ func stoppedAfterSender(f *facts) bool {
 // lossNotYetBooked: a sender learns of loss a second or two later, and of an outage once it is over, so its next reports will tell.
 func lossNotYetBooked(f *facts) bool {
 	outlasts := f.Span.To >= f.search.Reads.To-window.Reach-episode.LullMs
-	return f.sender.CountsLoss && (f.Outage && senderSteady(f) || f.sender.Reported && unfinished(f) && !f.Dark[report.Audio]) && !outlasts
+	return f.sender.CountsLoss && (f.Outage && (senderSteady(f) || answered(f.sender.Answers)) || f.sender.Reported && unfinished(f) && !f.Dark[report.Audio]) && !outlasts
 }
 
 // senderUnanswered: the sender's own round trip stood still, or its connection went down. That shows an outage
@@ -66,7 +71,7 @@ func senderUnanswered(f *facts) bool {
 // outageUnbooked: several viewers, and all, got nothing of this sender alone, who counts no loss and shows no answer from its relay.
 // Loss is booked only if the relay reports the gap afterwards, so its absence does not show that the uplink worked.
 func outageUnbooked(f *facts) bool {
-	if !f.Outage || !senderClean(f) || oneTrackStopped(f) || answered(f.sender.Answers) || f.sender.HeardRelay {
+	if !f.Outage || !senderClean(f) || oneTrackStopped(f) || answered(f.sender.Answers) || f.sender.HeardRelay && !f.sender.CutOff {
 		return false
 	}
 	return severalHit(f) && nobodyGotItWhole(f) && !f.anyOther(func(from string) bool { return f.countWithOwn(from, without(f.From)).most() })
@@ -75,6 +80,11 @@ func outageUnbooked(f *facts) bool {
 // senderUndelayed: the sender's round trip is known, and did not rise. An overloaded relay would have delayed it.
 func senderUndelayed(f *facts) bool {
 	return f.sender.Reported && f.sender.UsualRTT > 0 && !f.sender.Delayed()
+}
+
+// senderMayBeUntimed: it lost packets for so short a time that its round trip need not have been measured meanwhile.
+func senderMayBeUntimed(f *facts) bool {
+	return !f.Outage && senderLostPackets(f) && f.sender.BackedOff && f.CoreSpan().Length() < longestCheckGapMs
 }
 
 // senderQueuedAlone: the sender's round trip rose, and not in a queue that it shares with the viewer.

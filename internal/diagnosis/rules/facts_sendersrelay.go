@@ -36,9 +36,9 @@ func neighbourGotThrough(f *facts) bool {
 func sendersRelayWorked(f *facts) bool { return f.signOfWork() != noSign }
 
 // onlySenderStoppedReporting: its reports are missing, while the others on its relay who were hit did report, and could reach it.
-// Reports do not pass through the relay, so a relay's fault does not hold up one person's. A bad uplink does.
+// Reports do not pass through the relay, so a relay's fault does not hold up one person's. A bad uplink does, from its first second.
 func onlySenderStoppedReporting(f *facts) bool {
-	return !f.sender.Reported && !f.sender.SentUnknown && f.count(f.From, on(f.sender.Relay)).hit > 0 && (!f.Outage || roundTripsCannotTell(f))
+	return senderAwaited(f) && senderStoppedWithIt(f) && !othersAwaited(f) && f.count(f.From, on(f.sender.Relay)).hit > 0 && (!f.Outage || roundTripsCannotTell(f))
 }
 
 // sign is what shows that the sender's relay worked.
@@ -60,6 +60,8 @@ func (f *facts) signOfWork() sign {
 	switch {
 	case sendersRelayServedOthers(f), sendersRelayNamed(f) && sendersRelayLetOthersOut(f):
 		return otherStreams
+	case senderUnplaced(f):
+		return noSign
 	case !sendersRelayNamed(f):
 		return relayUnnamed
 	case f.fates(f.From, on(f.sender.Relay))[window.Clean] >= episode.Several:
@@ -72,6 +74,8 @@ func (f *facts) signOfWork() sign {
 		return answeredPeers
 	case (!f.Outage || f.LossFirst) && f.sender.Queued() && f.peerDelays().cleared():
 		return peersNotDelayed
+	case !f.Outage && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
+		return answeredPeers
 	}
 	return noSign
 }
@@ -96,12 +100,21 @@ func sendersRelayAbandoned(f *facts) bool {
 // sendersRelayFailedItsViewers: those on it also lost a sender whom other relays got well, or who lost nothing.
 func sendersRelayFailedItsViewers(f *facts) bool {
 	return f.anyOther(func(from string) bool {
+		if f.failedLater(from) {
+			return false
+		}
 		here, elsewhere := f.countWithOwn(from, on(f.sender.Relay)), f.countWithOwn(from, beside(f.sender.Relay))
 		if elsewhere.cleared() {
 			here.hit += f.silent(from, on(f.sender.Relay))
 		}
 		return here.hit > 1 && f.whole(f, here) && (elsewhere.cleared() || !elsewhere.any() && f.cleanAccount(from))
 	})
+}
+
+// failedLater reports whether a crowd on the sender's relay lost another sender only well after this one, which makes that a second fault.
+func (f *facts) failedLater(from string) bool {
+	fates := f.fates(from, on(f.sender.Relay))
+	return fates[window.Later] >= crowd && fates[window.Later] > 4*(fates[window.Together]+fates[window.Already]) && !f.overtaken()
 }
 
 // cleanAccount reports whether another sender's own reports rule their uplink out.
@@ -114,7 +127,7 @@ func (f *facts) cleanAccount(from string) bool {
 func sendersRelayFailedItsSenders(f *facts) bool {
 	// A check that waited out an outage gives one long round trip, wherever it waited.
 	ownQueue := f.sender.Queued() && !f.Link.Queued() && !f.Outage
-	cutOffAlone := sendersRelayServedOthers(f) && f.anyOther(func(from string) bool { return f.count(from, by(f.From)).most() })
+	cutOffAlone := sendersRelayServedOthers(f) && senderLostOthers(f)
 	if ownQueue || cutOffAlone {
 		return false
 	}
@@ -161,15 +174,23 @@ func (f *facts) sameFault(from string, audience votes) bool {
 }
 
 // neighbours lists the other senders on the sender's relay.
-func (f *facts) neighbours() (senders []string) {
+func (f *facts) neighbours() []string {
+	if f.onSendersRelay == nil {
+		f.onSendersRelay = f.findNeighbours()
+	}
+	return f.onSendersRelay
+}
+
+func (f *facts) findNeighbours() []string {
+	senders := make([]string, 0, len(f.group.Answer.Sources))
 	add := func(from string) {
 		if from != f.From && !slices.Contains(senders, from) {
 			senders = append(senders, from)
 		}
 	}
 	for _, source := range f.group.Answer.Sources {
-		if source.Relay == f.sender.Relay {
-			add(source.Participant)
+		if source.Relay == f.sender.Relay && source.Participant != f.From {
+			senders = append(senders, source.Participant)
 		}
 	}
 	// Others' reports show who sends, even if their own do not.
@@ -222,6 +243,12 @@ func peersDelayed(f *facts) bool {
 	return delays.most() && (delays.hit > 1 || f.sender.Queued())
 }
 
+// allPeersDelayed: several others' round trips rose, and nobody's stayed as it was.
+func allPeersDelayed(f *facts) bool {
+	delays := f.peerDelays()
+	return delays.hit >= episode.Several && delays.spared == 0
+}
+
 // peerAnswers adds up how often the relay answered peers who got no media. Its Ms is the longest of theirs.
 func (f *facts) peerAnswers() (all episode.Answers, peers int) {
 	for _, p := range f.peerLinks(f.sender.Relay) {
@@ -248,11 +275,55 @@ func peersAnswered(f *facts) bool {
 func peersUnanswered(f *facts) bool {
 	all, peers := f.peerAnswers()
 	throughout := 2*(all.Ms+lingersMs) >= min(f.CoreSpan().Length(), episode.PeersMs)
-	return !answered(all) && all.Due >= 1000*convictingAnswers && peers > 1 && throughout
+	due := int64(convictingAnswers)
+	if all.Ms < episode.LullMs {
+		// In less than the time between two checks, even clockwork is a matter of chance.
+		due = briefConvictingAnswers
+	}
+	return !answered(all) && all.Due >= 1000*due && peers > 1 && throughout
 }
 
 // roundTripsCannotTell: there are others on the relay who time it, but too few changes were due for their absence to mean anything.
 func roundTripsCannotTell(f *facts) bool {
 	all, peers := f.peerAnswers()
 	return peers > 0 && all.Due < 1000*tellingAnswers
+}
+
+// peerChecks adds up the responses that the peers counted. A peer is hit if it got clearly fewer than were due.
+func (f *facts) peerChecks() (all episode.Answers, short votes) {
+	// The peers cost a round, and run much the same clients as these two.
+	if !f.sender.CountsChecks && !f.Link.CountsChecks {
+		return all, short
+	}
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		switch {
+		case p.Checks.Due == 0:
+			continue
+		case p.Checks.Seen < p.Checks.Due:
+			short.hit++
+		default:
+			short.spared++
+		}
+		all.Seen, all.Due = all.Seen+p.Checks.Seen, all.Due+p.Checks.Due
+	}
+	return all, short
+}
+
+// peersLostChecks: the relay left so many of the others' checks unanswered as chance does not explain. One sender's uplink loses none of them.
+func peersLostChecks(f *facts) bool {
+	all, short := f.peerChecks()
+	lost := (all.Due - all.Seen) / 1000
+	beyondChance := all.Due >= 1000*tellingChecks && lost*lost >= episode.Several*int64(short.hit+short.spared)
+	if short.hit < episode.Several || !short.most() || stat.Percent(all.Seen, all.Due) > lossyChecksPercent || !beyondChance {
+		return false
+	}
+	// If they had an outage and this is none, theirs is another fault.
+	dark, _ := f.peerAnswers()
+	return dark.Ms == 0 || f.Outage || senderLostNearlyAll(f)
+}
+
+// peersCheckedAsUsual: it answered nearly all of many checks, which a relay that lost as much as the sender did would not.
+func peersCheckedAsUsual(f *facts) bool {
+	all, _ := f.peerChecks()
+	return all.Due >= 2*1000*tellingChecks && stat.Percent(all.Seen, all.Due) >= 100-privatePercent*2
 }

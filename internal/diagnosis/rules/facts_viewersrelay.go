@@ -72,7 +72,7 @@ func missingPeersCouldConvict(f *facts) bool {
 		return false
 	}
 	compared := max(all.hit+all.spared, f.turnout(f.Link.Relay).Compared+1)
-	missing := f.viewersBefore(f.Link.Relay) - compared
+	missing := f.viewersBefore(f.Link.Relay).Here - compared
 	return missing > 1 && inDoubt(all.plus(votes{hit: missing}))
 }
 

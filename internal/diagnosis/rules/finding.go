@@ -50,24 +50,25 @@ func (f *finding) senders() []string {
 	return slices.Compact(senders)
 }
 
-// compare puts the groups to the room. The first, which usually decides, also lists its witnesses.
-func (q *evaluation) compare(groups []*episode.Group, witnesses int) error {
+// compare puts the groups to the room, but for the probes that earlier ones asked.
+// The first usually decides, so it lists its witnesses. In a small room all do, as that costs less than asking again.
+func (q *evaluation) compare(groups, earlier []*episode.Group, witnesses int) error {
 	for i, h := range groups {
 		h.Probe = q.ProbeFor(h.Episodes[0], h.Episodes)
-		if i == 0 {
+		if i == 0 || !q.Crowded {
 			h.Probe.Witnesses = witnesses
 		}
 	}
-	return episode.Compare(q.Room, groups)
+	return q.Compare(groups, earlier, q.likelyPeers(groups))
 }
 
 // classify decides each episode of groups that were compared, and returns the findings, worst first.
 func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	var findings []*finding
 	for _, g := range groups {
-		bySender := outcomesBySender(g)
+		outcomes := q.outcomesOf(g)
 		for _, e := range g.Episodes {
-			findings = append(findings, &finding{facts: q.factsOf(e, g, bySender), group: g, episodes: []*episode.Episode{e}, span: e.Span})
+			findings = append(findings, &finding{facts: q.factsOf(e, g, outcomes), group: g, episodes: []*episode.Episode{e}, span: e.Span})
 		}
 	}
 	if err := q.decideAll(findings); err != nil {
@@ -131,7 +132,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		return f.suspects[0].Side == verdict.Sender || f.rule == ruleContested && slices.Contains(f.suspects, sendersRelay(t))
+		return f.suspects[0].Side == verdict.Sender || (f.rule == ruleContested || f.rule == ruleBetweenRelays) && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
@@ -17,22 +18,20 @@ type furtherEvidence struct {
 	others  relayvote.Others
 	rooms   map[subject]*relayvote.Finding
 	peers   map[subject][]episode.PeerLink
-	viewers map[subject]map[string]int
+	viewers map[subject]map[string]episode.Viewers
 
 	wantedRooms, wantedPeers, wantedViewers []subject
 }
 
-// subject is a relay during a group's time.
-type subject struct {
-	group *episode.Group
-	relay string
-}
+type subject = episode.Subject
+
+func (f *facts) subject(relay string) subject { return subject{Group: f.group, Relay: relay} }
 
 // waits says which answers an episode's decision has gone without.
 type waits struct{ rooms, own bool }
 
 func (f *facts) roomsOn(relay string) *relayvote.Finding {
-	e, key := f.further, subject{group: f.group, relay: relay}
+	e, key := f.further, f.subject(relay)
 	if e.others != nil {
 		f.waits.rooms, e.wantedRooms = true, want(e.wantedRooms, key)
 	}
@@ -43,14 +42,14 @@ func (f *facts) peersOn(relay string) []episode.PeerLink {
 	return fromOwnRoom(f, f.further.peers, &f.further.wantedPeers, relay)
 }
 
-// viewersBefore is how many on the relay were taking in the sender just before the episode.
-func (f *facts) viewersBefore(relay string) int {
+// viewersBefore is how many were taking in the sender before the episode.
+func (f *facts) viewersBefore(relay string) episode.Viewers {
 	return fromOwnRoom(f, f.further.viewers, &f.further.wantedViewers, relay)[f.From]
 }
 
 // fromOwnRoom looks up an answer from the ticket's own room. It is not wanted while other rooms may yet make it needless.
 func fromOwnRoom[T any](f *facts, answers map[subject]T, wanted *[]subject, relay string) T {
-	key := subject{f.group, relay}
+	key := f.subject(relay)
 	answer, known := answers[key]
 	if !known && !f.waits.rooms && relay != "" {
 		f.waits.own, *wanted = true, want(*wanted, key)
@@ -85,19 +84,37 @@ func (q *evaluation) decideAll(findings []*finding) error {
 	return nil
 }
 
-func (q *evaluation) fetchFromOwnRoom() (err error) {
+func (q *evaluation) fetchFromOwnRoom() error {
 	e := &q.further
-	for _, key := range e.wantedPeers {
-		if e.peers[key], err = q.PeersOn(key.relay, key.group); err != nil {
-			return err
+	var counts []func() (map[string]episode.Viewers, error)
+	for _, s := range e.wantedViewers {
+		counts = append(counts, q.AskViewersBefore(s))
+	}
+	peers, err := q.PeersOn(e.wantedPeers)
+	maps.Copy(e.peers, peers)
+	for i := 0; i < len(counts) && err == nil; i++ {
+		e.viewers[e.wantedViewers[i]], err = counts[i]()
+	}
+	return err
+}
+
+// likelyPeers lists the relays whose peers the groups will probably need: a sender's, if its own reports show trouble
+// and the person got nothing else that shows that relay working. A wrong guess changes no finding.
+// In a crowd it costs a scan, and other senders settle most doubts, so it is made only for a viewer's only sender.
+func (q *evaluation) likelyPeers(groups []*episode.Group) (likely []subject) {
+	for _, g := range groups {
+		for _, e := range g.Episodes {
+			if q.Crowded && !e.OnlySender() {
+				continue
+			}
+			said := e.StatsOf(q.Senders[e.From], vantageOf(e).statsSpan(e))
+			troubled := said.LossExplains(e.HarmPercent) || said.Queued() || e.Outage && (said.BackedOff || said.CutOff)
+			if troubled && said.Relay != "" && (len(e.Intact) == 0 || e.Link.Relay != said.Relay) {
+				likely = want(likely, subject{Group: g, Relay: said.Relay})
+			}
 		}
 	}
-	for _, key := range e.wantedViewers {
-		if e.viewers[key], err = q.ViewersBefore(key.relay, key.group); err != nil {
-			return err
-		}
-	}
-	return nil
+	return likely
 }
 
 func (e *furtherEvidence) fetchRooms() error {
@@ -106,7 +123,7 @@ func (e *furtherEvidence) fetchRooms() error {
 	}
 	var questions []relayvote.Question
 	for _, key := range e.wantedRooms {
-		questions = append(questions, relayvote.Question{Relay: key.relay, Episode: key.group.Time()})
+		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time()})
 	}
 	answers, err := e.others.Ask(questions...)
 	for i := range answers {

@@ -1,12 +1,11 @@
 package rules
 
 import (
-	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // explainNothing gives the verdict on a person with no episode to be seen.
@@ -47,8 +46,13 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleUnwitnessed, counselInconclusive
 	case q.Uncounted():
 		r, c = ruleIllegible, counselInconclusive
-	case q.inBackground():
+	case !q.inBackground().Empty():
 		r = ruleBackground
+		if missed, err := q.FaultUnread(q.inBackground()); err != nil {
+			return verdict.WitnessSum{}, err
+		} else if missed {
+			r, c = ruleBackgroundUnread, counselInconclusive
+		}
 	case reportedMs == 0:
 		r = ruleAbsent
 	case q.ExcusedMs >= episode.NoticeMs:
@@ -67,12 +71,15 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	return called.close(listed), nil
 }
 
-// inBackground reports whether a session of the person's was last seen hidden, well before the span's end, and has not ended.
-func (q *evaluation) inBackground() bool {
-	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
-		n := len(a.Reports)
-		return n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs
-	})
+// inBackground returns the rest of the span, if a session of the person's was last seen hidden well before its end, and has not ended.
+// Its next report ends too late to be read.
+func (q *evaluation) inBackground() clock.Span {
+	for _, a := range q.Accounts {
+		if n := len(a.Reports); n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs {
+			return clock.Span{From: max(a.Reports[n-1].At.End, q.Span.From), To: q.Span.To}
+		}
+	}
+	return clock.Span{}
 }
 
 // blameUnserved judges a person who got no stream at all. Only a connection that failed while its relay served others convicts their network.

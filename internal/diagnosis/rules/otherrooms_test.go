@@ -22,6 +22,8 @@ type otherRooms struct {
 	seconds map[string][2]int
 	err     error
 	batches [][]string
+	// voteless is a relay with no other rooms.
+	voteless string
 }
 
 func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.Finding, _ error) {
@@ -40,6 +42,9 @@ func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.
 				}
 			}
 			tallies = append(tallies, tally)
+		}
+		if q.Relay == o.voteless {
+			tallies = nil
 		}
 		findings = append(findings, relayvote.Judge(q, q.Reads(clock.Span{From: at(-120), To: at(100)}), tallies))
 	}
@@ -80,6 +85,8 @@ func TestOtherRooms(t *testing.T) {
 		{"a keynote's relay", keynote + "20..30 relay a loss=45", nil, "relay a", "", false},
 		{"a keynote's only sender is out", soloist + "20..30 uplink host", nil, "sender uplink host", "", false},
 		{"a keynote's only sender is capped", soloist + "20..30 uplink host loss=25 queue=400", nil, "sender uplink host", "", false},
+		{"a keynote's only sender loses packets", soloist + "host w1..60 responses=yes\n30..45 uplink host loss=45", nil, "sender uplink host", "", false},
+		{"the relay of a keynote's only sender loses packets", soloist + "host w1..60 responses=yes\n30..45 whole-relay a loss=45", nil, "relay a", "", false},
 		{"the relay of a keynote's only sender stops", soloist + "20..30 whole-relay a", nil, "relay a", "", false},
 		{"nothing wrong", call, map[string]int{"a": 10}, "none", "", false},
 	} {
@@ -125,6 +132,50 @@ func TestALostHostConvictsNoHealthyRelay(t *testing.T) {
 	room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam lies=fine wavers=yes\nv1..60 relay=a wavers=yes\n20..34 uplink host").play(), nil)
 	if v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{}))(t); blame(v.Blame) != "sender uplink host" {
 		t.Errorf("[%s] %s", v.Branch, v.Sentence)
+	}
+}
+
+// A relay that only senders are attached to has no votes. When it fails, the rooms that it feeds are hit on their viewers' relay.
+func TestAnIngestRelaysFailureIsNotBlamedOnOthers(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		fault string
+		hit   int
+		want  string
+	}{
+		{"whole-relay in loss=45", 10, "inconclusive"},
+		{"whole-relay in loss=45", 3, "inconclusive"},
+		{"relay b loss=45", 10, "relay b"},
+		{"whole-relay in loss=45\n15..91 missing host", 10, "inconclusive"},
+		{"uplink host loss=45", 0, "sender uplink host"},
+		{"whole-relay b loss=25 queue=400", 10, "relay b"},
+	} {
+		room := newRoom(t, parseScene(t, "host relay=in sends=mic,cam\nv1..3 relay=b\n20..30 "+c.fault).play(), nil)
+		others := &otherRooms{hit: map[string]int{"b": c.hit}, voteless: "in"}
+		if v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Others: others}))(t); blame(v.Blame) != c.want {
+			t.Errorf("%s, with %d rooms hit: [%s] %s; want %s", c.fault, c.hit, v.Branch, v.Sentence, c.want)
+		}
+	}
+}
+
+// A room that spans two relays is hit on both when one fails, so a third of a healthy relay's rooms can be hit together.
+func TestSpilloverConvictsNoRelay(t *testing.T) {
+	t.Parallel()
+	for hit, want := range map[int]string{1: "viewer downlink v1", 7: "inconclusive", 20: "relay a"} {
+		room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam\nv1 relay=a\n20..30 downlink v1 loss=45").play(), nil)
+		others := &otherRooms{rooms: 20, hit: map[string]int{"a": hit}}
+		if v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Others: others}))(t); blame(v.Blame) != want || v.WitnessCount != 22 {
+			t.Errorf("with %d of 20 rooms hit: [%s] %s It has %d witnesses; want %s", hit, v.Branch, v.Sentence, v.WitnessCount, want)
+		}
+	}
+}
+
+func TestASpanThatIsNotOverIsNobodysDebt(t *testing.T) {
+	room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam\nv1..12 relay=a\n20..30 downlink v1\n40..91 missing v1").play(), nil)
+	for now, want := range map[int64]string{at(41): "the rest is still to come", at(50): "V1's reports on the rest are missing"} {
+		if v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Now: now}))(t); !strings.Contains(v.Sentence, want) {
+			t.Errorf("%q does not say %q", v.Sentence, want)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
@@ -21,6 +22,7 @@ type testRoom struct {
 	lanes    []testLane
 	limits   clock.Span
 	rounds   int
+	probes   int
 }
 
 type testLane struct {
@@ -112,13 +114,20 @@ func must[T any](value T, err error) func(testing.TB) T {
 }
 
 func (r *testRoom) read(ends clock.Span) {
-	r.rounds++
 	if !ends.Empty() && ends.Intersect(r.limits) != ends {
 		r.tb.Errorf("the rules read %v, outside %v", ends, r.limits)
 	}
 }
 
-func (r *testRoom) Accounts(participants []string, ends clock.Span) (found []account.Account, _ error) {
+func (r *testRoom) Round(q rules.Question) (answer rules.Answer, _ error) {
+	r.rounds++
+	if answer.Accounts = r.accountsOf(q.People, q.Ends); q.Windows != nil {
+		answer.Windows, r.probes = r.ask(q.Windows), r.probes+len(q.Windows.Probes)
+	}
+	return answer, nil
+}
+
+func (r *testRoom) accountsOf(participants []string, ends clock.Span) (found []account.Account) {
 	r.read(ends)
 	for _, a := range r.accounts {
 		if slices.Contains(participants, a.Session.Participant) {
@@ -128,14 +137,14 @@ func (r *testRoom) Accounts(participants []string, ends clock.Span) (found []acc
 			}
 		}
 	}
-	return found, nil
+	return found
 }
 
-func (r *testRoom) Ask(q *window.Query) (*window.Answer, error) {
+func (r *testRoom) ask(q *window.Query) *window.Answer {
 	r.read(q.Reads())
 	var all window.Answer
 	for _, lane := range r.lanes {
 		all.Merge(window.Ask(q, lane.roster, lane.sets, nil))
 	}
-	return &all, nil
+	return &all
 }

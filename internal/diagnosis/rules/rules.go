@@ -1,7 +1,7 @@
 // Package rules judges whose side an episode was on.
 //
 // Package episode finds what a person or their audience lost, and asks the room how everybody else fared then.
-// This package decides each episode by the ordered tables in tables.go, whose rows name the facts in facts*.go
+// This package decides each episode by the ordered tables in tables.go and challenges.go, whose rows name the facts in facts*.go
 // and votes.go. It joins the episodes that have one culprit (finding.go), and puts the worst into words
 // (explain.go, wording.go, counsel.go). docs/rules.md describes each rule.
 package rules
@@ -20,12 +20,17 @@ import (
 // Version changes whenever the same reports could get another finding. A test holds it to that.
 const Version = 2
 
-// Options are the choices that do not change a finding.
+// Options are what a judgement needs beside the room.
 type Options struct {
 	// AllWitnesses lists every witness, not only the first 100.
 	AllWitnesses bool
 	// Others is the other rooms on the relays. Without it, the room is judged alone.
 	Others relayvote.Others
+	// Audience is how many sessions reported in an average second of the span. In a crowd, each episode
+	// that is judged costs a scan of everybody, so those that cannot be the worst are only listed.
+	Audience int
+	// Now, if set, is when the ticket is asked. It only chooses the words for a span that is not over.
+	Now int64
 }
 
 // Judge gives the verdict on a participant's worst episode in the span.
@@ -37,19 +42,20 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 	}
 	q := newEvaluation(room, participant, span)
 	q.further.others = opt.Others
-	if err := q.FindAsViewer(); err != nil {
+	q.Crowded, q.now = opt.Audience >= crowdedRoom, opt.Now
+	if err := q.Find(); err != nil {
 		return nil, err
 	}
-	if q.MaySend() {
-		if err := q.FindInAudience(); err != nil {
-			return nil, err
-		}
+	worstOnly := q.Crowded && span.Length() <= longestTicketMs
+	heard, unheard := episode.Rivals(episode.GroupsOf(q.Episodes, span), span, worstOnly)
+	if len(heard) > 0 {
+		q.LookIntoGaps(heard[0])
 	}
-	heard, unheard := episode.Rivals(episode.GroupsOf(q.Episodes, span), span)
-	err := q.compare(heard, listed)
+	err := q.compare(heard, nil, listed)
 	if err == nil && q.SplitOverlaps(heard) {
-		heard, unheard = episode.Rivals(episode.GroupsOf(q.Episodes, span), span)
-		err = q.compare(heard, listed)
+		unsplit := heard
+		heard, unheard = episode.Rivals(episode.GroupsOf(q.Episodes, span), span, worstOnly)
+		err = q.compare(heard, unsplit, listed)
 	}
 	if err != nil {
 		return nil, err
@@ -68,6 +74,9 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 		if sum, err = q.callWitnesses(v, findings[0], listed); err != nil {
 			return nil, err
 		}
+		if err := q.heedGaps(findings[0]); err != nil {
+			return nil, err
+		}
 		q.explain(v, findings[0])
 		v.OtherEpisodes = otherEpisodes(findings[1:], unheard, findings[0].span)
 	}
@@ -80,13 +89,7 @@ func episodeOf(episodes []*episode.Episode, span clock.Span) verdict.Episode {
 	return verdict.Episode{Start: span.From, End: span.To, LostMs: f.cost(clock.Always), Senders: f.senders()}
 }
 
-func summaryOf(h *episode.Group) verdict.Episode {
-	var span clock.Span
-	for _, s := range h.Episodes {
-		span = span.Cover(s.Span)
-	}
-	return episodeOf(h.Episodes, span)
-}
+func summaryOf(h *episode.Group) verdict.Episode { return episodeOf(h.Episodes, h.Span()) }
 
 func otherEpisodes(findings []*finding, unheard []*episode.Group, judged clock.Span) (episodes []verdict.Episode) {
 	for _, f := range findings {
@@ -132,13 +135,14 @@ func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
 // SharedEpisodesAmong is SharedEpisodes with the evidence of other rooms, which may be nil.
 func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([]verdict.Shared, error) {
 	q := newEvaluation(room, "", span)
-	q.further.others = others
+	// The room's size is not known here.
+	q.further.others, q.Crowded = others, true
 	if err := q.FindInAudience(); err != nil {
 		return nil, err
 	}
 	groups := episode.GroupsOf(q.Episodes, span)
 	groups = groups[:min(len(groups), mostSharedProbes)]
-	if err := q.compare(groups, 0); err != nil {
+	if err := q.compare(groups, nil, 0); err != nil {
 		return nil, err
 	}
 	findings, err := q.classify(groups)
@@ -166,10 +170,12 @@ func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([
 type evaluation struct {
 	*episode.Search
 	further furtherEvidence
+	// now is Options.Now.
+	now int64
 }
 
 func newEvaluation(room Room, person string, span clock.Span) *evaluation {
-	return &evaluation{episode.NewSearch(room, person, span), furtherEvidence{
-		rooms: map[subject]*relayvote.Finding{}, peers: map[subject][]episode.PeerLink{}, viewers: map[subject]map[string]int{},
+	return &evaluation{Search: episode.NewSearch(room, person, span), further: furtherEvidence{
+		rooms: map[subject]*relayvote.Finding{}, peers: map[subject][]episode.PeerLink{}, viewers: map[subject]map[string]episode.Viewers{},
 	}}
 }

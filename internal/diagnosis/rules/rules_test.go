@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -114,25 +113,6 @@ func TestLaterSessionsChangeNothing(t *testing.T) {
 	}
 }
 
-func TestRoundsOfAViewersTicket(t *testing.T) {
-	const stage = "host sam relay=a sends=mic,cam\n"
-	for _, c := range []struct {
-		name, script string
-		want         int
-	}{
-		{"nothing wrong", stage + "v1..3 relay=a", 1},
-		{"a downlink in a crowd", stage + "v1..12 relay=a\n20..30 downlink v1", 3},
-		{"an uplink in a crowd", stage + "v1..12 relay=a\n20..30 uplink host", 3},
-		{"a downlink among few, who are counted", stage + "v1..3 relay=a\n20..30 downlink v1", 4},
-		{"the only sender's outage, with the peers' round trips", "host relay=a sends=mic,cam\nv1..3 relay=a\n20..30 uplink host", 5},
-	} {
-		room := newRoom(t, parseScene(t, c.script).play(), nil)
-		if must(rules.Judge(room, "v1", wholeSpan, rules.Options{}))(t); room.rounds != c.want {
-			t.Errorf("%s: %d rounds, want %d", c.name, room.rounds, c.want)
-		}
-	}
-}
-
 // failingRoom fails its nth round.
 type failingRoom struct {
 	*testRoom
@@ -141,18 +121,11 @@ type failingRoom struct {
 
 var errOutOfReach = errors.New("out of reach")
 
-func (r failingRoom) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
+func (r failingRoom) Round(q rules.Question) (rules.Answer, error) {
 	if r.rounds == r.nth {
-		return nil, errOutOfReach
+		return rules.Answer{}, errOutOfReach
 	}
-	return r.testRoom.Accounts(participants, ends)
-}
-
-func (r failingRoom) Ask(q *window.Query) (*window.Answer, error) {
-	if r.rounds == r.nth {
-		return nil, errOutOfReach
-	}
-	return r.testRoom.Ask(q)
+	return r.testRoom.Round(q)
 }
 
 func TestNoVerdictFromPartOfTheRoom(t *testing.T) {

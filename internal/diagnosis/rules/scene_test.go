@@ -184,6 +184,8 @@ type player struct {
 	hidden   bool
 	// checks counts the round trips that it has measured.
 	checks int
+	// responses counts the checks that were answered since the last report, with a fraction carried over.
+	responses float64
 }
 
 func (p *player) of(track string) *counters {
@@ -212,6 +214,9 @@ func (p *player) eachWatched(t int64, visit func(from *person, track string)) {
 func (p *player) step(t int64) {
 	if t%2500 == 0 && p.options["wavers"] != "" && p.up(p.person, t) < 1 && p.down(p.person, t) < 1 {
 		p.checks++
+	}
+	if t%2500 == 0 {
+		p.responses += (1 - p.up(p.person, t)) * (1 - p.down(p.person, t))
 	}
 	p.hidden = p.hidden || p.now(t, "hidden", p.name) != nil
 	for _, track := range tracksOf(p.person) {
@@ -316,6 +321,10 @@ func (p *player) report(seq, from, t int64) report.Report {
 	}
 	if !p.has("omit", "relay") {
 		r.Relay = p.relay(p.person, t)
+	}
+	if p.options["responses"] != "" {
+		r.Responses = report.N(int64(p.responses))
+		p.responses -= float64(int64(p.responses))
 	}
 	if rtt := 40 + float64(p.checks%2); !p.has("omit", "rtt_ms") {
 		for _, e := range []*event{p.now(t, "uplink", p.name), p.now(t, "downlink", p.name), p.now(t, "whole-relay", r.Relay)} {

@@ -88,6 +88,19 @@ func suspect(parts ...part) conclusion {
 // blamed is, for a challenge, the part that the first table blamed.
 func blamed(f *facts) verdict.Blame { return f.found.Blame }
 
+// rival is the part next to the blamed one.
+func rival(f *facts) verdict.Blame {
+	switch {
+	case blamesRelay(f) && (f.Viewer == nil || everybodyHit(f)):
+		return sendersUplink(f)
+	case blamesRelay(f):
+		return viewersDownlink(f)
+	case blamesSender(f):
+		return sendersRelay(f)
+	}
+	return viewersRelay(f)
+}
+
 func sendersDevice(f *facts) verdict.Blame {
 	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Device, Culprit: f.From}
 }
@@ -100,7 +113,7 @@ func sendersRelay(f *facts) verdict.Blame { return relayBlame(f.sender.Relay) }
 
 // sharedRelay is the relay that all who were hit depend on: the sender's, if they are on several.
 func sharedRelay(f *facts) verdict.Blame {
-	if f.sender.Relay != "" && f.elsewhere().most() {
+	if (f.sender.Relay != "" || senderUnplaced(f)) && f.elsewhere().most() {
 		return sendersRelay(f)
 	}
 	return viewersRelay(f)

@@ -34,12 +34,12 @@ func TestRepliesStateOnlyWhatIsSettled(t *testing.T) {
 	open, partial := counselSenderUplink, counselDownlink
 	open.open, partial.partial = "one of our servers", true
 	for want, got := range map[string]string{
-		"The interruption came from":        counselSenderUplink.reply(false),
-		"Most likely the interruption":      open.reply(false),
-		"In the part of that time":          partial.reply(false),
-		"So far it looks as if the stream":  counselDownlink.reply(true),
-		"So far it looks as if our records": counselNone.reply(true),
-		"We cannot tell yet":                counselInconclusive.reply(true),
+		"The interruption came from":       counselSenderUplink.reply(false),
+		"Most likely the interruption":     open.reply(false),
+		"In the part of that time":         partial.reply(false),
+		"So far it looks as if the stream": counselDownlink.reply(true),
+		"So far our records":               counselNone.reply(true),
+		"We cannot tell yet":               counselInconclusive.reply(true),
 	} {
 		if !strings.HasPrefix(got, want) {
 			t.Errorf("%q should begin with %q", got, want)

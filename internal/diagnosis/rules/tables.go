@@ -2,6 +2,13 @@ package rules
 
 import "slices"
 
+// The rows that a challenge tells apart, though they lead to one rule.
+const (
+	branchSendersLost = "senders-relay-failed-senders"
+	branchKeptIt      = "senders-relay-kept-it"
+	branchGotIt       = "senders-relay-got-it"
+)
+
 // viewerTable judges an episode that a person's own reports show. It walks from the sender down to the viewer,
 // and stops at the first part that the evidence convicts.
 var viewerTable = slices.Concat(
@@ -40,7 +47,7 @@ var viewerTable = slices.Concat(
 			{"bystanders-hit", all{bystandersHit}, blame(viewersRelay), ruleRelay},
 			{"bystanders-spared", all{hasBystanders}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"queue", all{viewerQueued, anyOf(otherRoomsClearViewersRelay, not(mayShareQueue))}, blame(viewersDownlink), ruleQueue},
-			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets}, blame(viewersDownlink), ruleBothWays},
+			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets, not(senderUnanswered)}, blame(viewersDownlink), ruleBothWays},
 			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
 			{"viewer-moved", all{viewerMoved, outage}, blame(viewersRelay), ruleRelayDied},
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
@@ -90,9 +97,10 @@ var upstream = table{
 	}},
 	// If other rooms date a failure of the relay and it was not convicted above, these are the marks of that lesser fault.
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut), not(sendersRelayFailedMeanwhile)}, []row{
-		{"senders-relay-failed-senders", all{sendersRelayFailedItsSenders}, blame(sendersRelay), ruleSenderRelay},
-		{"senders-relay-delayed-peers", all{not(sendersRelayServedOthers), not(senderUndelayed), peersDelayed}, blame(sendersRelay), ruleRelayOverloaded},
-		{"senders-relay-answered-nobody", all{outage, not(sendersRelayServedOthers), peersUnanswered}, blame(sendersRelay), ruleRelayStopped},
+		{branchSendersLost, all{sendersRelayFailedItsSenders}, blame(sendersRelay), ruleSenderRelay},
+		{"senders-relay-delayed-peers", all{not(sendersRelayServedOthers), anyOf(allOf(not(senderUndelayed), peersDelayed), allOf(senderMayBeUntimed, allPeersDelayed))}, blame(sendersRelay), ruleRelayOverloaded},
+		{"senders-relay-answered-nobody", all{anyOf(outage, senderLostNearlyAll), not(sendersRelayServedOthers), peersUnanswered}, blame(sendersRelay), ruleRelayStopped},
+		{"senders-relay-lost-checks", all{senderLostHeavily, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostChecks}, blame(sendersRelay), ruleRelayLossy},
 	}},
 	{all{everybodyHit}, []row{
 		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(roundTripsCannotTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
@@ -109,9 +117,9 @@ var upstream = table{
 	{all{everybodyHit, hitOnSeveralRelays}, []row{
 		{"viewers-relay-delayed-peers", all{senderClean, senderOnOtherRelay, viewerQueued, viewersPeersDelayed}, blame(viewersRelay), ruleRelayOverloaded},
 		{"viewers-relay-failed-too", all{senderClean, senderOnOtherRelay, sendersRelayFailedMeanwhile, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
-		{"senders-relay-kept-it", all{sendersRelayNamed, sparedOnSendersRelay}, blame(sendersRelay), ruleSenderRelay},
+		{branchKeptIt, all{sendersRelayNamed, sparedOnSendersRelay}, blame(sendersRelay), ruleSenderRelay},
 		{"uplink-backed-off", all{senderClean, backedOffForUplink}, blame(sendersUplink), ruleUplink},
-		{"senders-relay-got-it", all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
+		{branchGotIt, all{senderClean, sendersRelayNamed, anyOf(not(neighbourGotThrough), stoppedAfterSender)}, blame(sendersRelay), ruleSenderRelay},
 		{"sender-denies", all{senderClean}, suspect(sendersUplink, sharedRelay), ruleDenied},
 		{"uplink-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
 		{"several-relays-unproven", all{anyOf(lossNotYetBooked, oneTrackStopped, not(anyOf(sendersRelayWorked, onlySenderStoppedReporting)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
@@ -142,48 +150,5 @@ var viewersRelayFailed = table{
 		{"relay-all-streams", all{not(viewersRelayServedOthers)}, blame(viewersRelay), ruleRelay},
 		{"relay-link", all{lostSendersOfOneRelay}, blame(viewersRelay), ruleRelayLink},
 		{"relay-one-stream", nil, blame(viewersRelay), ruleRelayStream},
-	}},
-}
-
-// challengeTable has the last word. It takes back a blame that has a rival which the evidence does not rule out.
-// An episode that is not seen to end is the usual case: its end is what best tells two causes apart.
-var challengeTable = table{
-	{all{blamesUplink}, []row{
-		{"several-senders", all{sendersRelayNamed, sendersLostTogether, not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleSeveralSenders},
-		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
-		{"queue-at-either", all{queueMayBeRelays}, suspect(sendersUplink, sendersRelay), ruleContested},
-		{"uplink-or-viewers-relay", all{not(senderLostPackets), not(severalHit), senderOnOtherRelay, viewersRelayFailedMeanwhile}, suspect(sendersUplink, viewersRelay), ruleContested},
-	}},
-	{all{blamesBelowSender, not(senderClean)}, []row{
-		{"sender-not-cleared", all{not(senderReported), nobodyGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-		{"one-stream-before-sender-reports", all{not(senderReported), unfinished, blamesRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-		{"relay-failed-before-sender-reports", all{not(senderReported), blamesCustomersLink, viewersRelayFailedMeanwhile}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-		{"just-begun", all{not(senderReported), justBegun, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-	}},
-	{all{blamesBelowSender, senderShortOfCPU, senderMadeFewerFrames}, []row{
-		{"encoder-or-downlink", all{viewersRelayFailedMeanwhile}, suspect(sendersDevice, blamed), ruleContested},
-	}},
-	{all{blamesOneStream}, []row{
-		{"track-between-relays", all{oneTrackStopped, senderOnOtherRelay, seenOnOneRelayOnly}, suspect(sendersRelay, viewersRelay), ruleBetweenRelays},
-	}},
-	{all{blamesCustomersLink, unfinished}, []row{
-		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
-	}},
-	{all{blamesRelay, restsOnOtherRooms}, []row{
-		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
-		{"relay-or-encoder", all{senderMadeFewerFrames, not(lostInTransit)}, suspect(sendersDevice, blamed), ruleContested},
-		{"relay-before-sender-reports", all{not(senderReported), anyOf(unfinished, onlySenderStoppedReporting), everybodyHit, not(lostOtherSenders), not(sendersLostTogether)}, suspect(sendersUplink, blamed), ruleContested},
-		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
-	}},
-	{all{blamesRelay, not(restsOnOtherRooms), outageUnbooked}, []row{
-		{"one-sender-on-healthy-relay", all{not(fewBehindOneLink), blamedRelayServedOtherRooms, not(peersUnanswered)}, suspect(sendersUplink, blamed), ruleUnbooked},
-	}},
-	{all{blamesRelay, restsOnOneCall}, []row{
-		{"call-on-healthy-relay", all{otherRoomsClearViewersRelay}, suspect(viewersRelay, viewersDownlink), ruleOneCall},
-	}},
-	{all{blamesRelay, unfinished}, []row{
-		{"two-relays", all{bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
-		{"relay-or-uplink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(senderClean)}, suspect(sendersUplink, blamed), ruleContested},
-		{"relay-or-downlink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(severalHit)}, suspect(blamed, viewersDownlink), ruleContested},
 	}},
 }

@@ -7,6 +7,12 @@ package rules
 const (
 	// unseenOutageMs is the longest outage that may leave no report empty.
 	unseenOutageMs = 2000
+	// A link that fails takes the report with it that was being written, and an episode is dated to about a second.
+	stoppedWithinMs = 2000
+	// Most of the witnesses have not reported on the first firstMomentMs of an episode by the time that one of them has.
+	firstMomentMs = 1000
+	// longestCheckGapMs is the time between two round trips in the browsers that measure least often.
+	longestCheckGapMs = 5000
 	// withheldMs is longer than a pause between two reports and the wait for a key frame after it.
 	withheldMs = 2500
 )
@@ -15,6 +21,10 @@ const (
 const (
 	// mostSharedProbes bounds the work of a list of shared episodes.
 	mostSharedProbes = 64
+	// From crowdedRoom sessions on, a probe costs more than the rest of a ticket.
+	crowdedRoom = 1000
+	// A span of over longestTicketMs is a look through somebody's stay, in which the lesser episodes are of interest too.
+	longestTicketMs = 600_000
 	// listedWitnesses is the API's, and listedEpisodes keeps a verdict small.
 	listedWitnesses = 100
 	listedEpisodes  = 20
@@ -55,6 +65,8 @@ const (
 	mostAlikePercent = 35
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.
 	troubledPercent = 30
+	// Up to spilloverPercent of a healthy relay's rooms are hit when another fails, as they have senders on that one.
+	spilloverPercent = 40
 	// Whoever loses plainHarmPercent sees it in every report.
 	plainHarmPercent = 30
 	// An episode can go on for lingersMs after the relay is back, and a relay's failure is known only to the second.
@@ -64,10 +76,15 @@ const (
 // What the round trips of the others on a relay show. Each changes at about half of its checks, so
 // chance leaves them all standing once in 16 times where tellingAnswers changes are due, and once in 250 for convictingAnswers.
 const (
-	tellingAnswers    = 2
-	convictingAnswers = 4
+	tellingAnswers         = 2
+	convictingAnswers      = 4
+	briefConvictingAnswers = 6
 	// Up to one in strayAnswerShare of those due may be measured at an outage's very edge.
 	strayAnswerShare = 5
 	// With usualAnswersPercent of those due, no large part of the relay had stopped.
 	usualAnswersPercent = 70
+	// Checks come like clockwork, so a peer's count of responses is within half of one of those due. A relay that loses a fifth
+	// of its packets each way answers lossyChecksPercent of them, and it takes tellingChecks that are due to see that.
+	lossyChecksPercent = 65
+	tellingChecks      = 6
 )

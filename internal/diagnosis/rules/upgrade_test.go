@@ -5,20 +5,19 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
 	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
-	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 )
 
 // asOldRelease returns what a node of release 1.0.0 reads of a query: it passes over the fields that it does not know.
 func asOldRelease(q *window.Query) *window.Query {
-	old := &window.Query{Grids: q.Grids, Probes: slices.Clone(q.Probes), Moments: slices.Clone(q.Moments)}
-	for i := range old.Probes {
-		old.Probes[i].Slideshow = false
-	}
+	old := &window.Query{Grids: q.Grids, Probes: q.Probes, Moments: slices.Clone(q.Moments)}
 	for i := range old.Moments {
 		old.Moments[i].Relay, old.Moments[i].Until = "", 0
 	}
@@ -27,8 +26,11 @@ func asOldRelease(q *window.Query) *window.Query {
 
 type oldLanes struct{ *testRoom }
 
-func (r oldLanes) Ask(q *window.Query) (*window.Answer, error) {
-	return r.testRoom.Ask(asOldRelease(q))
+func (r oldLanes) Round(q rules.Question) (rules.Answer, error) {
+	if q.Windows != nil {
+		q.Windows = asOldRelease(q.Windows)
+	}
+	return r.testRoom.Round(q)
 }
 
 // The peers on the sender's relay come last by id, so old lanes list many others first.
@@ -59,10 +61,16 @@ func (r oldRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 	return r.Room.Ask(ctx, &old)
 }
 
-func TestASlideShowIsRefusedAndNotMiscountedByOldLanes(t *testing.T) {
+func TestOldLanesCountASlideShowAlike(t *testing.T) {
 	rooms := loadCase(t, "testdata/cases/model-low-frame-rate")
 	span := clock.Span{From: 1799089995000, To: 1799090075000}
-	if v, err := query.New(oldRooms{rooms}, rooms.End).Verdict(t.Context(), "b", "cas", span, query.Options{}); !apierr.Is(err, apierr.Unavailable) {
-		t.Errorf("got %v, %v", v, err)
+	want := must(rooms.Service().Verdict(t.Context(), "b", "cas", span, query.Options{}))(t)
+	got := must(query.New(oldRooms{rooms}, rooms.End).Verdict(t.Context(), "b", "cas", span, query.Options{}))(t)
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+	hit := slices.DeleteFunc(got.Witnesses, func(w verdict.Witness) bool { return !w.Affected })
+	if got.Affected < 2 || got.Affected != got.Compared || len(hit) != got.Affected {
+		t.Errorf("%q lists %d as hit", got.Sentence, len(hit))
 	}
 }

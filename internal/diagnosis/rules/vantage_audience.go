@@ -12,7 +12,7 @@ type fromAudience struct{}
 
 func (fromAudience) table() table { return audienceTable }
 
-func (fromAudience) statsSpan(f *facts) clock.Span { return f.Span }
+func (fromAudience) statsSpan(e *episode.Episode) clock.Span { return e.Span }
 
 func (fromAudience) weigh(f *facts, fates [window.Classes]int) votes {
 	v := votes{hit: fates[window.Together] + fates[window.Later] + fates[window.Already], spared: fates[window.Clean]}

@@ -14,7 +14,7 @@ type fromViewer struct{}
 
 func (fromViewer) table() table { return viewerTable }
 
-func (fromViewer) statsSpan(f *facts) clock.Span { return f.CoreSpan() }
+func (fromViewer) statsSpan(e *episode.Episode) clock.Span { return e.CoreSpan() }
 
 func (fromViewer) weigh(f *facts, fates [window.Classes]int) votes {
 	v := votes{hit: fates[window.Together], spared: fates[window.Clean]}

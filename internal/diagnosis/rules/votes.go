@@ -22,33 +22,13 @@ func (v votes) crowd() bool { return v.hit >= crowd && v.atLeast(crowdPercent) }
 
 func (v votes) plus(o votes) votes { return votes{v.hit + o.hit, v.spared + o.spared} }
 
-// filter chooses witnesses.
-type filter func(*window.Outcome) bool
-
-func anywhere(*window.Outcome) bool { return true }
-
-func on(relay string) filter { return func(o *window.Outcome) bool { return o.Relay == relay } }
-
-// beside passes the witnesses on other relays. Those that name none could be on any.
-func beside(relay string) filter {
-	return func(o *window.Outcome) bool { return o.Relay != relay && o.Relay != "" }
-}
-
-func by(participant string) filter {
-	return func(o *window.Outcome) bool { return o.By == participant }
-}
-
-func without(participant string) filter {
-	return func(o *window.Outcome) bool { return o.By != participant }
-}
-
 // count returns the votes of one sender's witnesses. The person whose episode it is is not among them.
 func (f *facts) count(from string, among filter) votes { return f.weigh(f, f.fates(from, among)) }
 
 // countWithOwn is count, with the viewer's vote if they pass the filter.
 func (f *facts) countWithOwn(from string, among filter) votes {
 	v := f.count(from, among)
-	if among(&window.Outcome{Relay: f.Link.Relay, By: f.viewer}) {
+	if among.passes(f.Link.Relay, f.viewer) {
 		v = v.plus(f.own(f, from))
 	}
 	return v
@@ -74,10 +54,10 @@ func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) vote
 }
 
 func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
-	outcomes := f.bySender[from]
+	outcomes := f.outcomes.of(from, among)
 	for i := range outcomes {
 		switch o := &outcomes[i]; {
-		case !among(o):
+		case !among.passes(o.Relay, o.By):
 		case f.viewer != "" && o.By == f.viewer:
 			// The viewer's second device may share their link, so it can only clear the relay.
 			fates[window.Clean] += o.Classes[window.Clean]
@@ -105,7 +85,7 @@ func (f *facts) forestalled() bool {
 // witnessesStarved reports whether most of the witnesses who were hit were missing packets.
 func (f *facts) witnessesStarved() bool {
 	var starved, hit int
-	for _, o := range f.bySender[f.From] {
+	for _, o := range f.outcomes.of(f.From, anywhere) {
 		starved += o.Starved
 		hit += o.Classes[window.Grazed] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
 	}
@@ -114,8 +94,9 @@ func (f *facts) witnessesStarved() bool {
 
 // silent counts the witnesses who got nothing of a sender, and cannot say if anything was sent.
 func (f *facts) silent(from string, among filter) (n int) {
-	for i := range f.bySender[from] {
-		if o := &f.bySender[from][i]; among(o) {
+	outcomes := f.outcomes.of(from, among)
+	for i := range outcomes {
+		if o := &outcomes[i]; among.passes(o.Relay, o.By) {
 			n += o.Silent
 		}
 	}

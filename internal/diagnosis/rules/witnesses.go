@@ -17,14 +17,18 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	h := f.group
 	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
 	probe := q.ProbeFor(h.Episodes[0], own)
-	probe.Slideshow = f.facts.Slideshow && f.facts.fates(f.facts.From, anywhere)[window.Grazed] > 0
-	if probe.Witnesses = listed; h.Probe.Witnesses != listed || probe.Slideshow || !slices.Equal(probe.Streams, h.Probe.Streams) {
+	if probe.Witnesses = listed; h.Probe.Witnesses != listed || !slices.Equal(probe.Streams, h.Probe.Streams) {
 		h = &episode.Group{Episodes: own, Probe: probe}
-		if err := episode.Compare(q.Room, []*episode.Group{h}); err != nil {
+		if err := q.Compare([]*episode.Group{h}, nil, nil); err != nil {
 			return verdict.WitnessSum{}, err
 		}
 	}
-	f.turnouts = slices.Clone(h.Answer.Turnouts)
+	f.turnouts, v.Witnesses = slices.Clone(h.Answer.Turnouts), slices.Clone(h.Answer.Witnesses)
+	if f.facts.Slideshow && f.facts.fates(f.facts.From, anywhere)[window.Grazed] > 0 {
+		if err := q.countSlideshow(f, h, v.Witnesses); err != nil {
+			return verdict.WitnessSum{}, err
+		}
+	}
 	if f.facts.Viewer != nil {
 		f.countViewer()
 	}
@@ -34,7 +38,6 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	for _, turnout := range h.Answer.Turnouts {
 		v.WitnessCount += turnout.Compared
 	}
-	v.Witnesses = slices.Clone(h.Answer.Witnesses)
 	called := roll{verdict: v, sum: h.Answer.Sum, known: slices.Clone(h.Answer.Named)}
 	if viewer := f.facts.Viewer; viewer != nil {
 		called.add(&viewer.Session, true)
@@ -58,6 +61,41 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	return called.close(listed), nil
 }
 
+// countSlideshow adds to the affected those whom the lanes count as grazed, which is all that a very low frame rate shows.
+// It finds out which of the listed witnesses they are by naming them in a probe, as a node of any release can answer that.
+func (q *evaluation) countSlideshow(f *finding, h *episode.Group, listed []verdict.Witness) error {
+	senders := (&finding{episodes: h.Episodes}).senders()
+	for i := range f.turnouts {
+		for _, from := range senders {
+			hit := 0
+			for _, o := range h.Answer.Outcomes {
+				if o.From == from && o.Relay == f.turnouts[i].Relay {
+					hit += o.Classes[window.Grazed] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+				}
+			}
+			f.turnouts[i].Affected = max(f.turnouts[i].Affected, min(hit, f.turnouts[i].Compared))
+		}
+	}
+	named := &episode.Group{Episodes: h.Episodes, Probe: h.Probe}
+	named.Probe.Witnesses, named.Probe.Named = 0, slices.Clone(h.Probe.Named)
+	for _, w := range listed {
+		named.Probe.Named = append(named.Probe.Named, w.Participant)
+	}
+	slices.Sort(named.Probe.Named)
+	named.Probe.Named = slices.Compact(named.Probe.Named)
+	if err := q.Compare([]*episode.Group{named}, nil, nil); err != nil {
+		return err
+	}
+	grazed := map[string]bool{}
+	for _, o := range named.Answer.Outcomes {
+		grazed[o.By] = grazed[o.By] || o.Classes[window.Grazed] > 0 && slices.Contains(senders, o.From)
+	}
+	for i := range listed {
+		listed[i].Affected = listed[i].Affected || grazed[listed[i].Participant]
+	}
+	return nil
+}
+
 // otherRooms returns the other rooms that the finding rests on: those that convicted its relay,
 // or that spoke for the relay next to its culprit or among its suspects. It is nil if there are none.
 func (f *finding) otherRooms() *relayvote.Finding {
@@ -66,6 +104,8 @@ func (f *finding) otherRooms() *relayvote.Finding {
 	switch {
 	case f.rule == ruleRelayRooms:
 		relay = f.Culprit
+	case f.rule == ruleContested:
+		relay = f.worstSuspect()
 	case f.rule == ruleUnbooked:
 		relay = t.found.Culprit
 	case f.sign == otherRooms, f.rule == ruleOneCall, t.relaysLoss && f.Side == verdict.Viewer:
@@ -73,7 +113,18 @@ func (f *finding) otherRooms() *relayvote.Finding {
 	case f.Cause == verdict.Downlink && (f.rule == ruleRoomsServed || f.rule == ruleQueue) && otherRoomsClearViewersRelay(t):
 		relay = t.Link.Relay
 	}
-	return t.further.rooms[subject{group: t.group, relay: relay}]
+	return t.further.rooms[t.subject(relay)]
+}
+
+// worstSuspect is the relay on the stream's way that has the most other rooms hit.
+func (f *finding) worstSuspect() (worst string) {
+	t, most := f.facts, 0
+	for _, relay := range [...]string{t.sender.Relay, t.Link.Relay} {
+		if rooms := t.further.rooms[t.subject(relay)]; rooms != nil && rooms.RoomsHit > most {
+			worst, most = relay, rooms.RoomsHit
+		}
+	}
+	return worst
 }
 
 // countViewer adds the person whose ticket it is to their relay's turnout.

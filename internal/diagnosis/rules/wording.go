@@ -23,6 +23,7 @@ var (
 	ruleRelayRooms      = rule{name: "relay-other-rooms", sentence: "Relay {relay}: {audience} lost {whose} {media}, and {rooms hit} on {relay} were hit at the same time."}
 	ruleRelayOverloaded = rule{name: "relay-overloaded", sentence: "Relay {relay}: {audience} lost {whose} {media} while the round trips to it rose for most of those on it."}
 	ruleRelayStopped    = rule{name: "relay-stopped", sentence: "Relay {relay}: {audience} lost {whose} {media} while it answered none of those on it."}
+	ruleRelayLossy      = rule{name: "relay-lossy", sentence: "Relay {relay}: {audience} lost {whose} {media} while it left many checks unanswered, of most of those on it."}
 	ruleRelayWithheld   = rule{name: "relay-withheld", sentence: "Relay {relay}: it did not deliver {whose} {media} to {viewer}, whose link carried other tracks with no loss or delay."}
 	ruleSenderRelay     = rule{name: "relay-of-sender", sentence: "Relay {relay}, which {sender} sends through: {audience} lost {whose} {media}{together}."}
 
@@ -94,6 +95,31 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {sender}'s own account of that time is missing.",
 		missing:  "the sender's reports, with their count of lost packets, until just after the episode",
 	}
+	ruleWorseUnreported = rule{
+		name:     "worse-unreported",
+		sentence: "Inconclusive: most others on {viewer}'s relay had a worse interruption at a time on which {viewer}'s own reports are missing; a lesser one that {viewer} did report was on {suspects}.",
+		missing:  "this person's reports on the rest of the span",
+	}
+	ruleRelayUnheard = rule{
+		name:     "uplink-or-relay",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} between the two, and too few have reported to show whether the relay was working.",
+		missing:  "the reports of the others on the sender's relay, or other rooms on it",
+	}
+	ruleTooSoon = rule{
+		name:     "too-soon",
+		sentence: "Inconclusive: either {suspects}, because the reports hold less than a second of the episode.",
+		missing:  "the next reports",
+	}
+	ruleSlowSender = rule{
+		name:     "slow-sender",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender} made fewer frames, and nothing else shows a fault in the relay.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
+	ruleLittleSpeech = rule{
+		name:     "slow-sender",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost a moment of {sender}'s speech just as {sender}'s microphone sent less.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
 	ruleMaybeOff = rule{
 		name:     "maybe-switched-off",
 		sentence: "Inconclusive: {sender}'s {media} either failed or was switched off, and {sender}'s reports, which would tell, are missing.",
@@ -118,6 +144,11 @@ var (
 		name:     "reports-missing",
 		sentence: "Inconclusive: {viewer}'s reports show no episode for {reported}, and there are none for the rest of this span.",
 		missing:  "this person's later reports",
+	}
+	ruleBackgroundUnread = rule{
+		name:     "reports-missing",
+		sentence: "Inconclusive: most others on {viewer}'s relay lost speech while {viewer}'s app was in the background, and its report on that time ends after what this span reads.",
+		missing:  "a span that ends a minute later",
 	}
 	ruleUnwitnessed = rule{
 		name:     "audience-missing",

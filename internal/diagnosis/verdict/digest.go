@@ -12,11 +12,13 @@ type WitnessSum [2]uint64
 
 // Add adds the witness whose session has the given roster hash.
 func (s *WitnessSum) Add(session [2]uint64, affected bool) {
+	a, b := session[0], session[1] // an array would not stay in registers
 	if affected {
 		// Not linear in the hash, so that swapping who was hit changes the sum.
-		session = [2]uint64{session[0] * (session[1] | 1), session[1] ^ session[0]>>1}
+		a, b = a*(b|1), b^a>>1
 	}
-	s.Merge(session)
+	s[0] += a
+	s[1] += b
 }
 
 // Merge adds a disjoint set.

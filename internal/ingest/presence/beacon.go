@@ -40,6 +40,8 @@ type signal struct {
 	Goodbye   bool    `cbor:"3,keyasint,omitempty"`
 	Trouble   Trouble `cbor:"4,keyasint,omitempty"`
 	Edges     int     `cbor:"5,keyasint,omitempty"` // how many the sending node expects
+	URL       string  `cbor:"6,keyasint,omitempty"`
+	AskOthers bool    `cbor:"7,keyasint,omitempty"`
 }
 
 // Caller reaches a node. It is the peer client.
@@ -51,6 +53,8 @@ type Caller interface {
 type Beacon struct {
 	// Gateway names this process, and is the same after a restart: its host and port will do.
 	Gateway string
+	// URL is where other gateways may find its public port.
+	URL string
 	// Watch is this node's own, and nil in a stateless edge.
 	Watch  *Watch
 	Caller Caller
@@ -65,6 +69,7 @@ type Beacon struct {
 type Contact struct {
 	// The signals in a row that no node answered, and that at most half did.
 	unanswered, outvoted atomic.Int32
+	others               atomic.Pointer[[]Other]
 }
 
 // lostAfter is how many signals in a row may go unanswered.
@@ -97,20 +102,20 @@ func count(inARow *atomic.Int32, again bool) {
 // Run signals until ctx ends, and then says goodbye. Start it once the gateway
 // takes reports, and end it when the gateway starts to send its clients away.
 func (b Beacon) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for round := 0; ctx.Err() == nil; round++ {
 		// All gateways signal on the second, so that a node wakes once for many of them.
 		tick := time.After(beaconEvery - time.Duration(time.Now().UnixNano())%beaconEvery)
-		b.tellAll(context.WithoutCancel(ctx), false)
+		b.tellAll(context.WithoutCancel(ctx), signal{AskOthers: b.Watch == nil && b.Contact != nil && round%askOthersEvery == 0})
 		select {
 		case <-tick:
 		case <-ctx.Done():
 		}
 	}
-	b.tellAll(context.WithoutCancel(ctx), true)
+	b.tellAll(context.WithoutCancel(ctx), signal{Goodbye: true})
 }
 
-func (b Beacon) tellAll(ctx context.Context, goodbye bool) {
-	s := signal{Gateway: b.Gateway, Stateless: b.Watch == nil, Goodbye: goodbye, Trouble: b.Trouble()}
+func (b Beacon) tellAll(ctx context.Context, s signal) {
+	s.Gateway, s.URL, s.Stateless, s.Trouble = b.Gateway, b.URL, b.Watch == nil, b.Trouble()
 	if b.Watch != nil {
 		s.Edges = b.Watch.expectedEdges()
 	}
@@ -123,8 +128,12 @@ func (b Beacon) tellAll(ctx context.Context, goodbye bool) {
 	nodes := b.Nodes()
 	for _, node := range nodes {
 		calls.Go(func() {
-			if _, err := b.Caller.Call(ctx, node, Method, body); err == nil {
-				answered.Add(1)
+			answer, err := b.Caller.Call(ctx, node, Method, body)
+			if err != nil {
+				return
+			}
+			if answered.Add(1); s.AskOthers {
+				b.Contact.learnOthers(answer)
 			}
 		})
 	}

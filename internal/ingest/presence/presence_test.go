@@ -247,3 +247,22 @@ func TestAGatewayIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEdgeLearnsOfTheGatewaysThatTakeClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, watch: presence.NewWatch("", time.Now), gateways: map[string]*gateway{}}
+		t.Cleanup(w.running.Wait)
+		w.start("n0", "n1", "e0", "e1", "e2")
+		w.say(presence.Trouble{Hushed: true}, "n1")
+		time.Sleep(time.Second)
+		if _, known := w.gateways["e0"].contact.Others(); known {
+			t.Error("a node that has just started named the others")
+		}
+		w.kill("e2")
+		time.Sleep(10 * time.Second)
+		others, _ := w.gateways["e0"].contact.Others()
+		if len(others) != 2 || !slices.Contains(others, presence.Other{Gateway: "e1"}) || !slices.Contains(others, presence.Other{Gateway: "n0"}) {
+			t.Errorf("got %v, want e1 and n0", others)
+		}
+	})
+}

@@ -67,7 +67,9 @@ func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
 	if err := cborenc.Unmarshal(body, &s); err != nil {
 		return nil, fmt.Errorf("reading a presence signal: %w", err)
 	}
-	w.hear(s)
+	if w.hear(s); s.AskOthers {
+		return w.tellOthers(s.Gateway), nil
+	}
 	return nil, nil
 }
 
@@ -160,7 +162,7 @@ func (w *Watch) expectedEdges() int {
 	}
 	live, memory := w.liveEdges(now), outageMemory
 	for _, f := range w.gateways {
-		if f.live(now) && (f.Stateless || !f.Trouble.Hushed) {
+		if f.takesClients(now) {
 			memory = shortfallMemory
 		}
 	}
@@ -199,6 +201,18 @@ const (
 	NoWayIn      Reason = "no_way_in"    // most edges, or most nodes, take no reports for the shard
 	Unheard      Reason = "unheard"      // the gateways hold open streams, and nothing reaches any of them
 )
+
+// Overloaded reports whether any gateway tells some shard's clients to wait.
+func (w *Watch) Overloaded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.gateways {
+		if f.live(w.now()) && len(f.Trouble.Overloaded) > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // Paused says why the shard's allowance is paused, and is empty if it runs.
 func (w *Watch) Paused(shard uint32) Reason {

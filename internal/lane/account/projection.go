@@ -18,6 +18,11 @@ type Projector struct {
 	byEncoded   map[string]*report.Layout
 	in, out     report.Row
 	bytes       []byte
+	// plain is the projection of the latest plain row's layout.
+	plain struct {
+		of *report.Layout
+		to *projection
+	}
 }
 
 // projected is a layout, and the received track that is kept of it.

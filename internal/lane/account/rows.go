@@ -19,15 +19,38 @@ type Row struct {
 type Rows []Row
 
 // Unpack returns the reports, by seq.
-func (rows Rows) Unpack() (reports []Placed) {
-	reports = slices.Grow(reports, len(rows))
-	var row report.Row
+func (rows Rows) Unpack() []Placed {
+	if len(rows) == 0 {
+		return nil
+	}
+	var tracks struct{ sent, received int }
 	for _, r := range rows {
+		tracks.sent, tracks.received = tracks.sent+len(r.Layout.Shape.Sent), tracks.received+len(r.Layout.Shape.Received)
+	}
+	reports, sent, received := make([]Placed, len(rows)), make([]report.Sent, tracks.sent), make([]report.Received, tracks.received)
+	var row report.Row
+	var before []report.Exchange
+	inOrder := true
+	for i, r := range rows {
 		if err := row.Decode(r.Bytes, r.Layout.Columns); err != nil {
 			panic("account: a row does not decode: " + err.Error())
 		}
-		reports = append(reports, Placed{Report: r.Layout.Report(&row), At: r.At})
+		p := &reports[i]
+		p.At, p.Sent, p.Received = r.At, take(&sent, len(r.Layout.Shape.Sent)), take(&received, len(r.Layout.Shape.Received))
+		// A client repeats its time exchanges until it makes a new one.
+		if slices.Equal(before, row.Clock()) {
+			p.Clock = before
+		}
+		r.Layout.Fill(&p.Report, &row)
+		before, inOrder = p.Clock, inOrder && (i == 0 || reports[i-1].Seq < p.Seq)
 	}
-	slices.SortFunc(reports, func(a, b Placed) int { return cmp.Compare(a.Seq, b.Seq) })
+	if !inOrder {
+		slices.SortFunc(reports, func(a, b Placed) int { return cmp.Compare(a.Seq, b.Seq) })
+	}
 	return reports
+}
+
+func take[T any](from *[]T, n int) (taken []T) {
+	taken, *from = (*from)[:n:n], (*from)[n:]
+	return taken
 }

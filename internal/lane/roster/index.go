@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math/bits"
 	"slices"
@@ -16,6 +17,7 @@ type index struct {
 	ids, participants table
 	hashes            [][2]uint64
 	byID              []uint32
+	first             first
 	stage             stage
 	nameParts         [][]string // by slot
 	byNamePart        map[string][]uint32
@@ -28,6 +30,17 @@ type table struct {
 	count int
 	// earlier leads from a slot to the one before it with the same text. Few have one.
 	earlier map[uint32]uint32
+	// searches counts the texts that were sought without it.
+	searches int
+}
+
+// searchesBeforeTable cost about as much as building a table does, and are what one ticket needs.
+const searchesBeforeTable = 6
+
+// worthBuilding counts a search, and reports whether there have been enough.
+func (t *table) worthBuilding() bool {
+	t.searches++
+	return t.cells != nil || t.searches > searchesBeforeTable
 }
 
 // seed keeps a backend from choosing ids that collide. No result depends on it.
@@ -68,6 +81,14 @@ func (t *table) newest(text string, slots int, textOf func(slot uint32) string) 
 func (r *Roster) Slot(session string) (slot uint32, known bool) {
 	r.indexing.Lock()
 	defer r.indexing.Unlock()
+	if !r.ids.worthBuilding() {
+		for slot := r.Len() - 1; slot >= 0; slot-- {
+			if r.ID(uint32(slot)) == session {
+				return uint32(slot), true
+			}
+		}
+		return 0, false
+	}
 	if slot, known = r.ids.newest(session, r.Len(), r.ID); !known {
 		return 0, false
 	}
@@ -78,6 +99,14 @@ func (r *Roster) Slot(session string) (slot uint32, known bool) {
 func (r *Roster) Of(participant string) (slots []uint32) {
 	r.indexing.Lock()
 	defer r.indexing.Unlock()
+	if !r.participants.worthBuilding() {
+		for slot := range uint32(r.Len()) {
+			if r.Participant(slot) == participant {
+				slots = append(slots, slot)
+			}
+		}
+		return slots
+	}
 	for slot, more := r.participants.newest(participant, r.Len(), r.Participant); more; slot, more = r.participants.earlier[slot] {
 		slots = append(slots, slot)
 	}
@@ -115,7 +144,10 @@ func (r *Roster) ByID() []uint32 {
 	return r.byID
 }
 
-func (r *Roster) compareIDs(a, b uint32) int { return strings.Compare(r.ID(a), r.ID(b)) }
+// compareIDs puts vacant slots, whose ids are all empty, in their own order.
+func (r *Roster) compareIDs(a, b uint32) int {
+	return cmp.Or(strings.Compare(r.ID(a), r.ID(b)), cmp.Compare(a, b))
+}
 
 // sortedFrom returns the slots from first on, in order of session id. It sorts numbers, each the first bytes
 // in which the ids differ and a slot, and compares ids only where those bytes are the same.

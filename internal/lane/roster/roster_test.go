@@ -30,6 +30,9 @@ func TestIndexesFollowJoins(t *testing.T) {
 		if !slices.Equal(got, ids) {
 			t.Fatalf("ByID gives %v, want %v", got, ids)
 		}
+		if !slices.Equal(slices.Collect(r.InOrder()), r.ByID()) {
+			t.Fatal("InOrder differs from ByID")
+		}
 		if _, byPart := r.Names(); len(byPart["anna"]) != len(ids) || len(r.Of("u-1")) != len(ids) {
 			t.Fatalf("of %d sessions, %d are found by name and %d by participant", len(ids), len(byPart["anna"]), len(r.Of("u-1")))
 		}
@@ -65,6 +68,9 @@ func TestARestoredRosterFindsEverySession(t *testing.T) {
 			}
 		}
 		r, stays := restored(t, r), 0
+		if !slices.Equal(slices.Collect(r.InOrder()), r.ByID()) {
+			t.Fatalf("seed %d: InOrder differs from ByID", seed)
+		}
 		if ids := slices.Sorted(maps.Keys(want)); !slices.EqualFunc(r.ByID(), ids, func(slot uint32, id string) bool { return r.ID(slot) == id }) {
 			t.Fatalf("seed %d: ByID is out of order", seed)
 		}

@@ -23,7 +23,11 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 	if q.Accounts == nil {
 		return nil
 	}
-	for _, slot := range slotsOf(lane.Roster(), q.Accounts.Participants) {
+	slots, err := sessionsToRead(lane, q.Accounts.Participants, q.Sessions, q.Accounts.Ends)
+	if err != nil {
+		return err
+	}
+	for _, slot := range slots {
 		reports, err := reportsOf(lane, slot, q.Accounts.Ends, q.Projected && lane.Roster().Participant(slot) != q.Whole)
 		if err != nil {
 			return err
@@ -77,7 +81,7 @@ var errAccounts = errors.New("the accounts are malformed")
 
 // MarshalBinary writes each session and its reports. A layout is written only when it changes.
 func (as Accounts) MarshalBinary() (out []byte, _ error) {
-	previous := ""
+	out, previous := make([]byte, 0, as.size()), ""
 	for i := range as {
 		s := &as[i].Session
 		for _, text := range [...]string{s.ID, s.Participant, s.Name, string(s.Role)} {
@@ -94,6 +98,21 @@ func (as Accounts) MarshalBinary() (out []byte, _ error) {
 		}
 	}
 	return out, nil
+}
+
+// size is about what MarshalBinary writes.
+func (as Accounts) size() (n int) {
+	const sessionBytes, rowBytes = 128, 12
+	var previous *report.Layout
+	for i := range as {
+		n += sessionBytes
+		for _, r := range as[i].Rows {
+			if n += rowBytes + len(r.Bytes); r.Layout != previous {
+				n, previous = n+len(r.Layout.Encoded), r.Layout
+			}
+		}
+	}
+	return n
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.

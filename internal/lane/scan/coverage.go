@@ -37,16 +37,14 @@ func (c *Coverage) merge(o *Coverage) {
 	c.Named = foremost(append(c.Named, o.Named...))
 }
 
-func (a *Answer) coverage(q *Question, lane Lane) error {
+func (a *Answer) coverage(q *Question, lane Lane) (err error) {
 	asked, c := q.Coverage, &a.Coverage
 	if asked == nil {
 		return nil
 	}
-	sets, err := lane.Windows(summary.CountNeed(asked.Ends))
-	if err != nil {
+	if c.Reports, err = countReports(lane, asked.Ends); err != nil {
 		return err
 	}
-	c.Reports = summary.Count(sets, asked.Ends)
 	// What is owed behind the watermark is missing, but no longer waited for.
 	debts := ledger.Debts{Ends: asked.Ends, Open: clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}, Now: lane.Now()}
 	if quick, is := lane.(DebtCounter); is {
@@ -61,6 +59,19 @@ func (a *Answer) coverage(q *Question, lane Lane) error {
 		c.Named = admit(c.Named, lane, slot, weight(lane.Roster().Session(slot), asked.Complainant))
 	}
 	return nil
+}
+
+// ReportCounter is a Lane that can count its reports without all of their windows.
+type ReportCounter interface {
+	CountReports(ends clock.Span) (int, error)
+}
+
+func countReports(lane Lane, ends clock.Span) (int, error) {
+	if quick, is := lane.(ReportCounter); is {
+		return quick.CountReports(ends)
+	}
+	sets, err := lane.Windows(summary.CountNeed(ends))
+	return summary.Count(sets, ends), err
 }
 
 // DebtCounter is a Lane that has a quicker way to add up its debts than MayOwe.
@@ -81,7 +92,7 @@ func mayBeNamed(r *roster.Roster, awaited []uint32, complainant string) (slots [
 			slots, is[slot], people[r.Participant(slot)] = append(slots, slot), false, true
 		}
 	}
-	for _, slot := range r.ByID() {
+	for slot := range r.InOrder() {
 		if len(people) >= maxNamed {
 			break
 		}

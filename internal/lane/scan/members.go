@@ -62,9 +62,10 @@ func bySession(a, b Member) int { return strings.Compare(a.Session, b.Session) }
 
 func byRank(a, b Member) int { return cmp.Or(b.Rank-a.Rank, bySession(a, b)) }
 
-// foremost returns the first few members by rank, one for each person.
+// foremost returns the first few members by rank, one for each person, in the list's own memory.
 func foremost(members []Member) (first []Member) {
 	slices.SortFunc(members, byRank)
+	first = members[:0]
 	for _, m := range members {
 		if len(first) < maxNamed && !slices.ContainsFunc(first, func(f Member) bool { return f.Participant == m.Participant }) {
 			first = append(first, m)

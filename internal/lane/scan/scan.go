@@ -67,6 +67,8 @@ type Question struct {
 	Whole     string `cbor:"13,keyasint,omitempty"`
 	// FindSince has Find pass over the sessions that had been and gone by that time.
 	FindSince int64 `cbor:"14,keyasint,omitempty"`
+	// Sessions narrows the Accounts of some participants to these sessions. A node of release 1.0.0 gives the others too.
+	Sessions map[string][]string `cbor:"15,keyasint,omitempty"`
 }
 
 // FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.
@@ -96,13 +98,15 @@ type Answer struct {
 	Crowd    *Crowd            `cbor:"20,keyasint,omitempty"`
 	// PassedOver says that FindSince may have left somebody out.
 	PassedOver bool `cbor:"21,keyasint,omitempty"`
+	// Idle is for IdleLanes. Only one lane's own answer has it.
+	Idle bool `cbor:"-"`
 }
 
 // Ask puts a question to a lane.
 func Ask(q *Question, lane Lane) (*Answer, error) {
 	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
 	for _, part := range [...]func(*Question, Lane) error{
-		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.crowd, a.uplinks,
+		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.crowd, a.uplinks, a.idle,
 	} {
 		if err := part(q, lane); err != nil {
 			return nil, err
@@ -112,22 +116,29 @@ func Ask(q *Question, lane Lane) (*Answer, error) {
 }
 
 // Caching is a Lane whose scans are worth keeping for later questions.
-type Caching interface{ ScanCache() *window.ScanCache }
+type Caching interface {
+	ScanCache() *window.ScanCache
+	// Outlines is a window.Outlines.
+	Outlines(ends clock.Span) []*summary.Set
+}
 
 func (a *Answer) windows(q *Question, lane Lane) error {
 	if q.Windows == nil {
 		return nil
 	}
 	sessions := window.Query{Probes: q.Windows.Probes, Moments: q.Windows.Moments, Attached: q.Windows.Attached}
-	sets, err := lane.Windows(sessions.Need())
+	var plan window.Plan
+	var need *summary.Need
+	if caching, is := lane.(Caching); is {
+		plan, need = caching.ScanCache().Plan(&sessions, lane.Roster(), caching.Outlines)
+	} else {
+		need = sessions.Need()
+	}
+	sets, err := lane.Windows(need)
 	if err != nil {
 		return err
 	}
-	var cache *window.ScanCache
-	if caching, is := lane.(Caching); is {
-		cache = caching.ScanCache()
-	}
-	a.Windows = window.Ask(&sessions, lane.Roster(), sets, cache)
+	a.Windows = window.Ask(&sessions, lane.Roster(), sets, plan)
 	for i := range q.Windows.Grids {
 		grid := &q.Windows.Grids[i]
 		counts, err := lane.Counts(grid.Reads(), summary.Seconds)
@@ -149,7 +160,7 @@ func (a *Answer) late(q *Question, lane Lane) (err error) {
 // Merge adds the answer of other lanes to the same question. It may keep parts of b, so b must not be used again.
 func (a *Answer) Merge(b *Answer) {
 	if a.Lanes == 0 {
-		*a = *b
+		*a, a.Idle = *b, false
 		return
 	}
 	if b.Lanes == 0 {
@@ -169,6 +180,7 @@ func (a *Answer) Merge(b *Answer) {
 		a.Windows = b.Windows
 	} else if b.Windows != nil {
 		a.Windows.Merge(b.Windows)
+		b.Windows.Release()
 	}
 	if a.Crowd == nil {
 		a.Crowd = b.Crowd

@@ -54,8 +54,13 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 	if q.Uplink == nil {
 		return nil
 	}
-	for _, slot := range slotsOf(lane.Roster(), q.Uplink.Participants) {
-		reports, err := reportsOf(lane, slot, q.Uplink.Grid.Widen(timeline.Context, timeline.Context), true)
+	ends := q.Uplink.Grid.Widen(timeline.Context, timeline.Context)
+	slots, err := sessionsToRead(lane, q.Uplink.Participants, nil, ends)
+	if err != nil {
+		return err
+	}
+	for _, slot := range slots {
+		reports, err := reportsOf(lane, slot, ends, true)
 		if err != nil {
 			return err
 		}

@@ -144,7 +144,7 @@ func open(stored Stored, detail Detail) (s *Set, partsFrom int, err error) {
 	}
 	r, partsFrom := varint.NewReader(contents[contentsSizeBytes:len(contents)-crc32.Size]), start+len(contents)
 	s = &Set{Counts: *counts, Covers: readSpan(r), sealed: new(sections)}
-	s.Freeze()
+	s.Keep()
 	at := partsFrom
 	place := func(p *part) {
 		p.from, at = at, at+int(r.Below(stored.Size()))

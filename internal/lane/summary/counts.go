@@ -86,14 +86,30 @@ func (c *Counts) stored(s scale) (columns, scale) {
 }
 
 // tallies writes the watched and trouble columns. It may leave out the seconds before first and from end on.
-func (b *builder) tallies(d Detail, first, end int64) (all columns) {
+// Given a relay, it leaves the others' empty.
+func (c *Counts) tallies(d Detail, first, end int64, relay string) (all columns) {
 	var w sparseWriter
-	for _, t := range b.watched {
-		all.watched = varint.AppendBytes(all.watched, t.column(&w, d, first, end))
+	b := c.open
+	only, known := b.relayID[relay]
+	for shape, t := range b.watched {
+		var column []byte
+		if relay == "" || known && c.Shapes[shape].Relay == only {
+			column = t.column(&w, d, first, end)
+		}
+		all.watched = varint.AppendBytes(all.watched, column)
 	}
-	lines := slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
-		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
-	})
+	var lines []line
+	if relay == "" {
+		lines = slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
+			return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
+		})
+	} else if known {
+		for stream := range uint32(len(c.Streams)) {
+			if l := (line{stream, only}); b.lines[l] != nil {
+				lines = append(lines, l)
+			}
+		}
+	}
 	for _, l := range lines {
 		all.trouble = binary.AppendUvarint(binary.AppendUvarint(all.trouble, uint64(l.stream)), uint64(l.relay))
 		all.trouble = varint.AppendBytes(all.trouble, b.lines[l].column(&w, d, first, end))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lib/varint"
+	"example.com/freezeframe/report"
 )
 
 // HeadBytes is the start of a stored set: its version, and for each Detail the size of all that it needs.
@@ -22,11 +23,11 @@ func CountsSize(head []byte, d Detail) int {
 	return int(binary.LittleEndian.Uint32(head[sizeAt(d):]))
 }
 
-// sealed returns the tallies as they are stored.
-func (b *builder) sealed() (byDetail [Tens + 1]columns) {
+// sealedTallies returns an open set's tallies as they are stored.
+func (c *Counts) sealedTallies() (byDetail [Tens + 1]columns) {
 	for d := Seconds; d == Seconds || d == Tens && byDetail[Seconds].size() >= tensFrom; d++ {
-		byDetail[d] = b.tallies(d, math.MinInt64, math.MaxInt64)
-		byDetail[d].reports = b.reports(d)
+		byDetail[d] = c.tallies(d, math.MinInt64, math.MaxInt64, "")
+		byDetail[d].reports = c.open.reports(d)
 	}
 	return byDetail
 }
@@ -34,7 +35,7 @@ func (b *builder) sealed() (byDetail [Tens + 1]columns) {
 func (c *Counts) appendCounts(dst []byte) []byte {
 	byDetail := c.byDetail
 	if c.open != nil {
-		byDetail = c.open.sealed()
+		byDetail = c.sealedTallies()
 	}
 	start := len(dst)
 	dst = append(append(dst, FormatVersion), make([]byte, HeadBytes-1)...)
@@ -111,12 +112,31 @@ func (c *Counts) appendNames(dst []byte) []byte {
 	return dst
 }
 
+// readStreams reads a list, into one allocation for all its names.
+func readStreams(r *varint.Reader) []Stream {
+	streams := make([]Stream, r.Count())
+	ahead := *r
+	for range streams {
+		_, _, _ = ahead.Bytes(), ahead.Bytes(), ahead.Uint()
+	}
+	size := len(r.Rest())
+	all := string(r.Rest()[:size-len(ahead.Rest())])
+	text := func() string {
+		length := len(r.Bytes())
+		if r.Err() != nil {
+			return ""
+		}
+		return all[size-len(r.Rest())-length:][:length]
+	}
+	for i := range streams {
+		streams[i] = Stream{From: text(), Track: text(), Kind: report.Kind(r.Below(int(report.Screen) + 1))}
+	}
+	return streams
+}
+
 func (c *Counts) readNames(r *varint.Reader) {
 	c.Ends = readSpan(r)
-	c.Streams = make([]Stream, r.Count())
-	for i := range c.Streams {
-		c.Streams[i] = readStream(r)
-	}
+	c.Streams = readStreams(r)
 	// Each probe of a keynote goes through hundreds of relays and shapes, so they share what memory they can.
 	c.Relays = r.Texts()
 	c.Shapes = make([]Shape, r.Count())

@@ -10,8 +10,12 @@ type Grid struct {
 	Span clock.Span
 	// StepSeconds is the length of a step; 0 means 1. A grid has at most a million steps.
 	StepSeconds int64
+	// Relay, if set, narrows the grid to one relay. A node of release 1.0.0 gives all, so the asker must check.
+	Relay string `cbor:",omitempty"`
 	// From, if set, narrows the grid to these senders.
 	From []string `cbor:",omitempty"`
+	// Tracks, if set, is the ids that those senders gave their tracks. The answer's series must then pass WithoutFlood.
+	Tracks []string `cbor:",omitempty"`
 }
 
 // Series is one stream on one relay.

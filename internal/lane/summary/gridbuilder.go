@@ -45,7 +45,7 @@ type groupedTally struct{ source, from, to, previous uint32 }
 
 var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
 
-// unwanted stands for a stream that the grid leaves out.
+// unwanted stands for a stream or relay that the grid leaves out.
 const unwanted = ^uint32(0)
 
 // Ask answers from the counts of one lane, which must hold every report that ends in g.Reads().
@@ -76,33 +76,38 @@ func (g *Grid) gather(sets []*Counts) *gridBuilder {
 		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, groupOf: map[line]uint32{},
 	}
 	b.scale, b.tallies = g.scale(), b.tallies[:0]
+	sets = slices.DeleteFunc(slices.Clone(sets), func(s *Counts) bool { return !s.Ends.Overlaps(g.Reads()) })
+	flood := g.flood(sets)
 	for _, s := range sets {
-		if s.Ends.Overlaps(g.Reads()) {
-			b.addSet(s)
-		}
+		b.addSet(s, flood)
 	}
 	return b
 }
 
-func (b *gridBuilder) addSet(s *Counts) {
+// addSet takes, if there is a flood, no other strays than those.
+func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 	streams, relays := make([]uint32, len(s.Streams)), make([]uint32, len(s.Relays))
-	for i, stream := range s.Streams {
-		if streams[i] = unwanted; len(b.From) == 0 || slices.Contains(b.From, stream.From) {
-			streams[i] = intern(b.streamID, &b.streams, stream)
+	for i := range s.Streams {
+		stream := &s.Streams[i]
+		if streams[i] = unwanted; b.wants(stream) && (flood == nil || !b.isStray(stream) || flood[*stream]) {
+			streams[i] = intern(b.streamID, &b.streams, *stream)
 		}
 	}
 	for i, relay := range s.Relays {
-		relays[i] = intern(b.relayID, &b.relays, relay)
+		if relays[i] = unwanted; b.Relay == "" || relay == b.Relay {
+			relays[i] = intern(b.relayID, &b.relays, relay)
+		}
 	}
-	parts, steps := s.stored(b.scale)
-	if s.open != nil {
-		parts = s.open.tallies(Seconds, b.first, b.end)
-	}
+	parts, steps := s.talliesFor(b.scale, b.Relay)
 
 	var own Shape
 	var key []byte
 	r := b.read(parts.watched, steps)
 	for i := range s.Shapes {
+		if relays[s.Shapes[i].Relay] == unwanted {
+			r.Bytes()
+			continue
+		}
 		own = Shape{Relay: relays[s.Shapes[i].Relay], Streams: own.Streams[:0]}
 		for _, stream := range s.Shapes[i].Streams {
 			if streams[stream] != unwanted {
@@ -120,7 +125,7 @@ func (b *gridBuilder) addSet(s *Counts) {
 	}
 	for r = b.read(parts.trouble, steps); r.More(); {
 		stream, relay := r.Below(len(streams)), r.Below(len(relays))
-		if r.Err() != nil || streams[stream] == unwanted {
+		if r.Err() != nil || streams[stream] == unwanted || relays[relay] == unwanted {
 			r.Bytes()
 			continue
 		}
@@ -132,6 +137,14 @@ func (b *gridBuilder) addSet(s *Counts) {
 		}
 		b.put(at, r)
 	}
+}
+
+// talliesFor returns the watched and trouble columns that serve a scale, and the same scale for them. Given a relay, it may leave out the others.
+func (c *Counts) talliesFor(s scale, relay string) (columns, scale) {
+	if c.open != nil {
+		return c.tallies(Seconds, s.first, s.end, relay), s
+	}
+	return c.stored(s)
 }
 
 func (b *gridBuilder) read(data []byte, s scale) *varint.Reader {

@@ -1,6 +1,8 @@
 package summary
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -86,8 +88,30 @@ func (s *Interval) overlaps(span clock.Span) bool { return s.From < span.To && s
 
 // Near visits the intervals that overlap the span, until visit wants no more. It reports whether it saw them all.
 func (l *Intervals) Near(span clock.Span, visit func(*Interval) (more bool)) bool {
+	return l.near(span, nil, visit)
+}
+
+// EachOnRelay visits the runs of Watching on one relay that overlap the span.
+func (s *Set) EachOnRelay(relay string, span clock.Span, visit func(*Interval)) {
+	number := slices.Index(s.Relays, relay)
+	if number < 0 {
+		return
+	}
+	shapes := make([]bool, len(s.Shapes))
+	for id := range shapes {
+		shapes[id] = int(s.Shapes[id].Relay) == number
+	}
+	s.Watching.near(span, shapes, func(run *Interval) bool {
+		visit(run)
+		return true
+	})
+}
+
+// near is Near. It passes over an id for which wanted is false.
+func (l *Intervals) near(span clock.Span, wanted []bool, visit func(*Interval) (more bool)) bool {
+	unwanted := func(id uint32) bool { return int(id) < len(wanted) && !wanted[id] }
 	for i := range l.All {
-		if s := &l.All[i]; s.overlaps(span) && !visit(s) {
+		if s := &l.All[i]; !unwanted(s.ID) && s.overlaps(span) && !visit(s) {
 			return false
 		}
 	}
@@ -99,7 +123,7 @@ func (l *Intervals) Near(span clock.Span, visit func(*Interval) (more bool)) boo
 		}
 		for rest := s.Bytes(); len(rest) > 0; rest = rest[RecordBytes:] {
 			r := RecordAt(rest)
-			if from := s.Base.From + r.From(); from >= span.To || from+int64(s.Base.Length)+r.Length() <= span.From {
+			if from := s.Base.From + r.From(); unwanted(s.Base.ID+r.ID()) || from >= span.To || from+int64(s.Base.Length)+r.Length() <= span.From {
 				continue
 			}
 			if one = s.IntervalOf(r); one.ID < l.ids && !visit(&one) {

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -47,7 +48,7 @@ type Set struct {
 
 	// sealed is set if the set was decoded. It reads its sections when they are needed.
 	sealed *sections
-	// serial is not 0 once the set is frozen.
+	// serial is not 0 once the set is kept.
 	serial uint64
 }
 
@@ -60,7 +61,10 @@ type Stream struct {
 
 // Compare orders streams by sender, track and kind.
 func (s Stream) Compare(o Stream) int {
-	return cmp.Or(cmp.Compare(s.From, o.From), cmp.Compare(s.Track, o.Track), cmp.Compare(s.Kind, o.Kind))
+	if s.From != o.From {
+		return strings.Compare(s.From, o.From)
+	}
+	return cmp.Or(strings.Compare(s.Track, o.Track), cmp.Compare(s.Kind, o.Kind))
 }
 
 // Within returns the sets that have reports that end in a span.
@@ -89,12 +93,14 @@ type builder struct {
 	shapeID  map[string]uint32
 	lines    map[line]*tally
 	watched  []*tally // by shape
-	arrivals arrivals
-	pages    int
-	planned  int
-	readings []reading
+	// latestPlan has, by stream, the last plan that took it in.
+	latestPlan []*Plan
+	arrivals   arrivals
+	pages      int
+	planned    int
+	readings   []reading
 
-	snapshots snapshots
+	changes changes
 }
 
 // Plan is how to read the rows of one layout.
@@ -109,8 +115,8 @@ type Plan struct {
 type plannedTrack struct {
 	columns *report.Received
 	stream  uint32
-	// voice is the index in Plan.tracks of the same sender's audio, or -1.
-	voice   int
+	// voice is what Plan.voiceOf has found, plus two.
+	voice   int32
 	trouble *tally
 }
 
@@ -131,10 +137,20 @@ func NewSet() *Set {
 
 var serials atomic.Uint64
 
-// Freeze says that the set takes no more reports, and so lets what is worked out from it be cached. It must not be in use yet.
-func (s *Set) Freeze() { s.serial = serials.Add(1) }
+// Keep says that the set outlives a question, so that what is worked out from it may be cached. It must not be in use yet.
+func (s *Set) Keep() { s.serial = serials.Add(1) }
 
-// Serial tells a frozen set from all others. It is 0 for one that may still change.
+// KeepAs is Keep for the set of a lane's block, which is the same whenever it is read. Its serial is distinct only within the lane.
+func (s *Set) KeepAs(block uint64) { s.serial = 1<<63 | block }
+
+// Outline stands for a block's set where only its serial and its Ends are needed.
+func Outline(block uint64, ends clock.Span) *Set {
+	s := &Set{Counts: Counts{Ends: ends}}
+	s.KeepAs(block)
+	return s
+}
+
+// Serial tells a kept set from all others. It is 0 for one that is made for one question.
 func (s *Set) Serial() uint64 { return s.serial }
 
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
@@ -159,7 +175,7 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 	interval, shape := spanCovered(at, dur), s.shapeOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
 	s.Watching.add(slot, shape, 0, interval.Widen(SeamMs, 0), at.End)
-	b.snapshots.noteChange(slot, interval.From-SeamMs)
+	b.changes.add(slot, interval.From-SeamMs)
 	b.spread(b.watched[shape], interval, nil)
 }
 
@@ -205,7 +221,7 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 			continue
 		}
 		t := &p.tracks[i]
-		if r.sign == symptom.Quiet && t.columns.Kind == report.Video && t.voice >= 0 && b.readings[t.voice].sign == symptom.Hurt {
+		if r.sign == symptom.Quiet && t.columns.Kind == report.Video && p.voiceOf(t) >= 0 && b.readings[p.voiceOf(t)].sign == symptom.Hurt {
 			r.sign = symptom.Hurt // A camera that is switched off does not take the voice with it.
 		}
 		during := interval.Widen(blur, blur)
@@ -222,7 +238,7 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 			during.From -= report.DefaultDur
 		}
 		s.Marks.add(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
-		b.snapshots.noteChange(slot, during.From)
+		b.changes.reachBack(during.From)
 		if r.lostMs > 0 && dur > 0 {
 			b.countLoss(t, p.relay, interval, r)
 		}
@@ -236,29 +252,41 @@ func (s *Set) Plan(layout *report.Layout) *Plan {
 		return p
 	}
 	p := &Plan{sends: len(layout.Shape.Sent) > 0, relay: intern(b.relayID, &s.Relays, layout.Shape.Relay)}
-	voices := map[string]int{}
-	seen := map[uint32]bool{}
+	p.tracks = make([]plannedTrack, 0, len(layout.Shape.Received))
+	var stream uint32
 	for i := range layout.Shape.Received {
 		t := &layout.Shape.Received[i]
 		if !symptom.Watched(t, false) || !symptom.Legible(t) {
 			continue
 		}
-		stream := intern(b.streamID, &s.Streams, Stream{From: t.From, Track: t.Track, Kind: t.Kind})
-		if seen[stream] {
-			continue
+		// A room's clients list its streams in much the same order, which spares the map.
+		named := Stream{From: t.From, Track: t.Track, Kind: t.Kind}
+		if stream++; int(stream) >= len(s.Streams) || s.Streams[stream] != named {
+			stream = intern(b.streamID, &s.Streams, named)
 		}
-		seen[stream] = true
-		if t.Kind == report.Audio {
-			voices[t.From] = len(p.tracks) + 1
+		if int(stream) == len(b.latestPlan) {
+			b.latestPlan = append(b.latestPlan, nil)
 		}
-		p.tracks = append(p.tracks, plannedTrack{columns: t, stream: stream})
-	}
-	for i := range p.tracks {
-		p.tracks[i].voice = voices[p.tracks[i].columns.From] - 1
+		if b.latestPlan[stream] != p {
+			b.latestPlan[stream], p.tracks = p, append(p.tracks, plannedTrack{columns: t, stream: stream})
+		}
 	}
 	b.plans[layout] = p
 	b.planned += len(p.tracks) + 1
 	return p
+}
+
+// voiceOf returns the index of the last audio track of a track's sender, or -1. Few plans are ever asked.
+func (p *Plan) voiceOf(t *plannedTrack) int32 {
+	if t.voice == 0 {
+		t.voice = 1
+		for i := range p.tracks {
+			if c := p.tracks[i].columns; c.Kind == report.Audio && c.From == t.columns.From {
+				t.voice = int32(i) + 2
+			}
+		}
+	}
+	return t.voice - 2
 }
 
 func intern[T comparable](ids map[T]uint32, list *[]T, value T) uint32 {

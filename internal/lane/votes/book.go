@@ -15,7 +15,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -26,11 +25,15 @@ type Book struct {
 	// epoch changes when cursors become stale.
 	epoch uint32
 	// pending is the counts that Flush will add one to. Done together, their waits for memory overlap.
-	pending []*uint32
+	pending []increment
 	open    map[pageKey]*page
 	lanes   map[uint64]*laneHold
+	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
+	lateLane, lateRelay Change
 	// advanced and pruned are the log time's times when the watermarks last moved, and when idle lanes were last dropped.
 	advanced, pruned int64
+	// furthest is at least as far as every relay's progress.
+	furthest progress
 
 	// mu guards what follows, the pages' counts and the relays' fields, against readers.
 	mu     sync.Mutex
@@ -68,6 +71,12 @@ type page struct {
 	counts [pageSeconds]relayvote.Counts
 }
 
+type increment struct {
+	page   *page
+	second uint8
+	sign   relayvote.Sign
+}
+
 func (p *page) tally() relayvote.Tally {
 	return relayvote.Tally{First: p.first, Counts: p.counts[:], Late: p.late}
 }
@@ -75,7 +84,7 @@ func (p *page) tally() relayvote.Tally {
 // NewBook returns the book of a shard that has counted nothing.
 func NewBook() *Book {
 	return &Book{
-		epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
+		furthest: progress{Watermark: clock.Always.To}, epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
 		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{},
 	}
 }
@@ -114,20 +123,13 @@ type Cursor struct {
 	epoch uint32
 	// legible says that the layout's reports can show anything, and votes that they name their relay too.
 	legible, votes bool
+	late           bool // as the page is
 }
 
 // CursorOf returns a new cursor for a layout.
 func CursorOf(layout *report.Layout) Cursor {
 	legible := relaysign.Votes(layout)
 	return Cursor{legible: legible, votes: legible && layout.Shape.Relay != ""}
-}
-
-// Touch asks for the memory that Count will read.
-func (c *Cursor) Touch() {
-	if c.page != nil {
-		prefetch.At(c.relay).Fetch()
-		prefetch.At(c.page).Fetch()
-	}
 }
 
 // CountPlain counts a new report that has no symptom, as of the next Flush.
@@ -157,14 +159,15 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 
 func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayvote.Sign) {
 	b, p := v.book, c.page
-	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || c.relay.isLate(second) {
-		if p = v.pageOf(layout.Shape.Relay, second); p.late {
-			b.noteLateVote(layout.Shape.Relay, second)
-		} else {
-			c.page, c.relay, c.first, c.epoch = p, p.relay, p.first, b.epoch
-		}
+	// A live report reads neither its page nor its relay here, which would each be a wait for memory.
+	if c.epoch != b.epoch || uint64(second-c.first) >= pageSeconds || (b.furthest.isLate(second) && c.relay.isLate(second)) != c.late {
+		p = v.pageOf(layout.Shape.Relay, second)
+		c.page, c.relay, c.first, c.epoch, c.late = p, p.relay, p.first, b.epoch, p.late
 	}
-	b.pending = append(b.pending, &p.counts[uint64(second)%pageSeconds][sign])
+	if c.late {
+		b.extend(&b.lateRelay, Source{Relay: c.relay.name}, relayvote.Seconds{First: second, Next: second + 1}.Span())
+	}
+	b.pending = append(b.pending, increment{p, uint8(uint64(second) % pageSeconds), sign})
 }
 
 func (v Voter) pageOf(name string, second int64) *page {
@@ -190,9 +193,11 @@ func (v Voter) pageOf(name string, second int64) *page {
 
 // Flush lets readers see what has been counted. It must come before the reports are acknowledged.
 func (b *Book) Flush() {
+	b.endRun(&b.lateLane)
+	b.endRun(&b.lateRelay)
 	b.mu.Lock()
-	for _, count := range b.pending {
-		*count++
+	for _, i := range b.pending {
+		i.page.counts[i.second][i.sign]++
 	}
 	b.mu.Unlock()
 	clear(b.pending)

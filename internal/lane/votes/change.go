@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -32,14 +31,25 @@ func (b *Book) noteChange(source Source, span clock.Span) {
 	b.changes[source] = Change{Source: source, Span: b.changes[source].Span.Cover(span), Serial: b.serial}
 }
 
-func (b *Book) noteLateVote(relay string, second int64) {
-	b.noteChange(Source{Relay: relay}, relayvote.Seconds{First: second, Next: second + 1}.Span())
+// extend adds to a run of changes, after ending it if it is another source's.
+func (b *Book) extend(run *Change, source Source, span clock.Span) {
+	if run.Source != source {
+		b.endRun(run)
+	}
+	run.Source, run.Span = source, run.Span.Cover(span)
 }
 
-// Late notes a report that was saved behind its lane's watermark.
+func (b *Book) endRun(run *Change) {
+	if !run.Span.Empty() {
+		b.noteChange(run.Source, run.Span)
+		*run = Change{}
+	}
+}
+
+// Late notes a report that was saved behind its lane's watermark, as of the next Flush.
 func (v Voter) Late(end int64) {
 	if v.book != nil {
-		v.book.noteChange(Source{Lane: v.lane}, clock.Span{From: end, To: end + 1})
+		v.book.extend(&v.book.lateLane, Source{Lane: v.lane}, clock.Span{From: end, To: end + 1})
 	}
 }
 

@@ -133,8 +133,10 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 		p.Watermark = max(p.Watermark, limit)
 	}
 	move(&b.rest, all)
+	b.furthest = b.rest
 	for _, r := range b.relays {
 		move(&r.progress, min(all, r.limit))
+		b.furthest.Watermark = max(b.furthest.Watermark, r.Watermark)
 	}
 }
 

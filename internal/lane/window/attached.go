@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
@@ -41,24 +42,43 @@ func (a *AttachedAnswer) merge(b *AttachedAnswer) {
 	a.First = sorted.First(a.First, b.First, a.Limit, compareAttendees)
 }
 
-func (q *Attached) ask(r *roster.Roster, sets []*summary.Set) AttachedAnswer {
-	a, present := AttachedAnswer{Limit: max(0, q.Limit)}, make([]bool, r.Len())
+// askAttached answers neighbouring questions about one instant in one pass. A keynote's witnesses are on hundreds of relays.
+func askAttached(all []Attached, r *roster.Roster, sets []*summary.Set) (answers []AttachedAnswer) {
+	if len(all) == 0 {
+		return nil
+	}
+	byID, rankOf := r.ByID(), make([]uint32, r.Len())
+	for rank, slot := range byID {
+		rankOf[slot] = uint32(rank)
+	}
+	var byRelay map[string][]uint32
+	for i := range all {
+		q := &all[i]
+		if i == 0 || q.At != all[i-1].At || q.Until != all[i-1].Until {
+			byRelay = q.ranksByRelay(rankOf, sets)
+		}
+		ranks := byRelay[q.Relay]
+		slices.Sort(ranks)
+		ranks = slices.Compact(ranks)
+		a := AttachedAnswer{Count: len(ranks), Limit: max(0, q.Limit)}
+		for _, rank := range ranks[:min(len(ranks), a.Limit)] {
+			a.First = append(a.First, Attendee{r.ID(byID[rank]), r.Participant(byID[rank])})
+		}
+		byRelay[q.Relay], answers = ranks, append(answers, a)
+	}
+	return answers
+}
+
+// ranksByRelay returns the sessions' places in order of id. It may list one twice.
+func (q *Attached) ranksByRelay(rankOf []uint32, sets []*summary.Set) map[string][]uint32 {
+	byRelay := map[string][]uint32{}
 	for _, s := range summary.Within(sets, q.reads()) {
 		s.Watching.Near(clock.Instant(q.At), func(run *summary.Interval) bool {
-			if s.Relays[s.Shapes[run.ID].Relay] == q.Relay && run.ReadBy(q.reads()) && int(run.Slot) < len(present) && !present[run.Slot] {
-				present[run.Slot] = true
-				a.Count++
+			if relay := s.Relays[s.Shapes[run.ID].Relay]; run.ReadBy(q.reads()) && int(run.Slot) < len(rankOf) {
+				byRelay[relay] = append(byRelay[relay], rankOf[run.Slot])
 			}
 			return true
 		})
 	}
-	for _, slot := range r.ByID() {
-		if len(a.First) == min(a.Limit, a.Count) {
-			break
-		}
-		if present[slot] {
-			a.First = append(a.First, Attendee{r.ID(slot), r.Participant(slot)})
-		}
-	}
-	return a
+	return byRelay
 }

@@ -81,27 +81,49 @@ func newBatch(tracks int) *batch {
 }
 
 func (d *batch) release() {
-	d.begin(0)
+	d.begin(0, 0)
+	clear(d.signsOf(0)) // in case a panic left a story there
 	spareBatches.Put(d)
 }
 
-// begin empties the batch, and has it start at a slot.
-func (d *batch) begin(first uint32) {
+// begin empties so many rows, and has them start at a slot.
+func (d *batch) begin(first, sessions uint32) {
 	for _, at := range d.written {
 		d.signs[at] = 0
 	}
-	clear(d.rows)
+	clear(d.rows[:sessions])
 	d.first, d.written, d.others = first, d.written[:0], d.others[:0]
 }
 
-func (d *batch) mark(session uint32, t *track, mark summary.Traits, ticks Ticks) {
-	if t == nil {
-		return
-	}
-	at := (session*d.tracks+t.index)*signKinds + uint32(kindOfSign[mark%(1<<summary.TraitBits)])
+// signsOf returns a row's signs, by track and kind.
+func (d *batch) signsOf(session uint32) []Ticks {
+	return d.signs[session*d.tracks*signKinds:][:d.tracks*signKinds]
+}
+
+// mark adds ticks to one of the row's signsOf, which is on a sender's track.
+func (d *batch) mark(session, sender, sign uint32, ticks Ticks) {
+	at := session*d.tracks*signKinds + sign
 	d.signs[at] |= ticks
-	d.rows[session].marked |= senderBit(t.sender)
+	d.rows[session].marked |= senderBit(sender)
 	d.written = append(d.written, at)
+}
+
+// attend adds ticks to the time for which a row had a view.
+func (d *batch) attend(session, view uint32, ticks Ticks) {
+	if f := &d.rows[session]; !f.addPresence(view, ticks) {
+		d.others = append(d.others, presence{ticks, view, f.next})
+		f.next = uint32(len(d.others))
+	}
+}
+
+// presences appends all of a row's presences. A view may have several.
+func (d *batch) presences(all []presence, session uint32) []presence {
+	for p := d.rows[session].presence; p.view != 0; p = d.others[p.next-1] {
+		if all = append(all, p); p.next == 0 {
+			break
+		}
+	}
+	return all
 }
 
 // addPresence adds ticks to the row's first presence, unless that is of another view.

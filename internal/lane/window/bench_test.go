@@ -36,8 +36,10 @@ type keynote struct {
 	stored   [][]byte
 }
 
-// keynoteLane has six tracks on eight relays, and 2.5% of its sessions in trouble and a minute late.
-var keynoteLane = sync.OnceValue(func() *keynote {
+var keynoteLane = sync.OnceValue(func() *keynote { return keynoteOf(laneSessions) })
+
+// keynoteOf has six tracks on eight relays, and 2.5% of its sessions in trouble and a minute late.
+func keynoteOf(sessions int) *keynote {
 	k, dice := &keynote{}, rand.New(rand.NewPCG(4, 0))
 	for _, from := range []string{"host", "sam", "tom"} {
 		k.streams = append(k.streams, Stream{From: from, Track: "mic", Kind: report.Audio}, Stream{From: from, Track: "cam", Kind: report.Video})
@@ -64,11 +66,11 @@ var keynoteLane = sync.OnceValue(func() *keynote {
 			rows[hit][i].Set(reportOf(0, hit))
 		}
 	}
-	for slot := range laneSessions {
+	for slot := range sessions {
 		k.roster.Add(report.Session{ID: fmt.Sprint("s", dice.Uint32()), Participant: fmt.Sprint("u", slot)})
 	}
 	for second := range laneSets * setSeconds {
-		for slot := range laneSessions {
+		for slot := range sessions {
 			hit, set := 0, second/setSeconds
 			if second >= faultSecond && second < faultSecond+10 {
 				hit = 2
@@ -85,7 +87,7 @@ var keynoteLane = sync.OnceValue(func() *keynote {
 		k.stored = append(k.stored, b)
 	}
 	return k
-})
+}
 
 func (k *keynote) open(set int) *summary.Set {
 	s := summary.NewSet()
@@ -95,13 +97,14 @@ func (k *keynote) open(set int) *summary.Set {
 	return s
 }
 
-func (k *keynote) decode(b *testing.B) (sets []*summary.Set) {
-	b.Helper()
-	for _, stored := range k.stored {
+func (k *keynote) decode(tb testing.TB) (sets []*summary.Set) {
+	tb.Helper()
+	for block, stored := range k.stored {
 		s, err := summary.Decode(stored)
 		if err != nil {
-			b.Fatal(err)
+			tb.Fatal(err)
 		}
+		s.KeepAs(uint64(block))
 		sets = append(sets, s)
 	}
 	return sets
@@ -164,37 +167,19 @@ func BenchmarkGrid(b *testing.B) {
 	}
 }
 
-// BenchmarkAdjust is a remembered scan of a shared fault, with changed of some sessions.
-func BenchmarkAdjust(b *testing.B) {
+// BenchmarkRaster is probes that share a raster: the same one again, and ones that nobody has asked before.
+func BenchmarkRaster(b *testing.B) {
 	k := keynoteLane()
-	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
-	for _, sessions := range []int{0, 20, laneSessions/adjustedShare - 1} {
-		b.Run(fmt.Sprint("changed=", sessions), func(b *testing.B) {
-			cache, sets, open := NewScanCache(1<<20), k.decode(b), summary.NewSet()
-			for i := range sessions {
-				a := k.arrivals[0][0]
-				open.Add(uint32(i*laneSessions/sessions), clock.Placement{End: epoch + faultSecond*1000}, a.layout, a.row)
-			}
-			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets, cache)
-			}
-		})
-	}
-}
-
-// BenchmarkOpenFault is a ticket on a shared fault that is not sealed yet.
-func BenchmarkOpenFault(b *testing.B) {
-	k := keynoteLane()
-	q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})}}
-	for _, snapshots := range []bool{false, true} {
-		b.Run(fmt.Sprint("snapshots=", snapshots), func(b *testing.B) {
-			cache, open := NewScanCache(1<<20), k.open(faultSecond/setSeconds+1)
-			sets := k.decode(b)[:faultSecond/setSeconds+1]
-			if !snapshots {
-				cache = nil
-			}
-			for sets = append(sets, open); b.Loop(); {
-				Ask(q, &k.roster, sets, cache)
+	for _, c := range []struct {
+		name     string
+		second   int64
+		distinct Ticks
+	}{{"shared/same", faultSecond, 1}, {"shared/new", faultSecond, 1 << 10}, {"private/new", 85, 1 << 10}} {
+		b.Run(c.name, func(b *testing.B) {
+			p := probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})
+			for cache, sets := NewScanCache(4<<20), k.decode(b); b.Loop(); {
+				p.Lead = (p.Lead + 1) % c.distinct
+				askCached(cache, &p, &k.roster, sets)
 			}
 		})
 	}

@@ -1,222 +1,169 @@
 package window
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
-// selector is how a session is judged on one sender.
-type selector struct {
-	sender uint32
-	// lost says that the tracks are among the probe's, and unsent is when the sender had nothing to send on any.
-	lost   bool
-	unsent Ticks
-	tracks []watchedTrack
-	// spared is the class of a session that reported throughout, and has no sign on them.
-	spared Class
+// judge says how sessions fared in a probe's episode.
+type judge struct {
+	*Probe
+	legend *legend
+	// whole is all the ruler's ticks, around those that may be the core's, and aftermath those well after it.
+	whole, around, aftermath Ticks
+	keyFrameTicks            int
+
+	tracks    []watchedTrack // by index
+	selectors [][]selector   // by subscription, once they are needed
+	// votes has those of the findings so far.
+	votes []vote
 }
 
-type watchedTrack struct {
-	track
-	ticks Ticks
-}
-
-// watched appends the subscription's tracks, as taken in during some ticks.
-func (d *subscription) watched(all []watchedTrack, ticks Ticks) []watchedTrack {
-	all = slices.Grow(all, len(d.tracks))
-	for _, t := range d.tracks {
-		all = append(all, watchedTrack{*t, ticks})
+// newJudge needs a legend that has all its tracks.
+func newJudge(p *Probe, l *legend) *judge {
+	const settleMs = 3000
+	j := &judge{
+		Probe: p, legend: l, whole: p.Ruler.Ticks(p.Ruler.Span), keyFrameTicks: 1 + symptom.KeyFrameMs>>p.Ruler.Shift,
+		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
+		tracks:    make([]watchedTrack, len(l.tracks)),
 	}
-	return all
-}
-
-// selectorsOf chooses, of all that a session took in, the tracks by which it is judged on each sender. It keeps the list.
-func (c *scanner) selectorsOf(all []watchedTrack, reported Ticks) (selectors []selector) {
-	slices.SortFunc(all, func(a, b watchedTrack) int { return cmp.Or(int(a.sender)-int(b.sender), int(a.index)-int(b.index)) })
-	joined := all[:0]
-	for _, t := range all {
-		if last := len(joined) - 1; last >= 0 && joined[last].index == t.index {
-			joined[last].ticks |= t.ticks
-		} else {
-			joined = append(joined, t)
-		}
+	j.around = p.Core.widen(p.Slack) & j.whole
+	for i, t := range l.tracks {
+		j.tracks[i] = p.match(t)
 	}
-	for len(joined) > 0 {
-		n := 1
-		for n < len(joined) && joined[n].sender == joined[0].sender {
-			n++
-		}
-		selectors, joined = append(selectors, c.selectorOf(joined[:n], reported)), joined[n:]
-	}
-	return selectors
-}
-
-func (c *scanner) selectorOf(tracks []watchedTrack, reported Ticks) selector {
-	best := unrelated
-	for _, t := range tracks {
-		if t.ticks&c.Core != 0 {
-			best = max(best, t.match)
-		}
-	}
-	ch := selector{sender: tracks[0].sender, lost: best >= sameKind, unsent: c.whole}
-	// A sibling track says nothing of the lost one: audio survives much that video does not.
-	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
-	var watched Ticks
-	for i := range ch.tracks {
-		t := &ch.tracks[i]
-		if away := reported &^ t.ticks; away != 0 && t.picture {
-			// A picture that was paused or hidden stands still until its next key frame.
-			t.ticks &^= away.prolong(c.keyFrameTicks)
-		}
-		ch.unsent, watched = ch.unsent&t.idle, watched|t.ticks&^t.idle
-	}
-	ch.spared = c.classify(&traces{watched: watched, unsent: ch.unsent})
-	return ch
-}
-
-// join joins a session's signs on the tracks of a selector.
-func (ch *selector) join(signs []Ticks, reported Ticks, all *traces) {
-	var watched, quiet, light, heavy, sharp, starved Ticks
-	for i := range ch.tracks {
-		t := &ch.tracks[i]
-		s, counted := (*[signKinds]Ticks)(signs[t.index*signKinds:]), t.ticks&reported&^t.idle
-		sharply := s[sharpSign] | s[sharpSign+1]
-		heavily := sharply | s[vagueSign] | s[vagueSign+1]
-		short := s[lightSign+1] | s[vagueSign+1] | s[sharpSign+1]
-		sharplyQuiet := s[sharpQuietSign] | s[sharpQuietSign+1]
-		silent := sharplyQuiet | s[vagueQuietSign] | s[vagueQuietSign+1]
-		if t.vouched {
-			// The sender was sending, so silence is a loss.
-			sharply, heavily, short, silent = sharply|sharplyQuiet, heavily|silent, short|s[vagueQuietSign+1]|s[sharpQuietSign+1], 0
-		}
-		watched, quiet, light = watched|counted&^silent, quiet|counted&silent, light|counted&(s[lightSign]|s[lightSign+1])
-		heavy, sharp, starved = heavy|counted&heavily, sharp|counted&sharply, starved|counted&short
-	}
-	all.watched, all.quiet, all.light, all.heavy, all.sharp, all.starved, all.unsent = watched, quiet, light, heavy, sharp, starved, ch.unsent
+	return j
 }
 
 // status is what a session is to a probe.
 type status uint8
 
 const (
-	leftOut status = iota
+	absent  status = iota // it has no report on the episode's time
+	leftOut               // it is not compared on the lost streams
 	spared
 	affected
 )
 
-// judge counts the session in one of the batch's rows, c.weight times. By is its participant, if they are named.
-func (c *scanner) judge(session uint32, by string) status {
-	d := c.batch
+// vote is how a session fared on one sender, as a bit for each of the counters that it adds to.
+type vote uint8
+
+// finding is how a session fared. It holds for any other with the same story, on whatever relay.
+type finding struct {
+	// hit is when it was losing one of the lost streams.
+	hit Ticks
+	// votes is where its votes begin in judge.votes. There is one for each cell of its view.
+	votes uint32
+	// view is the one under which it is counted, and 0 if that is the only one that it had in the page or batch.
+	view   uint32
+	status status
+	// onset is the tick of an affected session's first sharply placed trouble, or 64.
+	onset                uint8
+	moved, stayed, sends bool
+}
+
+// untroubled reports whether a row had one view throughout, and no sign. Most do.
+func (j *judge) untroubled(f *row) bool { return f.marked == 0 && f.next == 0 && f.ticks == j.whole }
+
+func (j *judge) selectorsFor(d *subscription) []selector {
+	if missing := int(d.number) + 1 - len(j.selectors); missing > 0 {
+		j.selectors = append(j.selectors, make([][]selector, missing)...)
+	}
+	if j.selectors[d.number] == nil {
+		j.selectors[d.number] = j.selectorsOf(j.watched(nil, d, j.whole), j.whole)
+	}
+	return j.selectors[d.number]
+}
+
+// judge judges one of a batch's rows.
+func (j *judge) judge(d *batch, session uint32) (found finding) {
 	f := &d.rows[session]
-	v, reported, stay, moved := &c.views[f.view], f.ticks, f.ticks, false
-	if f.view != 0 && (f.next != 0 || by != "") {
-		v, reported, stay, moved = c.ownView(f, by)
+	if f.view == 0 {
+		return finding{}
 	}
-	if reported&c.Core == 0 {
-		return leftOut
+	var selectors []selector
+	reported, stay := f.ticks, f.ticks
+	if f.next != 0 {
+		selectors, reported, stay = j.joinViews(d.presences(make([]presence, 0, 4), session), &found)
+	} else {
+		only := j.legend.views[f.view].subscription
+		selectors, found.sends = j.selectorsFor(only), only.sends
 	}
-	if v.sends && c.weight > 0 {
-		c.sources = append(c.sources, sending{d.first + session, v.relay.Relay})
+	if reported&j.Core == 0 {
+		return finding{}
 	}
-	var onset, hit Ticks
-	var traces traces
-	found, signs := leftOut, d.signs[int(session)*c.tracks*signKinds:]
-	for i := range v.selectors {
-		ch, counters := &v.selectors[i], &v.counters[i]
-		if f.marked&senderBit(ch.sender) == 0 && reported == c.whole && !moved && ch.spared == Clean {
-			if counters[Clean] += c.weight; ch.lost {
-				found = max(found, spared)
+	found.status, found.votes, found.stayed = leftOut, uint32(len(j.votes)), !found.moved && stay&j.aftermath != 0
+	var onset Ticks
+	signs := d.signsOf(session)
+	for i := range selectors {
+		ch := &selectors[i]
+		class := ch.spared
+		var traces traces
+		if f.marked&senderBit(ch.sender) != 0 || reported != j.whole || found.moved {
+			if ch.join(signs, reported, &traces); found.moved {
+				// Whoever got away sooner was hit for less long, by the same fault.
+				traces.watched &= stay
 			}
+			class = j.classify(&traces)
+		}
+		if j.votes = append(j.votes, j.voteOf(class, ch.lost, &traces)); class == unseen || !ch.lost {
 			continue
 		}
-		if ch.join(signs, reported, &traces); moved {
-			// Whoever got away sooner was hit for less long, by the same fault.
-			traces.watched &= stay
-		}
-		class := c.classify(&traces)
-		if class == unseen {
-			if !ch.lost && (traces.quiet&c.Core).Len() >= max(1, c.Need) {
-				counters[silentCounter] += c.weight
-			}
-			continue
-		}
-		counters[class] += c.weight
-		// Over a long episode, nearly everybody loses a stray packet at some time.
-		if hit := (traces.heavy | traces.light) & c.Core; class >= Grazed && 4*(traces.starved&hit).Len() >= max(1, hit.Len()) {
-			counters[starvedCounter] += c.weight
-		}
-		if ch.lost {
-			found, hit = max(found, spared), hit|traces.heavy
-		}
-		if ch.lost && (class >= Later || class == Grazed && c.Slideshow) {
-			found, onset = affected, onset|traces.sharp
+		found.status, found.hit = max(found.status, spared), found.hit|traces.heavy
+		if class >= Later {
+			found.status, onset = affected, onset|traces.sharp
 		}
 	}
-	if found != leftOut {
-		v.relay.Compared += int(c.weight)
-		c.countHit(v.relay, hit)
-	}
-	if found == affected {
-		v.relay.countAffected(moved, stay&c.aftermath != 0, int(c.weight))
-		if onset != 0 {
-			c.onsets[onset.First()] += c.weight
-		}
-	}
+	found.onset = uint8(onset.First())
 	return found
 }
 
-func (r *relay) countAffected(moved, stayed bool, n int) {
-	if r.Affected += n; moved {
-		r.Moved += n
-	} else if stayed {
-		r.Stayed += n
+func (j *judge) voteOf(class Class, lost bool, t *traces) vote {
+	switch {
+	case class == unseen:
+		if !lost && (t.quiet&j.Core).Len() >= max(1, j.Need) {
+			return 1 << silentCounter
+		}
+		return 0
+	case class >= Grazed:
+		// Over a long episode, nearly everybody loses a stray packet at some time.
+		if hit := t.touched & j.Core; 4*(t.starved&hit).Len() >= max(1, hit.Len()) {
+			return 1<<class | 1<<starvedCounter
+		}
 	}
+	return 1 << class
 }
 
-// countHit notes only where each run of ticks starts and ends.
-func (c *scanner) countHit(r *relay, hit Ticks) {
-	if hit == 0 {
-		return
-	}
-	if r.changes == nil {
-		r.changes = &c.spareChanges.take(1)[0]
-	}
-	for n, edges := c.weight, hit^hit<<1; edges != 0; n, edges = -n, edges&(edges-1) {
-		r.changes[edges.First()%len(r.changes)] += n
-	}
-}
-
-// ownView makes a view for one session, which changed its shape or is counted under its name.
-// It also returns when the session reported at all, when it was on the view's relay, and whether it was on another at the end.
-func (c *scanner) ownView(f *row, by string) (v *view, reported, stay Ticks, moved bool) {
-	presences := append(make([]presence, 0, 4), f.presence)
-	for next := f.next; next != 0; next = c.batch.others[next-1].next {
-		presences = append(presences, c.batch.others[next-1])
-	}
-	at, stay, moved := c.locate(presences)
-	var own subscription
+// joinViews finds one view for a session that changed its shape, and whether it moved.
+// It returns how to judge it, when it reported at all, and when it was on the view's relay.
+func (j *judge) joinViews(presences []presence, found *finding) (selectors []selector, reported, stay Ticks) {
+	var at uint32
+	at, stay, found.moved = j.locate(presences)
 	var tracks []watchedTrack
+	var indexes []uint32
 	for _, s := range presences {
-		seen := &c.views[s.view]
-		reported, own.sends, tracks = reported|s.ticks, own.sends || seen.sends && seen.relay == at, seen.watched(tracks, s.ticks)
+		seen := &j.legend.views[s.view]
+		reported, found.sends = reported|s.ticks, found.sends || seen.sends && seen.relay == at
+		tracks, indexes = j.watched(tracks, seen.subscription, s.ticks), append(indexes, seen.tracks...)
 	}
-	own.selectors = c.selectorsOf(tracks, reported)
-	number := c.newView(&own, at, by)
-	return &c.views[number], reported, stay, moved
+	found.view = j.legend.viewOf(j.legend.subscriptionOf(indexes, found.sends), at)
+	return j.selectorsOf(tracks, reported), reported, stay
 }
 
 // locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
-func (c *scanner) locate(presences []presence) (at *relay, stay Ticks, moved bool) {
+func (j *judge) locate(presences []presence) (at uint32, stay Ticks, moved bool) {
 	type host struct {
-		*relay
+		relay uint32
 		ticks Ticks
 	}
-	hosts := make([]host, 0, 4)
+	hosts, names := make([]host, 0, 4), j.legend.relays.list
 	for _, s := range presences {
-		hosts = append(hosts, host{c.views[s.view].relay, s.ticks})
+		hosts = append(hosts, host{j.legend.views[s.view].relay, s.ticks})
 	}
-	slices.SortFunc(hosts, func(a, b host) int { return strings.Compare(a.Relay, b.Relay) })
+	slices.SortFunc(hosts, func(a, b host) int { return strings.Compare(names[a.relay], names[b.relay]) })
 	for i := len(hosts) - 1; i > 0; i-- {
 		if hosts[i].relay == hosts[i-1].relay {
 			hosts[i-1].ticks |= hosts[i].ticks
@@ -225,7 +172,56 @@ func (c *scanner) locate(presences []presence) (at *relay, stay Ticks, moved boo
 	hosts = slices.CompactFunc(hosts, func(a, b host) bool { return a.relay == b.relay })
 	// A report names the relay at its end, so look a little before the episode.
 	const lookBackMs = 1000
-	since := ^Ticks(0) << max(0, c.Core.First()-lookBackMs>>c.Ruler.Shift-c.Slack)
+	since := ^Ticks(0) << max(0, j.Core.First()-lookBackMs>>j.Ruler.Shift-j.Slack)
 	first := slices.MinFunc(hosts, func(a, b host) int { return (a.ticks & since).First() - (b.ticks & since).First() })
-	return first.relay, first.ticks, slices.ContainsFunc(hosts, func(h host) bool { return h.Relay != "" && h.ticks > first.ticks })
+	return first.relay, first.ticks, slices.ContainsFunc(hosts, func(h host) bool { return names[h.relay] != "" && h.ticks > first.ticks })
+}
+
+// traces is when a session took in some streams, and when they had which signs.
+type traces struct {
+	watched Ticks
+	touched Ticks // any sign of loss, light or heavy
+	quiet   Ticks
+	unsent  Ticks // when the sender had nothing to send on any of them
+	heavy   Ticks
+	starved Ticks // the part of touched with packets missing
+	sharp   Ticks // the part of heavy that comes from sharply placed reports
+}
+
+// classify compares a session's traces with the episode.
+func (j *judge) classify(t *traces) Class {
+	seen := t.watched & j.Core
+	if seen == 0 {
+		return unseen
+	}
+	need := max(1, min(j.Need, (seen.Len()+1)/2))
+	heavy, touched := t.heavy.widen(j.Slack)&seen, t.touched.widen(j.Slack)&seen
+	opened := j.Opening&^t.watched != 0 || j.Opening&touched != 0 || j.Opening == 0
+	switch {
+	case heavy.Len() >= need && opened && t.sharp&j.Lead != 0:
+		return Already
+	case heavy.Len() >= need && opened:
+		return Together
+	case heavy.Len() >= need:
+		return Later
+	case !j.vouches(t.watched, t.unsent):
+		return unseen
+	case touched.Len() >= need && opened:
+		return Grazed
+	case touched != 0:
+		return Partly
+	}
+	return Clean
+}
+
+// vouches reports whether reports on these ticks would have shown the episode. Missing reports are not health.
+func (j *judge) vouches(watched, unsent Ticks) bool {
+	const plentyMs = 4000
+	core := j.around
+	// Nobody can report on what was not sent. Asking for that would leave only those who were hit to vote.
+	if sent := core &^ unsent; 3*sent.Len() >= core.Len() {
+		core = sent
+	}
+	seen := (watched & core).Len()
+	return 4*seen >= 3*core.Len() || seen >= 2*j.Need && int64(seen-j.Slack)<<j.Ruler.Shift >= plentyMs
 }

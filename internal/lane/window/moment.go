@@ -20,7 +20,7 @@ type Moment struct {
 	Sending []Stream `cbor:",omitempty"`
 	// Off lists the streams that nobody can have lost, because their senders had them off.
 	Off []Stream `cbor:",omitempty"`
-	// Relay, if set, lists only those on it. A node of release 1.0.0 lists all, so the asker must check.
+	// Relay, if set, lists only those on it, and counts nobody. A node of release 1.0.0 lists all, so the asker must check.
 	Relay string `cbor:",omitempty"`
 	// Until, if set, is the first report end that must not be read. It is at least Reach after At.
 	Until int64 `cbor:",omitempty"`
@@ -61,16 +61,84 @@ func (m *Moment) ask(r *roster.Roster, sets []*summary.Set) MomentAnswer {
 	if sets = summary.Within(sets, m.reads()); len(sets) == 0 {
 		return a
 	}
-	relays, hit := make([]*string, r.Len()), make([]bool, r.Len())
+	losing := m.losingSigns(sets)
+	if m.Relay == "" {
+		return m.count(r, sets, losing)
+	}
+	var complete bool
+	if a.Sufferers, complete = m.firstOnRelay(r, sets, losing); !complete {
+		a.Sufferers = m.count(r, sets, losing).Sufferers
+	}
+	return a
+}
+
+// laterRelay returns the relay of a session that has a run, and was on another if that is not nil.
+// Reports meet, so one that moved is on two relays for an instant.
+func laterRelay(other *string, s *summary.Set, run *summary.Interval) *string {
+	if relay := &s.Relays[s.Shapes[run.ID].Relay]; other == nil || *relay > *other {
+		return relay
+	}
+	return other
+}
+
+// firstOnRelay looks up one session after another. In an outage the first few are those that are wanted.
+// It gives up where so few were hit that going through all the marks is cheaper.
+func (m *Moment) firstOnRelay(r *roster.Roster, sets []*summary.Set, losing [][]uint8) (first []Sufferer, complete bool) {
+	const mostLookups = 96
+	candidates, lookups := m.mayBeOnRelay(r, sets), 0
+	for slot := range r.InOrder() {
+		switch {
+		case len(first) >= m.Limit:
+			return first, true
+		case candidates != nil && !candidates[slot]:
+			continue
+		case lookups == mostLookups:
+			return nil, false
+		}
+		lookups++
+		var relay *string
+		for _, s := range sets {
+			s.Watching.OfSession(slot, clock.Instant(m.At), func(run *summary.Interval) {
+				if run.ReadBy(m.reads()) {
+					relay = laterRelay(relay, s, run)
+				}
+			})
+		}
+		if relay == nil || *relay != m.Relay {
+			continue
+		}
+		if lost := m.lostBy(slot, sets, losing); len(lost) > 0 {
+			s := r.Session(slot)
+			first = append(first, Sufferer{s.ID, s.Participant, s.Name, m.Relay, lost})
+		}
+	}
+	return first, true
+}
+
+// mayBeOnRelay says by slot who reported from the relay at the instant. It is nil if the relays are too few for that to pay.
+func (m *Moment) mayBeOnRelay(r *roster.Roster, sets []*summary.Set) []bool {
+	const fewRelays = 3
+	if !slices.ContainsFunc(sets, func(s *summary.Set) bool { return len(s.Relays) > fewRelays }) {
+		return nil
+	}
+	on := make([]bool, r.Len())
 	for _, s := range sets {
-		m.each(&s.Watching, r, func(run *summary.Interval) {
-			// Reports meet, so a session that moved is on two relays for an instant.
-			if relay := &s.Relays[s.Shapes[run.ID].Relay]; relays[run.Slot] == nil || *relay > *relays[run.Slot] {
-				relays[run.Slot] = relay
+		s.EachOnRelay(m.Relay, clock.Instant(m.At), func(run *summary.Interval) {
+			if int(run.Slot) < len(on) {
+				on[run.Slot] = true
 			}
 		})
 	}
-	losing := m.losingSigns(sets)
+	return on
+}
+
+// count goes through every interval that holds the instant.
+func (m *Moment) count(r *roster.Roster, sets []*summary.Set, losing [][]uint8) MomentAnswer {
+	a := MomentAnswer{Limit: max(0, m.Limit)}
+	relays, hit := make([]*string, r.Len()), make([]bool, r.Len())
+	for _, s := range sets {
+		m.each(&s.Watching, r, func(run *summary.Interval) { relays[run.Slot] = laterRelay(relays[run.Slot], s, run) })
+	}
 	for i, s := range sets {
 		note := func(mark *summary.Interval) {
 			hit[mark.Slot] = hit[mark.Slot] || losing[i][mark.ID]>>mark.Traits.Sign()&1 != 0
@@ -85,7 +153,7 @@ func (m *Moment) ask(r *roster.Roster, sets []*summary.Set) MomentAnswer {
 			}
 		}
 	}
-	for _, slot := range r.ByID() {
+	for slot := range r.InOrder() {
 		if len(a.Sufferers) == min(a.Limit, a.Hit) {
 			break
 		}

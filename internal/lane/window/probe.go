@@ -28,6 +28,9 @@ func (t Ticks) widen(n int) Ticks {
 	return t
 }
 
+// moved returns the ticks n later, or earlier. One of the shifts leaves nothing, so there is no branch.
+func (t Ticks) moved(n int) Ticks { return t<<uint(n) | t>>uint(-n) }
+
 // prolong adds n ticks after each.
 func (t Ticks) prolong(n int) Ticks {
 	for range min(n, 64) {
@@ -44,14 +47,18 @@ type Ruler struct {
 }
 
 // NewRuler returns the finest ruler that holds a span and a margin on either side, as far as the limits allow.
-// Its ticks are counted from 1970, and its margins from the span's ticks, so that people who were hit together
-// mostly have the same ruler.
+// Its ticks are counted from 1970, and its margins from the span's ticks, so that people who were hit together mostly have
+// the same ruler. One with margins has only whole ticks, as a raster needs. One without stands for a report, and keeps all that it may.
 func NewRuler(span clock.Span, beforeMs, afterMs int64, limits clock.Span) Ruler {
 	const finest = 7
 	for r := (Ruler{Shift: finest}); ; r.Shift++ {
 		ticks := func(ms int64) int64 { return r.round(ms + r.tickMs()/2) }
 		r.Span = clock.Span{From: r.round(span.From), To: r.round(span.To-1) + r.tickMs()}
-		if r.Span = r.Span.Widen(ticks(beforeMs), ticks(afterMs)).Intersect(limits); r.Span.Length() <= 64*r.tickMs() {
+		within := limits
+		if afterMs > 0 {
+			within = clock.Span{From: r.round(limits.From + r.tickMs() - 1), To: r.round(limits.To)}
+		}
+		if r.Span = r.Span.Widen(ticks(beforeMs), ticks(afterMs)).Intersect(within); r.Span.Length() <= 64*r.tickMs() {
 			return r
 		}
 	}
@@ -103,8 +110,6 @@ type Probe struct {
 	Named []string
 	// Witnesses is how many witnesses to list.
 	Witnesses int
-	// Slideshow says that the episode is a very low frame rate. That is only a light sign, so Grazed sessions are affected too.
-	Slideshow bool `cbor:",omitempty"`
 }
 
 // Probed is what the asker knows of a stream.
@@ -117,7 +122,14 @@ type Probed struct {
 }
 
 func (p *Probe) reads() clock.Span {
-	return clock.Span{From: p.Ruler.Span.From - Blur, To: min(p.Until, p.Ruler.Span.To+summary.LongestMs+summary.SeamMs)}
+	ends := endsTelling(p.Ruler.Span)
+	ends.To = min(ends.To, p.Until)
+	return ends
+}
+
+// endsTelling returns the ends of the reports that may tell of a time.
+func endsTelling(during clock.Span) clock.Span {
+	return during.Widen(Blur, summary.LongestMs+summary.SeamMs)
 }
 
 // Class is how one session fared on one sender's streams, next to the episode.
@@ -154,7 +166,8 @@ type Outcome struct {
 	Silent int
 }
 
-func (o *Outcome) add(other *Outcome) {
+// Add adds the counts of another.
+func (o *Outcome) Add(other *Outcome) {
 	for class, n := range &other.Classes {
 		o.Classes[class] += n
 	}
@@ -226,7 +239,7 @@ func compareSources(a, b *Source) int {
 func compareWitnesses(a, b *verdict.Witness) int { return strings.Compare(a.Session, b.Session) }
 
 func (a *ProbeAnswer) merge(b *ProbeAnswer) {
-	a.Outcomes = sorted.Merge(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).add)
+	a.Outcomes = sorted.Merge(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).Add)
 	a.Turnouts = sorted.Merge(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
 	a.Sources = sorted.Merge(a.Sources, b.Sources, compareSources, func(_, _ *Source) {})
 	a.Onsets.add(&b.Onsets)
@@ -236,53 +249,4 @@ func (a *ProbeAnswer) merge(b *ProbeAnswer) {
 	a.Limit = max(a.Limit, b.Limit)
 	a.Witnesses = sorted.First(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)
 	a.Named = sorted.First(a.Named, b.Named, len(a.Named)+len(b.Named), compareWitnesses)
-}
-
-// traces is when a session took in some streams, and when they had which signs.
-type traces struct {
-	watched Ticks
-	light   Ticks
-	quiet   Ticks
-	unsent  Ticks // when the sender had nothing to send on any of them
-	heavy   Ticks
-	starved Ticks // the part of light and heavy with packets missing
-	sharp   Ticks // the part of heavy that comes from sharply placed reports
-}
-
-// classify compares a session's traces with the episode.
-func (p *Probe) classify(t *traces) Class {
-	seen := t.watched & p.Core
-	if seen == 0 {
-		return unseen
-	}
-	need := max(1, min(p.Need, (seen.Len()+1)/2))
-	heavy, touched := t.heavy.widen(p.Slack)&seen, (t.heavy|t.light).widen(p.Slack)&seen
-	opened := p.Opening&^t.watched != 0 || p.Opening&touched != 0 || p.Opening == 0
-	switch {
-	case heavy.Len() >= need && opened && t.sharp&p.Lead != 0:
-		return Already
-	case heavy.Len() >= need && opened:
-		return Together
-	case heavy.Len() >= need:
-		return Later
-	case !p.vouches(t.watched, t.unsent):
-		return unseen
-	case touched.Len() >= need && opened:
-		return Grazed
-	case touched != 0:
-		return Partly
-	}
-	return Clean
-}
-
-// vouches reports whether reports on these ticks would have shown the episode. Missing reports are not health.
-func (p *Probe) vouches(watched, unsent Ticks) bool {
-	const plentyMs = 4000
-	core := p.Core.widen(p.Slack) & p.Ruler.Ticks(p.Ruler.Span)
-	// Nobody can report on what was not sent. Asking for that would leave only those who were hit to vote.
-	if sent := core &^ unsent; 3*sent.Len() >= core.Len() {
-		core = sent
-	}
-	seen := (watched & core).Len()
-	return 4*seen >= 3*core.Len() || seen >= 2*p.Need && int64(seen-p.Slack)<<p.Ruler.Shift >= plentyMs
 }

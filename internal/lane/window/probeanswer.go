@@ -52,7 +52,8 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		return all[len(all)-len(r.Rest())-size:][:size]
 	}
 	count := func() int { return int(r.Uint()) }
-	*a = ProbeAnswer{Outcomes: make([]Outcome, r.Count())}
+	outcomes := r.Count()
+	*a = ProbeAnswer{Outcomes: spareOutcomes.take(outcomes)[:outcomes]}
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		o.From, o.Relay, o.By = text(), text(), text()
@@ -61,7 +62,8 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		}
 		o.Starved, o.Silent = count(), count()
 	}
-	a.Turnouts = make([]Turnout, r.Count())
+	turnouts := r.Count()
+	a.Turnouts = spareTurnouts.take(turnouts)[:turnouts]
 	for i := range a.Turnouts {
 		a.Turnouts[i] = Turnout{Relay: text(), Compared: count(), Affected: count(), Moved: count(), Stayed: count()}
 	}

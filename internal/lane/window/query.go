@@ -1,11 +1,11 @@
 // Package window answers questions about a lane's summaries, with counts that add up over lanes in any order.
 //
-// A Probe is the dear one. A scanner goes through the lane's sessions in batches and classifies each against the episode. The
-// partial result over frozen sets is cached, and each probe then adjusts it for the few sessions that are special to it.
+// A Probe is the dear one, as every session is judged against its episode. A lone probe loads the sessions from the sets,
+// a batch at a time (scan.go). Probes that keep coming about one stretch of time share a raster of it, which has each
+// distinct story once and follows the lane as reports arrive (raster.go). Both have the same judge, and give the same answer.
 package window
 
 import (
-	"slices"
 	"sort"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -36,7 +36,7 @@ type Query struct {
 // Extended reports whether the query has a part that a node of release 1.0.0 would pass over in silence.
 // The asker must then check that Answer.Extended counts every lane.
 func (q *Query) Extended() bool {
-	return len(q.Attached) > 0 || slices.ContainsFunc(q.Probes, func(p Probe) bool { return p.Slideshow })
+	return len(q.Attached) > 0
 }
 
 // Answer answers each question of a Query, at the same index. Answers of
@@ -83,21 +83,19 @@ func (q *Query) Need() *summary.Need {
 	return n
 }
 
-// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The cache may be nil.
-func Ask(q *Query, r *roster.Roster, sets []*summary.Set, cache *ScanCache) *Answer {
+// Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The plan may be nil.
+func Ask(q *Query, r *roster.Roster, sets []*summary.Set, plan Plan) *Answer {
 	a := &Answer{}
 	for i := range q.Grids {
 		a.Grids = append(a.Grids, q.Grids[i].Ask(summary.CountsOf(sets)))
 	}
 	for i := range q.Probes {
-		a.Probes = append(a.Probes, q.Probes[i].ask(r, sets, cache))
+		a.Probes = append(a.Probes, plan.ask(i, &q.Probes[i], r, sets))
 	}
 	for i := range q.Moments {
 		a.Moments = append(a.Moments, q.Moments[i].ask(r, sets))
 	}
-	for i := range q.Attached {
-		a.Attached = append(a.Attached, q.Attached[i].ask(r, sets))
-	}
+	a.Attached = askAttached(q.Attached, r, sets)
 	if q.Extended() {
 		a.Extended = 1
 	}

@@ -70,25 +70,19 @@ func (l *trackLimit) excludes(slot uint32) bool {
 	return over
 }
 
-// streamsOf returns the numbers of those streams of the nth set on which a session may be judged.
-func (l *trackLimit) streamsOf(n int, s *summary.Set) (ids []uint32) {
+// streamsOf says, by stream of the nth set, whether a session may be judged on it. It is nil if all may.
+func (l *trackLimit) streamsOf(n int, s *summary.Set) (listed []bool) {
 	if l.shapes == nil {
-		ids = make([]uint32, len(s.Streams))
-		for id := range ids {
-			ids[id] = uint32(id)
-		}
-		return ids
+		return nil
 	}
-	listed := make([]bool, len(s.Streams))
+	listed = make([]bool, len(s.Streams))
 	for shape, had := range l.shapes[n] {
 		if !had {
 			continue
 		}
 		for _, id := range s.Shapes[shape].Streams {
-			if !listed[id] {
-				ids, listed[id] = append(ids, id), true
-			}
+			listed[id] = true
 		}
 	}
-	return ids
+	return listed
 }

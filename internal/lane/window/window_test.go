@@ -249,7 +249,7 @@ func TestClasses(t *testing.T) {
 	} {
 		lane, p := laneOf(t, viewer("v", c.seconds)), probeOf(clock.Span{From: epoch + 20_100, To: epoch + 25_900})
 		got := unseen
-		for _, o := range p.ask(&lane.roster, lane.sets, nil).Outcomes {
+		for _, o := range p.scan(&lane.roster, lane.sets).Outcomes {
 			got = Class(slices.Index(o.Classes[:], 1))
 		}
 		if got != c.want {

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyAsManyRunAsThereAreCoresAndNoneBlocksTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var turns Turns
+		turns := NewTurns(func(cores int) int { return cores })
 		var begun atomic.Int64
 		cores, finish := int64(runtime.GOMAXPROCS(0)), make(chan struct{})
 		for range 3 * cores {

@@ -17,9 +17,12 @@ func Of[T any](p *T) Span {
 }
 
 // At returns the span of the first byte that p points to.
-func At[T any](p *T) Span {
+func At[T any](p *T) Span { return Front(p, 1) }
+
+// Front returns the span of the first bytes that p points to.
+func Front[T any](p *T, bytes uintptr) Span {
 	from := Of(p).From
-	return Span{from, from + 1}
+	return Span{from, from + bytes}
 }
 
 // After returns the span that appending so many bytes to a slice would write.

@@ -13,6 +13,8 @@ const (
 	// A process that has used under calmShare of a core for calmSeconds gets one thread, until a second in which it uses busyShare.
 	calmShare, busyShare = 0.3, 0.5
 	calmSeconds          = 5
+	// A second that ends lateBy or more is busy too. On a contended machine a process gets little of a core, however much it wants.
+	lateBy = 50 * time.Millisecond
 )
 
 // Economize runs a process on one thread for as long as it is mostly idle, until ctx ends.
@@ -24,11 +26,14 @@ func Economize(ctx context.Context) {
 	var calm calmness
 	for at := time.Now(); ; {
 		// On the second, when the process wakes anyway.
-		if !sleep.For(ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
+		due := time.Now()
+		due = due.Add(time.Second - time.Duration(due.Nanosecond()))
+		if !sleep.For(ctx, time.Until(due)) {
 			return
 		}
+		runtime.Gosched() // a timer's goroutine jumps the run queue
 		now, total := time.Now(), cpuTime()
-		spare := calm.note(float64(total-used) / float64(now.Sub(at)))
+		spare := calm.note(float64(total-used)/float64(now.Sub(at)), now.Sub(due))
 		if spare && !sparing {
 			runtime.GOMAXPROCS(1)
 		} else if sparing && !spare {
@@ -41,10 +46,10 @@ func Economize(ctx context.Context) {
 // calmness counts calm seconds in a row.
 type calmness int
 
-// note takes the share of a core that a second used, and says whether one thread will do.
-func (c *calmness) note(share float64) bool {
+// note takes the share of a core that a second used and how late it ended, and says whether one thread will do.
+func (c *calmness) note(share float64, late time.Duration) bool {
 	switch {
-	case share >= busyShare, share >= calmShare && *c < calmSeconds:
+	case share >= busyShare, late >= lateBy, share >= calmShare && *c < calmSeconds:
 		*c = 0
 	case *c < calmSeconds:
 		*c++

@@ -15,6 +15,9 @@ const (
 	// hugeFrom is the size from which huge pages pay. Below it they would only pad an idle process.
 	hugeFrom  = 128 << 20
 	hugeEvery = time.Second
+	// Converting pages copies them. It gets one part in collapseShare of the cores, as the heap grows fastest in an overload.
+	collapseShare = 32
+	collapseStep  = 8 << 20
 )
 
 // KeepHugePages backs the heap with huge pages as it grows, until ctx ends. Each report touches the state of
@@ -27,31 +30,44 @@ func KeepHugePages(ctx context.Context) {
 		return
 	}
 	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	var advised span
+	// small is the part of the heap that was in use before it had the advice.
+	var advised, small span
+	var allowed time.Duration
 	for tick, size := time.Tick(hugeEvery), uint64(hugeFrom); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		if metrics.Read(mapped); mapped[0].Value.Uint64() <= size {
-			continue
+		if metrics.Read(mapped); mapped[0].Value.Uint64() > size {
+			size = mapped[0].Value.Uint64()
+			maps, _ := os.ReadFile("/proc/self/maps")                                 // without it there is no heap to find
+			heap := writableAround(string(maps), uintptr(unsafe.Pointer(&mapped[0]))) //nolint:gosec // only the address is used
+			if small.to = heap.to; advised.from != heap.from || advised.to > heap.to {
+				small.from = heap.from
+			}
+			advised = heap
+			advise(small, unix.MADV_HUGEPAGE)
 		}
-		size = mapped[0].Value.Uint64()
-		maps, _ := os.ReadFile("/proc/self/maps")                                 // without it there is no heap to find
-		heap := writableAround(string(maps), uintptr(unsafe.Pointer(&mapped[0]))) //nolint:gosec // only the address is used
-		if advised.from == heap.from && advised.to <= heap.to {
-			adviseHuge(span{advised.to, heap.to})
-		} else {
-			adviseHuge(heap)
-		}
-		advised = heap
+		// Time that is overspent is made up for. It is by the clock, so a process that must wait for a core converts next to nothing.
+		began := time.Now()
+		allowed = min(allowed, 0) + hugeEvery*time.Duration(Cores())/collapseShare
+		small = collapse(small, allowed)
+		allowed -= time.Since(began)
 	}
 }
 
-// adviseHuge also converts the pages that are in use already. Failure costs only speed.
-func adviseHuge(s span) {
-	for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, s.from, s.to-s.from, advice)
+// collapse converts pages that are in use already, for about as long as it may, and returns what is left.
+func collapse(s span, allowed time.Duration) span {
+	for began := time.Now(); s.from < s.to && time.Since(began) < min(allowed, hugeEvery); {
+		next := min(s.to, (s.from/collapseStep+1)*collapseStep)
+		advise(span{s.from, next}, unix.MADV_COLLAPSE)
+		s.from = next
 	}
+	return s
+}
+
+// advise may fail, which costs only speed.
+func advise(s span, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, s.from, s.to-s.from, advice)
 }

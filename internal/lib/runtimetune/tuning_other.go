@@ -9,3 +9,5 @@ func KeepHugePages(context.Context) {}
 
 // RelaxTimers does nothing on this system.
 func RelaxTimers() {}
+
+func allowedCores() int { return 0 }

@@ -8,6 +8,9 @@ import (
 
 // For reports whether the whole time passed before ctx ended.
 func For(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true

@@ -15,10 +15,8 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
@@ -183,14 +181,9 @@ func TestTimelinesFindTheEpisodesOfAFullSearch(t *testing.T) {
 // wholeRoom is a rules.Room.
 type wholeRoom struct{ lanes lanes }
 
-func (r wholeRoom) Accounts(participants []string, ends clock.Span) ([]account.Account, error) {
-	a, err := r.lanes.Ask(context.Background(), &scan.Question{Accounts: &scan.AccountsQuestion{Participants: participants, Ends: ends}})
-	return a.Accounts.Unpack(), err
-}
-
-func (r wholeRoom) Ask(q *window.Query) (*window.Answer, error) {
-	a, err := r.lanes.Ask(context.Background(), &scan.Question{Windows: q})
-	return a.Windows, err
+func (r wholeRoom) Round(q rules.Question) (rules.Answer, error) {
+	a, err := r.lanes.Ask(context.Background(), &scan.Question{Accounts: &scan.AccountsQuestion{Participants: q.People, Ends: q.Ends}, Windows: q.Windows})
+	return rules.Answer{Accounts: a.Accounts.Unpack(), Windows: a.Windows}, err
 }
 
 const small = `{"type":"report","room":"1","session":"s","seq":0,"t":1799093521000,"uplink_kbps":7}

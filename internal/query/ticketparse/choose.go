@@ -60,9 +60,16 @@ func (t *Times) present(people []Person, unheard bool) []Person {
 // Choose returns the one of the possible complainants who was in the room at the ticket's time, and that time.
 // If either is in doubt, the refusal has the people or the times to choose from.
 func (r *Reading) Choose(people []Person, t *Times) (Person, Span, error) {
+	if r.Room == "" && t.source != nil {
+		people = t.source.inNamedRooms(people)
+	}
 	// Who was there tells two Annas apart, but not Anna from Bob.
-	if slices.ContainsFunc(people, func(p Person) bool { return p.Fit.Words != people[0].Fit.Words }) {
-		return Person{}, Span{}, r.Ambiguous(people, false)
+	if other := slices.IndexFunc(people, func(p Person) bool { return p.Fit.Words != people[0].Fit.Words }); other >= 0 {
+		err := apierr.New(apierr.Ambiguous, "The ticket names %s and %s, and either may have had the trouble. Choose one.", people[0].label(), people[other].label())
+		for _, p := range people[:min(len(people), MaxCandidates)] {
+			err.Candidates = append(err.Candidates, p.Candidate)
+		}
+		return Person{}, Span{}, err
 	}
 	// "Tom Lee" is not Tom Lee Jones if there is a Tom Lee.
 	whole := keep(people, func(p *Person) bool { return p.Fit.Whole || p.Fit.ID })
@@ -77,6 +84,12 @@ func (r *Reading) Choose(people []Person, t *Times) (Person, Span, error) {
 		case 0:
 			continue
 		case 1:
+			if p := &present[0]; p.doubt != "" {
+				err := apierr.New(apierr.Ambiguous, "The trouble may be that of %s, or of somebody else (%q). Confirm that, or give the other person's name or participant id.", p.label(), p.doubt)
+				others := Candidates(keep(p.company, func(other *Person) bool { return other.Participant != p.Participant }))
+				err.Candidates = append(Candidates(present), others[:min(len(others), MaxCandidates-1)]...)
+				return Person{}, Span{}, err
+			}
 			span, err := r.chooseTime(&present[0], t, unheard)
 			return present[0], span, err
 		}
@@ -108,19 +121,10 @@ func (r *Reading) chooseTime(p *Person, t *Times, unheard bool) (Span, error) {
 	case len(spans) > 1:
 		return ask(spans, "%q may mean %s or %s, and %s was in the room at both.", t.options[0].typed, spans[0], spans[1], p.label())
 	}
-	if why, offers := r.unexplained(p, t, stays, spans[0]); why != "" {
+	if why, offers := r.unsupported(p, t, stays, spans[0]); why != "" {
 		return ask(offers, "%s.", why)
 	}
 	return spans[0], nil
-}
-
-// named returns the words of the phrases that name the complainant or someone else in the room.
-func (r *Reading) named(p *Person) string {
-	if p.Fit.Words != 0 {
-		return r.Mention.quote(p.Fit.Words)
-	}
-	// The agent has chosen the person, whatever the ticket calls them.
-	return r.Sought().String()
 }
 
 func (r *Reading) offer(err *apierr.Error, t *Times, p *Person, spans []Span) *apierr.Error {

@@ -146,6 +146,7 @@ func (c clockTime) minutes(part int) []int {
 	// The night's small hours are in the morning.
 	case part == morning || part == night && c.hour%12 < 5:
 		hours = hours[:1]
+	case part == afternoon && c.hour%12 > 9: // "before lunch"
 	case part != 0:
 		hours = hours[1:]
 	}

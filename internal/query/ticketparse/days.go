@@ -238,7 +238,7 @@ func (m *message) weekdayAt(i int) *day {
 	switch {
 	case follows.unknown() && capital(follows.text) || lead.unknown() && capital(lead.text) && m.zoneAt(i-1, true) == nil && t.pause == space:
 		found.role, found.orName = roleAside, true
-	case (small(t.text) || !m.cased) && (lead.is(writer, determiner, conjunction, just) || lead.is(grammar) && !follows.used && !follows.is(at, dayPart)):
+	case (small(t.text) || !m.cased) && t.pause != colon && (lead.is(writer, determiner, conjunction, just) || lead.is(grammar) && !follows.used && !follows.is(at, dayPart)):
 		return nil // "I sat there"
 	}
 	return found
@@ -267,7 +267,7 @@ func (m *message) dayOfMonthAt(i int) *day {
 		found.dates = nil
 	}
 	// "On the 3rd attempt" and "on 2 devices" go on with a noun.
-	if small(follows.text) && !follows.used && !follows.is(grammar, at, suffers, dayPart) {
+	if small(follows.text) && !follows.used && !follows.is(grammar, at, suffers, dayPart) && follows.key != "of the month" {
 		if found.role = roleAside; !marked || !introduced {
 			return nil
 		}
@@ -285,6 +285,10 @@ func (m *message) roleOfDay(d *day) role {
 		switch t := m.token(i); {
 		case t.is(trouble):
 			return roleFirm
+		case t.is(errand) && m.token(i+1).pause == colon && i+1 < d.first:
+		// "My ticket from Saturday" dates the ticket.
+		case t.is(reference) && m.prev(d.first).is(of, from) && every(extent{i + 1, d.first - 1}, func(j int) bool { return m.tokens[j].used || m.tokens[j].is(idLabel) }) && len(m.days) > 1:
+			return roleAside
 		case t.is(errand) && d.first-i <= 5 && (!m.token(d.end-1).owns || t.is(denies)) && m.prev(d.first).key != "about", t.is(aside) && !t.is(joined), i == d.first-1 && (t.is(after, before, to) && !t.is(recent) || t.key == "since" || t.key == "by"):
 			return roleAside
 		}
@@ -297,7 +301,7 @@ func (m *message) roleOfDay(d *day) role {
 			return roleAside
 		}
 	}
-	if m.offTopic(d.first) {
+	if !m.tokens[d.end-1].owns && m.offTopic(d.first) {
 		return roleAside
 	}
 	return rolePlain

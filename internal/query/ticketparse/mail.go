@@ -16,6 +16,10 @@ type message struct {
 	foreign           bool
 	// cased says that the writer uses both capitals and small letters, so that they tell names from prose.
 	cased bool
+	// titled says that Every Word Has A Capital.
+	titled bool
+	// namesTrouble says that it has a word that can only tell of a trouble.
+	namesTrouble bool
 	// tokens has the subject and the body.
 	tokens []token
 
@@ -39,6 +43,7 @@ var (
 	divider     = regexp.MustCompile(`(?i)^[-_ ]*(?:begin )?(?:(forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado)|original message|ursprüngliche nachricht|message d'origine|mensaje original)[-_: ]*$`)
 	// attribution is "On DATE, NAME wrote:". The date ends with its time of day.
 	attribution = regexp.MustCompile(`(?i)(?:^|\s)(?:on|am|le|el) (.{0,40}\d{4}.{0,12}?\d:\d\d(?::\d\d)?(?:\s?[ap]m)?(?: [+-]\d{4})?|.{0,30}\d{4}),? (?:(.{1,120}?) (?:wrote|a écrit|escribió) ?|(?:uhr )?schrieb (.{1,120}?)):`)
+	undated     = regexp.MustCompile(`(?i)^(.{1,80}) (?:wrote|writes|schrieb|a écrit|escribió) ?:$`)
 	forwardMark = regexp.MustCompile(`(?i)^(?:fwd?|wg|tr|rv):`)
 	anyClock    = regexp.MustCompile(`\d[:h]\d\d`)
 )
@@ -60,7 +65,8 @@ func splitThread(text string) []*message {
 	depth, passesOn := 0, false
 	for i := 0; i < len(lines); i++ {
 		line := lines[i]
-		if block := headerBlock(lines[i:]); len(block) > 0 {
+		// A form may end with "From: Anna".
+		if block := headerBlock(lines[i:]); len(block) > 1 || len(block) == 1 && (i == 0 || i+1 < len(lines)) {
 			m := open(passesOn)
 			for _, h := range block {
 				switch {
@@ -90,6 +96,9 @@ func splitThread(text string) []*message {
 			m := open(false)
 			m.sent, m.sender = line[quote[2]:quote[3]], line[max(quote[4], quote[6]):max(quote[5], quote[7])]
 			line, depth = line[quote[1]:], -1
+		} else if writer := undated.FindStringSubmatch(line); writer != nil && i+1 < len(lines) && depths[i+1] > depths[i] {
+			open(false).sender = writer[1]
+			thread[len(thread)-1].quoted, line, depth = true, "", -1
 		} else if line != "" {
 			switch {
 			case depths[i] > depth && depth >= 0:
@@ -171,7 +180,12 @@ func (m *message) setText(text string) {
 	}
 	l := lexiconFor(words)
 	m.tokens, m.foreign = annotate(words, l), l.foreign
-	m.cased = slices.ContainsFunc(words, func(t token) bool { return capital(t.text) && !allCapitals(t.text) }) && slices.ContainsFunc(words, func(t token) bool { return small(t.text) })
+	m.cased = slices.ContainsFunc(words, func(t token) bool { return properCase(t.text) }) && slices.ContainsFunc(words, func(t token) bool { return small(t.text) })
+	m.titled = !m.cased && slices.ContainsFunc(m.tokens, func(t token) bool {
+		return t.pause == space && t.is(grammar) && !t.is(alsoName) && len(t.key) > 1 && properCase(t.text)
+	})
+	m.freeFirstNames()
+	m.namesTrouble = slices.ContainsFunc(m.tokens, plainTrouble)
 	m.markSignature()
 }
 
@@ -195,10 +209,13 @@ func (m *message) markSignature() {
 	}
 }
 
+// noToken is never written to.
+var noToken = token{pause: newLine, sentence: -1, clause: -1}
+
 // token returns the token at i, or an empty one on a line of its own if there is none.
 func (m *message) token(i int) *token {
 	if i < 0 || i >= len(m.tokens) {
-		return &token{pause: newLine, sentence: -1, clause: -1}
+		return &noToken
 	}
 	return &m.tokens[i]
 }

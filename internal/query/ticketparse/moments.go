@@ -213,7 +213,7 @@ func (m *message) looksLikeTime(e extent, c clockTime) bool {
 	if c.full && (lead.is(to, after, before, from) || lead.key == "since" || lead.key == "by") {
 		return false
 	}
-	return ends && !m.token(e.end).piece && (lead.is(at, after, before) || m.token(e.first).opener == '@' || lead.is(from) && e.end > c.end || dated && !c.full && lead.is(daysAgo, dayPart))
+	return ends && !m.token(e.end).piece && (dated && len(m.token(e.first).text) == 4 && m.token(e.first).text[0] == '0' || lead.is(at, after, before) || m.token(e.first).opener == '@' || lead.is(from) && e.end > c.end || dated && !c.full && lead.is(daysAgo, dayPart))
 }
 
 // shiftAt reads "20 minutes later", "half an hour into" and "after ten minutes".

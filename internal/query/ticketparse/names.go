@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,14 +38,16 @@ type phrase struct {
 	words Mention
 	// offset is where they start in the reading's Mention.
 	offset int
-	// owns marks "Anna's video", address an e-mail address, and prose a run in lower case among others that have capitals.
-	owns, address, prose bool
+	// shows marks "Anna's slides" and "Anna was frozen", address an e-mail address, and prose a run in lower case among others that have capitals.
+	shows, address, prose bool
+	// tells marks "Anna had", "Anna says" and "Anna hosted", which nobody who only watched her would write.
+	tells bool
 	// afterWriter says that the writer has told of their own trouble before it.
 	afterWriter bool
 	// denied marks "not Anna".
 	denied bool
-	// suspect says that it is more than a first name, or stands in a clause about the trouble. "Anna's video" is only what the writer saw.
-	suspect bool
+	// cleared says that the text shows them not to be the complainant, and acts that it stands where only a person would.
+	cleared, acts bool
 }
 
 func (p *phrase) String() string { return p.words.String() }
@@ -53,9 +56,9 @@ func (p *phrase) String() string { return p.words.String() }
 type voice struct {
 	// firstPerson says that they say "I" or "we" at all, and suffered that the trouble was their own.
 	firstPerson, suffered bool
-	// struck says so in the very clause that tells of the trouble, as "I joined" does not.
-	struck bool
-	// forOther says that they write for somebody else.
+	// noun and pronoun are words for a third party.
+	noun, pronoun string
+	// forOther says that they write on behalf of somebody, and give the trouble as that person's.
 	forOther bool
 }
 
@@ -72,6 +75,23 @@ func wordOf(t *token, filler bool) Word {
 	return Word{Typed: t.text, Parts: name.Parts(text), Filler: filler, Attached: true}
 }
 
+// freeFirstNames takes the meaning from a word that begins a full name, as Ella, Gray and Echo may, unless it can lead up to a name.
+func (m *message) freeFirstNames() {
+	proper := func(t *token) bool { return properCase(t.text) && !strings.Contains(t.text, " ") }
+	for i := range m.tokens {
+		t, last, follows := &m.tokens[i], m.next(i+1), m.next(i+2)
+		stands := (t.pause > space || m.prev(i).is(label, intro, signOff, forWord)) && (follows.text == "" || follows.is(here, says, reports, loses))
+		if stands && proper(t) && proper(last) && last.unknown() && !t.owns && !t.is(leadsName...) {
+			t.meaning = nil
+		}
+	}
+}
+
+var leadsName = []kind{
+	grammar, alsoName, greeting, signOff, footer, postscript, title, intro, label, contact, presenter, relation, perceives, plea, errand, denies, correction, retracts,
+	roomLabel, reference, figure, event, at, from, in, on, weekday, daysAgo, dayPart, month, timeWord, livesIn, presents,
+}
+
 // nameLike reports whether the token at i may begin a name or an id, or go on with one.
 func (m *message) nameLike(i int, goesOn bool) bool {
 	t, follows := m.token(i), m.next(i+1)
@@ -84,39 +104,50 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 	case t.is(alsoName) && t.is(grammar) && len(t.text) == 2 && !goesOn: // He Wei
 		return capital(t.text) && follows.unknown() && capital(follows.text)
 	case t.is(alsoName):
+		// "ANNA SAID" is no full name.
+		if goesOn {
+			return t.owns || properCase(t.text) && !m.titled
+		}
 		// "Will you" and "May I" ask.
-		return t.owns || capital(t.text) && (goesOn || !follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
-			!goesOn && follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of))
+		return t.owns || capital(t.text) && (!follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
+			follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of, intro) || m.prev(i).key == "as")
 	}
 	// "Anna Best" is not Anna Kowalska.
-	return goesOn && capital(t.text) && !allCapitals(t.text) && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
+	return goesOn && properCase(t.text) && !m.titled && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
 		!t.is(grammar, trouble, here, reports, says, roomLabel, event, figure, aside, label, signOff)
 }
 
 // phrases returns the message's names.
 func (m *message) phrases() (found []phrase, v voice) {
 	told, end := len(m.tokens), 0
-	capitals, greeted := false, ""
+	capitals, greeted, scene, signs := false, "", m.scene(), false
+	scene.noteThirdParties(&v)
 	for i := range m.tokens {
 		t := &m.tokens[i]
 		if !t.signature && (t.used || t.is(trouble)) {
 			told, end = min(told, i), i+1
 		}
-		v.struck = v.struck || t.is(suffers) && !m.unharmed(i) && (m.inTroubleClause(i) || m.clauseHas(i, perceives))
-		v.forOther = v.forOther || t.is(forOther) || m.otherSuffers(i)
 		capitals = capitals || capital(t.text) && t.unknown()
 		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
 			t.is(suffers) || t.key == "me" && !t.signature || i == 0 && t.is(loses) // "Couldn't hear"
+	}
+	// An agent's "was it us or him?" has no writer who may be the complainant.
+	if scene.pronouns && !m.token(0).is(loses) && !slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(suffers) || t.is(writer) && t.key != "us" && t.key != "our" }) {
+		v.firstPerson = false
 	}
 	for i := 0; i < len(m.tokens); i++ {
 		if v.suffered = v.suffered || m.tokens[i].is(suffers) && !m.unharmed(i); !m.nameLike(i, false) {
 			continue
 		}
 		e := m.runFrom(i)
-		p := phrase{standing: m.standingOf(e, told, end, v), owns: m.tokens[e.end-1].owns, address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
+		p := phrase{standing: m.standingOf(e, told, end, v), shows: m.tokens[e.end-1].owns && (e.end == i+1 || m.next(e.end).is(shown) || m.next(e.end+1).is(shown)), tells: m.next(e.end).is(loses, says, reports, attends, errand), address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
+		p.shows = p.shows || m.stills(e.end)
 		p.denied = m.prev(i).key == "not"
-		p.suspect = (e.end > e.first+1 || m.inTroubleClause(i)) && (!p.owns || !m.next(e.end).is(media) || p.standing == declared)
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
+		p.cleared = scene.clears(e) && (p.standing > alone || p.standing == declared && !m.prev(i).is(label)) || p.denied
+		// What stands below the writer's name is a title or a firm.
+		p.cleared = p.cleared || i >= end && p.standing > trailing && signs
+		p.acts = m.acts(e)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
 			if t := m.token(j); inside || !t.used && t.meaning != nil && m.token(max(j, e.first)).pause == space && !m.token(j-1).owns && (!t.is(grammar) || t.is(alsoName)) {
@@ -127,26 +158,17 @@ func (m *message) phrases() (found []phrase, v voice) {
 		if m.token(i - 1).is(greeting) {
 			greeted = m.tokens[i].key
 		} else if p.standing == signed && m.tokens[i].key == greeted && m.tokens[i].pause == space {
-			p.standing = bystander
+			p.standing, p.cleared = bystander, true
 		}
-		found, i = append(found, p), e.end-1
+		found, i, signs = append(found, p), e.end-1, signs || p.standing == signed || p.standing == trailing
 	}
 	return found, v
-}
-
-// otherSuffers reports whether the token at i is somebody without a name who had the trouble: "one of my students lost the picture".
-func (m *message) otherSuffers(i int) bool {
-	t := &m.tokens[i]
-	return t.is(relation, others) && !t.signature && m.clauseHas(i, trouble, loses) && !m.clauseHas(i, suffers, too, denies, aside) && !m.prev(i).is(presenter)
 }
 
 // unharmed reports whether the words from i are like "mine was fine".
 func (m *message) unharmed(i int) bool {
 	return m.next(i+1).is(grammar) && m.next(i+2).is(denies) && m.next(i+2).is(aside)
 }
-
-// inTroubleClause reports whether the clause of the token at i tells of a trouble.
-func (m *message) inTroubleClause(i int) bool { return has(m.clause(m.tokens[i].clause), trouble) }
 
 // runFrom returns the words from i that seem to be one name.
 func (m *message) runFrom(i int) extent {
@@ -183,44 +205,63 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	owns := m.tokens[e.end-1].owns
 	opens := t.pause > space && !lead.is(presenter, greeting) || before.used || before.is(trouble) && first >= end && end-told > 1
 	closes := !owns && (follows.text == "" || follows.used || follows.is(footer, roomLabel) || follows.is(at, in, on) && m.token(e.end+1).used || isNumber(follows.text))
-	proper := !small(t.text) || hasDigit(t.text) || closes
+	proper := !small(t.text) || hasDigit(t.text) || closes || !m.cased && e.end > e.first+1 && lead.is(intro)
 	// How the clause goes on tells "Priya says it froze" from "Priya says hers was fine" and "Priya lost it too".
 	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !m.clauseHas(e.end, trouble) && follows.is(says, reports)
+	contacted := lead.is(contact) && !owns
 	switch {
 	case isNumber(t.text) && e.end == e.first+1 && !lead.is(label) && (!opens || !closes):
 		return bystander
-	case first == 0 && m.token(e.end).pause == newLine && m.token(e.end).opener == ',', before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
+	case contacted && !v.firstPerson:
+		return inProse
+	// "Hi, Anna Kowalska from Sales"
+	case before.is(greeting) && t.pause == comma && e.end > e.first+1 && follows.is(from):
+		return introduced
+	// "It froze, says Anna Kowalska"
+	case lead.key == "says" && before.opener == ',' && e.end > e.first+1 && first >= end && e.end == len(m.tokens) && !owns && !v.firstPerson && m.namesTrouble && !m.hasKind(m.all(), well, denies):
+		return declared
+	// "Host Mark Jensen lost the picture"
+	case lead.is(presenter) && !lead.is(grammar, errand, perceives) && m.token(first-1).pause >= stop && (follows.is(reports) || follows.key == "lost"):
+		return declared
+	case before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
 		return bystander
-	case t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):
+	case m.vocative(e), t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && proper,
-		first < told && (lead.owns && lead.key == "it" && closes || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
+	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && (proper || e.end > e.first+1 && m.next(e.end+1).text == ""),
+		first < told && (lead.owns && lead.key == "it" && (closes || follows.is(again)) || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
 		return introduced
 	case t.signature && !before.signature && closes:
 		return signed
-	case lead.is(label) && (proper || owns), lead.is(at) && strings.Contains(t.text, "@"), lead.is(from) && proper && quotes(m.token(e.end).opener):
+	case first == 0 && e.end > first+1 && !owns && follows.text != "" && !follows.used && m.hasColon(e.end-1, min(e.end+5, m.clauseOf(e).end)-1), // "Anna Kowalska on chat: ..."
+		lead.is(label) && (proper || owns), lead.is(at) && strings.Contains(t.text, "@"), lead.is(from) && proper && quotes(m.token(e.end).opener):
 		return declared
 	// "Owner: Grace Okafor" and "a friend of Anna's" do not say that she had the trouble.
 	case t.pause == colon && (lead.key == "by" || lead.unknown() && m.prev(first-1).text == "" && first > told), lead.is(of) && m.prev(first-1).is(relation):
 		return unplaced
 	case excused, follows.is(presents), follows.is(grammar) && m.next(e.end+1).is(presents):
 		return bystander
-	// In "Tom says that Grace lost the picture", either may be meant.
-	case follows.is(loses) && (lead.is(reports, says) || lead.key == "that" && m.prev(first-1).is(reports, says)):
+	case follows.is(reports) && !lead.is(determiner), follows.is(says) && (m.clauseHas(e.end, trouble) || !follows.is(loses) && m.clauseHas(e.end, media)) && !lead.is(determiner), lead.is(relation) && m.clauseHas(e.end, trouble) && proper:
 		return declared
-	case follows.is(reports) && !lead.is(determiner), follows.is(says) && m.clauseHas(e.end, trouble) && !lead.is(determiner), lead.is(relation) && m.clauseHas(e.end, trouble) && proper:
-		return declared
+	case t.pause == newLine && t.opener == ':' && before.is(presenter), first >= end && t.pause >= stop && m.tokens[e.end-1].asks:
+		return bystander
 	case first >= end && closes && (t.pause >= stop || t.pause == dash || t.opener == '/' || t.opener == '~' || v.firstPerson && opens), t.signature && opens && closes:
 		return trailing
-	case t.signature:
+	// "Grace Okafor, your class froze"
+	case t.signature, opens && closes && m.token(e.end).key == "your":
 		return bystander
 	// "Room 7731 (Mark Jensen)" may name its host.
 	case t.opener == '(' && before.used && !hasDigit(t.text):
 		return inProse
-	case opens && closes, lead.is(forWord) && closes && !v.firstPerson && !m.token(first-2).is(errand) && !m.token(first-2).is(too) && m.token(first-2).key != "as", before.is(relation) && closes:
+	case opens && closes, (lead.is(forWord) || lead.key == "on" && m.prev(first-1).is(trouble)) && closes && (!v.firstPerson || !v.suffered && e.end > e.first+1 && first < told) && !m.token(first-2).is(errand) && !m.token(first-2).is(too) && m.token(first-2).key != "as", before.is(relation) && closes:
 		return alone
+	// "Tom Lee did not freeze", and "everyone except Tom Lee"
+	case !hasDigit(t.text) && !owns && (m.clauseHas(e.end, denies) && !m.clauseHas(e.end, well) || lead.unknown() && m.cased && !m.foreign):
+		return unplaced
+	// A note begins with the full name of its subject, or with how they got in touch.
+	case e.end > e.first+1 && first == 0 && !owns && !m.clauseHas(e.end, denies):
+		return inProse
 	case m.clauseHas(e.end, denies) && !m.clauseHas(e.end, trouble), m.offTopic(first):
 		return bystander
 	case opens || lead.is(conjunction, determiner) && !small(t.text) || hasDigit(t.text) || first < told && t.clause == m.token(told).clause && !lead.is(of) && !follows.is(says):
@@ -251,8 +292,10 @@ func senderPhrases(sender string, s standing) (found []phrase) {
 type cast struct {
 	phrases []phrase
 	voice
-	// forwarded says that the relayers only pass the complaint on.
+	// forwarded says that the relayers have forwarded the complaint.
 	forwarded bool
+	// passedOn says that they add nothing to a mail whose sender tells of their own trouble.
+	passedOn bool
 }
 
 // castOf returns the names in the message that tells of the trouble, and the writers of those above it.
@@ -265,11 +308,17 @@ func castOf(thread []*message, source int) (c cast) {
 		if i == source {
 			continue
 		}
-		phrases, _ := other.phrases()
+		phrases, v := other.phrases()
+		if !c.suffered {
+			c.noun = cmp.Or(c.noun, v.noun)
+		}
+		// One who tells of nothing of their own only passes it on.
+		c.passedOn = c.passedOn || i == 0 && source == 1 && c.suffered && m.sender != "" && !v.firstPerson && other.find(trouble, too, media) == nil && (m.forwarded || other.find(passes) != nil)
 		for _, p := range append(senderPhrases(other.sender, introduced), phrases...) {
 			switch {
+			// An answer that only gives the time is about whoever the mails below it are.
 			case i > source || p.standing > trailing:
-				p.standing = bystander
+				p.standing, p.cleared = bystander, p.cleared || p.standing <= trailing || c.suffered
 			case !unsigned || m.forwarded:
 				p.standing = relayer
 			}

@@ -151,6 +151,10 @@ func (m *message) labelledRoom(labelAt int) (found []roomGuess) {
 func (m *message) wordyRooms(i, rank int) (found []roomGuess) {
 	end := i + 1
 	for end < i+3 && m.next(end).text != "" && !m.next(end).used && !m.next(end).is(grammar, trouble, at, daysAgo, weekday) && !anyClock.MatchString(m.next(end).text) {
+		// "Team Sync audio" is no room's name.
+		if end > i+1 && capital(m.token(end-1).text) && small(m.token(end).text) {
+			break
+		}
 		end++
 	}
 	for ; end > i; end-- {
@@ -220,6 +224,7 @@ func (m *message) unnamedRooms() (found []roomGuess) {
 		case t.is(trouble, daysAgo, weekday, suffers, signOff, greeting) || len(t.text) < 2:
 		case introduced && (capital(t.text) || m.next(i+1).unknown() || t.unknown() || t.is(event)):
 			found = append(found, m.wordyRooms(i, Unlikely)...)
+		case t.meaning == nil && m.next(i+1).unknown() && m.next(i+2).is(says, reports) && !m.next(i+2).is(loses): // a person
 		case (t.pause > space || m.token(i-1).used || len(m.tokens) <= 6 || t.meaning != nil && capital(t.text) && capital(m.next(i+1).text)) && (!t.is(grammar) || t.key == "all"):
 			found = append(found, m.wordyRooms(i, ordinary)...)
 		}

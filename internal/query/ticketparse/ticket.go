@@ -6,12 +6,14 @@
 //
 // A thread is cut into messages (mail.go) and a message into tokens (token.go), which the vocabulary gives their kinds.
 // Readers then take the rooms, the times, the days and the zones, and what is left may be names.
-// Any other word that may matter is a leftover (leftover.go), and leads to a question.
+// The likeliest reading is then given only if the text supports it (support.go).
 package ticketparse
 
 import (
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/width"
 
@@ -55,7 +57,12 @@ func Parse(typed string) (*Ticket, error) {
 	if len(typed) > MaxBytes {
 		return nil, apierr.New(apierr.Invalid, "The ticket has %d bytes; the limit is %d. Leave out the older mails that it quotes.", len(typed), MaxBytes)
 	}
-	thread := splitThread(plainForms.Replace(width.Fold.String(strings.ToValidUTF8(typed, " "))))
+	text := plainForms.Replace(width.Fold.String(strings.ToValidUTF8(typed, " ")))
+	// Japanese has no spaces around its numbers.
+	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
+		text = inJapanese.ReplaceAllString(text, " $1 $2")
+	}
+	thread := splitThread(text)
 	named := make([][]roomGuess, len(thread))
 	for i, m := range thread {
 		named[i] = m.takeNamedRooms()
@@ -79,6 +86,11 @@ func Parse(typed string) (*Ticket, error) {
 		guesses = append(guesses, thread[source].unnamedRooms()...)
 	}
 	slices.SortStableFunc(guesses, func(a, b roomGuess) int { return a.rank - b.rank })
+	// "It froze in Team Sync" comes before the room of a mail that it quotes.
+	if len(thread) > 1 {
+		own := slices.DeleteFunc(slices.Clone(guesses), func(g roomGuess) bool { return g.in != thread[source] || g.rank > Unlikely })
+		guesses = append(own[:min(len(own), maxRooms/2)], guesses...)
+	}
 	for _, g := range guesses {
 		known := slices.ContainsFunc(t.Readings, func(r Reading) bool { return r.Room == g.id })
 		if !known && len(t.Readings) < maxRooms && report.CheckID("room", g.id) == nil {
@@ -87,6 +99,8 @@ func Parse(typed string) (*Ticket, error) {
 	}
 	return t, nil
 }
+
+var inJapanese = regexp.MustCompile(`([0-9][0-9:]*)(\p{Hiragana})`)
 
 var plainForms = strings.NewReplacer(" & ", " and ", "\r\n", "\n", "\r", "\n", "\u2028", "\n", "\u2029", "\n", "\u00a0", " ", "\u202f", " ", "\ufeff", "")
 

@@ -16,7 +16,7 @@ func TestTheWordFilesAndTheCodeHaveTheSameKinds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	inFiles := map[kind]bool{"word": false}
+	inFiles := map[kind]bool{}
 	for node := range ast.Preorder(file) {
 		if spec, ok := node.(*ast.ValueSpec); ok && spec.Type != nil && len(spec.Values) == 1 {
 			text, _ := strconv.Unquote(spec.Values[0].(*ast.BasicLit).Value)
@@ -45,9 +45,11 @@ func TestEveryPlaceAndAbbreviationHasAZone(t *testing.T) {
 	for _, name := range places() {
 		names[name] = true
 	}
-	for _, zones := range abbreviations {
-		for _, z := range zones {
-			names[z.Name] = true
+	for _, table := range []map[string][]Zone{abbreviations, callingCodes()} {
+		for _, zones := range table {
+			for _, z := range zones {
+				names[z.Name] = true
+			}
 		}
 	}
 	for name := range names {
@@ -76,7 +78,7 @@ func BenchmarkParse(b *testing.B) {
 	for name, text := range map[string]string{
 		"line": "Anna Kowalska, room 7731, around 20:14", "mail": mail, "thread": longest(mail),
 		"names": longest("Anna Bob "), "times": longest("at 8:14 on Monday "), "lengths": "20:14 " + longest("1 h "), "ends": "20:14 " + longest("the end "),
-		"leads": longest("at ") + "20:14",
+		"leads": longest("at ") + "20:14", "articles": longest("a ") + "20:14", "pairs": longest("Tom and "),
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

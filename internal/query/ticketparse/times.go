@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -51,10 +52,8 @@ func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error
 	for _, o := range all {
 		named = append(named, o.zones...)
 	}
-	for _, l := range w.leftovers {
-		if l.stake == stakeZone {
-			named = append(named, l.zone)
-		}
+	for _, place := range w.places {
+		named = append(named, place.zones...)
 	}
 	for _, z := range named {
 		zone, err := load(z)
@@ -368,5 +367,11 @@ func merge(stays []clock.Span) (merged []clock.Span) {
 }
 
 func (s Span) String() string {
-	return fmt.Sprintf("%s to %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan 15:04"), time.UnixMilli(s.To).In(s.Zone).Format("15:04 MST"))
+	to := time.UnixMilli(s.To).In(s.Zone)
+	zone, _ := to.Zone()
+	// Many zones have only an offset for a name.
+	if strings.ContainsAny(zone, "+-") {
+		zone = to.Format("UTC-07:00")
+	}
+	return fmt.Sprintf("%s to %s %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan 15:04"), to.Format("15:04"), zone)
 }

@@ -28,14 +28,16 @@ type token struct {
 	chunk string
 	piece bool
 	pause pause
-	// opener is the last mark before the token, dotted says that a full stop follows it, and owns that 's did.
-	opener       rune
-	dotted, owns bool
-	meaning      meaning
+	// opener is the last mark before the token, dotted says that a full stop follows it, asks that a question mark does, and owns that 's did.
+	opener             rune
+	dotted, asks, owns bool
+	meaning            meaning
 
 	sentence, clause int
 	// used says that it has been read as a room, a time, a day or a zone.
 	used bool
+	// room and name say that it is a word of the room's id or of somebody's name. That is known only once the roster has been searched.
+	room, name bool
 	// signature says that it stands below the writer's name.
 	signature bool
 }
@@ -69,9 +71,10 @@ const (
 )
 
 var (
-	possessive = regexp.MustCompile(`(?i)['’]s$`)
-	webAddress = regexp.MustCompile(`(?i)^(?:[a-z]+://|(?:[a-z0-9-]+\.)+[a-z]{2,}(?::\d+)?/)[^\s<>"\])]+`)
-	labelled   = regexp.MustCompile(`^(\pL+)[:=]`)
+	possessive     = regexp.MustCompile(`(?i)['’]s$`)
+	webAddress     = regexp.MustCompile(`(?i)^(?:[a-z]+://|(?:[a-z0-9-]+\.)+[a-z]{2,}(?::\d+)?/)[^\s<>"\])]+`)
+	labelled       = regexp.MustCompile(`^(\pL+)[:=]`)
+	windowsRelease = regexp.MustCompile(`^2\dH[12]$`)
 	// numberPiece cuts up words such as 8:10-8:25pm, 02-Jan-2027 and 2027-01-03T19:14:05Z.
 	numberPiece = regexp.MustCompile(`^(?:\d{4}-\d\d-\d\d|\d\d?[:.hH]\d\d(?::\d\d(?:[.,]\d+)?)?|\d+|\+\d\d(?::?\d\d)?|[apAP]\.[mM]|\pL+)`)
 )
@@ -101,9 +104,10 @@ func tokenize(text string) (tokens []token) {
 		}
 		word = word[:max(size, len(strings.TrimRight(word, edges)))]
 		text = text[len(word):]
-		next.text, next.chunk, next.dotted = word, word, strings.HasPrefix(text, ".")
+		next.text, next.chunk, next.dotted, next.asks = word, word, strings.HasPrefix(text, "."), strings.HasPrefix(text, "?")
 		if strings.ContainsAny(word, "'’") && possessive.MatchString(word) {
 			next.text, next.owns = possessive.ReplaceAllString(word, ""), true
+			next.chunk = next.text
 		}
 		next.key = keyOf(next.text)
 		tokens = append(tokens, pieces(next)...)
@@ -162,7 +166,7 @@ func inAnyLanguage(key string, kinds ...kind) bool {
 
 // pieces cuts up a word that is made of numbers and words for time. Any other, such as an id, stays whole.
 func pieces(whole token) []token {
-	if isNumber(whole.text) || numericDate.MatchString(whole.text) || !hasDigit(whole.text) && !strings.ContainsAny(whole.text, "-/") ||
+	if isNumber(whole.text) || windowsRelease.MatchString(whole.text) || numericDate.MatchString(whole.text) || !hasDigit(whole.text) && !strings.ContainsAny(whole.text, "-/") ||
 		languages()[0][whole.key] != nil || inAnyLanguage(whole.key, daysAgo, dayPart, weekday) && !hasDigit(whole.text) {
 		return []token{whole}
 	}
@@ -253,8 +257,11 @@ func small(word string) bool {
 }
 
 func allCapitals(word string) bool {
-	return len(word) > 1 && capital(word) && strings.ToUpper(word) == word
+	return utf8.RuneCountInString(word) > 1 && capital(word) && strings.ToUpper(word) == word
 }
+
+// properCase reports whether a word is written as a name is. One in capitals throughout may only be shouted.
+func properCase(word string) bool { return capital(word) && !allCapitals(word) }
 
 func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
 

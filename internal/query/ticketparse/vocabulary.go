@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"embed"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -70,6 +71,7 @@ const (
 const (
 	trouble     kind = "trouble"
 	media       kind = "media"  // what a trouble befalls: picture, sound
+	shown       kind = "shown"  // what somebody shows to others: slides, talk
 	aside       kind = "aside"  // joined, left, was fine: holds for its whole clause
 	errand      kind = "errand" // wrote, paid: holds for the next few words
 	joined      kind = "joined"
@@ -79,12 +81,38 @@ const (
 	correction  kind = "correction"
 	conjunction kind = "conjunction" // opens a clause
 	determiner  kind = "determiner"
-	every       kind = "every"
+	lasts       kind = "lasts"  // stands before how long something took: lasted, every
 	denies      kind = "denies" // was fine, not, usually
 	previous    kind = "previous"
 	then        kind = "then"
 	repeated    kind = "repeated" // kept, a few times
 	again       kind = "again"
+)
+
+// The closed lists that support a reading.
+const (
+	frame     kind = "frame"     // may stand with a time, and tells of nothing
+	manner    kind = "manner"    // may do so in the trouble's clause: suddenly, kept, please check
+	plea      kind = "plea"      // asks us to look at it
+	irregular kind = "irregular" // a past tense that does not end in -ed
+	copula    kind = "copula"    // was
+	halts     kind = "halts"     // a trouble only if said of the picture or the sound: stopped, went
+	freezes   kind = "freezes"   // a verb that is said of nothing but the trouble
+	happens   kind = "happens"   // stands for whatever was told before it
+	fails     kind = "fails"     // could not
+	during    kind = "during"    // opens words for where or on what it happened
+	embeds    kind = "embeds"    // that, why, which
+	meanwhile kind = "when"
+	while     kind = "while"
+	attends   kind = "attends"
+	clockTalk kind = "clocktalk" // says that a time is not to be taken as it stands
+	retracts  kind = "retracts"  // may open a correction: sorry, no
+	occasion  kind = "occasion"  // tells one meeting from another: trial, usual
+	well      kind = "well"      // was fine
+	passes    kind = "passes"    // hands a mail on: see below
+	third     kind = "third"     // he, her, whose
+	person    kind = "person"    // a label that is also a noun for somebody: customer
+	identity  kind = "identity"  // whose name somebody was there under: account, laptop
 )
 
 // Rooms and people.
@@ -98,7 +126,8 @@ const (
 	postscript kind = "postscript"
 	intro      kind = "intro" // my name is
 	here       kind = "here"
-	label      kind = "label" // customer, on behalf of
+	label      kind = "label"   // customer, on behalf of
+	contact    kind = "contact" // spoke with
 	forWord    kind = "for"
 	title      kind = "title"
 	relation   kind = "relation"  // my colleague
@@ -115,6 +144,7 @@ const (
 	forOther   kind = "forother" // for her
 	alsoName   kind = "alsoname" // a name when it has a capital
 	grammar    kind = "grammar"
+	filler     kind = "word" // only tells prose from names
 )
 
 // meaning has a word's kinds, with their values.
@@ -123,7 +153,7 @@ type meaning map[kind]int
 // language is one file of the vocabulary, by key. A key that only begins a longer phrase has a nil meaning.
 type language map[string]meaning
 
-//go:embed vocabulary/*.txt places.txt
+//go:embed vocabulary/*.txt places.txt callingcodes.txt everyday.txt
 var wordFiles embed.FS
 
 // languages has English first.
@@ -146,6 +176,32 @@ var languages = sync.OnceValue(func() (all []language) {
 	}
 	return all
 })
+
+var everydayWords = sync.OnceValue(func() map[string]bool {
+	all := map[string]bool{}
+	for _, word := range entries("everyday.txt") {
+		all[word] = true
+	}
+	return all
+})
+
+// everyday reports whether a word, with or without an ending, is one of those that point to no day, no place and no person.
+func everyday(key string) bool {
+	listed := func(stem string) bool {
+		t := token{meaning: languages()[0][stem]}
+		return everydayWords()[stem] || t.is(filler, manner, media, trouble, figure, errand) && !t.is(occasion, period, recent)
+	}
+	for word := range strings.FieldsSeq(key) {
+		if !slices.ContainsFunc([]string{"", "s", "es", "d", "ed", "ing", "ly"}, func(ending string) bool {
+			stem, found := strings.CutSuffix(word, ending)
+			doubled := ending != "" && len(stem) > 3 && stem[len(stem)-1] == stem[len(stem)-2]
+			return found && (listed(stem) || ending == "ing" && listed(stem+"e") || doubled && listed(stem[:len(stem)-1]))
+		}) {
+			return false
+		}
+	}
+	return key != ""
+}
 
 // entries yields the head of each line of a file with the key of each of its phrases.
 func entries(file string) iter.Seq2[string, string] {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // When is what a ticket says of the time. Which instant that is can depend on when the person was in the room.
@@ -17,8 +16,9 @@ type When struct {
 
 	// timeDoubt and dayDoubt say why the agent has to be asked.
 	timeDoubt, dayDoubt string
-	// leftovers are the words that nothing has read.
-	leftovers []leftover
+	// source is the message that gives the time, and places are those that it names.
+	source *message
+	places []typedZone
 	// sent is the time in the mail's header, which its days count from.
 	sent *option
 }
@@ -52,9 +52,9 @@ func (m *message) troubled() []*moment {
 	if slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role > roleFaint }) {
 		best = rolePlain
 	}
-	firm := slices.IndexFunc(m.moments, func(o *moment) bool { return o.role == roleFirm })
+	firm := slices.ContainsFunc(m.moments, func(o *moment) bool { return o.role == roleFirm })
 	return slices.DeleteFunc(slices.Clone(m.moments), func(o *moment) bool {
-		return o.role < best || firm >= 0 && m.tokens[o.first].sentence != m.tokens[m.moments[firm].first].sentence && m.saidOfOther(o)
+		return o.role < best || firm && o.role == rolePlain && !m.bare(m.clauseOf(o.extent))
 	})
 }
 
@@ -79,9 +79,12 @@ func readWhen(thread []*message) (w When, source int) {
 	}
 	w.days, w.part = m.daysOf(nil), m.partOf(nil, nil)
 	w.timeDoubt = m.timeDoubt(&w, unknownZones[source])
+	if w.timeDoubt == "" && slices.ContainsFunc(thread[:source], (*message).amends) {
+		w.timeDoubt = "A newer mail may change the time of the mail that it quotes"
+	}
 	w.dayDoubt = cmp.Or(m.dayDoubt(&w), threadDoubt(thread, source, &w))
 	if len(w.options) > 0 {
-		w.leftovers = m.leftovers(&w.options[0])
+		w.source, w.places = m, m.places(&w.options[0])
 	}
 	return w, source
 }
@@ -201,20 +204,11 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 		if o.doubt != "" {
 			return o.doubt
 		}
-		if t := m.find(zoneTalk); t != nil && o.ownZone && !o.relative {
-			return fmt.Sprintf("%q does not say which time zone", t.text)
-		}
 		if o.relative && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) {
 			return fmt.Sprintf("%q and %q do not go together", m.quote(o.days[0].extent), o.typed)
 		}
 		if i := slices.IndexFunc(w.asides, m.mayBeNow); o.relative && i >= 0 {
 			return fmt.Sprintf("%q may count from %q", o.typed, w.asides[i].typed)
-		}
-		if doubt := m.qualifier(o.moment); doubt != "" {
-			return doubt
-		}
-		if m.saidOfOther(o.moment) {
-			return fmt.Sprintf("%q may not be the time of the trouble", o.typed)
 		}
 	}
 	return ""
@@ -222,80 +216,15 @@ func (m *message) timeDoubt(w *When, unknownZone string) string {
 
 // mayBeNow reports whether a time that is not the trouble's may be that of the writing, as a chat's stamps are.
 func (m *message) mayBeNow(o option) bool {
-	return o.clock != nil && m.prev(o.first).key != "since" && !has(m.clause(m.tokens[o.first].clause), joined, starts, event)
+	return (o.clock != nil || o.relative && has(m.clause(m.tokens[o.first].clause), reports, says)) && m.prev(o.first).key != "since" && !has(m.clause(m.tokens[o.first].clause), joined, starts, event)
 }
-
-// qualifier looks for words that nothing has read, and that may move a time.
-func (m *message) qualifier(o *moment) string {
-	here := &m.tokens[o.first]
-	for i := range m.tokens {
-		t, e := &m.tokens[i], extent{i, i + 1}
-		if t.used || t.signature {
-			continue
-		}
-		follows, near := i > o.first && t.sentence == here.sentence, i < o.first && i+3 >= o.first && t.clause == here.clause
-		// In a language that we read only in part, any number or unit that is left over may be a qualifier.
-		moves := m.foreign && (t.is(unit, count, fraction, later, position) || isNumber(t.text) && len(t.text) <= 2) ||
-			t.is(fraction) && (near || follows && i <= o.end+3) && !m.next(i+1).is(of, determiner, article) || t.is(then) && o.role < roleFirm && i > o.first && m.clauseHas(i, trouble) && o.clock != nil && o.clock.minute%15 == 0 || t.meaning[unit] == 60 && isNumber(m.next(i+1).text) ||
-			t.is(repeated) && o.role < roleFirm && o.clock != nil && o.clock.minute == 0 && o.lasts == 0 ||
-			t.is(position) && (near && !t.is(later) || o.role < roleFirm && (follows || m.troubleNear(i)) || follows && t.clause == here.clause && !t.is(later))
-		// "Froze for ten minutes" is how long it lasted. Any other length may be how far the trouble is from the time.
-		if d, ok := m.durationAt(i); ok && d.length > margin && d.length < 24*time.Hour && (t.clause == here.clause || o.role < roleFirm) && !m.lasting(i) && !m.next(d.end).is(trouble, event) {
-			moves, e.end = true, d.end
-		}
-		if moves {
-			return fmt.Sprintf("%q may change the time", m.quote(e))
-		}
-	}
-	return ""
-}
-
-// lasting reports whether the length of time at token i is that of the trouble.
-func (m *message) lasting(i int) bool {
-	before := m.tokens[max(0, i-4):i]
-	return slices.ContainsFunc(before, func(t token) bool { return t.is(forWord, every) }) && !slices.ContainsFunc(before, func(t token) bool { return t.is(aside) })
-}
-
-// saidOfOther reports whether a time is not shown to be the trouble's: another clause tells of that, and its own of something else.
-func (m *message) saidOfOther(o *moment) bool {
-	if o.role == roleFirm || o.shifted != 0 || m.foreign || m.find(trouble, media, suffers) == nil {
-		return false
-	}
-	here := &m.tokens[o.first]
-	own, before, after := m.clause(here.clause), m.clause(here.clause-1), m.clause(here.clause+1)
-	sameSentence := func(clause []token) bool { return len(clause) > 0 && clause[0].sentence == here.sentence }
-	switch {
-	case has(own, trouble, perceives), has(own, media, suffers) && !has(own, again) && (!sameSentence(before) || !has(before, trouble)):
-		return false
-	// "The class was at 8", "here since 19:05", and "when I gave up, 20:45"
-	case o.round() && (has(own, event) || own[0].is(dayPart) && len(own) > 1 && own[1].key == "was"), m.prev(o.first).key == "since",
-		here.pause == comma && sameSentence(before) && has(before, aside) && !has(before, denies, trouble):
-		return true
-	// "I was watching at 20:14 when it froze", but not "I sat down at 8 and it froze".
-	case sameSentence(after) && has(after, trouble) && (o.clock == nil || o.clock.minute%5 != 0 || after[0].key == "when" || m.prev(o.first).is(to) && has(own, denies)):
-		return false
-	}
-	// Without capitals to tell by, unknown words are the name and the room unless they make a sentence.
-	prose := m.cased || slices.ContainsFunc(own, func(t token) bool { return t.is(grammar, writer) && !t.is(at, in, on) })
-	for i := range own {
-		t := &own[i]
-		label := i+1 < len(own) && own[i+1].pause == colon
-		if !t.used && !label && !t.is(framing...) && (small(t.text) || !m.cased && allCapitals(t.text)) && (prose || t.meaning != nil && !t.is(alsoName, count, month)) {
-			return true
-		}
-	}
-	return false
-}
-
-// framing has the kinds of word that may stand with a time and tell of nothing.
-var framing = []kind{grammar, at, event, dayPart, timeWord, writer, roomLabel, label, present, intro, starts, on, media}
 
 func (m *message) dayDoubt(w *When) string {
 	for _, o := range w.options {
 		for _, d := range m.days {
 			typed, chosen := m.quote(d.extent), slices.Contains(o.days, d)
 			lead := m.prev(d.first).key
-			ahead := lead == "by" || lead == "next" || lead == "until" || lead == "till" || slices.Equal(d.back, []int{0}) && lead != "not"
+			ahead := lead == "by" || lead == "next" || lead == "until" || lead == "till" || slices.Equal(d.back, []int{0}) && lead != "not" && !m.clauseHas(d.first, well)
 			switch {
 			case chosen && d.invalid:
 				return fmt.Sprintf("%q is not a date", typed)
@@ -331,16 +260,33 @@ func (d *day) sameAs(other *day) bool {
 	return slices.Equal(d.dates, other.dates) && slices.Equal(d.back, other.back) && slices.Equal(d.weekdays, other.weekdays)
 }
 
+// amends reports whether a message with no time of its own has any word for a time, a place or a mistake.
+func (m *message) amends() bool {
+	return len(m.zones)+len(m.hints) > 0 && !m.tokens[len(m.tokens)-1].signature || m.find(unit) != nil || m.find(correction, clockTalk, zoneTalk, later, livesIn) != nil ||
+		slices.ContainsFunc(m.moments, func(o *moment) bool { return o.shifted != 0 })
+}
+
 // threadDoubt notices a newer message that speaks of another occasion, and an older one that has the day.
 func threadDoubt(thread []*message, source int, w *When) string {
 	for i, m := range thread {
 		days := m.daysOf(nil)
 		switch {
-		case i < source && m.find(trouble) != nil && (len(days) > 0 || m.find(again) != nil):
+		case i < source && (len(days) > 0 || m.find(trouble) != nil && m.find(again) != nil):
 			return "The newest mail gives no time, and may be about another one than the mail that it quotes"
 		case i > source && len(days) > 0 && len(w.options) > 0 && len(w.options[0].days) == 0 && !w.options[0].relative:
 			return fmt.Sprintf("%q, in a quoted mail, may or may not be the day of the trouble", m.quote(days[0].extent))
 		}
 	}
 	return ""
+}
+
+// beside returns the unused tokens on either side of an extent, looking past its day, its zone and the words that lead up to it.
+func (m *message) beside(e extent) (left, right int) {
+	for left = e.first - 1; m.token(left+1).pause <= space && (m.token(left).used || m.token(left).is(at, on)); {
+		left--
+	}
+	for right = e.end; m.token(right).pause <= space && m.token(right).used; {
+		right++
+	}
+	return left, right
 }

@@ -14,6 +14,10 @@ type Person struct {
 	apierr.Candidate
 	Fit   Fit
 	Stays []Stay
+
+	// company is everybody whom the ticket names, and doubt is a word for somebody else who may be the complainant.
+	company []Person
+	doubt   string
 }
 
 // fit says how well a phrase fits a person, in the words of the reading's Mention.
@@ -27,6 +31,9 @@ func (p *phrase) fit(person *Person, parts []string) Fit {
 	f := p.words.fit(parts, id)
 	full := f.ID || f.Whole && len(parts) > 1
 	partly := f.Words&p.words.meaningful() != p.words.meaningful()
+	if !f.ID && !slices.Contains(parts, "jr") && slices.ContainsFunc(p.words, func(w Word) bool { return slices.Contains(w.Parts, "jr") }) {
+		return Fit{}
+	}
 	// Prose has words that are also names, "info@" fits too many, and "Thanks, Anna smith" is not from Anna Kowalska.
 	if !full && (p.address || p.prose && p.standing >= inProse || partly && p.standing <= signed) {
 		return Fit{}
@@ -85,11 +92,36 @@ func standingIn(least, most standing) func(*phrase) bool {
 // Complainant returns those of the people, who all fit some of the Mention, who may be the one that the ticket is about.
 // Several who fit the same words are told apart by their stays. It is empty if the complainant is none of them, or is not named.
 func (r *Reading) Complainant(people []Person) []Person {
+	likely := r.likely(people)
+	if len(likely) == 0 {
+		return nil
+	}
+	company := r.match(people, standingIn(introduced, bystander)).people
+	writes := includes(r.match(people, standingIn(introduced, trailing)).people, &likely[0])
+	doubt := r.doubted(people, writes && (r.firstPerson || !includes(r.match(people, standingIn(declared, inProse)).people, &likely[0])))
+	rivals := r.rivals(people, slices.Concat(likely, r.match(people, func(p *phrase) bool { return p.denied }).people))
+	// "I write for my colleague Tom Lee. His video froze."
+	if writes && len(rivals) == 1 && r.forOther && !r.suffered {
+		likely, doubt = nil, ""
+	}
+	// A writer who tells of no trouble of their own is less likely than somebody whom they name.
+	if writes && !r.suffered {
+		likely, rivals = rivals, likely
+	}
+	likely = append(likely, rivals...)
+	for i := range likely {
+		likely[i].company, likely[i].doubt = company, doubt
+	}
+	return likely
+}
+
+// likely returns those whom the standing of their name makes the complainant.
+func (r *Reading) likely(people []Person) []Person {
 	denied := r.match(people, func(p *phrase) bool { return p.denied }).people
 	found := keep(r.complainant(people), func(p *Person) bool { return !includes(denied, p) })
 	relayers := r.match(people, standingIn(relayer, relayer))
 	switch {
-	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0:
+	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0 || r.passedOn:
 		return found
 	case len(relayers.people) > 0:
 		// A host who forwards a viewer's mail is asked about, and a customer who follows up her own is not.
@@ -119,20 +151,10 @@ func (r *Reading) complainant(people []Person) []Person {
 		switch {
 		case len(same) > 0:
 			return same
-		case r.suffered:
-			// Beside the writer's own trouble, only a name that is marked as the subject's raises a doubt.
-			if subjects = r.match(people, func(p *phrase) bool { return p.standing == declared && p.suspect }); r.struck {
-				return append(writers.people, subjects.people...)
-			}
-		// A host writes for the audience as often as not.
-		case subjects.misses(declared), len(subjects.people) == 0 && (r.forOther || writers.people[0].Role == "host" && !r.firstPerson):
+		case !r.suffered && subjects.misses(declared):
 			return nil
 		}
-		// Everyone watches the host, but anyone else may be whom the writer writes for.
-		others := keep(r.match(people, func(p *phrase) bool { return p.suspect && (p.standing == inProse || p.standing == unplaced) }).people, func(p *Person) bool {
-			return p.Role != "host" && !includes(writers.people, p) && !includes(subjects.people, p)
-		})
-		return slices.Concat(writers.people, subjects.people, others)
+		return writers.people
 	case r.suffered && len(subjects.people) > 0:
 		// The writer had the trouble, so the subject must be the writer too.
 		if slices.ContainsFunc(subjects.found, func(p *phrase) bool { return p.afterWriter && p.standing == declared }) && !subjects.people[0].Fit.ID ||
@@ -164,8 +186,8 @@ func (r *Reading) inProse(people []Person, unknown []*phrase) []Person {
 			return nil
 		}
 	}
-	// "Mark froze" and "Grace's video froze" are as likely to be said by one who watched them.
-	if !m.people[0].Fit.ID && (slices.ContainsFunc(m.people, func(p Person) bool { return p.Role == "host" }) || m.found[0].owns) {
+	// "Mark froze" and "Grace's slides froze" are as likely to be said by one who watched them.
+	if !m.people[0].Fit.ID && (slices.ContainsFunc(m.people, func(p Person) bool { return p.Role == "host" }) && !m.found[0].tells || m.found[0].shows) {
 		return nil
 	}
 	return m.people

@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -42,7 +43,16 @@ var places = sync.OnceValue(func() map[string]string {
 	return all
 })
 
+var callingCodes = sync.OnceValue(func() map[string][]Zone {
+	all := map[string][]Zone{}
+	for zone, code := range entries("callingcodes.txt") {
+		all[code] = append(all[code], Zone{Name: zone})
+	}
+	return all
+})
+
 var (
+	phone      = regexp.MustCompile(`^(?:\+|00)(\d{8,})`)
 	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
 	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
 	westOffset = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
@@ -121,6 +131,26 @@ func (m *message) placeFrom(i int) (zone string, end int) {
 	return zone, end
 }
 
+// phoneAt reads an international phone number, with the zones of its country.
+func (m *message) phoneAt(i int) *typedZone {
+	t, end := &m.tokens[i], i+1
+	if t.piece || !strings.HasPrefix(t.text, "+") && !strings.HasPrefix(t.text, "00") {
+		return nil
+	}
+	for end < i+8 && m.token(end).pause <= comma && strings.Trim(m.token(end).text, "0123456789-./") == "" {
+		end++
+	}
+	number := phone.FindStringSubmatch(phoneMarks.Replace(m.quote(extent{i, end})))
+	for digits := 1; number != nil && digits <= 3; digits++ {
+		if zones := callingCodes()[number[1][:digits]]; zones != nil {
+			return &typedZone{extent: extent{i, end}, zones: zones}
+		}
+	}
+	return nil
+}
+
+var phoneMarks = strings.NewReplacer(" ", "", "-", "", ".", "", "/", "")
+
 // placeAt reads "Berlin time", "2pm Eastern" and "in London".
 func (m *message) placeAt(i int, afterTime bool) *typedZone {
 	t, lead := m.token(i), m.prev(i)
@@ -139,7 +169,7 @@ func (m *message) placeAt(i int, afterTime bool) *typedZone {
 		found.first--
 	// "20:14 Sofia Rossi" and "20:14, Sofia" name a person.
 	case place && afterTime && !follows.unknown() && (t.pause == space || t.opener == '('):
-	case place && (afterTime || (lead.is(in) || t.opener == '(') && !follows.unknown()):
+	case place && (afterTime || follows.key == "office" || (lead.is(in) || t.opener == '(') && !follows.unknown()):
 		found.hint = true
 	case afterTime && t.unknown() && allCapitals(t.text) && len(t.text) <= 5 && strings.HasSuffix(t.text, "T") && (t.pause == space || t.opener == '('):
 		found.zones = nil
@@ -147,6 +177,20 @@ func (m *message) placeAt(i int, afterTime bool) *typedZone {
 		return nil
 	}
 	return found
+}
+
+// onlyZone reports whether the clause of a zone says no more than "all times are GMT", or is that of a time.
+func (m *message) onlyZone(e extent, owner *moment) bool {
+	c := m.clauseOf(e)
+	if slices.ContainsFunc(m.moments, func(o *moment) bool { return o.first >= e.end && o.first < c.end }) {
+		return true
+	}
+	for i := c.first; i < c.end; i++ {
+		if (i < e.first || i >= e.end) && (!m.frames(i) && m.tokens[i].key != "times" || m.tokens[i].is(daysAgo)) && (owner == nil || i >= owner.end) {
+			return false
+		}
+	}
+	return true
 }
 
 // takeZones gives each zone to the time before it in its sentence, or else to the whole message. It returns any that it does not know.
@@ -166,7 +210,8 @@ func (m *message) takeZones() (unknown string) {
 		switch {
 		case found.zones == nil && !m.tokens[i].signature:
 			unknown = m.quote(found.extent)
-		case found.hint || m.tokens[i].signature:
+		// A zone that is only talked about may or may not be the time's.
+		case found.hint || m.tokens[i].signature || !afterTime && !m.onlyZone(found.extent, owner):
 			m.hints = append(m.hints, found.zones...)
 		case owner != nil:
 			owner.zones = append(owner.zones, found.zones...)

@@ -21,10 +21,16 @@ const (
 	maxCodes = 256
 	// idBytes of base 32 tell one sign-in from all others.
 	idBytes = 16
+	// interimMark, which is not in base 32, starts the id of a sign-in that was made during an upgrade.
+	interimMark = "1"
 )
 
 // Console keeps agents signed in by a signed cookie, which every process honours. The cluster remembers which ones have signed out.
 type Console struct {
+	// Upgrading, if set, reports whether release 1.0.0 may still run in the cluster, which then cannot remember a sign-out.
+	// So a sign-in that is made meanwhile ends with the upgrade.
+	Upgrading func() bool
+
 	keys   *Keys
 	secure bool
 	codes  *lru.Cache[string, code]
@@ -68,9 +74,15 @@ func (c *Console) SignIn(w http.ResponseWriter, r *http.Request, who Caller, now
 	if c.byProvider(who) {
 		life = ProviderLife
 	}
-	value := c.keys.seal(consoleCookie, slices.Concat(who.key[:], []byte(rand.Text()[:idBytes]), []byte(who.Name)), now, now.Add(life))
+	id := rand.Text()
+	if c.upgrading() {
+		id = interimMark + id
+	}
+	value := c.keys.seal(consoleCookie, slices.Concat(who.key[:], []byte(id[:idBytes]), []byte(who.Name)), now, now.Add(life))
 	c.setCookie(w, r, cookieName, value, life, http.SameSiteStrictMode)
 }
+
+func (c *Console) upgrading() bool { return c.Upgrading != nil && c.Upgrading() }
 
 func (c *Console) byProvider(who Caller) bool { return c.policy != [8]byte{} && who.key == c.policy }
 
@@ -85,6 +97,9 @@ type SignIn struct {
 	ID string
 }
 
+// Interim reports whether it was made during an upgrade. The cluster knows nothing of such a one.
+func (s SignIn) Interim() bool { return strings.HasPrefix(s.ID, interimMark) }
+
 // Caller returns the agent whose cookie the request bears, who may have signed out since. A sign-in by key ends when that key is removed,
 // and one by OpenID Connect when the provider or the lists of who is let in change.
 func (c *Console) Caller(r *http.Request, now time.Time) (SignIn, bool) {
@@ -95,7 +110,8 @@ func (c *Console) Caller(r *http.Request, now time.Time) (SignIn, bool) {
 	}
 	payload = payload[copy(who.key[:], payload):]
 	who.Name = string(payload[idBytes:])
-	return SignIn{who, string(payload[:idBytes])}, c.byProvider(who) || c.keys.holds(who)
+	signIn := SignIn{who, string(payload[:idBytes])}
+	return signIn, (c.byProvider(who) || c.keys.holds(who)) && (!signIn.Interim() || c.upgrading())
 }
 
 // NewCode returns a code that signs the caller in once, at this process.

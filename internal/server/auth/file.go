@@ -5,6 +5,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -153,7 +154,7 @@ func ReadFile(path string) (*File, error) {
 		return nil, err
 	}
 	var f File
-	if json.Unmarshal(text, &f) != nil {
+	if json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &f) != nil {
 		// The decoder's own error may quote a secret.
 		return nil, fmt.Errorf("%s is not a keys file", path)
 	}

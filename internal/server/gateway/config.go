@@ -82,6 +82,15 @@ func (c *Config) ValidateTuning() error {
 	return nil
 }
 
+// asBrowsersSend leaves the default port out of origins, which would otherwise match no page.
+func asBrowsersSend(origins []string) (plain []string) {
+	for _, origin := range origins {
+		scheme, _, _ := strings.Cut(origin, ":")
+		plain = append(plain, strings.TrimSuffix(origin, map[string]string{"http": ":80", "https": ":443"}[scheme]))
+	}
+	return plain
+}
+
 // checkKeys keeps the operator's secrets off an edge that others can reach, and an edge's file off a node.
 func (c *Config) checkKeys(file *auth.File) error {
 	host, _, _ := net.SplitHostPort(c.Listen)

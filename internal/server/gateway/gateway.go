@@ -77,7 +77,7 @@ func prepare(config Config) (*gateway, error) {
 		return nil, err
 	}
 	keys := auth.NewKeys(file)
-	keys.TokenLife = config.TokenLife
+	keys.TokenLife, config.Origins = config.TokenLife, asBrowsersSend(config.Origins)
 	f := &gateway{Config: config, secrets: file.Secrets(auth.Cluster), api: httpapi.Config{
 		Keys: keys, SignIn: auth.NewConsole(keys, config.https()), Page: console.Handler(),
 		Origins: config.Origins, TicketWait: config.TicketWait, Version: config.Version, Now: config.Now,
@@ -119,10 +119,14 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
 	f.api.Patient = listener.Rested
 	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
+	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
 	routes := httpapi.New(f.api)
 	defer routes.Close()
+	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
+	name := host + "/" + socket.Addr().String()
+	cut := &cut{gateway: name, contact: &state.contact}
 	port := listener.New(listener.Config{
-		Batcher: batcher, Handler: routes, Ready: state.takesStreams, CutOff: state.contact.CutOff, Edge: member.Watch == nil,
+		Batcher: batcher, Handler: cut.tell(routes), Ready: state.takesStreams, CutOff: state.contact.CutOff, SharedCut: cut.shared, Edge: member.Watch == nil,
 		Extended: f.api.Extended, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
 		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
@@ -133,12 +137,15 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	defer background.Wait()
 	open, leave := context.WithCancel(context.WithoutCancel(ctx))
 	defer leave()
-	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
+	nodes := func() []string { return addresses(member.Route.Nodes()) }
 	beacon := presence.Beacon{
-		Gateway: host + "/" + socket.Addr().String(), Watch: member.Watch, Caller: member.Peers, Trouble: port.Trouble, Contact: &state.contact,
-		Nodes: func() []string { return addresses(member.Route.Nodes()) },
+		Gateway: name, Watch: member.Watch, Caller: member.Peers, Trouble: port.Trouble, Contact: &state.contact, Nodes: nodes,
 	}
-	background.Go(func() { beacon.Run(open) })
+	background.Go(func() {
+		beacon.URL = privateURL(socket.Addr(), f.tls != nil, nodes())
+		beacon.Run(open)
+	})
+	background.Go(func() { cut.watch(open) })
 	background.Go(func() { f.api.Keys.Follow(open, f.KeysFile) })
 	background.Go(func() { state.watch(open) })
 	failed := make(chan error, 1)
@@ -156,8 +163,8 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	leave()
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
 	defer cancel()
-	if cut := port.Shutdown(drain); cut != nil {
-		slog.Warn("some requests were cut short by the shutdown", "error", cut)
+	if early := port.Shutdown(drain); early != nil {
+		slog.Warn("some requests were cut short by the shutdown", "error", early)
 	}
 	return err
 }

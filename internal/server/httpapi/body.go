@@ -71,7 +71,7 @@ func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error
 	default:
 		return release, apierr.New(apierr.Invalid, "Content-Encoding must be gzip or absent")
 	}
-	text, err := readAll(m)
+	text, err := readAll(m, r.ContentLength)
 	defer text.recycle()
 	if err != nil {
 		return release, invalid(fmt.Errorf("the body could not be read: %w", err))

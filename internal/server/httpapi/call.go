@@ -70,6 +70,13 @@ func (s *Server) serve(rt endpoint) http.Handler {
 func (s *Server) record(action string, c *call) {
 	e := c.subject
 	e.Time, e.Action, e.Who, e.Role, e.Address = s.Now().UTC(), action, c.who.Name, string(c.who.Role), c.RemoteAddr
+	// What was given as an id and is none is most often a name, which no erasure would reach here.
+	switch apierr.Code(e.Outcome) { //nolint:exhaustive // the others say nothing of the ids
+	case apierr.UnknownRoom:
+		e.Room, e.Participant = "", ""
+	case apierr.UnknownParticipant, apierr.Invalid:
+		e.Participant = ""
+	}
 	s.Audit.Record(e)
 }
 

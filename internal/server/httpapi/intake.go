@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
 
@@ -25,6 +28,9 @@ func (l *sessionList) UnmarshalJSONFrom(dec *jsontext.Decoder) (err error) {
 	*l, err = decodeList(dec, "sessions", maxSessions, func(text []byte) (session report.Session, err error) {
 		if err := report.Unmarshal(text, &session); err != nil {
 			return session, err
+		}
+		if err := cmp.Or(query.CheckUnit("joined_at", session.JoinedAt), query.CheckUnit("left_at", session.LeftAt)); err != nil {
+			return session, errors.New(err.Error()) // a plain error is given its place in the list
 		}
 		return session, session.Validate()
 	})

@@ -49,11 +49,12 @@ func TestBadReportsAreNamedAndNoneIsSaved(t *testing.T) {
 		`{"reports": [` + good + `], "dropped": [[5]]}`:                    "dropped[0]: must be [first, last]",
 		`{"reports": [{"seq": 0, "t": 1, "x": ` + strings.Repeat("[", 1e5): "reports[0] is not valid JSON",
 		`{"reports": [{"seq": null, "t": 1}]}`:                             "reports[0]: seq is required",
-		`{"reports": 3}`:                                                   "reports must be an array",
-		`{"report": [` + good + `]}`:                                       "reports is required",
-		`[]`:                                                               "must be a JSON object",
-		``:                                                                 "not valid JSON",
-		list("reports", good, maxReports+1):                                "more than 1000",
+		`{"reports": [` + good + `, {"seq": 1, "t": 1799093561}]}`:         "reports[1]: seq 1: t must be in Unix milliseconds",
+		`{"reports": 3}`:                    "reports must be an array",
+		`{"report": [` + good + `]}`:        "reports is required",
+		`[]`:                                "must be a JSON object",
+		``:                                  "not valid JSON",
+		list("reports", good, maxReports+1): "more than 1000",
 	} {
 		if got := b.want(http.StatusBadRequest, "POST /v1/reports", token, body).error("message"); !strings.Contains(got, want) {
 			t.Errorf("%.80s: got %.200q, want %q", body, got, want)
@@ -203,4 +204,15 @@ func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {
 			t.Errorf("the refusals are %v, and %d sessions still count as sending", got, len(b.senders.open))
 		}
 	})
+}
+
+func TestSessionTimesInSecondsAreRefused(t *testing.T) {
+	b := newRig(t)
+	for _, field := range []string{"joined_at", "left_at"} {
+		body := `{"sessions": [{"session": "s", "participant": "u", "` + field + `": 1799093561}]}`
+		got := b.want(http.StatusBadRequest, "POST /v1/rooms/7731/sessions", b.as(auth.Backend), body).error("message")
+		if want := "sessions[0]: " + field + " must be in Unix milliseconds, and 1799093561 looks like seconds"; !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
 }

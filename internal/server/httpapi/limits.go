@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"runtime"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"time"
 )
 
@@ -24,6 +24,7 @@ const (
 	bodyBudgetBytes = 256 << 20
 	smallBodyBytes  = 64 << 10
 	firstPieceBytes = 4 << 10
+	trustedBytes    = 32 << 10
 	readStep        = 64 << 10
 	maxPooledBytes  = 256 << 10
 )
@@ -49,11 +50,11 @@ const (
 type gates struct{ tickets, timelines, registrations, posts, exports, upkeep *gate }
 
 func newGates() gates {
-	cores := runtime.GOMAXPROCS(0)
+	cores := runtimetune.Cores()
 	return gates{
 		// Tickets wait for other nodes, so there are many turns to a core, but each more slows all that have one.
 		// The wait outlasts an election, and still leaves a ticket half a second to be judged in.
-		tickets:   newGate("tickets", admission{turns: max(32, 16*cores), queue: 1024, shortQueue: 32 * cores, wait: 1300 * time.Millisecond}),
+		tickets:   newGate("tickets", admission{turns: max(64, 16*cores), queue: 1024, shortQueue: 32 * cores, wait: 1300 * time.Millisecond}),
 		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
 		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
 		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),

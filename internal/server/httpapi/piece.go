@@ -2,10 +2,11 @@ package httpapi
 
 import (
 	"io"
+	"math/bits"
 	"sync"
 )
 
-// piece is memory for a body. Its sizes double, so a stalled upload holds at most twice what it was charged.
+// piece is memory for a body. Its sizes double, so a stalled upload holds at most trustedBytes, or twice what it was charged.
 type piece struct {
 	bytes []byte
 	class int
@@ -29,8 +30,9 @@ func (p *piece) recycle() {
 	}
 }
 
-func readAll(from io.Reader) (*piece, error) {
-	for p := newPiece(0); ; {
+// readAll starts with room for the announced length, as far as trustedBytes.
+func readAll(from io.Reader, announced int64) (*piece, error) {
+	for p := newPiece(bits.Len64(uint64(min(max(announced, 0), trustedBytes-1) / firstPieceBytes))); ; {
 		n, err := from.Read(p.bytes[len(p.bytes):cap(p.bytes)])
 		switch p.bytes = p.bytes[:len(p.bytes)+n]; {
 		case err == io.EOF:

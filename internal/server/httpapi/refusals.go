@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A refusal costs about a quarter of a post, so at this many for each ten posts, refusals take about a third of the CPU.
-	refusalsPerTenPosts = 22
+	// A refusal costs about a fifth of a post, so at this many for each ten posts, refusals take about a third of the CPU.
+	refusalsPerTenPosts = 27
 	// refusalBurst refusals go out at once on a process that has been calm.
 	refusalBurst = 1024
 	// longestHold is well under Retry-After, so a client that heeds that loses little.

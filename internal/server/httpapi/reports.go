@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/fastjson"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
 
@@ -47,9 +49,18 @@ type delivery struct {
 	Dropped rangeList  `json:"dropped"`
 }
 
-func parsePost(text []byte, post *ingest.Post) error {
+// inSeconds reports whether t is today in Unix seconds, and no exchange could correct it. Such a report would expire as it was saved.
+// The test is so narrow because a client's clock may start anywhere.
+func inSeconds(r *report.Report, now time.Time) bool {
+	const day = 24 * 60 * 60
+	return max(r.T-now.Unix(), now.Unix()-r.T) < day && len(r.Clock) == 0
+}
+
+func parsePost(text []byte, post *ingest.Post, now time.Time) error {
 	// Nearly every body is plain enough for the fast reader. The library reads the rest, and words the errors.
-	if fastjson.Reports(text, func(r *report.Report) bool { return post.Len() < maxReports && post.Add(r) == nil }) {
+	if fastjson.Reports(text, func(r *report.Report) bool {
+		return post.Len() < maxReports && !inSeconds(r, now) && post.Add(r) == nil
+	}) {
 		return nil
 	}
 	post.Reset()
@@ -59,7 +70,11 @@ func parsePost(text []byte, post *ingest.Post) error {
 		return errors.New("reports is required")
 	}
 	for i := 0; err == nil && i < len(d.Reports); i++ {
-		err = post.Add(&d.Reports[i])
+		if r := &d.Reports[i]; inSeconds(r, now) {
+			err = apierr.New(apierr.Invalid, "reports[%d]: seq %d: %v", i, r.Seq, query.CheckUnit("t", r.T))
+		} else {
+			err = post.Add(r)
+		}
 	}
 	for i := 0; err == nil && i < len(d.Dropped); i++ {
 		err = post.Drop(d.Dropped[i])
@@ -113,7 +128,7 @@ func (s *Server) savePost(w http.ResponseWriter, c *call) error {
 		default:
 			leave = done
 		}
-		return parsePost(text, post)
+		return parsePost(text, post, s.Now())
 	})
 	defer release()
 	defer leave()

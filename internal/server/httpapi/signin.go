@@ -30,6 +30,8 @@ func (s *Server) signedIn(c *call) (auth.Caller, error) {
 	signIn, ok := s.SignIn.Caller(c.Request, s.Now())
 	if !ok {
 		return auth.Caller{}, nil
+	} else if signIn.Interim() {
+		return signIn.Caller, nil
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), s.TicketWait)
 	defer cancel()
@@ -90,10 +92,13 @@ func (s *Server) signOut(w http.ResponseWriter, c *call) error {
 		return err
 	}
 	// The cookie stays if this fails, so that the agent can try again and no copy of it outlives that.
-	if signIn, ok := s.SignIn.Caller(c.Request, s.Now()); ok {
+	signIn, ok := s.SignIn.Caller(c.Request, s.Now())
+	if ok {
+		c.who = signIn.Caller
+	}
+	if ok && !signIn.Interim() {
 		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
 		defer cancel()
-		c.who = signIn.Caller
 		if err := s.Rooms.SignOut(ctx, signIn.ID, s.Now().Add(auth.SignInLife+time.Hour)); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -17,9 +18,6 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Rested", fmt.Sprint(Rested(r.Context())))
 	w.Header().Set("Dozing", fmt.Sprint(socketOf(r.Context()).Conn.(*batchConn).awake() == nil))
 	body, _ := io.ReadAll(r.Body)
-	if string(body) == "wait" {
-		<-r.Context().Done()
-	}
 	_, _ = w.Write(body)
 }
 
@@ -96,7 +94,8 @@ func TestABatchedConnectionIsAnyOther(t *testing.T) {
 		},
 		"its client leaves during a request": func(c *client) {
 			time.Sleep(restedAfter + 50*time.Millisecond)
-			c.raw(postOf("wait"))
+			post := postOf("cut short")
+			c.raw(post[:len(post)-2])
 			c.check(c.tcp.Close())
 			c.eventually("it is closed", func() bool { return c.batchPollers() == 0 })
 		},
@@ -116,8 +115,9 @@ func TestABatchedConnectionIsAnyOther(t *testing.T) {
 
 func TestAPostRightAfterAnAnswerIsNotRested(t *testing.T) {
 	s := &socket{rhythm: rhythm{answered: time.Now().Add(time.Hour), rested: 5}}
-	r, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, postPath, strings.NewReader("{}"))
-	if !s.arrive(r) || s.rested != 0 {
+	r, _ := http.NewRequestWithContext(withSocket(t.Context(), s), http.MethodPost, postPath, strings.NewReader("{}"))
+	New(Config{Handler: http.NotFoundHandler()}).servePost(httptest.NewRecorder(), r)
+	if s.rested != 0 {
 		t.Errorf("%+v", s.rhythm)
 	}
 }

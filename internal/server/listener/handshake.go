@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 )
@@ -41,7 +41,7 @@ func (s *Server) tlsConfig() *tls.Config {
 	own.NextProtos = []string{"http/1.1"}
 	own.MinVersion = max(own.MinVersion, tls.VersionTLS12)
 	shared := s.shareTickets(own.Clone())
-	handshakes := &turns{taken: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	handshakes := &turns{taken: make(chan struct{}, max(1, runtimetune.Cores()/2))}
 	own.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := hello.Conn.(*socket).awaitTurn(handshakes, s.config.timeouts.hello/2); err != nil {
 			s.turnedAway.mark()

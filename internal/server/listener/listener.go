@@ -71,8 +71,10 @@ func (s *socket) Write(b []byte) (int, error) {
 }
 
 // CloseWrite ends an answer before what the client still sends is dropped.
-func (s *socket) CloseWrite() error {
-	if tcp, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+func (s *socket) CloseWrite() error { return closeWrite(s.Conn) }
+
+func closeWrite(conn net.Conn) error {
+	if tcp, ok := conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil
@@ -101,6 +103,7 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 func socketOf(ctx context.Context) *socket { return ctx.Value(socketKey{}).(*socket) }
 
 func socketUnder(conn net.Conn) *socket {
+	conn, _ = unwrapReturned(conn)
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}

@@ -12,11 +12,14 @@ const (
 	restedAfter = 250 * time.Millisecond
 	// A connection is batched from its batchFrom'th such post in a row, if that is small enough to come in one piece.
 	batchFrom, batchBytes = 2, 32 << 10
+	// So is one that has been refused within refusedFor. It can wait, and a flood is cheaper to read in batches.
+	refusedFor = 5 * time.Second
 )
 
 // rhythm is what a connection's requests, which come in turn, know of each other.
 type rhythm struct {
 	answered time.Time // zero unless the last request was a post
+	refused  time.Time // when a post was last told to come again later
 	rested   int       // posts in a row
 }
 
@@ -24,15 +27,33 @@ type rhythm struct {
 // Only the second is held up by a wait. The context is a request's.
 func Rested(ctx context.Context) bool { return socketOf(ctx).rested > 0 }
 
-// arrive notes a request, and moves its connection to where it is best watched.
-func (s *socket) arrive(r *http.Request) (post bool) {
-	post = r.Method == http.MethodPost && r.URL.Path == postPath
-	if s.rested++; !post || s.answered.IsZero() || time.Since(s.answered) < restedAfter {
-		s.rhythm = rhythm{}
+// servePost notes a post's rhythm, moves its connection to where it is best watched, and has it answered.
+func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
+	from, now := socketOf(r.Context()), time.Now()
+	if from.rested++; from.answered.IsZero() || now.Sub(from.answered) < restedAfter {
+		from.rested = 0
 	}
 	// With a body still to be read, net/http has no read of its own under way.
+	from.setBatched((from.rested >= batchFrom || now.Sub(from.refused) < refusedFor) && r.ContentLength > 0 && r.ContentLength <= batchBytes)
+	s.heard.markOften(now)
+	s.config.Handler.ServeHTTP(w, r)
+	from.noteAnswer(w.Header())
+}
+
+// forgetRhythm comes before any request that is not a post.
+func (s *socket) forgetRhythm() {
+	s.rhythm = rhythm{}
+	s.setBatched(false)
+}
+
+func (s *socket) setBatched(batched bool) {
 	if d, ok := s.Conn.(interface{ setBatched(bool) }); ok {
-		d.setBatched(s.rested >= batchFrom && r.ContentLength > 0 && r.ContentLength <= batchBytes)
+		d.setBatched(batched)
 	}
-	return post
+}
+
+func (s *socket) noteAnswer(header http.Header) {
+	if s.answered = time.Now(); header["Retry-After"] != nil {
+		s.refused = s.answered
+	}
 }

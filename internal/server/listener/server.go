@@ -45,6 +45,8 @@ type Config struct {
 	Ready func() error
 	// CutOff says that most nodes do not answer this process, so that a shard out of reach is likely its own fault.
 	CutOff func() bool
+	// SharedCut, if set, says that the other gateways have lost the nodes too, so that clients have nowhere better to go.
+	SharedCut func() bool
 	// Edge says that this process is no node.
 	Edge bool
 
@@ -70,11 +72,13 @@ type Server struct {
 	http        *http.Server
 	carrier     carrier
 	batchPoller *batchPoller
+	returns     *returns
 	started     time.Time
 
-	streams  atomic.Int64 // WebSocket connections
-	channels atomic.Int64
-	buffered atomic.Int64 // bytes of unfinished messages
+	streams   atomic.Int64 // WebSocket connections
+	postLoops atomic.Int64
+	channels  atomic.Int64
+	buffered  atomic.Int64 // bytes of unfinished messages
 	// turnedAway and overloaded are when a client was last refused so.
 	turnedAway, overloaded moment
 	leavers                *rate.Limiter
@@ -83,6 +87,8 @@ type Server struct {
 
 	draining context.Context // ends when Shutdown starts
 	drain    context.CancelFunc
+	closed   context.Context // ends when Shutdown waits no longer
+	close    context.CancelFunc
 }
 
 // New returns a Server.
@@ -95,6 +101,8 @@ func New(config Config) *Server {
 	}
 	s := &Server{config: config, started: time.Now(), leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
 	s.draining, s.drain = context.WithCancel(context.Background())
+	s.closed, s.close = context.WithCancel(context.Background())
+	s.returns = &returns{conns: make(chan net.Conn), closed: make(chan struct{})}
 	if config.carrier == nil {
 		config.carrier = newCarrier
 	}
@@ -119,6 +127,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	if s.config.TLS != nil {
 		listener = tls.NewListener(listener, s.tlsConfig())
 	}
+	go s.http.Serve(s.returns) //nolint:errcheck // it ends only with Shutdown
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -130,11 +139,12 @@ func (s *Server) Serve(tcp net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.drain()
 	err := s.http.Shutdown(ctx)
-	for s.streams.Load() > 0 && err == nil {
+	for s.streams.Load()+s.postLoops.Load() > 0 && err == nil {
 		if !sleep.For(ctx, 10*time.Millisecond) {
 			err = ctx.Err()
 		}
 	}
+	s.close()
 	s.carrier.close()
 	defer s.batchPoller.close()
 	return errors.Join(err, s.http.Close())
@@ -156,13 +166,15 @@ func (s *Server) sendsAway(c *channel, now time.Time) bool {
 	switch {
 	case s.cutOffNode():
 		return true
+	case s.config.SharedCut != nil && s.config.SharedCut():
+		return false
 	case since.IsZero(), min(now.Sub(since), now.Sub(s.started)-time.Duration(c.link.born)*time.Second) < s.config.timeouts.stranded:
 		return false
 	}
 	return s.config.CutOff() || s.leavers.AllowN(now, 1)
 }
 
-// cutOffNode reports whether this is a node in a minority. An edge cannot tell whether the other edges are better off.
+// cutOffNode reports whether this is a node in a minority. An edge cannot tell as much from the nodes alone.
 func (s *Server) cutOffNode() bool { return !s.config.Edge && s.config.CutOff() }
 
 func (s *Server) pace() uint64 {
@@ -181,16 +193,18 @@ var (
 
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	from := socketOf(r.Context())
-	if from.arrive(r) {
-		defer func() { from.answered = time.Now() }()
+	post := r.Method == http.MethodPost && r.URL.Path == postPath
+	if !post {
+		from.forgetRhythm()
 	}
 	switch {
 	case from.excess:
 		s.turnAway(w, errFull)
+	case post && !from.answered.IsZero() && isPlainPost(r): // the second in a row
+		s.servePosts(w, r)
+	case post:
+		s.servePost(w, r)
 	case r.URL.Path != wire.Path:
-		if r.Method == http.MethodPost && r.URL.Path == postPath {
-			s.heard.markOften(time.Now())
-		}
 		s.config.Handler.ServeHTTP(w, r)
 	case r.Method != http.MethodGet || !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		refuseRequest(w, http.StatusBadRequest, errUpgrade)

@@ -175,6 +175,19 @@ func TestOverloadKeepsTheConnectionAndRaisesThePace(t *testing.T) {
 	})
 }
 
+func TestACutThatTheOtherGatewaysShareKeepsClientsHoweverLong(t *testing.T) {
+	for shared, want := range map[bool]wire.Action{true: wire.Retry, false: wire.Elsewhere} {
+		config := Config{timeouts: never, Edge: true, CutOff: func() bool { return true }, SharedCut: func() bool { return shared }}
+		config.timeouts.stranded = 0
+		everyWay(t, config, defaults, func(r *rig) {
+			r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
+			c := r.join("1")
+			c.send(rows(reports("a", 0, 2)))
+			c.wantRefusal(apierr.Unavailable, want)
+		})
+	}
+}
+
 func TestAShardLongOutOfReachSendsOnlyAFewClientsElsewhere(t *testing.T) {
 	config := Config{timeouts: never}
 	config.timeouts.stranded = 0

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,9 +52,10 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffer.Peek(buffer.Reader.Buffered())
+	stream, more := unwrapReturned(stream)
 	c := &conn{stream: stream, socket: socketUnder(stream)}
 	c.start(s, time.Now())
-	s.carrier.adopt(c, bytes.Clone(early))
+	s.carrier.adopt(c, slices.Concat(early, more))
 }
 
 var (

@@ -170,7 +170,7 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{
-			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: new(background.Turns),
+			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}

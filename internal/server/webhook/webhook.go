@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json"
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/diagnosis/incident"
 )
 
@@ -29,6 +30,8 @@ const (
 	postWait = 15 * time.Second
 	// answerBytes of an answer are read, so that its connection can be used again.
 	answerBytes = 64 << 10
+	// All posts pause for a receiver that is busy and does not say for how long, for at most longestPause if it does, and for one that is gone.
+	busyPause, longestPause, gonePause = 5 * time.Second, time.Hour, 24 * time.Hour
 )
 
 // Secret returns the secret by which a receiver checks the posts of a cluster. It does not give the cluster's own away.
@@ -100,10 +103,33 @@ func (s *Sender) Deliver(ctx context.Context, e *incident.Event) error {
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, answerBytes)
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered with status %d", response.StatusCode)
+	return failureOf(response, time.Now())
+}
+
+// failureOf reads an answer's status as Standard Webhooks advises.
+func failureOf(response *http.Response, now time.Time) error {
+	failure := fmt.Errorf("it answered with status %d", response.StatusCode)
+	pause := min(retryAfter(response.Header.Get("Retry-After"), now), longestPause)
+	switch status := response.StatusCode; {
+	case status/100 == 2:
+		return nil
+	case status == http.StatusGone:
+		failure, pause = fmt.Errorf("%w, so nothing is posted for a day, or until this node restarts", failure), gonePause
+	case status == http.StatusTooManyRequests, status == http.StatusBadGateway, status == http.StatusGatewayTimeout:
+		pause = max(pause, busyPause)
+	case pause <= 0:
+		return failure
 	}
-	return nil
+	return &monitor.ThrottledError{Cause: failure, Pause: pause}
+}
+
+// retryAfter reads that header, which is seconds or a date. It returns 0 for anything else.
+func retryAfter(header string, now time.Time) time.Duration {
+	if date, err := http.ParseTime(header); err == nil {
+		return date.Sub(now)
+	}
+	seconds, _ := strconv.ParseUint(header, 10, 31)
+	return time.Duration(seconds) * time.Second
 }
 
 func withoutURL(err error) error {

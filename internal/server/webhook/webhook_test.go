@@ -1,14 +1,17 @@
 package webhook
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/diagnosis/incident"
 )
 
@@ -60,6 +63,28 @@ func TestFailuresFollowNoRedirectAndHideTheURL(t *testing.T) {
 	for _, bad := range []string{"alerts.example.com/hook", "ftp://example.com", "https://", "http://a b"} {
 		if CheckURL(bad) == nil {
 			t.Errorf("%q was taken", bad)
+		}
+	}
+}
+
+func TestAnAnswerCanPauseAllPosts(t *testing.T) {
+	now := time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		status     int
+		retryAfter string
+		pause      time.Duration
+	}{
+		{500, "", 0}, {503, "", 0}, {503, "soon", 0}, {503, "-5", 0}, {503, "Mon, 04 Jan 2027 11:00:00 GMT", 0},
+		{503, "120", 2 * time.Minute}, {429, "Mon, 04 Jan 2027 12:10:00 GMT", 10 * time.Minute}, {429, "99999999999999999999", time.Hour},
+		{429, "", 5 * time.Second}, {502, "", 5 * time.Second}, {504, "1", 5 * time.Second}, {410, "", 24 * time.Hour},
+	} {
+		err := failureOf(&http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.retryAfter}}}, now)
+		var pause time.Duration
+		if throttled, is := errors.AsType[*monitor.ThrottledError](err); is {
+			pause = throttled.Pause
+		}
+		if err == nil || pause != c.pause {
+			t.Errorf("%+v: %v, with a pause of %v", c, err, pause)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (p *pageCoder) choose(m meaning, values []int64, expected int64) *trial {
 		}
 		try(prediction{way, centre, from})
 	}
-	if way == byPeers && p.channel(m.channel).swings {
+	if way == byPeers && p.channel(m).swings {
 		if other(expected); least <= goodPeerBits*len(values) {
 			return best
 		}

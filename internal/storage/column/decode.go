@@ -45,17 +45,19 @@ type decoder struct {
 	entry   Entry
 	current piece
 	shapes  map[int64]*shape
-	tracks  channels
+	maker   shapeMaker
 
 	source                  Source
 	unread                  error // why the source gave no layout
 	blockEnd                int64
 	layouts                 int64
 	piecePages, layoutPages []page
+	// spare is memory for a page of layouts, of which a gallery's is 160 KB, and unpacked is where the latest one lies.
+	spare, unpacked []byte
 }
 
 var decoders = sync.Pool{New: func() any {
-	d := &decoder{shapes: map[int64]*shape{}, tracks: channels{}}
+	d := &decoder{shapes: map[int64]*shape{}, maker: shapeMaker{numbers: map[string]int32{}}}
 	d.shapeOf = d.shape
 	return d
 }}
@@ -107,8 +109,9 @@ func Read(source Source, slots []uint32, visit func(*Entry) error) error {
 
 func (d *decoder) release() {
 	clear(d.shapes)
-	clear(d.tracks)
+	d.maker.reset()
 	d.source, d.unread, d.bytes, d.piecePages, d.layoutPages = nil, nil, nil, nil, nil
+	d.spare = d.unpacked
 	decoders.Put(d)
 }
 
@@ -165,10 +168,11 @@ func (d *decoder) shape(id int64) *shape {
 		if size, err := s2.DecodedLen(packed); err != nil || size > layoutsPerPage*maxLayoutBytes {
 			return nil
 		}
-		plain, err := s2.Decode(nil, packed)
+		plain, err := s2.Decode(d.spare, packed)
 		if err != nil {
 			return nil
 		}
+		d.spare, d.unpacked = nil, plain
 		// A layout that is cut short is left empty, and does not parse.
 		c := varint.NewReader(plain)
 		pg.layouts = make([][]byte, layoutsPerPage)
@@ -180,7 +184,7 @@ func (d *decoder) shape(id int64) *shape {
 	if err != nil {
 		return nil
 	}
-	d.shapes[id] = newShape(layout, int(id), d.tracks)
+	d.shapes[id] = d.maker.make(layout, int(id))
 	return d.shapes[id]
 }
 

@@ -23,10 +23,12 @@ type encoder struct {
 
 	shapes    []*shape
 	byEncoded map[string]*shape
-	tracks    channels
+	maker     shapeMaker
 }
 
-var encoders = sync.Pool{New: func() any { return &encoder{byEncoded: map[string]*shape{}, tracks: channels{}} }}
+var encoders = sync.Pool{New: func() any {
+	return &encoder{byEncoded: map[string]*shape{}, maker: shapeMaker{numbers: map[string]int32{}}}
+}}
 
 // Append appends the block that holds the series, whose slots must not descend. It keeps nothing of
 // one series when it takes the next. Otherwise it fails only if a row does not fit its layout.
@@ -95,14 +97,14 @@ func (e *encoder) addPage(page []byte) {
 
 func (e *encoder) forget() {
 	clear(e.byEncoded)
-	clear(e.tracks)
+	e.maker.reset()
 	e.header, e.body, e.shapes = e.header[:0], e.body[:0], e.shapes[:0]
 }
 
 func (e *encoder) intern(layout *report.Layout) *shape {
 	s := e.byEncoded[layout.Encoded]
 	if s == nil {
-		s = newShape(layout, len(e.shapes), e.tracks)
+		s = e.maker.make(layout, len(e.shapes))
 		e.shapes, e.byEncoded[layout.Encoded] = append(e.shapes, s), s
 	}
 	return s

@@ -11,8 +11,10 @@ type pageCoder struct {
 
 	pageState
 	runState
-	channels []channel
-	used     []int32 // the channels that are not empty
+	// Only what the page has met has a channel, since a block can name any number of tracks. Places says, by track
+	// and class, which that is, from 1, and used is the way back.
+	channels     []*channel
+	places, used []int32
 	// arena holds the values of the page's runs, which later ones look back at.
 	arena []int64
 
@@ -56,8 +58,8 @@ func (p *pageCoder) startPage(from *model, slot uint32, end int64) {
 	for class := range p.centres {
 		p.centres[class] = habits[class].usual
 	}
-	for _, i := range p.used {
-		p.channels[i] = channel{peers: p.channels[i].peers[:0]}
+	for i, at := range p.used {
+		p.places[at], *p.channels[i] = 0, channel{peers: p.channels[i].peers[:0]}
 	}
 	p.used = p.used[:0]
 }
@@ -199,7 +201,7 @@ func (p *pageCoder) columns(r *run, trip int64) {
 
 // ofTrack codes a column whose centre belongs to its track.
 func (p *pageCoder) ofTrack(r *run, m meaning) (centre int64) {
-	ch, expected := p.channel(m.channel), p.centres[m.class]
+	ch, expected := p.channel(m), p.centres[m.class]
 	if p.known[m.class] = ch.known; ch.known {
 		expected = ch.centre
 	}
@@ -210,13 +212,16 @@ func (p *pageCoder) ofTrack(r *run, m meaning) (centre int64) {
 	return centre
 }
 
-func (p *pageCoder) channel(i int32) *channel {
-	if missing := int(i) + 1 - len(p.channels); missing > 0 {
-		p.channels = append(p.channels, make([]channel, missing)...)
+func (p *pageCoder) channel(m meaning) *channel {
+	at := int(m.track)*int(classes) + int(m.class)
+	if at >= len(p.places) {
+		p.places = append(p.places, make([]int32, 2*at+1-len(p.places))...)
 	}
-	ch := &p.channels[i]
-	if !ch.used {
-		ch.used, p.used = true, append(p.used, i)
+	if p.places[at] == 0 {
+		if p.used = append(p.used, int32(at)); len(p.used) > len(p.channels) {
+			p.channels = append(p.channels, new(channel))
+		}
+		p.places[at] = int32(len(p.used))
 	}
-	return ch
+	return p.channels[p.places[at]-1]
 }

@@ -12,7 +12,6 @@ const beat = report.DefaultDur
 // channel is what the page has shown so far of one count of one track.
 type channel struct {
 	centre int64
-	used   bool
 	known  bool
 	swings bool // the last peer was itself predicted from peers
 	peers  []peer
@@ -32,7 +31,7 @@ func peerAt(end int64, values []int64) peer {
 
 // offer keeps a column that says more than its centre for later ones of its channel.
 func (p *pageCoder) offer(m meaning, values []int64, t *trial) {
-	ch := p.channel(m.channel)
+	ch := p.channel(m)
 	// Trouble that the peers did not see is the session's own.
 	if t.level > levelFew && p.trouble != 0 && t.way != byPeers && len(ch.peers) > 1 {
 		return
@@ -44,7 +43,7 @@ func (p *pageCoder) offer(m meaning, values []int64, t *trial) {
 func (p *pageCoder) foresee(m meaning, centre int64, rows int) []int64 {
 	from := p.scratch[2][:rows]
 	if habits[m.class].way == byPeers {
-		return p.between(p.channel(m.channel).peers, from)
+		return p.between(p.channel(m).peers, from)
 	}
 	usual := p.packets.centre
 	if usual <= 0 {

@@ -5,9 +5,9 @@ import "example.com/freezeframe/report"
 // meaning says what one column of a layout holds.
 type meaning struct {
 	column int32
-	// channel is equal, within a block, for the columns of one class and track.
-	channel int32
-	class   class
+	// track is its number in the block, or 0 for the session's own columns.
+	track int32
+	class class
 }
 
 // shape is a layout of a block, with what coding needs to know of it.
@@ -18,35 +18,53 @@ type shape struct {
 	columns []meaning
 }
 
-// channels numbers a block's tracks as they are met. The numbers are not stored.
-type channels map[string]int32
-
-func (all channels) count() int { return (len(all) + 1) * int(classes) }
-
-func (all channels) first(track string) int32 {
-	first, known := all[track]
-	if !known {
-		first = int32(all.count())
-		all[track] = first
-	}
-	return first
+// shapeMaker makes the shapes of one block, in memory that it keeps for the next.
+type shapeMaker struct {
+	// names has the block's tracks as they are met, and numbers their places in it from 1. The numbers are not stored.
+	names   []string
+	numbers map[string]int32
+	latest  int32
+	columns []meaning
 }
 
-func newShape(layout *report.Layout, id int, all channels) *shape {
-	s := &shape{layout: layout, id: id, columns: make([]meaning, 0, layout.Columns)}
-	var first int32
+func (m *shapeMaker) reset() {
+	clear(m.numbers)
+	clear(m.names)
+	m.names, m.latest, m.columns = m.names[:0], 0, m.columns[:0]
+}
+
+// number tries the track after the latest first, as a room's clients list theirs in much the same order.
+func (m *shapeMaker) number(track string) int32 {
+	if int(m.latest) < len(m.names) && m.names[m.latest] == track {
+		m.latest++
+	} else if m.latest = m.numbers[track]; m.latest == 0 {
+		m.names = append(m.names, track)
+		m.latest = int32(len(m.names))
+		m.numbers[track] = m.latest
+	}
+	return m.latest
+}
+
+func (m *shapeMaker) make(layout *report.Layout, id int) *shape {
+	if cap(m.columns)-len(m.columns) < layout.Columns {
+		m.columns = make([]meaning, 0, max(2*cap(m.columns), layout.Columns))
+	}
+	used := len(m.columns)
+	m.columns = m.columns[:used+layout.Columns]
+	s := &shape{layout: layout, id: id, columns: m.columns[used:used:len(m.columns)]}
+	var track int32
 	var kind report.Kind
 	note := func(column report.Num, ofAudio, otherwise class) {
 		if kind == report.Audio {
 			otherwise = ofAudio
 		}
 		if column.Known() {
-			s.columns = append(s.columns, meaning{int32(column.Int()), first + int32(otherwise), otherwise})
+			s.columns = append(s.columns, meaning{int32(column.Int()), track, otherwise})
 		}
 	}
 	for i := range layout.Shape.Sent {
 		t := &layout.Shape.Sent[i]
-		first, kind = all.first(t.Track), t.Kind
+		track, kind = m.number(t.Track), t.Kind
 		note(t.Packets, audioPackets, videoPackets)
 		note(t.Lost, audioLost, videoLost)
 		note(t.Frames, frames, frames)
@@ -54,7 +72,7 @@ func newShape(layout *report.Layout, id int, all channels) *shape {
 	}
 	for i := range layout.Shape.Received {
 		t := &layout.Shape.Received[i]
-		first, kind = all.first(t.Track), t.Kind
+		track, kind = m.number(t.Track), t.Kind
 		note(t.Packets, audioPackets, videoPackets)
 		note(t.Lost, audioLost, videoLost)
 		note(t.Jitter, audioJitter, videoJitter)
@@ -65,7 +83,7 @@ func newShape(layout *report.Layout, id int, all channels) *shape {
 		note(t.ConcealedMs, concealed, concealed)
 		note(t.SilentConcealedMs, silent, silent)
 	}
-	first = 0
+	track = 0
 	note(layout.Shape.RTT, rtt, rtt)
 	note(layout.Shape.UplinkKbps, uplink, uplink)
 	note(layout.Shape.Responses, responses, responses)

@@ -3,6 +3,7 @@ package column_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -78,4 +79,24 @@ func FuzzExtremeRoomsComeBack(f *testing.F) {
 			check(t, block, b.Series, []uint32{s.Slot})
 		}
 	})
+}
+
+func TestTracksThatChangeInEveryReportTakeLittleMemory(t *testing.T) {
+	const reports, tracks, mostBytesPerTrack = 2000, 50, 2500
+	var b columntest.Block
+	for seq := range int64(reports) {
+		r := report.Report{Seq: seq, T: columntest.Start + 1000*seq}
+		for i := range int64(tracks) {
+			r.Received = append(r.Received, report.Received{Track: fmt.Sprint(seq*tracks + i), From: "u-1", Kind: report.Video, Packets: report.N(50)})
+		}
+		b.Add(t, 0, &r)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	block := encode(t, b.Series)
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / (reports * tracks); each > mostBytesPerTrack {
+		t.Errorf("coding allocated %d bytes for each track", each)
+	}
+	check(t, block, b.Series, nil)
 }

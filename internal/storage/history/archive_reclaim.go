@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/storage/objectstore"
 )
@@ -17,7 +18,10 @@ const deleteAfter = 15_000
 // expire deletes the packs whose blocks have all expired.
 func (a *Archiver) expire(ctx context.Context, now int64) error {
 	s, all := a.store, a.store.packs.Load()
-	gone := edit{}
+	gone, left := edit{}, map[uint64]int{}
+	for _, p := range all.byID {
+		left[p.cluster]++
+	}
 	var err error
 	for _, id := range all.ids() {
 		p := all.byID[id]
@@ -33,12 +37,18 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 				if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
 					return err
 				}
-				err = s.archive.objects.Delete(ctx, key)
+				if p.cluster != a.cluster && left[p.cluster] == 1 {
+					err = s.deleteAfterBackup(ctx, p.cluster, key)
+				}
+				if err == nil {
+					err = s.archive.objects.Delete(ctx, key)
+				}
 			}
 			if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 				return err
 			}
 			gone[string(numberKey(packPrefix, id))] = nil
+			left[p.cluster]--
 			return nil
 		})
 	}
@@ -47,6 +57,17 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 	}
 	a.forgotten += len(gone)
 	return errors.Join(err, s.change(func() error { return s.apply(gone, s.Index(), nil) }), a.sweepExtents())
+}
+
+// deleteAfterBackup deletes what follows the last pack of an inherited folder. The old cluster wrote it after the backup, so no catalog has it.
+func (s *Store) deleteAfterBackup(ctx context.Context, folder uint64, last string) error {
+	listed, err := s.archive.objects.List(ctx, s.folder(folder), last)
+	for _, object := range listed {
+		if err == nil && strings.HasSuffix(object.Key, packSuffix) {
+			err = s.archive.objects.Delete(ctx, object.Key)
+		}
+	}
+	return err
 }
 
 // sweepShare bounds the extents of forgotten packs to about one in so many. Finding them reads them all.

@@ -500,3 +500,23 @@ func FuzzNoPackStopsACopy(f *testing.F) {
 		expect(t, follower.Store, want)
 	})
 }
+
+func TestPacksWrittenAfterABackupExpireWithTheLastThatItsHeirKnows(t *testing.T) {
+	archive := newShelf(t)
+	live := archive.replica(t)
+	want := fill(t, live.Store, empty(), 10)
+	must(t, archive.pass(8, live))
+	heir := archive.restore(live, 2)
+	fill(t, live.Store, want, 3)
+	must(t, errors.Join(archive.pass(8, live), archive.pass(8, heir)))
+	written := archive.packs()
+	_, err := history.HandOver(t.Context(), archive, 1, 2, 4, time.UnixMilli(archive.now))
+	// A later backup may yet be found.
+	if must(t, errors.Join(err, archive.pass(2, heir))); len(written) != 2 || !slices.Equal(archive.packs(), written) {
+		t.Fatalf("the archive had %v, and after the hand-over has %v", written, archive.packs())
+	}
+	must(t, errors.Join(heir.Expire(stretch(11).To), archive.pass(2, heir)))
+	if left := archive.packs(); len(left) > 0 {
+		t.Errorf("these will never expire: %v", left)
+	}
+}

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -197,11 +197,20 @@ func (c *catalog) stage(e *engine, changes edit) error {
 		return err
 	}
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.tableOptions)
-	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		if value := changes[key]; value == nil {
-			err = w.Delete([]byte(key))
+	type change struct {
+		key   string
+		value []byte
+	}
+	sorted := make([]change, 0, len(changes))
+	for key, value := range changes {
+		sorted = append(sorted, change{key, value})
+	}
+	slices.SortFunc(sorted, func(a, b change) int { return strings.Compare(a.key, b.key) })
+	for _, c := range sorted {
+		if c.value == nil {
+			err = w.Delete([]byte(c.key))
 		} else {
-			err = w.Set([]byte(key), value)
+			err = w.Set([]byte(c.key), c.value)
 		}
 		if err != nil {
 			break

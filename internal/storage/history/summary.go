@@ -9,10 +9,10 @@ import (
 	"example.com/freezeframe/internal/storage/column"
 )
 
-// maxPackedSummary is the size above which a summary is stored as it is. Only the
+// MaxPackedSummary is the size above which a summary is stored as it is. Only the
 // largest lanes have such summaries. Theirs cost the least for each report, and a
 // first ticket on a keynote would wait for hundreds of them to be unpacked.
-const maxPackedSummary = 64 << 10
+const MaxPackedSummary = 64 << 10
 
 // A summary that is not empty starts with one of these.
 const (
@@ -24,11 +24,11 @@ const (
 var (
 	packer = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(maxPackedSummary), zstd.WithEncoderConcurrency(2))
+			zstd.WithWindowSize(MaxPackedSummary), zstd.WithEncoderConcurrency(2))
 		return e
 	})
 	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxPackedSummary), zstd.WithDecoderConcurrency(0))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxPackedSummary), zstd.WithDecoderConcurrency(0))
 		return d
 	})
 )
@@ -37,7 +37,7 @@ func appendSummary(dst, summary []byte) []byte {
 	if len(summary) == 0 {
 		return dst
 	}
-	if len(summary) <= maxPackedSummary {
+	if len(summary) <= MaxPackedSummary {
 		if packed := packer().EncodeAll(summary, append(dst, summaryPacked)); len(packed)-len(dst) <= len(summary) {
 			return packed
 		}

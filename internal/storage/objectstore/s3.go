@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,6 +22,9 @@ import (
 
 // idleConnections are kept, as one ticket on an old keynote makes about so many requests at once.
 const idleConnections = 256
+
+// errNoLength keeps an answer that a proxy has chunked from passing for an empty object, which would count as damaged or as erased.
+var errNoLength = errors.New("the server's answer has no Content-Length")
 
 type bucket struct {
 	client       *s3.Client
@@ -94,7 +98,10 @@ func (b *bucket) Get(ctx context.Context, key string) (Info, io.ReadCloser, erro
 	if err != nil {
 		return Info{}, nil, explain(err)
 	}
-	return Info{Key: key, Size: aws.ToInt64(out.ContentLength), Version: aws.ToString(out.ETag)}, out.Body, nil
+	if out.ContentLength == nil {
+		return Info{}, nil, errors.Join(errNoLength, out.Body.Close())
+	}
+	return Info{Key: key, Size: *out.ContentLength, Version: aws.ToString(out.ETag)}, out.Body, nil
 }
 
 func (b *bucket) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
@@ -105,7 +112,13 @@ func (b *bucket) GetRange(ctx context.Context, key string, offset, size int64) (
 		return nil, explain(err)
 	}
 	defer out.Body.Close()
-	part := make([]byte, max(0, min(size, aws.ToInt64(out.ContentLength))))
+	// HTTP lets a server, or a proxy before it, send the whole object instead.
+	if offset > 0 && !strings.HasPrefix(aws.ToString(out.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
+		return nil, errors.New("the server ignores the Range header")
+	} else if out.ContentLength == nil {
+		return nil, errNoLength
+	}
+	part := make([]byte, max(0, min(size, *out.ContentLength)))
 	_, err = io.ReadFull(out.Body, part)
 	return part, err
 }
@@ -114,8 +127,10 @@ func (b *bucket) Stat(ctx context.Context, key string) (Info, error) {
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.key(key)})
 	if err != nil {
 		return Info{}, explain(err)
+	} else if out.ContentLength == nil {
+		return Info{}, errNoLength
 	}
-	return Info{Key: key, Size: aws.ToInt64(out.ContentLength), Version: aws.ToString(out.ETag)}, nil
+	return Info{Key: key, Size: *out.ContentLength, Version: aws.ToString(out.ETag)}, nil
 }
 
 func (b *bucket) List(ctx context.Context, folder, after string) (objects []Info, err error) {

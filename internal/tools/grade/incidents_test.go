@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
-	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
@@ -56,8 +55,8 @@ func (s *incidentScore) add(t *testing.T, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rooms := offline.New(offline.Options{})
-	if err := inParallel(m.Seats(), func(seat int) error { return addSeat(rooms, m, seat) }); err != nil {
+	rooms := replayOf(m)
+	if err := rooms.untilInParallel(math.MaxInt64); err != nil {
 		t.Fatal(err)
 	}
 	found, err := rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})

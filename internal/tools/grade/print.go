@@ -39,7 +39,9 @@ func (s *Sheet) Shortfalls() (missed []string) {
 	most("inconclusive", total.Inconclusive, mostUndecided)
 	least("start within 1 s", total.Start, leastStart)
 	most("provisional verdicts that blame someone innocent", total.Innocent, mostInnocent)
-	least("provisional sides right once the episode is over", total.Prompt, leastPrompt)
+	if !s.backlog {
+		least("provisional sides right once the episode is over", total.Prompt, leastPrompt)
+	}
 	for _, kind := range s.order {
 		least("right in "+kind, s.Kinds[kind].Right, leastRightOfKind)
 	}
@@ -99,5 +101,5 @@ func (m *Miss) String() string {
 	}
 	words := func(parts ...any) string { return strings.Join(strings.Fields(fmt.Sprintln(parts...)), " ") }
 	return fmt.Sprintf("%s %s, room %s, %s: true %s; said %s (%s%s)\n  %s", m.Flaw, t.Tag, t.Room, t.Participant,
-		words(t.Side, t.Cause, t.Culprit), words(v.Side, v.Cause, v.Culprit), cmp.Or(v.Rule, "refused"), start, v.Sentence)
+		words(t.Side, t.Cause, t.Culprit), words(v.Side, v.Cause, v.Culprit), cmp.Or(v.Branch, v.Rule, "refused"), start, v.Sentence)
 }

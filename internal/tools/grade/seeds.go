@@ -56,7 +56,7 @@ func Seeds(ctx context.Context, plan Plan) (*Sheet, error) {
 			}
 			seed := plan.FirstSeed + uint64(i%plan.Seeds) //nolint:gosec // not negative
 			room := plan.Kinds[i/plan.Seeds].Build(seed, plan.Options)
-			if err := sheets[i].room(ctx, room, plan.FinalOnly); err != nil {
+			if err := sheets[i].room(ctx, room, &plan); err != nil {
 				return fmt.Errorf("room %s: %w", room.Room.ID, err)
 			}
 			for j := range sheets[i].Misses {
@@ -68,7 +68,7 @@ func Seeds(ctx context.Context, plan Plan) (*Sheet, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	all := new(Sheet)
+	all := &Sheet{backlog: plan.Options.Backlog}
 	for i := range sheets {
 		all.add(&sheets[i])
 	}
@@ -93,25 +93,28 @@ func newReplay(s *scenario.Scenario, options offline.Options) *replay {
 	return r
 }
 
+// until adds what has been delivered by a time.
 func (r *replay) until(now int64) error {
-	var next report.Report
 	for _, s := range r.streams {
-		if s.Person.JoinedAt > now {
-			continue
-		}
-		if err := r.AddSession(s.Room.ID, &s.Person.Session); err != nil {
+		if err := r.advance(s, now); err != nil {
 			return err
-		}
-		for d, ok := s.Peek(); ok && d.At <= now; d, ok = s.Peek() {
-			if s.Next(&next); r.dropLate && d.At-d.End > lateAfter {
-				continue
-			}
-			if err := r.AddReport(s.Room.ID, s.Person.ID, &next); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+func (r *replay) advance(s *world.Stream, now int64) error {
+	if s.Person.JoinedAt > now {
+		return nil
+	}
+	var next report.Report
+	err := r.AddSession(s.Room.ID, &s.Person.Session)
+	for d, ok := s.Peek(); ok && d.At <= now && err == nil; d, ok = s.Peek() {
+		if s.Next(&next); !r.dropLate || d.At-d.End <= lateAfter {
+			err = r.AddReport(s.Room.ID, s.Person.ID, &next)
+		}
+	}
+	return err
 }
 
 // owed reports whether a report that ends by time t is yet to come, so that a cluster's verdict would be provisional.
@@ -148,9 +151,9 @@ func casesOf(s *scenario.Scenario) (cases []truth.Case) {
 	return cases
 }
 
-func (s *Sheet) room(ctx context.Context, room *scenario.Scenario, finalOnly bool) error {
+func (s *Sheet) room(ctx context.Context, room *scenario.Scenario, plan *Plan) error {
 	r := newReplay(room, offline.Options{})
-	if finalOnly {
+	if plan.FinalOnly {
 		return r.each(ctx, casesOf(room), s.Mark)
 	}
 	early, err := s.askEarly(ctx, r, room)
@@ -168,6 +171,9 @@ func (s *Sheet) room(ctx context.Context, room *scenario.Scenario, finalOnly boo
 		if s.kind(m.Kind()).Changed.note(final.Side != m.Verdict.Side) {
 			s.Misses = append(s.Misses, m)
 		}
+	}
+	if plan.Options.Backlog {
+		return nil
 	}
 	return s.handicap(ctx, room)
 }
@@ -217,26 +223,15 @@ func (s *Sheet) askEarly(ctx context.Context, r *replay, room *scenario.Scenario
 			if err != nil {
 				return nil, err
 			}
-			if q.ripe && !s.kind(kindOf(&q.Truth)).Prompt.note(rightSide(&q.Truth, v)) {
-				s.Misses = append(s.Misses, Miss{Flaw: NotPrompt, Case: q.Case, Verdict: v, AskedAt: now})
-			}
-			if q.Truth.Decidable && s.kind(kindOf(&q.Truth)).Innocent.note(q.blamesInnocent(v, sessions)) {
-				s.Misses = append(s.Misses, Miss{Flaw: Innocent, Case: q.Case, Verdict: v, AskedAt: now})
-			}
+			s.markEarly(Miss{Case: q.Case, Verdict: v, AskedAt: now}, q.ripe, func() []truth.Blame {
+				return truth.Guilty(q.room.Room, sessions, world.Span{From: q.Ticket.From, To: q.Ticket.To})
+			})
 			if v.Side != verdict.Inconclusive {
 				named = append(named, Miss{Flaw: Changed, Case: q.Case, Verdict: v, AskedAt: now})
 			}
 		}
 	}
 	return named, nil
-}
-
-func (q *question) blamesInnocent(v *verdict.Verdict, sessions []*world.Person) bool {
-	if v.Culprit == "" {
-		return false
-	}
-	guilty := truth.Truth{Also: truth.Guilty(q.room.Room, sessions, world.Span{From: q.Ticket.From, To: q.Ticket.To})}
-	return !right(&guilty, v)
 }
 
 func schedule(room *scenario.Scenario, questions map[int64][]question) {

@@ -46,6 +46,7 @@ type Tally struct {
 	RawClocks Share `json:"right_with_raw_clocks"`
 	NoLate    Share `json:"right_without_late_reports"`
 	// Changed is the provisional verdicts that name a side, and name another once all reports are in.
+	// In the mix it is those that are not right, as the benchmark counts them.
 	Changed Share `json:"provisional_changed"`
 	// Innocent is the provisional verdicts on decidable tickets that blame someone who cost the person nothing in the span.
 	Innocent Share `json:"provisional_innocent"`
@@ -109,6 +110,8 @@ type Sheet struct {
 	Sides  map[string]*Tally `json:"sides"`
 	Misses []Miss            `json:"-"`
 	order  []string
+	// backlog says that witnesses were held up at will, so that no share of provisional verdicts need be right.
+	backlog bool
 }
 
 func (s *Sheet) kind(name string) *Tally {
@@ -160,6 +163,17 @@ func (s *Sheet) Mark(c truth.Case, v *verdict.Verdict) {
 	s.side(c.Truth.Side).mark(&c.Truth, v)
 	for _, flaw := range s.kind(kindOf(&c.Truth)).mark(&c.Truth, v) {
 		s.Misses = append(s.Misses, Miss{Flaw: flaw, Case: c, Verdict: v})
+	}
+}
+
+// markEarly scores a provisional verdict. Ripe says that the episode is over, and the complainant's reports on it are saved.
+func (s *Sheet) markEarly(m Miss, ripe bool, guilty func() []truth.Blame) {
+	t, v := s.kind(m.Kind()), m.Verdict
+	if m.Flaw = NotPrompt; ripe && !t.Prompt.note(rightSide(&m.Truth, v)) {
+		s.Misses = append(s.Misses, m)
+	}
+	if m.Flaw = Innocent; m.Truth.Decidable && t.Innocent.note(v.Culprit != "" && !right(&truth.Truth{Also: guilty()}, v)) {
+		s.Misses = append(s.Misses, m)
 	}
 }
 

@@ -41,6 +41,24 @@ func TestRulesMeetTheTargets(t *testing.T) {
 	}
 }
 
+func TestABacklogBlamesNobodyInnocent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("judges a few thousand tickets")
+	}
+	kinds, err := scenario.Select("own-relay", "relay-overload", "camera-off", "sender-leaves", "sender-ticket", "lookalikes")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kinds, FirstSeed: 1, Seeds: 8, Options: scenario.Options{Backlog: true}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Saying inconclusive to everything would blame nobody too.
+	if total := sheet.Total(); total.Innocent.Of < 1000 || total.Innocent.Count > 0 || total.Prompt.Percent() < 75 {
+		t.Errorf("%d of %d blame someone innocent, and %v are right", total.Innocent.Count, total.Innocent.Of, total.Prompt)
+	}
+}
+
 func TestEveryDecidableCapturedTicketIsRight(t *testing.T) {
 	for dir, want := range map[string]struct{ decidable, undecidable int }{
 		"../../../testdata/captures":         {45, 1},

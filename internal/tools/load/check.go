@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -32,11 +33,16 @@ const (
 	checkTime   = 5 * time.Minute
 )
 
+var errCheckTime = errors.New("the checks have had their " + checkTime.String() + ", and this one was left out")
+
 // check verifies what can be verified at a bearable cost, and then counts the tickets, whose outcomes are now known.
 func (c *conductor) check(ctx context.Context, samples []crowd.Sample) {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	undone := func(what string, err error) {
+		if err != nil && ctx.Err() != nil {
+			err = errCheckTime
+		}
 		if err != nil {
 			c.result.Checks.Undone++
 			c.complain("checking %s: %s", what, tally.Reason(err))

@@ -4,11 +4,13 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/storage/recording"
@@ -33,6 +35,10 @@ func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, pun
 		evidence = apiclient.WithEvidence
 	}
 	export, err := c.api.ExportWith(ctx, room.ID, span, evidence)
+	// All parts ask for the keynote at once, and a node takes only a few exports of one room.
+	for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
+		export, err = c.api.ExportWith(ctx, room.ID, span, evidence)
+	}
 	if err != nil {
 		return nil, err
 	}

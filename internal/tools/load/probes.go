@@ -26,7 +26,7 @@ const (
 	probePatience           = 20 * time.Second
 )
 
-var errNever = errors.New("no such verdict came in " + probePatience.String())
+var errNever = errors.New("no such verdict came in time")
 
 // await asks about a person again and again, until the verdict is the one wanted.
 func (c *conductor) await(ctx context.Context, t truth.Ticket, poll, patience time.Duration, wanted func(*verdict.Verdict) bool) (*verdict.Verdict, error) {
@@ -104,7 +104,10 @@ func (c *conductor) probeFaults(ctx context.Context) {
 			left--
 			probes.Go(func() {
 				if began := time.UnixMilli(f.From); tally.Sleep(ctx, began) {
-					_, err := c.await(ctx, t.Ticket, faultPoll, probePatience, func(v *verdict.Verdict) bool { return answer.Accepts(string(v.Side), v.Culprit) })
+					v, err := c.await(ctx, t.Ticket, faultPoll, probePatience, func(v *verdict.Verdict) bool { return answer.Accepts(string(v.Side), v.Culprit) })
+					if err != nil && v != nil {
+						err = fmt.Errorf("after %v still %s by rule %s, for a true side of %s", probePatience, v.Side, v.Rule, answer.Side)
+					}
 					c.time(&c.result.RightVerdict, began, "time to right verdict", err)
 				}
 			})

@@ -39,7 +39,8 @@ func (c *checker) calls() {
 			c.Counts["calls unanswered"]++
 		}
 		if server := e.Ack.Server; server != 0 || e.Kind == record.Time && e.OK() {
-			c.hold(RightTime, server >= e.Start-clockSlack && server <= e.End+clockSlack, e, "the server's time is %d ms off", server-e.End)
+			right := func(at int64) bool { return at >= e.Start-clockSlack && at <= e.End+clockSlack }
+			c.hold(RightTime, right(server) || right(server-c.clockShift(e.Start, e.End)), e, "the server's time is %d ms off", server-e.End)
 		}
 	}
 	c.hold(Recovers, drained, c.events[len(c.events)-1], "the record ends before its closing audit")
@@ -48,7 +49,7 @@ func (c *checker) calls() {
 
 func (c *checker) refusal(e *record.Event) {
 	code := refusalCode(e)
-	if code == expiredCode {
+	if code == expiredCode || code == "unknown_room" {
 		c.hold(Expires, false, e, "%+v is refused too soon: %s", e.Question, e.Error)
 	}
 	_, err := strconv.Atoi(e.RetryAfter)
@@ -116,6 +117,16 @@ func (h *history) brokenEarlier(e *record.Event) bool {
 	return e.Status == 0 && e.Unread != 0 && slices.ContainsFunc(h.faults, func(f *record.Event) bool {
 		return e.Unread <= f.End && f.End < e.Start && slices.Contains(f.Fault.Restarted, e.Node)
 	})
+}
+
+// clockShift returns by how many ms all the cluster's clocks were ahead at some time between two moments. It then takes their time.
+func (h *history) clockShift(from, to int64) int64 {
+	for _, f := range h.faults {
+		if f.Fault.ClockShift != 0 && to >= f.Start && (from <= f.End || f.Fault.ClockShift > 0) {
+			return f.Fault.ClockShift
+		}
+	}
+	return 0
 }
 
 // faultBefore names the latest fault that had begun at a moment.

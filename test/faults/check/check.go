@@ -30,7 +30,7 @@ const (
 	OtherRooms    Promise = "other-rooms"     // other rooms decide a small call's verdict, stay anonymous, and are in its export
 	Incidents     Promise = "incidents"       // final incidents are those that diagnose gives
 	Webhook       Promise = "webhook"         // each is posted, signed, as it opens and ends, at least once
-	GoClient      Promise = "go-client"       // the Go client delivers each report once, and what it counts as saved is there
+	Clients       Promise = "clients"         // a client library delivers each report once, as it was measured, and what it counts as saved is there
 	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names, and a person is found among all rooms
 	Erased        Promise = "erased"          // an erased room or name is never served again
 	Expires       Promise = "expires"         // a span is refused once it has expired, and no sooner
@@ -42,12 +42,13 @@ const (
 	Recovers      Promise = "recovers"        // no process crashes, and service resumes when the faults end
 	Prompt        Promise = "prompt"          // with one process away, tickets are answered within 2 s
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
+	Overload      Promise = "overload"        // an overloaded cluster goes on saving, and service is normal within 10 s of the end
 	Archive       Promise = "archive"         // an archive that fails stops neither reports nor recent tickets
 )
 
 var promises = []Promise{
-	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, GoClient, Understood, Erased, Expires, Restores,
-	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Archive,
+	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Clients, Understood, Erased, Expires, Restores,
+	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Overload, Archive,
 }
 
 // All in ms.
@@ -67,7 +68,7 @@ type Options struct {
 	Binary, Dir string
 	// OldBinary is the oracle for the verdicts of release 1.0.0, in a run that began with it.
 	OldBinary string
-	// Timed makes Prompt, Seamless and Archive promises. Otherwise the first two are only figures.
+	// Timed makes Prompt, Seamless, Overload and Archive promises. Otherwise the first two are only figures.
 	Timed bool
 }
 
@@ -108,6 +109,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 	c.availability()
 	c.library()
 	c.archive()
+	c.overload()
 	for _, id := range slices.Sorted(maps.Keys(h.rooms)) {
 		r := h.rooms[id]
 		c.acks(r)
@@ -122,7 +124,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.otherRooms(r)
 		err = errors.Join(err, c.evidence(r))
 	}
-	return c.Result, errors.Join(err, c.digests(), c.incidents(), c.replays())
+	return c.Result, errors.Join(err, c.libraryTickets(), c.digests(), c.incidents(), c.replays())
 }
 
 // hold notes one test of a promise, at the call e.

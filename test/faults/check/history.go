@@ -34,6 +34,8 @@ type made struct {
 	hash     uint32
 	late     bool // by the closing export
 	unowed   bool
+	// loose says that it has no time exchange, so that its neighbours place it.
+	loose bool
 }
 
 type session struct {
@@ -46,6 +48,7 @@ type session struct {
 	// nameErasure is that of its participant's name.
 	nameErasure delivery
 	reports     []*made // by seq
+	refused     refusals
 	// late and joined are by the closing export.
 	late   bool
 	joined int64
@@ -85,14 +88,14 @@ type history struct {
 	// upgraded is when the last process of release 1.0.0 was surely gone, if there was one.
 	upgraded int64
 	// absences are the faults and steps in which one process alone was away.
-	absences []*record.Event
-	outages  []span
+	absences           []*record.Event
+	outages, overloads []span
 }
 
 func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
 
 func index(events []*record.Event) (*history, error) {
-	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events)}
+	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events), overloads: findOverloads(events)}
 	h.fleets, h.keepLocal = map[string][]*room{}, events[0].Run.KeepLocal
 	drained := false
 	for _, e := range events {
@@ -118,13 +121,16 @@ func index(events []*record.Event) (*history, error) {
 			if m.hash, err = record.Hash(e.Report); err != nil {
 				return nil, err
 			}
-			m.seq = parsed.Seq
+			m.seq, m.loose = parsed.Seq, len(parsed.Clock) == 0
 			s := r.sessions[e.Session]
 			at, _ := s.find(m.seq)
 			s.reports = slices.Insert(s.reports, at, m)
 		case record.Post, record.Stream:
 			for _, seq := range e.Seqs {
 				r.sessions[e.Session].report(seq).note(e)
+			}
+			if overloadRefusal(e) {
+				r.sessions[e.Session].refused.note(e.End)
 			}
 			if e.Kind == record.Post && e.OK() {
 				r.posts = append(r.posts, e)

@@ -37,6 +37,25 @@ func (c *checker) punctual(rooms []*room) bool {
 	return true
 }
 
+// rejudged reports whether the rooms' last report came so long before the list that their incidents must have been judged again since.
+func rejudged(rooms []*room, list *record.Event) bool {
+	const within = 45_000 // ms
+	for _, r := range rooms {
+		for _, s := range r.sessions {
+			if slices.ContainsFunc(s.reports, func(m *made) bool { return m.acked > list.Start-within }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// deliveredLately reports whether an incident was long over when its room was registered, and that too soon before the list for it to be judged.
+func deliveredLately(r *room, i record.Incident, list *record.Event) bool {
+	registered := r.sessions["s-0"].sent
+	return i.Start < registered-(list.Start-list.Question.To) && registered >= list.Question.To
+}
+
 // incidents holds the closing list of incidents against diagnose on the clients' own reports, and against the webhook's posts. It follows digests.
 func (c *checker) incidents() error {
 	at := slices.IndexFunc(c.events, func(e *record.Event) bool { return e.Kind == record.Incidents })
@@ -62,22 +81,48 @@ func (c *checker) incidents() error {
 		if r := c.rooms[roomKey(&record.Event{Room: got.Room})]; r != nil && c.rooms[roomKey(&record.Event{Room: got.Room, Life: 1})] == nil {
 			c.hold(Erased, !r.erasure.mustShow(list), list, "%+v is of a room that was erased", got)
 		}
-		if rooms := c.scope(got); rooms != nil && got.Status != "provisional" && c.punctual(rooms) {
+		if rooms := c.scope(got); rooms != nil && got.Status != "provisional" && (c.punctual(rooms) || rejudged(rooms, list)) {
 			want := offline[got.ID]
 			want.Status = got.Status
 			c.hold(Incidents, got == want, list, "the cluster has %+v, and diagnose gives %+v", got, want)
-			c.Counts["incidents held against diagnose: "+got.Side]++
+			c.Counts["incidents held against diagnose: "+got.Side+", "+got.Status]++
 		}
 	}
 	for _, want := range offline {
-		if rooms := c.scope(want); rooms != nil && want.Start < list.Question.To && (c.punctual(rooms) || len(rooms) > 1) {
+		if rooms := c.scope(want); rooms != nil && want.Start < list.Question.To && !deliveredLately(rooms[0], want, list) && (c.punctual(rooms) || len(rooms) > 1) {
 			c.hold(Incidents, listed[want.ID], list, "diagnose gives %+v, and the cluster has no such incident", want)
 		}
 	}
-	if list.All {
+	if c.named(list); list.All {
 		c.hooks(list)
 	}
 	return nil
+}
+
+// named checks that the incident that a verdict names blames the same culprit at the same time, and that a final one is named.
+// An id that is not in the closing list may have been withdrawn.
+func (c *checker) named(list *record.Event) {
+	// An incident lasts until its culprit has been well for so long, in ms.
+	const lull = 5000
+	listed := map[string]record.Incident{}
+	for _, i := range list.Incidents {
+		listed[i.ID] = i
+	}
+	for _, r := range c.rooms {
+		for _, e := range r.tickets {
+			v := e.Verdict
+			same := func(i record.Incident, slack int64) bool {
+				return i.Side == v.Side && i.Culprit == v.Culprit && (i.Room == "" || i.Room == r.id) && i.Start-slack < v.End && (i.End == 0 || v.Start < i.End+slack)
+			}
+			if i, found := listed[v.Incident]; found {
+				c.hold(Incidents, same(i, lull), e, "%+v blames %s %q in %d..%d, and names %+v", e.Question, v.Side, v.Culprit, v.Start, v.End, i)
+				c.Counts["verdicts that name an incident"]++
+			}
+			if len(e.Incidents) > 0 && same(e.Incidents[0], 0) {
+				c.hold(Incidents, v.Incident != "", e, "%+v does not name %+v", e.Question, e.Incidents[0])
+			}
+		}
+	}
 }
 
 // hooks checks that posts are signed, that a repeat is the same event, and that each fleet's incident was opened and then ended.

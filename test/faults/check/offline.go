@@ -77,16 +77,50 @@ func (c *checker) digest(e *record.Event, onTime, all string) {
 	c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)
 	c.hold(FinalStands, v.Status != "revised" || (mayBeLate || othersMayBeLate) && v.Late > 0 || mayBeErased, e,
 		"%+v is revised, with late = %d, though it reads nothing late", q, v.Late)
+	if v.Status != "revised" || r.fleet != "" {
+		return
+	}
+	least, most := r.lateIn(e)
+	c.hold(FinalStands, least <= v.Late && v.Late <= most, e, "%+v has late = %d, and must have from %d to %d", q, v.Late, least, most)
+	if v.Earlier.Digest != "" {
+		c.hold(FinalStands, v.Earlier.Digest == onTime, e, "%+v overturns %s, and diagnose gives %q on what was on time", q, v.Earlier.Digest, onTime)
+		c.Counts["revised verdicts that show the final one"]++
+	}
+}
+
+// lateIn bounds the late reports and sessions that a ticket's verdict reads. A lane with many counts them by whole seconds.
+func (r *room) lateIn(e *record.Event) (least, most int) {
+	since, until := e.Question.From-readsBefore, e.Question.To+readsAfter
+	see := func(d delivery, at int64, late bool) {
+		if late && d.mustShow(e) && at >= since+placeSlack && at < until-placeSlack {
+			least++
+		}
+		if late && d.mayShow(e) && at >= since-1000 && at < until+1000 {
+			most++
+		}
+	}
+	for _, s := range r.sessions {
+		see(s.delivery, s.joined, s.late)
+		before, loose := most, 0
+		for _, m := range s.reports {
+			if see(m.delivery, m.end, m.late); m.loose {
+				loose++
+			}
+		}
+		// A late neighbour may move a loose report, which then counts where it was and where it is.
+		most += 2 * (most - before) * loose
+	}
+	return least, most
 }
 
 // reading says whether all that a ticket's verdict reads was acknowledged before it, and whether any of that was late.
 func (r *room) reading(e *record.Event) (complete, mustBeLate, mayBeLate bool) {
 	complete = true
-	until := e.Question.To + readsAfter
+	since, until := e.Question.From-readsBefore, e.Question.To+readsAfter
 	see := func(d delivery, at int64, late bool) {
 		if at < until+placeSlack {
 			complete = complete && d.mustShow(e)
-			mustBeLate = mustBeLate || late && d.mustShow(e) && at < until-placeSlack
+			mustBeLate = mustBeLate || late && d.mustShow(e) && at < until-placeSlack && at >= since+placeSlack
 			mayBeLate = mayBeLate || late && d.mayShow(e)
 		}
 	}

@@ -97,7 +97,7 @@ func (c *checker) sessions(r *room, e *record.Event) {
 			want.Name = ""
 		}
 		if want.JoinedAt == 0 {
-			c.hold(RightTime, got.JoinedAt >= s.sent-clockSlack && got.JoinedAt-clockSlack <= s.acked, e,
+			c.hold(RightTime, got.JoinedAt >= s.sent-clockSlack+min(0, c.clockShift(s.sent, s.acked)) && got.JoinedAt-clockSlack <= s.acked, e,
 				"%s, registered in %d..%d, joined at %d", s.ID, s.sent, s.acked, got.JoinedAt)
 			if want.JoinedAt = got.JoinedAt; r.audited && s.mustShow(e) {
 				want.JoinedAt = s.joined

@@ -14,6 +14,7 @@ const owedAfter = 5000
 func (c *checker) coverage(r *room) {
 	for _, e := range r.tickets {
 		least, most, owing := 0, 0, 0
+		now := e.Start + min(0, c.clockShift(e.Start, e.End))
 		for _, s := range r.sessions {
 			owes := false
 			for _, m := range s.reports {
@@ -25,10 +26,11 @@ func (c *checker) coverage(r *room) {
 				case m.mayShow(e):
 					most++
 				default:
-					owes = owes || !m.unowed && s.mustShow(e) && m.end < e.Start-owedAfter && m.end >= e.Question.From+1000
+					owes = owes || !m.unowed && s.mustShow(e) && m.end < now-owedAfter && m.end >= e.Question.From+1000
 				}
 			}
-			if owes {
+			// A first report is due a second after the join, though it may end sooner.
+			if owes && s.joined+1000 < e.Question.To {
 				owing++
 			}
 		}

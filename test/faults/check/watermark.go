@@ -24,7 +24,7 @@ func findOutages(events []*record.Event) (outages []span) {
 	var failures []span
 	acks := []int64{never}
 	for _, e := range events {
-		if e.Kind != record.Post && e.Kind != record.Stream || e.Status == http.StatusNotFound {
+		if !e.Delivers() || e.Status == http.StatusNotFound {
 			continue
 		} else if e.OK() {
 			acks = append(acks, e.End)
@@ -52,9 +52,12 @@ func findOutages(events []*record.Event) (outages []span) {
 }
 
 // served returns the most time for which the service can have taken reports between two moments.
-func (h *history) served(from, to int64) int64 {
+func (h *history) served(from, to int64) int64 { return outside(h.outages, from, to) }
+
+// outside returns how much of the time between two moments is in none of the spans, which must not overlap.
+func outside(spans []span, from, to int64) int64 {
 	total := to - from
-	for _, o := range h.outages {
+	for _, o := range spans {
 		total -= max(0, min(o.to, to)-max(o.from, from))
 	}
 	return total
@@ -63,7 +66,8 @@ func (h *history) served(from, to int64) int64 {
 // waited returns for how long the service had waited for a report at a moment, and false if the report never held the watermark.
 func (h *history) waited(s *session, m *made, at int64) (int64, bool) {
 	// The watermark may have passed a joiner's first reports before the cluster heard of it.
-	return h.served(max(m.end, s.sent), at), !m.unowed && (s.founder || m.end > s.acked)
+	from := max(m.end, s.sent)
+	return min(h.served(from, at), outside(h.overloads, from, at), outside(s.refused.noticed, from, at)), !m.unowed && (s.founder || m.end > s.acked)
 }
 
 // watermarks checks that each verdict's status follows from its watermark, and that this has passed no unsent report too soon.
@@ -73,7 +77,7 @@ func (c *checker) watermarks(r *room) {
 		if passed := v.Watermark >= e.Question.To+readsAfter; e.Kind == record.Ticket {
 			c.hold(NotEarly, (passed && len(v.Waiting.Relays) == 0) == (v.Status != "provisional"), e, "%+v is %s at the watermark %d", e.Question, v.Status, v.Watermark)
 		}
-		c.hold(NotEarly, v.Watermark <= e.End+clockSlack, e, "the watermark %d is in the future", v.Watermark)
+		c.hold(NotEarly, v.Watermark <= e.End+clockSlack+max(0, c.clockShift(e.Start, e.End)), e, "the watermark %d is in the future", v.Watermark)
 		for _, s := range r.sessions {
 			for _, m := range s.reports {
 				if m.mayShow(e) {

@@ -33,6 +33,8 @@ type Conditions struct {
 	// On connections that this process dials, bytes to the addresses in Mute wait, and so do bytes from those in Deaf.
 	Mute, Deaf []string
 	Disk       lossy.Condition
+	// ApplyTakes is added to each entry of the log that a copy applies.
+	ApplyTakes time.Duration
 }
 
 var current atomic.Pointer[Conditions]
@@ -60,6 +62,13 @@ func Install() (now func() time.Time, dial func(context.Context, string) (net.Co
 		return link.Dial(ctx, addr,
 			func() bool { return slices.Contains(current.Load().Mute, addr) },
 			func() bool { return slices.Contains(current.Load().Deaf, addr) })
+	}
+}
+
+// BeforeApply is called for each entry, by a patch that the harness makes in its builds.
+func BeforeApply() {
+	if c := current.Load(); c != nil && c.ApplyTakes > 0 {
+		time.Sleep(c.ApplyTakes)
 	}
 }
 

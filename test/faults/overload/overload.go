@@ -68,15 +68,15 @@ type load struct {
 var Scenarios = []string{"liar", "tickets", "exports", "runaway", "reports", "both", "streams", "triple", "quarter", "cut"}
 
 // Run returns the ways in which three nodes fall short in the scenarios. The floods share a cluster, and each live scenario has its own.
-func Run(ctx context.Context, binary, dir string, scenarios []string, out io.Writer) (err error) {
+func Run(ctx context.Context, binary, dir string, port int, scenarios []string, out io.Writer) (err error) {
 	if floods := slices.DeleteFunc(slices.Clone(scenarios), func(name string) bool { return liveScenarios[name] != nil }); len(floods) > 0 {
-		config := rig.Config{Binary: binary, Dir: dir, Env: []string{"GOMAXPROCS=1"}, NodeFlags: []string{"--shards=6", "--seal-every=5s", "--lateness=" + lateness.String()}}
+		config := rig.Config{Binary: binary, Dir: dir, Port: port, Env: []string{"GOMAXPROCS=1"}, NodeFlags: []string{"--shards=6", "--seal-every=5s", "--lateness=" + lateness.String()}}
 		err = onCluster(ctx, config, out, func(t *trial, ctx context.Context) error { return t.floods(ctx, floods) })
 	}
 	for _, name := range scenarios {
 		if scenario := liveScenarios[name]; scenario != nil {
 			fmt.Fprintln(out, name)
-			config := rig.Config{Binary: binary, Dir: filepath.Join(dir, name), Edges: 1, NodeFlags: []string{"--shards=6", "--seal-every=10s"}}
+			config := rig.Config{Binary: binary, Dir: filepath.Join(dir, name), Port: port, Edges: 1, NodeFlags: []string{"--shards=6", "--seal-every=10s"}}
 			err = errors.Join(err, os.Mkdir(config.Dir, 0o700), onCluster(ctx, config, out, scenario))
 		}
 	}

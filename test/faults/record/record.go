@@ -17,34 +17,38 @@ import (
 )
 
 // Version is that of the file's format.
-const Version = 2
+const Version = 3
 
 // Kind says what an event is.
 type Kind string
 
 // Calls, one event for each attempt at one process.
 const (
-	Register      Kind = "register"       // Sessions
-	Post          Kind = "post"           // Session, Seqs, Ack
-	Stream        Kind = "stream"         // the same over a WebSocket, whose Ack has no counts
-	Ticket        Kind = "ticket"         // Question, Verdict, View, All. With Text, that was asked, and Question is what it means
-	Timeline      Kind = "timeline"       // Question, Step, View, Verdict.Watermark
-	Moment        Kind = "moment"         // the same for the one second of Question
-	Person        Kind = "person"         // the same for Question.Participant
-	Episodes      Kind = "episodes"       // Question, View, Verdict.Watermark
-	Names         Kind = "names"          // View
-	Witnesses     Kind = "witnesses"      // Question, and a View of witnesses.csv
-	Stays         Kind = "stays"          // Question.Participant, and those of their Sessions in all rooms that are in Room
-	Evidence      Kind = "evidence"       // Text is the room's export with evidence=relays
-	LibraryExport Kind = "library-export" // an Export of a room whose sessions use the Go client
-	Erase         Kind = "erase"          // the name of Question.Participant, or else the room
-	Issue         Kind = "issue"          // Text is the id of the verdict that was kept, and Hash sums up its bytes
-	Recall        Kind = "recall"         // the same, as it was given later
-	Backup        Kind = "backup"         // Text is the path of its file
-	Export        Kind = "export"         // Sessions, Lines
-	Incidents     Kind = "incidents"      // Incidents, of which those that start before Question.To must be there. All says that there was a webhook
-	Setting       Kind = "setting"        // a change of the lane size
-	Time          Kind = "time"           // Ack.Server
+	Register         Kind = "register"          // Sessions
+	Post             Kind = "post"              // Session, Seqs, Ack
+	Stream           Kind = "stream"            // the same over a WebSocket, whose Ack has no counts
+	Ticket           Kind = "ticket"            // Question, Verdict, View, All. With Text, that was asked, and Question is what it means. With Incidents, it should name that one
+	Timeline         Kind = "timeline"          // Question, Step, View, Verdict.Watermark
+	Moment           Kind = "moment"            // the same for the one second of Question
+	Person           Kind = "person"            // the same for Question.Participant
+	Episodes         Kind = "episodes"          // Question, View, Verdict.Watermark
+	Names            Kind = "names"             // View
+	Witnesses        Kind = "witnesses"         // Question, and a View of witnesses.csv
+	Stays            Kind = "stays"             // Question.Participant, and those of their Sessions in all rooms that are in Room
+	Evidence         Kind = "evidence"          // Text is the room's export with evidence=relays
+	LibraryExport    Kind = "library-export"    // an Export of a room whose sessions use a client library
+	LibraryRecording Kind = "library-recording" // Text is such a room's export, once all is saved
+	LibraryTicket    Kind = "library-ticket"    // a Ticket that follows it
+	Flood            Kind = "flood"             // Session: a batch whose reports are not recorded
+	FloodCount       Kind = "flood-count"       // a Ticket on all of those, of which Ack.Saved were acknowledged and no others sent
+	Erase            Kind = "erase"             // the name of Question.Participant, or else the room
+	Issue            Kind = "issue"             // Text is the id of the verdict that was kept, and Hash sums up its bytes
+	Recall           Kind = "recall"            // the same, as it was given later
+	Backup           Kind = "backup"            // Text is the path of its file
+	Export           Kind = "export"            // Sessions, Lines
+	Incidents        Kind = "incidents"         // Incidents, of which those that start before Question.To must be there. All says that there was a webhook
+	Setting          Kind = "setting"           // a change of the lane size
+	Time             Kind = "time"              // Ack.Server
 )
 
 // Events that are no call.
@@ -52,7 +56,8 @@ const (
 	Begin   Kind = "begin"   // Run
 	Made    Kind = "made"    // Session, Report. End is the true end of its interval
 	Hook    Kind = "hook"    // a post to the webhook that was taken: Session is its id, Text its type, and Incidents has its one
-	Library Kind = "library" // Session, Ack.Saved, Error: what the Go client had counted by End
+	Script  Kind = "script"  // Text names a room's client library, and Lines are what it is given to report
+	Library Kind = "library" // Session, Ack.Saved, Error: what that library had counted by End
 	Fault   Kind = "fault"   // Fault, from Start until the cluster was whole again
 	Step    Kind = "step"    // Fault: one restart of a rolling restart
 	Stuck   Kind = "stuck"   // Error: what did not happen although all faults had ended
@@ -107,6 +112,9 @@ type Event struct {
 // OK reports whether a call succeeded.
 func (e *Event) OK() bool { return e.Status == 200 }
 
+// Delivers reports whether a call sent reports.
+func (e *Event) Delivers() bool { return e.Kind == Post || e.Kind == Stream || e.Kind == Flood }
+
 // Run is what the checker must know of the set-up.
 type Run struct {
 	Version  int    `json:"version"`
@@ -128,6 +136,12 @@ type Trouble struct {
 	Graceful bool `json:"graceful,omitzero"`
 	// Archive says that from Start to Until the archive failed, and nothing else did.
 	Archive bool `json:"archive,omitzero"`
+	// Overload says that from Start to Until the cluster had more to do than it could.
+	Overload bool `json:"overload,omitzero"`
+	// Shards is how many it had then.
+	Shards int `json:"shards,omitzero"`
+	// ClockShift is by how many ms all the cluster's clocks were ahead.
+	ClockShift int64 `json:"clock_shift,omitzero"`
 	// Restarted holds the URLs of the processes that ended during a Fault and were started again.
 	Restarted []string `json:"restarted,omitzero"`
 }
@@ -156,7 +170,13 @@ type Verdict struct {
 	Watermark    int64  `json:"watermark"`
 	Digest       string `json:"digest"`
 	Late         int    `json:"late,omitzero"`
-	Coverage     struct {
+	Start        int64  `json:"start,omitzero"`
+	End          int64  `json:"end,omitzero"`
+	Incident     string `json:"incident,omitzero"`
+	Earlier      struct {
+		Digest string `json:"digest"`
+	} `json:"earlier,omitzero"`
+	Coverage struct {
 		Reports         int `json:"reports"`
 		Expected        int `json:"expected"`
 		MissingSessions int `json:"missing_sessions"`
@@ -190,8 +210,9 @@ type Line struct {
 	Seq     int64  `json:"n"`
 	Hash    uint32 `json:"h,omitzero"`
 	Late    bool   `json:"late,omitzero"`
-	// Mark is the uplink_kbps of a report in a LibraryExport.
+	// Mark is the rtt_ms of a report in a LibraryExport, and Last its last.
 	Mark int64 `json:"mark,omitzero"`
+	Last bool  `json:"last,omitzero"`
 }
 
 // NoSeq marks a session's line.
@@ -207,6 +228,24 @@ func Hash(text []byte) (uint32, error) {
 		delete(fields, added)
 	}
 	return hashOf(fields)
+}
+
+// HashCounts sums up the fields of a report that every client library passes on as they were measured.
+func HashCounts(text []byte) (uint32, error) {
+	var counts struct {
+		Relay          string
+		Sent, Received []struct {
+			Track, From, Kind, Limited     string
+			Packets, Lost, Frames, Freezes *int
+			FramesDecoded                  *int `json:"frames_decoded"`
+			FreezeMs                       *int `json:"freeze_ms"`
+			ConcealedMs                    *int `json:"concealed_ms"`
+		}
+	}
+	if err := json.Unmarshal(text, &counts); err != nil {
+		return 0, err
+	}
+	return hashOf(counts)
 }
 
 func hashOf(value any) (uint32, error) {

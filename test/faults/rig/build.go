@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,8 +12,14 @@ import (
 	"example.com/freezeframe/internal/tools/launch/launchtest"
 )
 
-// Patch replaces some text in a source file, for one build only. It adds Appendix at the file's end.
-type Patch struct{ File, Old, New, Appendix string }
+// Patch replaces some text in a source file, for one build only. It adds Appendix at the file's end, and any Import.
+type Patch struct{ File, Old, New, Appendix, Import string }
+
+// ApplyHook lets Conditions slow the applying of the log, which the product has no hook for.
+var ApplyHook = Patch{
+	File: "internal/cluster/multiraft/apply.go", Old: "g.begin(e.GetIndex())", New: "hook.BeforeApply()\ng.begin(e.GetIndex())",
+	Import: "example.com/freezeframe/test/faults/hook",
+}
 
 // Build makes dir/freezeframe with the fault hooks and the patches, and returns its path. It must run inside the module.
 func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
@@ -29,6 +36,9 @@ func Build(ctx context.Context, dir string, patches ...Patch) (string, error) {
 		}
 		if n := strings.Count(string(text), p.Old); n != 1 {
 			return "", fmt.Errorf("%s holds %q %d times, not once: the patch is out of date", p.File, p.Old, n)
+		}
+		if p.Import != "" {
+			text = bytes.Replace(text, []byte("import ("), fmt.Appendf(nil, "import (%q;", p.Import), 1)
 		}
 		if err := os.WriteFile(patched, []byte(strings.Replace(string(text), p.Old, p.New, 1)+p.Appendix), 0o600); err != nil {
 			return "", err

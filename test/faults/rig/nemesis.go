@@ -68,6 +68,16 @@ var faults = map[string]fault{
 	"stale-clean-majority": {1, (*Nemesis).staleCleanMajority},
 	"stale-clean-disk":     {2, (*Nemesis).staleCleanDisk},
 	Upgrade:                {0, (*Nemesis).upgrade},
+	"slow-apply":           {2, (*Nemesis).slowApply},
+	"starve":               {2, (*Nemesis).starve},
+	"cut-edge":             {1, (*Nemesis).cutEdge},
+	"overload":             {1, overload(false)},
+	"overload-and-power":   {1, overload(true)},
+	"vouch-beside-dead":    {1, (*Nemesis).vouchBesideDead},
+	"vouch-blackout":       {1, (*Nemesis).vouchBlackout},
+	"vouch-two-lost":       {1, (*Nemesis).vouchTwoLost},
+	"clocks-back":          {1, (*Nemesis).clocksBack},
+	Leap:                   {0, (*Nemesis).leap},
 	"backup":               {2, (*Nemesis).backUp},
 }
 
@@ -114,6 +124,8 @@ type Nemesis struct {
 	Record   *record.Writer
 	// CutOffClients parts all clients from the cluster while it is set.
 	CutOffClients *atomic.Bool
+	// OpenSurge registers a flood of reports and a large live room, and returns what plays them for so long.
+	OpenSurge func(ctx context.Context, rng *rand.Rand, floodFor, crowdFor time.Duration) (play func())
 	// Bucket is the cluster's archive, if it has one.
 	Bucket *bucket.Server
 	// Backups are those that faults have taken.
@@ -146,7 +158,9 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 	}
 	err = faults[name].do(n)
 	n.CutOffClients.Store(false)
-	n.set(healthy, n.all()...)
+	if name != Leap {
+		n.set(healthy, n.all()...)
+	}
 	signal(syscall.SIGCONT, n.all()...)
 	if err == nil {
 		err = n.waitWhole(ctx)

@@ -135,10 +135,13 @@ func (r *Rig) waitWhole(ctx context.Context) error {
 
 // member asks another node to drain, remove or replace one.
 func (r *Rig) member(ctx context.Context, p *Process, action string) error {
-	return eventually(ctx, func() error {
-		_, err := r.Call(ctx, http.MethodPost, r.others(p)[0], "/v1/nodes/"+p.peer+"/"+action)
-		return err
-	})
+	return eventually(ctx, func() error { return r.act(ctx, r.others(p)[0], p, action) })
+}
+
+// act gives one process an operator's command about a node.
+func (r *Rig) act(ctx context.Context, at, p *Process, action string) error {
+	_, err := r.Call(ctx, http.MethodPost, at, "/v1/nodes/"+p.peer+"/"+action)
+	return err
 }
 
 func (r *Rig) others(p *Process) []*Process {

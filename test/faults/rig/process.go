@@ -66,6 +66,9 @@ func (r *Rig) arguments(p *Process) []string {
 	if p.dir == "" {
 		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
 	}
+	if !p.old {
+		shared = append(shared, r.NewFlags...)
+	}
 	if r.Webhook != "" && !p.old {
 		shared = append(shared, "--webhook", r.Webhook)
 	}

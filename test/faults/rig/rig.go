@@ -34,6 +34,8 @@ type Config struct {
 	Edges int
 	// Env goes into every process's environment.
 	EdgeFlags, NodeFlags, Env []string
+	// NewFlags are for nodes too, but unknown to the OldBinary.
+	NewFlags []string
 	// Webhook, if set, is the URL to which nodes of this release post their incidents.
 	Webhook string
 	// OnCrash hears of a process that ended without being told to.

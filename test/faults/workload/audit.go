@@ -16,7 +16,8 @@ import (
 const drainPatience = 3 * time.Minute
 
 // Finish has every client deliver all that it holds. It then exports every room from every process, and asks every question once more.
-func (w *Workload) Finish(ctx context.Context) {
+// It reports whether all was delivered.
+func (w *Workload) Finish(ctx context.Context) (drained bool) {
 	defer w.http.CloseIdleConnections()
 	defer w.abort()
 	ctx, cancel := context.WithTimeout(ctx, drainPatience)
@@ -24,11 +25,12 @@ func (w *Workload) Finish(ctx context.Context) {
 	context.AfterFunc(ctx, w.abort)
 	w.finish()
 	ended := record.Now()
+	w.ended = ended
 	w.clients.Wait()
 	w.agents.Wait()
 	if ctx.Err() != nil {
 		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "clients could not deliver all their reports"})
-		return
+		return false
 	}
 	w.Record.Add(&record.Event{Kind: record.Drained, Start: record.Now()})
 	w.eachRoom(func(r *room, turn int) error {
@@ -41,6 +43,15 @@ func (w *Workload) Finish(ctx context.Context) {
 		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
 	w.auditIncidents(ctx, ended)
+	return true
+}
+
+// AuditAgain exports and asks about every room once more. It follows Finish.
+func (w *Workload) AuditAgain(ctx context.Context) {
+	defer w.http.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	w.eachRoom(func(r *room, turn int) error { return w.audit(ctx, r, turn, 1, w.ended) })
 }
 
 // AuditRestored exports and asks about every room that was registered before a backup, at a cluster restored from it. It follows Finish.

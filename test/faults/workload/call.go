@@ -141,7 +141,8 @@ func (w *Workload) exportAs(ctx context.Context, e *record.Event) *record.Event 
 				Type string
 				Seq  int64
 				Late bool
-				Mark int64 `json:"uplink_kbps"`
+				Last bool
+				Mark int64 `json:"rtt_ms"`
 			}
 			if err := json.Unmarshal(text, &line); err != nil {
 				return err
@@ -152,7 +153,7 @@ func (w *Workload) exportAs(ctx context.Context, e *record.Event) *record.Event 
 				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: record.NoSeq, Late: line.Late})
 			case line.Type != "report":
 			case e.Kind == record.LibraryExport:
-				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: line.Seq, Mark: line.Mark})
+				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: line.Seq, Hash: must(record.HashCounts(text)), Mark: line.Mark, Last: line.Last})
 			default:
 				e.Lines = append(e.Lines, record.Line{Session: line.ID, Seq: line.Seq, Hash: must(record.Hash(text)), Late: line.Late})
 			}

@@ -95,6 +95,10 @@ func (c *client) run(ctx context.Context, from int64) {
 	defer c.depart()
 	c.begin(from)
 	var held batch
+	every := followUpEvery
+	if c.room.crowd {
+		every = crowdFollowUpEvery
+	}
 	for seq := int64(0); ctx.Err() == nil; seq++ {
 		end := c.firstEnd + seq*1000
 		sleep(ctx, time.Until(time.UnixMilli(end+c.lag)))
@@ -119,7 +123,7 @@ func (c *client) run(ctx context.Context, from int64) {
 			c.deliver(ctx, held)
 			held = batch{}
 			// An agent elsewhere asks about this very report, the moment it is acknowledged.
-			if q := c.room.question(c.seat%askedSeats, (end-c.room.start)/spanLength); (int(seq)+c.seat)%followUpEvery == 0 {
+			if q := c.room.question(c.seat%askedSeats, (end-c.room.start)/spanLength); (int(seq)+c.seat)%every == 0 {
 				node := c.node(c.turn + 1 + int(seq)%2)
 				c.agents.Go(func() { c.ticket(ctx, node, c.room, q) })
 			}
@@ -151,7 +155,7 @@ func (c *client) holds(end int64, reports int) bool {
 	return c.habit == sleeper && end > c.eventAt && end < c.eventAt+c.Lateness.Milliseconds()*int64(2+c.seat%2)
 }
 
-func (c *client) make(seq int64, last bool) report.Report {
+func (c *client) stamped(seq int64, last bool) report.Report {
 	end := c.firstEnd + seq*1000
 	r := c.room.measure(c.seat, end/1000, c.rng)
 	r.Seq, r.T, r.Dur, r.Last = seq, end+c.skew, report.N(1000), report.FlagIf(last)
@@ -161,8 +165,13 @@ func (c *client) make(seq int64, last bool) report.Report {
 	if c.current {
 		r.Connection, r.Responses, r.UnheardMs = report.Connected, report.N(seq%5%2), report.N(0)
 	}
-	e := c.room.event(record.Made, "")
-	e.End, e.Session, e.Report, e.Unowed = end, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq)
+	return r
+}
+
+// make records a new report.
+func (c *client) make(seq int64, last bool) report.Report {
+	r, e := c.stamped(seq, last), c.room.event(record.Made, "")
+	e.End, e.Session, e.Report, e.Unowed = c.firstEnd+seq*1000, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq)
 	c.Record.Add(e)
 	return r
 }
@@ -189,6 +198,9 @@ func (c *client) send(ctx context.Context, b batch) bool {
 	if len(b.Reports) == 0 {
 		return false
 	}
+	if c.room.crowd {
+		return c.persist(ctx, func(node string) *record.Event { return c.attempt(ctx, node, b) })
+	}
 	// Clients roam, or a restarted process would never see one again.
 	if c.rng.IntN(15) == 0 {
 		c.turn++
@@ -198,17 +210,28 @@ func (c *client) send(ctx context.Context, b batch) bool {
 
 func (c *client) attempt(ctx context.Context, node string, b batch) *record.Event {
 	e := c.room.event(record.Post, node)
-	e.Session = c.session.ID
+	if c.stream != nil {
+		e.Kind = record.Stream
+	}
 	for _, r := range b.Reports {
 		e.Seqs = append(e.Seqs, r.Seq)
 	}
+	return c.exchange(ctx, e, b)
+}
+
+// exchange sends a batch to e.Node, and records e.
+func (c *client) exchange(ctx context.Context, e *record.Event, b batch) *record.Event {
+	e.Session = c.session.ID
+	patience := reportPatience
+	if c.room.crowd {
+		patience = crowdPatience
+	}
 	if c.stream != nil {
-		e.Kind = record.Stream
-		ctx, cancel := context.WithTimeout(ctx, reportPatience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		c.stream.Send(ctx, c.http, e, c.token, b)
 	} else {
-		c.call(ctx, e, reportPatience, c.token, "/v1/reports", b, into(&e.Ack))
+		c.call(ctx, e, patience, c.token, "/v1/reports", b, into(&e.Ack))
 	}
 	if e.OK() {
 		c.recent = b.Reports

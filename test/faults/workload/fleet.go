@@ -128,15 +128,17 @@ func (w *Workload) auditFleet(ctx context.Context, r *room, turn int, ended int6
 			return fmt.Errorf("%+v did not turn final: %+v %s", last.Question, last.Verdict, last.Error)
 		}
 	}
-	if !w.insist(ctx, &turn, func(node string) bool { return w.exportEvidence(ctx, node, r).OK() }) {
+	if !w.insist(ctx, &turn, func(node string) bool {
+		return w.exportWhole(ctx, r.event(record.Evidence, node), "?evidence=relays").OK()
+	}) {
 		return fmt.Errorf("%s was not exported with its evidence", r.id)
 	}
 	return nil
 }
 
-func (w *Workload) exportEvidence(ctx context.Context, node string, r *room) *record.Event {
-	e := r.event(record.Evidence, node)
-	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+r.id+"/recording?evidence=relays", nil, func(body []byte) error {
+// exportWhole keeps an export's text.
+func (w *Workload) exportWhole(ctx context.Context, e *record.Event, query string) *record.Event {
+	w.call(ctx, e, exportPatience, w.AgentKey, "/v1/rooms/"+e.Room+"/recording"+query, nil, func(body []byte) error {
 		e.Text = string(body)
 		return nil
 	})

@@ -59,21 +59,11 @@ func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand, rest time.Dur
 
 // eraseAmid makes the calls before, during and after an erasure of a participant's name, or else of the room.
 func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, calls []asking, rng *rand.Rand, rest time.Duration) {
-	w.askEverywhere(calls...)
-	sleep(w.live, time.Duration(rng.Int64N(int64(rest))))
-	path, turn := "/v1/rooms/"+r.id, rng.IntN(1000)
+	path := "/v1/rooms/" + r.id
 	if participant != "" {
 		path += "/participants/" + participant + "/name"
 	}
-	var racing sync.WaitGroup
-	for range 3 {
-		delay := time.Duration(rng.Int64N(int64(20 * time.Millisecond)))
-		racing.Go(func() {
-			time.Sleep(delay)
-			w.askEverywhere(calls...)
-		})
-	}
-	w.insist(ctx, &turn, func(node string) bool {
+	w.amid(ctx, calls, rng, rest, func(node string) bool {
 		e := r.event(record.Erase, node)
 		e.Question.Participant = participant
 		if w.call(ctx, e, ticketPatience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
@@ -84,6 +74,22 @@ func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, c
 		}
 		return settled(w.note(e))
 	})
+}
+
+// amid makes the calls, rests for up to so long, and makes them again during and after a change, which it tries until it is done.
+func (w *Workload) amid(ctx context.Context, calls []asking, rng *rand.Rand, rest time.Duration, change func(node string) (done bool)) {
+	w.askEverywhere(calls...)
+	sleep(w.live, time.Duration(rng.Int64N(int64(rest))))
+	turn := rng.IntN(1000)
+	var racing sync.WaitGroup
+	for range 3 {
+		delay := time.Duration(rng.Int64N(int64(20 * time.Millisecond)))
+		racing.Go(func() {
+			time.Sleep(delay)
+			w.askEverywhere(calls...)
+		})
+	}
+	w.insist(ctx, &turn, change)
 	w.askEverywhere(calls...)
 	racing.Wait()
 }

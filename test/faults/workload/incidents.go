@@ -104,6 +104,29 @@ func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 		w.Receiver.await(ctx, e.Incidents)
 	}
 	w.Record.Add(e)
+	w.eachRoom(func(r *room, turn int) error {
+		for _, i := range e.Incidents {
+			if i.Start < before && i.Status == "final" && i.Start >= r.start && r.life == 0 && r.erasedAt == 0 &&
+				(i.Room == r.id && i.Side == "sender" || r.fleet != nil && r == r.fleet.rooms[0] && i.Culprit == r.fleet.relay) {
+				w.askAbout(ctx, r, i, turn)
+			}
+		}
+		return nil
+	})
+}
+
+// askAbout has a viewer complain of an incident. The cluster looks it up for only a moment, so the last of a few answers must name it.
+func (w *Workload) askAbout(ctx context.Context, r *room, i record.Incident, turn int) {
+	const tries = 8
+	for try := 1; try <= tries; try++ {
+		e := r.event(record.Ticket, w.node(turn+try))
+		if e.Question = r.question(1, (i.Start-r.start)/spanLength); try == tries {
+			e.Incidents = []record.Incident{i}
+		}
+		if w.exactly(ctx, e).Verdict.Incident != "" {
+			return
+		}
+	}
 }
 
 func (w *Workload) incidents(ctx context.Context, node string) *record.Event {

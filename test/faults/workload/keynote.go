@@ -56,9 +56,10 @@ type parcel struct {
 func backlogs(clients []*client) (all []parcel) {
 	for _, c := range clients {
 		p := parcel{client: c}
-		c.begin(c.room.start)
-		for seq := range int64(replayLength / 1000) {
-			p.reports = append(p.reports, c.make(seq, seq == replayLength/1000-1))
+		joined, seconds := c.room.stay(c.seat)
+		c.begin(joined)
+		for seq := range seconds {
+			p.reports = append(p.reports, c.make(seq, seq == seconds-1))
 		}
 		all = append(all, p)
 	}
@@ -82,15 +83,15 @@ func deliverAll(ctx context.Context, parcels []parcel) {
 	sending.Wait()
 }
 
-// keynote has a storm of tickets race with waves of stragglers, in a room with faults that hit everyone.
-// Between two waves no report is in flight, so the checker knows exactly what each answer there must be.
 func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
-	w.setLaneSize(ctx, WideLane, rng)
-	sleep(ctx, settingTakes)
 	r := w.pastRoom("keynote", keynoteSize+2*WideLane*rng.IntN(2), keynoteAge, rng)
-	r.wide = true
-	clients := w.open(ctx, r, rng)
-	if w.setLaneSize(ctx, NarrowLane, rng); clients == nil {
+	w.replay(ctx, r, w.openWide(ctx, r, rng), rng)
+}
+
+// replay has a storm of tickets race with waves of stragglers, in a past room with faults that hit everyone.
+// Between two waves no report is in flight, so the checker knows exactly what each answer there must be.
+func (w *Workload) replay(ctx context.Context, r *room, clients []*client, rng *rand.Rand) {
+	if clients == nil {
 		return
 	}
 	w.replayed.add(r)
@@ -119,25 +120,38 @@ func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
 		}
 		sleep(w.live, waveEvery)
 		// A straggler is the one who complains.
-		calls := slices.Concat(w.bothRoutes(ctx, r, r.question(1, rng.Int64N(2))), w.bothRoutes(ctx, r, r.question(wave[0].seat, 0))[:1])
+		joined, _ := r.stay(wave[0].seat)
+		calls := slices.Concat(w.bothRoutes(ctx, r, r.question(1, rng.Int64N(r.spans()))), w.bothRoutes(ctx, r, r.question(wave[0].seat, (joined-r.start)/spanLength))[:1])
 		w.askEverywhere(calls...)
 		// One more is registered only now, though they were there all along.
 		seat := r.size + i
-		newcomer := w.newClient(r, seat, r.session(seat, r.start))
+		joined, _ = r.stay(seat)
+		newcomer := w.newClient(r, seat, r.session(seat, joined))
 		if tokens := w.register(ctx, newcomer.turn, r, newcomer.session); tokens != nil {
 			newcomer.token = tokens[0]
 			wave = slices.Concat(wave, backlogs([]*client{newcomer}))
-			calls = append(calls, func(node string) *record.Event { return w.freeText(ctx, node, r, seat, r.start) })
+			calls = append(calls, func(node string) *record.Event { return w.freeText(ctx, node, r, seat, joined) })
 		}
 		deliverAll(ctx, wave)
 		w.askEverywhere(calls...)
 	}
 	stop()
 	w.export(ctx, w.node(rng.IntN(1000)), r)
-	for _, seat := range rng.Perm(len(clients))[:keynoteRevenants] {
+	for _, seat := range rng.Perm(len(clients))[:min(keynoteRevenants, len(clients))] {
 		clients[seat].depart()
 	}
 	sleep(w.live, keynoteRest)
+}
+
+// openWide opens a room with large lanes.
+func (w *Workload) openWide(ctx context.Context, r *room, rng *rand.Rand) []*client {
+	w.widening.Lock()
+	defer w.widening.Unlock()
+	w.setLaneSize(ctx, WideLane, rng)
+	defer w.setLaneSize(ctx, NarrowLane, rng)
+	sleep(ctx, settingTakes)
+	r.wide = true
+	return w.open(ctx, r, rng)
 }
 
 func (w *Workload) setLaneSize(ctx context.Context, size int, rng *rand.Rand) {
@@ -154,7 +168,9 @@ func (w *Workload) setLaneSize(ctx context.Context, size int, rng *rand.Rand) {
 func (w *Workload) storm(ctx, until context.Context, r *room, rng *rand.Rand) {
 	seats := []int{0, 1, 2, troubledEvery - 1, longFreezeSeat, WideLane - 1, WideLane, speakerSeat, r.size - 1, rng.IntN(r.size)}
 	for sleep(until, stormEvery) {
-		q, node := r.question(seats[rng.IntN(len(seats))], rng.Int64N(2)), w.node(rng.IntN(1000))
+		seat := seats[rng.IntN(len(seats))] % r.size
+		joined, seconds := r.stay(seat)
+		q, node := r.question(seat, (joined-r.start)/spanLength+rng.Int64N(seconds*1000/spanLength)), w.node(rng.IntN(1000))
 		q.From, q.To = q.From+1000*rng.Int64N(3), q.To+1000*rng.Int64N(2)
 		ask := w.bothRoutes(ctx, r, q)[0]
 		if rng.IntN(5) == 0 {

@@ -2,7 +2,8 @@ package workload
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -10,67 +11,96 @@ import (
 	"sync"
 	"time"
 
-	library "example.com/freezeframe/client"
 	"example.com/freezeframe/report"
+	"example.com/freezeframe/test/faults/app"
 	"example.com/freezeframe/test/faults/link"
 	"example.com/freezeframe/test/faults/record"
 )
 
 const (
-	librarySize    = 6
+	librarySize = 6
+	// A library's session makes from one to two times libraryReports, so that the rooms of different libraries drift apart.
 	libraryReports = 20
 	// libraryExportEvery makes several exports of a room while its clients are still sending.
 	libraryExportEvery = 3 * time.Second
+	// linkedLibrary names the Go client that runs inside the harness.
+	linkedLibrary = "Go client"
 )
 
-// libraryRoom has a room's sessions report through the Go client, which numbers, stamps, keeps and resends on its own.
-// Each report carries its number in uplink_kbps, by which the checker knows it in an export.
-func (w *Workload) libraryRoom(ctx context.Context, rng *rand.Rand) {
-	r := w.pastRoom("library", librarySize, 0, rng)
+// player sends a room's reports through a client library.
+type player func(ctx context.Context, parts []app.Part, tell func(app.Count)) error
+
+func (w *Workload) playLinked(ctx context.Context, parts []app.Part, tell func(app.Count)) error {
+	app.Play(ctx, w.live.Done(), parts, w.TLS, tell)
+	return nil
+}
+
+// libraryRoom has a room's sessions report through a client library, and asks about it once all is saved. Its host's uplink fails once.
+// Each report carries its number in rtt_ms, by which the checker knows it in an export.
+func (w *Workload) libraryRoom(ctx context.Context, rng *rand.Rand, library string, play player) {
+	r := w.pastRoom(fmt.Sprintf("library%x", rng.Uint32()), librarySize, 0, rng)
 	clients := w.open(ctx, r, rng)
 	if clients == nil {
 		return
 	}
 	forwarding, stop := context.WithCancel(ctx)
 	defer stop()
-	var sending sync.WaitGroup
+	var parts []app.Part
+	script, length := r.event(record.Script, ""), libraryReports+rng.Int64N(libraryReports)
 	for _, c := range clients {
-		sending.Go(func() { c.useLibrary(ctx, forwarding) })
+		part := app.Part{Session: c.session.ID, Token: c.token}
+		for _, node := range w.URLs() {
+			part.URLs = append(part.URLs, w.forward(forwarding, node))
+		}
+		for n := range length {
+			m := r.measure(c.seat, r.start/1000+min(n, spanLength/1000-1), rng)
+			m.RTT = report.N(n + 1)
+			part.Reports = append(part.Reports, m)
+			script.Lines = append(script.Lines, record.Line{Session: c.session.ID, Seq: n, Hash: must(record.HashCounts(must(json.Marshal(m))))})
+		}
+		parts = append(parts, part)
 	}
-	go func() { sending.Wait(); stop() }()
+	script.Text = library
+	w.Record.Add(script)
+
+	tell := func(c app.Count) {
+		e := r.event(record.Library, "")
+		e.Session, e.End, e.Ack.Saved, e.Error = c.Session, record.Now(), int(c.Saved), c.Error
+		if c.Dropped > 0 || c.Done && c.Saved != c.Made {
+			e.Error += fmt.Sprintf("; it gave up on reports: %+v", c)
+		}
+		w.Record.Add(e)
+	}
 	export := func(node string) bool { return w.exportAs(ctx, r.event(record.LibraryExport, node)).OK() }
-	for sleep(forwarding, libraryExportEvery) {
-		export(w.node(rng.IntN(1000)))
-	}
 	turn := rng.IntN(1000)
+	var exporting sync.WaitGroup
+	exporting.Go(func() {
+		for ; sleep(forwarding, libraryExportEvery); turn++ {
+			export(w.node(turn))
+		}
+	})
+	if err := play(ctx, parts, tell); err != nil {
+		tell(app.Count{Error: err.Error()})
+	}
+	played := w.live.Err() == nil || library != linkedLibrary // which stops with the run
+	stop()
+	exporting.Wait()
 	w.insist(ctx, &turn, export)
+	w.insist(ctx, &turn, func(node string) bool { return w.libraryTicket(ctx, node, r, played).OK() })
 }
 
-func (c *client) useLibrary(ctx, forwarding context.Context) {
-	var urls []string
-	for _, node := range c.URLs() {
-		urls = append(urls, c.forward(forwarding, node))
+// libraryTicket asks about all that a viewer in a library's room reported, and fetches the recording that the answer must follow from.
+func (w *Workload) libraryTicket(ctx context.Context, node string, r *room, played bool) *record.Event {
+	whole := w.exportWhole(ctx, r.event(record.LibraryRecording, node), "")
+	if !whole.OK() {
+		return whole
 	}
-	note := func(stats library.Stats, err error) {
-		e := c.room.event(record.Library, "")
-		e.Session, e.End, e.Ack.Saved = c.session.ID, record.Now(), int(stats.Saved)
-		if stats.Dropped > 0 {
-			err = errors.Join(err, errors.New("it dropped reports"))
-		}
-		if err != nil {
-			e.Error = err.Error()
-		}
-		c.Record.Add(e)
+	e := r.event(record.LibraryTicket, node)
+	e.Question = record.Question{Room: r.id, Participant: participant(1), From: r.start, To: record.Now()}
+	if played {
+		e.Culprit = participant(0)
 	}
-	sender := must(library.New(library.Options{URLs: urls, Token: c.token, TLS: c.TLS}))
-	for n := 0; n < libraryReports && sleep(c.live, time.Second); n++ {
-		r := c.room.measure(c.seat, record.Now()/1000, c.rng)
-		r.UplinkKbps = report.N(n + 1)
-		err := sender.Report(r)
-		note(sender.Stats(), err)
-	}
-	err := sender.Close(ctx)
-	note(sender.Stats(), err)
+	return w.exactly(ctx, e)
 }
 
 // forward returns a URL that leads to a process, and is cut off when the other clients are. It closes when ctx ends.

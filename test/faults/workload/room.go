@@ -31,6 +31,16 @@ type room struct {
 	size  int
 	// wide rooms have large lanes, and viewers with trouble of their own.
 	wide bool
+	// crowd says that it is too large for its clients to come back, and that they heed refusals.
+	crowd bool
+	// healthy says that nothing is lost in it, and slideShow that its host's camera at times gives only a few frames a second.
+	healthy, slideShow bool
+	// gallery says that everyone sends, and churn that people come and go.
+	gallery, churn bool
+	// meeting sets its sessions' ids apart from those of a later room of the same id.
+	meeting string
+	// guest, if set, is the seat of one more founder.
+	guest int
 	// fleet is set if its odd seats share their relay with other rooms.
 	fleet *fleet
 	// heldUntil, if set, is when its clients deliver all but their first span.
@@ -68,15 +78,23 @@ func (r *room) relay(number int) string {
 
 // open registers a room's founders, and returns their clients, or nil if ctx ends first.
 func (w *Workload) open(ctx context.Context, r *room, rng *rand.Rand) (clients []*client) {
+	var seats []int
 	var founders []report.Session
 	for seat := range r.size {
-		founders = append(founders, r.session(seat, r.start))
+		seats = append(seats, seat)
+	}
+	if r.guest != 0 {
+		seats = append(seats, r.guest)
+	}
+	for _, seat := range seats {
+		joined, _ := r.stay(seat)
+		founders = append(founders, r.session(seat, joined))
 	}
 	tokens := w.register(ctx, rng.IntN(1000), r, founders...)
 	r.registered = record.Now()
-	for seat, token := range tokens {
-		clients = append(clients, w.newClient(r, seat, founders[seat]))
-		clients[seat].token = token
+	for i, token := range tokens {
+		clients = append(clients, w.newClient(r, seats[i], founders[i]))
+		clients[i].token = token
 	}
 	return clients
 }
@@ -107,7 +125,7 @@ func name(seat int) string {
 }
 
 func (r *room) session(seat int, joined int64) report.Session {
-	s := report.Session{ID: fmt.Sprint("s-", seat), Participant: participant(seat), Name: name(seat), Role: report.Viewer, JoinedAt: joined}
+	s := report.Session{ID: fmt.Sprint("s-", r.meeting, seat), Participant: participant(seat), Name: name(seat), Role: report.Viewer, JoinedAt: joined}
 	if seat == 0 {
 		s.Role = report.Host
 	}
@@ -136,7 +154,7 @@ func (r *room) frozen(seat int, second int64) (frozen, hostAtFault bool) {
 	if r.wide && seat%troubledEvery == troubledEvery-1 && (since+int64(seat))%13 < 2 {
 		return true, false
 	}
-	if since%10 < 3 || since%10 > 5 {
+	if since%10 < 3 || since%10 > 5 || r.healthy {
 		return false, false
 	}
 	switch (r.seed + uint64(since/10)) % 4 {
@@ -150,11 +168,23 @@ func (r *room) frozen(seat int, second int64) (frozen, hostAtFault bool) {
 	return false, false
 }
 
+// slideShowFrames come so evenly that no viewer books a freeze.
+const slideShowFrames = 3
+
 // measure returns what a seat sent or received in a second.
 func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
+	if r.gallery {
+		return r.measureGallery(seat, second, rng)
+	}
+	return r.measureLecture(seat, second, rng)
+}
+
+// measureLecture has the host send, and all others receive.
+func (r *room) measureLecture(seat int, second int64, rng *rand.Rand) report.Report {
 	n := report.N[int]
 	m := report.Report{Relay: r.relay(seat % 2), RTT: n(20 + rng.IntN(30))}
 	frozen, hostAtFault := r.frozen(seat, second)
+	slides := r.slideShow && (second-r.start/1000)%20 > 11
 	if seat == 0 {
 		m.UplinkKbps = n(1800 + rng.IntN(100))
 		m.Sent = []report.Sent{
@@ -163,6 +193,9 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 		}
 		if hostAtFault {
 			m.Sent[0].Lost, m.Sent[0].Limited, m.Sent[1].Lost = n(160), report.LimitBandwidth, n(40)
+		}
+		if slides {
+			m.Sent[0].Packets, m.Sent[0].Frames, m.Sent[0].Kbps = n(20), n(slideShowFrames), n(175)
 		}
 		return m
 	}
@@ -174,10 +207,12 @@ func (r *room) measure(seat int, second int64, rng *rand.Rand) report.Report {
 	if frozen {
 		video.Packets, video.Lost, video.FramesReceived, video.FramesDecoded = n(40), n(160), n(0), n(0)
 		audio.Packets, audio.Lost, audio.ConcealedMs = n(10), n(40), n(800)
+	} else if slides {
+		video.Packets, video.FramesReceived, video.FramesDecoded = n(20), n(slideShowFrames), n(slideShowFrames)
 	} else if was, _ := r.frozen(seat, second-1); was {
 		video.Freezes, video.FreezeMs = n(1), n(3000)
 	}
-	if m.Received = []report.Received{video, audio}; r.wide {
+	if m.Received = []report.Received{video, audio}; r.wide && !r.gallery {
 		r.vary(&m, seat, second-r.start/1000, rng)
 	}
 	return m

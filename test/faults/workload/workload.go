@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/test/faults/app"
 	"example.com/freezeframe/test/faults/link"
 	"example.com/freezeframe/test/faults/record"
 )
@@ -26,8 +27,8 @@ const (
 	otherEvery = 100 * time.Millisecond
 )
 
-// roomSizes are the rooms that are open at any time. Every other one is rough.
-var roomSizes = []int{22, 14, 9, 7, 3}
+// roomSizes are the rooms that are open at any time. Every other one is rough, and the host of the last gives a slide show.
+var roomSizes = []int{22, 14, 9, 7, 3, 8}
 
 // Config describes a workload.
 type Config struct {
@@ -35,6 +36,8 @@ type Config struct {
 	URLs func() []string
 	// Keynotes adds large rooms. The cluster's lane size is WideLane while one opens, and NarrowLane afterwards.
 	Keynotes bool
+	// Shapes adds galleries, and long rooms with churn. They change the lane size too.
+	Shapes bool
 	// WideURL is, while Upgrading, the process that was started with a lane size of WideLane.
 	WideURL                           string
 	BackendKey, AgentKey, OperatorKey string
@@ -43,6 +46,8 @@ type Config struct {
 	// Lateness and Retention are the cluster's. Without Retention, no room is old enough to expire.
 	Lateness, Retention time.Duration
 	Record              *record.Writer
+	// Apps each keep a room reporting through another client library, beside the Go client of this build.
+	Apps []app.Program
 	// Archived says that the cluster has an archive.
 	Archived bool
 	// Receiver, if set, is where the cluster posts its incidents.
@@ -60,6 +65,10 @@ type Workload struct {
 	http *http.Client
 	// began is a time before all rooms but the aging ones.
 	began string
+	// ended is when clients were told to send their last reports.
+	ended int64
+	// widening is held while the cluster's lane size is WideLane.
+	widening sync.Mutex
 	// live ends when clients should send their last reports, and abort ends their calls.
 	live            context.Context
 	finish, abort   context.CancelFunc
@@ -101,12 +110,12 @@ func (l *list[T]) any(rng *rand.Rand) (item T) {
 
 // Start starts the load. The caller must call Finish.
 func Start(ctx context.Context, config Config) *Workload {
-	w := &Workload{Config: config, began: fmt.Sprint(record.Now() - 2*keynoteAge)}
+	w := &Workload{Config: config, began: fmt.Sprint(record.Now() - 2*keynoteAge - marathonLength)}
 	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)
 	w.http = &http.Client{Transport: &http.Transport{
-		TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64,
+		TLSClientConfig: config.TLS, MaxIdleConnsPerHost: crowdSize,
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return link.Dial(ctx, addr, w.CutOff.Load, w.CutOff.Load)
 		},
@@ -118,11 +127,18 @@ func Start(ctx context.Context, config Config) *Workload {
 	w.agents.Go(func() { w.askOtherwise(ctx) })
 	w.clients.Go(func() { w.openFleets(ctx) })
 	w.keepPlaying(ctx, 1, w.revisit)
-	w.keepPlaying(ctx, 6, w.libraryRoom)
+	w.keepPlaying(ctx, 6, func(ctx context.Context, rng *rand.Rand) { w.libraryRoom(ctx, rng, linkedLibrary, w.playLinked) })
+	for i, program := range w.Apps {
+		w.keepPlaying(ctx, 100+uint64(i), func(ctx context.Context, rng *rand.Rand) { w.libraryRoom(ctx, rng, program.Name, program.Play) })
+	}
 	w.keepPlaying(ctx, 2, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, shortRest) })
 	w.keepPlaying(ctx, 5, func(ctx context.Context, rng *rand.Rand) { w.doomedRoom(ctx, rng, longRest) })
+	w.keepPlaying(ctx, 7, w.wanderer)
 	if w.Keynotes {
 		w.keepPlaying(ctx, 3, w.keynote)
+	}
+	if w.Shapes {
+		w.keepPlaying(ctx, 8, w.shapes)
 	}
 	if w.Retention > 0 {
 		w.keepPlaying(ctx, 4, w.agingRoom)
@@ -148,6 +164,8 @@ func (w *Workload) openRooms(ctx context.Context, slot int) {
 			id: fmt.Sprintf("faults-%d-%d-%d", w.Seed, slot, now/1000), seed: rng.Uint64(), size: roomSizes[slot], rough: slot%2 == 1,
 			start: now - backfill, end: now + minLive + rng.Int64N(maxLive-minLive),
 		}
+		r.slideShow = slot == len(roomSizes)-1
+		r.healthy = r.slideShow
 		w.play(ctx, r, rng)
 		sleep(w.live, time.Until(time.UnixMilli(r.end)))
 	}

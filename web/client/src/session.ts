@@ -147,6 +147,8 @@ export class Session {
     };
     document.addEventListener("visibilitychange", onVisibility, { signal });
     addEventListener("pagehide", onPageHide, { signal });
+    // As it closes a window, Firefox cuts one script off wherever it has got to. The second listener then finishes the first's work.
+    addEventListener("pagehide", (event) => onPageHide(event), { signal });
   }
 
   // Readings are due on a grid. A hidden tab's timers fire only on whole seconds,
@@ -194,7 +196,6 @@ export class Session {
 
   private record({ t, dur, clock }: Interval, hidden: boolean, parts: Part[], last: boolean): void {
     if (this.ended) return;
-    this.ended = last;
     const report = {
       t,
       dur,
@@ -211,6 +212,7 @@ export class Session {
       received: this.bounded(parts.flatMap((part) => part.received ?? [])),
     };
     this.outbox.add(report);
+    this.ended ||= last;
     // After a long interval the next report may be a minute away, which no pace should wait for.
     this.courier?.send(last || dur > 2 * INTERVAL_MS || showsTrouble(report));
   }

@@ -27,6 +27,7 @@ export class Stream {
   private channel?: Channel;
   private watchdog?: ReturnType<typeof setTimeout>;
   private urgent = false;
+  private writing = false;
 
   constructor(
     url: string,
@@ -75,6 +76,12 @@ export class Stream {
     const { channel, outbox } = this;
     this.urgent ||= hurry;
     if (!channel?.welcomed) return;
+    // The browser has cut the last call off, maybe within a frame.
+    if (this.writing) {
+      this.fail("a message was left unfinished");
+      return;
+    }
+    this.writing = true;
     const { encoder } = channel;
     const due = this.urgent || outbox.waiting >= channel.pace;
     if (due && outbox.waiting && !outbox.flying.length) this.watch(channel.ackDelayMs + SILENCE_MS);
@@ -86,6 +93,7 @@ export class Stream {
     }
     this.urgent = due && outbox.waiting > 0;
     this.transmit(encoder);
+    this.writing = false;
   }
 
   close(): void {

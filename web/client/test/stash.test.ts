@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { runInNewContext } from "node:vm";
 import type { Options } from "../src/index.js";
 import { labels, listener } from "./peer.js";
 import { World } from "./world.js";
@@ -110,4 +111,40 @@ test("with storage switched off or full, reports are dropped aloud", async (t) =
   t.mock.method(sessionStorage, "setItem", () => assert.fail("QuotaExceededError"));
   await visit(2500);
   assert.deepEqual([entries.size, world.drops.join(" ")], [0, "0,1 0,2"]);
+});
+
+test("a closing page's last report arrives wherever the browser cuts a listener off", async (t) => {
+  let steps = 0;
+  for (let cutAt = 1, before = 0; steps >= before; before = cutAt, cutAt += 1 + (cutAt >> 3)) {
+    await t.test(`at step ${cutAt}`, async (t) => {
+      const world = new World(t);
+      const listeners: ((event: unknown) => void)[] = [];
+      Object.assign(globalThis, { addEventListener: (_: string, listener: () => void) => listeners.push(listener) });
+      const session = world.start();
+      await world.pass(3500);
+
+      // Rounding is done all along the way, from the report's times to its bytes.
+      steps = 0;
+      const mocks = (["round", "floor"] as const).map((name) => {
+        const original = Math[name].bind(Math);
+        return t.mock.method(Math, name, (x: number) => {
+          if (++steps === cutAt) for (;;);
+          return original(x);
+        });
+      });
+      const [first, ...others] = listeners.map((listener) => () => listener({ persisted: false }));
+      try {
+        // A timeout ends a script as Firefox does, past any catch.
+        runInNewContext("first()", { first }, { timeout: 50 });
+      } catch {
+        // The browser goes on to the next.
+      }
+      for (const { mock } of mocks) mock.restore();
+      for (const listener of others) listener();
+      await world.pass(1000);
+
+      assert.equal(world.reports.length, session.stats.made);
+      assert.equal(world.reports.at(-1)?.last, true);
+    });
+  }
 });

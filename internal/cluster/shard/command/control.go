@@ -90,6 +90,7 @@ type Result struct {
 	// Repeated says that an Erase found no room because it has been erased already.
 	Repeated bool `cbor:",omitempty"`
 	// ErasedAt says that an Assign did nothing, as its Now is before this erasure. A proposer that still waits can give a later one.
+	// For the Erase of a name in a home lane, it is the time that the further lanes must keep.
 	ErasedAt int64 `cbor:",omitempty"`
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	Relays int
 	// Failure, if set, is a time at which one of those relays fails, as one does every minute before and after.
 	Failure int64
+	// Backlog has the service behind with an arbitrary share of each room's sessions, by arbitrary amounts.
+	Backlog bool
 }
 
 // Room sizes are log-normal with a median of 13 and a mean of about 50.

@@ -52,6 +52,9 @@ func (m *Mix) build(index, first, size int, gallery bool) *Room {
 		r.Open.From += r.key.Named("ramp").Between(0, m.config.Ramp.Milliseconds())
 	}
 	r.Room = world.Room{ID: m.roomID(index), Software: world.AnySoftware(d), Present: r.present}
+	if m.config.Backlog {
+		r.Backlog = world.AnyBacklog(r.key)
+	}
 	region := d.Int(0, 500)
 	for i := range min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay) {
 		r.relays = append(r.relays, dice.Pick(d, "fra", "iad", "sin", "gru", "lhr")+"-"+strconv.Itoa(region+i))

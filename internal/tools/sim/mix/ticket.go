@@ -31,6 +31,11 @@ func (t Ticket) Truth() (answer truth.Truth, clear bool) {
 	return answer, clear
 }
 
+// Guilty lists all who cost the person anything in or near the span.
+func (t Ticket) Guilty() []truth.Blame {
+	return truth.Guilty(&t.room.Room, []*world.Person{t.Person}, world.Span{From: t.From, To: t.To})
+}
+
 // Ticket returns the nth ticket on a span inside within, in a room that is open then. There must be one.
 // Most are on the keynote, or in the wide mix half on small rooms, and people and spans vary: from 10 s to the five minutes of a free-text ticket.
 func (m *Mix) Ticket(n int64, within world.Span) Ticket {

@@ -67,6 +67,8 @@ type Options struct {
 	Rooms int
 	// OldClients keeps clients to the report fields of release 1.0.0, but for the kinds that cannot do without the others.
 	OldClients bool
+	// Backlog has the service behind with an arbitrary share of each room's sessions, by arbitrary amounts.
+	Backlog bool
 }
 
 // Scenario is a room with its whole history.
@@ -91,6 +93,17 @@ func (s *Scenario) Rooms() []*Scenario { return append([]*Scenario{s}, s.Others.
 
 // Build plays the kind with a seed.
 func (k Kind) Build(seed uint64, opt Options) *Scenario {
+	s := k.build(seed, opt)
+	for i, room := range s.Rooms() {
+		if opt.Backlog {
+			room.Room.Backlog = world.AnyBacklog(dice.Key(seed).Named(k.Name).With(int64(i)))
+			room.AskAt = append(room.AskAt, room.Event+12_000, room.Event+30_000, room.Event+65_000)
+		}
+	}
+	return s
+}
+
+func (k Kind) build(seed uint64, opt Options) *Scenario {
 	d := dice.Key(seed).Named(k.Name).Roll()
 	id, shape := fmt.Sprintf("%s%s-%d", opt.Prefix, k.Name, seed), dice.Pick(d, k.Shapes...)
 	if opt.Size > 0 {

@@ -36,6 +36,7 @@ func (s Span) Widen(before, after int64) Span { return Span{s.From - before, s.T
 type Room struct {
 	ID       string
 	Software Software
+	Backlog  Backlog
 	// Stage holds the sessions that send. Everyone else receives all their tracks.
 	Stage []*Person
 	// Present yields every session, the stage first, that is in the room at time t.

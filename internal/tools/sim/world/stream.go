@@ -63,7 +63,7 @@ func (s *Stream) advance() {
 }
 
 // Peek says when the next report ends and is sent, without writing it. It is false after the last.
-func (s *Stream) Peek() (Delivery, bool) { return s.Person.deliver(s.interval.To), !s.done }
+func (s *Stream) Peek() (Delivery, bool) { return s.delivery(s.interval.To), !s.done }
 
 // Next writes the next report into r, reusing its slices. It is false after the last.
 func (s *Stream) Next(r *report.Report) (Delivery, bool) {
@@ -105,7 +105,7 @@ func (s *Stream) write(r *report.Report) Delivery {
 	}
 	s.seq++
 	s.advance()
-	return p.deliver(span.To)
+	return s.delivery(span.To)
 }
 
 // survey finds out for how long the session stays calm.

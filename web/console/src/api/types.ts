@@ -70,6 +70,7 @@ export interface Verdict extends Blame {
   status: Status;
   coverage: { reports: number; expected: number; missing_sessions: number };
   late?: number;
+  watermark: number;
   waiting?: { until: number; sessions: number; people: Someone[]; relays?: string[] };
   incident?: string;
   earlier?: Blame & { sentence: string; issued_at: number };

@@ -122,7 +122,7 @@ function Coverage({ verdict: { coverage, status, figures } }: { verdict: Verdict
   );
 }
 
-function Waiting({ verdict: { waiting }, clock, live }: Props) {
+function Waiting({ verdict: { waiting, watermark }, clock, live }: Props) {
   if (!waiting) return null;
   const others = waiting.sessions - waiting.people.length;
   return (
@@ -139,7 +139,7 @@ function Waiting({ verdict: { waiting }, clock, live }: Props) {
           {others > 0 && ` and ${count(others, "other session")}`}.{" "}
         </strong>
       )}
-      {waiting.relays && (
+      {waiting.relays && watermark >= waiting.until && (
         <strong>
           {live ? "Waiting" : "It was waiting"} for the other rooms on{" "}
           {waiting.relays.map(relayName).join(", ").replaceAll("Relay", "relay")}.{" "}

@@ -1,9 +1,24 @@
 package window
 
-import "example.com/freezeframe/internal/lane/summary"
+import (
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
+)
 
-// cursor is a place in one of a set's lists, which a scanner goes through in order of slot.
+// loader fills a batch with what some sets say of a ruler's time. It goes through the slots in order.
+type loader struct {
+	*batch
+	legend  *legend
+	ruler   Ruler
+	limit   trackLimit
+	cursors []cursor
+	// admits reports whether an interval that stands alone is read.
+	admits func(*summary.Interval) bool
+}
+
+// cursor is a place in one of a set's lists.
 type cursor struct {
+	set   *summary.Set
 	of    *mapping
 	marks bool
 	// It is in a list that is being built, or in a bucket, of which it has the rest of the records.
@@ -12,30 +27,42 @@ type cursor struct {
 	rest   []byte
 }
 
-// cursors returns the lists that may hold what the sets say of the ruler's time.
-func (c *scanner) cursors(sets []mapping) (all []cursor) {
-	for i := range sets {
-		s := &sets[i]
-		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
-			marks := list == &s.Marks
-			if len(list.All) > 0 {
-				all = append(all, cursor{of: s, marks: marks, open: list})
-			}
-			for j := range list.Buckets {
-				if bucket := &list.Buckets[j]; bucket.Overlaps(c.Ruler.Span) {
-					all = append(all, cursor{of: s, marks: marks, bucket: bucket, rest: bucket.Bytes()})
-				}
+// newLoader returns a loader of no set. The legend must have all its tracks, and the batch must be released.
+func newLoader(l *legend, ruler Ruler, admits func(*summary.Interval) bool) *loader {
+	return &loader{batch: newBatch(len(l.tracks)), legend: l, ruler: ruler, admits: admits}
+}
+
+// readBy admits the intervals of the reports that end in a span.
+func readBy(ends clock.Span) func(*summary.Interval) bool {
+	return func(s *summary.Interval) bool { return s.ReadBy(ends) }
+}
+
+// add has the loader read the lists of a set that may tell of the ruler's time.
+func (c *loader) add(s *summary.Set, of *mapping) {
+	for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
+		marks := list == &s.Marks
+		if len(list.All) > 0 {
+			c.cursors = append(c.cursors, cursor{set: s, of: of, marks: marks, open: list})
+		}
+		for j := range list.Buckets {
+			if bucket := &list.Buckets[j]; bucket.Overlaps(c.ruler.Span) {
+				c.cursors = append(c.cursors, cursor{set: s, of: of, marks: marks, bucket: bucket, rest: bucket.Bytes()})
 			}
 		}
 	}
-	return all
 }
 
 // load fills the batch with the intervals of the slots from first up to end, and moves the cursors past them.
-func (c *scanner) load(cursors []cursor, first, end uint32) {
-	c.batch.begin(first)
-	for i := range cursors {
-		k := &cursors[i]
+func (c *loader) load(first, end uint32) {
+	c.begin(first, end-first)
+	c.loadInto(end)
+}
+
+// loadInto is load for a batch that has begun.
+func (c *loader) loadInto(end uint32) {
+	first := c.first
+	for i := range c.cursors {
+		k := &c.cursors[i]
 		if k.open != nil {
 			c.putOpen(k, first, end)
 			continue
@@ -44,13 +71,13 @@ func (c *scanner) load(cursors []cursor, first, end uint32) {
 			// The quick loops stop at any record that is out of the ordinary.
 			var ordinary int
 			if k.marks {
-				ordinary = c.batch.putStoredMarks(k, &c.Ruler, end)
+				ordinary = c.putStoredMarks(k, &c.ruler, end)
 			} else {
-				ordinary = c.batch.putStoredPresence(k, &c.Ruler, end)
+				ordinary = c.putStoredPresence(k, &c.ruler, end)
 			}
 			if ordinary == 0 {
 				one := k.bucket.IntervalOf(summary.RecordAt(k.rest))
-				c.put(k, &one)
+				c.put(k, &one, end)
 				ordinary = summary.RecordBytes
 			}
 			k.rest = k.rest[ordinary:]
@@ -58,46 +85,35 @@ func (c *scanner) load(cursors []cursor, first, end uint32) {
 	}
 	for _, slot := range c.limit.over {
 		if first <= slot && slot < end {
-			c.batch.rows[slot-first] = row{}
+			c.rows[slot-first] = row{}
 		}
 	}
 }
 
-func (c *scanner) putOpen(k *cursor, first, end uint32) {
+func (c *loader) putOpen(k *cursor, first, end uint32) {
 	list := k.open
 	for slot := first; slot < min(end, uint32(len(list.Newest))); slot++ {
 		for at := list.Newest[slot]; at != 0; at = list.Previous[at-1] {
-			c.put(k, &list.All[at-1])
+			c.put(k, &list.All[at-1], end)
 		}
 	}
 }
 
 // put adds any interval to the batch.
-func (c *scanner) put(k *cursor, s *summary.Interval) {
-	d, ticks := c.batch, c.Ruler.Ticks(s.Span())
-	session := s.Slot - d.first
+func (c *loader) put(k *cursor, s *summary.Interval, end uint32) {
+	ticks, session := c.ruler.Ticks(s.Span()), s.Slot-c.first
 	switch {
-	case ticks == 0 || session >= uint32(len(d.rows)) || c.limit.excludes(s.Slot) || s.Traits&summary.Alone != 0 && !c.admits(s):
+	case ticks == 0 || session >= end-c.first || c.limit.excludes(s.Slot) || s.Traits&summary.Alone != 0 && !c.admits(s):
 	case k.marks && s.ID < uint32(len(k.of.tracks)):
-		d.mark(session, k.of.tracks[s.ID], s.Traits, ticks)
+		if t := k.of.tracks[s.ID]; t != nil {
+			c.mark(session, t.sender, t.index*signKinds+uint32(kindOfSign[s.Traits%(1<<summary.TraitBits)]), ticks)
+		}
 	case !k.marks && s.ID < uint32(len(k.of.views)):
-		v, f := k.of.views[s.ID], &d.rows[session]
-		if v == 0 {
-			v = c.viewOf(k.of, s.ID)
+		if k.of.views[s.ID] == 0 {
+			k.of.views[s.ID] = c.legend.viewOfShape(k.of, &k.set.Shapes[s.ID])
 		}
-		if !f.addPresence(v, ticks) {
-			d.others = append(d.others, presence{ticks, v, f.next})
-			f.next = uint32(len(d.others))
-		}
+		c.attend(session, k.of.views[s.ID], ticks)
 	}
-}
-
-// admits reports whether an interval that stands alone is read. That depends on who asks, so a scan only notes its session.
-func (c *scanner) admits(s *summary.Interval) bool {
-	if !c.personal {
-		c.unjoined = append(c.unjoined, s.Slot)
-	}
-	return c.personal && s.ReadBy(c.reads())
 }
 
 // putStoredMarks and putStoredPresence are a scan's inner loops: put, for the usual record. They return the bytes read.

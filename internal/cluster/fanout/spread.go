@@ -1,0 +1,107 @@
+package fanout
+
+import (
+	"context"
+	"sync"
+
+	"example.com/freezeframe/internal/lib/stack"
+)
+
+// spread is one question on its way to the shards of some items, such as lanes. Each node gets one call for all
+// the items that it is asked about, and those of a call that is slow or fails are spread again over their next copies.
+type spread[Item, Reply any] struct {
+	router *Router
+	// order has each shard's copies in the order in which to ask them.
+	order map[uint32][]string
+	// need returns an item's shard, and the log index that its answer must include, as in laneRef.
+	need  func(Item) (shard uint32, after uint64)
+	call  func(ctx context.Context, addr string, items []Item) (*Reply, error)
+	merge func(into, from *Reply)
+	// probes is how many the question has.
+	probes int
+	// failed, if set, is told of the items that no copy answered for. The others then go on,
+	// and a shard that has no majority just now gets a call of its own, so that it holds up none of them.
+	failed func(items []Item, err error)
+}
+
+// target is a node, and the shard plus one that is asked there apart from the others, if any.
+type target struct {
+	addr  string
+	alone uint32
+}
+
+func (s *spread[Item, Reply]) targets(items []Item, attempt int) map[target][]Item {
+	targets := map[target][]Item{}
+	for _, item := range items {
+		shard, after := s.need(item)
+		t := target{addr: s.router.copyToTry(shard, s.order[shard], attempt)}
+		if after == 0 && s.failed != nil {
+			t.alone = 1 + shard
+		}
+		targets[t] = append(targets[t], item)
+	}
+	return targets
+}
+
+func (s *spread[Item, Reply]) needs(items []Item) map[uint32]uint64 {
+	needs := map[uint32]uint64{}
+	for _, item := range items {
+		shard, after := s.need(item)
+		needs[shard] = max(needs[shard], after)
+	}
+	return needs
+}
+
+// gather returns the merged replies. The goroutine that makes a call also merges its reply, and only the last wakes the caller.
+func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt int) (*Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		mu      sync.Mutex
+		all     *Reply
+		failure error
+		calls   sync.WaitGroup
+	)
+	for t, items := range s.targets(items, attempt) {
+		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
+		a.probes = s.probes
+		first := func(ctx context.Context) (*Reply, error) { return s.call(ctx, t.addr, items) }
+		second := func(ctx context.Context) (*Reply, error) { return s.gather(ctx, items, attempt+1) }
+		done := func(got *Reply, err error) {
+			defer calls.Done()
+			if err != nil && attempt == 0 {
+				err = s.giveUp(items, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case failure != nil:
+			case err != nil:
+				if failure = err; s.failed == nil {
+					cancel()
+				}
+			case all == nil:
+				all = got
+			default:
+				s.merge(all, got)
+			}
+		}
+		calls.Add(1)
+		go func() {
+			stack.Grow()
+			hedge(ctx, a, first, second, done)
+		}()
+	}
+	if calls.Wait(); all == nil {
+		all = new(Reply)
+	}
+	return all, failure
+}
+
+func (s *spread[Item, Reply]) giveUp(items []Item, err error) error {
+	if s.failed != nil {
+		s.failed(items, err)
+	}
+	shard, _ := s.need(items[0])
+	return outOfReach(err, shard)
+}

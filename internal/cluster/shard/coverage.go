@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+// CountReports opens only the blocks that the span cuts. The catalog has the number of the others' reports.
+// A small lane would otherwise build the windows of a whole ticket from its rows, of which a probe needs a quarter.
+func (v *view) CountReports(ends clock.Span) (n int, err error) {
+	if ends.Empty() {
+		return 0, nil
+	}
+	need := summary.CountNeed(ends)
+	var sets []*summary.Set
+	err = v.eachBlock(ends, func(b history.Block) {
+		if b.Ends.Intersect(ends) == b.Ends {
+			n += b.Reports
+		} else {
+			sets = append(sets, v.sealedWindows(b, need))
+		}
+	})
+	if len(v.wanted) > 0 {
+		return 0, err
+	}
+	return n + summary.Count(append(sets, v.unsealedWindows(ends)...), ends), err
+}
+
+// Idle looks only at a lane that has not changed since before the span, which spares a live one the search.
+func (v *view) Idle(ends clock.Span) bool {
+	if v.held.head.Active >= ends.From || len(v.unsealedWindows(ends)) > 0 {
+		return false
+	}
+	blocks, err := v.held.blocks(v.shard.store, ends)
+	return err == nil && len(blocks) == 0
+}

@@ -1,0 +1,104 @@
+package episode
+
+import (
+	"reflect"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// Compare puts the groups' probes to the room in one round, but for those that one of the earlier groups has had answered.
+// In the same round it finds out who was hit in each of the samples that are likely to be needed.
+func (q *Search) Compare(groups, earlier []*Group, likely []Subject) error {
+	var query window.Query
+	var asked []*Group
+	for _, g := range groups {
+		if i := slices.IndexFunc(earlier, func(e *Group) bool { return reflect.DeepEqual(&e.Probe, &g.Probe) }); i >= 0 {
+			g.Answer = earlier[i].Answer
+		} else {
+			query.Probes, asked = append(query.Probes, g.Probe), append(asked, g)
+		}
+	}
+	if len(asked) == 0 {
+		return nil
+	}
+	for _, s := range likely {
+		// Witnesses may yet move a vague episode's time.
+		if !s.Group.vague() {
+			query.Moments = q.withMoment(query.Moments, q.sampleOf(s))
+		}
+	}
+	answer, err := q.askMoments(&query)
+	if err != nil {
+		return err
+	}
+	for i, g := range asked {
+		g.Answer = &answer.Probes[i]
+	}
+	return nil
+}
+
+// Rivals splits the groups into those that are judged, and the rest.
+// An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
+// With worstOnly, the viewer's own are judged only if they could be the worst, or part of it.
+func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []*Group) {
+	var own, audience []*Group
+	for _, g := range groups {
+		switch {
+		case g.Episodes[0].Viewer == nil:
+			if len(audience) < mostProbes {
+				audience = append(audience, g)
+			}
+		case len(own) == 0:
+			own = append(own, g)
+		// A group may split between culprits, and so lose to a smaller one.
+		case len(own) < mostProbes && (slices.ContainsFunc(own, g.overlaps) || 3*g.cost(span) >= own[0].cost(span)):
+			own = append(own, g)
+		default:
+			unheard = append(unheard, g)
+		}
+	}
+	for _, g := range own {
+		if !worstOnly || g.contends(own[0], groups, span) {
+			heard = append(heard, g)
+		} else {
+			unheard = append(unheard, g)
+		}
+	}
+	return append(heard, audience...), unheard
+}
+
+func (h *Group) overlaps(other *Group) bool {
+	return other.Episodes[0].Span.Overlaps(h.Episodes[0].Span)
+}
+
+// contends reports whether the group could join the costliest one in a fault, or join others and outweigh it.
+func (h *Group) contends(costliest *Group, all []*Group, span clock.Span) bool {
+	chain, time := []*Group{h}, h.Span()
+	for grew := true; grew; {
+		grew = false
+		for _, g := range all {
+			if !slices.Contains(chain, g) && g.Span().Overlaps(time.Widen(joinMs, joinMs)) {
+				chain, time, grew = append(chain, g), time.Cover(g.Span()), true
+			}
+		}
+	}
+	var most int64
+	for _, g := range chain {
+		most += g.cost(span)
+	}
+	return slices.Contains(chain, costliest) || most > costliest.leastWeight(span)
+}
+
+// leastWeight is what the group's worst fault cost, however its episodes are split between culprits.
+// Whoever loses every sender at once has one fault that accounts for it all, even if a sender had another then.
+func (h *Group) leastWeight(span clock.Span) int64 {
+	switch lead := h.Episodes[0]; {
+	case lead.Hint || lead.Doubtful || h.vague():
+		return 0
+	case len(lead.Intact) > 0:
+		return lead.Cost(span)
+	}
+	return h.cost(span)
+}

@@ -1,0 +1,121 @@
+package episode
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// Room is a room's reports.
+type Room interface {
+	// Round may be a round over the network, which waits for the slowest node. So what is independent is asked together.
+	Round(q Question) (Answer, error)
+}
+
+// Question is all that one round asks. Either part may be left out.
+type Question struct {
+	// People asks for every session of these participants that joined before
+	// Ends.To or has a report that ends in Ends, with those reports.
+	People []string
+	Ends   clock.Span
+	// Sampled, if set, says that the people are a sample of the audience, and no senders. It has the sessions that are needed of each.
+	Sampled map[string][]string
+	Windows *window.Query
+}
+
+// Answer is merged over all lanes. Its accounts are sorted by session id.
+type Answer struct {
+	Accounts []account.Account
+	Windows  *window.Answer
+}
+
+// round returns an answer to every part of the question, also from a room with no lanes.
+// The grids that are pending go with it. It makes no round if there is nothing to ask.
+func (q *Search) round(question Question) (answer Answer, err error) {
+	pending, own := q.pending, 0
+	if q.pending = nil; len(pending) > 0 {
+		query := *cmp.Or(question.Windows, new(window.Query))
+		own, query.Grids = len(query.Grids), slices.Clip(query.Grids)
+		for _, p := range pending {
+			query.Grids = append(query.Grids, p.Grid)
+		}
+		question.Windows = &query
+	}
+	if len(question.People) == 0 && question.Windows == nil {
+		return answer, nil
+	}
+	question.Ends = question.Ends.Intersect(q.Reads)
+	if answer, err = q.Room.Round(question); err != nil || question.Windows == nil {
+		return answer, err
+	}
+	asked, got := question.Windows, answer.Windows
+	if got == nil || len(got.Grids) != len(asked.Grids) || len(got.Probes) != len(asked.Probes) || len(got.Moments) != len(asked.Moments) {
+		answer.Windows = &window.Answer{
+			Grids: make([]window.GridAnswer, len(asked.Grids)), Probes: make([]window.ProbeAnswer, len(asked.Probes)),
+			Moments: make([]window.MomentAnswer, len(asked.Moments)),
+		}
+	}
+	for i, p := range pending {
+		p.answer = &answer.Windows.Grids[own+i]
+	}
+	return answer, nil
+}
+
+// pendingGrid is a grid that goes with the next round, whatever that is for.
+type pendingGrid struct {
+	window.Grid
+	answer *window.GridAnswer
+}
+
+func (q *Search) askSoon(grid window.Grid) *pendingGrid {
+	p := &pendingGrid{Grid: grid}
+	q.pending = append(q.pending, p)
+	return p
+}
+
+// await returns a grid's series. It takes a round if there has been none since the grid was asked for.
+func (q *Search) await(p *pendingGrid) ([]window.Series, error) {
+	if p.answer == nil {
+		if _, err := q.round(Question{}); err != nil {
+			return nil, err
+		}
+	}
+	// A node of release 1.0.0 answers for every relay.
+	return slices.DeleteFunc(p.answer.Series(), func(s window.Series) bool { return p.Relay != "" && s.Relay != p.Relay }), nil
+}
+
+func (q *Search) ask(query *window.Query) (*window.Answer, error) {
+	answer, err := q.round(Question{Windows: query})
+	return answer.Windows, err
+}
+
+// fetch returns people's accounts, cleaned.
+func (q *Search) fetch(participants []string, ends clock.Span) ([]account.Account, error) {
+	answer, err := q.round(Question{People: participants, Ends: ends})
+	return cleaned(answer.Accounts), err
+}
+
+// cleaned returns accounts placed as well as they can be, and with no impossible number. It changes nothing that it is given.
+func cleaned(accounts []account.Account) []account.Account {
+	accounts = slices.Clone(accounts)
+	for i := range accounts {
+		a := &accounts[i]
+		if slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {
+			a.Reports = slices.Clone(a.Reports)
+			sharpen(a)
+		}
+		dropImpossible(a)
+	}
+	return accounts
+}
+
+// narrowedTo is the relay for a grid that would rather have all. In a crowd, those on one relay are enough.
+func (q *Search) narrowedTo(relay string) string {
+	if q.Crowded {
+		return relay
+	}
+	return ""
+}

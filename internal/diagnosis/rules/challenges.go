@@ -1,0 +1,93 @@
+package rules
+
+import "slices"
+
+// challengeTable has the last word. It takes back a blame that has a rival which the evidence does not rule out.
+var challengeTable = slices.Concat(awaitedReports, rivalCauses)
+
+// awaitedReports is for a blame that reports which have not come could overturn.
+var awaitedReports = table{
+	{all{senderAwaited}, []row{
+		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), not(restsOnOtherRooms), anyOf(maybeSwitchedOff, allOf(senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
+		{"senders-relay-unknown", all{senderUnplaced, anyOf(blamesSender, allOf(blamesRelay, nobodyGotItWhole, restsOnOtherRooms, someRoomsSpared))}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
+		{"few-spared-by-senders-relay", all{blamesSendersRelay, restsOnSpared, fewServedBySendersRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"healthy-relay-or-uplink", all{blamesSendersRelay, everybodyHit, not(lostOtherSenders), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"sender-began-well", all{blamesSender, senderBeganWell}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"not-this-sender-alone", all{blamesSender, anyOf(otherSendersTroubled, viewersRelayFailedMeanwhile, viewersRelayTroubled)}, suspect(sendersUplink, viewersRelay), ruleSenderUnheard},
+		{"no-sender-cleared", all{blamesViewer, blamesCustomersLink, nobodyGotItWhole, not(viewerQueued), not(lostBlamelessSender)}, suspect(sendersRelay, blamed), ruleSenderUnheard},
+		{"relay-answered-peers", all{blamesSendersRelay, restsOnOtherRooms, outage, everybodyHit, not(lostOtherSenders), peersAnswered}, suspect(sendersUplink, blamed), ruleContested},
+		{"part-of-senders-relay", all{blamesSendersRelay, restsOnOtherRooms, senderOnOtherRelay, not(everybodyHit), someRoomsSpared}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"uplink-or-troubled-relay", all{blamesSender, anyOf(sendersRelayFailedMeanwhile, sendersLostTogether)}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
+	}},
+	{all{firstMoment}, []row{
+		{"first-moment", all{blamesSomebody, anyOf(blamesViewer, not(severalHit)), not(restsOnOtherRooms), not(senderLostPackets)}, suspect(blamed, rival), ruleTooSoon},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"senders-lost-unheard", all{restsOnSendersLost, anyOf(senderAwaited, othersAwaited)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"withheld-or-unmade", all{senderAwaited, onlyPictureFroze, not(lostOtherSenders), anyOf(blamesOneStream, not(lostForLong))}, suspect(sendersDevice, blamed), ruleSenderUnheard},
+	}},
+	{all{blamesViewer}, []row{
+		{"queue-unwitnessed", all{queueUnwitnessed}, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
+		{"few-rooms-spared", all{not(hasPeers), not(hasBystanders), blamesCustomersLink, otherRoomsMayYetConvict}, suspect(viewersRelay, viewersDownlink), ruleContested},
+		{"few-spared-many-awaited", all{fewSparedAmongAwaited}, suspect(viewersRelay, viewersDownlink), rulePeersMissing},
+	}},
+}
+
+// rivalCauses is for a blame that another cause fits too.
+// An episode that is not seen to end is the usual case: its end is what best tells two causes apart.
+var rivalCauses = table{
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"relay-or-fading-speech", all{briefSpeechOnly, senderSentLessSpeech, everybodyHit}, suspect(sendersDevice, blamed), ruleLittleSpeech},
+		{"sender-cut-off", all{restsOnSendersCount, senderCutOff}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
+		{"viewers-relay-failed", all{restsOnSendersCount, senderOnOtherRelay, onlyViewersRelayFailed}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"relay-or-slow-sender", all{senderSlowedUnprompted, anyOf(blamesOneStream, everybodyHit), not(lostOtherSenders), not(blamedRelayTroubled)}, suspect(sendersDevice, blamed), ruleSlowSender},
+	}},
+	{all{blamesUplink}, []row{
+		{"several-senders", all{sendersRelayNamed, sendersLostTogether, not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleSeveralSenders},
+		{"senders-relay-suspect", all{anyOf(sendersRelayFailedSomeRooms, allOf(unfinished, sendersRelayTroubled))}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"senders-relay-failed-throughout", all{sendersRelayFailedThroughout}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"unproven-relay-troubled", all{senderLostOthers, sendersRelayTroubled, not(sendersRelayFailedMeanwhile), not(sendersRelayWorked)}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"voteless-relay-or-uplink", all{nobodyWatchesOnSendersRelay, not(sendersRelayWorked), viewersRelayTroubledAlike, sendersRelayHasNoVotes}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"queue-at-either", all{queueMayBeRelays}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"relay-may-yet-show", all{relayMayYetShow}, suspect(sendersUplink, sendersRelay), ruleRelayUnheard},
+		{"uplink-or-viewers-relay", all{not(senderLostPackets), not(severalHit), senderOnOtherRelay, viewersRelayFailedMeanwhile}, suspect(sendersUplink, viewersRelay), ruleContested},
+	}},
+	{all{blamesBelowSender, not(senderClean)}, []row{
+		{"sender-not-cleared", all{not(senderReported), nobodyGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"one-stream-before-sender-reports", all{not(senderReported), unfinished, blamesRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"relay-failed-before-sender-reports", all{not(senderReported), blamesCustomersLink, viewersRelayFailedMeanwhile}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"just-begun", all{not(senderReported), justBegun, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+	}},
+	{all{blamesBelowSender, senderShortOfCPU, senderMadeFewerFrames}, []row{
+		{"encoder-or-downlink", all{viewersRelayFailedMeanwhile}, suspect(sendersDevice, blamed), ruleContested},
+	}},
+	{all{blamesOneStream}, []row{
+		{"track-between-relays", all{oneTrackStopped, senderOnOtherRelay, seenOnOneRelayOnly}, suspect(sendersRelay, viewersRelay), ruleBetweenRelays},
+	}},
+	{all{blamesViewer, blamesCustomersLink, not(hasPeers)}, []row{
+		{"viewers-relay-failed-throughout", all{viewersRelayFailedThroughout}, suspect(blamed, viewersRelay), ruleContested},
+	}},
+	{all{blamesCustomersLink, unfinished}, []row{
+		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
+	}},
+	{all{blamesRelay, restsOnOtherRooms}, []row{
+		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
+		{"relay-or-encoder", all{senderMadeFewerFrames, not(lostInTransit)}, suspect(sendersDevice, blamed), ruleContested},
+		{"relay-before-sender-reports", all{not(senderReported), anyOf(unfinished, onlySenderStoppedReporting), everybodyHit, not(lostOtherSenders), not(sendersLostTogether)}, suspect(sendersUplink, blamed), ruleContested},
+		{"other-relay-or-queue", all{someRoomsSpared, blamesSendersRelay, senderOnOtherRelay, senderClean, viewerQueued, not(severalHit)}, suspect(blamed, viewersDownlink), ruleContested},
+		{"voteless-relay-or-viewers", all{not(blamesSendersRelay), not(senderClean), seenOnOneRelayOnly, not(viewersOwnWayFailed), not(lostOtherRelaysSenders), nobodyWatchesOnSendersRelay, sendersRelayHasNoVotes}, suspect(sendersRelay, blamed), ruleContested},
+		{"spillover-or-downlink", all{mayBeSpillover, not(severalHit), not(senderOnOtherRelay)}, suspect(blamed, viewersDownlink), ruleContested},
+		{"few-rooms-or-uplink", all{fewRoomsConvict, everybodyHit, not(senderClean), not(senderLostPackets)}, suspect(sendersUplink, blamed), ruleContested},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms), outageUnbooked}, []row{
+		{"one-sender-on-healthy-relay", all{not(fewBehindOneLink), blamedRelayServedOtherRooms, not(peersUnanswered)}, suspect(sendersUplink, blamed), ruleUnbooked},
+	}},
+	{all{blamesRelay, restsOnOneCall}, []row{
+		{"call-on-healthy-relay", all{otherRoomsClearViewersRelay}, suspect(viewersRelay, viewersDownlink), ruleOneCall},
+	}},
+	{all{blamesRelay, unfinished}, []row{
+		{"two-relays", all{bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"relay-or-uplink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(senderClean)}, suspect(sendersUplink, blamed), ruleContested},
+		{"relay-or-downlink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(severalHit)}, suspect(blamed, viewersDownlink), ruleContested},
+	}},
+}

@@ -1,0 +1,130 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// filter chooses witnesses.
+type filter struct {
+	test test
+	name string
+}
+
+type test uint8
+
+const (
+	noTest test = iota
+	onRelay
+	onOtherRelay
+	isPerson
+	isOtherPerson
+)
+
+var anywhere filter
+
+func on(relay string) filter { return filter{onRelay, relay} }
+
+// beside passes the witnesses on other relays. Those that name none could be on any.
+func beside(relay string) filter { return filter{onOtherRelay, relay} }
+
+func by(participant string) filter { return filter{isPerson, participant} }
+
+func without(participant string) filter { return filter{isOtherPerson, participant} }
+
+func (f filter) passes(relay, by string) bool {
+	switch f.test {
+	case onRelay:
+		return relay == f.name
+	case onOtherRelay:
+		return relay != f.name && relay != ""
+	case isPerson:
+		return by == f.name
+	case isOtherPerson:
+		return by != f.name
+	}
+	return true
+}
+
+// outcomes is a group's answer, arranged once for all of its episodes.
+// In a gallery every witness is also a lost sender, and so has outcomes of their own. Few facts need those apart.
+type outcomes struct {
+	bySender map[string]*senderOutcomes
+	// senders has, in order, those with an outcome or an episode.
+	senders []string
+}
+
+type senderOutcomes struct {
+	// summed has one for each relay, but for those of the person whose episodes they are.
+	each, summed []window.Outcome
+	// episodes is all that the search found of this sender.
+	episodes []*episode.Episode
+}
+
+func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
+	all, viewer := &outcomes{bySender: map[string]*senderOutcomes{}}, ""
+	if v := g.Episodes[0].Viewer; v != nil {
+		viewer = v.Session.Participant
+	}
+	of := func(from string) *senderOutcomes {
+		return remembered(all.bySender, from, func(string) *senderOutcomes { return new(senderOutcomes) })
+	}
+	for rest := g.Answer.Outcomes; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].From == rest[0].From {
+			n++
+		}
+		s := of(rest[0].From)
+		s.each, s.summed = rest[:n], sumByRelay(rest[:n], viewer)
+		all.senders, rest = append(all.senders, rest[0].From), rest[n:]
+	}
+	for _, e := range g.Episodes {
+		all.senders = append(all.senders, e.From)
+	}
+	slices.Sort(all.senders)
+	all.senders = slices.Compact(all.senders)
+	for _, e := range q.Episodes {
+		s := of(e.From)
+		s.episodes = append(s.episodes, e)
+	}
+	return all
+}
+
+// sumByRelay adds up one sender's outcomes, but for one participant's.
+func sumByRelay(each []window.Outcome, apart string) (summed []window.Outcome) {
+	if !slices.ContainsFunc(each, func(o window.Outcome) bool { return o.By != "" }) {
+		return each
+	}
+	for _, o := range each {
+		if o.By != apart {
+			o.By = ""
+		}
+		if last := len(summed) - 1; last >= 0 && summed[last].Relay == o.Relay && summed[last].By == o.By {
+			summed[last].Add(&o)
+		} else {
+			summed = append(summed, o)
+		}
+	}
+	return summed
+}
+
+// of returns a sender's outcomes, in as much detail as the filter needs.
+func (all *outcomes) of(from string, among filter) []window.Outcome {
+	switch s := all.bySender[from]; {
+	case s == nil:
+		return nil
+	case among.test == isPerson, among.test == isOtherPerson:
+		return s.each
+	default:
+		return s.summed
+	}
+}
+
+func (all *outcomes) episodesOf(from string) []*episode.Episode {
+	if s := all.bySender[from]; s != nil {
+		return s.episodes
+	}
+	return nil
+}

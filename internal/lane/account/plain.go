@@ -1,0 +1,42 @@
+package account
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/report"
+)
+
+// Plain is Row for a row that has passed its layout's summary.PlainSieve, as nearly all do. Something arrived on each of its
+// tracks, so which is kept follows from the layout, and each value takes one byte or two. It copies a few and decodes none.
+func (p *Projector) Plain(whole Row) Row {
+	shape := &whole.Layout.Shape
+	if len(shape.Received) <= ProjectedOver {
+		return p.Row(whole)
+	}
+	if p.plain.of != whole.Layout {
+		track := slices.IndexFunc(shape.Received, func(t report.Received) bool { return !t.EverPaused() && symptom.Legible(&t) })
+		p.plain.of, p.plain.to = whole.Layout, p.projection(projected{whole.Layout, max(0, track)})
+	}
+	values, err := p.in.Head.Decode(whole.Bytes)
+	if err != nil {
+		panic("account: a row does not decode: " + err.Error())
+	}
+	columns, head := p.plain.to.columns, whole.Bytes[:len(whole.Bytes)-len(values)]
+	// The last columns of the row are found from its end, and the others from its start.
+	last := len(values)
+	for column := int64(whole.Layout.Columns - 1); len(columns) > 0 && columns[len(columns)-1].Int() == column; column-- {
+		if columns, last = columns[:len(columns)-1], last-1; last > 0 && values[last-1] >= 0x80 {
+			last--
+		}
+	}
+	row := append(p.spare(len(head)+2*len(p.plain.to.columns)), head...)
+	for at, column := 0, int64(0); len(columns) > 0; column++ {
+		size := 1 + int(values[at]>>7)
+		if columns[0].Int() == column {
+			row, columns = append(row, values[at:at+size]...), columns[1:]
+		}
+		at += size
+	}
+	return Row{Layout: p.plain.to.layout, Bytes: p.keep(append(row, values[last:]...)), At: whole.At}
+}

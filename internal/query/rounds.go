@@ -1,0 +1,115 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// rounds is a rules.Room that puts every question to the lanes.
+type rounds func(*scan.Question) (*scan.Answer, error)
+
+func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
+	question := &scan.Question{Windows: q.Windows, Sessions: q.Sampled}
+	if len(q.People) > 0 {
+		question.Accounts = &scan.AccountsQuestion{Participants: q.People, Ends: q.Ends}
+	}
+	answer, err := ask(question)
+	switch {
+	case err != nil:
+		return rules.Answer{}, err
+	case answer.Windows == nil:
+		answer.Windows = new(window.Answer)
+	case q.Windows != nil && q.Windows.Extended() && answer.Windows.Extended != answer.Lanes:
+		return rules.Answer{}, apierr.New(apierr.Unavailable, "a node that holds this room has not been upgraded yet, and cannot answer all that this ticket needs")
+	}
+	return rules.Answer{Accounts: answer.Accounts.Unpack(), Windows: answer.Windows}, nil
+}
+
+func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
+	answer, err := ask.Round(rules.Question{Windows: q})
+	return answer.Windows, err
+}
+
+// foreseen is a room for the rules that answers from an earlier round where it can, so that only their probes take one.
+type foreseen struct {
+	rounds
+	// accounts has those of the people, with the reports that end in ends.
+	people   []string
+	ends     clock.Span
+	accounts scan.Accounts
+	// seconds is for a search for shared episodes, and nil for anything else.
+	seconds *timeline.Seconds
+}
+
+func (f foreseen) Round(q rules.Question) (answer rules.Answer, err error) {
+	if !f.holds(q.People, q.Ends) {
+		return f.rounds.Round(q)
+	}
+	if q.Windows != nil {
+		answer.Windows, err = f.windows(q.Windows)
+	}
+	answer.Accounts = f.accountsOf(q.People, q.Ends)
+	return answer, err
+}
+
+func (f foreseen) holds(participants []string, ends clock.Span) bool {
+	return !slices.ContainsFunc(participants, func(p string) bool { return f.ends.Cover(ends) != f.ends || !slices.Contains(f.people, p) })
+}
+
+func (f foreseen) accountsOf(participants []string, ends clock.Span) []account.Account {
+	var found scan.Accounts
+	for _, a := range f.accounts {
+		if slices.Contains(participants, a.Session.Participant) {
+			a.Rows = slices.DeleteFunc(slices.Clone(a.Rows), func(r account.Row) bool { return !ends.Contains(r.At.End) })
+			if len(a.Rows) > 0 || a.Session.JoinedAt < ends.To {
+				found = append(found, a)
+			}
+		}
+	}
+	return found.Unpack()
+}
+
+func (f foreseen) windows(q *window.Query) (*window.Answer, error) {
+	if f.seconds != nil && len(q.Grids) == 1 && len(q.Probes)+len(q.Moments) == 0 {
+		if surging, known := f.seconds.Surging(&q.Grids[0]); known {
+			return &window.Answer{Grids: []window.GridAnswer{surging}}, nil
+		}
+	}
+	return f.Ask(q)
+}
+
+// staging is a verdict's room. It notes the senders whom the first round did not bring, so that later tickets' do.
+type staging struct {
+	foreseen
+	note func(senders []string)
+}
+
+func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
+	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
+		return h.ask(ctx, q)
+	}}
+	if h.first.Lanes <= 1 {
+		return room
+	}
+	return staging{room, func(senders []string) { d.noteStage(h.id, senders) }}
+}
+
+func (s staging) Round(q rules.Question) (rules.Answer, error) {
+	if q.Sampled == nil && !s.holds(q.People, q.Ends) {
+		s.note(q.People)
+	}
+	return s.foreseen.Round(q)
+}
+
+// audience is how many sessions reported in an average second of the span. Like a finding, it follows from the reports alone.
+func (h *hearing) audience() int {
+	return int(int64(h.first.Coverage.Reports) * 1000 / h.span.Length())
+}

@@ -1,0 +1,215 @@
+package ticketparse
+
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// otherOccasion returns a word that keeps the day from being certain, for a person who was there at that time on several.
+func (m *message) otherOccasion(o *option) string {
+	stated := slices.DeleteFunc(slices.Clone(o.days), func(d *day) bool { return d.orName })
+	switch {
+	case o.relative || o.instant != 0:
+		return ""
+	case len(stated) == 0:
+		return m.strayWithNoDay()
+	}
+	for _, d := range m.days {
+		if !slices.Contains(stated, d) && !m.tokens[d.first].signature && !d.orName && !d.sameAs(stated[0]) && !m.explainsDay(d, stated[0], o) {
+			return m.quote(d.extent)
+		}
+	}
+	near := slices.ContainsFunc(stated, func(d *day) bool { return m.tokens[d.first].sentence == m.tokens[o.first].sentence })
+	for i := range m.tokens {
+		if !m.tokens[i].used && m.ofCalendar(i) && (!near || m.corrects(i)) {
+			return m.tokens[i].text
+		}
+	}
+	for _, d := range stated {
+		if c := m.clauseOf(d.extent); c != m.clauseOf(o.extent) && !m.onlyDay(d, near) {
+			if word := m.strayWithDay(c, o); word != "" {
+				return word
+			}
+		}
+	}
+	return ""
+}
+
+// strayWithNoDay returns a word that keeps a ticket with no day from being about the latest. Only harmless words do not.
+func (m *message) strayWithNoDay() string {
+	for _, d := range m.days {
+		if t := &m.tokens[d.first]; d.orName && !t.name && !t.signature {
+			return t.text
+		}
+	}
+	for i := range m.tokens {
+		if !m.tokens[i].used && !m.harmless(i) {
+			return m.tokens[i].text
+		}
+	}
+	return ""
+}
+
+// harmless reports whether the token at i cannot point to an occasion.
+func (m *message) harmless(i int) bool {
+	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
+	switch {
+	case t.meaning == nil:
+		return everyday(t.key) || !m.mayPick(i)
+	// "One of the classes", "the time I used my phone", and "the class where we did that"
+	case t.key == "one" && follows.is(of), (t.is(timeWord, event) || t.key == "the time") && follows.is(writer) && !follows.is(suffers),
+		t.is(embeds, meanwhile) && t.key != "that" && (lead.is(event, timeWord, dayPart, count) || lead.key == "was") && t.pause == space:
+		return false
+	// "So 20:20" is German for Sunday.
+	case m.foreign && len(t.text) == 2 && t.pause > space && follows.used && !t.is(at, on, in):
+		return false
+	case t.is(alsoName) && t.is(grammar):
+		return true
+	case t.is(weekday): // "I sat"
+		return lead.is(writer, just, third)
+	}
+	return !t.is(count, month, occasion) && !m.ofCalendar(i)
+}
+
+// mayPick reports whether an unknown word stands where it could pick out an occasion. A verb cannot, and nor can its subject or its object.
+func (m *message) mayPick(i int) bool {
+	t, c := &m.tokens[i], m.clauseAt(i)
+	first := m.phraseStart(i, func(t *token) bool { return t.meaning == nil && !t.used || t.is(filler) })
+	start := m.phraseStart(first, func(t *token) bool { return t.is(determiner) || t.owns })
+	switch lead := m.prev(start); {
+	case m.foreign, hasDigit(t.text), m.cased && properCase(t.text) && t.pause < stop && start == first:
+		return true
+	// "When we had the substitute", and "my trial lesson"
+	case m.tokens[c.first].is(meanwhile) && !m.token(c.first+1).name, m.next(i+1).is(event, dayPart, count):
+		return true
+	case len(t.key) > 5 && noNoun.MatchString(t.key):
+		return false
+	// A field of its own, or a word beside the time.
+	case lead.text == "" || lead.used && !lead.name:
+		return lead.used && !lead.room || m.next(i+1).used || c.end <= c.first+2 && m.verbless(c) && !m.hasKind(c, media)
+	// "It was the big storm", and "the class with the quiz"
+	case lead.is(copula):
+		return m.prev(start-1).is(frame) && !m.prev(start-1).is(third) && (start < first || m.next(i+1).text != "")
+	default:
+		return lead.is(on, of, before, after, from, ordinal, count) || lead.key == "at" || lead.key == "as" || m.prev(start-1).is(event) && lead.is(during)
+	}
+}
+
+var noNoun = regexp.MustCompile(`(?:ly|[^e]ed|ful|ous|[ai]ble|less)$`)
+
+// ofCalendar reports whether the token at i is a word by which occasions are told apart: "the first lesson of the year", "the night of the storm".
+func (m *message) ofCalendar(i int) bool {
+	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
+	switch {
+	case t.is(ordinal, previous, recent, count):
+		return follows.is(event, dayPart, on, count) || follows.text == "" && !lead.is(at) && !t.is(count) || t.key == "one" && lead.is(determiner, article)
+	case t.is(period) || t.meaning[unit] >= 86400 && len(t.text) > 1:
+		return lead.is(determiner, count, few, ordinal, previous) && !m.lasting(i) || m.prev(i-1).is(determiner) && follows.text == "" || follows.is(of, ago, before, after)
+	case t.is(dayPart):
+		return (lead.key == "that" || follows.is(of, before, after, writer, meanwhile)) && lead.is(determiner, count) && !m.prev(i-1).is(in)
+	case t.is(daysAgo): // "tomorrow", unless for a call
+		return t.meaning[daysAgo] >= 0 || !m.hasKind(m.clauseAt(i), aside, errand, writer)
+	case t.key == "every" || t.key == "both" || t.key == "each" || t.key == "different":
+		return follows.is(event, dayPart, timeWord) || follows.meaning[unit] == 86400
+	case t.key == "since":
+		return follows.text == "" || follows.is(conjunction)
+	case t.is(before) && t.meaning[later] == 0:
+		return lead.is(event, count, timeWord) || follows.is(determiner, article) && !m.next(i+2).is(position)
+	}
+	return t.meaning[later] < 0 || t.is(ago) && t.key != "back"
+}
+
+// onlyDay reports whether a day is the trouble's whatever its clause tells of: there is no other, and it is a meeting's or is in the time's sentence.
+func (m *message) onlyDay(d *day, near bool) bool {
+	return (m.next(d.end).is(event) || near && !m.prev(d.first-1).is(says, reports)) &&
+		!slices.ContainsFunc(m.days, func(other *day) bool { return !other.orName && !other.sameAs(d) })
+}
+
+// strayWithDay returns a word by which the clause that gives the day tells of something else than the trouble or the meeting.
+func (m *message) strayWithDay(c extent, o *option) string {
+	near := m.tokens[c.first].sentence == m.tokens[o.first].sentence
+	headed := near && m.hasColon(c.first, c.end-1) && m.tokens[c.end-1].used && !m.hasKind(c, aside)
+	if headed || m.troubleIn(c) >= 0 || m.onlyNews(c) || m.hasRoom(c) && !m.hasKind(c, well) {
+		return ""
+	}
+	for i := c.first; i < c.end; i++ {
+		switch t := &m.tokens[i]; {
+		case t.is(says) && !t.is(loses) && m.prev(i).is(writer): // "as I said on Monday"
+			return t.text
+		case m.frames(i), m.modifies(i, o), t.is(event, attends, joined, during, media, manner):
+		case m.hasKind(extent{c.first, i}, event) && !t.is(well), near && m.nominal(i) && !m.personal(c):
+		default:
+			return t.text
+		}
+	}
+	return ""
+}
+
+// explainsDay reports whether the text says what another day than the trouble's is of.
+func (m *message) explainsDay(d, stated *day, o *option) bool {
+	c, sentence := m.clauseOf(d.extent), m.tokens[o.first].sentence
+	// "Sunday and Monday were fine"
+	if c.end == d.end && m.next(c.end).key == "and" && m.token(c.end+1).used {
+		c.end = m.clauseAt(c.end).end
+	}
+	switch {
+	// A correction comes after what it corrects.
+	case m.prev(d.first).is(denies), m.prev(d.first - 1).is(denies), d.first < stated.first && m.tokens[stated.first].sentence == sentence:
+		return true
+	// "Two days before I wrote"
+	case d.vague() && d.end > d.first+1 && m.tokens[d.first].sentence == sentence:
+		return false
+	// "I wrote this on Monday" would move "last night".
+	case len(stated.back) > 0 && len(d.back) == 0 && !m.hasKind(c, trouble, well) && m.prev(d.first).key != "by" &&
+		slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool { return t.key == "this" }):
+		return false
+	}
+	return !m.corrects(d.first) && !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].is(event) })
+}
+
+// movesDay returns a word that counts from the day that the ticket names: "the previous Sunday", "Monday a week ago".
+func (m *message) movesDay(o *option) string {
+	for _, d := range o.days {
+		for _, i := range [...]int{d.first - 1, d.end, d.end + 1} {
+			t := m.token(i)
+			if len(d.dates) == 0 && !t.used && t.clause == m.tokens[d.first].clause && (t.is(period, ago) && t.key != "back" || t.meaning[unit] >= 7*86400 || t.is(previous) && i < d.first) {
+				return t.text
+			}
+		}
+	}
+	return ""
+}
+
+// otherToday returns a day other than today on which the words may have been said, if the person was there shortly before it.
+func (m *message) otherToday(o *option, today time.Time, stays []clock.Span) *day {
+	afterStay := func(d time.Time) bool {
+		return slices.ContainsFunc(stays, clock.Span{From: d.UnixMilli() - 7*oneDay, To: d.UnixMilli() + 2*oneDay}.Overlaps)
+	}
+	for _, d := range m.days {
+		if days := d.on(today); m.datesText(d, o) && !slices.ContainsFunc(days, today.Equal) && slices.ContainsFunc(days, afterStay) {
+			return d
+		}
+	}
+	return nil
+}
+
+// datesText reports whether the trouble's day may count from another: "Anna wrote on Monday: yesterday ...".
+func (m *message) datesText(d *day, o *option) bool {
+	t, lead := &m.tokens[d.first], m.prev(d.first)
+	counted := o.relative || slices.ContainsFunc(o.days, func(d *day) bool { return len(d.back) > 0 })
+	switch {
+	case t.signature:
+		return len(d.dates) > 0 && (counted || o.instant == 0 && len(o.days) == 0)
+	case !counted || d.orName || d.first > o.first:
+		return false
+	case len(d.back) == 0 && m.hasColon(d.end-1, d.end+1): // "Monday morning: ..."
+		return true
+	case slices.Contains(o.days, d):
+		return false
+	}
+	return len(d.back) == 0 && len(d.weekdays) < 2 && !m.hasKind(m.clauseOf(d.extent), writer, denies, trouble) && !lead.is(to) ||
+		t.sentence == m.tokens[o.first].sentence && lead.is(reports) && !m.prev(d.first-1).is(writer)
+}

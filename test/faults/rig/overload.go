@@ -1,0 +1,91 @@
+package rig
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/freezeframe/test/faults/hook"
+	"example.com/freezeframe/test/faults/record"
+)
+
+const (
+	// throttlePeriod is that of Linux's CPU quota, by which a container is held to its share.
+	throttlePeriod = 100 * time.Millisecond
+	// A throttled node runs for between these two in each period.
+	leastRun, mostRun = 4 * time.Millisecond, 10 * time.Millisecond
+	// overloadFor is several allowances, and outlasts a fleet.
+	overloadFor = 35 * time.Second
+	// crowdOutlasts keeps the crowd reporting through the time in which service must be normal again.
+	crowdOutlasts = 18 * time.Second
+)
+
+// throttle lets processes run for only a part of each period, until release is called.
+func throttle(run time.Duration, processes ...*Process) (release func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var throttles sync.WaitGroup
+	for _, p := range processes {
+		system := p.cmd.Process // signals to one that has ended go nowhere
+		throttles.Go(func() {
+			for ctx.Err() == nil {
+				_ = system.Signal(syscall.SIGSTOP)
+				time.Sleep(throttlePeriod - run)
+				_ = system.Signal(syscall.SIGCONT)
+				time.Sleep(run)
+			}
+		})
+	}
+	return func() { cancel(); throttles.Wait() }
+}
+
+// starve throttles all nodes but one, or only that one, under the usual load. Their copies then apply the log far apart.
+func (n *Nemesis) starve() error {
+	starved := n.others(n.victim)
+	if n.rng.IntN(3) == 0 {
+		starved = []*Process{n.victim}
+	}
+	defer throttle(leastRun/2, starved...)()
+	n.hold(6*time.Second, 10*time.Second)
+	return nil
+}
+
+// slowApply has copies learn of commits at once, and apply them late and at different speeds. One node keeps up, or none does.
+func (n *Nemesis) slowApply() error {
+	for _, p := range n.Nodes {
+		if p != n.victim || n.coin() {
+			n.set(func(c *hook.Conditions) { c.ApplyTakes = time.Duration(5+n.rng.Int64N(40)) * time.Millisecond }, p)
+		}
+	}
+	n.hold(6*time.Second, 10*time.Second)
+	return nil
+}
+
+// overload has a flood and a crowd arrive while the nodes have a fraction of their CPU. If troubled, one of them also loses power halfway.
+func overload(troubled bool) func(*Nemesis) error {
+	return func(n *Nemesis) error {
+		if err := eventually(n.ctx, func() error {
+			s, err := n.placed(n.ctx, n.Nodes)
+			n.event.Fault.Shards = len(s.Shards)
+			return err
+		}); err != nil {
+			return err
+		}
+		play := n.OpenSurge(n.ctx, n.rng, overloadFor, overloadFor+crowdOutlasts)
+		var crowd sync.WaitGroup
+		crowd.Go(play)
+		defer crowd.Wait()
+		release := throttle(leastRun+time.Duration(n.rng.Int64N(int64(mostRun-leastRun))), n.Nodes...)
+		n.hold(overloadFor/2, overloadFor/2)
+		if troubled {
+			n.cutPower(n.victim)
+			n.hold(time.Second, 4*time.Second)
+			n.start(n.victim)
+		}
+		n.hold(overloadFor/2, overloadFor/2)
+		release()
+		n.event.Fault.Overload, n.event.Fault.Until = true, record.Now()
+		n.hold(crowdOutlasts, crowdOutlasts)
+		return nil
+	}
+}

@@ -1,0 +1,67 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/report"
+	"example.com/freezeframe/test/faults/record"
+	"example.com/freezeframe/test/faults/stream"
+)
+
+const (
+	// A flood has floodSize times floodBatch reports in flight, which is many seconds of what throttled nodes save.
+	floodSize, floodBatch = 1000, 200
+	// floodLength is the ms of reports that each of its sessions has to send. One ticket can count them all.
+	floodLength = 3600_000
+)
+
+// openFlood registers a room of the last hour, whose clients send their backlogs as fast as they may, for so long.
+// Those are too many to record, so once all that were begun are acknowledged, the cluster has to count just that many.
+func (w *Workload) openFlood(ctx context.Context, rng *rand.Rand, length time.Duration) (play func()) {
+	r := w.pastRoom("flood", floodSize, floodLength, rng)
+	r.end, r.crowd, r.healthy = r.start+floodLength, true, true
+	clients := w.open(ctx, r, rng)
+	return func() {
+		var sending sync.WaitGroup
+		var acknowledged atomic.Int64
+		until := time.Now().Add(length)
+		for _, c := range clients {
+			sending.Go(func() { acknowledged.Add(c.flood(ctx, until)) })
+		}
+		sending.Wait()
+		w.agents.Go(func() {
+			turn := 0
+			w.insist(ctx, &turn, func(node string) bool {
+				e := r.event(record.FloodCount, node)
+				e.Question, e.Ack.Saved = record.Question{Room: r.id, Participant: participant(1), From: r.start, To: r.end}, int(acknowledged.Load())
+				return w.exactly(ctx, e).OK()
+			})
+		})
+	}
+}
+
+// flood returns how many reports were acknowledged.
+func (c *client) flood(ctx context.Context, until time.Time) (seq int64) {
+	defer c.hangUp()
+	if c.habit = prompt; c.seat%8 > 0 { // JSON costs the harness more than it does the nodes
+		c.stream = &stream.Stream{}
+	} else {
+		c.stream = nil
+	}
+	c.begin(c.room.start)
+	for seq < floodLength/1000 && time.Now().Before(until) {
+		b := batch{Reports: make([]report.Report, floodBatch)}
+		for i := range b.Reports {
+			b.Reports[i] = c.stamped(seq+int64(i), false)
+		}
+		if !c.persist(ctx, func(node string) *record.Event { return c.exchange(ctx, c.room.event(record.Flood, node), b) }) {
+			break
+		}
+		seq += floodBatch
+	}
+	return seq
+}
