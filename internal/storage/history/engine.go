@@ -136,18 +136,24 @@ func (e *engine) Fatalf(format string, args ...any) {
 func (e *engine) compact(prefix []byte) error {
 	failed, abandon := context.WithCancelCause(context.Background())
 	defer abandon(nil)
-	if e.abandon.Store(&abandon); e.halted.Load() {
+	if e.abandon.Store(&abandon); e.halted.Load() || e.spent.Load() {
 		return errHalted
 	}
 	// Pebble may have picked the compaction already, and panics if it runs one that was cancelled.
 	// So none may run from then on, until the next change reopens the catalog.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	defer context.AfterFunc(failed, func() {
+	stop := context.AfterFunc(failed, func() {
 		e.spent.Store(true)
 		e.scheduler.Unregister()
 		cancel()
-	})()
+	})
+	// If the scheduler stopped only after this returned, it could strand the next compaction, which nothing would then abandon.
+	defer func() {
+		if !stop() {
+			<-ctx.Done()
+		}
+	}()
 	err := e.db.Compact(ctx, prefix, after(prefix), false)
 	if errors.Is(err, context.Canceled) {
 		return cmp.Or(e.damage(), context.Cause(failed))
