@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
-	"example.com/freezeframe/report"
 )
 
 // MoveGuard is how much of the time behind the watermark, in ms, no final
@@ -91,7 +90,7 @@ func (l *Lane) placeAgain(seat uint32, near int64) {
 	from, to := o.waitingIndex(near-clock.MaxNeighbours), o.waitingIndex(near+clock.MaxNeighbours+1)
 	kept := from
 	for _, w := range o.Waiting[from:to] {
-		at, settled := clock.Place(o.Stamps, o.stampIndex(w.Seq))
+		at, settled := o.place(&w)
 		if at != w.At {
 			l.noteMove(w.At.End, at.End)
 			s.ledger.Ends = s.ledger.Ends.Cover(clock.Instant(at.End))
@@ -106,6 +105,15 @@ func (l *Lane) placeAgain(seat uint32, near int64) {
 		kept++
 	}
 	o.Waiting = slices.Delete(o.Waiting, kept, to)
+}
+
+// place places a waiting report. In a state of release 2.0.0 or before, those that wait only for the seq after the highest
+// lack their stamps. No report can move them.
+func (o *loose) place(w *waiting) (at clock.Placement, settled bool) {
+	if i := o.stampIndex(w.Seq); i < len(o.Stamps) && o.Stamps[i].Seq == w.Seq {
+		return clock.Place(o.Stamps, i)
+	}
+	return w.At, false
 }
 
 // noteMove counts a report as late where its move changes what a final verdict may have read.
@@ -137,7 +145,8 @@ func (o *loose) prune(at int, saved *ledger.Ledger) {
 			s, behind := &o.Stamps[i], i-step
 			if behind < 0 || behind == len(o.Stamps) || o.Stamps[behind].Seq != s.Seq-int64(step) {
 				distance = reach
-				if hole := s.Seq - int64(step); hole >= 0 && hole <= report.MaxSeq && !saved.Has(hole) {
+				// The seq after the highest counts as missing too, since clock.Place lets reports wait for it.
+				if hole := s.Seq - int64(step); hole >= 0 && !saved.Has(hole) {
 					distance = 0
 				}
 			}
