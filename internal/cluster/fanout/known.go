@@ -10,6 +10,9 @@ import (
 
 const knownMethod, knownMethodV1 = "known.v2", "known.v1"
 
+// knownVersion is the cluster version from which every node has knownMethod.
+const knownVersion = 3
+
 // Logs says how far a node's copy of a shard is committed, if that copy may count towards a read index.
 type Logs func(shard uint32) (multiraft.Known, bool)
 
@@ -23,7 +26,7 @@ func (logs Logs) known(_ context.Context, shards *[]uint32) (map[uint32]multiraf
 	return known, nil
 }
 
-// knownV1 is multiraft.Known as a cluster of version 1 sends it.
+// knownV1 is multiraft.Known as releases 1.0.0 and 2.0.0 send it.
 type knownV1 struct {
 	_              struct{} `cbor:",toarray"`
 	Index, Applied uint64
@@ -42,7 +45,7 @@ func (logs Logs) knownV1(ctx context.Context, shards *[]uint32) (map[uint32]know
 }
 
 func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (map[uint32]multiraft.Known, error) {
-	if r.cluster.ClusterVersion() < 2 {
+	if r.cluster.ClusterVersion() < knownVersion {
 		return r.askKnownV1(ctx, addr, shards)
 	}
 	known, err := rpc.Ask[map[uint32]multiraft.Known](ctx, r.peers, addr, knownMethod, r.address(shards))
