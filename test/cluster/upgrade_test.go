@@ -19,6 +19,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/report"
@@ -189,6 +190,13 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		t.Run(fixture.Name()+"/directory", func(t *testing.T) {
 			fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) }).expectServed(dir)
 		})
+		t.Run(fixture.Name()+"/upgraded", func(t *testing.T) {
+			c := fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) })
+			c.awaitLatestVersion()
+			c.Kill(0)
+			c.restart(0)
+			c.expectServed(dir)
+		})
 		t.Run(fixture.Name()+"/archived", func(t *testing.T) {
 			archive := t.TempDir()
 			c := fixtureNode(t, binary(), func(into string) { unzip(t, filepath.Join(dir, "node.zip"), into) },
@@ -206,6 +214,21 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			fixtureNode(t, binary(), func(string) {}, "--restore="+filepath.Join(dir, "backup.zip")).expectServed(dir)
 		})
 	}
+}
+
+func (c *cluster) awaitLatestVersion() {
+	operator := apiclient.New(apiclient.Config{URLs: c.NodeURLs(), OperatorKey: c.OperatorKey})
+	defer operator.Close()
+	eventually(c.t, "the cluster's version to rise", func() error {
+		answer, err := operator.Operate(c.t.Context(), http.MethodGet, "/v1/status", nil)
+		var status struct {
+			Version int `json:"cluster_version"`
+		}
+		if err == nil && (json.Unmarshal(answer, &status) != nil || status.Version != placement.LatestClusterVersion) {
+			return fmt.Errorf("the status is %s", answer)
+		}
+		return err
+	})
 }
 
 func (c *cluster) expectServed(fixture string) {

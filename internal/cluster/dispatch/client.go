@@ -143,9 +143,7 @@ func (c *Client) learn(m *placement.Map) {
 		return
 	}
 	c.layout = m
-	if m.ClusterVersion() > 1 {
-		c.config.Peers.RefuseOldServers()
-	}
+	c.config.Peers.RefuseServersBefore(m.ClusterVersion())
 	close(c.changed)
 	c.changed = make(chan struct{})
 	for addr := range c.contacts {

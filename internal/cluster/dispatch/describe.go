@@ -11,7 +11,9 @@ import (
 
 // Description is what the directory's leader and operators ask of a node, and routing does not need.
 type Description struct {
-	// OldClientsSilentFor is how long the node has run without hearing from a node or edge of release 1.0.0.
+	// LatestClusterVersion is the latest that the node knows. Release 2.0.0 gives none.
+	LatestClusterVersion int
+	// OldClientsSilentFor is how long the node has run without hearing from a node or edge of an earlier release.
 	OldClientsSilentFor time.Duration
 	// Flags are the settings that the node was started with.
 	Flags placement.Settings
@@ -21,6 +23,11 @@ type Description struct {
 	Warnings []string
 	// Copies has those that are current, by shard.
 	Copies map[uint32]CopyDescription
+}
+
+// Upgraded reports whether the node answered, and runs this release.
+func (d *Description) Upgraded() bool {
+	return d != nil && d.LatestClusterVersion >= placement.LatestClusterVersion
 }
 
 // CopyDescription is a node's account of its copy of a shard.

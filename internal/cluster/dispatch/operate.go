@@ -144,10 +144,10 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	}
 	switch {
 	case m.ClusterVersion() == placement.LatestClusterVersion:
-	case d == nil:
-		n.Warnings = append(n.Warnings, "it holds the cluster at version 1 until it runs this release, or is removed")
+	case !d.Upgraded():
+		n.Warnings = append(n.Warnings, fmt.Sprintf("it holds the cluster at version %d until it runs this release, or is removed", m.ClusterVersion()))
 	case d.OldClientsSilentFor < 2*pollIdle:
-		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of release 1.0.0")
+		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of an earlier release")
 	}
 }
 

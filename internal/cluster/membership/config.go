@@ -55,8 +55,8 @@ type Config struct {
 	Flags placement.Settings
 	// Describe, if set, adds what a shard's machine knows to the description of its copy. Without it no shards are added.
 	Describe func(Machine, *dispatch.CopyDescription)
-	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
-	FirstCommand []byte
+	// FirstCommand, if set, starts the log of each shard that is made. For one cluster version, it must be the same in every release.
+	FirstCommand func(clusterVersion int) []byte
 	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.
 	RetainBytes int64
 	// CopyRate bounds the bytes a second that are sent to copies that are catching up.

@@ -175,7 +175,7 @@ func (h *Host) direct(ctx context.Context) {
 			facts := h.observe(m, watchedSince)
 			surveyed.inform(&facts, m)
 			next := m.Plan(facts)
-			if next == nil && m.Settings == (placement.Settings{}) {
+			if next == nil && (m.Unsettled() || m.ClusterVersion() < placement.LatestClusterVersion) {
 				next = h.settle(ctx, m)
 			}
 			return next, nil

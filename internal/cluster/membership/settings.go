@@ -15,7 +15,10 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	if err := h.route.Admit(*cluster); err != nil {
 		return nil, err
 	}
-	d := &dispatch.Description{OldClientsSilentFor: h.config.Server.OldClientsSilentFor(), Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{}}
+	d := &dispatch.Description{
+		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.config.Server.OldClientsSilentFor(),
+		Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{},
+	}
 	if warnings := h.warnings.Load(); warnings != nil {
 		d.Warnings = *warnings
 	}
@@ -32,7 +35,7 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	return d, nil
 }
 
-// settle returns the map with its first settings and the latest cluster version, or nil if the time has not come.
+// settle returns the map with the latest cluster version, and its first settings if it has none, or nil if the time has not come.
 // A new, an upgraded and a restored cluster all get theirs here, once a current copy of every shard has been heard.
 func (h *Host) settle(ctx context.Context, m *placement.Map) *placement.Map {
 	nodes := h.route.Describe(ctx, m)
@@ -51,7 +54,7 @@ func (h *Host) settle(ctx context.Context, m *placement.Map) *placement.Map {
 		return nil
 	}
 	next := m.Next()
-	next.Upgraded, next.Settings = placement.LatestClusterVersion, placement.FirstSettings(flags, inherited)
+	next.Upgraded, next.Settings = placement.LatestClusterVersion, m.Settings.Or(placement.FirstSettings(flags, inherited))
 	slog.Info("the cluster takes its settings", "cluster_version", next.Upgraded,
 		"lateness", next.Settings.Lateness, "retention", placement.FormatDuration(next.Settings.Retention), "lane_size", next.Settings.LaneSize)
 	return next

@@ -15,15 +15,19 @@ import (
 
 const (
 	methodCommitVersion = "cluster.commit-version"
-	// oldEdgesGoneAfter is how long no node may have heard from release 1.0.0 before the cluster version rises.
+	// oldEdgesGoneAfter is how long no node may have heard from an earlier release before the cluster version rises.
 	// The map does not list edges, but each one polls some nodes every second.
 	oldEdgesGoneAfter = 5 * time.Second
 )
 
-// leaveOldRelease reports whether the cluster version may rise, because no process runs release 1.0.0.
-// Every node first marks its directory, so that none can go back to that release between the check and the new map.
+// leaveOldRelease reports whether the cluster version may rise, because no process runs an earlier release.
+// Every node first marks its directory, so that none can go back to one between the check and the new map.
 func (h *Host) leaveOldRelease(ctx context.Context, m *placement.Map, nodes []*dispatch.Description) bool {
-	if slices.ContainsFunc(nodes, func(d *dispatch.Description) bool { return d == nil || d.OldClientsSilentFor < oldEdgesGoneAfter }) {
+	// All copies of a forming shard must start its log with the same version, whichever map they have.
+	if m.RunningShards() < len(m.Shards) {
+		return false
+	}
+	if slices.ContainsFunc(nodes, func(d *dispatch.Description) bool { return !d.Upgraded() || d.OldClientsSilentFor < oldEdgesGoneAfter }) {
 		return false
 	}
 	var calls errgroup.Group
@@ -44,9 +48,7 @@ func (h *Host) commitVersion(context.Context, *struct{}) (struct{}, error) {
 	return struct{}{}, h.remember(func(id *identity) { id.Format = placement.LatestClusterVersion })
 }
 
-// shutOutOld keeps release 1.0.0 from joining, voting and serving, once the cluster has left it behind.
+// shutOutOld keeps a release from joining, voting and serving, once the cluster has left it behind.
 func (h *Host) shutOutOld(m *placement.Map) {
-	if m.ClusterVersion() > 1 {
-		h.config.Server.RefuseOldClients()
-	}
+	h.config.Server.RefuseClientsBefore(m.ClusterVersion())
 }

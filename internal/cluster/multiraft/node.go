@@ -57,8 +57,8 @@ type Config struct {
 	CopyRate int
 	// RetainErased is how long after an erasure the log before it may be kept for one.
 	RetainErased time.Duration
-	// FirstCommand, if set, starts the log of each shard that is made. It must be the same on every node.
-	FirstCommand []byte
+	// FirstCommand, if set, starts the log of each shard that is made. For one cluster version, it must be the same in every release.
+	FirstCommand func(clusterVersion int) []byte
 
 	// A simulation sets the rest. It then runs the log's writes and the machines itself, one step at a time.
 	simulated   *rand.Rand
@@ -155,14 +155,14 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 		switch {
 		case want.On(self) == 0:
 		case seed == nil || number == placement.Directory:
-			n.createLog(number, want, self, 0)
+			n.createLog(genesis, number, self, 0)
 		default:
 			restores.Go(func() error {
 				base, err := n.plant(number, seed)
 				if err != nil {
 					return fmt.Errorf("restore %s: %w", placement.GroupName(number), err)
 				}
-				n.createLog(number, want, self, base)
+				n.createLog(genesis, number, self, base)
 				return nil
 			})
 		}
@@ -174,12 +174,13 @@ func (n *Node) Found(ctx context.Context, genesis *placement.Map, seed func(shar
 }
 
 // createLog writes the state that all of a new group's replicas start from.
-func (n *Node) createLog(number uint32, want *placement.Group, self placement.NodeID, base uint64) *wal.Log {
+func (n *Node) createLog(layout *placement.Map, number uint32, self placement.NodeID, base uint64) *wal.Log {
+	want := layout.Group(number)
 	first := members{seq: 1, epoch: want.Epoch, voters: want.Members}
 	state := wal.State{Owner: uint64(want.On(self)), Term: 1, Members: string(first.encode()), Base: base, Commit: base, BaseTerm: min(base, 1)}
 	log := n.wal.Create(number, state)
 	if command := n.config.FirstCommand; command != nil && number != placement.Directory {
-		log.Save(state, []*pb.Entry{{Index: new(base + 1), Term: new(state.Term), Data: command}})
+		log.Save(state, []*pb.Entry{{Index: new(base + 1), Term: new(state.Term), Data: command(layout.ClusterVersion())}})
 	}
 	return log
 }
@@ -236,7 +237,7 @@ func (n *Node) Follow(layout *placement.Map) error {
 		} else if id != 0 && (log == nil || log.State().Owner == uint64(id)) {
 			if log == nil && want.Forming {
 				// If the map is out of date, this is an old copy of the disk like any other.
-				log = n.createLog(number, want, self, 0)
+				log = n.createLog(layout, number, self, 0)
 			} else if log == nil {
 				log = n.wal.Create(number, wal.State{Owner: uint64(id), Lossy: true})
 			}

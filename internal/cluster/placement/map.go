@@ -109,7 +109,7 @@ type Map struct {
 	Growth *Growth `cbor:",omitempty"`
 }
 
-// ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map. It never falls.
+// ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map, and 2 while any may run 2.0.0. It never falls.
 func (m *Map) ClusterVersion() int {
 	if m == nil {
 		return 1

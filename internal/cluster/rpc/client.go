@@ -56,7 +56,8 @@ type Client struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	refusesOld atomic.Bool
+	// floor is the cluster version that a server must know.
+	floor atomic.Int32
 
 	mu    sync.RWMutex
 	links map[linkKey]*link
@@ -151,7 +152,7 @@ func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
 		return nil, err
 	}
 	made, err := handshake(ctx, raw, tls.Client, c.tls)
-	if err == nil && c.refusesOld.Load() && isOld(made.tls.ConnectionState()) {
+	if err == nil && knownVersion(made.tls.ConnectionState()) < int(c.floor.Load()) {
 		made.close()
 		return nil, errOldServer
 	}

@@ -164,12 +164,12 @@ func (s *Server) serve(c *conn) {
 	defer cancel()
 	context.AfterFunc(ctx, c.close)
 	f, err := readFrame(c.tls)
-	old := isOld(c.tls.ConnectionState())
+	version := knownVersion(c.tls.ConnectionState())
 	edge := s.isEdge(c)
 	if err == nil && f.kind == kindStream {
 		if why := s.checkEdge(edge, f); why != nil {
 			_ = (&chunkWriter{conn: c}).send(kindFailure, encodeFailure(why))
-		} else if !old || s.old.admit() {
+		} else if s.old.admit(version) {
 			s.serveStream(ctx, c, f)
 		}
 		return
@@ -187,7 +187,7 @@ func (s *Server) serve(c *conn) {
 		}
 	}
 	for scratch := new([]byte); err == nil; f, err = readFrameInto(c.tls, scratch) {
-		if old && !s.old.admit() {
+		if !s.old.admit(version) {
 			in.refuse(f)
 			continue
 		}

@@ -38,7 +38,7 @@ func tlsConfig(secrets []string, serving bool) (*tls.Config, []identity, error) 
 	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocol, oldProtocol},
+		NextProtos:                  protocols,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: ids[0].own}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,

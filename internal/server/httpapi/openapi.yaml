@@ -1136,7 +1136,7 @@ components:
         release: {type: string, description: The version of the process that answered.}
         cluster: {type: string}
         map_version: {type: integer}
-        cluster_version: {type: integer, description: "1 while any process may run release 1.0.0, and then 2."}
+        cluster_version: {type: integer, description: "1 while any process may run release 1.0.0, 2 while any may run 2.0.0, and then 3."}
         settings:
           type: object
           description: Absent at cluster version 1.

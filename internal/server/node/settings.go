@@ -13,7 +13,9 @@ import (
 )
 
 // firstCommand starts every new shard's log, so that it never applies anything as version 1.
-var firstCommand = command.Encode(command.KindSettings, &command.Settings{ClusterVersion: placement.LatestClusterVersion})
+func firstCommand(clusterVersion int) []byte {
+	return command.Encode(command.KindSettings, &command.Settings{ClusterVersion: clusterVersion})
+}
 
 // settings returns those that the process was given.
 func (c *Config) settings() placement.Settings {
