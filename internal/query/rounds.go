@@ -2,7 +2,9 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
@@ -23,6 +25,8 @@ func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
 	}
 	answer, err := ask(question)
 	switch {
+	case q.Dispensable && len(q.People) > 0 && apierr.Is(err, apierr.TooLarge):
+		return ask.inHalves(q)
 	case err != nil:
 		return rules.Answer{}, err
 	case answer.Windows == nil:
@@ -32,6 +36,40 @@ func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
 	}
 	return rules.Answer{Accounts: answer.Accounts.Unpack(), Windows: answer.Windows}, nil
 }
+
+// inHalves answers a question that was too large as a whole, without the people who are too large to read alone.
+func (ask rounds) inHalves(q rules.Question) (all rules.Answer, err error) {
+	if q.Windows != nil {
+		if all.Windows, err = ask.Ask(q.Windows); err != nil {
+			return rules.Answer{}, err
+		}
+	}
+	people := q.People
+	if q.Windows = nil; len(people) == 1 {
+		return all, nil
+	}
+	for q.People = range slices.Chunk(people, (len(people)+1)/2) {
+		half, err := ask.Round(q)
+		if err != nil {
+			return rules.Answer{}, err
+		}
+		all.Accounts = append(all.Accounts, half.Accounts...)
+	}
+	slices.SortFunc(all.Accounts, func(a, b account.Account) int { return strings.Compare(a.Session.ID, b.Session.ID) })
+	return all, nil
+}
+
+// heeding gives the rules' work on a room the context's deadline.
+func heeding(ctx context.Context, room rules.Room) rules.Room {
+	return rules.Heeding(room, func() error {
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("%w: %w", errOutOfTime, err)
+		}
+		return nil
+	})
+}
+
+var errOutOfTime = apierr.New(apierr.Unavailable, "reading and judging this room's reports took longer than a question may; ask again, or about a shorter span")
 
 func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
 	answer, err := ask.Round(rules.Question{Windows: q})
@@ -97,9 +135,9 @@ func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
 		return h.ask(ctx, q)
 	}}
 	if h.first.Lanes <= 1 {
-		return room
+		return heeding(ctx, room)
 	}
-	return staging{room, func(senders []string) { d.noteStage(h.id, senders) }}
+	return heeding(ctx, staging{room, func(senders []string) { d.noteStage(h.id, senders) }})
 }
 
 func (s staging) Round(q rules.Question) (rules.Answer, error) {

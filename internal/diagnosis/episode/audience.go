@@ -23,12 +23,15 @@ type spike struct {
 	harmPercent int64
 	// slideshow says that only the sender's low frame rate shows it.
 	slideshow bool
+	// lone says that it was the only viewer's on the relay.
+	lone bool
 }
 
 // spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
 func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spike) {
 	var off, sparse spans
-	for i := range all {
+	pictures := picturesIn(all)
+	for i := 0; i < len(all) && q.Late() == nil; i++ {
 		series := &all[i]
 		if i == 0 || series.Stream != all[i-1].Stream {
 			off, sparse = q.Senders[series.From].idle(series.Stream)
@@ -52,7 +55,7 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 			run = nil
 		}
 		resuming := int64(-1 << 62)
-		cells, booksPauses := withoutPauses(grid, series, all, q.Senders[series.From])
+		cells, booksPauses := withoutPauses(grid, series, pictures[feed{series.From, series.Relay}], q.Senders[series.From])
 		if booksPauses {
 			q.bookPauses[series.Stream] = true
 		}
@@ -81,6 +84,20 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 		flush()
 	}
 	return spikes
+}
+
+// feed is a sender as one relay's viewers get them.
+type feed struct{ from, relay string }
+
+// picturesIn arranges the series of cameras by feed.
+func picturesIn(all []window.Series) map[feed][]*window.Series {
+	pictures := map[feed][]*window.Series{}
+	for i := range all {
+		if s := &all[i]; s.Kind == report.Video && len(pictures[feed{s.From, s.Relay}]) < mostSentTracks {
+			pictures[feed{s.From, s.Relay}] = append(pictures[feed{s.From, s.Relay}], s)
+		}
+	}
+	return pictures
 }
 
 // connected leaves out the silence with which a series begins, while its first viewers are setting up.
@@ -115,6 +132,7 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 		s.LostMs += lost(c)
 	}
 	s.quiet = slices.ContainsFunc(run[:min(len(run), 3)], func(c window.Cell) bool { return c.QuietMs > c.HitMs })
+	s.lone = !slices.ContainsFunc(run, func(c window.Cell) bool { return c.WatchedMs >= leastSharedMs })
 	first, last := run[0], run[len(run)-1]
 	s.Span = secondOf(grid, first).Cover(secondOf(grid, last))
 	// The first and last second are hit only in part. A report's loss is smeared over its interval, so they seem fuller.
@@ -126,8 +144,8 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 	return s
 }
 
-// audienceEpisodes joins the spikes of each sender on each relay into episodes.
-func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, senders map[string]*Sender) []*Episode {
+// audienceEpisodes joins the spikes of each sender on each relay into episodes, and returns the weightiest in the span.
+func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike) []*Episode {
 	slices.SortStableFunc(spikes, func(a, b spike) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	type key struct {
 		from, relay string
@@ -137,10 +155,10 @@ func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, se
 	latest := map[key]*Episode{}
 	for _, g := range spikes {
 		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
-		k := key{g.From, g.relay, g.quiet && !senders[g.From].ReportedOn(opening)}
+		k := key{g.From, g.relay, g.quiet && !q.Senders[g.From].ReportedOn(opening)}
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
-			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true}
+			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true, lone: true}
 			latest[k] = s
 			episodes = append(episodes, s)
 		}
@@ -148,7 +166,7 @@ func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, se
 			s.Cut, s.Unfinished = !g.ended, !g.ended
 		}
 		s.add(g.Loss)
-		s.Slideshow = s.Slideshow && g.slideshow
+		s.Slideshow, s.lone = s.Slideshow && g.slideshow, s.lone && g.lone
 		if g.Kind == report.Audio {
 			// Speech comes back with the network, so it dates the fault best.
 			if !s.Speech {
@@ -163,17 +181,20 @@ func audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike, se
 			s.core = unite(append(s.core, g.Span))
 		}
 	}
+	episodes = costliest(slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() }), q.Span)
 	for _, s := range episodes {
-		s.SiblingIntact = slices.ContainsFunc(all, func(series window.Series) bool { return s.sparedSibling(grid, &series) })
+		for i := 0; i < len(all) && !s.SiblingIntact; i++ {
+			s.SiblingIntact = s.sparedSibling(grid, &all[i])
+		}
 		// Speech that stops alone may be a pause which the relay did not forward.
 		onlySpeech := s.Speech && s.SiblingIntact
-		s.Doubtful = s.Doubtful || onlySpeech && !senders[s.From].ReportedOn(s.Span)
+		s.Doubtful = s.Doubtful || onlySpeech && !q.Senders[s.From].ReportedOn(s.Span)
 		// Speech may have paused while the fault went on.
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {
 			s.core = spans{s.Span}
 		}
 	}
-	return slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() })
+	return episodes
 }
 
 // lostUnwitnessed reports whether the sender lost many packets in the span, at a time on which its audience has no report.

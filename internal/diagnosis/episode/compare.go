@@ -47,9 +47,7 @@ func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []
 	for _, g := range groups {
 		switch {
 		case g.Episodes[0].Viewer == nil:
-			if len(audience) < mostProbes {
-				audience = append(audience, g)
-			}
+			audience = append(audience, g)
 		case len(own) == 0:
 			own = append(own, g)
 		// A group may split between culprits, and so lose to a smaller one.
@@ -66,7 +64,14 @@ func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []
 			unheard = append(unheard, g)
 		}
 	}
-	return append(heard, audience...), unheard
+	return append(heard, Foremost(audience, mostProbes)...), unheard
+}
+
+// Foremost returns the first n of an audience's groups. Lone viewers' own trouble does not crowd out what several lost.
+func Foremost(groups []*Group, n int) []*Group {
+	return firstOf(groups, n, func(g *Group) bool {
+		return !slices.ContainsFunc(g.Episodes, func(s *Episode) bool { return !s.lone })
+	})
 }
 
 func (h *Group) overlaps(other *Group) bool {

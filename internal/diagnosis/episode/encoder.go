@@ -87,18 +87,19 @@ func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 
 // makesSlideshow reports whether the sender itself encoded only a few frames a second of a stream, about then.
 func (s *Sender) makesSlideshow(stream window.Stream, span clock.Span) bool {
-	if s == nil {
-		return false
-	}
+	return s != nil && s.timesOf(stream).slides.Overlap(span.Widen(switchMs, switchMs)) > 0
+}
+
+func (s *Sender) findSlides(stream window.Stream) spans {
+	var slides []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {
 		for i := range a.Reports {
-			if r := &a.Reports[i]; r.Interval().Overlaps(span.Widen(switchMs, switchMs)) {
-				if t := find(r); t != nil && t.Frames.Known() && rate(t.Frames, r.Interval().Length()) <= symptom.SlideshowFPS*1000 {
-					return true
-				}
+			r := &a.Reports[i]
+			if t := find(r); t != nil && t.Frames.Known() && rate(t.Frames, r.Interval().Length()) <= symptom.SlideshowFPS*1000 {
+				slides = appendSpan(slides, r.Interval())
 			}
 		}
 	}
-	return false
+	return unite(slides)
 }

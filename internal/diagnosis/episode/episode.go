@@ -35,6 +35,8 @@ type Episode struct {
 	Slideshow bool
 	Damage
 	part part
+	// lone says that an audience's episode is that of a relay's only viewer.
+	lone bool
 
 	// Viewer is whose episode it is, and nil for an audience's.
 	Viewer *account.Account
@@ -81,10 +83,32 @@ func episodesOf(viewings []*viewing, span clock.Span) (episodes []*Episode) {
 }
 
 // costliest keeps the episodes that overlap the span, in order of their cost in it, and no more than mostEpisodes.
+// Those of lone viewers are the first to go, as one client can name any number of relays.
 func costliest(episodes []*Episode, span clock.Span) []*Episode {
 	episodes = slices.DeleteFunc(slices.Clone(episodes), func(s *Episode) bool { return !s.Span.Overlaps(span) })
 	stat.SortByWeight(episodes, func(s *Episode) int64 { return s.Cost(span) })
-	return episodes[:min(len(episodes), mostEpisodes)]
+	return firstOf(episodes, mostEpisodes, func(s *Episode) bool { return s.lone })
+}
+
+// firstOf keeps n of the items, in their order. It keeps a lesser one only if the others leave room.
+func firstOf[T any](items []T, n int, lesser func(T) bool) (kept []T) {
+	spare := n
+	for _, item := range items {
+		if !lesser(item) {
+			spare--
+		}
+	}
+	for _, item := range items {
+		if lesser(item) {
+			if spare--; spare < 0 {
+				continue
+			}
+		}
+		if len(kept) < n {
+			kept = append(kept, item)
+		}
+	}
+	return kept
 }
 
 // lossesOf places each sample's loss in its interval: against the loss that follows, or else the one before.

@@ -65,6 +65,9 @@ func (q *Search) followHints(viewings []*viewing) {
 		return
 	}
 	for _, v := range viewings {
+		if q.Late() != nil {
+			return
+		}
 		v.measure(q.Senders[v.From], false, true)
 		v.findDoubt(q.Senders[v.From])
 	}

@@ -19,10 +19,13 @@ func NewLossReader(room Room, senders []string, span clock.Span) (*LossReader, e
 
 // Each visits each of a person's sessions, with the losses that are part of an episode in the span.
 func (r *LossReader) Each(participant string, visit func(*account.Account, []Loss)) error {
-	accounts, err := r.search.fetch([]string{participant}, r.search.Reads)
+	accounts, _, err := r.search.fetch(participant)
 	for i := range accounts {
 		viewings := viewingsOf(&accounts[i])
 		for _, v := range viewings {
+			if err := r.search.Late(); err != nil {
+				return err
+			}
 			v.measure(r.search.Senders[v.From], false, false)
 			v.findDoubt(r.search.Senders[v.From])
 		}

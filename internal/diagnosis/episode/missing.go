@@ -1,6 +1,8 @@
 package episode
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -11,10 +13,11 @@ import (
 // It sees only the reports that end in reads, and never when the backend says that they left.
 func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 	var gaps []clock.Span
-	reported := false
+	reported, joins := false, make([]int64, len(accounts))
 	for i := range accounts {
-		reported = reported || len(accounts[i].Reports) > 0
+		reported, joins[i] = reported || len(accounts[i].Reports) > 0, accounts[i].Session.JoinedAt
 	}
+	slices.Sort(joins)
 	for i := range accounts {
 		a := &accounts[i]
 		if len(a.Reports) == 0 {
@@ -22,7 +25,7 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 			if joined := a.Session.JoinedAt; !reported {
 				gaps = append(gaps, clock.Span{From: joined, To: span.To})
 			} else if joined >= reads.From {
-				gaps = append(gaps, silence(accounts, i, joined, 0, span))
+				gaps = append(gaps, silence(joins, joined, joined, 0, span))
 			}
 			continue
 		}
@@ -41,7 +44,7 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 		}
 		// A report so long that it ends after what may be read is not missing.
 		if !last.Last.On() && last.At.End+next < reads.To {
-			gaps = append(gaps, silence(accounts, i, last.At.End, min(int64(last.At.Err), window.Blur), span))
+			gaps = append(gaps, silence(joins, a.Session.JoinedAt, last.At.End, min(int64(last.At.Err), window.Blur), span))
 		}
 	}
 	for i := range gaps {
@@ -51,13 +54,15 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 }
 
 // silence is the time from a session's falling silent until the person's next session, unless that is too short to matter.
-// The clock that dates it may be off by errMs.
-func silence(accounts []account.Account, session int, since, errMs int64, span clock.Span) clock.Span {
+// Joins has, in order, when each of their sessions began, this one's own too. The clock that dates it may be off by errMs.
+func silence(joins []int64, own, since, errMs int64, span clock.Span) clock.Span {
 	gap := clock.Span{From: since, To: span.To}
-	for i := range accounts {
-		if joined := accounts[i].Session.JoinedAt; i != session && joined > since-gapMs {
-			gap.To = min(gap.To, joined)
-		}
+	next, _ := slices.BinarySearch(joins, since-gapMs+1)
+	if next < len(joins) && joins[next] == own {
+		next++
+	}
+	if next < len(joins) {
+		gap.To = min(gap.To, joins[next])
 	}
 	if gap.From > span.From && (gap.Length() < TailMs+errMs || gap.To < span.To && gap.Length() < gapMs) {
 		return clock.Span{}

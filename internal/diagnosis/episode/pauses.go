@@ -17,10 +17,14 @@ import (
 type pauses []Loss
 
 // pausesOf returns the pauses in a stream of speech. A report with no packet at all is no pause, and nor is the one before it: the microphone may have died.
-func (s *Sender) pausesOf(stream window.Stream) (found pauses) {
+func (s *Sender) pausesOf(stream window.Stream) pauses {
 	if s == nil || stream.Kind != report.Audio {
 		return nil
 	}
+	return s.timesOf(stream).pauses
+}
+
+func (s *Sender) findPauses(stream window.Stream) (found pauses) {
 	find := s.finder(stream)
 	for _, a := range s.accounts {
 		speaking := int64(symptom.OrdinaryAudioPPS * 1000)
@@ -180,7 +184,7 @@ func (b *sample) pictureState() pictureState {
 
 // withoutPauses returns a series of speech less the seconds that its sender's pauses explain, if it books them.
 // Seconds in which the picture was lost too say nothing of that.
-func withoutPauses(grid *window.Grid, voice *window.Series, all []window.Series, from *Sender) (cells []window.Cell, books bool) {
+func withoutPauses(grid *window.Grid, voice *window.Series, pictures []*window.Series, from *Sender) (cells []window.Cell, books bool) {
 	if voice.Kind != report.Audio || !slices.ContainsFunc(voice.Cells, spiking) {
 		return voice.Cells, false
 	}
@@ -189,11 +193,9 @@ func withoutPauses(grid *window.Grid, voice *window.Series, all []window.Series,
 		return voice.Cells, false
 	}
 	frozen := map[int64]bool{}
-	for i := range all {
-		if s := &all[i]; s.From == voice.From && s.Relay == voice.Relay && s.Kind == report.Video {
-			for _, c := range s.Cells {
-				frozen[c.Step] = frozen[c.Step] || 2*c.HitMs > c.WatchedMs
-			}
+	for _, s := range pictures {
+		for _, c := range s.Cells {
+			frozen[c.Step] = frozen[c.Step] || 2*c.HitMs > c.WatchedMs
 		}
 	}
 	silent, balance := paused.mostly(), 0

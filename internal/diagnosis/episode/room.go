@@ -23,7 +23,9 @@ type Question struct {
 	Ends   clock.Span
 	// Sampled, if set, says that the people are a sample of the audience, and no senders. It has the sessions that are needed of each.
 	Sampled map[string][]string
-	Windows *window.Query
+	// Dispensable says that a person whose reports are too many to read may be left out of the answer.
+	Dispensable bool
+	Windows     *window.Query
 }
 
 // Answer is merged over all lanes. Its accounts are sorted by session id.
@@ -35,6 +37,9 @@ type Answer struct {
 // round returns an answer to every part of the question, also from a room with no lanes.
 // The grids that are pending go with it. It makes no round if there is nothing to ask.
 func (q *Search) round(question Question) (answer Answer, err error) {
+	if err := q.Late(); err != nil {
+		return answer, err
+	}
 	pending, own := q.pending, 0
 	if q.pending = nil; len(pending) > 0 {
 		query := *cmp.Or(question.Windows, new(window.Query))
@@ -92,15 +97,25 @@ func (q *Search) ask(query *window.Query) (*window.Answer, error) {
 	return answer.Windows, err
 }
 
-// fetch returns people's accounts, cleaned.
-func (q *Search) fetch(participants []string, ends clock.Span) ([]account.Account, error) {
-	answer, err := q.round(Question{People: participants, Ends: ends})
-	return cleaned(answer.Accounts), err
+// fetch returns the accounts of a person whose own losses are wanted, cleaned. Garbled says that some were no client's.
+func (q *Search) fetch(participant string) (accounts []account.Account, garbled bool, err error) {
+	answer, err := q.round(Question{People: []string{participant}, Ends: q.Reads})
+	accounts = slices.Clone(answer.Accounts)
+	garbled = dropGarbled(accounts, q.Reads)
+	return cleaned(accounts), garbled, err
 }
 
-// cleaned returns accounts placed as well as they can be, and with no impossible number. It changes nothing that it is given.
+// fetchOthers returns the accounts of people who are only asked what they saw. What one of them sent never fails it.
+func (q *Search) fetchOthers(question Question) ([]account.Account, error) {
+	question.Dispensable = true
+	answer, err := q.round(question)
+	accounts := slices.Clone(withoutFloods(answer.Accounts))
+	dropGarbled(accounts, question.Ends)
+	return accounts, err
+}
+
+// cleaned places accounts as well as they can be, and drops their impossible numbers. It copies the reports that it changes.
 func cleaned(accounts []account.Account) []account.Account {
-	accounts = slices.Clone(accounts)
 	for i := range accounts {
 		a := &accounts[i]
 		if slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {

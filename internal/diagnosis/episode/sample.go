@@ -126,12 +126,12 @@ func (q *Search) linksOf(samples []*peerSample) (map[Subject][]PeerLink, error) 
 			}
 		}
 		question.People = slices.Sorted(maps.Keys(question.Sampled))
-		answer, err := q.round(question)
+		accounts, err := q.fetchOthers(question)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range samples[:n] {
-			links[s.Subject] = s.linksIn(answer.Accounts)
+			links[s.Subject] = s.linksIn(accounts)
 		}
 		samples = samples[n:]
 	}

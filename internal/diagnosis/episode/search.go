@@ -18,6 +18,8 @@ type Search struct {
 	// Person is whose ticket it is, and empty for the whole room's episodes.
 	Person   string
 	Accounts []account.Account
+	// Garbled says that some of the person's sessions are left without their reports, which cannot be one client's.
+	Garbled bool
 	// Crowded says that the room is so large that a question to all of it is dear.
 	Crowded bool
 	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
@@ -41,9 +43,10 @@ func NewSearch(room Room, person string, span clock.Span) *Search {
 	return &Search{Room: room, Person: person, Span: span, Reads: Reads(span), Senders: map[string]*Sender{}, bookPauses: map[window.Stream]bool{}}
 }
 
-// read fetches accounts, and keeps them as Senders.
+// read fetches other people's accounts, and keeps them as Senders.
 func (q *Search) read(participants []string, ends clock.Span) ([]account.Account, error) {
-	accounts, err := q.fetch(participants, ends)
+	accounts, err := q.fetchOthers(Question{People: participants, Ends: ends})
+	accounts = cleaned(accounts)
 	maps.Copy(q.Senders, sendersOf(accounts))
 	return accounts, err
 }
@@ -76,14 +79,18 @@ func (q *Search) Find() error {
 func (q *Search) FindAsViewer() error { return q.findAsViewer(false) }
 
 func (q *Search) findAsViewer(audienceNext bool) (err error) {
-	if q.Accounts, err = q.read([]string{q.Person}, q.Reads); err != nil {
+	if q.Accounts, q.Garbled, err = q.fetch(q.Person); err != nil {
 		return err
 	}
+	maps.Copy(q.Senders, sendersOf(q.Accounts))
 	sessions := make([][]*viewing, len(q.Accounts))
 	var suspected []Loss
 	for i := range q.Accounts {
 		sessions[i] = viewingsOf(&q.Accounts[i])
 		for _, v := range sessions[i] {
+			if err := q.Late(); err != nil {
+				return err
+			}
 			v.measure(nil, true, true)
 			suspected = append(suspected, v.lossesOf(false)...)
 		}
@@ -99,6 +106,9 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	}
 	for _, viewings := range sessions {
 		for _, v := range viewings {
+			if err := q.Late(); err != nil {
+				return err
+			}
 			v.measure(q.Senders[v.From], false, false)
 			q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
 			if v.findDoubt(q.Senders[v.From]); v.booksPause {
@@ -112,7 +122,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 			q.followHints(viewings)
 		}
 	}
-	return nil
+	return q.Late()
 }
 
 // AudienceGrid is the grid that a search of the span for shared episodes asks for.
@@ -162,6 +172,9 @@ func (q *Search) FindInAudience() error {
 	}
 	spikes := q.spikesOf(&grid, series)
 	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
+		if err := q.Late(); err != nil {
+			return err
+		}
 		overlaps := func(seen spike) bool {
 			return seen.Stream == g.Stream && seen.relay == g.relay && seen.Span.Overlaps(g.Span)
 		}
@@ -173,9 +186,9 @@ func (q *Search) FindInAudience() error {
 			spikes = append(spikes, g)
 		}
 	}
-	q.Episodes = append(q.Episodes, costliest(audienceEpisodes(&grid, series, spikes, q.Senders), q.Span)...)
+	q.Episodes = append(q.Episodes, q.audienceEpisodes(&grid, series, spikes)...)
 	q.Unwitnessed = q.Senders[q.Person].lostUnwitnessed(&grid, series, q.Span)
-	return nil
+	return q.Late()
 }
 
 // maySend reports whether the person sends, or may do so without a report to show it.

@@ -39,6 +39,7 @@ func sendersOf(accounts []account.Account) map[string]*Sender {
 		if slices.ContainsFunc(s.accounts, sends) {
 			s.accounts = slices.DeleteFunc(s.accounts, func(a *account.Account) bool { return len(a.Reports) > 0 && !sends(a) })
 		}
+		s.forgetPast()
 		var heard []clock.Span
 		for _, a := range s.accounts {
 			for i := range a.Reports {
@@ -51,6 +52,21 @@ func sendersOf(accounts []account.Account) map[string]*Sender {
 		s.reported = unite(heard)
 	}
 	return sources
+}
+
+// forgetPast drops the silent sessions that began before any that reported, as a standing room has many. With no reports, one is enough.
+func (s *Sender) forgetPast() {
+	earliest := clock.Always.To
+	for _, a := range s.accounts {
+		if extent, _ := extentOf(a); len(a.Reports) > 0 {
+			earliest = min(earliest, extent.From-gapMs)
+		}
+	}
+	if earliest == clock.Always.To {
+		s.accounts = s.accounts[:1]
+		return
+	}
+	s.accounts = slices.DeleteFunc(s.accounts, func(a *account.Account) bool { return len(a.Reports) == 0 && a.Session.JoinedAt < earliest })
 }
 
 func (s *Sender) ReportedOn(span clock.Span) bool {

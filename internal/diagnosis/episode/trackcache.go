@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // trackCache remembers what takes a pass over all of a sender's reports. Any viewer can name thousands of
@@ -14,7 +15,12 @@ type trackCache struct {
 	times map[window.Stream]trackTimes
 }
 
-type trackTimes struct{ off, sparse, dead spans }
+type trackTimes struct {
+	off, sparse, dead spans
+	// slides is when a camera made only a few frames a second.
+	slides spans
+	pauses pauses
+}
 
 func (s *Sender) trackIDs() map[string]bool {
 	if s.tracks.ids == nil {
@@ -47,6 +53,11 @@ func (s *Sender) timesOf(stream window.Stream) trackTimes {
 	if !known {
 		times.off, times.sparse = s.findIdle(stream)
 		times.dead = s.findDead(stream)
+		if stream.Kind == report.Audio {
+			times.pauses = s.findPauses(stream)
+		} else {
+			times.slides = s.findSlides(stream)
+		}
 		s.tracks.times[key] = times
 	}
 	return times

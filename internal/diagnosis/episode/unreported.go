@@ -79,7 +79,7 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 	}
 	aside := *q
 	aside.bookPauses = maps.Clone(q.bookPauses)
-	episodes := slices.DeleteFunc(audienceEpisodes(&u.grid.Grid, series, aside.spikesOf(&u.grid.Grid, series), q.Senders), func(e *Episode) bool {
+	episodes := slices.DeleteFunc(q.audienceEpisodes(&u.grid.Grid, series, aside.spikesOf(&u.grid.Grid, series)), func(e *Episode) bool {
 		return e.Doubtful || e.Span.Overlaps(judged.Widen(LullMs, LullMs))
 	})
 	for _, e := range episodes {

@@ -27,6 +27,9 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 	var found *Unserved
 	for i := range q.Accounts {
 		for _, u := range unservedIn(&q.Accounts[i]) {
+			if err := q.Late(); err != nil {
+				return nil, err
+			}
 			u.Span = u.Span.Intersect(q.Span)
 			if u.Span.Length() > connectMs && (found == nil || u.Span.Length() > found.Span.Length()) && !q.watchesElsewhere(&q.Accounts[i], u.Span) {
 				found = &u

@@ -19,6 +19,9 @@ type (
 	Loss = episode.Loss
 )
 
+// Heeding returns the room with a deadline. A judgement of it fails with late's error, soon after late first gives one.
+func Heeding(room Room, late func() error) Room { return episode.Heeding(room, late) }
+
 // Reads returns the report ends that a judgement of the span may read.
 func Reads(span clock.Span) clock.Span { return episode.Reads(span) }
 

@@ -68,6 +68,9 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	for _, g := range groups {
 		outcomes := q.outcomesOf(g)
 		for _, e := range g.Episodes {
+			if err := q.Late(); err != nil {
+				return nil, err
+			}
 			findings = append(findings, &finding{facts: q.factsOf(e, g, outcomes), group: g, episodes: []*episode.Episode{e}, span: e.Span})
 		}
 	}

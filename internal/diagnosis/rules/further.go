@@ -70,6 +70,9 @@ func (q *evaluation) decideAll(findings []*finding) error {
 	for pending := slices.Clone(findings); len(pending) > 0; {
 		e.wantedRooms, e.wantedPeers, e.wantedViewers = nil, nil, nil
 		for _, f := range pending {
+			if err := q.Late(); err != nil {
+				return err
+			}
 			f.decide()
 		}
 		pending = slices.DeleteFunc(pending, func(f *finding) bool { return f.facts.waits == waits{} })

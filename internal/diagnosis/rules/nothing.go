@@ -35,6 +35,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	v.Side = verdict.None
 	var words []string
 	switch {
+	case q.Garbled:
+		r, c = ruleGarbled, counselInconclusive
 	case unserved != nil:
 		r, c = q.blameUnserved(v, unserved)
 		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay}

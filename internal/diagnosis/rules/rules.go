@@ -80,6 +80,9 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 		q.explain(v, findings[0])
 		v.OtherEpisodes = otherEpisodes(findings[1:], unheard, findings[0].span)
 	}
+	if err := q.Late(); err != nil {
+		return nil, err
+	}
 	v.Digest = verdict.Digest(v, sum)
 	return v, nil
 }
@@ -140,8 +143,7 @@ func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([
 	if err := q.FindInAudience(); err != nil {
 		return nil, err
 	}
-	groups := episode.GroupsOf(q.Episodes, span)
-	groups = groups[:min(len(groups), mostSharedProbes)]
+	groups := episode.Foremost(episode.GroupsOf(q.Episodes, span), mostSharedProbes)
 	if err := q.compare(groups, nil, 0); err != nil {
 		return nil, err
 	}

@@ -155,6 +155,11 @@ var (
 		sentence: "Inconclusive: {viewer}'s uplink lost packets, and their audience's reports, which would show what that cost, are missing.",
 		missing:  "the audience's reports",
 	}
+	ruleGarbled = rule{
+		name:     "not-one-client",
+		sentence: "Inconclusive: {viewer}'s reports cannot be one person's, as they tell of the same time over and over, or come from over a thousand sessions.",
+		missing:  "a participant id for each person, and reports that follow each other",
+	}
 	ruleIllegible = rule{
 		name:     "no-counters",
 		sentence: "Inconclusive: {viewer}'s reports have no counts of loss, frames or freezes.",
