@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -16,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/report"
 )
 
@@ -32,7 +32,7 @@ type rig struct {
 
 // run gives the test a clock that moves only while everything waits.
 func run(t *testing.T, opt ingest.Options, test func(r rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		shards := new(ingesttest.Shards)
 		b := ingest.New(shards, opt)
 		defer b.Close()

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/report"
 )
@@ -127,7 +127,7 @@ func TestOverloadDoesNotFeedItself(t *testing.T) {
 	for name, during := range map[string]int64{"a third of the demand": demand / 3, "an outage": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				var shard leader
 				var all clients
 				var running sync.WaitGroup
@@ -201,7 +201,7 @@ func TestSendersGoFirstInAnOverloadButDoNotTakeItAll(t *testing.T) {
 	sending := toRun(wide)
 	// The least percentage of each kind's reports that is saved, by how many of ten clients are senders.
 	for ofTen, want := range map[uint32]struct{ senders, viewers int64 }{1: {80, 15}, 7: {25, 10}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var shard leader
 			var senders, viewers clients
 			var running sync.WaitGroup

@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 // ring gives shard i the nodes i, i+1 and i+2.
@@ -115,7 +115,7 @@ func TestAHugeRoomUsesTheNodesThatThereAre(t *testing.T) {
 }
 
 func TestAReadWaitsALittleForTheUsualCopies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for takes, want := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond, time.Second: usualGrace} {
 			p := &quorumRead{usual: map[uint32]string{0: "a"}, answered: map[string]chan struct{}{"a": make(chan struct{}), "b": nil}}
 			began, answer := time.Now(), time.AfterFunc(takes, func() { close(p.answered["a"]) })

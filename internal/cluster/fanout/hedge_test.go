@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/retrybudget"
 	"example.com/freezeframe/internal/lib/sleep"
 )
@@ -56,7 +56,7 @@ func TestHedgesAddLittleLoadAndOutliveAStuckNode(t *testing.T) {
 		"a hedge meets the overload": {&copies{take: [3]time.Duration{slow}, fail: [3]error{nil, busy}}, nil, asked*11/10 + 50, slow},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				var tickets sync.WaitGroup
 				for range asked {
 					time.Sleep(time.Millisecond)
@@ -76,7 +76,7 @@ func TestHedgesAddLittleLoadAndOutliveAStuckNode(t *testing.T) {
 }
 
 func TestLagIsMeasuredInTheLogsOwnTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var h health
 		h.current(0, []reply{{"a", multiraft.Known{Applied: 1000}}})
 		time.Sleep(2 * time.Second)
@@ -89,7 +89,7 @@ func TestLagIsMeasuredInTheLogsOwnTime(t *testing.T) {
 }
 
 func TestASlowNodeIsPassedOverForAMoment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var h health
 		h.noteSlow("a")
 		if both, alone := h.idle([]string{"a", "b"}), h.idle([]string{"a"}); len(both) != 1 || both[0] != "b" || len(alone) != 1 {

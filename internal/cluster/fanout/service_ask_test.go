@@ -9,10 +9,11 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestARequestOnManyLanesCannotFillTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var begun atomic.Int32
 		stalled := Replicas(func(ctx context.Context, _ uint32, _ uint64) (*shard.Shard, error) {
 			begun.Add(1)

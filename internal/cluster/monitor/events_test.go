@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 var errRefused = errors.New("refused")
@@ -24,7 +24,7 @@ func deliverAll(t *testing.T, events int, gap time.Duration, answer func(id stri
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	delivered = map[string]time.Duration{}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began := time.Now()
 		c := newCourier(&monitor{Config: Config{Deliver: func(_ context.Context, e *incident.Event) error {

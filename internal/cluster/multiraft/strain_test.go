@@ -2,12 +2,13 @@ package multiraft
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestTimeoutsGrowWithLastingDelayAndShrinkAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var s strain
 		want := func(when string, ticks int, delay time.Duration, least, most int) {
 			for range ticks {

@@ -4,12 +4,13 @@ import (
 	"io"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestTransfersShareOneRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		limit, began := newThrottle(4<<20), time.Now()
 		var transfers sync.WaitGroup
 		for range 3 {

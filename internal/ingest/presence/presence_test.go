@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 // world is node n0, whose watch is under test, and the gateways that signal to it.
@@ -208,7 +209,7 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "edges")
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := &world{T: t, path: path, watch: presence.NewWatch(path, time.Now), gateways: map[string]*gateway{}}
 				t.Cleanup(w.running.Wait)
 				w.start("n0", "n1", "n2", "e0", "e1", "e2")
@@ -233,7 +234,7 @@ func (r reaching) Call(_ context.Context, addr, _ string, _ []byte) ([]byte, err
 func TestAGatewayIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
 	nodes := []string{"n0", "n1", "n2"}
 	for reached, want := range []bool{true, true, false, false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var contact presence.Contact
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
@@ -249,7 +250,7 @@ func TestAGatewayIsCutOffWhenMostNodesDoNotAnswer(t *testing.T) {
 }
 
 func TestAnEdgeLearnsOfTheGatewaysThatTakeClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &world{T: t, watch: presence.NewWatch("", time.Now), gateways: map[string]*gateway{}}
 		t.Cleanup(w.running.Wait)
 		w.start("n0", "n1", "e0", "e1", "e2")

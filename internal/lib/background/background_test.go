@@ -6,10 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestOnlyAsManyRunAsThereAreCoresAndNoneBlocksTheRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		turns := NewTurns(func(cores int) int { return cores })
 		var begun atomic.Int64
 		cores, finish := int64(runtime.GOMAXPROCS(0)), make(chan struct{})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func taking(d time.Duration) func(Pause) error {
@@ -18,7 +20,7 @@ func taking(d time.Duration) func(Pause) error {
 }
 
 func TestATenantWithDearWorkGetsNoMoreTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := New(Limits{Places: 1, TenantPlaces: 1, Waiting: 100, Wait: time.Hour})
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
@@ -42,7 +44,7 @@ func TestATenantWithDearWorkGetsNoMoreTime(t *testing.T) {
 }
 
 func TestAFloodIsRefusedAndHoldsUpNoOtherTenant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := New(Limits{Places: 2, TenantPlaces: 1, Waiting: 10, Wait: 450 * time.Millisecond})
 		outcomes := make(chan error, 20)
 		for range cap(outcomes) {
@@ -70,7 +72,7 @@ func TestAFloodIsRefusedAndHoldsUpNoOtherTenant(t *testing.T) {
 }
 
 func TestUrgentWorkGoesFirstAndAbandonedWorkNeverStarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := New(Limits{Places: 1, TenantPlaces: 1, Waiting: 10, Wait: time.Hour})
 		abandoned, abandon := context.WithCancel(t.Context())
 		var order []string

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/sleep"
 )
 
@@ -28,7 +28,7 @@ func TestSlowJobsGetHelpAndAFailureStopsTheRest(t *testing.T) {
 		"a failure ends the others": {[]time.Duration{time.Hour, fails}, 10 * ms, 2, errJob},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				var begun atomic.Int64
 				start := time.Now()
 				err := Each(t.Context(), test.jobs, 3, 10*ms, func(ctx context.Context, job time.Duration) error {

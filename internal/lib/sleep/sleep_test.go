@@ -3,12 +3,13 @@ package sleep
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestASleepEndsWithItsTimeOrItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		start := time.Now()

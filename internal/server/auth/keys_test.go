@@ -14,6 +14,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 var (
@@ -118,7 +119,7 @@ func TestSigningKeyRotationFailsNoToken(t *testing.T) {
 }
 
 func TestKeysFollowTheirFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		path, file := filepath.Join(t.TempDir(), "keys.json"), NewFile(noon)
 		first := file.Secret(Agent)
 		keys := NewKeys(file)

@@ -3,12 +3,13 @@ package httpapi
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestAStandingFloodWaitsLittleAndABurstIsStillTaken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const cost = 10 * time.Millisecond
 		g := newGate("tickets", admission{turns: 2, queue: 100, shortQueue: 5, wait: 1300 * time.Millisecond})
 		var mu sync.Mutex

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 // crowd sends n requests for a room at once, each of which takes a tenth of a second, and returns their outcomes.
@@ -27,7 +28,7 @@ func crowd(g *gate, room string, n int) <-chan error {
 }
 
 func TestAStormOnTwoRoomsDoesNotStarveAThird(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := newGate("tickets", admission{turns: 4, queue: 100, wait: 950 * time.Millisecond})
 		storms := []<-chan error{crowd(g, "keynote", 500), crowd(g, "other keynote", 500)}
 		start := time.Now()
@@ -55,7 +56,7 @@ func TestAStormOnTwoRoomsDoesNotStarveAThird(t *testing.T) {
 }
 
 func TestManyStormsLeaveAPlaceForASmallRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := newGate("posts", admission{turns: 20, queue: 100, wait: time.Minute})
 		for lane := range 2 * queuesInAll {
 			crowd(g, fmt.Sprint(lane), 500)
@@ -69,7 +70,7 @@ func TestManyStormsLeaveAPlaceForASmallRoom(t *testing.T) {
 
 func TestTimeLostInTheQueueIsCalledOverload(t *testing.T) {
 	for queued, want := range map[time.Duration]apierr.Code{100 * time.Millisecond: apierr.Unavailable, 1200 * time.Millisecond: apierr.Overloaded} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g := newGate("tickets", admission{turns: 2, queue: 1, wait: 1300 * time.Millisecond})
 			leave, err := g.enter(t.Context(), "keynote")
 			if err != nil {
@@ -90,7 +91,7 @@ func TestTimeLostInTheQueueIsCalledOverload(t *testing.T) {
 }
 
 func TestAFullQueueRefusesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := newGate("exports", admission{turns: 2, queue: 1, wait: time.Second})
 		for room := range 2 + queuesInAll {
 			if len(crowd(g, fmt.Sprint(room), 1)) != 0 {

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -166,7 +166,7 @@ func TestIngestHearsWhichPostsArePatient(t *testing.T) {
 }
 
 func TestAFloodOfPostsIsRefusedUnparsedAndSparesOtherLanes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.gates.posts = newGate("posts of reports", admission{turns: 64, queue: maxPostsOfASession, wait: time.Second}) // the real sizes go by the cores
 		token := b.register("7731", "u-1", "Anna")

@@ -2,12 +2,13 @@ package httpapi
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
 )
 
 func TestRefusalsKeepStepWithSavedPostsAndNoneIsHeldForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newRefusalPacer()
 		prompt := func() (count int) {
 			for began := time.Now(); ; count++ {

@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -138,7 +139,7 @@ func TestEveryErrorHasTheSameShape(t *testing.T) {
 }
 
 func TestATicketIsRefusedWithinTwoSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b, start := newRig(t), time.Now()
 		b.cluster.onOpen = func(ctx context.Context) error {
 			<-ctx.Done()
@@ -152,7 +153,7 @@ func TestATicketIsRefusedWithinTwoSeconds(t *testing.T) {
 }
 
 func TestExportsCannotStarveTickets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		for room := range cap(b.gates.exports.turns) {
@@ -192,7 +193,7 @@ func TestAnExportThatFailsNeverLooksWhole(t *testing.T) {
 }
 
 func TestRevisionShowsWhatItOverturnsAndLinksStay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		link := b.want(http.StatusOK, "POST /v1/rooms/7731/issued?participant=u-1&"+span, b.as(auth.Agent), "")

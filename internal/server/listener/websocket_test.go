@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -13,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -59,7 +59,7 @@ func (b *bare) after(d time.Duration) {
 }
 
 func TestOnlyHelloKeepsAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBare(t)
 		for range 9 {
 			b.send(masked(ws.NewPingFrame(nil)))
@@ -75,7 +75,7 @@ func TestOnlyHelloKeepsAConnection(t *testing.T) {
 }
 
 func TestAFloodOfEmptyMessagesIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBare(t)
 		b.send(masked(ws.NewBinaryFrame(message(hello("1")))))
 		b.send(bytes.Repeat(masked(ws.NewBinaryFrame(nil)), linkBurst/messageCost))
@@ -86,7 +86,7 @@ func TestAFloodOfEmptyMessagesIsRefused(t *testing.T) {
 }
 
 func TestUnfinishedMessagesAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBare(t)
 		b.server.buffered.Store(maxBuffered)
 		b.send(masked(ws.NewBinaryFrame(message(hello("1")))))
@@ -112,7 +112,7 @@ func FuzzStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, framed, raw []byte, piece uint8) {
 		input := slices.Concat(greeting, masked(ws.NewBinaryFrame(framed)), raw)
 		saved := func(size int) (got []report.Report) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				b := newBare(t)
 				for data := range slices.Chunk(input, size) {
 					b.send(data)
@@ -137,7 +137,7 @@ func TestTheCloseFrameSaysWhatWasWrong(t *testing.T) {
 		ws.StatusUnsupportedData: masked(ws.NewTextFrame(nil)),
 		ws.StatusMessageTooBig:   masked(ws.NewBinaryFrame(make([]byte, wire.MaxFirstMessage+1))),
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			b := newBare(t)
 			b.send(frame)
 			if closing := ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(want, ""))); !bytes.HasSuffix(b.out.written.Bytes(), closing) {
