@@ -10,7 +10,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
@@ -30,7 +29,7 @@ func (p *proposer) ProposeCut(_ context.Context, _ uint32, since uint64) error {
 
 // The follower applies a log of three cuts long after the leader, and each shipment is slow to come.
 func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		with := func(shipper shard.Shipper) *shard.Shard {
 			return must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Shipper: shipper, Windows: shard.NewWindowCache(1 << 20)}))
 		}
