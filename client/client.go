@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/report"
@@ -60,6 +61,8 @@ type Client struct {
 	targets []string
 	now     func() instant
 	wake    chan struct{}
+	closing chan struct{} // hears of each call of Close
+	telling atomic.Bool   // OnError is running
 	stop    context.CancelFunc
 	done    chan struct{}
 
@@ -81,7 +84,10 @@ func start(options Options, now func() instant) (*Client, error) {
 		return nil, errors.New("a client needs at least one URL, and a token")
 	}
 	options.MaxBytes = cmp.Or(max(options.MaxBytes, 0), DefaultMaxBytes)
-	c := &Client{options: options, now: now, time: newTimekeeper(now()), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	c := &Client{
+		options: options, now: now, time: newTimekeeper(now()),
+		wake: make(chan struct{}, 1), closing: make(chan struct{}, 1), done: make(chan struct{}),
+	}
 	for _, address := range options.URLs {
 		u, err := url.Parse(address)
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -134,9 +140,11 @@ func (c *Client) queue(r *report.Report) (lost []report.SeqRange, err error) {
 	return lost, nil
 }
 
-func (c *Client) nudge() {
+func (c *Client) nudge() { signal(c.wake) }
+
+func signal(listener chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case listener <- struct{}{}:
 	default:
 	}
 }
@@ -151,15 +159,16 @@ func (c *Client) Stats() Stats {
 }
 
 // Close ends the session with an empty last report, unless the app has sent a last one. It waits until
-// all reports are saved or ctx ends, and its error says how many were not.
+// all reports are saved or ctx ends, and its error says how many were not. A callback may call it.
 func (c *Client) Close(ctx context.Context) error {
 	_ = c.Report(report.Report{Last: report.True}) // fails only if the session has ended already
 	defer context.AfterFunc(ctx, c.stop)()
+	signal(c.closing)
 	<-c.done
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if unsaved := c.stats.Made - c.stats.Saved - c.stats.Dropped; unsaved > 0 {
 		return fmt.Errorf("%d reports were not acknowledged: %w", unsaved, cmp.Or(c.rejected, ctx.Err(), ErrClosed))
 	}
-	return nil
+	return c.rejected
 }

@@ -168,7 +168,9 @@ func TestAWrongTokenStopsTheClient(t *testing.T) {
 	if err := <-failures; !errors.Is(err, ErrRejected) || !errors.Is(c.Report(report.Report{}), ErrRejected) {
 		t.Errorf("got %v", err)
 	}
-	check(t, c.Close(t.Context()))
+	if err := c.Close(t.Context()); !errors.Is(err, ErrRejected) {
+		t.Errorf("Close gave %v", err)
+	}
 }
 
 func TestARefusedTokenIsRenewedAndNoReportIsLost(t *testing.T) {

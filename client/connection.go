@@ -40,12 +40,20 @@ func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
 	defer c.stop()
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: c.options.TLS.Clone(), DisableKeepAlives: true}
+	fruitless := 0 // tries in a row that got neither an ack nor a refusal
 	for turn := rand.IntN(len(c.targets)); ; turn++ {
 		target := c.targets[turn%len(c.targets)]
+		saved := c.Stats().Saved
 		err := c.connect(ctx, transport, target)
-		c.mu.Lock()
-		c.box.Hangup()
-		c.mu.Unlock()
+		c.hangUp()
+		if _, answered := errors.AsType[*refused](err); answered || errors.Is(err, errTryTheSocket) || c.Stats().Saved > saved {
+			fruitless = 0
+		} else if fruitless++; fruitless > len(c.targets) && err != nil && ctx.Err() == nil {
+			// A proxy may drop the handshake, or open the socket and pass no frame.
+			c.tell(fmt.Errorf("%s: no WebSocket gets through, so a post is tried: %w", target, err))
+			err = c.postAll(ctx, target)
+			c.hangUp()
+		}
 		if errors.Is(err, errTryTheSocket) {
 			continue
 		}
@@ -53,6 +61,12 @@ func (c *Client) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (c *Client) hangUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.box.Hangup()
 }
 
 // pause tells the app of a failure and waits before the next try. It returns false if there is to be none.
@@ -73,9 +87,7 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 		c.rejected = err
 	}
 	c.mu.Unlock()
-	if c.options.OnError != nil {
-		c.options.OnError(err)
-	}
+	c.tell(err)
 	return !fatal && sleep.For(ctx, time.Duration(wait)*time.Millisecond)
 }
 
@@ -83,7 +95,11 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 func (c *Client) renewToken(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, renewalPatience)
 	defer cancel()
-	token, err := c.options.RenewToken(ctx)
+	var token string
+	var err error
+	if !await(func() { token, err = c.options.RenewToken(ctx) }, ctx.Done()) {
+		return fmt.Errorf("RenewToken: %w", ctx.Err())
+	}
 	if token = strings.TrimSpace(token); err == nil && (token == "" || len(token) > wire.MaxFirstMessage/2) {
 		err = errors.New("that is no token")
 	}
@@ -103,9 +119,7 @@ func (c *Client) connect(ctx context.Context, transport http.RoundTripper, targe
 		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
 			return refusedBy(response)
 		}
-		if c.options.OnError != nil {
-			c.options.OnError(fmt.Errorf("%s: a WebSocket got %s, so reports are posted; check the proxy", target, response.Status))
-		}
+		c.tell(fmt.Errorf("%s: a WebSocket got %s, so reports are posted; check the proxy", target, response.Status))
 		return c.postAll(ctx, target)
 	}
 	if err != nil {

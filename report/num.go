@@ -42,6 +42,18 @@ func (n Num) Known() bool { return n != 0 }
 // Whole reports whether the number is known and has no fraction.
 func (n Num) Whole() bool { return n&tagMask == tagWhole }
 
+// valid reports whether the number is unknown, or has a form that a server reads.
+func (n Num) valid() bool {
+	v := int64(n) >> tagBits
+	switch n & tagMask {
+	case tagWhole:
+		return max(v, -v) <= MaxNum
+	case tagThousandths:
+		return max(v, -v) <= MaxNum*1000
+	}
+	return n == 0
+}
+
 // Int returns the nearest whole number, and 0 if unknown.
 func (n Num) Int() int64 {
 	v := int64(n) >> tagBits

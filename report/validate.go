@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 )
 
+var errFlag = errors.New("a flag has an unknown value")
+
 // CheckID says why id cannot be used for the named field, if it cannot.
 func CheckID(field, id string) error {
 	if id == "" {
@@ -56,6 +58,13 @@ func (r SeqRange) Validate() error {
 func (r *Report) Validate() error {
 	if err := checkHead(r.Seq, r.T, r.Dur, r.Clock); err != nil {
 		return err
+	}
+	if max(r.Hidden, r.Last) > True {
+		return errFlag
+	}
+	valid := r.Dur.valid()
+	if r.eachNumber(func(n *Num) { valid = valid && n.valid() }); !valid {
+		return fmt.Errorf("every count and gauge must be made with N or Thousandths, from -%d to %[1]d", int64(MaxNum))
 	}
 	return r.checkShape()
 }
@@ -109,7 +118,7 @@ func checkTrack(track string, kind Kind, flag Flag, limit Limit) error {
 		return errors.New("kind is required: audio, video or screen")
 	}
 	if flag > True || limit > LimitOther {
-		return errors.New("a flag has an unknown value")
+		return errFlag
 	}
 	return CheckID("track", track)
 }

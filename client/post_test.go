@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+
+	"example.com/freezeframe/report"
+	"example.com/freezeframe/wire"
+)
+
+func TestReportsArePostedWhereAProxyBreaksTheSocket(t *testing.T) {
+	for name, proxy := range map[string]http.HandlerFunc{
+		"it drops the handshake": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"it hangs up at the first frame": func(w http.ResponseWriter, r *http.Request) {
+			if conn, err := websocket.Accept(w, r, nil); err == nil {
+				_, _, _ = conn.Read(r.Context())
+				_ = conn.CloseNow()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var saved sync.Map
+			routes := http.NewServeMux()
+			routes.Handle(wire.Path, proxy)
+			routes.HandleFunc("POST /v1/reports", func(w http.ResponseWriter, r *http.Request) {
+				var post struct {
+					Reports []report.Report `json:"reports"`
+				}
+				if err := json.UnmarshalRead(r.Body, &post); err != nil {
+					t.Error(err)
+				}
+				for _, one := range post.Reports {
+					saved.Store(one.Seq, true)
+				}
+				fmt.Fprintf(w, `{"saved": %d}`, len(post.Reports))
+			})
+			server := httptest.NewServer(routes)
+			defer server.Close()
+			c, err := New(Options{URLs: []string{server.URL}, Token: token})
+			check(t, err)
+			send(t, c, 5)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			check(t, c.Close(ctx))
+			for seq := range int64(6) {
+				if _, ok := saved.Load(seq); !ok {
+					t.Errorf("report %d was not posted", seq)
+				}
+			}
+		})
+	}
+}
