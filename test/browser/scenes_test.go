@@ -144,7 +144,7 @@ var moreScenes = []scene{
 	},
 	{
 		name:    "encodings-off",
-		fault:   func(r room) { toggle(r["host"], "deactivateEncodings") },
+		fault:   func(r room) { toggle(r["host"], "muteByEncodings") },
 		shows:   map[string]string{"host": `"muted":true`},
 		tickets: map[string]blame{"anna": nobody, "host": nobody},
 	},

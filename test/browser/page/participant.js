@@ -9,7 +9,7 @@ const CONNECT_MS = 120_000;
 
 const connections = {};
 const problems = [];
-let session, camera, sender, painter;
+let session, camera, sender, painter, saysMuted;
 
 /** A shared screen, which sends a frame only when something on it moves. */
 function screen() {
@@ -59,7 +59,8 @@ window.app = {
     const pc = new RTCPeerConnection();
     pc.addTransceiver(stream.getAudioTracks()[0], { direction: "sendonly" });
     sender = pc.addTransceiver(camera, { direction: "sendonly" }).sender;
-    session.attach(pc, { sent: (transceiver) => trackOf(id, transceiver, shares) });
+    const muted = (transceiver) => saysMuted && transceiver.sender === sender;
+    session.attach(pc, { sent: (transceiver) => ({ ...trackOf(id, transceiver, shares), muted: muted(transceiver) }) });
     return offer("publish", pc);
   },
 
@@ -111,6 +112,10 @@ window.app = {
     const parameters = sender.getParameters();
     for (const encoding of parameters.encodings) encoding.active = !off;
     await sender.setParameters(parameters);
+  },
+  muteByEncodings(off) {
+    saysMuted = off;
+    return this.deactivateEncodings(off);
   },
   unplugCamera: (off) => sender.replaceTrack(off ? null : camera),
   disableTracks(off) {

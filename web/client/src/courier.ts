@@ -35,6 +35,7 @@ export class Courier {
   private turn: number;
   /** In a row. Only an ack resets it: a server that welcomes clients and saves nothing must not be hammered. */
   private failures = 0;
+  private acks = 0;
   private stream?: Stream;
   private stopped = false;
   private wake?: () => void;
@@ -104,6 +105,7 @@ export class Courier {
     if (!TOKEN.test(route.token)) return { action: "stop", waitMs: 0, code: "unauthorized", reason: NO_TOKEN };
     const allFailed = this.failures >= route.urls.length;
     const began = performance.now();
+    const acks = this.acks;
     let refusal: Refusal;
     try {
       if (!this.stream?.alive) this.stream = new Stream(url, this.outbox, this.time, () => this.progress(url, true));
@@ -114,8 +116,10 @@ export class Courier {
       refusal = { action: "elsewhere", waitMs: 0, code: "network", reason: String(error) };
     }
     if (refusal.action !== "retry" && this.proven === url) this.proven = undefined;
-    // A browser hides why a handshake failed, Retry-After included. A post finds out, or gets through instead.
-    if (!this.stream?.opened && (allFailed || performance.now() - began < DIAL_MS)) {
+    // A browser hides why a handshake failed, Retry-After included, and a proxy may open a socket and pass no frame.
+    // A post finds out, or gets through instead.
+    const fruitless = refusal.code === "network" && this.acks === acks;
+    if (fruitless && (allFailed || (!this.stream?.opened && performance.now() - began < DIAL_MS))) {
       refusal = (await this.postBacklog(url)) ?? refusal;
     }
     return this.stopped ? undefined : refusal;
@@ -154,6 +158,7 @@ export class Courier {
 
   private progress(url: string, streamed: boolean): void {
     if (streamed) this.failures = 0;
+    this.acks++;
     this.proven = url;
     this.route.onProgress();
   }

@@ -19,6 +19,7 @@ class Seen {
   connection?: Connection;
   readonly muted = new Set<RTCRtpTransceiver>();
   readonly failed = new Set<RTCRtpTransceiver>();
+  readonly halted = new Set<RTCRtpTransceiver>();
   readonly paused = new Set<RTCRtpTransceiver>();
 }
 
@@ -129,15 +130,19 @@ export class Sampler {
       .all("remote-inbound-rtp")
       .filter((remote) => layers.some((layer) => remote.localId === layer.id));
     const limits = LIMITS.filter((limit) => layers.some((layer) => layer.qualityLimitationReason === limit));
+    const kind = kindOf(label, transceiver);
+    const halted = state === "halted" || seen.halted.has(transceiver);
+    // Firefox has no stats of a halted source.
+    const nothing = halted && !layers.length ? 0 : undefined;
     return {
       track: checkId("track", label.track),
-      kind: kindOf(label, transceiver),
-      packets: whole(sum(changes("packetsSent"))),
+      kind,
+      packets: whole(sum(changes("packetsSent"))) ?? nothing,
       lost: whole(sum(feedback.map((remote) => counters.change(remote, "packetsLost")))),
       // Simulcast encodes each picture once for every layer.
-      frames: whole(max(changes("framesEncoded"))),
+      frames: whole(max(changes("framesEncoded"))) ?? (kind === "audio" ? undefined : nothing),
       kbps: whole(sum(changes("bytesSent")), 8 / dur),
-      limited: limits.find((limit) => limit !== "none") ?? limits[0],
+      limited: halted ? "other" : (limits.find((limit) => limit !== "none") ?? limits[0]),
       muted: state === "muted" || undefined,
       was_muted: (state !== "muted" && seen.muted.has(transceiver)) || undefined,
       source_failed: state === "failed" || seen.failed.has(transceiver) || undefined,

@@ -8,6 +8,7 @@ import { Sampler } from "./sampler.js";
 import { Stash, roomInStash } from "./stash.js";
 import { type Interval, Timekeeper } from "./timekeeper.js";
 import { within } from "./wait.js";
+import { Wakefulness } from "./wakefulness.js";
 
 /** Holds ten minutes of reports with 256 tracks each, and hours of usual ones. */
 const DEFAULT_MAX_BYTES = 8 << 20;
@@ -55,6 +56,7 @@ export interface Stats extends Counts {
 /** One participant's stay in one room. Nothing here throws or rejects: failures go to onError. */
 export class Session {
   private readonly time = new Timekeeper();
+  private readonly wakefulness = new Wakefulness();
   private readonly outbox: Outbox;
   private readonly courier?: Courier;
   private readonly stash: Stash;
@@ -86,6 +88,7 @@ export class Session {
         renewToken,
         onError: (code, message, fatal) => this.tell({ code, message, fatal }),
         onProgress: () => {
+          this.storeIfHidden();
           if (this.ended && this.outbox.empty) this.drained?.();
         },
       };
@@ -133,15 +136,14 @@ export class Session {
     const { signal } = this.listeners;
     const onVisibility = () => {
       this.wasHidden ||= isHidden();
-      // A phone may end a hidden page with no further event.
       this.courier?.send(true);
       if (this.leaving) return;
-      if (isHidden()) this.store();
+      if (isHidden()) this.storeIfHidden();
       else this.stash.erase();
     };
     const onPageHide = ({ persisted }: PageTransitionEvent) => {
       // A page in the back-forward cache may come back, and then it has only slept.
-      if (!persisted) this.record(this.time.endInterval(this.wasHidden), this.wasHidden, [], true);
+      if (!persisted) this.conclude(this.time.endInterval(this.wasHidden), this.wasHidden, [], true);
       this.courier?.send(true);
       if (!persisted) void this.leave();
     };
@@ -178,7 +180,13 @@ export class Session {
     this.wasHidden = isHidden();
     const interval = this.time.endInterval(hidden);
     const parts = await Promise.all([...this.samplers.values()].map((sampler) => this.read(sampler, interval.dur)));
-    if (counted) this.record(interval, hidden, interval.slept ? [] : parts, last);
+    if (counted) this.conclude(interval, hidden, parts, last);
+  }
+
+  /** Over a sleep, counters have changed in some other time than the interval's, so they are left out. */
+  private conclude(interval: Interval, hidden: boolean, parts: Part[], last: boolean): void {
+    const slept = this.wakefulness.slept(interval, parts);
+    this.record(slept ? { ...interval, dur: 0 } : interval, hidden, slept ? [] : parts, last);
   }
 
   private async read(sampler: Sampler, dur: number): Promise<Part> {
@@ -215,6 +223,7 @@ export class Session {
     this.ended ||= last;
     // After a long interval the next report may be a minute away, which no pace should wait for.
     this.courier?.send(last || dur > 2 * INTERVAL_MS || showsTrouble(report));
+    this.storeIfHidden();
   }
 
   /** For how long no connection has heard from the relay, if every one in use can tell. */
@@ -240,6 +249,11 @@ export class Session {
       this.mistake(error);
       return undefined;
     }
+  }
+
+  /** A phone may end a hidden page with no further event. */
+  private storeIfHidden(): void {
+    if (isHidden() && !this.leaving) this.store();
   }
 
   private store(): boolean {

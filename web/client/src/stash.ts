@@ -26,6 +26,8 @@ interface Entry {
 
 /** The entries that a session of this page is looking after. */
 const taken = new Set<string>();
+/** The stashes of this page's sessions that have not ended. */
+const delivering = new Set<Stash>();
 
 const toText = (bytes: Bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
 const toBytes = (text: string) => Uint8Array.from(atob(text), (char) => char.charCodeAt(0));
@@ -82,19 +84,23 @@ export class Stash {
 
   /** Delivers what earlier sessions have left. An entry stays until it is saved or refused, so it outlasts further reloads. */
   deliver(): void {
+    delivering.add(this);
     for (const key of attempt(() => this.prune(MAX_ENTRIES)) ?? []) {
       if (!taken.has(key) && !attempt(() => this.start(key))) this.remove(key);
     }
   }
 
-  /** Leaves all entries to the next session. */
+  /** Leaves all entries to the next session, which may have begun already. */
   release(): void {
+    delivering.delete(this);
     for (const [key, courier] of this.couriers) {
       courier.stop();
       taken.delete(key);
     }
     this.couriers.clear();
     if (this.own) taken.delete(this.own);
+    this.own = undefined;
+    for (const heir of delivering) heir.deliver();
   }
 
   private start(key: string): boolean {

@@ -21,14 +21,16 @@ export class Source {
     if (layers.some((layer) => "active" in layer)) this.active = layers.some((layer) => layer.active !== false);
   }
 
-  state(label: SentLabel): "on" | "muted" | "failed" {
+  /** A source is halted if all its encodings are inactive. Platforms do that too, so it is not the user's mute. */
+  state(label: SentLabel): "on" | "muted" | "failed" | "halted" {
     const { track } = this.transceiver.sender;
     if (track !== this.track) track?.addEventListener("ended", () => (this.lost = track));
     this.track = track;
-    if (!track?.enabled || label.muted || !flows(this.transceiver, "send") || !this.encodes()) return "muted";
+    if (!track?.enabled || label.muted || !flows(this.transceiver, "send")) return "muted";
     // A screen ends when its user stops sharing, and is muted whenever it stands still.
     const screen = label.kind === "screen" || !!track.getSettings().displaySurface;
     if (track.readyState === "ended") return this.lost === track && !screen ? "failed" : "muted";
+    if (!this.encodes()) return "halted";
     return track.muted && !screen ? "failed" : "on";
   }
 

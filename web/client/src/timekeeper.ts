@@ -3,10 +3,10 @@ import { INTERVAL_MS, MAX_EXCHANGES, type Exchange } from "./report.js";
 /** How far the wall clock may move against the steady one between two readings. Slewing moves it 1 ms a second. */
 const STEP_TOLERANCE_MS = 100;
 /**
- * The longest believable intervals. A hidden tab's timers may take a minute. A longer one
- * means sleep, on a system whose steady clock runs through it.
+ * The longest usual intervals. A hidden tab's timers may take a minute. A longer one
+ * means a hang, or sleep on a system whose steady clock runs through it.
  */
-const LONGEST_HIDDEN_MS = 90_000;
+export const LONGEST_HIDDEN_MS = 90_000;
 const LONGEST_VISIBLE_MS = 10_000;
 /** How fast an exchange loses its worth. The server assumes the same. */
 const DRIFT = 200e-6;
@@ -21,8 +21,8 @@ export interface Interval {
   t: number;
   dur: number;
   clock: Exchange[];
-  /** The device slept since the interval before, so counters have changed over some other time than dur. */
-  slept: boolean;
+  /** The interval is so long that the device may have slept in it. */
+  overlong: boolean;
 }
 
 /** Stamps reports with their time, and with the best exchanges made on the same clock. */
@@ -38,10 +38,10 @@ export class Timekeeper {
   endInterval(hidden: boolean): Interval {
     this.read();
     const dur = Math.round(this.steady - this.lastEnd);
-    const slept = dur > (hidden ? LONGEST_HIDDEN_MS : LONGEST_VISIBLE_MS);
-    if (slept) this.forget();
+    const overlong = dur > (hidden ? LONGEST_HIDDEN_MS : LONGEST_VISIBLE_MS);
+    if (overlong) this.forget();
     this.lastEnd = this.steady;
-    return { t: this.wall, dur: slept ? 0 : dur, clock: this.exchanges, slept };
+    return { t: this.wall, dur, clock: this.exchanges, overlong };
   }
 
   /** Opens an exchange if one is due, and returns its number for answer(). */

@@ -118,7 +118,6 @@ for (const [name, kind, happen, expected] of [
   ["a camera that is off cannot fail", "video", change({ muted: true, enabled: false }), "muted"],
   ["a screen that is no longer shared is muted", "screen", unplug, "muted"],
   ["a screen that stands still has not failed", "screen", change({ muted: true }), ""],
-  ["Firefox's inactive encodings are a mute", "video", (only: Only) => (only.sender.active = false), "muted"],
 ] as const) {
   test(name, async (t) => {
     const { world, only, flags } = call(t, undefined, { sent: () => ({ track: "cam", kind }) });
@@ -126,6 +125,25 @@ for (const [name, kind, happen, expected] of [
     happen(only);
     await world.pass(1600);
     assert.deepEqual([flags("sent"), world.problems], [["", expected, expected], []]);
+  });
+}
+
+for (const [browser, stats] of [
+  ["Firefox", (active: boolean) => (active ? [{ id: "out", type: "outbound-rtp", mid: "0" }] : [])],
+  ["Chromium", (active: boolean) => [{ id: "out", type: "outbound-rtp", mid: "0", active, packetsSent: 7 }]],
+] as const) {
+  test(`in ${browser}, inactive encodings are a limit, and a mute only if the app says so`, async (t) => {
+    let muted = false;
+    const sent = () => ({ track: "cam", muted });
+    const { world, only } = call(t, (): Stat[] => stats(only.sender.active), { sent });
+    await world.pass(1500);
+    only.sender.active = false;
+    await world.pass(1600);
+    muted = true;
+    await world.pass(2000);
+    const [, halted, , , off] = world.reports.map((report) => report.sent?.[0]);
+    assert.deepEqual([halted?.muted, halted?.limited, halted?.packets], [undefined, "other", 0]);
+    assert.deepEqual([off?.muted, off?.limited], [true, undefined]);
   });
 }
 

@@ -161,7 +161,7 @@ test("Firefox's round trip also comes from the relay's fresh reports", () => {
   assert.equal(next(pair, feedback).rtt_ms, 30);
 });
 
-test("every way to switch a camera off is a mute", () => {
+test("every way in which only the user switches a camera off is a mute", () => {
   const on = outbound("a", { active: true });
   const ways: Record<string, (only: ReturnType<typeof transceiver>) => unknown> = {
     disabled: ({ sender }) => Object.assign(sender.track ?? {}, { enabled: false }),
@@ -176,7 +176,7 @@ test("every way to switch a camera off is a mute", () => {
     assert.deepEqual(next(on).sent, sent({ muted: true }), name);
     assert.deepEqual(next().sent, sent({ muted: true }), `${name}, and gone from the stats`);
   }
-  assert.deepEqual(camera().next({ ...on, active: false }).sent, sent({ muted: true }));
+  assert.deepEqual(camera().next({ ...on, active: false }).sent, sent({ limited: "other" }));
 });
 
 test("labels say what the browser cannot know", () => {

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { type Labels, type Options, Session } from "../src/index.js";
 import type { Report } from "../src/report.js";
 import { Timekeeper } from "../src/timekeeper.js";
-import { connection, labels, listener } from "./peer.js";
+import { connection, labels, listener, transceiver } from "./peer.js";
 import { START, World } from "./world.js";
 
 /** The client's clock less the server's, by each of a report's exchanges. */
@@ -53,6 +53,28 @@ test("no interval covers a sleep through which the steady clock ran", async (t) 
   const [woken, , next] = world.reports.slice(3);
   assert.deepEqual([woken?.dur, woken?.received, woken?.clock], [0, undefined, []]);
   assert.deepEqual([next?.dur, next?.received?.[0]?.packets], [1000, 50]);
+});
+
+test("a page that hangs while packets arrive keeps the interval and its counts", async (t) => {
+  const world = new World(t);
+  world.start().attach(listener(1), labels);
+  await world.pass(3500);
+  world.clock.jump(11_500);
+  await world.pass(3000);
+  const { dur, received } = world.reports[3] ?? {};
+  assert.deepEqual([dur, received?.[0]?.packets], [12_000, 600]);
+});
+
+test("a short sleep, in which no packet arrives, is not taken for a hang", async (t) => {
+  const world = new World(t);
+  let asleep = 0;
+  const packets = () => Math.floor((performance.now() - asleep) / 20);
+  const stats = () => [{ id: "in", type: "inbound-rtp", mid: "0", packetsReceived: packets() }];
+  world.start().attach(connection([transceiver("0", "audio", "recvonly")], stats), labels);
+  await world.pass(3500);
+  world.clock.jump((asleep = 11_500));
+  await world.pass(3000);
+  assert.deepEqual([world.reports[3]?.dur, world.reports[3]?.received], [0, undefined]);
 });
 
 test("a hidden tab's slow timer gives one long interval, sent at once", async (t) => {

@@ -1,0 +1,26 @@
+// Tells a page that hung from a device that slept. Both give one long interval, but only in a hang do packets go on flowing.
+
+import { sum } from "./counters.js";
+import type { Part } from "./link.js";
+import { INTERVAL_MS } from "./report.js";
+import { type Interval, LONGEST_HIDDEN_MS } from "./timekeeper.js";
+
+/** The usual rate is the highest of so many intervals, so that a quiet second and a burst on waking do not pass for a hang. */
+const REMEMBERED = 10;
+/** Packets a second, under which the flow is too uneven to tell. Speech has 50. */
+const LEAST_RATE = 20;
+/** The share of the usual packets that shows that the device ran all along. */
+const AWAKE_SHARE = 0.5;
+
+export class Wakefulness {
+  private rates: number[] = [];
+
+  /** Says whether the device may have slept in an interval. It is to see each one. */
+  slept({ dur, overlong }: Interval, parts: Part[]): boolean {
+    const tracks = parts.flatMap((part) => [...(part.sent ?? []), ...(part.received ?? [])]);
+    const rate = ((sum(tracks.map((track) => track.packets)) ?? 0) * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
+    if (overlong) return dur > LONGEST_HIDDEN_MS || rate < Math.max(LEAST_RATE, AWAKE_SHARE * Math.max(...this.rates));
+    this.rates = [rate, ...this.rates].slice(0, REMEMBERED);
+    return false;
+  }
+}
