@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
@@ -27,7 +32,8 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 
 Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
-It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.`,
+It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
+If a later meeting has used an erased room's id, only the earlier sessions' names can go. The command then names the room and fails, once it has made the other erasures.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -60,20 +66,21 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 	defer file.Close()
 	entries := 0
 	err = recording.EachLine(path, file, func(_ recording.Position, line []byte) error {
-		// A service manager puts the time and the host before each line.
-		start := bytes.Index(line, []byte(`{"v":`))
-		if start < 0 {
-			return nil
+		entry := entryIn(line)
+		if entry != nil {
+			entries++
 		}
-		if entries++; !bytes.Contains(line, []byte(`"action":"erase_`)) {
+		if !namesErasure.Match(line) {
 			return nil
 		}
 		var e audit.Entry
-		err := json.Unmarshal(line[start:], &e)
-		if err == nil && e.Outcome == "ok" && !e.Time.Before(since) {
+		if err := json.UnmarshalDecode(jsontext.NewDecoder(bytes.NewReader(entry)), &e); err != nil {
+			return fmt.Errorf("this is about an erasure, and cannot be read as an entry of an audit log: %w", err)
+		}
+		if strings.HasPrefix(e.Action, "erase_") && e.Outcome == "ok" && !e.Time.Before(since) {
 			erasures = append(erasures, e)
 		}
-		return err
+		return nil
 	})
 	if info, _ := file.Stat(); err == nil && entries == 0 && info != nil && info.Size() > 0 {
 		err = fmt.Errorf("%s holds no entry of an audit log", path)
@@ -81,18 +88,46 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 	return erasures, err
 }
 
+var (
+	// Both allow for the backslashes of an entry that is quoted, once or more.
+	namesErasure = regexp.MustCompile(`"action\\*":\\*"erase_`)
+	startsEntry  = regexp.MustCompile(`\{\\*"v\\*":`)
+	quoted       = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+)
+
+// entryIn returns a line from where its audit entry starts, or nil. A service manager puts the time and the host before each line.
+// An entry that its own file refused is quoted in the process's log, and a collector of logs may quote that again.
+func entryIn(line []byte) []byte {
+	if start := bytes.Index(line, []byte(`{"v":`)); start >= 0 {
+		return line[start:]
+	} else if !startsEntry.Match(line) {
+		return nil
+	}
+	for _, text := range quoted.FindAll(line, -1) {
+		inner, err := strconv.Unquote(string(text))
+		if entry := entryIn([]byte(inner)); entry != nil && err == nil {
+			return entry
+		}
+	}
+	return nil
+}
+
+// eraseAgain goes on past an erasure that is refused, so that it keeps none of the others from being made.
 func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.Entry, out io.Writer) error {
 	absent := 0
+	var refused []error
 	for _, e := range erasures {
 		// An entry that was itself a repeat has the first one's time in From.
-		err := client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli()))
-		if apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant) {
+		switch err := client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli())); {
+		case apierr.Is(err, apierr.UnknownRoom), apierr.Is(err, apierr.UnknownParticipant):
 			absent++
-		} else if err != nil {
-			return fmt.Errorf("room %q: %w; run this again to finish", e.Room, err)
+		case apierr.Is(err, apierr.Conflict):
+			refused = append(refused, err)
+		case err != nil:
+			return errors.Join(append(refused, fmt.Errorf("room %q: %w; run this again to finish", e.Room, err))...)
 		}
 	}
 	_, err := fmt.Fprintf(out, "found %d erasures since the backup: repeated %d, and %d were of what the backup does not hold\n",
-		len(erasures), len(erasures)-absent, absent)
-	return err
+		len(erasures), len(erasures)-absent-len(refused), absent)
+	return errors.Join(append(refused, err)...)
 }
