@@ -52,6 +52,7 @@ type Lane struct {
 	marks    []uint32 // sorted hashes of the ids that a lean lane has shed; nil if it is whole
 	departed *departed
 	forms    forms
+	salt     uint32
 	waiting  int // reports, over all sessions
 }
 
@@ -125,8 +126,11 @@ func (l *Lane) enrol(s *report.Session, now int64) (slot uint32) {
 
 // checkOf returns the check of the session that the roster has under a number. It is never 0.
 func (l *Lane) checkOf(number uint32) uint32 {
-	return max(1, uint32(l.roster.Hash(number)[0])^uint32(l.roster.Stay(number).JoinedAt))
+	return max(1, uint32(l.roster.Hash(number)[0])^uint32(l.roster.Stay(number).JoinedAt)^l.salt)
 }
+
+// Salt makes the sessions' checks depend on a value. It must come before the first Register or Admits.
+func (l *Lane) Salt(salt uint32) { l.salt = salt }
 
 // Admits reports whether a slot and check are those of a registered session. Only whoever changes the lane may call it.
 func (l *Lane) Admits(slot, check uint32) bool {

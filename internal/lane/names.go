@@ -1,16 +1,6 @@
 package lane
 
-import (
-	"slices"
-
-	"example.com/freezeframe/report"
-)
-
-// EraseName blanks a participant's name in a whole lane, in the sessions that had joined by a time.
-func (l *Lane) EraseName(participant string, joinedBy int64) {
-	later := func(slot uint32) bool { return l.roster.Stay(slot).JoinedAt > joinedBy }
-	l.blankNames(slices.DeleteFunc(slices.Clone(l.roster.Of(participant)), later))
-}
+import "example.com/freezeframe/report"
 
 // ExpireNames is what release 1.0.0 does in place of ExpireSessions.
 // It blanks, in a whole lane, the names of the sessions that were over before a time, but for those
@@ -27,11 +17,12 @@ func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
 			over = append(over, slot)
 		}
 	}
-	l.blankNames(over)
+	l.BlankNames(over)
 	return len(over) > 0
 }
 
-func (l *Lane) blankNames(slots []uint32) {
+// BlankNames removes, from a whole lane, the names of the sessions in some slots, which are in order.
+func (l *Lane) BlankNames(slots []uint32) {
 	l.editRoster(slots, func(s *report.Session) { s.Name = "" })
 }
 

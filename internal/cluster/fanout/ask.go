@@ -85,12 +85,13 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 		return nil, erased(m.id)
 	}
 	info := *all.Room
-	if stale := asked.Lanes > 1 && (asked.Home != info.Home || asked.Lanes > info.Lanes); stale {
+	if m.misguessed(asked, info) {
 		if err := m.learn(info, nil); err != nil {
 			return nil, err
 		}
 		return m.Ask(ctx, q)
 	}
+	noteSource(ctx, m.id, &info)
 	all.Absent = slices.DeleteFunc(all.Absent, func(number int) bool { return number <= info.Retired })
 	for rest := m.lanes(info, asked.Lanes); len(rest)+len(all.Absent) > 0; rest = nil {
 		created, err := m.create(ctx, info, all.Absent)
@@ -110,6 +111,15 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 	m.idle.Note(q, all.Idle)
 	m.mu.Unlock()
 	return &all.Answer, m.learn(info, all.Seen)
+}
+
+// misguessed reports whether a round must be asked again, now that the home lane has said what the room is.
+func (m *room) misguessed(asked, info command.Room) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A further lane may have answered before an erasure whose end the home lane has seen, and a note would then keep the name.
+	erasedSince := !m.answered && asked.NamesErased < info.NamesErased
+	return asked.Lanes > 1 && (asked.Home != info.Home || asked.Lanes > info.Lanes || erasedSince)
 }
 
 // relocate returns nil if a read failed only because the guess of the room's home was wrong, and there is a better one.

@@ -2,7 +2,9 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,76 +12,233 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
-// EraseRoom removes a room's sessions, reports and notes. If it fails, the room stays hidden, and a repeat finishes the job.
-func (r *Router) EraseRoom(ctx context.Context, room string) error { return r.eraseRoom(ctx, room, 0) }
+const (
+	standingMethod = "standing.v1"
+	// attemptLife is the longest that a command of an erasure may take to reach its log. A proposer that still waits then looks again.
+	attemptLife = 5 * time.Second
+	lookAgain   = 20 * time.Millisecond
+)
 
-// EraseName removes a participant's name from a room, and the room's notes, which may quote it.
+var errOutdated = apierr.New(apierr.Unavailable, "the room changed meanwhile; try again")
+
+// EraseRoom removes a room's sessions, reports and notes. If it fails, the room may stay hidden, and a repeat finishes the job.
+func (r *Router) EraseRoom(ctx context.Context, room string) error { return r.erase(ctx, room, "", 0) }
+
+// EraseName removes a participant's name from a room, and the room's notes that may quote it.
 func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	return r.eraseName(ctx, room, participant, 0)
+	// A room is hidden as soon as it expires, and its names stay on disk for a day more.
+	if found, err := r.concerns(ctx, room, &command.Erase{Participant: participant}); err != nil && !apierr.Is(err, apierr.UnknownRoom) {
+		return err
+	} else if err == nil && !found {
+		return unknownParticipant(room, participant)
+	}
+	return r.erase(ctx, room, participant, 0)
 }
 
 // EraseAgain repeats an erasure that was made at a time: of a participant's name, or else of the room.
 // It spares a room that was made since, and sessions that have joined since.
 func (r *Router) EraseAgain(ctx context.Context, room, participant string, at int64) error {
-	switch {
-	case r.cluster.ClusterVersion() < 2:
+	if r.cluster.ClusterVersion() < 2 {
 		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
-	case participant == "":
-		return r.eraseRoom(ctx, room, at)
 	}
-	return r.eraseName(ctx, room, participant, at)
+	return r.erase(ctx, room, participant, at)
 }
 
-func (r *Router) eraseRoom(ctx context.Context, room string, repeats int64) error {
-	home := &command.Erase{Lane: command.LaneName{Room: room}, Begin: true, Now: r.cluster.TrustedNow(), Repeats: repeats}
-	if err := r.eraseAll(ctx, home); err != nil {
-		return err
+// BarName keeps a participant's name out of what any room is yet to be told of their sessions up to a time, which is now if it is 0.
+func (r *Router) BarName(ctx context.Context, participant string, at int64) error {
+	if !r.guarded() {
+		return nil
 	}
-	home.Begin, home.Now = false, r.cluster.TrustedNow()
-	_, err := r.eraseAtHome(ctx, home)
+	if at == 0 {
+		if at = r.awaitClock(ctx); at == 0 {
+			return apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
+		}
+	}
+	return forEachShard(r.cluster.Shards(), func(shard uint32) error {
+		return done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Participant: participant, At: at}))
+	})
+}
+
+func (r *Router) guarded() bool { return r.cluster.ClusterVersion() >= shard.GuardVersion }
+
+// done gives errOutdated if a command did nothing because its proposer knew too little.
+func done(result command.Result, err error) error {
+	if err == nil && (result.Outdated || result.Later) {
+		return errOutdated
+	}
 	return err
 }
 
-func (r *Router) eraseName(ctx context.Context, room, participant string, repeats int64) error {
-	concerned := func(m scan.Member) bool { return repeats == 0 || m.From <= repeats }
-	switch found, err := r.open(room).Ask(ctx, &scan.Question{People: []string{participant}}); {
-	case apierr.Is(err, apierr.UnknownRoom):
-		// A room is hidden as soon as it expires, and its names stay on disk for a day more.
-	case err != nil:
-		return err
-	case !slices.ContainsFunc(found.People, concerned):
-		return apierr.New(apierr.UnknownParticipant, "room %q has no participant with the id %q, so nothing was erased; give the id, not the name", room, participant)
-	}
-	return r.eraseAll(ctx, &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Now: r.cluster.TrustedNow(), Repeats: repeats})
+func unknownParticipant(room, participant string) error {
+	return apierr.New(apierr.UnknownParticipant, "room %q has no participant with the id %q, so nothing was erased; give the id, not the name", room, participant)
 }
 
-func (r *Router) eraseAtHome(ctx context.Context, c *command.Erase) (command.Result, error) {
-	home, err := r.locate(ctx, c.Lane.Room)
-	if err != nil {
-		return command.Result{}, err
-	}
-	return r.proposeThawed(ctx, home, command.KindErase, c)
+// concerns reports whether a room has a session whose name a command erases.
+func (r *Router) concerns(ctx context.Context, room string, c *command.Erase) (bool, error) {
+	return r.hasSession(ctx, room, c.Participant, func(m scan.Member) bool {
+		return (c.Repeats == 0 || m.From <= c.Repeats) && (c.Only != command.ClosedEarlier || !m.Open)
+	})
 }
 
-// eraseAll applies the command to the home lane, and then its like to every other.
-func (r *Router) eraseAll(ctx context.Context, home *command.Erase) error {
-	room := home.Lane.Room
-	found, err := r.eraseAtHome(ctx, home)
-	if err != nil {
+// hasSession looks among a participant's sessions, or else among all.
+func (r *Router) hasSession(ctx context.Context, room, participant string, fits func(scan.Member) bool) (bool, error) {
+	found, err := r.open(room).Ask(ctx, &scan.Question{People: []string{participant}, Everyone: participant == ""})
+	return err == nil && slices.ContainsFunc(found.People, fits), err
+}
+
+// erasure is one attempt at erasing a room or names in it.
+type erasure struct {
+	*Router
+	room string
+	home uint32
+	// first is the command for the home lane. It has no Basis until the cluster has shard.GuardVersion.
+	first command.Erase
+}
+
+// erase starts again for as long as the room changes under it, but never on another room of the same id.
+func (r *Router) erase(ctx context.Context, room, participant string, repeats int64) error {
+	for meant := uint64(0); ; {
+		e := erasure{Router: r, room: room, first: command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Repeats: repeats}}
+		standing, err := e.look(ctx)
+		if err != nil {
+			return err
+		}
+		if meant != 0 && standing.Room.Home != meant {
+			return nil // another erasure has removed it
+		}
+		if meant = standing.Room.Home; participant != "" {
+			err = e.eraseName(ctx)
+		} else if repeats != 0 {
+			err = e.eraseRoomAgain(ctx, &standing)
+		} else {
+			err = e.eraseRoom(ctx)
+		}
+		if !errors.Is(err, errOutdated) || !sleep.For(ctx, lookAgain) {
+			return err
+		}
+	}
+}
+
+// look finds the room's home, and what the erasure is meant for.
+func (e *erasure) look(ctx context.Context) (standing shard.Standing, err error) {
+	if e.home, err = e.locate(ctx, e.room); err != nil || !e.guarded() {
+		return standing, err
+	}
+	standing, err = readShard[shard.Standing](ctx, e.Router, e.home, standingMethod, e.room)
+	life := attemptLife
+	if deadline, set := ctx.Deadline(); set {
+		life = min(life, time.Until(deadline))
+	}
+	e.first.Basis = new(standing.Room.Basis())
+	e.first.Basis.Until = max(standing.Now, e.cluster.TrustedNow()) + max(1, life.Milliseconds())
+	return standing, err
+}
+
+func (e *erasure) eraseRoom(ctx context.Context) error {
+	e.first.Begin = true
+	found, err := e.eraseLanes(ctx)
+	if err != nil || found.Room.Lanes == 0 {
 		return err
+	}
+	return e.end(ctx, command.Erase{Now: e.cluster.TrustedNow()})
+}
+
+// eraseRoomAgain erases only names in a room whose id has been used since, as a lane goes whole or not at all.
+func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) error {
+	at := e.first.Repeats
+	switch {
+	case standing.Erasing, standing.ErasedAt >= at:
+		return e.eraseRoom(ctx)
+	case standing.Created >= at:
+		e.first.Only = command.ClosedEarlier
+		_, err := e.eraseNames(ctx)
+		return err
+	}
+	// LatestJoin lacks the sessions that an earlier release registered.
+	switch reused, err := e.hasSession(ctx, e.room, "", func(m scan.Member) bool { return m.From > at }); {
+	case err != nil && !apierr.Is(err, apierr.UnknownRoom):
+		return err
+	case !reused && standing.LatestJoin <= at:
+		return e.eraseRoom(ctx)
+	case e.first.Basis == nil:
+		return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure; repeat this once every node has been upgraded", e.room)
+	}
+	e.first.Only = command.AllEarlier
+	if found, err := e.eraseNames(ctx); !found || err != nil {
+		return err
+	}
+	return apierr.New(apierr.Conflict, "room %q has been used again since its erasure, so only the names of its earlier sessions were erased; "+
+		"their reports stay until they expire, or until the room is erased with its later meeting", e.room)
+}
+
+func (e *erasure) eraseName(ctx context.Context) error {
+	found, err := e.eraseNames(ctx)
+	if err == nil && !found {
+		return unknownParticipant(e.room, e.first.Participant)
+	}
+	return err
+}
+
+// eraseNames reports whether the room has any such session. If not, a repeat leaves its tombstones, and spares the notes.
+func (e *erasure) eraseNames(ctx context.Context) (found bool, err error) {
+	e.first.Begin = e.first.Basis != nil
+	begun, err := e.eraseLanes(ctx)
+	if err != nil {
+		return false, err
+	}
+	if e.first.Repeats != 0 {
+		if found, err = e.concerns(ctx, e.room, &e.first); !found && !apierr.Is(err, apierr.UnknownRoom) {
+			return false, err
+		}
+	}
+	if !e.first.Begin || begun.Room.Lanes == 0 {
+		return true, nil
+	}
+	return true, e.end(ctx, command.Erase{End: true, Now: begun.ErasedAt})
+}
+
+// eraseLanes applies the first command to the home lane, and then its like to every other.
+func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
+	e.first.Now = e.cluster.TrustedNow()
+	found, err := e.proposeThawed(ctx, e.home, command.KindErase, &e.first)
+	if err := done(found, err); err != nil {
+		return found, err
 	}
 	if found.Room.Lanes == 0 && !found.Repeated {
-		return shard.UnknownRoom(room)
+		return found, shard.UnknownRoom(e.room)
+	}
+	further := e.first
+	further.Begin = false
+	if further.Now = max(further.Now, found.ErasedAt); !further.OfNames() {
+		further.Basis = nil // the room is hidden for good, so this cannot come too late
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
+		c := further
+		c.Lane = laneName(e.room, found.Room, number)
 		group.Go(func() error {
-			erase := &command.Erase{Lane: laneName(room, found.Room, number), Participant: home.Participant, Now: max(home.Now, found.ErasedAt), Repeats: home.Repeats}
-			_, err := r.proposeThawed(ctx, r.laneShard(room, found.Room, number), command.KindErase, erase)
-			return err
+			return done(e.proposeThawed(ctx, e.laneShard(e.room, found.Room, number), command.KindErase, &c))
 		})
 	}
-	return group.Wait()
+	return found, group.Wait()
+}
+
+// end gives the home lane the erasure's last command.
+func (e *erasure) end(ctx context.Context, last command.Erase) error {
+	last.Lane, last.Participant, last.Repeats = e.first.Lane, e.first.Participant, e.first.Repeats
+	if e.first.Basis != nil {
+		last.Basis = e.first.Basis.AnyNames()
+	}
+	return done(e.proposeThawed(ctx, e.home, command.KindErase, &last))
+}
+
+func (replicas Replicas) standing(ctx context.Context, request *shardRequest[string]) (shard.Standing, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return shard.Standing{}, err
+	}
+	return replica.Standing(request.Question)
 }

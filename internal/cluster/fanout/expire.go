@@ -23,3 +23,12 @@ func (r *Router) Expire(ctx context.Context, shard uint32, lane command.LaneName
 	_, err = r.propose(ctx, shard, command.KindExpire, &command.Expire{Lane: lane, Home: home.Room.Home, Retire: empty})
 	return err
 }
+
+// KeepHome tells a room's home that a further lane is in use.
+func (r *Router) KeepHome(ctx context.Context, c *command.KeepHome) error {
+	home, err := r.locate(ctx, c.Lane.Room)
+	if err == nil && r.guarded() {
+		_, err = r.propose(ctx, home, command.KindKeepHome, c)
+	}
+	return err
+}

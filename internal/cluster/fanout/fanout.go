@@ -57,7 +57,7 @@ func laneName(room string, info command.Room, number int) command.LaneName {
 
 func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
 	entry, propose := command.Encode(kind, body), r.cluster.Propose
-	if len(entry) >= urgentBytes {
+	if len(entry) >= urgentBytes || kind == command.KindNote { // a ticket waits for its note
 		propose = r.cluster.ProposeNow
 	}
 	encoded, err := propose(ctx, shard, entry)

@@ -79,13 +79,20 @@ func conflictWithin(sessions []report.Session) *apierr.Error {
 // registrationTime insists on a trusted clock if a session joins "now". A shard's
 // own time would not do: after an outage it is that of the last tick before it.
 func (r *Router) registrationTime(ctx context.Context, sessions []report.Session) (int64, error) {
-	needed := slices.ContainsFunc(sessions, func(s report.Session) bool { return s.JoinedAt == 0 })
+	if !slices.ContainsFunc(sessions, func(s report.Session) bool { return s.JoinedAt == 0 }) {
+		return r.cluster.TrustedNow(), nil
+	}
+	if now := r.awaitClock(ctx); now != 0 {
+		return now, nil
+	}
+	return 0, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
+}
+
+// awaitClock returns the time, or 0 if the clock is not trusted soon.
+func (r *Router) awaitClock(ctx context.Context) int64 {
 	for waited := time.Duration(0); ; waited += clockCheck {
-		if now := r.cluster.TrustedNow(); now != 0 || !needed {
-			return now, nil
-		}
-		if waited >= clockWait || !sleep.For(ctx, clockCheck) {
-			return 0, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
+		if now := r.cluster.TrustedNow(); now != 0 || waited >= clockWait || !sleep.For(ctx, clockCheck) {
+			return now
 		}
 	}
 }

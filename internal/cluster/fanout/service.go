@@ -68,6 +68,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	}
 	on.Handle(askMethod, answering(gate, replicas.ask))
 	on.Handle(locateMethod, answering(gate, replicas.locate))
+	on.Handle(standingMethod, answering(gate, replicas.standing))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, eachShardWhileWanted(replicas, staysOn)))

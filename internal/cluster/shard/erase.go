@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
-	"math"
+	"maps"
+	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -13,88 +13,153 @@ import (
 // Erased is the log index of the last erasure. Only the goroutine that applies may ask.
 func (s *Shard) Erased() uint64 { return s.counters.Erased }
 
-func (s *Shard) erase(c *command.Erase) (result command.Result, err error) {
-	h, err := s.byName(c.Lane)
-	if err != nil {
+func (s *Shard) erase(c *command.Erase) (command.Result, error) {
+	h, result, stop, err := s.guard(&intent{lane: c.Lane, basis: c.Basis})
+	switch {
+	case stop:
 		return result, err
-	} else if h == nil {
+	case h == nil:
 		return s.eraseAbsent(c)
+	case c.End:
+		return result, s.endErasure(c, h)
 	}
 	if done, err := s.alreadyRepeated(c, h); done || err != nil {
 		// A name may still be in further lanes, if the last attempt broke off.
-		if result.Repeated = true; c.Participant != "" {
-			result.Room = s.room(h)
+		if result.Repeated = true; c.OfNames() {
+			result.Room, result.ErasedAt = s.room(h), h.head.ErasedNames[idHash(c.Participant)]
 		}
 		return result, err
 	}
-	logTime := s.counters.Timekeeper.LogTime
-	now, tombstone := max(c.Now, logTime.Now), c.Lane.Number == 0 && s.ClusterVersion() >= 2
-	joinedBy := cmp.Or(c.Repeats, math.MaxInt64)
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
-		return command.Result{Refusal: apierr.New(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")}, nil
+		return refused(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")
+	}
+	if c.Repeats != 0 && !c.OfNames() && !h.head.Erasing && h.head.LatestJoin > c.Repeats {
+		return command.Result{Outdated: true}, nil // a later meeting has begun
 	}
 	if err := s.lockAndRecall(h); err != nil {
 		return result, err
 	}
 	s.change(h)
-	result.Room = s.room(h)
-	if s.ClusterVersion() >= 2 && !c.Begin {
-		s.unindex(h, c.Participant, joinedBy)
-	}
-	if c.Participant != "" {
-		if h.lane.EraseName(c.Participant, joinedBy); tombstone {
-			h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, cmp.Or(c.Repeats, now), logTime)
-			result.ErasedAt = now
-		} else if s.ClusterVersion() >= 2 {
-			// It is the home's time, which every registration that follows is at least as late as.
-			h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, cmp.Or(c.Repeats, c.Now), logTime)
-		}
-	} else {
-		h.head.Erasing = true
+	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
+	if c.OfNames() {
+		s.eraseNames(c, h, result.ErasedAt)
+	} else if h.head.Erasing = true; !c.Begin {
+		s.unindex(h, h.lane.Roster().ByID(), true)
 	}
 	h.mu.Unlock()
-	if c.Begin {
+	if c.Begin && !c.OfNames() {
 		return result, nil
 	}
-
-	s.changed.purge, s.counters.Erased = true, s.Begun()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// Issued verdicts quote names, so they go with any name.
-	notes, err := s.table.under(laneKey(notePrefix, h.id))
-	for key := range notes {
-		s.table.delete(key)
-	}
-	if c.Participant == "" {
-		for _, key := range append(keysOf(h.id), nameKey(c.Lane)) {
-			s.table.delete(key)
-		}
-		if tombstone {
-			s.table.put(tombstoneKey(c.Lane.Room), now)
-		} else if c.Lane.Number > 0 {
-			err = errors.Join(err, s.noteInLaneTombstone(c))
-		}
-		delete(s.lanes, h.id)
-		delete(s.ids, c.Lane)
-		h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
-		err = errors.Join(err, s.eraseIncidents(h))
+	s.purgeSoon()
+	switch {
+	case !c.OfNames():
+		err = s.removeLane(c, h, result.ErasedAt)
+	case !c.Begin:
+		err = s.removeQuotes(h)
 	}
 	return result, err
 }
 
-// eraseAbsent leaves the tombstone of a repeated erasure even if the backup lacks the room, as the backend may still close its sessions.
-func (s *Shard) eraseAbsent(c *command.Erase) (command.Result, error) {
+// purgeSoon takes what the command has removed off the disk.
+func (s *Shard) purgeSoon() {
+	s.changed.purge = true
+	s.scrubLog()
+}
+
+// erasureTime returns the time for an erasure's tombstone.
+func (s *Shard) erasureTime(c *command.Erase, h *held) int64 {
+	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
+	switch {
+	case c.Repeats != 0 && (c.OfNames() || s.guarding()):
+		return c.Repeats
+	case c.Lane.Number > 0:
+		return c.Now // the home's
+	case s.guarding():
+		return max(now, h.head.Registered+1)
+	}
+	return now
+}
+
+// eraseNames runs under the lock of a lane that is whole.
+func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
+	if s.guarding() && c.Lane.Number > 0 && c.Repeats == 0 && at != 0 && h.head.ErasedNames[idHash(c.Participant)] == at {
+		return // a second copy of the command must spare the sessions that have come since the first
+	}
+	roster := h.lane.Roster()
+	slots := roster.Of(c.Participant)
+	if c.Only != 0 {
+		slots = roster.ByID()
+	}
+	slots = slices.DeleteFunc(slices.Sorted(slices.Values(slots)), func(slot uint32) bool {
+		stay := roster.Stay(slot)
+		return c.Repeats != 0 && stay.JoinedAt > c.Repeats || c.Only == command.ClosedEarlier && !closing(*stay)
+	})
+	s.unindex(h, slots, false)
+	if h.lane.BlankNames(slots); s.ClusterVersion() >= 2 {
+		h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, at, s.LogTime())
+	}
+	if c.Begin {
+		h.head.Unended = withErasedName(h.head.Unended, c.Participant, at, s.LogTime())
+	}
+}
+
+// endErasure does nothing unless an erasure of the name has begun since the last one ended.
+func (s *Shard) endErasure(c *command.Erase, home *held) error {
+	name := idHash(c.Participant)
+	begun, unended := home.head.Unended[name]
+	if !unended {
+		return nil
+	}
+	if s.change(home); begun <= c.Now {
+		home.head.Unended = maps.Clone(home.head.Unended) // a checkpoint may share it
+		delete(home.head.Unended, name)
+	}
+	home.mu.Unlock()
+	s.purgeSoon()
+	return s.removeQuotes(home)
+}
+
+// removeQuotes removes the notes that may quote a name, and outdates those that are on their way.
+func (s *Shard) removeQuotes(h *held) error {
+	if s.change(h); s.guarding() {
+		h.head.NamesErased++
+	}
+	h.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.removeNotes(h.id, s.guarding())
+}
+
+func (s *Shard) removeLane(c *command.Erase, h *held, at int64) (err error) {
 	if c.Lane.Number > 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return command.Result{}, s.noteInLaneTombstone(c)
+		err = s.noteInLaneTombstone(c)
 	}
-	erasedAt, err := s.roomErasedAt(c.Lane.Room)
-	if err == nil && c.Participant == "" && c.Repeats > erasedAt {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.table.put(tombstoneKey(c.Lane.Room), c.Repeats)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range append(keysOf(h.id), nameKey(c.Lane)) {
+		s.table.delete(key)
 	}
+	if c.Lane.Number == 0 && s.ClusterVersion() >= 2 {
+		s.table.put(tombstoneKey(c.Lane.Room), at)
+	}
+	delete(s.lanes, h.id)
+	delete(s.ids, c.Lane)
+	h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
+	return errors.Join(err, s.removeNotes(h.id, false), s.eraseIncidents(h))
+}
+
+// eraseAbsent leaves the tombstone of a repeated erasure even if the backup lacks the room, as the backend may still close its sessions.
+func (s *Shard) eraseAbsent(c *command.Erase) (result command.Result, err error) {
+	if s.guarding() && (c.Lane.Number > 0 || c.Repeats != 0 && c.OfNames()) {
+		if err := s.noteInLaneTombstone(c); err != nil || c.Lane.Number > 0 {
+			return result, err
+		}
+	}
+	var repeats int64
+	if !c.OfNames() {
+		repeats = c.Repeats
+	}
+	erasedAt, err := s.raiseTombstone(tombstoneKey(c.Lane.Room), repeats)
 	return command.Result{Repeated: erasedAt != 0}, err
 }
 
@@ -103,7 +168,7 @@ func (s *Shard) alreadyRepeated(c *command.Erase, home *held) (bool, error) {
 	switch {
 	case c.Repeats == 0 || c.Lane.Number > 0 || home.head.Erasing:
 		return false, nil
-	case c.Participant != "":
+	case c.OfNames():
 		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats, nil
 	}
 	erasedAt, err := s.roomErasedAt(c.Lane.Room)

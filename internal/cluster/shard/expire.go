@@ -72,9 +72,8 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	if err = errors.Join(err, s.lockAndRecall(h)); err != nil {
 		return result, err
 	}
-	active := h.head.Active
-	s.change(h)
-	h.head.Active, h.head.LastExpiry = active, logTime.Now // or this alone would keep the lane from expiring
+	s.tend(h)
+	h.head.LastExpiry = logTime.Now
 	removed, remaining := h.lane.ExpireSessions(logTime, tokenLife)
 	if result.Empty = remaining == 0; c.Lane.Number == 0 {
 		if retire > h.head.Retired && s.room(h).Home == c.Home {
@@ -84,6 +83,15 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	}
 	h.mu.Unlock()
 	return result, s.expireNotesAndPurge(h, removed > 0, s.expiryPeriod())
+}
+
+// tend is change for a command that is no use of the lane, and must not keep it from expiring.
+func (s *Shard) tend(h *held) {
+	active := h.head.Active
+	s.change(h)
+	if h.head.Active = active; s.guarding() {
+		h.touched = false // or a use within the same tick would not count
+	}
 }
 
 // expireAsInRelease1 removes the expired names and notes of a lane in which some sessions are about to register,

@@ -12,8 +12,7 @@ import (
 	"example.com/freezeframe/internal/storage/history"
 )
 
-// tokenLife is at least the life of a session's token, in ms. A lane outlives its
-// history by this long, and so a room's home lane outlives all the room's reports.
+// tokenLife, in ms, is how long a lane outlives its history. With the default life of a token, no session has one for longer.
 const tokenLife = 26 * 60 * 60 * 1000
 
 // idleSeals is how many checkpoints a lane that nobody uses stays in memory.
@@ -26,6 +25,8 @@ type head struct {
 	LastExpiry int64 `cbor:"Weeded"` // when it was made, or last rid of expired names and notes
 	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
 	Created int64 `cbor:",omitempty"`
+	// Lingers says that a home lane waits for word of its further lanes before it expires.
+	Lingers bool `cbor:",omitempty"`
 	Erasing bool
 	// ErasedNames has when each was erased, by the hash of the participant's id.
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
@@ -35,9 +36,30 @@ type head struct {
 	Retired, Forgotten int           `cbor:",omitempty"`
 	Assigned           map[int]int64 `cbor:",omitempty"`
 	Placed             []placedLane  `cbor:",omitempty"`
+
+	// The rest needs GuardVersion. Salted says that the checks of the lane's tokens depend on its room.
+	Salted bool `cbor:",omitempty"`
+	// A home lane has the latest time of a registration that has passed it, and the latest joined_at.
+	Registered, LatestJoin int64 `cbor:",omitempty"`
+	// Unended has those of its ErasedNames that notes may still quote. NamesErased is as in command.Room.
+	Unended     map[uint64]int64 `cbor:",omitempty"`
+	NamesErased int64            `cbor:",omitempty"`
 }
 
-func (h *head) expired(logTime watermark.LogTime) bool { return h.Active < logTime.Expired-tokenLife }
+func (h *head) expired(logTime watermark.LogTime) bool {
+	if h.Lingers {
+		logTime.Expired -= lingerFor
+	}
+	return h.Active < logTime.Expired-tokenLife
+}
+
+// salt is what the checks of a lane's tokens have of its room. Lane ids are given out again after a restore.
+func (h *head) salt() uint32 {
+	if !h.Salted {
+		return 0
+	}
+	return uint32(idHash(h.Name.Room))
+}
 
 // held is a lane in memory. What a report needs comes first, and takes hotBytes.
 type held struct {
@@ -115,18 +137,27 @@ func (s *Shard) load(id uint64) (*held, error) {
 		}
 		return nil, fmt.Errorf("%w: lane %d: %w", history.ErrDamaged, id, err)
 	}
+	h.lane.Salt(h.head.salt())
 	s.lanes[id] = h
 	return h, nil
 }
 
-func (s *Shard) create(name command.LaneName, floor, now int64) *held {
+// create makes a lane, with the erased names of its tombstone.
+func (s *Shard) create(name command.LaneName, floor, now int64) (*held, error) {
+	tombstone, err := s.laneTombstone(name)
+	if err != nil {
+		return nil, err
+	}
 	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, head: head{Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now}, lane: lane.New(floor, now)}
+	h := &held{id: s.counters.LastLane, lane: lane.New(floor, now), head: head{
+		Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now, ErasedNames: tombstone.Names, Salted: s.guarding(),
+	}}
+	h.lane.Salt(h.head.salt())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lanes[h.id], s.ids[name] = h, h.id
 	s.table.put(nameKey(name), h.id)
-	return h
+	return h, nil
 }
 
 // evictIdle frees the lanes that history holds whole and that nobody has used of late. It runs under Shard.mu.

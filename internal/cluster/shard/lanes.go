@@ -43,7 +43,7 @@ const (
 	Later Location = iota
 	// Vacant means that the room is not here, and would be made here unless an earlier home has it.
 	Vacant
-	// Here means that the shard has the room, or the record of its erasure.
+	// Here means that the shard has the room, or the record of an erasure in it.
 	Here
 )
 
@@ -52,6 +52,9 @@ func (s *Shard) locate(room string) (Location, error) {
 	later := s.latestHome(room) > s.id
 	home, err := s.byName(command.LaneName{Room: room})
 	if home != nil || err != nil {
+		return Here, err
+	}
+	if names, err := s.laneTombstone(command.LaneName{Room: room}); names.At != 0 || err != nil {
 		return Here, err
 	}
 	switch erasedAt, err := s.roomErasedAt(room); {
@@ -72,7 +75,7 @@ func (s *Shard) Locate(room string) (found Location, err error) {
 	return found, err
 }
 
-// passesOn reports whether a registration must go to a later home.
+// passesOn reports whether a command on a room must go to a later home.
 func (s *Shard) passesOn(room string) (bool, error) {
 	if s.latestHome(room) == s.id {
 		return false, nil
@@ -83,19 +86,28 @@ func (s *Shard) passesOn(room string) (bool, error) {
 
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
-	room := command.Room{Home: home.id, Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.LogTime())}
+	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.LogTime()), NamesErased: home.head.NamesErased}
 	if home.head.Overflow > 0 {
 		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
 	}
-	founding := s.Settings().FoundingShards
-	if added := founding != 0 && int(s.id) >= founding; added {
-		// Lane ids are a shard's own, and a room of this name may have had its home on another.
-		room.Home |= uint64(s.id) << 48
-	} else if len(home.head.Placed) == 0 {
-		return room
+	if s.wasAdded() || len(home.head.Placed) > 0 {
+		room.Shards = s.laneShards(&home.head, room.Lanes)
 	}
-	room.Shards = s.laneShards(&home.head, room.Lanes)
 	return room
+}
+
+func (s *Shard) wasAdded() bool {
+	founding := s.Settings().FoundingShards
+	return founding != 0 && int(s.id) >= founding
+}
+
+// homeID returns the Home of a home lane's room.
+func (s *Shard) homeID(home *held) uint64 {
+	if s.wasAdded() {
+		// Lane ids are a shard's own, and a room of this name may have had its home on another.
+		return home.id | uint64(s.id)<<48
+	}
+	return home.id
 }
 
 func (s *Shard) laneShards(home *head, lanes int) []uint32 {

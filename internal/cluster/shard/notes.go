@@ -14,30 +14,50 @@ import (
 // datePrefix starts no note's key. Dates are kept apart, so that finding the old notes reads no verdict.
 const datePrefix = "\x00"
 
-// Note is a small record of a room. It goes with the room, when a name in the room is erased, and once it is older than the retention.
+// Note is a small record of a room. It goes with the room, once it is older than the retention and,
+// unless it is command.Nameless, when a name in the room is erased.
 type Note struct {
 	Key   string
 	Value []byte
 }
 
 func (s *Shard) note(c *command.Note) (command.Result, error) {
+	if strings.HasPrefix(c.Key, datePrefix) && s.guarding() {
+		return refused(apierr.Invalid, "a note's key cannot start with a zero byte")
+	}
+	_, result, stop, err := s.guard(&intent{lane: command.LaneName{Room: c.Room}, basis: c.Basis, quotes: true})
+	if err != nil {
+		return result, err
+	}
 	home, err := s.home(c.Room)
 	if apierr.Is(err, apierr.UnknownRoom) {
 		return command.Result{Refusal: apierr.From(err)}, nil
 	}
-	if err != nil {
-		return command.Result{}, err
+	if stop || err != nil {
+		return result, err
 	}
 	s.changed.bytes += len(c.Value)
 	owner := laneKey(notePrefix, home.id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found, err := s.table.get(owner+c.Key, new([]byte))
+	found, err := s.table.get(owner+c.Key, new(any)) // under such a key of an earlier release there may be a date
 	if !found {
 		s.table.put(owner+c.Key, c.Value)
 		s.table.put(owner+datePrefix+c.Key, max(s.counters.Timekeeper.LogTime.Now, home.head.Active))
 	}
 	return command.Result{}, err
+}
+
+// removeNotes runs under Shard.mu.
+func (s *Shard) removeNotes(id uint64, spareNameless bool) error {
+	owner := laneKey(notePrefix, id)
+	notes, err := s.table.under(owner)
+	for key := range notes {
+		if !spareNameless || !strings.HasSuffix(key[len(owner):], command.Nameless) {
+			s.table.delete(key)
+		}
+	}
+	return err
 }
 
 // expireNotes removes a lane's notes that were stored before a time, and reports whether there were any.
@@ -58,10 +78,8 @@ func (s *Shard) expiredNotes(owner, prefix string, before int64) (keys []string,
 	dates, err := s.table.under(owner + datePrefix + prefix)
 	for key, value := range dates {
 		var date int64
-		if err := cborenc.Unmarshal(value, &date); err != nil {
-			return nil, err
-		}
-		if date < before {
+		// What is no date is a note that an earlier release took under such a key. It has a date of its own.
+		if cborenc.Unmarshal(value, &date) == nil && date < before {
 			keys = append(keys, key[len(owner+datePrefix):])
 		}
 	}

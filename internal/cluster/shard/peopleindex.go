@@ -97,20 +97,16 @@ func (s *Shard) indexAdmitted(h *held, session *report.Session, slot uint32, add
 	}
 }
 
-// unindex takes a participant's name out of the index or, without one, a whole lane. It runs under the lock of a lane that is whole.
-func (s *Shard) unindex(h *held, participant string, joinedBy int64) {
-	roster := h.lane.Roster()
-	slots := roster.Of(participant)
-	if participant == "" {
-		slots = roster.ByID()
+// unindex takes some sessions' names out of the index, and their ids too if asked. It runs under the lock of a lane that is whole.
+func (s *Shard) unindex(h *held, slots []uint32, ids bool) {
+	if s.ClusterVersion() < 2 {
+		return
 	}
 	for _, slot := range slots {
-		session := roster.Session(slot)
+		session := h.lane.Roster().Session(slot)
 		terms := name.Parts(session.Name)
-		if participant == "" {
+		if ids {
 			terms = append(terms, idTerm(session.Participant))
-		} else if session.JoinedAt > joinedBy {
-			continue
 		}
 		for _, term := range terms {
 			s.postings.set(dayOf(session.JoinedAt), term, h.id, slot, nil)

@@ -20,30 +20,16 @@ func UnknownRoom(room string) *apierr.Error {
 	return apierr.New(apierr.UnknownRoom, "room %q is unknown, or has expired", room)
 }
 
-func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
+func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
-	if result.Later, err = s.passesOn(c.Room); result.Later || err != nil {
+	home, result, stop, err := s.guard(&intent{lane: name, now: c.Now, registers: true, sessions: c.Sessions})
+	switch {
+	case stop:
 		return result, err
-	}
-	home, err := s.byName(name)
-	if err != nil {
-		return result, err
-	}
-	if result.ErasedAt, err = s.erasedSince(c, home); result.ErasedAt != 0 || err != nil {
-		s.counters.Erased = s.Begun() // the log may have a name again
-		return result, err
-	}
-	var void bool
-	switch result.Nameless, void, err = s.withoutErased(c, home); {
-	case err != nil:
-		return result, err
-	case void:
-		result.Places = s.voidPlaces(len(c.Sessions))
-		return result, nil
-	case now == 0:
-		return refused(apierr.Unavailable, "no node trusts its clock yet")
 	case home == nil:
-		home = s.create(name, 0, now)
+		if home, err = s.create(name, 0, now); err != nil {
+			return result, err
+		}
 	case home.head.Erasing:
 		return refused(apierr.Unavailable, "room %q is being erased", c.Room)
 	}
@@ -65,6 +51,9 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 		return command.Result{Refusal: why}, nil
 	}
 	for _, session := range c.Sessions {
+		if _, known := home.known(session.ID); !known && s.guarding() {
+			home.head.LatestJoin = max(home.head.LatestJoin, cmp.Or(session.JoinedAt, now))
+		}
 		place := command.Place{Number: s.number(home, session.ID)}
 		if place.Number == 0 {
 			place.Address = s.admit(home, session, now)
@@ -72,6 +61,9 @@ func (s *Shard) assign(c *command.Assign) (result command.Result, err error) {
 			home.head.noteAssigned(place.Number, now)
 		}
 		result.Places = append(result.Places, place)
+	}
+	if s.guarding() {
+		home.head.Registered, home.head.Lingers = max(home.head.Registered, now), home.head.Overflow > 0
 	}
 	result.Room = s.room(home)
 	return result, nil
@@ -133,20 +125,17 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 	return command.Address{Shard: s.id, Lane: h.id, Slot: slot, Check: check}
 }
 
-func (s *Shard) register(c *command.Register) (result command.Result, err error) {
+func (s *Shard) register(c *command.Register) (command.Result, error) {
+	if c.Lane.Number < 1 && s.guarding() {
+		return refused(apierr.Invalid, "only a further lane takes a Register")
+	}
 	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
-	h, err := s.byName(c.Lane)
-	if h == nil && err == nil {
-		h, err = s.createFurther(c, now)
+	h, result, stop, err := s.guard(&intent{lane: c.Lane, now: c.Now, registers: true, sessions: c.Sessions})
+	if !stop && h == nil {
+		h, err = s.create(c.Lane, c.Floor, now)
 	}
-	if err != nil {
+	if stop || err != nil {
 		return result, err
-	} else if h == nil {
-		s.counters.Erased = s.Begun() // the log has the names again
-		return command.Result{Places: s.voidPlaces(len(c.Sessions))}, nil
-	}
-	if h.head.blankOvertaken(c) {
-		s.counters.Erased = s.Begun() // the log has the name again
 	}
 	if err := s.expireAsInRelease1(h, c.Sessions); err != nil {
 		return result, err

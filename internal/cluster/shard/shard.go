@@ -181,6 +181,10 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.expire)
 	case command.KindErase:
 		return control(body, s.erase)
+	case command.KindErasePerson:
+		return control(body, s.erasePerson)
+	case command.KindKeepHome:
+		return control(body, s.keepHome)
 	case command.KindFreeze:
 		return control(body, s.freeze)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
@@ -56,9 +57,7 @@ func TestAnOvertakenRegistrationBringsNoNameBackToAFurtherLane(t *testing.T) {
 func TestAnErasureWaitsForAFurtherLaneThatIsNotMadeYet(t *testing.T) {
 	further := command.LaneName{Room: "large", Home: 9, Number: 1}
 	for _, sealed := range []bool{false, true} {
-		d := newDirectory(t, vfs.NewMem(), "/shard")
-		d.upgrade()
-		d.tick()
+		d := newGuarded(t)
 		d.do(command.KindErase, &command.Erase{Lane: further, Participant: "u-1", Now: start + 1000})
 		if sealed {
 			d.seal()
@@ -72,9 +71,7 @@ func TestAnErasureWaitsForAFurtherLaneThatIsNotMadeYet(t *testing.T) {
 
 func TestALateRegistrationDoesNotMakeAFurtherLaneOfAnErasedRoom(t *testing.T) {
 	for _, made := range []bool{false, true} {
-		d := newDirectory(t, vfs.NewMem(), "/shard")
-		d.upgrade()
-		d.tick()
+		d := newGuarded(t)
 		erased, again := command.LaneName{Room: "large", Home: 9, Number: 1}, command.LaneName{Room: "large", Home: 10, Number: 1}
 		if made {
 			d.registerIn(erased, start, "first", "u-1")
@@ -85,6 +82,14 @@ func TestALateRegistrationDoesNotMakeAFurtherLaneOfAnErasedRoom(t *testing.T) {
 		d.registerIn(again, start+2000, "next", "u-1")
 		d.expectName("large/next")
 	}
+}
+
+// newGuarded returns a shard at shard.GuardVersion that has had a tick.
+func newGuarded(t *testing.T) *directory {
+	d := newDirectory(t, vfs.NewMem(), "/shard")
+	d.do(command.KindSettings, &command.Settings{ClusterVersion: shard.GuardVersion})
+	d.tick()
+	return d
 }
 
 // registerIn adds somebody called Anna to a further lane.

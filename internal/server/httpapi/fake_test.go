@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -90,10 +91,15 @@ func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error 
 	return nil
 }
 
-func (f *fake) Notes(_ context.Context, room, key string) ([]fanout.Note, error) {
+func (f *fake) Notes(_ context.Context, room, prefix string) (notes []fanout.Note, _ error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return []fanout.Note{{Key: key, Value: f.notes[question{room, key}]}}, nil
+	for q, value := range f.notes {
+		if q.room == room && strings.HasPrefix(q.key, prefix) {
+			notes = append(notes, fanout.Note{Key: q.key, Value: value})
+		}
+	}
+	return notes, nil
 }
 
 func (f *fake) note(change string) error {
@@ -107,6 +113,8 @@ func (f *fake) NoteOverload(uint32) { _ = f.note("overload") }
 func (f *fake) EraseAgain(_ context.Context, room, _ string, _ int64) error {
 	return f.note("erase again " + room)
 }
+
+func (f *fake) BarName(context.Context, string, int64) error { return nil }
 
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
 func (f *fake) EraseName(_ context.Context, room, participant string) error {

@@ -2,24 +2,37 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
-	// finalsQueue and finalsWriters keep up with 20,000 tickets a minute at one process, through an election.
-	finalsQueue   = 2048
-	finalsWriters = 16
-	// finalsRemembered saves writing a final again when the console or a second agent repeats the question.
-	finalsRemembered = 16384
-	// earlierWait bounds what looking for an earlier final adds to a ticket.
-	earlierWait = 300 * time.Millisecond
+	// storeWait is how long a ticket waits for its final to be stored. It outlasts an election.
+	storeWait = 700 * time.Millisecond
+	// finalsOwed may be waiting to be stored at one process: those of two minutes at the peak.
+	finalsOwed = 10_000
+	storeAgain = 100 * time.Millisecond
+
+	erasedSentence = "Its sentence went when a name in the room was erased."
+)
+
+var (
+	errFinalsOwed = apierr.New(apierr.Overloaded, "final verdicts cannot be stored as fast as they are asked for; try again, or at another node")
+	errFinalOwed  = apierr.New(apierr.Unavailable, "the final verdict that was given on this question is not stored yet; try again")
+	errWasFinal   = apierr.New(apierr.Unavailable, "this verdict has been final, and not all the evidence on it is in reach just now")
 )
 
 // finding is the gist of a final verdict.
@@ -35,21 +48,25 @@ type finding struct {
 	Digest   string `json:"digest"`
 }
 
-// finals keeps the final verdicts that were given, so that a revision can show what it overturns.
-// No ticket waits for that, and none fails by it: a final that cannot be kept is only counted.
+// finals holds every answer to the first final verdict that was given on its question.
+//
+// A final is stored as two notes. The one without the sentence decides, as it outlasts the erasure of a name.
+// If a shard answers questions and takes no writes, its finals are given all the same, and stored once it does.
 type finals struct {
 	rooms   Rooms
-	queue   chan keptFinal
-	kept    *lru.Cache[question, string] // to the digest
+	closing context.Context
 	stop    context.CancelFunc
 	writers sync.WaitGroup
+
+	mu   sync.Mutex
+	owed map[question]*owedFinal
 }
 
 type question struct{ room, key string }
 
-type keptFinal struct {
-	question
-	finding
+type owedFinal struct {
+	digest string
+	done   chan struct{}
 }
 
 func questionOf(v *verdict.Verdict) question {
@@ -58,65 +75,154 @@ func questionOf(v *verdict.Verdict) question {
 }
 
 func newFinals(rooms Rooms) *finals {
-	kept, _ := lru.New[question, string](finalsRemembered) // fails only for a size of zero
-	ctx, stop := context.WithCancel(context.Background())
-	f := &finals{rooms: rooms, queue: make(chan keptFinal, finalsQueue), kept: kept, stop: stop}
-	for range finalsWriters {
-		f.writers.Go(func() {
-			for {
-				select {
-				case final := <-f.queue:
-					f.write(ctx, final)
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
-	}
+	f := &finals{rooms: rooms, owed: map[question]*owedFinal{}}
+	f.closing, f.stop = context.WithCancel(context.Background())
 	return f
 }
 
+// close gives the finals that are owed a last chance.
 func (f *finals) close() {
-	f.stop()
+	defer f.stop()
+	defer time.AfterFunc(writeWait, f.stop).Stop()
 	f.writers.Wait()
 }
 
-func (f *finals) keep(v *verdict.Verdict, now time.Time) {
-	q := questionOf(v)
-	if digest, _ := f.kept.Get(q); digest == v.Digest {
-		return
+// settle returns the final that a verdict overturns, if any. A second final with another digest becomes revised.
+// The verdict must have been judged under ctx, and ctx come from fanout.WithSources.
+func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) (*finding, error) {
+	if v.Status == verdict.Provisional && (v.Waiting == nil || v.Watermark < v.Waiting.Until) {
+		return nil, nil // the room's own watermark shows that there has been no final
 	}
-	f.kept.Add(q, v.Digest)
-	select {
-	case f.queue <- keptFinal{q, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest}}:
+	q := questionOf(v)
+	if owed := f.owedOn(q); owed != nil && owed.digest != v.Digest && !owed.await(ctx) {
+		return nil, errFinalOwed
+	}
+	given, err := f.read(ctx, q)
+	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && given.Sentence == erasedSentence) {
+		given, err = f.keep(ctx, q, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
+	}
+	switch {
+	case given == nil || err != nil:
+		return nil, err
+	case v.Status == verdict.Provisional:
+		return nil, errWasFinal
+	case given.Digest == v.Digest:
+		return nil, nil
+	case v.Status == verdict.Final:
+		slog.Warn("a final verdict has changed with no late evidence, and is given as revised", "room", q.room, "was", given.Digest, "is", v.Digest)
+		v.Sentence = strings.TrimSuffix(v.Sentence, ".") + " (revised: the evidence has changed since it was final)."
+		v.SetStatus(verdict.Revised)
+	}
+	return given, nil
+}
+
+// read returns the final that is stored on a question, or nil.
+func (f *finals) read(ctx context.Context, q question) (*finding, error) {
+	notes, err := f.rooms.Notes(ctx, q.room, q.key)
+	if err != nil {
+		return nil, err
+	}
+	var worded, nameless *finding
+	for _, note := range notes {
+		switch {
+		case note.Value == nil:
+		case note.Key == q.key:
+			err = errors.Join(err, json.Unmarshal(note.Value, &worded))
+		case note.Key == q.key+command.Nameless:
+			err = errors.Join(err, json.Unmarshal(note.Value, &nameless))
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the stored final verdict: %w", err)
+	case nameless == nil:
+		return worded, nil
+	case worded != nil && worded.Digest == nameless.Digest:
+		nameless.Sentence = worded.Sentence
 	default:
-		f.lose(q)
+		nameless.Sentence = erasedSentence
 	}
+	return nameless, nil
 }
 
-func (f *finals) write(ctx context.Context, final keptFinal) {
-	ctx, cancel := context.WithTimeout(ctx, writeWait)
+// keep stores a final, and returns the one that stands: another process may have been first.
+func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
+	owed, err := f.owe(ctx, q, final)
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
-	text, err := json.Marshal(final.finding)
-	if err != nil || f.rooms.PutNote(ctx, final.room, final.key, text) != nil {
-		f.lose(final.question)
+	if !owed.await(brief) {
+		return nil, nil
+	}
+	return f.read(ctx, q)
+}
+
+func (o *owedFinal) await(ctx context.Context) bool {
+	select {
+	case <-o.done:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
-func (f *finals) lose(q question) {
-	f.kept.Remove(q)
-	finalsUnrecorded.Inc()
+func (f *finals) owedOn(q question) *owedFinal {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.owed[q]
 }
 
-// overturnedBy returns the final that was given on the same question, if its finding was another.
-func (f *finals) overturnedBy(ctx context.Context, v *verdict.Verdict) *finding {
-	ctx, cancel := context.WithTimeout(ctx, earlierWait)
-	defer cancel()
-	q := questionOf(v)
-	text, err := readNote(ctx, f.rooms, q.room, q.key)
-	var earlier finding
-	if err != nil || json.Unmarshal(text, &earlier) != nil || earlier.Digest == v.Digest {
-		return nil
+// owe starts to store a final, unless that is under way.
+func (f *finals) owe(ctx context.Context, q question, final finding) (*owedFinal, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch owed := f.owed[q]; {
+	case owed != nil && owed.digest != final.Digest:
+		return nil, errFinalOwed
+	case owed != nil:
+		return owed, nil
+	case len(f.owed) >= finalsOwed:
+		return nil, errFinalsOwed
 	}
-	return &earlier
+	owed := &owedFinal{final.Digest, make(chan struct{})}
+	f.owed[q] = owed
+	f.writers.Go(func() {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(f.closing, cancel)()
+		nameless := final
+		nameless.Sentence = ""
+		var both errgroup.Group
+		both.Go(func() error { return f.write(ctx, q.room, q.key, final) })
+		both.Go(func() error { return f.write(ctx, q.room, q.key+command.Nameless, nameless) })
+		if err := both.Wait(); err != nil {
+			finalsUnrecorded.Inc()
+			slog.Error("a final verdict was given and could not be stored", "room", q.room, "error", err)
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.owed, q)
+		close(owed.done)
+	})
+	return owed, nil
+}
+
+// write tries until a note is stored, or an erasure has made that needless.
+func (f *finals) write(ctx context.Context, room, key string, final finding) error {
+	text, err := json.Marshal(final, encoding)
+	if err != nil {
+		return err
+	}
+	for {
+		attempt, cancel := context.WithTimeout(ctx, writeWait)
+		err := f.rooms.PutNote(attempt, room, key, text)
+		cancel()
+		if err == nil || errors.Is(err, fanout.ErrErasedSince) || apierr.Is(err, apierr.UnknownRoom) {
+			return nil
+		} else if !sleep.For(ctx, storeAgain) {
+			return err
+		}
+	}
 }

@@ -32,7 +32,9 @@ type Rooms interface {
 	EraseName(ctx context.Context, room, participant string) error
 	// EraseAgain repeats an erasure of that time, of a name or else of the room, and spares what came after it.
 	EraseAgain(ctx context.Context, room, participant string, at int64) error
-	// PutNote keeps a small record with a room. The first write of a key stands.
+	// BarName keeps a name out of what any room is yet to be told of a participant's sessions up to a time, which is now if it is 0.
+	BarName(ctx context.Context, participant string, at int64) error
+	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)
 	// SignOut ends a sign-in to the console, whose cookie is good until then at most.

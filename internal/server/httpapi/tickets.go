@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -121,6 +122,7 @@ func (s *Server) patience(opt query.Options, span clock.Span) time.Duration {
 
 // judge gives a ticket its turn. Its patience runs from its arrival, since that is what the agent waits.
 func (s *Server) judge(c *call, room string, patience time.Duration, send deliver, hear func(context.Context) (*verdict.Verdict, error)) error {
+	c.Request = c.WithContext(fanout.WithSources(c.Context())) // for the notes that are made of the verdict
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()
 	return s.gates.tickets.pass(ctx, room, func() error {
@@ -129,16 +131,12 @@ func (s *Server) judge(c *call, room string, patience time.Duration, send delive
 			return err
 		}
 		c.about(v.Reading)
-		verdicts.WithLabelValues(string(v.Side), string(v.Status)).Inc()
-		a := answer{Verdict: v}
-		switch v.Status {
-		case verdict.Final:
-			s.finals.keep(v, s.Now())
-		case verdict.Revised:
-			a.Earlier = s.finals.overturnedBy(ctx, v)
-		case verdict.Provisional:
+		earlier, err := s.finals.settle(ctx, v, s.Now())
+		if err != nil {
+			return err
 		}
-		return send(ctx, a)
+		verdicts.WithLabelValues(string(v.Side), string(v.Status)).Inc()
+		return send(ctx, answer{v, earlier})
 	})
 }
 

@@ -20,7 +20,7 @@ const (
 	expiresAtOnce = 8
 )
 
-// expireSessions has the room ids that stay in use, on the shards that this node leads, shed what is past the retention.
+// expireSessions has the room ids that stay in use, on the shards that this node leads, shed what is past the retention and keep their homes.
 func (n *Node) expireSessions(ctx context.Context, host *membership.Host) {
 	searched := map[uint32]time.Time{}
 	for sleep.For(ctx, time.Second) {
@@ -43,14 +43,24 @@ func (n *Node) expireLanes(ctx context.Context, id uint32, replica *shard.Shard)
 	if err != nil {
 		return err
 	}
+	inUse, err := replica.DueToKeepHome()
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(expiresAtOnce)
-	for _, lane := range due {
+	begin := func(propose func(context.Context) error) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, expireWithin)
 			defer cancel()
-			return n.Router.Expire(ctx, id, lane)
+			return propose(ctx)
 		})
+	}
+	for _, word := range inUse {
+		begin(func(ctx context.Context) error { return n.Router.KeepHome(ctx, &word) })
+	}
+	for _, lane := range due {
+		begin(func(ctx context.Context) error { return n.Router.Expire(ctx, id, lane) })
 	}
 	return group.Wait()
 }

@@ -35,19 +35,12 @@ type Register struct {
 type Note struct {
 	Room, Key string
 	Value     []byte
+	// Basis is the room as it was before the value was made from it.
+	Basis *Basis `cbor:",omitempty"`
 }
 
-// Erase removes a participant's name from a lane or, without Participant, the lane.
-type Erase struct {
-	Lane        LaneName
-	Participant string
-	// Begin only hides a room, so that nobody is answered from what is left of it while its lanes go.
-	Begin bool
-	// Now is the proposer's time, as the shard's own is behind by a tick or by an outage.
-	Now int64 `cbor:",omitempty"`
-	// Repeats is the time of an erasure that a restore has undone. What came after it stays. It needs cluster version 2.
-	Repeats int64 `cbor:",omitempty"`
-}
+// Nameless ends the key of a note that quotes no name, and so stays when one is erased. No id has this byte, which is not UTF-8.
+const Nameless = "\xff"
 
 // Freeze stops a shard from giving out places in further lanes, and from erasing in rooms that have them, so that a backup's shards agree on them.
 // It replaces the same backup's earlier one, and no other's.
@@ -65,6 +58,8 @@ type Room struct {
 	Retired int `cbor:",omitempty"`
 	// Shards has each lane's shard. Without it, lane k is k founding shards on from the one that the room's id hashes to.
 	Shards []uint32 `cbor:",omitempty"`
+	// NamesErased counts the erasures of names that have ended.
+	NamesErased int64 `cbor:",omitempty"`
 }
 
 // Place is where a session is registered. Address is set once the lane has taken it.
@@ -81,8 +76,10 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
-	// Later says that an Assign did nothing, as the room belongs on a shard that was added later.
+	// Later says that the command did nothing, as the room belongs on a shard that was added later.
 	Later bool `cbor:",omitempty"`
+	// Outdated says that it did nothing, as its Basis no longer holds.
+	Outdated bool `cbor:",omitempty"`
 	// RoomShards is, for a Freeze, how many shards take rooms while it holds.
 	RoomShards int `cbor:",omitempty"`
 	// Empty says that the lane of an Expire has no sessions left.

@@ -3,6 +3,15 @@ package command
 // KindExpire is the kind of Expire.
 const KindExpire Kind = 20
 
+// KindKeepHome is the kind of KeepHome.
+const KindKeepHome Kind = 22
+
+// KeepHome tells a room's home lane when a further lane last changed, so that it outlives that lane's reports. It needs cluster version 3.
+type KeepHome struct {
+	Lane   LaneName // the further one
+	Active int64
+}
+
 // Expire removes a lane's expired sessions and notes, if that is due. Its Result has Empty, and for a home lane Room.
 type Expire struct {
 	Lane LaneName

@@ -1,0 +1,42 @@
+package shard
+
+import "example.com/freezeframe/internal/cluster/shard/command"
+
+// A room is known for as long as its home lane, which does not see the further lanes' reports. Their tokens may
+// last for a year with no registration. So a further lane that is older than the retention tells the home that it is in use.
+
+// All in ms.
+const (
+	// toldAfter spares that for a lane that was in use only briefly.
+	toldAfter = 60 * 60 * 1000
+	// lingerFor covers toldAfter, and the time until a lane's next report has been sealed, found and told.
+	lingerFor = 4 * toldAfter
+)
+
+// DueToKeepHome lists what the further lanes have to tell their homes.
+func (s *Shard) DueToKeepHome() (due []command.KeepHome, err error) {
+	if !s.guarding() {
+		return nil, nil
+	}
+	logTime := s.LogTime()
+	err = s.read(func() error {
+		return s.eachHeadBefore(logTime.Expired, func(_ uint64, h *head) {
+			if h.Name.Number > 0 && h.Active > h.Created+toldAfter && !h.expired(logTime) {
+				due = append(due, command.KeepHome{Lane: h.Name, Active: h.Active})
+			}
+		})
+	})
+	return due, err
+}
+
+func (s *Shard) keepHome(c *command.KeepHome) (command.Result, error) {
+	basis := command.Basis{Home: c.Lane.Home}
+	home, result, stop, err := s.guard(&intent{lane: command.LaneName{Room: c.Lane.Room}, basis: basis.AnyNames()})
+	if stop || home == nil || home.head.Lingers && home.head.Active >= c.Active {
+		return result, err
+	}
+	s.tend(home)
+	defer home.mu.Unlock()
+	home.head.Active, home.head.Lingers = max(home.head.Active, c.Active), true
+	return result, nil
+}

@@ -1,0 +1,34 @@
+package shard
+
+import "example.com/freezeframe/internal/cluster/shard/command"
+
+// Standing is what an erasure needs to know of a room, also of one that is hidden or gone.
+type Standing struct {
+	// Now is the shard's log time.
+	Now int64
+	// ErasedAt is when a room of this id was last erased, or 0.
+	ErasedAt int64
+	// Room has no lanes if there is no room. The rest is as in its head.
+	Room                command.Room
+	Erasing             bool
+	Created, LatestJoin int64
+}
+
+// Standing describes a room whose home is this shard.
+func (s *Shard) Standing(room string) (found Standing, err error) {
+	err = s.read(func() error {
+		found.Now = s.LogTime().Now
+		home, err := s.byName(command.LaneName{Room: room})
+		if err != nil {
+			return err
+		}
+		if home != nil {
+			home.mu.RLock()
+			found.Room, found.Erasing, found.Created, found.LatestJoin = s.room(home), home.head.Erasing, home.head.Created, home.head.LatestJoin
+			home.mu.RUnlock()
+		}
+		found.ErasedAt, err = s.roomErasedAt(room)
+		return err
+	})
+	return found, err
+}
