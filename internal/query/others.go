@@ -58,6 +58,8 @@ type others struct {
 	uncounted bool
 	// late and erased count the reports and marks that changed a finding.
 	late, erased int
+	// inPieces says that an erased room voted, and that what the finding was with it cannot be worked out.
+	inPieces bool
 	// asFirstClosed makes Ask answer as it would have when the watermarks passed: without late reports, and with erased rooms.
 	asFirstClosed bool
 }
@@ -109,6 +111,7 @@ func (o *others) fetch(wants []relayvote.Want) error {
 	}
 	for i, want := range q.Wants {
 		evidence, own := votes.Evidence[i], relayvote.IDOf(want.Relay, o.room)
+		o.inPieces = o.inPieces || evidence.InPieces()
 		o.read[want] = slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Room == own })
 		if evidence.Watermark < o.reads.To && !slices.Contains(o.open, want.Relay) {
 			o.open = append(o.open, want.Relay)

@@ -25,7 +25,7 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	case !h.others.final() && !h.others.revised:
 		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
 		clause = "provisional: " + h.waitingClause(v.Waiting)
-	case v.Late+h.others.late+h.others.erased > 0:
+	case v.Late+h.others.late+h.others.erased > 0 || h.others.inPieces:
 		clause = "revised: " + h.revisedClause()
 		v.Status, v.Late = verdict.Revised, v.Late+h.others.late
 	default:
@@ -76,6 +76,8 @@ func (h *hearing) revisedClause() string {
 	}
 	if h.others.erased > 0 {
 		parts = append(parts, "a room that was a witness has been erased")
+	} else if h.others.inPieces {
+		parts = append(parts, "a room that may have been a witness has been erased")
 	}
 	return strings.Join(append(parts, h.others.lacks()...), "; ")
 }

@@ -48,7 +48,39 @@ func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 }
 
 // gatherVotes also returns, by shard, the relays whose watermarks have not started there.
+// If a shard knows of more shards than this process's map has running, it asks those too.
 func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *query.Votes, unstarted map[uint32][]string) {
+	for shards := r.cluster.Shards(); ; {
+		asked := shards
+		if all, unstarted, shards = r.gatherVotesFrom(ctx, q, asked); shards == asked {
+			return all, unstarted
+		}
+		if !r.awaitShards(ctx, shards) {
+			all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: shards are being added")
+			return all, unstarted
+		}
+	}
+}
+
+// awaitShards reports whether the map comes to have so many shards soon.
+func (r *Router) awaitShards(ctx context.Context, shards int) bool {
+	ctx, cancel := context.WithTimeout(ctx, provisionalWait)
+	defer cancel()
+	for {
+		m, changed := r.cluster.Map()
+		if m != nil && len(m.Shards) >= shards {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// gatherVotesFrom asks the first so many shards. running is the most that any of them knows of.
+func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, shards int) (all *query.Votes, unstarted map[uint32][]string, running int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	all, unstarted = &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants))}, map[uint32][]string{}
@@ -57,20 +89,18 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 	}
 	patience := time.NewTimer(provisionalWait)
 	defer patience.Stop()
-	shards := r.cluster.Shards()
+	running = shards
 	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards()})
 	for awaited, waited := shards, false; awaited > 0; {
 		select {
 		case <-patience.C:
 			waited = !q.Whole
 		case got := <-replies:
-			switch awaited--; {
-			case got.err != nil:
+			if awaited--; got.err != nil {
 				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: no copy of shard %d answered in time (%v)", got.shard, got.err)
 				continue
-			case got.reply.Shards > shards:
-				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: shards are being added")
 			}
+			running = max(running, got.reply.Shards)
 			for i := range all.Evidence {
 				all.Evidence[i].Merge(&got.reply.Evidence[i])
 			}
@@ -84,5 +114,5 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 			break
 		}
 	}
-	return all, unstarted
+	return all, unstarted, running
 }

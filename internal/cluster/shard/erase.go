@@ -145,6 +145,7 @@ func (s *Shard) removeLane(c *command.Erase, h *held, at int64) (err error) {
 	delete(s.lanes, h.id)
 	delete(s.ids, c.Lane)
 	h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
+	s.markErased(h)
 	return errors.Join(err, s.removeNotes(h.id, false), s.eraseIncidents(h))
 }
 

@@ -20,6 +20,12 @@ const (
 	votesKey = "w"
 	// VotesVersion is the cluster version from which reports are counted for their relays.
 	VotesVersion = 2
+	// holdsVersion is the one from which every report holds its relay, an added shard's watermarks
+	// begin once it takes rooms, and an erasure notes whether a lane was all of its room.
+	holdsVersion = 3
+	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
+	// shard without a beginning may read the others so much later.
+	beginMargin = 5000
 	// voteCacheBytes is some minutes of a shard's blocks of votes at the peak.
 	voteCacheBytes = 4 << 20
 )
@@ -49,7 +55,20 @@ func (s *Shard) voterOf(h *held) (none votes.Voter) {
 	if !s.voting() {
 		return none
 	}
-	return s.votes.Voter(h.id, h.head.Name.Number > 0 || h.head.Overflow > 0)
+	voter := s.votes.Voter(h.id, h.head.partOfRoom())
+	if s.counters.Version >= holdsVersion {
+		return voter.HoldingByAll()
+	}
+	return voter
+}
+
+func (h *head) partOfRoom() bool { return h.Name.Number > 0 || h.Overflow > 0 }
+
+// markErased must come with the removal of a lane.
+func (s *Shard) markErased(h *held) {
+	if s.counters.Version >= holdsVersion && !h.head.partOfRoom() {
+		s.votes.ErasedWhole(h.id, s.counters.Timekeeper.LogTime.Now)
+	}
 }
 
 // holdRelays books the claim of a lane that has changed since the last tick, and has been advanced.
@@ -64,9 +83,24 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 
 func (s *Shard) advanceRelays(logTime watermark.LogTime, now bool) {
 	if s.voting() {
+		if logTime.Now > s.LogTime().Now { // or else it may be from before an outage
+			s.votes.Begin(s.beginning(logTime))
+		}
 		s.votes.Advance(logTime, now)
 		s.votes.blocks.Age(logTime.Now, unusedLife)
 	}
+}
+
+// beginning returns a time that no watermark can have passed without this shard, or 0 if there is none yet.
+// Until every shard's log says that this one runs, verdicts are final without it. It takes rooms only after that.
+func (s *Shard) beginning(logTime watermark.LogTime) int64 {
+	switch {
+	case s.counters.Version < holdsVersion:
+		return logTime.Now
+	case int(s.id) >= s.Settings().RoomShards:
+		return 0
+	}
+	return logTime.Now + beginMargin
 }
 
 func (s *Shard) startRelays(c *command.StartRelays) (command.Result, error) {
@@ -118,16 +152,16 @@ type Votes struct {
 	// Unstarted has the relays whose watermarks do not move here yet.
 	Unstarted []string
 	Expired   int64
-	// Shards is how many the cluster has, as far as this one knows.
+	// Shards is how many run, as far as this one knows.
 	Shards int
 }
 
 // Votes answers wants.
 //
 // Before a shard was added to the cluster, verdicts were final without it. So
-// its watermarks begin when it was made, and whatever it holds of earlier times is late.
+// its watermarks begin later, whatever it holds of earlier times is late, and none that has expired is missed.
 func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
-	all := &Votes{Shards: s.Settings().RoomShards}
+	all, began := new(Votes), clock.Always.From
 	for _, want := range q.Wants {
 		reading := s.votes.Read(want)
 		if err := s.read(func() error { return s.readVoteBlocks(&reading, want) }); err != nil {
@@ -138,14 +172,19 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 			return nil, err
 		}
 		if int(s.id) >= q.FoundingShards {
-			evidence.BeginAt(cmp.Or(reading.Born, clock.Always.To))
+			began = cmp.Or(reading.Born, clock.Always.To)
+			evidence.BeginAt(began)
 		}
 		if !reading.Started {
 			all.Unstarted = append(all.Unstarted, want.Relay)
 		}
 		all.Evidence = append(all.Evidence, evidence)
 	}
-	all.Expired = s.LogTime().Expired
+	if expired := s.LogTime().Expired; expired > began-relayvote.GuardMs-1000 {
+		all.Expired = expired
+	}
+	// This is read last: watermarks that leave a shard out must be from before this one knew of it.
+	all.Shards = s.Settings().Shards
 	return all, nil
 }
 
@@ -206,6 +245,9 @@ func (s *Shard) nameRooms(evidence *relayvote.Evidence, want relayvote.Want, cou
 			owner = relayvote.Tally{Room: relayvote.IDOf(want.Relay, room), Erased: !found}
 			if named[c.Lane] = owner; want.Named && found {
 				evidence.Names[owner.Room] = room
+			}
+			if !found && s.votes.WasWhole(c.Lane) {
+				evidence.Whole = append(evidence.Whole, owner.Room)
 			}
 		}
 		c.Room, c.Erased = owner.Room, owner.Erased

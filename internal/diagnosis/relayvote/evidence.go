@@ -3,6 +3,7 @@ package relayvote
 import (
 	"maps"
 	"math"
+	"slices"
 )
 
 // Want names the tallies of one relay in some seconds.
@@ -21,6 +22,13 @@ type Evidence struct {
 	// Watermark is the relay's: the least over all that was read.
 	Watermark int64
 	Names     map[RoomID]string `cbor:",omitempty"`
+	// Whole has the erased ids that each stand for all of a room. Any other may be one lane of several.
+	Whole []RoomID `cbor:",omitempty"`
+}
+
+// InPieces reports whether the marks of a room that voted in time may be split over several ids. How it voted can then not be told.
+func (e *Evidence) InPieces() bool {
+	return slices.ContainsFunc(e.Tallies, func(t Tally) bool { return t.Erased && !t.Late && !slices.Contains(e.Whole, t.Room) })
 }
 
 // BeginAt makes the evidence that of a part of the data that began at a time: all that it has of earlier seconds is late.
@@ -36,7 +44,7 @@ func (e *Evidence) BeginAt(t int64) {
 // Merge adds the evidence of other parts.
 func (e *Evidence) Merge(other *Evidence) {
 	e.Tallies, e.Watermark = append(e.Tallies, other.Tallies...), min(e.Watermark, other.Watermark)
-	if e.Names == nil {
+	if e.Whole = append(e.Whole, other.Whole...); e.Names == nil {
 		e.Names = other.Names
 	} else {
 		maps.Copy(e.Names, other.Names)

@@ -34,6 +34,9 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 		}
 		session := lane.Roster().Session(slot)
 		session.LeftAt = 0 // it can change after a verdict is final, so the rules must not see it
+		if len(reports) == 0 && stayAt(lane, slot).To < lane.Expired() {
+			session.Name = "" // the session itself is removed a little later
+		}
 		if len(reports) > 0 || session.JoinedAt < q.Accounts.Ends.To {
 			a.Accounts = append(a.Accounts, Packed{Session: session, Rows: reports})
 		}

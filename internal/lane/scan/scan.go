@@ -102,9 +102,18 @@ type Answer struct {
 	Idle bool `cbor:"-"`
 }
 
+// Young is a Lane that may have begun after the time before which its data is gone.
+type Young interface {
+	// LostNothing may say no when it is not sure.
+	LostNothing() bool
+}
+
 // Ask puts a question to a lane.
 func Ask(q *Question, lane Lane) (*Answer, error) {
 	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
+	if young, is := lane.(Young); is && young.LostNothing() {
+		a.Expired = 0
+	}
 	for _, part := range [...]func(*Question, Lane) error{
 		a.find, a.suggest, a.people, a.accounts, a.windows, a.coverage, a.late, a.extent, a.crowd, a.uplinks, a.idle,
 	} {

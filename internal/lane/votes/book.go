@@ -44,8 +44,10 @@ type Book struct {
 	changes  map[Source]Change
 	serial   uint64 // of the latest change
 	overdue  int64
-	// born is the first log time's time, and lease how far the watermarks may go.
+	// born is where the watermarks of an added shard begin, or 0 until it is known. lease is how far the watermarks may go.
 	born, lease int64
+	// erased has, for each erased lane that was all of its room, when it was erased.
+	erased map[uint64]int64
 	// sealed is the log index of the last block that holds what is not in memory.
 	sealed uint64
 }
@@ -85,7 +87,7 @@ func (p *page) tally() relayvote.Tally {
 func NewBook() *Book {
 	return &Book{
 		furthest: progress{Watermark: clock.Always.To}, epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
-		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{},
+		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{}, erased: map[uint64]int64{},
 	}
 }
 
@@ -99,15 +101,29 @@ func (b *Book) relay(name string) *relay {
 	return r
 }
 
+// named is relay for the goroutine that changes the book, without mu.
+func (b *Book) named(name string) *relay {
+	if r := b.relays[name]; r != nil {
+		return r
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.relay(name)
+}
+
 // Voter counts one lane's reports. The zero value counts none.
 type Voter struct {
 	book       *Book
 	lane       uint64
 	partOfRoom bool
+	// allHold is set by HoldingByAll.
+	allHold bool
 }
 
 // Voter returns a lane's, which may be only part of its room.
-func (b *Book) Voter(lane uint64, partOfRoom bool) Voter { return Voter{b, lane, partOfRoom} }
+func (b *Book) Voter(lane uint64, partOfRoom bool) Voter {
+	return Voter{book: b, lane: lane, partOfRoom: partOfRoom}
+}
 
 // Reporter is a session's slot, and about how many its lane has.
 type Reporter struct {
@@ -116,6 +132,7 @@ type Reporter struct {
 }
 
 // Cursor is where the last report of a layout was counted, which is where nearly every next one goes.
+// That of a layout which does not vote has only the first second of the page up to which its relay is held.
 type Cursor struct {
 	page  *page
 	relay *relay
@@ -134,14 +151,19 @@ func CursorOf(layout *report.Layout) Cursor {
 
 // CountPlain counts a new report that has no symptom, as of the next Flush.
 func (v Voter) CountPlain(c *Cursor, layout *report.Layout, stamp *clock.Stamp) {
-	if v.book != nil && c.votes {
+	switch {
+	case v.book == nil:
+	case c.votes:
 		v.count(c, layout, relaysign.Second(stamp), relayvote.Fine)
+	default:
+		v.attend(c, layout, stamp)
 	}
 }
 
 // Count is CountPlain for any other.
 func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *report.Row, who Reporter) {
 	if v.book == nil || !c.legible {
+		v.attend(c, layout, stamp)
 		return
 	}
 	sign, harm := relaysign.Of(layout, row)
@@ -150,6 +172,7 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 		v.book.noteTrouble(TroubleKey{Lane: v.lane}, second, harm, who, v.partOfRoom)
 	}
 	if sign == relayvote.NoSign || !c.votes {
+		v.attend(c, layout, stamp)
 		return
 	}
 	if v.count(c, layout, second, sign); sign != relayvote.Fine {
@@ -172,12 +195,7 @@ func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayv
 
 func (v Voter) pageOf(name string, second int64) *page {
 	b := v.book
-	r := b.relays[name]
-	if r == nil {
-		b.mu.Lock()
-		r = b.relay(name)
-		b.mu.Unlock()
-	}
+	r := b.named(name)
 	key := pageKey{relay: r, lane: v.lane, first: second - second%pageSeconds, late: r.isLate(second)}
 	b.holdOf(v.lane).heard(r, key.first+pageSeconds)
 	p := b.open[key]

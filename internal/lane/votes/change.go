@@ -80,3 +80,18 @@ func (b *Book) Reopen(key TroubleKey) {
 	t.Signs.Add(0, false, true)
 	t.Pinned = true
 }
+
+// ErasedWhole notes that an erased lane was all of its room, so that its marks stand for one vote.
+func (b *Book) ErasedWhole(lane uint64, now int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.erased[lane] = now
+}
+
+// WasWhole reports whether ErasedWhole has been told of a lane.
+func (b *Book) WasWhole(lane uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, whole := b.erased[lane]
+	return whole
+}

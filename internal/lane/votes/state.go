@@ -14,8 +14,9 @@ type State struct {
 	Relays                                 []relayState
 	Lanes                                  []laneState
 	Troubles                               []Trouble
-	Changes                                []Change `cbor:",omitempty"`
-	Serial                                 uint64   `cbor:",omitempty"`
+	Changes                                []Change         `cbor:",omitempty"`
+	Serial                                 uint64           `cbor:",omitempty"`
+	Erased                                 map[uint64]int64 `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -58,6 +59,7 @@ func (b *Book) Seal() *Sealed {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
+	s.State.Erased = maps.Clone(b.erased)
 	b.mu.Unlock()
 	for lane, h := range b.lanes {
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
@@ -84,6 +86,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
 	b.overdue, b.serial = s.Overdue, s.Serial
+	maps.Copy(b.erased, s.Erased)
 	for _, c := range s.Changes {
 		b.changes[c.Source] = c
 	}
@@ -113,7 +116,7 @@ type Reading struct {
 	Sealed    uint64
 	Watermark int64
 	Started   bool
-	// Born is when the shard first had a tick, or 0.
+	// Born is where the watermarks begin if the shard was added, or 0 while no verdict depends on it.
 	Born int64
 }
 

@@ -3,8 +3,11 @@ package votes
 import (
 	"maps"
 
+	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/report"
 )
 
 // All in ms.
@@ -57,6 +60,31 @@ func (b *Book) holdOf(lane uint64) *laneHold {
 	return h
 }
 
+// anyRelay is what a session names before it is attached. It could come to be on any relay, so it holds them all.
+const anyRelay = ""
+
+// HoldingByAll returns a voter whose reports hold their relay even if they cast no vote, as the next ones may.
+func (v Voter) HoldingByAll() Voter {
+	v.allHold = true
+	return v
+}
+
+// attend takes a report that casts no vote.
+func (v Voter) attend(c *Cursor, layout *report.Layout, stamp *clock.Stamp) {
+	if !v.allHold {
+		return
+	}
+	end := relaysign.Second(stamp) + stamp.Dur/2000
+	first := end - end%pageSeconds
+	if !c.votes {
+		if c.epoch == v.book.epoch && c.first >= first {
+			return
+		}
+		c.epoch, c.first = v.book.epoch, first
+	}
+	v.book.holdOf(v.lane).heard(v.book.named(layout.Shape.Relay), first+pageSeconds)
+}
+
 func (h *laneHold) heard(r *relay, until int64) { h.relays[r] = max(h.relays[r], until) }
 
 // Hold takes the claim of a lane that has changed. It must come before Advance.
@@ -80,6 +108,15 @@ func (b *Book) Permit(lease int64, start []string, logTime watermark.LogTime) {
 		if r := b.relay(name); r.Started == 0 {
 			r.Started = max(1, logTime.Now)
 		}
+	}
+}
+
+// Begin says where the watermarks of an added shard begin, unless that is known. With 0 it is no longer known.
+func (b *Book) Begin(at int64) {
+	if b.born == 0 || at == 0 {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.born = at
 	}
 }
 
@@ -115,11 +152,12 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 			}
 		}
 	}
+	if r := b.relays[anyRelay]; r != nil {
+		all = min(all, r.limit)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.overdue = logTime.Overdue; b.born == 0 {
-		b.born = logTime.Now
-	}
+	b.overdue = logTime.Overdue
 	move := func(p *progress, limit int64) {
 		switch {
 		case p.Started == 0 && !startAll:
@@ -158,6 +196,7 @@ func (b *Book) prune(logTime watermark.LogTime) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pruneTroubles(logTime)
+	maps.DeleteFunc(b.erased, func(_ uint64, at int64) bool { return at < logTime.Expired })
 	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
 		used := r.held || len(r.open)+len(r.sealing) > 0
 		r.held = false

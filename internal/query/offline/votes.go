@@ -16,6 +16,11 @@ func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 	votes := new(query.Votes)
 	for _, want := range q.Wants {
 		evidence := relayvote.Evidence{Tallies: rs.tallies(want, true), Watermark: clock.Always.To}
+		for _, t := range evidence.Tallies {
+			if t.Erased { // a recording gave no final before, so its marks are taken as they are
+				evidence.Whole = append(evidence.Whole, t.Room)
+			}
+		}
 		if on := rs.relays[want.Relay]; want.Named && on != nil {
 			evidence.Names = map[relayvote.RoomID]string{}
 			for r := range on.rooms {
@@ -84,7 +89,7 @@ func (rs *Rooms) talliesOf(r *room) map[string][]relayvote.Tally {
 			if e.sign == relayvote.NoSign {
 				continue
 			}
-			if p := (page{rs.rows.layouts[e.layout].Shape.Relay, e.second - e.second%pageSeconds, e.late}); p != current {
+			if p := (page{rs.rows.layouts[e.layout].Shape.Relay, e.second - e.second%pageSeconds, e.late}); counts == nil || p != current {
 				if current, counts = p, pages[p]; counts == nil {
 					counts = make([]relayvote.Counts, pageSeconds)
 					pages[p] = counts
