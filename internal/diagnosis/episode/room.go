@@ -100,7 +100,7 @@ func (q *Search) ask(query *window.Query) (*window.Answer, error) {
 // fetch returns the accounts of a person whose own losses are wanted, cleaned. Garbled says that some were no client's.
 func (q *Search) fetch(participant string) (accounts []account.Account, garbled bool, err error) {
 	answer, err := q.round(Question{People: []string{participant}, Ends: q.Reads})
-	accounts = slices.Clone(answer.Accounts)
+	accounts = q.withoutEarlier([]string{participant}, answer.Accounts)
 	garbled = dropGarbled(accounts, q.Reads)
 	return cleaned(accounts), garbled, err
 }

@@ -46,7 +46,7 @@ func NewSearch(room Room, person string, span clock.Span) *Search {
 // read fetches other people's accounts, and keeps them as Senders.
 func (q *Search) read(participants []string, ends clock.Span) ([]account.Account, error) {
 	accounts, err := q.fetchOthers(Question{People: participants, Ends: ends})
-	accounts = cleaned(accounts)
+	accounts = cleaned(q.withoutEarlier(participants, accounts))
 	maps.Copy(q.Senders, sendersOf(accounts))
 	return accounts, err
 }

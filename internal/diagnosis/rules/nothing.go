@@ -43,7 +43,9 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
 		r, c = ruleStopped, counselInconclusive
 	case missingMs > 0:
-		r, c = ruleUnreported, counselInconclusive
+		if r, c = ruleUnreported, counselInconclusive; q.Unheard() {
+			r.sentence = "Inconclusive: nothing was heard from {viewer} around that time, so they were not in the room or their reports are missing."
+		}
 	case q.Unwitnessed:
 		r, c = ruleUnwitnessed, counselInconclusive
 	case q.Uncounted():
