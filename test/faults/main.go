@@ -59,12 +59,13 @@ func newRunCommand() *cobra.Command {
 	}
 	cmd.PersistentFlags().String("dir", "", "a new `directory` for the record, logs and data (default: a temporary one, kept only on failure)")
 	cmd.PersistentFlags().Int("port", rig.DefaultPort, "the first of the 1000 ports on which local clusters may listen")
-	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of release 1.0.0, and upgrade it under load before the faults")
+	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of an earlier release, and upgrade it under load before the faults")
 	cmd.Flags().StringSliceVar(&r.checkouts, "clients-from", nil, "also report through the Go and browser clients of these `checkouts`, which needs Node")
 	cmd.Flags().BoolVar(&r.archive, "archive", false, fmt.Sprintf("move history to an archive after %s, and add its faults", rig.KeepLocal))
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
-	cmd.Flags().IntVar(&count, "faults", 76, "how many faults to inflict")
+	cmd.Flags().IntVar(&count, "faults", 0, "how many faults to inflict (default: one round of all)")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
+	cmd.Flags().BoolVar(&r.races, "races", true, "add racing erasures, odd clients, rooms that straggle in a lobby, and a second edge")
 	cmd.Flags().BoolVar(&r.timed, "timed", true, timedUsage)
 	return cmd
 }

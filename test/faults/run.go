@@ -47,7 +47,9 @@ type run struct {
 	// leap adds that fault after the closing audit, and repeats the audit.
 	leap bool
 	// shapes adds the rooms that take the checker longest.
-	shapes   bool
+	shapes bool
+	// races adds a second edge, and the load of Workload.AddRaces once any upgrade is over.
+	races    bool
 	progress io.Writer
 }
 
@@ -67,7 +69,7 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 	return check.File(path, check.Options{Binary: binary, OldBinary: r.oldBinary, Dir: r.dir, Timed: r.timed})
 }
 
-func (r run) suffer(ctx context.Context, binary string, events *record.Writer) error {
+func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (err error) {
 	var apps []app.Program
 	for _, checkout := range r.checkouts {
 		built, err := app.Build(ctx, r.dir, checkout)
@@ -79,7 +81,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	config := rig.Config{
 		Binary: binary, OldBinary: r.oldBinary, Port: r.port, Dir: r.dir, Edges: 1, Env: []string{"GOMAXPROCS=4"},
 		// Rooms of a few people then have several lanes, and reports pass from the log into history all the time.
-		NodeFlags: []string{fmt.Sprint("--lane-size=", workload.NarrowLane), "--shards=6", "--seal-every=3s", "--dead-after=10s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
+		NodeFlags: []string{fmt.Sprint("--lane-size=", workload.NarrowLane), "--shards=6", "--seal-every=3s", "--dead-after=" + rig.DeadAfter.String(), "--lateness=" + lateness.String(), "--retention=" + retention.String()},
 		OnCrash: func(p *rig.Process, why string) {
 			events.Add(&record.Event{Kind: record.Crash, End: record.Now(), Node: p.URL, Error: why})
 		},
@@ -97,7 +99,15 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 		config.NewFlags = []string{"--archive=" + bucket.Location, "--keep-local=" + rig.KeepLocal.String()}
 	}
 	if r.oldBinary != "" {
+		if config.FirstRelease, err = rig.IsFirstRelease(ctx, r.oldBinary); err != nil {
+			return err
+		}
+	}
+	if config.FirstRelease {
 		config.EdgeFlags = []string{fmt.Sprint("--lane-size=", workload.WideLane)}
+	}
+	if r.races {
+		config.Edges++
 	}
 	cluster, err := rig.Start(ctx, config)
 	if err != nil {
@@ -111,15 +121,18 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) e
 	if r.oldBinary != "" {
 		// The calm lets the old release give final verdicts, and seal history.
 		r.schedule = slices.Concat([]string{rig.Calm, rig.Upgrade}, r.schedule)
-		upgrading.Store(true)
+		upgrading.Store(config.FirstRelease)
 	}
 	load := workload.Start(ctx, workload.Config{
 		URLs: cluster.URLs, Keynotes: true, Shapes: r.shapes, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive, Apps: apps,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
-	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, OpenSurge: load.OpenSurge, Bucket: archive}
+	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, StrandClients: &load.Stranded, OpenSurge: load.OpenSurge, Bucket: archive}
 	for i, name := range r.schedule {
+		if r.races && i == slices.Index(r.schedule, rig.Upgrade)+1 {
+			load.AddRaces(cluster.EdgeURL())
+		}
 		began := time.Now()
 		victim, err := nemesis.Inflict(ctx, name)
 		fmt.Fprintf(r.progress, "%s %3d/%d %-16s %-7s %.1f s\n", began.UTC().Format(time.TimeOnly), i+1, len(r.schedule), name, victim, time.Since(began).Seconds())

@@ -74,6 +74,19 @@ func (s *Server) Decay(age time.Duration) {
 	}
 }
 
+// Vanish empties the bucket until restore is called. What is written meanwhile is then out of sight.
+func (s *Server) Vanish() (restore func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	objects, born := s.objects, s.born
+	s.objects, s.born = nil, nil
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.objects, s.born = objects, born
+	}
+}
+
 func (s *Server) is(c Condition) bool { return Condition(s.condition.Load()) == c }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

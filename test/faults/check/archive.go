@@ -15,7 +15,7 @@ func (c *checker) archive() {
 			if r == nil || e.Node == "" || e.Restored || e.Start < f.Start || e.Start >= f.Fault.Until-ticketLimit || c.brokenEarlier(e) {
 				continue
 			}
-			answered := e.OK() || c.isGone(e)
+			answered := c.answered(e)
 			switch recent := r.sessions["s-0"].sent > e.End-c.keepLocal; {
 			case e.Kind == record.Post, e.Kind == record.Stream, e.Kind == record.Register:
 				c.hold(Archive, answered, e, "status %d: %s", e.Status, e.Error)

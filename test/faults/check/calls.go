@@ -26,6 +26,8 @@ func (c *checker) calls() {
 		case e.Kind == record.Library, e.Kind == record.Hook:
 		case e.Kind == record.Stuck, e.Kind == record.Crash:
 			c.hold(Recovers, false, e, "%s", e.Error)
+		case e.Kind == record.Mistake && (e.OK() || e.Status != 0 && e.RetryAfter == ""):
+			c.hold(Once, refusalCode(e) == e.Text, e, "a request that must be refused as %s got %d %s", e.Text, e.Status, e.Error)
 		case e.OK():
 			c.Counts["calls answered"]++
 			c.hold(ClearRefusal, e.Error == "", e, "the answer cannot be read: %s", e.Error)
@@ -96,7 +98,7 @@ func (c *checker) availability() {
 			}) || c.brokenEarlier(e) {
 				continue
 			}
-			answered := e.OK() || c.isGone(e)
+			answered := c.answered(e)
 			if e.Kind == record.Ticket && answered {
 				tickets.Answered = append(tickets.Answered, e.End-e.Start)
 			} else if e.Kind == record.Ticket {
@@ -110,6 +112,11 @@ func (c *checker) availability() {
 			}
 		}
 	}
+}
+
+// answered reports whether a call got the answer that a healthy cluster would give.
+func (h *history) answered(e *record.Event) bool {
+	return e.OK() || h.isGone(e) || e.Kind == record.Mistake && refusalCode(e) == e.Text
 }
 
 // brokenEarlier reports whether a call found its stream dead because a fault that is over had ended the process since the stream was last used.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 	OtherRooms    Promise = "other-rooms"     // other rooms decide a small call's verdict, stay anonymous, and are in its export
 	Incidents     Promise = "incidents"       // final incidents are those that diagnose gives
 	Webhook       Promise = "webhook"         // each is posted, signed, as it opens and ends, at least once
+	Outvoted      Promise = "outvoted"        // a client with odd reports neither hides a fault that honest ones show, nor has it blamed on another
 	Clients       Promise = "clients"         // a client library delivers each report once, as it was measured, and what it counts as saved is there
 	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names, and a person is found among all rooms
 	Erased        Promise = "erased"          // an erased room or name is never served again
@@ -47,7 +49,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Clients, Understood, Erased, Expires, Restores,
+	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Outvoted, Clients, Understood, Erased, Expires, Restores,
 	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Overload, Archive,
 }
 
@@ -66,7 +68,7 @@ const (
 type Options struct {
 	// Binary is the freezeframe whose diagnose is the oracle, and Dir is for its input files.
 	Binary, Dir string
-	// OldBinary is the oracle for the verdicts of release 1.0.0, in a run that began with it.
+	// OldBinary is the oracle for the verdicts of an earlier release, in a run that began with it.
 	OldBinary string
 	// Timed makes Prompt, Seamless, Overload and Archive promises. Otherwise the first two are only figures.
 	Timed bool
@@ -122,6 +124,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.watermarks(r)
 		c.lateReports(r)
 		c.otherRooms(r)
+		c.relayWatermarks(r)
 		err = errors.Join(err, c.evidence(r))
 	}
 	return c.Result, errors.Join(err, c.libraryTickets(), c.digests(), c.incidents(), c.replays())
@@ -140,9 +143,12 @@ func (c *checker) hold(p Promise, kept bool, e *record.Event, format string, arg
 
 func stamp(at int64) string { return time.UnixMilli(at).UTC().Format("15:04:05.000") }
 
-// Print writes the counts, and the first few breaches of each promise.
+// particulars are the times, ids and digests in a breach.
+var particulars = regexp.MustCompile(`[0-9a-f]*[0-9][0-9a-f]*`)
+
+// Print writes the counts, and the first few different breaches of each promise.
 func (r *Result) Print(w io.Writer) {
-	const shown = 5
+	const shown = 10
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(w, "%9d %s\n", r.Counts[name], name)
 	}
@@ -152,8 +158,13 @@ func (r *Result) Print(w io.Writer) {
 	for _, p := range promises {
 		broken := r.Broken[p]
 		fmt.Fprintf(w, "%-16s %9d checks, %d broken\n", p, r.Checked[p], len(broken))
-		for _, breach := range broken[:min(len(broken), shown)] {
-			fmt.Fprintf(w, "    %s\n", breach)
+		// One breach often comes hundreds of times, and would hide another.
+		var forms []string
+		for _, breach := range broken {
+			if form := particulars.ReplaceAllString(breach, ""); len(forms) < shown && !slices.Contains(forms, form) {
+				forms = append(forms, form)
+				fmt.Fprintf(w, "    %s\n", breach)
+			}
 		}
 	}
 }

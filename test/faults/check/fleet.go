@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,7 @@ func (h *history) others(r *room) []*room {
 
 // predatesVotes reports whether a fleet opened before the upgrade was over. Other rooms are evidence only from then on.
 func (h *history) predatesVotes(r *room) bool {
-	return slices.ContainsFunc(h.fleets[r.fleet], func(o *room) bool { return o.sessions["s-0"].sent < h.upgraded })
+	return slices.ContainsFunc(h.fleets[r.fleet], func(o *room) bool { return o.sessions["s-0"].sent < h.votesFrom })
 }
 
 // othersReading says whether all that other rooms ever sent, and their erasures, were acknowledged before a ticket,
@@ -60,7 +61,10 @@ func (c *checker) otherRooms(r *room) {
 		for _, o := range c.others(r) {
 			c.hold(OtherRooms, !strings.Contains(strings.Join(v.Strangers, " "), o.id), e, "the witnesses %v give away the room %s", v.Strangers, o.id)
 		}
-		if e.Culprit != "" && v.Status != "provisional" && !c.predatesVotes(r) {
+		if e.Culprit != "" && r.fleet == "" {
+			c.Counts["verdicts beside an odd client with side "+v.Side]++
+			c.hold(Outvoted, v.Culprit == e.Culprit || v.Side == "inconclusive", e, "%+v blames %s %q, and the fault was %s's", e.Question, v.Side, v.Culprit, e.Culprit)
+		} else if e.Culprit != "" && v.Status != "provisional" && !c.predatesVotes(r) {
 			c.hold(OtherRooms, v.Culprit == e.Culprit && len(v.Strangers) > 0, e,
 				"%+v blames %s %q with %d other rooms as witnesses, and the fault was %s's", e.Question, v.Side, v.Culprit, len(v.Strangers), e.Culprit)
 		}
@@ -68,6 +72,29 @@ func (c *checker) otherRooms(r *room) {
 		_, _, mayBeErased := c.othersReading(r, e)
 		if final := finals[versionOf(e)]; r.audited && final != nil && v.Status == "revised" && !ownMayBeLate && !mayBeErased && !e.Restored {
 			c.hold(OtherRooms, v.Digest != final.Verdict.Digest, e, "%+v is revised by other rooms, and has the digest that it had when it was final", e.Question)
+		}
+	}
+}
+
+// relayWatermarks checks that a verdict which reads other rooms is not final while one of them owes a report on the relay, within the allowance.
+func (c *checker) relayWatermarks(r *room) {
+	for _, e := range r.tickets {
+		if e.Verdict.Status != "final" || e.Restored || !e.Awaits && len(e.Verdict.Strangers) == 0 {
+			continue
+		}
+		for _, o := range c.others(r) {
+			for _, s := range o.sessions {
+				at := slices.IndexFunc(s.reports, func(m *made) bool { return !m.mayShow(e) })
+				if at < 0 || o.erasure.mayShow(e) || s.sent < c.upgraded {
+					continue
+				}
+				// A relay's watermark cannot wait for a session that is not yet registered.
+				m := s.reports[at]
+				if waited, holds := c.waited(s, m, e.End); holds && (e.Awaits || m.end > s.acked+clockSlack) && bytes.Contains(m.text, []byte(r.fleet)) {
+					c.hold(NotEarly, m.end+clockSlack >= e.Question.To+readsAfter || waited >= c.lateness-clockSlack, e,
+						"%+v is final, and %s of %s owes seq %d, which was waited for only %d ms", e.Question, s.ID, o.id, m.seq, waited)
+				}
+			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (r *room) noteErasure(e *record.Event) {
 
 // nameErasure returns the erasure of the name in a free-text ticket.
 func (r *room) nameErasure(e *record.Event) delivery {
-	if e.Kind == record.Ticket && e.Text != "" {
+	if e.Kind == record.Ticket && e.Text != "" || e.Kind == record.Glimpse {
 		for _, s := range r.sessions {
 			if s.Participant == e.Question.Participant {
 				return s.nameErasure
@@ -74,7 +74,9 @@ func (h *history) isGone(e *record.Event) bool {
 	case "unknown_room":
 		return r.erasure.mayShow(e)
 	case "unknown_participant":
-		return r.nameErasure(e).mayShow(e)
+		return r.nameErasure(e).mayShow(e) || e.Kind == record.Glimpse && r.erasure.mayShow(e)
+	case "not_found": // the erasure of a name takes the room's issued verdicts and links along
+		return e.Kind == record.Glimpse && (r.erasure.mayShow(e) || r.nameErasure(e).mayShow(e))
 	case expiredCode:
 		// A read that an erasure overtakes cannot tell it from an expiry.
 		return needsSpan && h.mayHaveExpired(from, e) || overtaken
@@ -88,6 +90,10 @@ func (c *checker) stillThere(e *record.Event) {
 	if r == nil || e.Kind == record.Erase || e.Kind == record.Stays {
 		return
 	}
+	if e.Kind == record.Glimpse {
+		c.glimpse(r, e)
+		return
+	}
 	if r.erasure.sent != never || r.nameErasure(e).sent != never {
 		c.hold(Erased, !r.erasure.mustShow(e), e, "the room is served, and was erased at %d", r.erasure.acked)
 		c.hold(Erased, !r.nameErasure(e).mustShow(e), e, "%q finds a name that was erased at %d", e.Text, r.nameErasure(e).acked)
@@ -95,5 +101,14 @@ func (c *checker) stillThere(e *record.Event) {
 	// The answer's own watermark shows how late the cluster knew it to be, however slow it was.
 	if from, needsSpan := readsFrom(e); needsSpan && c.mayHaveExpired(from-readsBefore, e) {
 		c.hold(Expires, e.Verdict.Watermark-c.retention <= from+clockSlack, e, "%+v is answered at the watermark %d, and has expired", e.Question, e.Verdict.Watermark)
+	}
+}
+
+// glimpse checks that no route serves a name once its erasure, or its room's, is acknowledged, whatever raced with that.
+func (c *checker) glimpse(r *room, e *record.Event) {
+	if r.erasure.mustShow(e) || r.nameErasure(e).mustShow(e) {
+		c.hold(Erased, !e.Named, e, "%s has the name of %s, erased at %d", e.Text, e.Question.Participant, min(r.erasure.acked, r.nameErasure(e).acked))
+	} else if e.Named {
+		c.Counts["names seen before a raced erasure, in "+e.Text]++
 	}
 }

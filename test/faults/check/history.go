@@ -48,7 +48,8 @@ type session struct {
 	// nameErasure is that of its participant's name.
 	nameErasure delivery
 	reports     []*made // by seq
-	refused     refusals
+	// refused are the times in which it was turned away for overload, and stranded those in which its edge could reach no node.
+	refused, stranded refusals
 	// late and joined are by the closing export.
 	late   bool
 	joined int64
@@ -85,8 +86,8 @@ type history struct {
 	rooms  map[string]*room
 	fleets map[string][]*room
 	faults []*record.Event
-	// upgraded is when the last process of release 1.0.0 was surely gone, if there was one.
-	upgraded int64
+	// upgraded is when the last process of an earlier release was surely gone, if there was one, and votesFrom the same for release 1.0.0.
+	upgraded, votesFrom int64
 	// absences are the faults and steps in which one process alone was away.
 	absences           []*record.Event
 	outages, overloads []span
@@ -97,7 +98,7 @@ func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
 func index(events []*record.Event) (*history, error) {
 	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events), overloads: findOverloads(events)}
 	h.fleets, h.keepLocal = map[string][]*room{}, events[0].Run.KeepLocal
-	drained := false
+	drained, cuts := false, slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return !e.Fault.EdgeCut })
 	for _, e := range events {
 		r := h.rooms[roomKey(e)]
 		if e.Fault.Alone != "" {
@@ -108,7 +109,9 @@ func index(events []*record.Event) (*history, error) {
 			drained = true
 		case record.Fault:
 			if h.faults = append(h.faults, e); e.Fault.Name == "upgrade" {
-				h.upgraded = e.End
+				if h.upgraded = e.End; !e.Fault.Votes {
+					h.votesFrom = e.End
+				}
 			}
 		case record.Register:
 			h.register(e)
@@ -131,6 +134,12 @@ func index(events []*record.Event) (*history, error) {
 			}
 			if overloadRefusal(e) {
 				r.sessions[e.Session].refused.note(e.End)
+			}
+			for _, cut := range cuts {
+				if !e.OK() && e.Node == cut.Fault.Alone && e.Start >= cut.Start && e.End <= cut.Fault.Until {
+					r.sessions[e.Session].stranded.note(e.Start)
+					r.sessions[e.Session].stranded.note(e.End)
+				}
 			}
 			if e.Kind == record.Post && e.OK() {
 				r.posts = append(r.posts, e)

@@ -39,10 +39,13 @@ func (c *checker) punctual(rooms []*room) bool {
 
 // rejudged reports whether the rooms' last report came so long before the list that their incidents must have been judged again since.
 func rejudged(rooms []*room, list *record.Event) bool {
-	const within = 45_000 // ms
+	since := list.Start - record.RejudgedWithin.Milliseconds()
 	for _, r := range rooms {
+		if r.erasure.sent != never && r.erasure.acked > since {
+			return false
+		}
 		for _, s := range r.sessions {
-			if slices.ContainsFunc(s.reports, func(m *made) bool { return m.acked > list.Start-within }) {
+			if slices.ContainsFunc(s.reports, func(m *made) bool { return m.acked > since }) {
 				return false
 			}
 		}

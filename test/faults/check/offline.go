@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 )
@@ -57,7 +58,7 @@ const onTimeFile, allFile = "on-time.jsonl", "all.jsonl"
 
 // binaryOf returns the release whose rules gave a verdict.
 func (c *checker) binaryOf(e *record.Event) string {
-	if c.OldBinary != "" && e.Verdict.RulesVersion == 1 {
+	if c.OldBinary != "" && e.Verdict.RulesVersion < rules.Version {
 		return c.OldBinary
 	}
 	return c.Binary

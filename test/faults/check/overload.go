@@ -101,7 +101,7 @@ func (c *checker) overload() {
 		}
 		refused, savedLate, normal := 0, 0, f.Fault.Until+normalAfter
 		for _, e := range c.events {
-			answered := e.OK() || c.isGone(e)
+			answered := c.answered(e)
 			switch {
 			case e.Node == "" || e.Restored || e.Kind == record.FloodCount:
 			case e.End >= f.Start && e.End < f.Fault.Until:

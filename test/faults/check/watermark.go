@@ -67,7 +67,7 @@ func outside(spans []span, from, to int64) int64 {
 func (h *history) waited(s *session, m *made, at int64) (int64, bool) {
 	// The watermark may have passed a joiner's first reports before the cluster heard of it.
 	from := max(m.end, s.sent)
-	return min(h.served(from, at), outside(h.overloads, from, at), outside(s.refused.noticed, from, at)), !m.unowed && (s.founder || m.end > s.acked)
+	return min(h.served(from, at), outside(h.overloads, from, at), outside(s.refused.noticed, from, at), outside(s.stranded.noticed, from, at)), !m.unowed && (s.founder || m.end > s.acked)
 }
 
 // watermarks checks that each verdict's status follows from its watermark, and that this has passed no unsent report too soon.

@@ -19,6 +19,9 @@ import (
 // Version is that of the file's format.
 const Version = 3
 
+// RejudgedWithin is the time that the cluster has to judge incidents again after late reports or an erasure.
+const RejudgedWithin = 45 * time.Second
+
 // Kind says what an event is.
 type Kind string
 
@@ -42,6 +45,8 @@ const (
 	Flood            Kind = "flood"             // Session: a batch whose reports are not recorded
 	FloodCount       Kind = "flood-count"       // a Ticket on all of those, of which Ack.Saved were acknowledged and no others sent
 	Erase            Kind = "erase"             // the name of Question.Participant, or else the room
+	Glimpse          Kind = "glimpse"           // Text names a route, and Named says that its answer held the name of Question.Participant
+	Mistake          Kind = "mistake"           // a request that must be refused with the code in Text
 	Issue            Kind = "issue"             // Text is the id of the verdict that was kept, and Hash sums up its bytes
 	Recall           Kind = "recall"            // the same, as it was given later
 	Backup           Kind = "backup"            // Text is the path of its file
@@ -105,6 +110,10 @@ type Event struct {
 	All bool `json:"all,omitzero"`
 	// Culprit is the true one, in a Ticket that was asked when all reports were in.
 	Culprit string `json:"culprit,omitzero"`
+	// Awaits says that a Ticket reads other rooms, all of which were registered before any of them reported.
+	Awaits bool `json:"awaits,omitzero"`
+	// Named is for a Glimpse.
+	Named bool `json:"named,omitzero"`
 	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.
 	Unowed bool `json:"unowed,omitzero"`
 }
@@ -138,6 +147,10 @@ type Trouble struct {
 	Archive bool `json:"archive,omitzero"`
 	// Overload says that from Start to Until the cluster had more to do than it could.
 	Overload bool `json:"overload,omitzero"`
+	// EdgeCut says that Alone is an edge which could reach no node, and that some of its clients had no other process.
+	EdgeCut bool `json:"edge_cut,omitzero"`
+	// Votes says of an upgrade that the old release counted votes already.
+	Votes bool `json:"votes,omitzero"`
 	// Shards is how many it had then.
 	Shards int `json:"shards,omitzero"`
 	// ClockShift is by how many ms all the cluster's clocks were ahead.

@@ -1,7 +1,8 @@
 package rig
 
 import (
-	"os"
+	"slices"
+	"syscall"
 	"time"
 
 	"example.com/freezeframe/test/faults/bucket"
@@ -36,9 +37,29 @@ func (n *Nemesis) wipeWithoutArchive() error {
 	n.Bucket.Set(bucket.Slow + bucket.Condition(n.rng.Int32N(int32(bucket.Rotting))))
 	defer n.Bucket.Set(bucket.Healthy)
 	n.hold(0, 4*time.Second)
-	kill(n.victim)
-	n.must(os.RemoveAll(n.victim.dir))
+	n.empty(n.victim)
 	n.start(n.victim)
 	n.hold(4*time.Second, 8*time.Second)
 	return nil
+}
+
+// holdPastKeepLocal lasts until blocks that were archived in the fault would leave the disks.
+func (n *Nemesis) holdPastKeepLocal() { n.hold(3*KeepLocal/2, 2*KeepLocal) }
+
+// vanishArchive puts an empty archive in the place of the real one for a while, as a mount point is when its mount has gone.
+func (n *Nemesis) vanishArchive() error {
+	defer n.Bucket.Vanish()()
+	n.holdPastKeepLocal()
+	return nil
+}
+
+// mistypeArchive runs the victim with another --archive for a while.
+func (n *Nemesis) mistypeArchive() error {
+	right := n.victim.flags
+	// It may never be ready.
+	end(syscall.SIGTERM, n.victim)
+	n.victim.flags = append(slices.Clone(right), "--archive="+bucket.Location+"s")
+	n.start(n.victim)
+	n.holdPastKeepLocal()
+	return n.restart(n.victim, func() { n.victim.flags = right })
 }

@@ -57,9 +57,14 @@ func (n *Nemesis) failDisks(how func(*hook.Conditions), nodes ...*Process) error
 	return nil
 }
 
+// empty kills a node, and takes its disk away.
+func (n *Nemesis) empty(p *Process) {
+	kill(p)
+	n.must(os.RemoveAll(p.dir))
+}
+
 func (n *Nemesis) wipe() error {
-	kill(n.victim)
-	n.must(os.RemoveAll(n.victim.dir))
+	n.empty(n.victim)
 	return n.holdAlone()
 }
 

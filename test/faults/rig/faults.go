@@ -181,6 +181,9 @@ func (n *Nemesis) replace() error {
 	return n.retire("replace?heir=" + heir.peer)
 }
 
+// DeadAfter is what to give as --dead-after.
+const DeadAfter = 10 * time.Second
+
 // stayDead has the cluster rebuild a dead node's copies unasked.
 func (n *Nemesis) stayDead() error {
 	if _, err := n.grow(); err != nil {

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -71,8 +72,17 @@ var faults = map[string]fault{
 	"slow-apply":           {2, (*Nemesis).slowApply},
 	"starve":               {2, (*Nemesis).starve},
 	"cut-edge":             {1, (*Nemesis).cutEdge},
-	"overload":             {1, overload(false)},
-	"overload-and-power":   {1, overload(true)},
+	"cut-edge-long":        {1, (*Nemesis).cutEdgeLong},
+	"cut-clients":          {1, (*Nemesis).cutClients},
+	"overload":             {1, overload(nil)},
+	"overload-and-power":   {1, overload((*Nemesis).blink)},
+	"overload-and-loss":    {1, overload((*Nemesis).loseLinksOrDisk)},
+	"advice-after-crash":   {1, (*Nemesis).adviceAfterCrash},
+	"advice-on-damage":     {2, (*Nemesis).adviceOnDamage},
+	"loss-in-move":         {2, (*Nemesis).lossInMove},
+	"growth-cut-off":       {1, (*Nemesis).growthCutOff},
+	"archive-vanishes":     {1, (*Nemesis).vanishArchive},
+	"archive-mistyped":     {1, (*Nemesis).mistypeArchive},
 	"vouch-beside-dead":    {1, (*Nemesis).vouchBesideDead},
 	"vouch-blackout":       {1, (*Nemesis).vouchBlackout},
 	"vouch-two-lost":       {1, (*Nemesis).vouchTwoLost},
@@ -96,7 +106,7 @@ func Names() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return faults[name].weight == 0 })
 }
 
-// Schedule draws count faults, in shuffled rounds that each hold all the named ones.
+// Schedule draws count faults, in shuffled rounds that each hold all the named ones. A count of 0 is one round.
 func Schedule(seed uint64, count int, names []string) (schedule []string, err error) {
 	var round []string
 	for _, name := range names {
@@ -105,6 +115,7 @@ func Schedule(seed uint64, count int, names []string) (schedule []string, err er
 		}
 		round = append(round, slices.Repeat([]string{name}, faults[name].weight)...)
 	}
+	count = cmp.Or(count, len(round))
 	for rng := rand.New(rand.NewPCG(seed, 0)); len(schedule) < count; schedule = append(schedule, round...) {
 		rng.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 	}
@@ -124,6 +135,8 @@ type Nemesis struct {
 	Record   *record.Writer
 	// CutOffClients parts all clients from the cluster while it is set.
 	CutOffClients *atomic.Bool
+	// StrandClients parts only some from their edge.
+	StrandClients *atomic.Bool
 	// OpenSurge registers a flood of reports and a large live room, and returns what plays them for so long.
 	OpenSurge func(ctx context.Context, rng *rand.Rand, floodFor, crowdFor time.Duration) (play func())
 	// Bucket is the cluster's archive, if it has one.

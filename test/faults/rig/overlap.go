@@ -38,8 +38,7 @@ func (n *Nemesis) relieve(p *Process) {
 func (n *Nemesis) overlap() error {
 	switch n.rng.IntN(3) {
 	case 0:
-		kill(n.victim)
-		n.must(os.RemoveAll(n.victim.dir))
+		n.empty(n.victim)
 	case 1:
 		n.set(func(c *hook.Conditions) { c.ClockAheadSeconds = n.clockError() }, n.victim)
 	}
@@ -56,8 +55,7 @@ func (n *Nemesis) overlap() error {
 
 // relapse cuts the power again and again, to a node that is fetching its data or to one that is giving it.
 func (n *Nemesis) relapse() error {
-	kill(n.victim)
-	n.must(os.RemoveAll(n.victim.dir))
+	n.empty(n.victim)
 	for range 3 {
 		n.start(n.Nodes...)
 		n.hold(200*time.Millisecond, 1500*time.Millisecond)

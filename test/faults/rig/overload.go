@@ -61,14 +61,10 @@ func (n *Nemesis) slowApply() error {
 	return nil
 }
 
-// overload has a flood and a crowd arrive while the nodes have a fraction of their CPU. If troubled, one of them also loses power halfway.
-func overload(troubled bool) func(*Nemesis) error {
-	return func(n *Nemesis) error {
-		if err := eventually(n.ctx, func() error {
-			s, err := n.placed(n.ctx, n.Nodes)
-			n.event.Fault.Shards = len(s.Shards)
-			return err
-		}); err != nil {
+// overload has a flood and a crowd arrive while the nodes have a fraction of their CPU. Any trouble begins halfway.
+func overload(trouble func(*Nemesis)) func(*Nemesis) error {
+	return func(n *Nemesis) (err error) {
+		if n.event.Fault.Shards, err = n.shards(); err != nil {
 			return err
 		}
 		play := n.OpenSurge(n.ctx, n.rng, overloadFor, overloadFor+crowdOutlasts)
@@ -77,10 +73,8 @@ func overload(troubled bool) func(*Nemesis) error {
 		defer crowd.Wait()
 		release := throttle(leastRun+time.Duration(n.rng.Int64N(int64(mostRun-leastRun))), n.Nodes...)
 		n.hold(overloadFor/2, overloadFor/2)
-		if troubled {
-			n.cutPower(n.victim)
-			n.hold(time.Second, 4*time.Second)
-			n.start(n.victim)
+		if trouble != nil {
+			trouble(n)
 		}
 		n.hold(overloadFor/2, overloadFor/2)
 		release()
@@ -88,4 +82,23 @@ func overload(troubled bool) func(*Nemesis) error {
 		n.hold(crowdOutlasts, crowdOutlasts)
 		return nil
 	}
+}
+
+// blink cuts the victim's power for some seconds.
+func (n *Nemesis) blink() {
+	n.cutPower(n.victim)
+	n.hold(time.Second, 4*time.Second)
+	n.start(n.victim)
+}
+
+// loseLinksOrDisk cuts the victim off for some seconds, or empties it.
+func (n *Nemesis) loseLinksOrDisk() {
+	if n.coin() {
+		n.part(n.victim, n.rest(n.victim)...)
+	} else {
+		n.empty(n.victim)
+	}
+	n.hold(2*time.Second, 6*time.Second)
+	n.set(healthy, n.all()...)
+	n.start(n.victim)
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/test/faults/record"
 )
 
@@ -44,6 +45,7 @@ func (n *Nemesis) rollingRestart() error {
 
 // upgrade gives one process after another the new binary, in any order. While both releases run, either may be killed or paused.
 func (n *Nemesis) upgrade() error {
+	n.event.Fault.Votes = !n.FirstRelease
 	processes := n.all()
 	n.rng.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
 	// The first also goes back to the old release for a while, as an operator in doubt would have it.
@@ -88,7 +90,7 @@ func (n *Nemesis) upgraded(p *Process) error {
 		Version int `json:"cluster_version"`
 	}
 	body, err := n.Call(n.ctx, http.MethodGet, p, "/v1/status")
-	if err = errors.Join(err, json.Unmarshal(body, &s)); err == nil && s.Version < 2 {
+	if err = errors.Join(err, json.Unmarshal(body, &s)); err == nil && s.Version < placement.LatestClusterVersion {
 		return fmt.Errorf("the cluster's version is still %d at %s", s.Version, p.Name)
 	}
 	return err

@@ -66,11 +66,10 @@ func (r *Rig) arguments(p *Process) []string {
 	if p.dir == "" {
 		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
 	}
-	if !p.old {
-		shared = append(shared, r.NewFlags...)
-	}
-	if r.Webhook != "" && !p.old {
-		shared = append(shared, "--webhook", r.Webhook)
+	if !p.old || !r.FirstRelease {
+		if shared = append(shared, r.NewFlags...); r.Webhook != "" {
+			shared = append(shared, "--webhook", r.Webhook)
+		}
 	}
 	return slices.Concat([]string{"node", "--data", p.dir, "--peer-address", p.peer}, shared, r.NodeFlags, p.flags)
 }

@@ -29,14 +29,16 @@ type Config struct {
 	Binary, Dir string
 	// OldBinary, if set, is an earlier release, which founds the cluster and runs until the fault Upgrade.
 	OldBinary string
+	// FirstRelease says that the OldBinary is of release 1.0.0, which has no archive, webhook, settings or votes.
+	FirstRelease bool
 	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
 	Port  int
 	Edges int
 	// Env goes into every process's environment.
 	EdgeFlags, NodeFlags, Env []string
-	// NewFlags are for nodes too, but unknown to the OldBinary.
+	// NewFlags are for nodes too, but unknown to release 1.0.0.
 	NewFlags []string
-	// Webhook, if set, is the URL to which nodes of this release post their incidents.
+	// Webhook, if set, is the URL to which nodes of later releases post their incidents.
 	Webhook string
 	// OnCrash hears of a process that ended without being told to.
 	OnCrash func(p *Process, why string)
@@ -73,6 +75,12 @@ func ReadKeys(path string) (Keys, error) {
 		keys[key.Role] = key.Secret
 	}
 	return keys, err
+}
+
+// IsFirstRelease reports whether a binary is of release 1.0.0. A build from source does not know its version, so this goes by its flags.
+func IsFirstRelease(ctx context.Context, binary string) (bool, error) {
+	help, err := exec.CommandContext(ctx, binary, "node", "--help").Output()
+	return !strings.Contains(string(help), "--archive"), err
 }
 
 // Start founds a cluster, and waits until it is whole. The caller must Stop it.

@@ -32,7 +32,8 @@ func (w *Workload) Finish(ctx context.Context) (drained bool) {
 		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "clients could not deliver all their reports"})
 		return false
 	}
-	w.Record.Add(&record.Event{Kind: record.Drained, Start: record.Now()})
+	drainedAt := time.Now()
+	w.Record.Add(&record.Event{Kind: record.Drained, Start: drainedAt.UnixMilli()})
 	w.eachRoom(func(r *room, turn int) error {
 		if slices.Contains(w.erased.all(), r) {
 			return w.audit(ctx, r, turn, len(w.URLs()), ended)
@@ -42,6 +43,9 @@ func (w *Workload) Finish(ctx context.Context) (drained bool) {
 		}
 		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
+	if w.auditRaces(ctx); w.raced {
+		sleep(ctx, time.Until(drainedAt.Add(record.RejudgedWithin)))
+	}
 	w.auditIncidents(ctx, ended)
 	return true
 }
@@ -62,7 +66,7 @@ func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls
 	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http, backup: backup}
 	w.eachRoom(func(r *room, turn int) error {
 		// An erasure reaches the archive, on which the backup rests. Such a room is refused until the erasure has been repeated.
-		if r.registered >= backup.Start || w.Archived && r.erasedAt > backup.Start {
+		if r.registered >= backup.Start || w.Archived && r.erasedAt.Load() > backup.Start {
 			return nil
 		}
 		return restored.audit(ctx, r, turn, 1, backup.Start)

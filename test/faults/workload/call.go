@@ -23,6 +23,10 @@ const (
 
 // call makes one request, and notes in e when and how it went. The caller records e.
 func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Duration, key, path string, body any, read func([]byte) error) {
+	call(ctx, w.http, e, patience, key, path, body, read)
+}
+
+func call(ctx context.Context, via *http.Client, e *record.Event, patience time.Duration, key, path string, body any, read func([]byte) error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	method, payload := http.MethodGet, []byte(nil)
@@ -34,7 +38,7 @@ func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Dura
 	request := must(http.NewRequestWithContext(ctx, method, e.Node+path, bytes.NewReader(payload)))
 	request.Header.Set("Authorization", "Bearer "+key)
 	e.Start = record.Now()
-	response, err := w.http.Do(request)
+	response, err := via.Do(request)
 	var answer []byte
 	if err == nil {
 		answer, err = io.ReadAll(response.Body)
@@ -116,7 +120,7 @@ func (w *Workload) register(ctx context.Context, turn int, r *room, sessions ...
 			return nil
 		})
 		if tokens == nil {
-			r.inDoubt.Store(true)
+			r.doubt(e)
 		}
 		return tokens != nil
 	})

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -50,6 +51,8 @@ type client struct {
 	turn   int
 	// current says that it sends the fields that release 1.0.0 did not have.
 	current bool
+	// oddity, if set, changes each of its reports into one that is valid, and that no real client would send.
+	oddity func(r *report.Report)
 
 	// firstEnd is the true end of seq 0.
 	firstEnd int64
@@ -171,7 +174,10 @@ func (c *client) stamped(seq int64, last bool) report.Report {
 // make records a new report.
 func (c *client) make(seq int64, last bool) report.Report {
 	r, e := c.stamped(seq, last), c.room.event(record.Made, "")
-	e.End, e.Session, e.Report, e.Unowed = c.firstEnd+seq*1000, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq)
+	if c.oddity != nil {
+		c.oddity(&r)
+	}
+	e.End, e.Session, e.Report, e.Unowed = r.T-c.skew, c.session.ID, must(json.Marshal(r)), slices.Contains(c.unsent, seq) || c.oddity != nil
 	c.Record.Add(e)
 	return r
 }
@@ -209,7 +215,7 @@ func (c *client) send(ctx context.Context, b batch) bool {
 }
 
 func (c *client) attempt(ctx context.Context, node string, b batch) *record.Event {
-	e := c.room.event(record.Post, node)
+	e := c.room.event(record.Post, cmp.Or(c.room.home, node))
 	if c.stream != nil {
 		e.Kind = record.Stream
 	}
@@ -222,16 +228,16 @@ func (c *client) attempt(ctx context.Context, node string, b batch) *record.Even
 // exchange sends a batch to e.Node, and records e.
 func (c *client) exchange(ctx context.Context, e *record.Event, b batch) *record.Event {
 	e.Session = c.session.ID
-	patience := reportPatience
+	patience, via := reportPatience, cmp.Or(c.room.via, c.http)
 	if c.room.crowd {
 		patience = crowdPatience
 	}
 	if c.stream != nil {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		c.stream.Send(ctx, c.http, e, c.token, b)
+		c.stream.Send(ctx, via, e, c.token, b)
 	} else {
-		c.call(ctx, e, patience, c.token, "/v1/reports", b, into(&e.Ack))
+		call(ctx, via, e, patience, c.token, "/v1/reports", b, into(&e.Ack))
 	}
 	if e.OK() {
 		c.recent = b.Reports

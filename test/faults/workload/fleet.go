@@ -27,31 +27,82 @@ const (
 type fleet struct {
 	relay string
 	rooms []*room
+	// lobby says that its other rooms receive nothing in their first span.
+	lobby bool
 }
 
 // openFleets takes turns among fleets that have late rooms, that lose a room to erasure, that began in the past, and that are on time.
 func (w *Workload) openFleets(ctx context.Context) {
 	rng := rand.New(rand.NewPCG(w.Seed, 1<<34))
 	for turn := 1; w.live.Err() == nil; turn++ {
-		f := &fleet{relay: fmt.Sprintf("%s%d-%d", fleetRelayPrefix, w.Seed, record.Now())}
 		start := (record.Now()/1000 + 2) * 1000 // so that the relay can wait for every first report
 		if turn%4 == 3 {
 			start -= backfill
 		}
-		for i := range fleetRooms {
-			r := &room{
-				id: fmt.Sprintf("faults-%d-call%c-%d", w.Seed, 'a'+i, record.Now()), seed: rng.Uint64(), size: 2 + i%5/4*4,
-				start: start, end: start + fleetLength, fleet: f, doomed: turn%4 == 2 && i == fleetRooms-1,
-			}
+		f := w.newFleet("", start, rng)
+		for i, r := range f.rooms {
+			r.doomed = turn%4 == 2 && i == fleetRooms-1
 			if turn%4 == 1 && i >= fleetRooms-lateRooms {
 				r.heldUntil = w.finalAt(r, relaySpan) + w.Lateness.Milliseconds()/2
 			}
-			f.rooms = append(f.rooms, r)
 		}
 		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
 		w.clients.Go(func() { w.playFleet(ctx, f, own) })
 		sleep(w.live, fleetEvery)
 	}
+}
+
+func (w *Workload) newFleet(kind string, start int64, rng *rand.Rand) *fleet {
+	f := &fleet{relay: fmt.Sprintf("%s%s%d-%d", fleetRelayPrefix, kind, w.Seed, record.Now())}
+	for i := range fleetRooms {
+		f.rooms = append(f.rooms, &room{
+			id: fmt.Sprintf("faults-%d-%scall%c-%d", w.Seed, kind, 'a'+i, record.Now()), seed: rng.Uint64(), size: 2 + i%5/4*4,
+			start: start, end: start + fleetLength, fleet: f,
+		})
+	}
+	return f
+}
+
+// quietFleet replays a fleet whose other rooms name the relay, list no stream yet, and deliver the rest within the allowance.
+// Meanwhile the first room, which has delivered all, is asked about the relay's fault.
+func (w *Workload) quietFleet(ctx context.Context, rng *rand.Rand) {
+	f := w.newFleet("quiet", (record.Now()-keynoteAge)/1000*1000, rng)
+	f.lobby = true
+	var clients []*client
+	for _, r := range f.rooms {
+		clients = append(clients, w.open(ctx, r, rng)...)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	var first, rest []parcel
+	for _, p := range backlogs(clients) {
+		kept := len(p.reports)
+		if p.room != f.rooms[0] {
+			kept = spanLength / 1000
+		}
+		first, rest = append(first, parcel{p.client, p.reports[:kept]}), append(rest, parcel{p.client, p.reports[kept:]})
+	}
+	askFor := func(length time.Duration) {
+		for began := time.Now(); time.Since(began) < length && sleep(w.live, 2*fleetTicketEvery); {
+			e := f.rooms[0].event(record.Ticket, w.node(rng.IntN(1000)))
+			e.Question, e.Awaits = f.rooms[0].question(1, relaySpan), true
+			w.agents.Go(func() { w.exactly(ctx, e) })
+		}
+	}
+	deliverAll(ctx, first)
+	askFor(w.Lateness / 2)
+	deliverAll(ctx, rest)
+	askFor(w.Lateness)
+	for _, r := range f.rooms {
+		w.replayed.add(r)
+	}
+	sleep(w.live, fleetEvery)
+}
+
+// quiet reports whether a room's viewers receive nothing yet in a second.
+func (f *fleet) quiet(r *room, second int64) bool {
+	return f.lobby && r != f.rooms[0] && second*1000 < r.start+spanLength
 }
 
 // finalAt is when a span's verdicts are final at the latest, if nothing pauses the allowance.

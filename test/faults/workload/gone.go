@@ -59,21 +59,22 @@ func (w *Workload) doomedRoom(ctx context.Context, rng *rand.Rand, rest time.Dur
 
 // eraseAmid makes the calls before, during and after an erasure of a participant's name, or else of the room.
 func (w *Workload) eraseAmid(ctx context.Context, r *room, participant string, calls []asking, rng *rand.Rand, rest time.Duration) {
-	path := "/v1/rooms/" + r.id
-	if participant != "" {
+	w.amid(ctx, calls, rng, rest, func(node string) bool { return settled(w.erase(ctx, node, r, participant, ticketPatience)) })
+}
+
+// erase makes one attempt at erasing a participant's name, or else the room.
+func (w *Workload) erase(ctx context.Context, node string, r *room, participant string, patience time.Duration) *record.Event {
+	e, path := r.event(record.Erase, node), "/v1/rooms/"+r.id
+	if e.Question.Participant = participant; participant != "" {
 		path += "/participants/" + participant + "/name"
 	}
-	w.amid(ctx, calls, rng, rest, func(node string) bool {
-		e := r.event(record.Erase, node)
-		e.Question.Participant = participant
-		if w.call(ctx, e, ticketPatience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
-			r.inDoubt.Store(true)
-		}
-		if participant == "" {
-			r.erasedAt = e.End
-		}
-		return settled(w.note(e))
-	})
+	if w.call(ctx, e, patience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
+		r.doubt(e)
+	}
+	if participant == "" {
+		r.erasedAt.Store(e.End)
+	}
+	return w.note(e)
 }
 
 // amid makes the calls, rests for up to so long, and makes them again during and after a change, which it tries until it is done.

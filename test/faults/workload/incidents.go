@@ -106,7 +106,7 @@ func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 	w.Record.Add(e)
 	w.eachRoom(func(r *room, turn int) error {
 		for _, i := range e.Incidents {
-			if i.Start < before && i.Status == "final" && i.Start >= r.start && r.life == 0 && r.erasedAt == 0 &&
+			if i.Start < before && i.Status == "final" && i.Start >= r.start && r.life == 0 && r.erasedAt.Load() == 0 &&
 				(i.Room == r.id && i.Side == "sender" || r.fleet != nil && r == r.fleet.rooms[0] && i.Culprit == r.fleet.relay) {
 				w.askAbout(ctx, r, i, turn)
 			}

@@ -16,7 +16,7 @@ const (
 
 // depart leaves the client to revisit.
 func (c *client) depart() {
-	if c.hangUp(); len(c.recent) > 0 && !c.room.doomed && !c.room.crowd {
+	if c.hangUp(); len(c.recent) > 0 && !c.room.doomed && !c.room.crowd && c.room.home == "" {
 		c.departed.add(c)
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
@@ -43,6 +46,9 @@ type room struct {
 	guest int
 	// fleet is set if its odd seats share their relay with other rooms.
 	fleet *fleet
+	// home, if set, is the only process at which its clients report, and via their way to it.
+	home string
+	via  *http.Client
 	// heldUntil, if set, is when its clients deliver all but their first span.
 	heldUntil int64
 	// doomed says that it may be erased once its clients have left, so that they must not come back.
@@ -54,10 +60,19 @@ type room struct {
 	// registered is when its first registration was acknowledged.
 	registered int64
 	// erasedAt is when its erasure was acknowledged, if it was.
-	erasedAt int64
+	erasedAt atomic.Int64
 	// inDoubt says that a registration or an erasure failed, and so may yet take effect at any time.
 	inDoubt atomic.Bool
-	issued  list[*record.Event]
+	// unanswered says that such a call may not even have reached the cluster yet.
+	unanswered atomic.Bool
+	issued     list[*record.Event]
+}
+
+// doubt notes a registration or an erasure that failed.
+func (r *room) doubt(e *record.Event) {
+	if r.inDoubt.Store(true); e.Status == 0 && !strings.Contains(e.Error, syscall.ECONNREFUSED.Error()) {
+		r.unanswered.Store(true)
+	}
 }
 
 func (r *room) event(kind record.Kind, node string) *record.Event {
@@ -211,6 +226,9 @@ func (r *room) measureLecture(seat int, second int64, rng *rand.Rand) report.Rep
 		video.Packets, video.FramesReceived, video.FramesDecoded = n(20), n(slideShowFrames), n(slideShowFrames)
 	} else if was, _ := r.frozen(seat, second-1); was {
 		video.Freezes, video.FreezeMs = n(1), n(3000)
+	}
+	if r.fleet != nil && r.fleet.quiet(r, second) {
+		return m
 	}
 	if m.Received = []report.Received{video, audio}; r.wide && !r.gallery {
 		r.vary(&m, seat, second-r.start/1000, rng)

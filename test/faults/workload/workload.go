@@ -61,8 +61,12 @@ type Workload struct {
 	Config
 	// CutOff parts all clients from the cluster while it is set.
 	CutOff atomic.Bool
+	// Stranded parts only the clients that have a home from it.
+	Stranded atomic.Bool
 
 	http *http.Client
+	// ctx is that of the clients' calls.
+	ctx context.Context
 	// began is a time before all rooms but the aging ones.
 	began string
 	// ended is when clients were told to send their last reports.
@@ -76,6 +80,9 @@ type Workload struct {
 
 	// rooms are those that were played live, replayed those that were delivered afterwards and still exist, and erased those that are gone for good.
 	rooms, replayed, erased list[*room]
+	// raced says that AddRaces was called, and races are its rooms in which a name was erased.
+	raced bool
+	races list[*race]
 	// departed are the clients that have delivered all.
 	departed list[*client]
 	// backup is set in a workload that looks at a cluster restored from it.
@@ -114,12 +121,7 @@ func Start(ctx context.Context, config Config) *Workload {
 	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)
-	w.http = &http.Client{Transport: &http.Transport{
-		TLSClientConfig: config.TLS, MaxIdleConnsPerHost: crowdSize,
-		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return link.Dial(ctx, addr, w.CutOff.Load, w.CutOff.Load)
-		},
-	}}
+	w.ctx, w.http = ctx, w.newHTTP(w.CutOff.Load)
 	for slot := range roomSizes {
 		w.clients.Go(func() { w.openRooms(ctx, slot) })
 	}
@@ -144,6 +146,14 @@ func Start(ctx context.Context, config Config) *Workload {
 		w.keepPlaying(ctx, 4, w.agingRoom)
 	}
 	return w
+}
+
+// newHTTP returns a client whose connections are silent while cut is true.
+func (w *Workload) newHTTP(cut func() bool) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: w.TLS, MaxIdleConnsPerHost: crowdSize,
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return link.Dial(ctx, addr, cut, cut) },
+	}}
 }
 
 // keepPlaying runs a script again and again, with a stream of random numbers of its own.
