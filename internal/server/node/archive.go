@@ -22,6 +22,9 @@ const DefaultKeepLocal = 24 * time.Hour
 // archiveWorkers is how many of a node's shards work on the archive at once.
 const archiveWorkers = 3
 
+// rollVersion is the cluster version from which every node signs the archive's roll.
+const rollVersion = 3
+
 // OpenArchive returns the archive that the configuration names, or nil. It makes no request.
 func (c *Config) OpenArchive() (*history.Archive, error) {
 	if c.Archive == "" {
@@ -47,9 +50,14 @@ func (c *Config) checkRestore(from *backup.File) error {
 }
 
 // tendArchive gives each of the node's shards its rounds. It does not wait for them, as a mount that hangs would keep the node from stopping.
-func tendArchive(ctx context.Context, host *membership.Host, archive *history.Archive) {
+func (n *Node) tendArchive(ctx context.Context, host *membership.Host) {
+	archive, address := n.archive, n.server.Addr()
+	if archive == nil {
+		return
+	}
+	archive.CallRoll(func(shard uint32) (uint32, []uint32) { return copiesOf(host, address, shard) })
 	workers := make(chan struct{}, archiveWorkers)
-	for archive != nil && sleep.For(ctx, archive.RoundEvery()) {
+	for sleep.For(ctx, archive.RoundEvery()) {
 		for id := range uint32(host.Route().Shards()) {
 			machine, current := host.Machine(id)
 			if !current {
@@ -66,6 +74,21 @@ func tendArchive(ctx context.Context, host *membership.Host, archive *history.Ar
 			}()
 		}
 	}
+}
+
+// copiesOf gives the nodes that are to sign a shard's roll, and the one at an address.
+func copiesOf(host *membership.Host, address string, shard uint32) (self uint32, nodes []uint32) {
+	m, _ := host.Route().Map()
+	if m.ClusterVersion() < rollVersion {
+		return 0, nil
+	}
+	if own := m.NodeAt(address); own != nil {
+		self = uint32(own.ID)
+	}
+	for _, member := range m.Group(shard).Members {
+		nodes = append(nodes, uint32(member.Node()))
+	}
+	return self, nodes
 }
 
 // CatchUp makes machines a multiraft.Incremental.

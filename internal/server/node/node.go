@@ -130,7 +130,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Route = host.Route()
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
-	n.running.Go(func() { tendArchive(background, host, n.archive) })
+	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
 	n.running.Go(func() { watchDisk(background, config.Dir) })
 	monitoring, err := n.monitoring(config)

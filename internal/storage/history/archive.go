@@ -40,6 +40,7 @@ var ErrArchive = errors.New("the archive did not give the blocks")
 type Archive struct {
 	objects   objectstore.Store
 	keepLocal time.Duration
+	copies    Copies
 
 	chunks  *ttlcache.Cache[place, []byte]
 	indexes *ttlcache.Cache[place, []stored]

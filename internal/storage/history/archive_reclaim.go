@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
 	"slices"
@@ -18,39 +19,22 @@ const deleteAfter = 15_000
 // expire deletes the packs whose blocks have all expired.
 func (a *Archiver) expire(ctx context.Context, now int64) error {
 	s, all := a.store, a.store.packs.Load()
-	gone, left := edit{}, map[uint64]int{}
-	for _, p := range all.byID {
-		left[p.cluster]++
-	}
-	var err error
+	gone, due, left := edit{}, map[uint64][]uint64{}, map[uint64]int{}
 	for _, id := range all.ids() {
 		p := all.byID[id]
-		if err != nil || p.due+deleteAfter > s.expired.Load() {
-			continue
+		if left[p.cluster]++; p.due+deleteAfter <= s.expired.Load() {
+			due[p.cluster] = append(due[p.cluster], id)
 		}
-		err = a.step(ctx, func(ctx context.Context) error {
-			key := s.packKey(p.cluster, id)
-			info, err := s.archive.objects.Stat(ctx, key)
-			// One of another size is not the pack that this copy knows, and may be in use.
-			if err == nil && info.Size == p.size {
-				// If another cluster owns it, it is that one's to delete. The record stays in case the folder is handed over.
-				if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
-					return err
-				}
-				if p.cluster != a.cluster && left[p.cluster] == 1 {
-					err = s.deleteAfterBackup(ctx, p.cluster, key)
-				}
-				if err == nil {
-					err = s.archive.objects.Delete(ctx, key)
-				}
+	}
+	var err error
+	for folder, ids := range due {
+		err = errors.Join(err, a.step(ctx, func(ctx context.Context) error {
+			done, err := a.expireIn(ctx, folder, ids, len(ids) == left[folder], now)
+			for _, id := range done {
+				gone[string(numberKey(packPrefix, id))] = nil
 			}
-			if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-				return err
-			}
-			gone[string(numberKey(packPrefix, id))] = nil
-			left[p.cluster]--
-			return nil
-		})
+			return err
+		}))
 	}
 	if len(gone) == 0 {
 		return err
@@ -59,9 +43,58 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 	return errors.Join(err, s.change(func() error { return s.apply(gone, s.Index(), nil) }), a.sweepExtents())
 }
 
+// expireIn deletes some packs of a folder, and returns those that need no more be remembered. With all, the catalog has no others there.
+func (a *Archiver) expireIn(ctx context.Context, folder uint64, ids []uint64, all bool, now int64) (done []uint64, failed error) {
+	s := a.store
+	owns, err := a.owners.claim(ctx, folder, now)
+	if errors.Is(err, errNoOwner) && all && folder != a.cluster {
+		// The operator has removed the inherited folder, unless the whole archive is away.
+		if _, err = a.owners.claim(ctx, a.cluster, now); err == nil {
+			return ids, nil
+		}
+	}
+	if err == nil && owns && all && folder != a.cluster {
+		err = s.deleteAfterBackup(ctx, folder, s.packKey(folder, ids[len(ids)-1]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// If another cluster owns them, they are that one's to delete. The records stay in case the folder is handed over.
+	strangers := map[uint64]bool{}
+	for i := 0; owns && failed == nil && i < len(ids); i++ {
+		if failed = s.deletePack(ctx, ids[i]); errors.Is(failed, errStranger) {
+			strangers[ids[i]], failed = true, nil // the copies that know it delete it
+		}
+	}
+	// Deleting from an empty mount point succeeds too.
+	listed, err := s.listFolder(ctx, folder, s.packKey(folder, ids[0]-1))
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(ids, func(id uint64) bool { return !strangers[id] && lists(listed, s.packKey(folder, id)) }), failed
+}
+
+func (s *Store) deletePack(ctx context.Context, id uint64) error {
+	p := s.packs.Load().byID[id]
+	info, err := s.archive.objects.Stat(ctx, s.packKey(p.cluster, id))
+	var known bool
+	if err == nil {
+		known, err = s.looksKnown(ctx, info, p)
+	}
+	if err == nil && !known {
+		err = s.recognise(ctx, id)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.archive.objects.Delete(ctx, info.Key)
+}
+
 // deleteAfterBackup deletes what follows the last pack of an inherited folder. The old cluster wrote it after the backup, so no catalog has it.
 func (s *Store) deleteAfterBackup(ctx context.Context, folder uint64, last string) error {
-	listed, err := s.archive.objects.List(ctx, s.folder(folder), last)
+	listed, err := s.listFolder(ctx, folder, last)
 	for _, object := range listed {
 		if err == nil && strings.HasSuffix(object.Key, packSuffix) {
 			err = s.archive.objects.Delete(ctx, object.Key)
@@ -95,22 +128,22 @@ func (a *Archiver) sweepExtents() error {
 // erase overwrites the extents of dropped lanes with zeros.
 func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	s, all := a.store, a.store.packs.Load()
-	byPack, err := s.unerased()
 	waited := a.status.Unerased > 0
-	a.status.Unerased = 0
-	for _, extents := range byPack {
-		a.status.Unerased += len(extents)
-	}
+	byPack, err := a.unerased()
 	if !leads && !waited {
 		return err // the leader has a round in which to do it
 	}
 	for _, id := range slices.Sorted(maps.Keys(byPack)) {
 		failed := a.step(ctx, func(ctx context.Context) error {
 			p, extents := all.byID[id], byPack[id]
-			if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns {
+			if owns, err := a.owners.claim(ctx, p.cluster, now); !owns {
 				return err
 			}
-			if err := s.blank(ctx, s.packKey(p.cluster, id), p.size, extents); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			err := s.blank(ctx, id, extents)
+			if errors.Is(err, objectstore.ErrNotFound) {
+				err = s.confirmLost(ctx, p.cluster, id)
+			}
+			if err != nil {
 				return err
 			}
 			e := edit{}
@@ -127,14 +160,17 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	return err
 }
 
-// unerased returns the extents that wait to be overwritten, by pack and in order of offset.
-func (s *Store) unerased() (byPack map[uint64][]extent, err error) {
+// unerased counts the extents that wait to be overwritten, and returns them by pack and in order of offset.
+func (a *Archiver) unerased() (byPack map[uint64][]extent, err error) {
+	s := a.store
+	a.status.Unerased = 0
 	dropped, err := s.catalog.droppedLanes()
 	byPack, all := map[uint64][]extent{}, s.packs.Load()
 	for _, lane := range slices.Sorted(maps.Keys(dropped)) {
 		err = errors.Join(err, s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
 			if _, known := all.byID[x.pack]; known && x.state == erased {
 				byPack[x.pack] = append(byPack[x.pack], x)
+				a.status.Unerased++
 			}
 			return nil
 		}))
@@ -143,26 +179,31 @@ func (s *Store) unerased() (byPack map[uint64][]extent, err error) {
 }
 
 // blank writes a pack again without the blocks of some extents, unless another copy has.
-func (s *Store) blank(ctx context.Context, key string, size int64, extents []extent) error {
-	// One that is larger is not the pack that this copy knows. The copies that know it erase it.
-	if info, err := s.archive.objects.Stat(ctx, key); err != nil || info.Size > size {
+func (s *Store) blank(ctx context.Context, id uint64, extents []extent) error {
+	p := s.packs.Load().byID[id]
+	info, err := s.archive.objects.Stat(ctx, s.packKey(p.cluster, id))
+	if err != nil {
 		return err
 	}
-	done := true
+	done, known := true, info.Size == p.size
 	for _, x := range extents {
 		// An extent is overwritten whole or not at all, so its start tells.
-		start, err := s.archive.objects.GetRange(ctx, key, x.offset, x.indexBytes+min(x.blockBytes, pageBytes))
+		start, err := s.archive.objects.GetRange(ctx, info.Key, x.offset, x.indexBytes+min(x.blockBytes, pageBytes))
 		if err != nil {
 			return err
 		}
-		done = done && isBlank(start[min(x.indexBytes, int64(len(start))):])
+		index := start[:min(x.indexBytes, int64(len(start)))]
+		done, known = done && isBlank(start[len(index):]), known && crc32.Checksum(index, castagnoli) == x.sum
 	}
-	if done {
-		return nil
+	if !known {
+		err = s.recognise(ctx, id)
+	}
+	if done || err != nil {
+		return err
 	}
 	patches := make([]patch, len(extents))
 	for i, x := range extents {
 		patches[i] = patch{x.offset + x.indexBytes, x.blockBytes, func(out io.Writer) error { return writeZeros(out, x.blockBytes) }}
 	}
-	return s.patchPack(ctx, key, size, patches)
+	return s.patchPack(ctx, info, p.size, patches)
 }

@@ -112,6 +112,7 @@ type replica struct {
 	shelf    *shelf
 	cluster  uint64
 	archiver *history.Archiver
+	copies   history.Copies
 }
 
 func (s *shelf) replica(t *testing.T) *replica {
@@ -133,6 +134,7 @@ func (s *shelf) restore(from *replica, cluster uint64) *replica {
 func (r *replica) open() {
 	opt := options(r.disk)
 	opt.Archive = history.NewArchive(r.shelf, keepLocal)
+	opt.Archive.CallRoll(r.copies)
 	var err error
 	r.Store, err = history.Open(dir, opt)
 	must(r.t, err)

@@ -24,7 +24,7 @@ const (
 
 // Archiver moves a store's blocks to the archive, and later has them expire or be erased there.
 //
-// A shard's copies agree on its packs through the archive alone. Each pack takes the next number, by a write that fails if
+// A shard's copies agree on its packs through the archive alone, and on the archive by its roll. Each pack takes the next number, by a write that fails if
 // the number is taken. Each copy reads every pack, and lets go of only those blocks that it has itself found there, twice:
 // when the pack is new, and just before they leave the disk. What it has lost by then is written again, and what it lacks goes into a later one.
 type Archiver struct {
@@ -64,7 +64,7 @@ type ArchiveStatus struct {
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
 	return &Archiver{
 		store: s, cluster: cluster, refills: map[uint64]int{},
-		owners: owners{store: s, cluster: cluster, claimed: map[uint64]int64{}, foreign: map[uint64]bool{}},
+		owners: owners{store: s, cluster: cluster, roll: roll{store: s, cluster: cluster}, foreign: map[uint64]bool{}},
 	}
 }
 
@@ -77,9 +77,16 @@ func (a *Archive) RoundEvery() time.Duration { return min(time.Minute, a.period(
 // Round does all that is due at a time of the log. What fails is tried again by the next round.
 func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveStatus, error) {
 	a.owners.leads = leads
-	err := a.step(ctx, func(ctx context.Context) error { return a.owners.renew(ctx, now) })
-	if err == nil {
+	var sure bool
+	err := a.step(ctx, func(ctx context.Context) (err error) {
+		sure, err = a.owners.renew(ctx, now)
+		return err
+	})
+	if sure {
 		err = errors.Join(a.fill(ctx, now, leads), a.erase(ctx, now, leads), a.expire(ctx, now), a.refill(ctx, now), a.survey(ctx, now))
+	} else {
+		_, uncounted := a.unerased()
+		err = errors.Join(err, uncounted)
 	}
 	a.status.Bytes, a.status.Overdue, a.status.Inherited = 0, 0, slices.Sorted(maps.Keys(a.owners.foreign))
 	for _, p := range a.store.packs.Load().byID {
@@ -120,7 +127,7 @@ func (a *Archiver) discover(ctx context.Context, now int64) error {
 	s := a.store
 	var listed []objectstore.Info
 	err := a.step(ctx, func(ctx context.Context) (err error) {
-		listed, err = s.archive.objects.List(ctx, s.folder(a.cluster), s.packKey(a.cluster, s.packs.Load().last))
+		listed, err = s.listFolder(ctx, a.cluster, s.packKey(a.cluster, s.packs.Load().last))
 		return err
 	})
 	var unmended error
@@ -232,11 +239,13 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 	s, all := a.store, a.store.packs.Load()
 	clusters, sizes := map[uint64]bool{}, map[string]int64{}
 	for _, p := range all.byID {
-		clusters[p.cluster] = true
+		if p.due > s.expired.Load() {
+			clusters[p.cluster] = true
+		}
 	}
 	for cluster := range maps.Keys(clusters) {
 		err := a.step(ctx, func(ctx context.Context) error {
-			listed, err := s.archive.objects.List(ctx, s.folder(cluster), "")
+			listed, err := s.listFolder(ctx, cluster, "")
 			for _, object := range listed {
 				sizes[object.Key] = object.Size
 			}

@@ -140,8 +140,18 @@ func (c *catalog) droppedLanes() (map[uint64]droppedLane, error) {
 // packs is a store's packs as of one edit. It is replaced, never changed.
 type packs struct {
 	byID map[uint64]pack
-	// last is the highest number that there has been.
-	last uint64
+	// last is the highest number that there has been, and lastBy the cluster that wrote that pack, or 0 if it is not known.
+	last, lastBy uint64
+}
+
+func lastPackValue(id, cluster uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, id), cluster)
+}
+
+func parseLastPack(value []byte) (id, cluster uint64) {
+	id, size := binary.Uvarint(value)
+	cluster, _ = binary.Uvarint(value[max(0, size):])
+	return id, cluster
 }
 
 var lastPackKey = []byte{lastPackPrefix}
@@ -154,7 +164,7 @@ func (c *catalog) loadPacks() (*packs, error) {
 	if err != nil {
 		return nil, err
 	}
-	all.last, _ = binary.Uvarint(last)
+	all.last, all.lastBy = parseLastPack(last)
 	return all, c.scan([]byte{packPrefix}, func(key, value []byte) error {
 		id, p, err := parsePack(key, value)
 		all.byID[id] = p
@@ -170,10 +180,10 @@ func (p *packs) after(e edit) *packs {
 			continue
 		}
 		if next == p {
-			next = &packs{maps.Clone(p.byID), p.last}
+			next = &packs{maps.Clone(p.byID), p.last, p.lastBy}
 		}
 		if key[0] == lastPackPrefix {
-			next.last, _ = binary.Uvarint(value)
+			next.last, next.lastBy = parseLastPack(value)
 		} else if id, edited, _ := parsePack([]byte(key), value); value == nil {
 			delete(next.byID, id)
 		} else {

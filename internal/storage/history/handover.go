@@ -20,7 +20,7 @@ func HandOver(ctx context.Context, objects objectstore.Store, folder, heir uint6
 	const readsAtOnce = 16
 	var reads errgroup.Group
 	reads.SetLimit(readsAtOnce)
-	versions := make([]string, maxShards)
+	versions, owners := make([]string, maxShards), make([]uint64, maxShards)
 	for shard := range maxShards {
 		reads.Go(func() error {
 			owner, since, version, err := readOwner(ctx, objects, ownerKey(folder, shard))
@@ -30,7 +30,7 @@ func HandOver(ctx context.Context, objects objectstore.Store, folder, heir uint6
 				return fmt.Errorf("cluster %016x owns these packs, and was running at %s, so nothing was changed; it must have been stopped for %d minutes",
 					owner, time.UnixMilli(since).UTC().Format(time.RFC3339), stoppedFor/60_000)
 			}
-			versions[shard] = version
+			versions[shard], owners[shard] = version, owner
 			return err
 		})
 	}
@@ -39,6 +39,10 @@ func HandOver(ctx context.Context, objects objectstore.Store, folder, heir uint6
 	}
 	for shard, version := range versions {
 		if version == objectstore.Absent {
+			continue
+		}
+		if owners[shard] == heir {
+			shards++ // writing it again would wipe out the sign that the heir runs
 			continue
 		}
 		// The heir writes the time. Until it has, a mistyped one can be corrected at once.

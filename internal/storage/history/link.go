@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,10 +18,16 @@ var errAhead = errors.New("the pack is ahead of this copy")
 type reading struct {
 	extents    []found
 	size       int64
+	version    string
 	lastCommit uint64
 	// damage is what is wrong with the pack, if anything. Unless complete, that has hidden some extents.
 	damage   error
 	complete bool
+}
+
+// isOf reports whether a reading is complete, and has the size and the head of a pack.
+func (r *reading) isOf(p pack) bool {
+	return r.complete && r.size == p.size && (r.lastCommit == p.lastCommit || p.lastCommit == 0)
 }
 
 // readPack reads all of a pack, with keep as in packReader.extents. It fails only if the archive does not answer, or with errAhead.
@@ -38,11 +43,13 @@ func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(foun
 			r.extents, err = in.extents(keep)
 		}
 	}
-	if r.size, r.complete = info.Size, err == nil; r.complete && slices.ContainsFunc(r.extents, func(f found) bool { return !f.sound && !f.blank }) {
+	if r.size, r.version, r.complete = info.Size, info.Version, err == nil; r.complete && slices.ContainsFunc(r.extents, func(f found) bool { return !f.sound && !f.blank }) {
 		err = errPack
 	}
-	if errors.Is(err, errPack) || errors.Is(err, objectstore.ErrNotFound) {
+	if errors.Is(err, errPack) {
 		r.damage, err = fmt.Errorf("%s: %w", key, err), nil
+	} else if errors.Is(err, objectstore.ErrNotFound) {
+		r.damage, err = fmt.Errorf("%s: %w", key, err), s.confirmLost(ctx, cluster, id)
 	}
 	return r, err
 }
@@ -54,7 +61,7 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 		if err != nil {
 			return err
 		}
-		e, p := edit{string(lastPackKey): binary.AppendUvarint(nil, id)}, pack{cluster: cluster, size: r.size, lastCommit: r.lastCommit, due: s.expired.Load(), linked: now}
+		e, p := edit{string(lastPackKey): lastPackValue(id, cluster)}, pack{cluster: cluster, size: r.size, lastCommit: r.lastCommit, due: s.expired.Load(), linked: now}
 		if !r.complete {
 			p.due = now + strayTime // another copy may have read more of it
 		}
@@ -176,7 +183,7 @@ func (s *Store) turnRemote(id uint64, r *reading) (leaving []found, err error) {
 			sound[f.lane] = f
 		}
 	}
-	if r.complete && r.size == s.packs.Load().byID[id].size {
+	if r.isOf(s.packs.Load().byID[id]) {
 		for i := 0; err == nil && i < len(r.extents); i++ {
 			err = s.catalog.eachExtent(r.extents[i].key(), visit)
 		}

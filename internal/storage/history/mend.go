@@ -24,7 +24,7 @@ func (s *Store) mendKey(cluster, id uint64) string {
 }
 
 func (a *Archiver) askToMend(ctx context.Context, id uint64) error {
-	err := a.store.archive.objects.Put(ctx, a.store.mendKey(a.cluster, id), objectstore.Absent, objectstore.Content{Body: strings.NewReader("")})
+	err := a.store.archive.objects.Put(ctx, a.store.mendKey(a.cluster, id), objectstore.Absent, objectstore.Content{Body: strings.NewReader(""), NeedsFolder: true})
 	if errors.Is(err, objectstore.ErrConflict) {
 		return nil
 	}
@@ -52,18 +52,22 @@ func (a *Archiver) mendAsAsked(ctx context.Context, id uint64, now int64) error 
 func (a *Archiver) check(ctx context.Context, id uint64, now int64) (reading, error) {
 	s, p := a.store, a.store.packs.Load().byID[id]
 	r, err := s.readPack(ctx, p.cluster, id, nil)
-	if err != nil || r.damage == nil && r.size == p.size {
+	if err != nil || r.damage == nil && r.isOf(p) {
 		return r, err
 	}
 	a.status.Damaged++
+	key := s.packKey(p.cluster, id)
+	if stranger, err := s.isStranger(id, &r); err != nil || stranger {
+		r.damage, r.complete = fmt.Errorf("%s is another pack than this copy knows by that name", key), false
+		return r, err
+	}
 	s.catalog.opt.Logger.Error("a pack of the archive is damaged, and is written again from this copy's blocks", "error", r.damage)
-	// One that has grown is not the pack that this copy knows.
-	if owns, err := a.owners.claim(ctx, p.cluster, now, false); !owns || r.size > p.size {
+	if owns, err := a.owners.claim(ctx, p.cluster, now); !owns {
 		return r, err
 	}
 	patches, err := s.mending(id)
 	if err == nil && len(patches) > 0 {
-		err = s.patchPack(ctx, s.packKey(p.cluster, id), p.size, patches)
+		err = s.patchPack(ctx, objectstore.Info{Key: key, Size: r.size, Version: r.version}, p.size, patches)
 	}
 	if err != nil && !errors.Is(err, objectstore.ErrConflict) { // or another copy has mended it
 		return r, err

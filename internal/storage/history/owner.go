@@ -6,25 +6,41 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/storage/objectstore"
 )
 
-// renewEvery, in ms, is how often an owner reads that it still is one, and shows that it runs.
-const renewEvery = 10 * 60_000
+const (
+	// renewEvery, in ms, is how often an owner shows that it runs.
+	renewEvery = 10 * 60_000
+	// followerRenewsAfter gives the leader time, as some stores are slow to settle between two writers. It is less than stoppedFor.
+	followerRenewsAfter = renewEvery * 3 / 2
+	// gatherRounds is how long a shard's copies are given to find each other in the archive before that is a failure.
+	gatherRounds = 4
+)
+
+var (
+	errNoOwner = errors.New("is missing, so this is not the archive that holds the shard's packs: check --archive, and that it is mounted")
+	errAlone   = errors.New("the shard's other copies do not use this archive, so nothing is written or freed: give every node the same --archive, and check that it is mounted")
+)
 
 // owners decides which cluster may delete and overwrite the packs of a folder. A cluster that was restored reads the packs of
 // the one that was backed up, and that one may still be running, or come back. So each folder has an object that names its owner,
 // and only HandOver changes whom.
+//
+// That object also tells the archive from an empty mount point. Either can change at any moment, so it is read anew for each step.
 type owners struct {
 	store   *Store
 	cluster uint64
-	// claimed is when this cluster last claimed each folder, by the cluster that the folder is named after.
-	claimed map[uint64]int64
+	roll    roll
 	// foreign has the folders that this round has found to be another cluster's.
 	foreign map[uint64]bool
-	checked bool
+	// unsureSince is when this copy began to wait for the others, or 0.
+	unsureSince int64
+	// writing says that the archive has been found fit, and that packs may have been written to it.
+	writing bool
 	leads   bool
 }
 
@@ -34,27 +50,71 @@ func (o *owners) key(folder uint64) string { return ownerKey(folder, o.store.sha
 
 func ownerKey(folder uint64, shard uint32) string { return shardFolder(folder, shard) + "/owner" }
 
-// renew keeps up the claims, and so checks that the archive is the one that has the store's packs.
-func (o *owners) renew(ctx context.Context, now int64) error {
+// renew keeps up the claims, and reports whether the archive is known to be the shard's. If not, a round must leave it alone.
+func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	clear(o.foreign)
-	folders := map[uint64]bool{}
-	for _, p := range o.store.packs.Load().byID {
-		if p.due > o.store.expired.Load() {
-			folders[p.cluster] = true
+	all, inherited := o.store.packs.Load(), map[uint64]bool{}
+	used := o.writing || all.lastBy == o.cluster
+	for _, p := range all.byID {
+		if p.cluster == o.cluster {
+			used = true
+		} else if p.due > o.store.expired.Load() {
+			inherited[p.cluster] = true
 		}
 	}
-	for folder := range folders {
-		if _, err := o.claim(ctx, folder, now, false); err != nil {
-			return err
+	for folder := range inherited {
+		if _, err := o.claim(ctx, folder, now); err != nil {
+			return false, err
 		}
 	}
-	return nil
+	owns, err := o.claim(ctx, o.cluster, now)
+	started := err == nil
+	if !started && (used || !errors.Is(err, errNoOwner)) {
+		return false, err
+	} else if started && !owns {
+		return false, o.handedOver()
+	}
+	if sure, err = o.roll.call(ctx, now, started); err != nil {
+		return false, err
+	}
+	o.unsureSince = cmp.Or(o.unsureSince, now)
+	overdue := now-o.unsureSince > gatherRounds*o.store.archive.RoundEvery().Milliseconds()
+	if sure && !started {
+		sure, err = o.start(ctx, now, overdue, len(inherited) > 0)
+	}
+	if sure {
+		o.unsureSince = 0
+	} else if overdue && err == nil {
+		err = errAlone
+	}
+	return sure, err
 }
 
-// prepare must come before a pack is written. It makes the cluster's own folder, and checks once that the archive is fit for use.
+// start makes the cluster's own folder, if this copy may. Without a roll, a follower's only evidence is the packs that it has inherited.
+func (o *owners) start(ctx context.Context, now int64, overdue, inherits bool) (started bool, err error) {
+	_, nodes := o.roll.copies()
+	if standsIn := len(nodes) > 0 && overdue || len(nodes) == 0 && inherits; !o.leads && !standsIn {
+		return false, nil
+	}
+	err = o.store.archive.objects.Put(ctx, o.key(o.cluster), objectstore.Absent, ownerContent(o.cluster, now))
+	if errors.Is(err, objectstore.ErrConflict) {
+		return o.claim(ctx, o.cluster, now)
+	}
+	return err == nil, err
+}
+
+// handedOver is why a cluster stops archiving if its own folder is another's: that one deletes the packs in it that it does not know.
+func (o *owners) handedOver() error {
+	return fmt.Errorf("%s was handed over to another cluster, so nothing is written or freed; if that was a mistake, stop that cluster and run: freezeframe hand-over ARCHIVE %016[2]x %016[2]x",
+		o.store.folder(o.cluster), o.cluster)
+}
+
+// prepare must come before a pack is written. It checks once that the archive is fit for use.
 func (o *owners) prepare(ctx context.Context, now int64) error {
-	if _, err := o.claim(ctx, o.cluster, now, true); err != nil || o.checked {
-		return err
+	if owns, err := o.claim(ctx, o.cluster, now); !owns {
+		return cmp.Or(err, o.handedOver())
+	} else if o.writing {
+		return nil
 	}
 	switch err := o.write(ctx, o.cluster, objectstore.Absent, now); {
 	case err == nil:
@@ -62,45 +122,62 @@ func (o *owners) prepare(ctx context.Context, now int64) error {
 	case !errors.Is(err, objectstore.ErrConflict):
 		return err
 	}
-	o.checked = true
+	o.writing = true
 	return nil
 }
 
 // claim reports whether this cluster owns a folder.
-func (o *owners) claim(ctx context.Context, folder uint64, now int64, create bool) (owns bool, err error) {
-	if since, claimed := o.claimed[folder]; claimed && now < since+renewEvery {
-		return true, nil
-	} else if o.foreign[folder] {
+func (o *owners) claim(ctx context.Context, folder uint64, now int64) (owns bool, err error) {
+	if o.foreign[folder] {
 		return false, nil
 	}
-	owner, since, version, err := readOwner(ctx, o.store.archive.objects, o.key(folder))
-	switch {
-	case err == nil:
-	case !errors.Is(err, objectstore.ErrNotFound):
-		return false, err
-	case !create:
-		return false, fmt.Errorf("%s is missing, so this is not the archive that holds the shard's packs: check --archive, and that it is mounted", o.key(folder))
-	}
-	// A folder that names nobody belongs to the cluster that it is named after.
-	if cmp.Or(owner, folder) != o.cluster {
-		o.foreign[folder] = true
-		return false, nil
-	}
-	// A follower gives the leader time, as some stores are slow to settle between two writers.
-	if age := now - since; owner != o.cluster || age >= renewEvery && o.leads || age >= 3*renewEvery {
-		if err := o.write(ctx, folder, version, now); errors.Is(err, objectstore.ErrConflict) {
-			return false, nil // most likely another copy of this shard; the next call reads who it was
+	for renewed := false; ; renewed = true {
+		owner, since, version, err := readOwner(ctx, o.store.archive.objects, o.key(folder))
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return false, fmt.Errorf("%s %w", o.key(folder), errNoOwner)
 		} else if err != nil {
 			return false, err
 		}
-		since = now
+		// A folder that names nobody belongs to the cluster that it is named after.
+		if cmp.Or(owner, folder) != o.cluster {
+			o.foreign[folder] = true
+			return false, nil
+		}
+		age := now - since
+		if due := owner != o.cluster || age >= renewEvery && o.leads || age >= followerRenewsAfter; !due || renewed {
+			return true, nil
+		}
+		// A conflict is most likely with another copy of this shard. The second reading tells.
+		if err := o.write(ctx, folder, version, now); !errors.Is(err, objectstore.ErrConflict) {
+			return err == nil, err
+		}
 	}
-	o.claimed[folder] = since
-	return true, nil
 }
 
 func (o *owners) write(ctx context.Context, folder uint64, version string, now int64) error {
 	return writeOwner(ctx, o.store.archive.objects, o.key(folder), version, o.cluster, now)
+}
+
+// listFolder lists a folder's objects after a key. An empty mount point lacks the owner, so what this listing lacks is truly absent.
+func (s *Store) listFolder(ctx context.Context, folder uint64, after string) ([]objectstore.Info, error) {
+	listed, err := s.archive.objects.List(ctx, s.folder(folder), after)
+	if owner := ownerKey(folder, s.shard); err == nil && !lists(listed, owner) {
+		return nil, fmt.Errorf("%s %w", owner, errNoOwner)
+	}
+	return listed, err
+}
+
+func lists(listed []objectstore.Info, key string) bool {
+	return slices.ContainsFunc(listed, func(object objectstore.Info) bool { return object.Key == key })
+}
+
+// confirmLost fails unless a pack that was not found is absent from the shard's own archive.
+func (s *Store) confirmLost(ctx context.Context, folder, id uint64) error {
+	listed, err := s.listFolder(ctx, folder, s.packKey(folder, id-1))
+	if key := s.packKey(folder, id); err == nil && lists(listed, key) {
+		return fmt.Errorf("the archive lists %s, but does not give it", key)
+	}
+	return err
 }
 
 // readOwner returns the owner 0 for an object that is damaged.
@@ -117,7 +194,13 @@ func readOwner(ctx context.Context, objects objectstore.Store, key string) (owne
 	return owner, since, info.Version, err
 }
 
+func ownerContent(owner uint64, at int64) objectstore.Content {
+	text := fmt.Sprintf(ownerFormat, owner, at)
+	return objectstore.Content{Size: int64(len(text)), Body: strings.NewReader(text)}
+}
+
 func writeOwner(ctx context.Context, objects objectstore.Store, key, version string, owner uint64, since int64) error {
-	text := fmt.Sprintf(ownerFormat, owner, since)
-	return objects.Put(ctx, key, version, objectstore.Content{Size: int64(len(text)), Body: strings.NewReader(text)})
+	content := ownerContent(owner, since)
+	content.NeedsFolder = true
+	return objects.Put(ctx, key, version, content)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5" //nolint:gosec // it is what S3 checks an upload by
 	"errors"
+	"fmt"
 	"io"
 
 	"example.com/freezeframe/internal/storage/objectstore"
@@ -16,27 +17,36 @@ type patch struct {
 	write        func(io.Writer) error
 }
 
-// patchPack writes a pack of a size again with some parts replaced, which are in order. Nothing else in it moves, so every copy and
-// backup still fits it. What the archive has lost of it is taken as zeros.
+// patchPack writes a pack again with some parts replaced, which are in order. Nothing else in it moves, so every copy and
+// backup still fits it. What the archive has lost of its size is taken as zeros. It fails with objectstore.ErrConflict unless
+// the pack is still the one that the caller has seen and recognised.
 //
 // The archive may have the only copy of the rest. So that is read twice, and the pack is replaced only if both readings are the same.
-func (s *Store) patchPack(ctx context.Context, key string, size int64, patches []patch) error {
-	version, sum := objectstore.Absent, md5.New() //nolint:gosec // as above
+func (s *Store) patchPack(ctx context.Context, seen objectstore.Info, size int64, patches []patch) error {
+	size = max(size, seen.Size)
 	produce := func(out io.Writer) error {
-		info, old, err := s.archive.objects.Get(ctx, key)
-		if errors.Is(err, objectstore.ErrNotFound) {
+		info, old, err := s.archive.objects.Get(ctx, seen.Key)
+		if errors.Is(err, objectstore.ErrNotFound) && seen.Size == 0 {
 			old = io.NopCloser(new(bytes.Reader))
 		} else if err != nil {
 			return err
 		}
 		defer old.Close()
-		version = info.Version
-		return applyPatches(out, old, min(size, info.Size), size, patches)
+		switch {
+		case info.Version != seen.Version:
+			return objectstore.ErrConflict
+		case info.Size != seen.Size:
+			return fmt.Errorf("the archive gives both %d and %d bytes as the size of %s", seen.Size, info.Size, seen.Key)
+		case info.Size > 0 && info.Version == objectstore.Absent:
+			return fmt.Errorf("the archive gives no ETag for %s, so it cannot be replaced safely", seen.Key)
+		}
+		return applyPatches(out, old, info.Size, size, patches)
 	}
+	sum := md5.New() //nolint:gosec // as above
 	if err := produce(sum); err != nil {
 		return err
 	}
-	return s.put(ctx, key, version, objectstore.Content{Size: size, MD5: sum.Sum(nil)}, produce)
+	return s.put(ctx, seen.Key, seen.Version, objectstore.Content{Size: size, MD5: sum.Sum(nil)}, produce)
 }
 
 func applyPatches(out io.Writer, old io.Reader, oldSize, size int64, patches []patch) error {
@@ -77,7 +87,7 @@ func (s *Store) put(ctx context.Context, key, version string, content objectstor
 		_ = w.CloseWithError(err)
 		written <- err
 	}()
-	content.Body = r
+	content.Body, content.NeedsFolder = r, true
 	err := s.archive.objects.Put(ctx, key, version, content)
 	_ = r.Close()
 	if cause := <-written; cause != nil && !errors.Is(cause, io.ErrClosedPipe) {

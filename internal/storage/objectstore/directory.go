@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/durable"
 )
 
@@ -22,6 +23,9 @@ const (
 	uploadPrefix = ".upload-"
 	// abandonedAfter is how long such a file has been left alone when List removes it.
 	abandonedAfter = time.Hour
+	// A folder has one lock, so its holder may be replacing another object. It is held only for a rename.
+	lockTries = 100
+	lockPause = 10 * time.Millisecond
 )
 
 // directory keeps each object as a file. Its calls cannot be cancelled.
@@ -43,8 +47,10 @@ func notFound(err error) error {
 func (d directory) Put(ctx context.Context, key, version string, content Content) error {
 	target := d.path(key)
 	folder := filepath.Dir(target)
-	if err := durable.MakeDir(vfs.Default, folder); err != nil {
-		return err
+	if !content.NeedsFolder {
+		if err := durable.MakeDir(vfs.Default, folder); err != nil {
+			return err
+		}
 	}
 	file, err := os.CreateTemp(folder, uploadPrefix)
 	if err != nil {
@@ -71,7 +77,11 @@ func (d directory) Put(ctx context.Context, key, version string, content Content
 
 // replace renames a file over an object, under a lock that other processes and machines respect too.
 func (d directory) replace(ctx context.Context, key, version, with string) error {
-	lock, err := vfs.Default.Lock(filepath.Join(filepath.Dir(d.path(key)), ".lock"))
+	path := filepath.Join(filepath.Dir(d.path(key)), ".lock")
+	lock, err := vfs.Default.Lock(path)
+	for tries := 1; err != nil && tries < lockTries && sleep.For(ctx, lockPause); tries++ {
+		lock, err = vfs.Default.Lock(path)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}
@@ -142,8 +152,11 @@ func (d directory) List(_ context.Context, folder, after string) (objects []Info
 }
 
 func (d directory) Delete(_ context.Context, key string) error {
-	if err := os.Remove(d.path(key)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(d.path(key)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return nil
+	// A pack that came back after a power cut would be in no catalog, and never expire.
+	return durable.SyncDir(vfs.Default, filepath.Dir(d.path(key)))
 }

@@ -37,6 +37,8 @@ type Content struct {
 	Body io.Reader
 	// MD5, if it is set, is that of the body. Nothing is written if that has another.
 	MD5 []byte
+	// NeedsFolder has a store with folders refuse the write if the key's is missing, as it is when a mount is lost.
+	NeedsFolder bool
 }
 
 // reader returns the body. It fails before the last byte if the MD5 is wrong, so that no server has to check.

@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/server/node"
+)
+
+// The mount is gone for longer than blocks stay on the disks. Meanwhile one room is played, and another erased.
+func TestALostMountLosesNoReportAndNoErasure(t *testing.T) {
+	t.Parallel()
+	mounted, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
+	c := start(t, 3, node.Config{LaneSize: 4, SealEvery: 200 * time.Millisecond, Archive: "file://" + mounted, KeepLocal: time.Second})
+	// Its lanes are on every shard, so that each has used the archive.
+	doomed, kept := simulate(41, 20, 5*time.Minute, time.Hour), simulate(42, 4, time.Minute, time.Hour)
+	c.play(doomed)
+	c.archived()
+	stored := nonZeroBytes(mounted)
+
+	check(t, errors.Join(os.Rename(mounted, away), os.MkdirAll(mounted, 0o700)))
+	c.play(kept)
+	lines := must(c.export(kept.room))
+	check(t, errors.Join(c.nodes[0].Router.EraseRoom(c.ctx, doomed.room), c.nodes[0].Router.Backup(c.ctx, io.Discard)))
+	time.Sleep(4 * time.Second) // in which a wrong step could be taken
+	if written, _ := os.ReadDir(mounted); len(written) > 0 {
+		t.Errorf("%v was written to the bare mount point", written)
+	}
+
+	c.down() // which empties the caches
+	check(t, errors.Join(os.RemoveAll(mounted), os.Rename(away, mounted)))
+	c.up()
+	c.archived()
+	c.eventually("the erased room has left the archive", func() bool { return nonZeroBytes(mounted) < stored/2 })
+	if !slices.Equal(must(c.export(kept.room)), lines) {
+		t.Error("the room that was played meanwhile has changed")
+	}
+}
