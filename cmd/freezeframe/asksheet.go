@@ -65,7 +65,7 @@ func (s *sheetFlags) read(stdin io.Reader) (*bulk.Sheet, error) {
 }
 
 func (s *sheetFlags) ask(cmd *cobra.Command, cluster bulk.Asker, zone string) error {
-	opt := bulk.Options{Zone: zone, Dates: bulk.DateOrder(s.dates), Progress: showProgress(cmd.ErrOrStderr())}
+	opt := bulk.Options{Zone: zone, Dates: bulk.DateOrder(s.dates), Now: time.Now(), Progress: showProgress(cmd.ErrOrStderr())}
 	if s.dates != "" && opt.Dates != bulk.DayFirst && opt.Dates != bulk.MonthFirst {
 		return usagef("--dates must be dmy or mdy")
 	}

@@ -157,6 +157,9 @@ func (d *Service) settle(ctx context.Context, q *inquiry) (*subject, error) {
 		if len(outcomes) > 0 {
 			s, err := oneOf(outcomes, rank == ticketparse.Named)
 			// A number that is only mentioned gives way to a room that the person was in then.
+			if err == nil {
+				return d.unrivalled(ctx, q, s, outcomes)
+			}
 			if rank == ticketparse.Named || !apierr.Is(err, apierr.NotFound) {
 				return s, err
 			}
@@ -175,6 +178,24 @@ func (d *Service) settle(ctx context.Context, q *inquiry) (*subject, error) {
 		}
 	}
 	return s, err
+}
+
+// unrivalled returns the subject, unless the ticket mentions another room in which it fits as well.
+func (d *Service) unrivalled(ctx context.Context, q *inquiry, s *subject, outcomes []outcome) (*subject, error) {
+	for i := range q.ticket.Rivals {
+		rival := &q.ticket.Rivals[i]
+		if slices.ContainsFunc(outcomes, func(o outcome) bool { return o.subject != nil && o.subject.id == rival.Room }) {
+			continue
+		}
+		switch o, err := d.identify(ctx, q, rival); {
+		case apierr.Is(err, apierr.UnknownRoom), apierr.Is(err, apierr.Expired):
+		case err != nil:
+			return nil, err
+		case o.refused == nil:
+			return oneOf(append(outcomes, o), true)
+		}
+	}
+	return s, nil
 }
 
 // oneOf returns the subject of the one room that fits. If the ticket names them all as rooms, another that does not fit is still a doubt.

@@ -53,9 +53,11 @@ func labelledTickets(t testing.TB, pattern string) (tickets []labelledTicket) {
 	return tickets
 }
 
-func ticketsService(t testing.TB) *query.Service {
+func ticketsService(t testing.TB) *query.Service { return serviceOf(t, "testdata/tickets") }
+
+func serviceOf(t testing.TB, dir string) *query.Service {
 	t.Helper()
-	file, err := os.Open("testdata/tickets/recording.jsonl.gz")
+	file, err := os.Open(filepath.Join(dir, "recording.jsonl.gz"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,8 +92,18 @@ var retyped = map[string]func(string) string{
 }
 
 func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
+	expectNoMisreading(t, "testdata/tickets")
+}
+
+// Everybody is in several rooms at one time and on several days, so that their stays settle little.
+func TestNoTicketIsMisreadWhereStaysOverlap(t *testing.T) {
+	expectNoMisreading(t, "testdata/tickets/overlapping")
+}
+
+// expectNoMisreading asks the tickets of a folder about its recording, in each way of retyping them.
+func expectNoMisreading(t *testing.T, dir string) {
 	const spare = 15 * 60_000
-	service, tickets := ticketsService(t), labelledTickets(t, "testdata/tickets/*.jsonl")
+	service, tickets := serviceOf(t, dir), labelledTickets(t, filepath.Join(dir, "*.jsonl"))
 	for how, retype := range retyped {
 		var questions []string
 		for _, ticket := range tickets {
@@ -119,7 +131,7 @@ func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
 			}
 		}
 		t.Logf("%s: %d of %d need a question that they should not", how, len(questions), len(tickets))
-		if most := len(tickets) / 8; len(questions) > most || how == "as written" && len(questions) > most/2 {
+		if len(questions) > len(tickets)/8 || how == "as written" && len(questions) > len(tickets)/14 {
 			t.Errorf("%s, too many tickets need a question:\n%s", how, strings.Join(questions, "\n"))
 		}
 	}

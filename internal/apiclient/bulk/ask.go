@@ -22,6 +22,8 @@ const (
 	atOnce = 32
 	// tries of a row outlast a node's failure.
 	tries = 5
+	// clockSlack is how far ahead of this machine's a ticket desk's clock may be.
+	clockSlack = 10 * time.Minute
 )
 
 var answerColumns = []string{"verdict", "reply", "incident", "verdict_side", "verdict_culprit", "verdict_status", "verdict_reading", "verdict_problem"}
@@ -35,6 +37,8 @@ type Asker interface {
 type Options struct {
 	Zone  string
 	Dates DateOrder
+	// Now, if set, is the latest at which a ticket can have been written.
+	Now time.Time
 	// Progress is called, by one goroutine at a time, as each row ends.
 	Progress func(Tally)
 }
@@ -44,6 +48,9 @@ type Tally struct{ Rows, Answered, Unanswered int }
 
 // Ask gives each row its verdict, or the reason why it has none. After an error that ends the work, the sheet can still be written.
 func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tally, err error) {
+	if err := s.checkUnusedColumns(); err != nil {
+		return tally, err
+	}
 	if opt.Dates == "" {
 		if opt.Dates, err = s.dateOrder(); err != nil {
 			return tally, err
@@ -113,7 +120,13 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		if err != nil {
 			return t, err
 		}
+		if inUTC.MatchString(s.header[s.columns["at"]]) {
+			zone = time.UTC
+		}
 		at, err := parseTime(field("at"), opt.Dates, zone)
+		if err == nil && !opt.Now.IsZero() && at.After(opt.Now.Add(clockSlack)) {
+			err = fmt.Errorf("%q lies in the future: check the order of day and month (--dates) and the zone (--tz)", field("at"))
+		}
 		if err != nil {
 			return t, fmt.Errorf("%s: %w", s.header[s.columns["at"]], err)
 		}

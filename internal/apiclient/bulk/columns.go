@@ -3,6 +3,7 @@ package bulk
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,9 +16,12 @@ var headings = map[string][]string{
 	"participant": {"participant", "participantid"},
 	"name":        {"requester", "requestername", "customer", "customername", "contactname", "reporter", "fullname", "name"},
 	"room":        {"room", "roomid"},
-	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "datetimeopened", "timestamp", "date"},
-	"tz":          {"tz", "timezone", "requestertimezone"},
+	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "requested", "requestedat", "datetimeopened", "timestamp", "date"},
+	"tz":          {"tz", "timezone", "requestertimezone", "usertimezone", "customertimezone"},
 }
+
+// inUTC ends the heading of a column whose times are in UTC.
+var inUTC = regexp.MustCompile(`(?i)[ _(\[](?:UTC|GMT)[)\]]?\s*$`)
 
 // Fields lists what a column can hold.
 func Fields() []string { return slices.Sorted(maps.Keys(headings)) }
@@ -50,7 +54,9 @@ func findColumns(header []string, named map[string]string) columns {
 			known = []string{plain(heading)}
 		}
 		for _, heading := range known {
-			if i := slices.IndexFunc(header, func(h string) bool { return heading != "" && plain(h) == heading }); i >= 0 {
+			if i := slices.IndexFunc(header, func(h string) bool {
+				return heading != "" && (plain(h) == heading || plain(inUTC.ReplaceAllString(h, "")) == heading)
+			}); i >= 0 {
 				found[field] = i
 				break
 			}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -17,14 +18,21 @@ const (
 	MonthFirst DateOrder = "mdy"
 )
 
-var slashDate = regexp.MustCompile(`^(\d\d?)[/-](\d\d?)[/-]\d\d`)
+var (
+	slashDate  = regexp.MustCompile(`^(\d\d?)[/-](\d\d?)[/-]\d\d`)
+	dottedDate = regexp.MustCompile(`^(\d\d?)\.(\d\d?)\.\d\d`)
+)
 
 // dateOrder returns the order that the sheet's dates prove, or that none of them needs.
 func (s *Sheet) dateOrder() (DateOrder, error) {
 	var proved DateOrder
-	var doubt error
+	var doubt, dotted error
 	for i := range s.rows {
 		text := s.columns.of(&s.rows[i], "at")
+		// A spreadsheet that expects the day first rewrites those month-first dates that it can read, and leaves the others.
+		if parts := dottedDate.FindStringSubmatch(text); parts != nil && dotted == nil {
+			dotted = fmt.Errorf("line %d: %q has the day first, but other dates have the month first; say which it is with --dates dmy or --dates mdy", s.rows[i].line, text)
+		}
 		parts := slashDate.FindStringSubmatch(text)
 		if parts == nil {
 			continue
@@ -45,6 +53,9 @@ func (s *Sheet) dateOrder() (DateOrder, error) {
 		}
 		proved = shown
 	}
+	if proved == MonthFirst && dotted != nil {
+		return "", dotted
+	}
 	if proved != "" {
 		return proved, nil
 	}
@@ -55,13 +66,18 @@ func (s *Sheet) dateOrder() (DateOrder, error) {
 var serialEpoch = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
 
 var (
-	dateLayouts  = []string{"2006-1-2", "2006/1/2", "2.1.2006", "2.1.06", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2/Jan/06", "2-Jan-06", "2-Jan-2006", "Mon 2 Jan 2006"}
-	orderLayouts = map[DateOrder][]string{DayFirst: {"2/1/2006", "2/1/06", "2-1-2006"}, MonthFirst: {"1/2/2006", "1/2/06", "1-2-2006"}}
+	dateLayouts  = []string{"2006-1-2", "2006/1/2", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2/Jan/06", "2-Jan-06", "2-Jan-2006", "Mon 2 Jan 2006"}
+	orderLayouts = map[DateOrder][]string{
+		DayFirst:   {"2/1/2006", "2/1/06", "2-1-2006", "2.1.2006", "2.1.06"},
+		MonthFirst: {"1/2/2006", "1/2/06", "1-2-2006", "1.2.2006", "1.2.06"},
+	}
 	clockLayouts = []string{"15:04", "15:04:05", "3:04 PM", "3:04:05 PM", "3:04PM"}
 	zoneLayouts  = []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07"}
 	isoT         = regexp.MustCompile(`(\d)T(\d)`)
 	utcName      = regexp.MustCompile(` (UTC|GMT)$`)
 )
+
+var errNoClock = errors.New("no time of day")
 
 // parseTime reads when a ticket was written. A time that names no offset is in zone.
 func parseTime(text string, order DateOrder, zone *time.Location) (time.Time, error) {
@@ -80,13 +96,19 @@ func parseTime(text string, order DateOrder, zone *time.Location) (time.Time, er
 	for _, dates := range [][]string{dateLayouts, orderLayouts[order]} {
 		for _, date := range dates {
 			if _, err := time.Parse(date, tidy); err == nil {
-				return time.Time{}, fmt.Errorf("%q has no time of day", text)
+				return time.Time{}, fmt.Errorf("%q has %w", text, errNoClock)
 			}
 			for _, clock := range clockLayouts {
 				for _, offset := range zoneLayouts {
-					if at, err := time.ParseInLocation(date+" "+clock+offset, tidy, zone); err == nil {
-						return at, nil
+					at, err := time.ParseInLocation(date+" "+clock+offset, tidy, zone)
+					if err != nil {
+						continue
 					}
+					// Exports fill a bare date up with zeros.
+					if at.Format(time.TimeOnly) == "00:00:00" {
+						return time.Time{}, fmt.Errorf("%q seems to have %w", text, errNoClock)
+					}
+					return at, nil
 				}
 			}
 		}

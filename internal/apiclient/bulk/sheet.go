@@ -31,6 +31,8 @@ type Sheet struct {
 	header  []string
 	rows    []row
 	columns columns
+	// named has the fields whose columns the user chose, or left out.
+	named map[string]string
 
 	comma    rune
 	crlf     bool
@@ -67,7 +69,7 @@ func Read(in io.Reader, charset encoding.Encoding, named map[string]string) (*Sh
 			return nil, fmt.Errorf(`line %d is not UTF-8 text: save the sheet as "CSV UTF-8", or name its encoding, as in --encoding windows-1252`, n+1)
 		}
 	}
-	s := &Sheet{crlf: bytes.Contains(text, []byte("\r\n")), excelUTF: !bytes.Equal(raw, text)}
+	s := &Sheet{named: named, crlf: bytes.Contains(text, []byte("\r\n")), excelUTF: !bytes.Equal(raw, text)}
 	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	if err := s.findHeader(text, named); err != nil {
 		return nil, err

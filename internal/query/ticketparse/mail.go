@@ -48,6 +48,27 @@ var (
 	anyClock    = regexp.MustCompile(`\d[:h]\d\d`)
 )
 
+var (
+	subjectLine = regexp.MustCompile(`(?im)^[>* \t]*(?:` + subjectHeader + `|re|aw|fwd?|wg) ?:.*`)
+	// subjectNumber and bracketedNumber have the word before the number, if there is one, and the number.
+	subjectNumber   = regexp.MustCompile(`(\pL*)( ?[#\[] ?\d+\b)`)
+	bracketedNumber = regexp.MustCompile(`\[(\pL*)( ?# ?\d+)\]`)
+)
+
+// withoutDeskNumbers takes out the numbers that a help desk gives its tickets, which would pass for rooms: "[#7731]", "Re: #7731".
+func withoutDeskNumbers(text string) string {
+	drop := func(pattern *regexp.Regexp, text string) string {
+		return pattern.ReplaceAllStringFunc(text, func(found string) string {
+			parts := pattern.FindStringSubmatch(found)
+			if inAnyLanguage(keyOf(parts[1]), roomLabel, event, in) {
+				return found
+			}
+			return strings.Replace(found, parts[2], " ", 1)
+		})
+	}
+	return drop(bracketedNumber, subjectLine.ReplaceAllStringFunc(text, func(line string) string { return drop(subjectNumber, line) }))
+}
+
 // splitThread returns a ticket's messages, newest first.
 func splitThread(text string) []*message {
 	thread := []*message{{}}
@@ -63,10 +84,18 @@ func splitThread(text string) []*message {
 	}
 	lines, depths := unquote(text)
 	depth, passesOn := 0, false
+	noHeadersUntil := 0 // the end of some lines that look like headers and are no mail's
 	for i := 0; i < len(lines); i++ {
 		line := lines[i]
+		var block [][]string
+		if i >= noHeadersUntil {
+			var ofMail bool
+			if block, ofMail = headerBlock(lines[i:]); !ofMail {
+				block, noHeadersUntil = nil, i+len(block)
+			}
+		}
 		// A form may end with "From: Anna".
-		if block := headerBlock(lines[i:]); len(block) > 1 || len(block) == 1 && (i == 0 || i+1 < len(lines)) {
+		if len(block) > 1 || len(block) == 1 && (i == 0 || i+1 < len(lines)) {
 			m := open(passesOn)
 			for _, h := range block {
 				switch {
@@ -145,9 +174,9 @@ func unquote(text string) (lines []string, depths []int) {
 	return lines, depths
 }
 
-// headerBlock returns the mail headers that the lines begin with. A form also has "Date:", so one of them must name a sender,
+// headerBlock returns the headers that the lines begin with, and whether they are a mail's. A form also has "Date:", so one of them must name a sender,
 // or there must be a subject and another.
-func headerBlock(lines []string) (block [][]string) {
+func headerBlock(lines []string) (block [][]string, ofMail bool) {
 	var sender, subject bool
 	for _, line := range lines {
 		if !strings.Contains(line, ":") {
@@ -159,10 +188,7 @@ func headerBlock(lines []string) (block [][]string) {
 		}
 		block, sender, subject = append(block, h), sender || h[1] != "", subject || h[3] != ""
 	}
-	if sender || subject && len(block) > 1 {
-		return block
-	}
-	return nil
+	return block, sender || subject && len(block) > 1
 }
 
 // signatureMark is the line of dashes above a signature.

@@ -66,6 +66,14 @@ func (m *message) takeNamedRooms() (found []roomGuess) {
 	return found
 }
 
+// amendsRoom reports whether a message speaks of a room, and not of this one.
+func (m *message) amendsRoom(id string) bool {
+	return slices.ContainsFunc(m.tokens, func(t token) bool {
+		return (t.is(roomLabel) || t.key == "rooms" || t.key == "other room" || t.key == "another room") && !t.signature
+	}) &&
+		!slices.ContainsFunc(m.tokens, func(t token) bool { return strings.EqualFold(strings.TrimPrefix(t.chunk, "#"), id) })
+}
+
 // afterLabel returns where the id stands in "room number is #12".
 func (m *message) afterLabel(i int) int {
 	for i++; m.token(i).pause <= colon && (m.token(i).is(idLabel) || m.token(i).text == "#"); {

@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -29,11 +30,37 @@ func (m *message) otherOccasion(o *option) string {
 		}
 	}
 	for _, d := range stated {
-		if c := m.clauseOf(d.extent); c != m.clauseOf(o.extent) && !m.onlyDay(d, near) {
+		if word := m.compares(d, o); word != "" {
+			return word
+		}
+		if c := m.clauseOf(d.extent); c != m.clauseOf(o.extent) && !m.onlyDay(d, near && d.first < o.first) {
 			if word := m.strayWithDay(c, o); word != "" {
 				return word
 			}
 		}
+	}
+	return ""
+}
+
+// compares returns a word by which a day may be that of something else: "same as on Saturday", "first on Monday, and now again".
+func (m *message) compares(d *day, o *option) string {
+	if slices.Equal(d.back, []int{0}) {
+		return ""
+	}
+	for i := d.first - 1; i >= d.first-3 && m.token(i).clause == m.tokens[d.first].clause; i-- {
+		if key := m.tokens[i].key; key == "as" || key == "like" || key == "than" || strings.HasSuffix(key, " as") || strings.HasSuffix(key, " like") {
+			return m.tokens[i].text
+		}
+	}
+	if c := m.clauseOf(d.extent); c != m.clauseOf(o.extent) && m.tellsOfNow(c) && m.troubleIn(c) < 0 && !m.hasRoom(c) && !m.bare(c) {
+		return m.quote(c)
+	}
+	// "Friday's homework"
+	if follows := m.next(d.end); m.tokens[d.end-1].owns && follows.unknown() && !m.hasRoom(extent{d.end, min(d.end+3, len(m.tokens))}) && !m.modifies(d.end, o) {
+		return follows.text
+	}
+	if t := m.find(again); t != nil && m.clauseOf(d.extent) != m.clauseOf(o.extent) && !m.hasKind(m.clauseOf(d.extent), again) {
+		return t.text
 	}
 	return ""
 }
@@ -122,10 +149,17 @@ func (m *message) ofCalendar(i int) bool {
 	return t.meaning[later] < 0 || t.is(ago) && t.key != "back"
 }
 
-// onlyDay reports whether a day is the trouble's whatever its clause tells of: there is no other, and it is a meeting's or is in the time's sentence.
+// onlyDay reports whether a day is the trouble's whatever its clause tells of: there is no other, and it is a meeting's or leads up to the time in its sentence.
 func (m *message) onlyDay(d *day, near bool) bool {
 	return (m.next(d.end).is(event) || near && !m.prev(d.first-1).is(says, reports)) &&
 		!slices.ContainsFunc(m.days, func(other *day) bool { return !other.orName && !other.sameAs(d) })
+}
+
+// tellsOfNow reports whether a clause is in the present tense, so that its day may be one to come: "my exam is on Friday".
+func (m *message) tellsOfNow(c extent) bool {
+	return slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
+		return slices.Contains([]string{"is", "are", "have", "has", "will", "need"}, t.key) || strings.HasPrefix(t.key, "i have")
+	})
 }
 
 // strayWithDay returns a word by which the clause that gives the day tells of something else than the trouble or the meeting.

@@ -165,7 +165,12 @@ func (s *scene) somebody(i int) bool {
 	known := t.is(relation, others) && t.pause != colon && s.token(i+1).pause != colon || t.is(person) && lead.is(article, again, writer, third)
 	lower := t.unknown() && (small(t.text) || !s.cased) && !s.foreign
 	// Only people lose the picture, or cannot hear.
-	if follows.is(loses) && follows.is(trouble, fails) && (lower && (s.cased || lead.is(determiner)) || t.key == "team") {
+	role := t.is(presenter) && !t.is(grammar) && lead.is(determiner) && lead.is(writer, third)
+	if follows.is(loses) && follows.is(trouble, fails) && (lower && (s.cased || lead.is(determiner)) || t.key == "team" || role || t.unknown() && lead.is(determiner)) {
+		return true
+	}
+	// "For our CEO", and "the VP's screen"
+	if role && s.prev(i-1).is(forWord) || t.unknown() && t.owns && lead.is(determiner) && (follows.key == "screen" || follows.key == "connection") {
 		return true
 	}
 	// Any noun may be a person: "my apprentice", "a delegate says".

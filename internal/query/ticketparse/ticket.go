@@ -24,7 +24,7 @@ import (
 const (
 	// MaxBytes bounds a ticket's text.
 	MaxBytes = 32 << 10
-	// maxRooms bounds the rooms that one ticket may make the service look up.
+	// maxRooms bounds the rooms that one ticket may make the service look up, and again their rivals.
 	maxRooms = 10
 	// maxMentions bounds the times, and the days, of one message, as each is compared with each.
 	maxMentions = 40
@@ -36,6 +36,8 @@ const (
 type Ticket struct {
 	// Readings has one entry for each id that may be the room, likeliest first.
 	Readings []Reading
+	// Rivals has the ids that the writer may mean as well. If one fits beside the likeliest room, the agent must be asked.
+	Rivals []Reading
 	// Anywhere is the reading in which no word is a room.
 	Anywhere Reading
 	When     When
@@ -62,7 +64,7 @@ func Parse(typed string) (*Ticket, error) {
 	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
 		text = inJapanese.ReplaceAllString(text, " $1 $2")
 	}
-	thread := splitThread(text)
+	thread := splitThread(withoutDeskNumbers(text))
 	named := make([][]roomGuess, len(thread))
 	for i, m := range thread {
 		named[i] = m.takeNamedRooms()
@@ -91,13 +93,29 @@ func Parse(typed string) (*Ticket, error) {
 		own := slices.DeleteFunc(slices.Clone(guesses), func(g roomGuess) bool { return g.in != thread[source] || g.rank > Unlikely })
 		guesses = append(own[:min(len(own), maxRooms/2)], guesses...)
 	}
-	for _, g := range guesses {
-		known := slices.ContainsFunc(t.Readings, func(r Reading) bool { return r.Room == g.id })
-		if !known && len(t.Readings) < maxRooms && report.CheckID("room", g.id) == nil {
-			t.Readings = append(t.Readings, t.reading(g, thread, source))
-		}
+	t.Readings = t.readings(guesses, thread, source)
+
+	var rivals []roomGuess
+	for i, m := range thread[:source+1] {
+		rivals = append(rivals, slices.DeleteFunc(slices.Concat(named[i], m.unnamedRooms()), func(g roomGuess) bool { return g.rank > Unlikely })...)
+	}
+	slices.SortStableFunc(rivals, func(a, b roomGuess) int { return a.rank - b.rank })
+	t.Rivals = t.readings(rivals, thread, source)
+	if t.When.timeDoubt == "" && len(named[source]) > 0 && slices.ContainsFunc(thread[:source], func(m *message) bool { return m.amendsRoom(named[source][0].id) }) {
+		t.When.timeDoubt = "A newer mail may change the room of the mail that it quotes"
 	}
 	return t, nil
+}
+
+// readings returns those of the first guesses that can be ids, each once.
+func (t *Ticket) readings(guesses []roomGuess, thread []*message, source int) (found []Reading) {
+	for _, g := range guesses {
+		known := slices.ContainsFunc(found, func(r Reading) bool { return r.Room == g.id })
+		if !known && len(found) < maxRooms && report.CheckID("room", g.id) == nil {
+			found = append(found, t.reading(g, thread, source))
+		}
+	}
+	return found
 }
 
 var inJapanese = regexp.MustCompile(`([0-9][0-9:]*)(\p{Hiragana})`)

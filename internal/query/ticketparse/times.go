@@ -195,11 +195,10 @@ func (t *Times) spans(o *option, stays []clock.Span, anyDay bool) (found []Span,
 		if o.atJoin {
 			minutes = []int{0}
 		}
+		if len(o.days) > 0 && !anyDay && !o.atJoin {
+			minutes = o.pastMidnight()
+		}
 		for _, minutes := range minutes {
-			// "Saturday night" goes on past midnight.
-			if o.part == night && minutes < smallHours*60 && len(o.days) > 0 && !slices.Equal(o.days[0].back, []int{0}) && !anyDay && !o.atJoin {
-				minutes += 24 * 60
-			}
 			for _, d := range days {
 				times, fits := instants(d, minutes, zone), false
 				if o.atJoin {
@@ -215,6 +214,23 @@ func (t *Times) spans(o *option, stays []clock.Span, anyDay bool) (found []Span,
 		}
 	}
 	return found, consistent
+}
+
+// pastMidnight returns the minutes from the start of the option's day. "Saturday night" goes on past midnight, and so may any evening.
+func (o *option) pastMidnight() (all []int) {
+	for _, minutes := range o.minutes {
+		switch {
+		case minutes >= smallHours*60 || slices.Equal(o.days[0].back, []int{0}):
+			all = append(all, minutes)
+		case o.part == night:
+			all = append(all, minutes+24*60)
+		case o.stamped:
+			all = append(all, minutes)
+		default:
+			all = append(all, minutes, minutes+24*60)
+		}
+	}
+	return all
 }
 
 // around returns the span that a moment stands for if its clock, or the time that it counts from, is at.

@@ -68,6 +68,8 @@ const (
 	pauses = `,;!?()[]{}<>"“”„«»|。、،—–•·¿¡`
 	// edges count only at the ends of a word.
 	edges = `.:'‘’*~@/-…_=+`
+	// longestWord bounds, in bytes, how far each word's end is sought. It is twice the longest name.
+	longestWord = 512
 )
 
 var (
@@ -91,8 +93,12 @@ func tokenize(text string) (tokens []token) {
 			}
 			continue
 		}
-		word := text
-		if end := strings.IndexFunc(text, func(r rune) bool { return isBlank(r) || strings.ContainsRune(pauses, r) }); end >= 0 {
+		end := min(len(text), longestWord)
+		for end < len(text) && !utf8.RuneStart(text[end]) {
+			end++
+		}
+		word := text[:end]
+		if end := strings.IndexFunc(word, func(r rune) bool { return isBlank(r) || strings.ContainsRune(pauses, r) }); end >= 0 {
 			word = text[:end]
 		}
 		if strings.Contains(word, "/") && webAddress.MatchString(word) {

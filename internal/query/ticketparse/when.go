@@ -33,6 +33,8 @@ type option struct {
 	minutes []int
 	part    int
 	days    []*day
+	// stamped says that it is in digits, right beside a date in digits, and so on that very day.
+	stamped bool
 	// zones are those that it may be in. The agent's own is one of them unless the text gives this time's.
 	zones   []Zone
 	ownZone bool
@@ -116,6 +118,9 @@ func (m *message) option(o *moment) option {
 	}
 	found := option{moment: o, typed: m.quote(o.extent), days: m.daysOf(o), zones: base.zones}
 	found.left, found.right = m.beside(o.extent)
+	found.stamped = hasDigit(found.typed) && slices.ContainsFunc(found.days, func(d *day) bool {
+		return hasDigit(m.quote(d.extent)) && len(d.dates) > 0 && m.touches(d, &found)
+	})
 	if found.part = m.partOf(base, found.days); o.clock != nil {
 		found.minutes = o.clock.minutes(found.part)
 	}
@@ -263,15 +268,19 @@ func (d *day) sameAs(other *day) bool {
 // amends reports whether a message with no time of its own has any word for a time, a place or a mistake.
 func (m *message) amends() bool {
 	return len(m.zones)+len(m.hints) > 0 && !m.tokens[len(m.tokens)-1].signature || m.find(unit) != nil || m.find(correction, clockTalk, zoneTalk, later, livesIn) != nil ||
+		slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(retracts) && !t.is(grammar) && !t.signature }) ||
 		slices.ContainsFunc(m.moments, func(o *moment) bool { return o.shifted != 0 })
 }
+
+// mayAmend reports whether a day in a newer message may be meant for the mail that it quotes, whatever it is said to be of.
+func (m *message) mayAmend(d *day) bool { return !d.orName && !m.tokens[d.first].signature }
 
 // threadDoubt notices a newer message that speaks of another occasion, and an older one that has the day.
 func threadDoubt(thread []*message, source int, w *When) string {
 	for i, m := range thread {
 		days := m.daysOf(nil)
 		switch {
-		case i < source && (len(days) > 0 || m.find(trouble) != nil && m.find(again) != nil):
+		case i < source && (slices.ContainsFunc(m.days, m.mayAmend) || m.find(trouble, happens, event) != nil && m.find(again, just, too) != nil):
 			return "The newest mail gives no time, and may be about another one than the mail that it quotes"
 		case i > source && len(days) > 0 && len(w.options) > 0 && len(w.options[0].days) == 0 && !w.options[0].relative:
 			return fmt.Sprintf("%q, in a quoted mail, may or may not be the day of the trouble", m.quote(days[0].extent))

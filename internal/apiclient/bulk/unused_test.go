@@ -1,0 +1,67 @@
+package bulk
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
+
+// dating answers with a ticket's time of writing and its zone.
+type dating struct{}
+
+func (dating) AskTicket(_ context.Context, t apiclient.Ticket) (*verdict.Verdict, error) {
+	return &verdict.Verdict{Sentence: time.UnixMilli(t.At).UTC().Format("Jan 2 15:04 ") + t.Zone}, nil
+}
+
+func TestASheetsDatesAndZonesAreUsedOrAskedAbout(t *testing.T) {
+	file := func(name string) string {
+		text, err := os.ReadFile("testdata/" + name + ".csv")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	for _, test := range []struct {
+		sheet string
+		named map[string]string
+		dates DateOrder
+		want  string
+	}{
+		{sheet: file("heading-requested"), want: "Jan 3 08:12 Europe/Berlin|Jan 1 19:40 Europe/Berlin"},
+		{sheet: file("heading-created-at-utc"), want: "Jan 3 09:12 Europe/Berlin|Jan 1 20:40 Europe/Berlin"},
+		{sheet: file("heading-user-time-zone"), want: "Jan 4 08:12 America/New_York"},
+		{sheet: file("day-and-month-swapped"), want: "--dates mdy"},
+		{sheet: file("day-and-month-swapped"), dates: MonthFirst, want: "Jan 3 08:12 Europe/Berlin|Jan 2 19:40 Europe/Berlin|Dec 31 22:50"},
+		{sheet: file("date-with-zero-clock"), want: `no time of day|Created: "2027-01-02 00:00:00" seems to have no time of day`},
+		{sheet: "text,date\na,01.02.2027 20:40\n", want: "lies in the future"},
+		{sheet: "text,Eingang\na,3.1.2027 09:12\n", want: `--column "at=Eingang"`},
+		{sheet: "text,Created (EST)\na,1/13/2026 9:12 AM\n", want: `--column "at=Created (EST)"`},
+		{sheet: "text,Eingang\na,3.1.2027 09:12\n", named: map[string]string{"at": ""}, want: "Jan 1 00:00"},
+		{sheet: "text,created,Day of the call\na,2027-01-03 09:12,2027-01-02\n", want: `pass over it with --column "at=created"`},
+		{sheet: "id,text,created,Updated at\n1799090040,a,2027-01-03 09:12,2027-01-04 10:00\n", want: "Jan 3 08:12"},
+		{sheet: "text,Ort\na,Asia/Tokyo\n", want: `--column "tz=Ort"`},
+		{sheet: "text,Zeitzone\na,Eastern Time\n", want: `--column "tz=Zeitzone"`},
+	} {
+		s, err := Read(strings.NewReader(test.sheet), nil, test.named)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		if _, err = s.Ask(t.Context(), dating{}, Options{Zone: "Europe/Berlin", Dates: test.dates, Now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}); err != nil {
+			got = append(got, err.Error())
+		}
+		for _, r := range s.rows {
+			if r.answer != nil {
+				got = append(got, r.answer[0]+r.answer[len(r.answer)-1])
+			}
+		}
+		if !strings.Contains(strings.Join(got, "|"), test.want) {
+			t.Errorf("%q gave %q, want %q", test.sheet, got, test.want)
+		}
+	}
+}
