@@ -78,16 +78,13 @@ func listIncidents(cmd *cobra.Command, recordingPath string) error {
 		return err
 	}
 	found, err := rooms.Incidents(cmd.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})
-	if err != nil {
-		return err
-	}
 	lines := jsontext.NewEncoder(cmd.OutOrStdout())
 	for i := range found {
 		if err := json.MarshalEncode(lines, &found[i]); err != nil {
 			return err
 		}
 	}
-	return nil
+	return err
 }
 
 func diagnose(cmd *cobra.Command, recordingPath, ticketsPath string, opt query.Options) error {

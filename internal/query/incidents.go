@@ -5,11 +5,8 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
-	"example.com/freezeframe/internal/diagnosis/relayvote"
-	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
@@ -49,118 +46,93 @@ type Judgement struct {
 	Incidents []incident.Incident
 	// Closed says that the watermarks have passed all that was read.
 	Closed bool
+	// Read is what it rests on. A change to anything else cannot change it.
+	Read []incident.Evidence `cbor:",omitempty"`
+	// Continued says that a fault of an earlier slice reaches into this one.
+	Continued bool `cbor:",omitempty"`
+	// TooLarge says that some of the reports are more than can be judged, and so show no incident.
+	TooLarge bool `cbor:",omitempty"`
+}
+
+// inquest is the judging of one case, slice by slice.
+type inquest struct {
+	*Service
+	of incident.Case
+	// mayClose lets it start relays' watermarks.
+	mayClose bool
+	found    Judgement
+	// status is the least settled of all that it has read.
+	status verdict.Status
+	// hit has, by sender, some of the witnesses who lost them near the case's own slice.
+	hit   map[string][]verdict.Witness
+	votes *relayVotes
 }
 
 // JudgeCase works out a case's incidents. Unless it may close, it starts no relay's watermark.
-func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j Judgement, err error) {
+func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (_ Judgement, err error) {
 	defer panics.Panic("an incident", &err)
-	var status verdict.Status
-	judge := d.judgeSenders
-	if c.Room == "" {
-		judge = d.judgeRelay
+	q := &inquest{Service: d, of: c, mayClose: mayClose, status: verdict.Final, hit: map[string][]verdict.Witness{}}
+	incidents, err := q.follow(ctx)
+	if err != nil {
+		return Judgement{}, err
 	}
-	for span := c.Span(); ; span.To += span.Length() {
-		if j.Incidents, status, err = judge(ctx, c, span, mayClose); err != nil {
-			return j, err
-		}
-		// Both judges read further than this, so an incident that ends before it has really ended.
-		goesOn := func(i incident.Incident) bool { return i.End > span.To+incident.LullMs }
-		if span.Length() >= incident.LongestMs || !slices.ContainsFunc(j.Incidents, goesOn) {
-			break
+	for _, i := range incidents {
+		if shown, err := q.shownByWitnesses(ctx, &i); q.forgive(err) != nil {
+			return Judgement{}, err
+		} else if shown {
+			q.found.Incidents = append(q.found.Incidents, i)
 		}
 	}
-	j.Closed = status != verdict.Provisional
-	for at := range j.Incidents {
-		i := &j.Incidents[at]
-		if i.Status = status; !j.Closed && i.End+incident.LullMs+reportsLag > d.now().UnixMilli() {
+	q.found.Closed = q.status != verdict.Provisional
+	for at := range q.found.Incidents {
+		i := &q.found.Incidents[at]
+		if i.Status = q.status; !q.found.Closed && i.End+incident.LullMs+reportsLag > d.now().UnixMilli() {
 			i.Through, i.End = i.End, 0
 		}
 	}
-	return j, nil
+	return q.found, nil
 }
 
-func (d *Service) judgeRelay(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
-	reads := span.Widen(relayBaseline, 2*incident.LullMs)
-	want, until := relayvote.Want{Relay: c.Relay, Seconds: relayvote.SecondsOver(reads), Named: true}, reads.To+relayvote.GuardMs
-	votes, err := d.wholeVotes(ctx, &VotesQuestion{Wants: []relayvote.Want{want}, Until: until, Passive: !mayClose})
-	if err != nil {
-		return nil, "", err
-	}
-	if err := checkExpiry(votes.Expired, reads); err != nil {
-		return nil, "", err
-	}
-	evidence := votes.Evidence[0]
-	count := func(leaveOut func(relayvote.Tally) bool) *relayvote.Table {
-		return relayvote.Count(slices.DeleteFunc(slices.Clone(evidence.Tallies), leaveOut), want.Seconds)
-	}
-	status := verdict.Final
-	if evidence.Watermark < until {
-		status, want.Seconds.Next = verdict.Provisional, min(want.Seconds.Next, (d.now().UnixMilli()-reportsLag)/1000)
-	}
-	table := count(func(t relayvote.Tally) bool { return t.Erased })
-	incidents := incident.OfRelay(c, table)
-	changed := func(t relayvote.Tally) bool { return t.Late || t.Erased }
-	if status == verdict.Final && len(incidents) > 0 && slices.ContainsFunc(evidence.Tallies, changed) {
-		if !slices.Equal(incidents, incident.OfRelay(c, count(func(t relayvote.Tally) bool { return t.Late }))) {
-			status = verdict.Revised
+// follow judges the case's slice, and as many of its neighbours as it takes to know where its faults start and end.
+func (q *inquest) follow(ctx context.Context) (incidents []incident.Incident, err error) {
+	var parts incident.Parts
+	add := func(c incident.Case) {
+		var more incident.Parts
+		if c.Room == "" {
+			more, err = q.relayParts(ctx, c)
+		} else {
+			more, err = q.roomParts(ctx, c, func(i incident.Incident) bool { return i.Side == verdict.Sender })
 		}
+		parts = append(parts, more...)
+		incidents, q.found.Continued = parts.Incidents(q.of)
 	}
-	for _, id := range incident.LoneRooms(c, table) {
-		room, named := evidence.Names[id]
-		if !named {
-			continue // an export has only its counts
-		}
-		found, own, err := d.judgeRoom(ctx, incident.Case{Subject: incident.Subject{Room: room}, Slice: c.Slice}, span, mayClose, func(i *incident.Incident) bool {
-			return i.Side == verdict.Relay && i.Culprit == c.Relay
-		})
-		if err != nil && !apierr.Is(err, apierr.UnknownRoom) {
-			return nil, "", err
-		}
-		if own == verdict.Provisional || own == verdict.Revised && status == verdict.Final {
-			status = own
-		}
-		for _, i := range found {
-			if !slices.ContainsFunc(incidents, func(o incident.Incident) bool {
-				return o.Span().Widen(incident.LullMs, incident.LullMs).Overlaps(i.Span())
-			}) {
-				incidents = append(incidents, i)
-			}
-		}
+	if add(q.of); err == nil && parts.Touch(q.of.Span().From) {
+		add(q.of.Step(-1))
 	}
-	return incidents, status, nil
+	end := q.of.Step(incident.LongestMs / incident.SliceMs)
+	for next := q.of.Step(1); err == nil && next != end && incident.Parts(incidents).Touch(next.Span().From); next = next.Step(1) {
+		add(next)
+	}
+	return incidents, err
 }
 
-func (d *Service) judgeSenders(ctx context.Context, c incident.Case, span clock.Span, mayClose bool) ([]incident.Incident, verdict.Status, error) {
-	return d.judgeRoom(ctx, c, span, mayClose, func(i *incident.Incident) bool { return i.Side == verdict.Sender })
+// rest notes evidence that the judgement rests on, and how settled that is.
+func (q *inquest) rest(on incident.Evidence, status verdict.Status) {
+	if status == verdict.Provisional || q.status == verdict.Final {
+		q.status = status
+	}
+	if at := slices.IndexFunc(q.found.Read, func(e incident.Evidence) bool { return e.Subject == on.Subject }); at >= 0 {
+		q.found.Read[at].Span = q.found.Read[at].Span.Cover(on.Span)
+	} else {
+		q.found.Read = append(q.found.Read, on)
+	}
 }
 
-// judgeRoom returns those of a room's shared episodes that are wanted as incidents.
-func (d *Service) judgeRoom(
-	ctx context.Context, c incident.Case, span clock.Span, mayClose bool, wanted func(*incident.Incident) bool,
-) ([]incident.Incident, verdict.Status, error) {
-	room, err := d.openBounded(ctx, c.Room)
-	if err != nil {
-		return nil, "", err
+// forgive passes over a refusal of reports that are too many. They never become fewer, so asking again would not help.
+func (q *inquest) forgive(err error) error {
+	if apierr.Is(err, apierr.TooLarge) {
+		q.found.TooLarge = true
+		return nil
 	}
-	// The rules leave out an episode that only touches their span, as one does that starts at the slice's very end.
-	h := &hearing{subject: &subject{room: room, id: c.Room, span: span.Widen(incident.LullMs+1000, incident.LullMs)}, first: new(opening), lenient: true}
-	if h.first.Answer, err = room.Ask(ctx, &scan.Question{Late: new(h.reads())}); err != nil {
-		return nil, "", err
-	}
-	h.others = d.othersOf(ctx, h)
-	h.others.passive = !mayClose
-	episodes, err := rules.SharedEpisodesAmong(h.others, rounds(func(q *scan.Question) (*scan.Answer, error) { return h.ask(ctx, q) }), h.span)
-	if err != nil {
-		return nil, "", err
-	}
-	incidents := slices.DeleteFunc(incident.OfRoom(c, episodes), func(i incident.Incident) bool { return !wanted(&i) })
-	switch {
-	case h.others.gap != nil:
-		return nil, "", h.others.gap
-	case !h.others.final():
-		return incidents, verdict.Provisional, nil
-	case h.first.Late > 0:
-		return incidents, verdict.Revised, nil
-	}
-	return incidents, verdict.Final, nil
+	return err
 }

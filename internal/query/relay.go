@@ -52,17 +52,18 @@ func (d *Service) Relay(ctx context.Context, relay string, span clock.Span) (*Re
 		return nil, err
 	}
 	shown := relayvote.SecondsOver(span)
-	read := relayvote.SecondsOver(span.Widen(relayBaseline, 0))
-	votes, err := d.wholeVotes(ctx, &VotesQuestion{Wants: []relayvote.Want{{Relay: relay, Seconds: read, Named: true}}})
+	votes, err := d.readVotes(ctx, relay, span.Widen(relayBaseline, 0), VotesQuestion{})
+	if err == nil {
+		err = checkExpiry(votes.expired, span)
+	}
+	if err == nil {
+		votes, err = d.withOnsets(ctx, relay, votes, span, VotesQuestion{})
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := checkExpiry(votes.Expired, span); err != nil {
-		return nil, err
-	}
-	evidence := votes.Evidence[0]
-	table := relayvote.Count(slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Erased }), read)
-	skip, step := int(shown.First-read.First), (shown.Len()+mostRelaySteps-1)/mostRelaySteps
+	evidence, table := votes.Evidence, votes.table
+	skip, step := int(shown.First-table.Seconds.First), (shown.Len()+mostRelaySteps-1)/mostRelaySteps
 	t := &RelayTimeline{Relay: relay, Span: shown.Span(), Step: int64(step) * 1000, Watermark: d.shownWatermark(evidence.Watermark, span.To)}
 	for results := range slices.Chunk(table.Results[skip:], step) {
 		r := relayvote.Worst(results)

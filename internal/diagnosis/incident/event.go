@@ -69,6 +69,18 @@ func Replace(before []Record, judged []Incident, audience Audience) (records []R
 	return records, events
 }
 
+// WithUndecided adds, to what could be judged of a case, the rest of what it had. Those are neither withdrawn nor ever final.
+func WithUndecided(judged []Incident, before []Record) []Incident {
+	for _, old := range before {
+		i := old.Incident
+		if !slices.ContainsFunc(judged, func(o Incident) bool { return o.ID == i.ID || o.Culprit == i.Culprit && o.Span().Overlaps(i.Span()) }) {
+			i.Status, i.End, i.Through = verdict.Provisional, max(i.End, i.Through, i.Start+1), 0
+			judged = append(judged, i)
+		}
+	}
+	return judged
+}
+
 // Retract returns the events that take the place of an erased room's undelivered ones, which are in order.
 // They withdraw each incident that a webhook takes to be open, and say nothing of the room.
 func Retract(records []Record, undelivered []Event) (events []Event) {

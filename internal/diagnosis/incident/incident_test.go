@@ -61,7 +61,13 @@ func TestARoomsEpisodesBecomeIncidents(t *testing.T) {
 		"four senders share a cause": {episodes{uplink("a", 35_000, 40_000, 5), uplink("b", 35_100, 40_000, 5), uplink("c", 35_200, 40_000, 5), uplink("d", 36_000, 40_000, 5)}, nil},
 	} {
 		var got []string
-		for _, i := range OfRoom(Case{Subject: Subject{Room: "7731"}, Slice: 1}, c.episodes) {
+		var parts Parts
+		own := Case{Subject: Subject{Room: "7731"}, Slice: 1}
+		for step := range int64(3) {
+			parts = append(parts, RoomParts(own.Step(step-1), c.episodes)...)
+		}
+		incidents, _ := parts.Incidents(own)
+		for _, i := range incidents {
 			if got = append(got, fmt.Sprint(i.Culprit, " ", i.Start, " ", i.End, " ", i.Affected)); !StartOf(i.ID).Contains(i.Start) {
 				t.Errorf("%s: the id %s does not say that it starts at %d", name, i.ID, i.Start)
 			}

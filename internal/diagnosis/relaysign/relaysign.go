@@ -29,6 +29,9 @@ func Votes(layout *report.Layout) bool {
 	return false
 }
 
+// LongestHarmMs is the furthest that a Harm reaches back.
+const LongestHarmMs = math.MaxUint8 * 1000
+
 // Harm is a rough sign that a report could be part of a sender's incident. The zero value is none.
 type Harm struct {
 	// Seconds is for how long a track had been hurt, or all had been dark, up to and including the report's own second.

@@ -12,13 +12,11 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 )
 
-// linkReach is how long before a verdict's episode its incident is looked for, in ms.
-const linkReach = 60_000
-
-// Incidents returns those of the recording that a filter takes.
+// Incidents returns those of the recording that a filter takes. If some reports are too many to judge, it returns the rest's and says so.
 func (rs *Rooms) Incidents(ctx context.Context, f *incident.Filter) ([]incident.Incident, error) {
 	var cases []incident.Case
 	for id := range rs.rooms {
@@ -27,21 +25,29 @@ func (rs *Rooms) Incidents(ctx context.Context, f *incident.Filter) ([]incident.
 	for name := range rs.relays {
 		cases = append(cases, rs.casesOf(incident.Subject{Relay: name})...)
 	}
-	service, found := rs.Service(), make([][]incident.Incident, len(cases))
+	service, judged := rs.Service(), make([]query.Judgement, len(cases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, c := range cases {
-		group.Go(func() error {
-			judged, err := service.JudgeCase(ctx, c, true)
-			found[i] = judged.Incidents
+		group.Go(func() (err error) {
+			judged[i], err = service.JudgeCase(ctx, c, true)
 			return err
 		})
 	}
 	err := group.Wait()
-	return f.Page(slices.DeleteFunc(slices.Concat(found...), func(i incident.Incident) bool { return !f.Takes(&i) })), err
+	if err != nil {
+		return nil, err
+	}
+	var found []incident.Incident
+	for i, j := range judged {
+		if found = append(found, j.Incidents...); j.TooLarge {
+			err = apierr.New(apierr.TooLarge, "some reports of %q are too many to judge, so its incidents may be missing", cases[i].Room+cases[i].Relay)
+		}
+	}
+	return f.Page(slices.DeleteFunc(found, func(i incident.Incident) bool { return !f.Takes(&i) })), err
 }
 
-// casesOf returns the cases that can hold a subject's incidents. They are those that a cluster would judge.
+// casesOf returns the cases that can hold a subject's incidents. A cluster judges these, and may judge more.
 func (rs *Rooms) casesOf(subject incident.Subject) (cases []incident.Case) {
 	signs := map[int64]*incident.Signs{}
 	note := func(from, to int64, session int, broad, alone bool) {
@@ -80,22 +86,21 @@ func (rs *Rooms) casesOf(subject incident.Subject) (cases []incident.Case) {
 // linking is rooms that no longer change, and whose verdicts name their incidents. Each case is judged once, when it is first needed.
 type linking struct {
 	*Rooms
-	service       *query.Service
-	cases, judged sync.Map // by subject and by case, of functions
+	service *query.Service
+	judged  sync.Map // by case, of functions
 }
 
 func (l *linking) IncidentsAt(ctx context.Context, subject incident.Subject, span clock.Span) (found []incident.Incident, _ error) {
-	cases, _ := l.cases.LoadOrStore(subject, sync.OnceValue(func() []incident.Case { return l.casesOf(subject) }))
-	for _, c := range cases.(func() []incident.Case)() {
-		if !c.Span().Overlaps(clock.Instant(span.From).Widen(linkReach, incident.LullMs)) {
-			continue
-		}
+	near := clock.Instant(span.From).Widen(incident.LullMs, incident.SliceMs).Intersect(span.Widen(incident.LullMs, 1000))
+	for c := (incident.Case{Subject: subject, Slice: near.To / incident.SliceMs}); c.Span().To > near.From-incident.LongestMs; c = c.Step(-1) {
 		judge, _ := l.judged.LoadOrStore(c, sync.OnceValues(func() (query.Judgement, error) { return l.service.JudgeCase(ctx, c, true) }))
 		judged, err := judge.(func() (query.Judgement, error))()
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, judged.Incidents...)
+		if found = append(found, judged.Incidents...); c.Span().From <= near.From && !judged.Continued {
+			break
+		}
 	}
 	return found, nil
 }

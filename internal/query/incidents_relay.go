@@ -1,0 +1,100 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// relayAfter is read after a relay's slice, in ms, to see whether a failure goes on.
+const relayAfter = 2 * incident.LullMs
+
+// relayVotes is a relay's votes on a span.
+type relayVotes struct {
+	relayvote.Evidence
+	span    clock.Span
+	expired int64
+	table   *relayvote.Table
+	// asFirstClosed is the table without late reports and with erased rooms, if there are any.
+	asFirstClosed *relayvote.Table
+}
+
+// readVotes counts a relay's votes. For a question with an Until, it leaves out the seconds on which few reports have come.
+func (d *Service) readVotes(ctx context.Context, relay string, span clock.Span, q VotesQuestion) (*relayVotes, error) {
+	seconds := relayvote.SecondsOver(span)
+	q.Wants = []relayvote.Want{{Relay: relay, Seconds: seconds, Named: true}}
+	votes, err := d.wholeVotes(ctx, &q)
+	if err != nil {
+		return nil, err
+	}
+	v := &relayVotes{Evidence: votes.Evidence[0], span: span, expired: votes.Expired}
+	if q.Until != 0 {
+		seconds.Next = max(seconds.First, min(seconds.Next, max(d.now().UnixMilli()-reportsLag, v.Watermark)/1000))
+	}
+	count := func(leaveOut func(relayvote.Tally) bool) *relayvote.Table {
+		return relayvote.Count(slices.DeleteFunc(slices.Clone(v.Tallies), leaveOut), seconds)
+	}
+	v.table = count(func(t relayvote.Tally) bool { return t.Erased })
+	if slices.ContainsFunc(v.Tallies, func(t relayvote.Tally) bool { return t.Late || t.Erased }) {
+		v.asFirstClosed = count(func(t relayvote.Tally) bool { return t.Late })
+	}
+	return v, nil
+}
+
+// withOnsets reads further back, for as long as that could show that rooms which are dark in a span went dark together.
+func (d *Service) withOnsets(ctx context.Context, relay string, v *relayVotes, span clock.Span, q VotesQuestion) (_ *relayVotes, err error) {
+	for earliest := span.From - incident.LongestMs; err == nil && v.span.From > max(earliest, v.expired) && incident.DarkBefore(span, v.table); {
+		v, err = d.readVotes(ctx, relay, clock.Span{From: max(earliest, v.expired, v.span.From-v.span.Length()), To: v.span.To}, q)
+	}
+	return v, err
+}
+
+// relayParts returns the failures in a relay's slice.
+func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incident.Parts, err error) {
+	reads := c.Span().Widen(relayBaseline, relayAfter)
+	question := VotesQuestion{Until: reads.To + relayvote.GuardMs, Passive: !q.mayClose}
+	if q.votes == nil || q.votes.span.To < reads.To {
+		// Each reading goes twice as far as the last, so a long failure takes few.
+		ahead := min(c.Span().From-q.of.Span().From, q.of.Span().From+incident.LongestMs-c.Span().To)
+		span := reads.Widen(0, ahead)
+		if q.votes != nil {
+			span = span.Cover(q.votes.span)
+		}
+		if q.votes, err = q.readVotes(ctx, c.Relay, span, question); err != nil {
+			return nil, err
+		}
+		if err := checkExpiry(q.votes.expired, reads); err != nil {
+			return nil, err
+		}
+	}
+	if q.votes, err = q.withOnsets(ctx, c.Relay, q.votes, c.Span().Widen(incident.LullMs, incident.LullMs), question); err != nil {
+		return nil, err
+	}
+	parts, status := incident.RelayParts(c, q.votes.table), verdict.Final
+	switch first := q.votes.asFirstClosed; {
+	case q.votes.Watermark < question.Until:
+		status = verdict.Provisional
+	case q.votes.InPieces(), first != nil && !slices.Equal(parts, incident.RelayParts(c, first)):
+		status = verdict.Revised
+	}
+	q.rest(incident.Evidence{Subject: c.Subject, Span: clock.Span{From: q.votes.span.From, To: reads.To}}, status)
+	for _, id := range incident.LoneRooms(c, q.votes.table) {
+		room, named := q.votes.Names[id]
+		if !named {
+			continue // an export has only its counts
+		}
+		own, err := q.roomParts(ctx, incident.Case{Subject: incident.Subject{Room: room}, Slice: c.Slice}, func(i incident.Incident) bool {
+			return i.Side == verdict.Relay && i.Culprit == c.Relay
+		})
+		if err != nil && !apierr.Is(err, apierr.UnknownRoom) {
+			return nil, err
+		}
+		parts = append(parts, own...)
+	}
+	return parts, nil
+}

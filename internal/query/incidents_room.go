@@ -1,0 +1,147 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relaysign"
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+const (
+	// Of the first listedWitnesses of a sender's fault, the reports of readWitnesses who were hit are read for signs of it.
+	listedWitnesses, readWitnesses = 100, 24
+	// bookedAfter a fault's end, in ms, its freezes have been booked.
+	bookedAfter = 10_000
+)
+
+// hearSlice opens a room for the judging of a span.
+func (q *inquest) hearSlice(ctx context.Context, id string, span clock.Span) (*hearing, error) {
+	room, err := q.openBounded(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	h := &hearing{subject: &subject{room: room, id: id, span: span}, first: new(opening), lenient: true}
+	if h.first.Answer, err = room.Ask(ctx, &scan.Question{Late: new(h.reads())}); err != nil {
+		return nil, err
+	}
+	h.others = q.othersOf(ctx, h)
+	h.others.passive = !q.mayClose
+	return h, nil
+}
+
+// restOn notes all that a hearing has read.
+func (q *inquest) restOn(h *hearing) {
+	status := verdict.Final
+	switch {
+	case !h.others.final():
+		status = verdict.Provisional
+	case h.first.Late+h.others.late+h.others.erased > 0 || h.others.inPieces:
+		status = verdict.Revised
+	}
+	q.rest(incident.Evidence{Subject: incident.Subject{Room: h.id}, Span: h.reads()}, status)
+	for want := range h.others.read {
+		q.rest(incident.Evidence{Subject: incident.Subject{Relay: want.Relay}, Span: want.Seconds.Span()}, status)
+	}
+}
+
+// roomParts returns those of the faults in a room's slice that are wanted.
+func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(incident.Incident) bool) (incident.Parts, error) {
+	// The rules leave out an episode that only touches their span, as one does that starts at the slice's very end.
+	h, err := q.hearSlice(ctx, c.Room, c.Span().Widen(incident.LullMs+1000, incident.LullMs))
+	if err != nil {
+		return nil, err
+	}
+	room := rounds(func(question *scan.Question) (*scan.Answer, error) {
+		if c == q.of && question.Windows != nil {
+			return q.askNotingWitnesses(ctx, h, question)
+		}
+		return h.ask(ctx, question)
+	})
+	episodes, err := rules.SharedEpisodesAmong(h.others, heeding(ctx, room), h.span)
+	if err := q.forgive(err); err != nil {
+		return nil, err
+	}
+	if h.others.gap != nil {
+		return nil, h.others.gap
+	}
+	q.restOn(h)
+	return slices.DeleteFunc(incident.RoomParts(c, episodes), func(i incident.Incident) bool { return !wanted(i) }), nil
+}
+
+// askNotingWitnesses has a round's probes list some of their witnesses too.
+func (q *inquest) askNotingWitnesses(ctx context.Context, h *hearing, question *scan.Question) (*scan.Answer, error) {
+	windows := *question.Windows
+	windows.Probes, question.Windows = slices.Clone(windows.Probes), &windows
+	for i := range windows.Probes {
+		windows.Probes[i].Witnesses = listedWitnesses
+	}
+	answer, err := h.ask(ctx, question)
+	if err != nil || answer.Windows == nil {
+		return answer, err
+	}
+	for i, probe := range windows.Probes {
+		for _, sender := range probe.Named {
+			if slices.ContainsFunc(probe.Streams, func(s window.Probed) bool { return s.Lost && s.From == sender }) {
+				q.noteHit(sender, answer.Windows.Probes[i].Witnesses)
+			}
+		}
+	}
+	return answer, nil
+}
+
+func (q *inquest) noteHit(sender string, witnesses []verdict.Witness) {
+	for _, w := range witnesses {
+		if w.Affected && len(q.hit[sender]) < readWitnesses && !slices.Contains(q.hit[sender], w) {
+			q.hit[sender] = append(q.hit[sender], w)
+		}
+	}
+}
+
+// shownByWitnesses reports whether the witnesses of a sender's fault have the signs by which a shard finds its slice suspect.
+// A slice is judged for other reasons too, and must not have an incident that only those would bring to light.
+func (q *inquest) shownByWitnesses(ctx context.Context, i *incident.Incident) (bool, error) {
+	if i.Side != verdict.Sender {
+		return true, nil
+	}
+	// A report's harm reaches back only so far.
+	span := clock.Span{From: q.of.Span().From, To: min(max(i.End, q.of.Span().To), q.of.Span().To+relaysign.LongestHarmMs)}
+	h, err := q.hearSlice(ctx, i.Room, span)
+	if err != nil {
+		return false, err
+	}
+	question := &scan.Question{Accounts: &scan.AccountsQuestion{Ends: span.Widen(incident.LullMs, bookedAfter)}, Sessions: map[string][]string{}}
+	for _, w := range q.hit[i.Culprit] {
+		if question.Sessions[w.Participant] == nil {
+			question.Accounts.Participants = append(question.Accounts.Participants, w.Participant)
+		}
+		question.Sessions[w.Participant] = append(question.Sessions[w.Participant], w.Session)
+	}
+	answer, err := h.room.Ask(ctx, question)
+	if err != nil {
+		return false, err
+	}
+	q.restOn(h)
+	harmed := slices.DeleteFunc(answer.Accounts, func(a scan.Packed) bool {
+		return !slices.ContainsFunc(a.Rows, func(r account.Row) bool { return harmedNear(q.of.Slice, r) })
+	})
+	return len(harmed) >= incident.LeastHit, nil
+}
+
+func harmedNear(slice int64, r account.Row) bool {
+	var row report.Row
+	if !relaysign.Votes(r.Layout) || row.Decode(r.Bytes, r.Layout.Columns) != nil {
+		return false
+	}
+	_, harm := relaysign.Of(r.Layout, &row)
+	second := relaysign.Second(new(clock.StampOf(&row.Head)))
+	first, last := incident.SlicesNear(second+1-int64(harm.Seconds), second)
+	return harm.Seconds > 0 && first <= slice && slice <= last
+}
