@@ -121,6 +121,7 @@ func (l *Lane) noteMove(from, to int64) {
 	for _, end := range slices.Compact([]int64{from, to}) {
 		if end < l.watermark-MoveGuard {
 			l.lateReports.add(end)
+			l.voter.Moved(end)
 		}
 	}
 }

@@ -11,12 +11,14 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
 const (
 	incidentsMethod       = "incidents.v1"
 	incidentsDuringMethod = "incidents-during.v1"
+	votesOfMethod         = "votes-of.v1"
 	// A storm's tickets share one look-up for so long. None waits longer than linkWait for it.
 	linkLife, linkWait = time.Second, 50 * time.Millisecond
 	linksKept          = 1024
@@ -43,9 +45,7 @@ func (r *Router) ShardOfIncidents(ctx context.Context, subject incident.Subject)
 	if subject.Room == "" {
 		return 0, nil
 	}
-	if home, settled := r.likelyHome(subject.Room); settled {
-		return home, nil
-	}
+	// A home that this process remembers may be that of an earlier room with the same id.
 	return r.locate(ctx, subject.Room)
 }
 
@@ -74,7 +74,43 @@ func (r *Router) Incidents(ctx context.Context, f *incident.Filter) (found []inc
 			found = append(found, *got.reply...)
 		}
 	}
+	if err := r.checkAllAsked(ctx, shards); err != nil {
+		return nil, err
+	}
 	return f.Page(found), nil
+}
+
+// checkAllAsked refuses a list from so many shards if any of them knows of more, as when this process's map is old.
+// It must follow the reading of the list.
+func (r *Router) checkAllAsked(ctx context.Context, shards int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, shard.VotesQuestion{})
+	for range shards {
+		switch got := <-replies; {
+		case got.err != nil:
+			return apierr.New(apierr.Unavailable, "no copy of shard %d answered in time (%v)", got.shard, got.err)
+		case got.reply.Shards > shards:
+			return errShardsAdded
+		}
+	}
+	return nil
+}
+
+// VotesOf returns the evidence on relays that a shard's erased lane was part of.
+func (r *Router) VotesOf(ctx context.Context, id uint32, note votes.Change) ([]incident.Change, error) {
+	if r.cluster.ClusterVersion() < shard.NotesVersion {
+		return nil, nil
+	}
+	return readShard[[]incident.Change](ctx, r, id, votesOfMethod, note)
+}
+
+func (replicas Replicas) votesOf(ctx context.Context, request *shardRequest[votes.Change]) ([]incident.Change, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return nil, err
+	}
+	return replica.VotesOf(request.Question)
 }
 
 // IncidentsAt returns a subject's incidents around the start of a span.

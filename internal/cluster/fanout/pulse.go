@@ -42,5 +42,8 @@ func (r *Router) RelaysNow(ctx context.Context) (*query.RelayList, error) {
 	if silent := slices.Index(pulses, nil); silent >= 0 {
 		return nil, apierr.New(apierr.Unavailable, "some rooms are out of reach: no copy of shard %d answered in time", silent)
 	}
+	if err := r.checkAllAsked(ctx, len(pulses)); err != nil {
+		return nil, err
+	}
 	return query.ListRelays(seconds, shard.SumRelays(pulses)), nil
 }

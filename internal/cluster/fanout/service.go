@@ -76,6 +76,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
 	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))
 	on.Handle(incidentsDuringMethod, answering(gate, replicas.incidentsDuring))
+	on.Handle(votesOfMethod, answering(gate, replicas.votesOf))
 	on.HandleStream(exportMethod, streaming(gate, replicas.export))
 	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
 }

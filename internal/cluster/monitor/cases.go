@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/query"
 )
@@ -27,7 +28,12 @@ const (
 	earlyInRound                   = weightiestInRound + openInRound
 	// mostPending judgements may be under way or waiting, and only strainedPending while the nodes are short of time.
 	mostPending, strainedPending = 256, 2
-	judgeWait                    = 10 * time.Second
+	// A judgement that runs out of time gets twice as much the next time, as a long incident takes many rounds of questions.
+	judgeWait, longestJudgeWait = 10 * time.Second, 160 * time.Second
+	// An open incident that takes more than stepWait to judge is left alone for restFactor times the excess.
+	restFactor = 4
+	// A case that fails while the cluster is well waits four times as long each time, and after mostStrikes is given up. That is some 20 minutes.
+	mostStrikes = 7
 	// A case that shows nothing new is judged again after a pause that doubles.
 	shortestPause, longestPause = roundEvery / 2, 30 * time.Second
 	// forgetAfter no shard has listed a case, what is known of it goes.
@@ -47,6 +53,7 @@ type docket struct {
 	strained bool
 	// overloaded says that reports do. Cases that are over then wait, as the backlog would have them judged again and again.
 	overloaded bool
+	allAnswer  bool
 }
 
 // troubleAt is a trouble on a shard.
@@ -58,7 +65,7 @@ type troubleAt struct {
 type openCase struct {
 	incident.Case
 	first, listed time.Time
-	// As of the last round that listed it. Troubles has their numbers of reports.
+	// As of the last round that listed it. Troubles has their counts.
 	troubles map[troubleAt]int
 	weight   int
 	isDue    bool // overdue on every shard that lists it
@@ -68,6 +75,9 @@ type openCase struct {
 	outdated bool
 	due      time.Time
 	pause    time.Duration
+	// strikes counts the failures in a row that were the case's own.
+	strikes int
+	wait    time.Duration
 	// last is the latest judgement. It is kept to be sent again until its shard has stored it.
 	last   *result
 	stored bool
@@ -82,7 +92,11 @@ type result struct {
 	mayClose bool
 	// gone says that the reports have expired or been erased.
 	gone bool
-	err  error
+	// givenUp says that no judgement was tried.
+	givenUp bool
+	// wait is how long it might have taken.
+	wait, took time.Duration
+	err        error
 }
 
 func newDocket(m *monitor) *docket {
@@ -96,7 +110,7 @@ func newDocket(m *monitor) *docket {
 func (d *docket) list(c incident.Case, now time.Time) *openCase {
 	o := d.all[c]
 	if o == nil {
-		o = &openCase{Case: c, first: now}
+		o = &openCase{Case: c, first: now, wait: judgeWait}
 		d.all[c] = o
 	}
 	if !o.listed.Equal(now) {
@@ -115,7 +129,7 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 		}
 	}
 	for _, c := range failing {
-		if o := d.list(c, now); !o.lasts() {
+		if o := d.list(c, now); !o.lasts() && o.strikes == 0 {
 			o.weight, o.isDue, o.due = math.MaxInt32, false, now
 		}
 	}
@@ -126,13 +140,13 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 		switch {
 		case o.last != nil && !o.stored:
 			if home := int(o.last.home); home < len(reviews) {
-				reviews[home].Judged = append(reviews[home].Judged, command.Judged{Case: c, At: o.last.at, Closed: o.last.Closed, Incidents: o.last.Incidents})
+				reviews[home].Judged = append(reviews[home].Judged, o.last.judged())
 			}
 		case o.listed.Equal(now) && o.last != nil && o.last.Closed:
 			for at := range o.troubles {
 				if reports, judged := o.last.troubles[at]; judged {
 					reviews[at.shard].Settled = append(reviews[at.shard].Settled, command.Settled{Key: at.key, Reports: reports})
-					// If it is listed again it may be a new note, whose count began at zero.
+					// If it is listed again, it is pinned or new.
 					delete(o.last.troubles, at)
 				}
 			}
@@ -140,6 +154,14 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 			delete(d.all, c)
 		}
 	}
+}
+
+func (r *result) judged() command.Judged {
+	judged := command.Judged{Case: r.of.Case, At: r.at, Closed: r.Closed, Incidents: r.Incidents, Partial: r.TooLarge || r.givenUp}
+	if r.Closed {
+		judged.Read = r.Read
+	}
+	return judged
 }
 
 // outdate keeps the judgements under way from settling their cases, as the shards know nothing of their incidents yet.
@@ -159,18 +181,18 @@ func (o *openCase) wanted(now time.Time) bool {
 	if o.judging || !o.listed.Equal(now) && !o.lasts() {
 		return false
 	}
-	if o.last == nil {
+	if o.last == nil || o.strikes > 0 && !o.last.Closed {
 		return !now.Before(o.due)
 	}
-	var reports, before, known int
-	for at, n := range o.troubles {
+	var reports, before int
+	var changed bool
+	for at, count := range o.troubles {
 		judged, seen := o.last.troubles[at]
-		if reports, before = reports+n, before+min(n, judged); seen {
-			known++
-		}
+		n := votes.ReportsIn(count)
+		reports, before, changed = reports+n, before+min(n, votes.ReportsIn(judged)), changed || !seen || count != judged
 	}
 	if o.last.Closed {
-		return (reports > before || len(o.troubles) > known) && !now.Before(o.due)
+		return changed && !now.Before(o.due)
 	}
 	return !now.Before(o.due) || 2*reports >= 3*before && reports > before
 }
@@ -196,7 +218,7 @@ func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Puls
 			continue
 		}
 		o.judging, d.pending = true, d.pending+1
-		r := result{of: o, troubles: o.troubles, mayClose: now.Sub(o.first) >= startAfter}
+		r := result{of: o, troubles: o.troubles, mayClose: now.Sub(o.first) >= startAfter, givenUp: o.strikes >= mostStrikes, wait: o.wait}
 		d.running.Go(func() {
 			select {
 			case turns <- struct{}{}:
@@ -211,10 +233,15 @@ func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Puls
 }
 
 func (d *docket) judge(ctx context.Context, r *result, pulses []*shard.Pulse) {
+	defer panics.Panic("an incident", &r.err)
 	if r.gone = r.of.Subject == (incident.Subject{}); !r.gone {
-		ctx, cancel := context.WithTimeout(ctx, judgeWait)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, r.wait)
 		defer cancel()
-		if r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose); r.err == nil {
+		if r.Closed = r.givenUp; !r.givenUp {
+			r.Judgement, r.err = d.Judge(ctx, r.of.Case, r.mayClose)
+		}
+		if r.took = time.Since(began); r.err == nil {
 			r.home, r.err = d.Cluster.ShardOfIncidents(ctx, r.of.Subject)
 		}
 		// It is dated by its shard's log, which never goes back. A date from a clock that was ahead would outrank all later ones.
@@ -231,7 +258,7 @@ func (d *docket) judge(ctx context.Context, r *result, pulses []*shard.Pulse) {
 }
 
 func isGone(err error) bool {
-	return apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.Expired) || apierr.Is(err, apierr.TooLarge)
+	return apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.Expired)
 }
 
 // collect takes the results that are there, and waits a little for so many early ones.
@@ -259,7 +286,7 @@ func (d *docket) take(ctx context.Context, r *result) {
 	}
 	switch {
 	case r.err == nil:
-		judgements.WithLabelValues("judged").Inc()
+		o.noteJudged(r)
 		d.series.count(o.last, r)
 		if r.Closed && (o.last == nil || !o.last.Closed) {
 			o.pause = shortestPause // from now on it is judged only when its evidence changes
@@ -268,13 +295,43 @@ func (d *docket) take(ctx context.Context, r *result) {
 	case ctx.Err() == nil:
 		judgements.WithLabelValues("failed").Inc()
 		slog.Debug("cannot judge incidents yet", "room", o.Room, "relay", o.Relay, "error", r.err)
+		d.noteFailure(o, r)
 	}
-	if o.lasts() {
+	pause := o.pause
+	switch {
+	case r.err != nil && o.strikes > 0 && o.strikes < mostStrikes:
+		pause = shortestPause << (2 * (o.strikes - 1))
+	case r.err == nil && o.lasts():
 		// Each judgement reads an incident from its start, so a long one is followed less closely.
 		o.pause = min(time.Duration(o.last.at-o.Span().From)*time.Millisecond/100, longestPause)
+		pause = max(o.pause, restFactor*(r.took-stepWait))
 	}
-	if o.due = time.Now().Add(o.pause); !r.mayClose && o.due.After(o.first.Add(startAfter)) {
+	if o.due = time.Now().Add(pause); !r.mayClose && o.due.After(o.first.Add(startAfter)) {
 		o.due = o.first.Add(startAfter)
+	}
+}
+
+func (o *openCase) noteJudged(r *result) {
+	outcome := "judged"
+	if r.givenUp || r.TooLarge {
+		// The log names no room, as an erasure does not reach it.
+		outcome = "given_up"
+		slog.Warn("some reports cannot be judged, so incidents may be missing or stay provisional", "relay", o.Relay, "at", time.UnixMilli(o.Span().From).UTC(), "too_large", r.TooLarge)
+	}
+	if judgements.WithLabelValues(outcome).Inc(); !r.givenUp {
+		o.strikes = 0
+	}
+}
+
+// noteFailure holds against a case what neither a shard out of reach nor an overload explains.
+func (d *docket) noteFailure(o *openCase, r *result) {
+	outOfTime := r.took >= r.wait
+	if outOfTime {
+		o.wait = min(2*o.wait, longestJudgeWait)
+	}
+	own := outOfTime || !apierr.Is(r.err, apierr.Unavailable) && !errors.Is(r.err, errNoPulse)
+	if own && d.allAnswer && !d.strained && !d.overloaded {
+		o.strikes = min(o.strikes+1, mostStrikes)
 	}
 }
 

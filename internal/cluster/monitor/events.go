@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +20,6 @@ const (
 	firstRetry, longestRetry = time.Second, 5 * time.Minute
 	// A failing event is given up at this age, which is just before its shard would forget it.
 	giveUpAfter = shard.EventLife*time.Millisecond - 2*longestRetry
-	// So is one that has failed so often while the receiver took others, in about an hour. Enough of them would hold up the rest.
-	mostRefusals = 20
 )
 
 // ThrottledError is the failure of a post whose receiver asks for a pause in all posts.
@@ -40,21 +39,35 @@ type courier struct {
 	// due is what the last round found, less what has been started since.
 	due     []*attempt
 	posting int
-	// resumes is when the receiver wants posts again, and delivered when it last took one.
-	resumes, delivered time.Time
+	// resumes is when the receiver wants posts again.
+	resumes time.Time
 }
 
 type attempt struct {
 	event         *shard.PendingEvent
 	age           time.Duration
 	posting, done bool
-	// listed, failed and next are the times of the last round that had it, of its last failure, and of its next attempt.
-	listed, failed, next time.Time
-	pause                time.Duration
-	refusals             int
+	// listed is the time of the last round that had it, and next that of its next attempt.
+	listed, next time.Time
+	pause        time.Duration
 }
 
 func newCourier(m *monitor) *courier { return &courier{monitor: m, attempts: map[string]*attempt{}} }
+
+// resting returns, sorted, the incidents that have an event whose next attempt is some way off.
+// The shards list others in their place, so events that the receiver refuses hold up none of the rest.
+func (c *courier) resting() (ids []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	soon := time.Now().Add(roundEvery)
+	for _, a := range c.attempts {
+		if !a.done && a.next.After(soon) {
+			ids = append(ids, a.event.Incident.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
 
 // step starts the attempts that are due, and adds the events that are done to the reviews. An incident's events go in order.
 func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []command.Review) {
@@ -84,8 +97,13 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 			heldUp[e.Incident.ID], waiting = true, waiting+1
 		}
 	}
+	maps.DeleteFunc(c.attempts, func(_ string, a *attempt) bool {
+		if !a.done && !a.listed.Equal(now) && a.next.After(now) {
+			waiting++
+		}
+		return !a.posting && now.Sub(a.listed) > forgetAfter && now.Sub(a.next) > forgetAfter
+	})
 	eventsWaiting.Set(float64(waiting))
-	maps.DeleteFunc(c.attempts, func(_ string, a *attempt) bool { return !a.posting && now.Sub(a.listed) > forgetAfter })
 	c.start(ctx)
 }
 
@@ -105,7 +123,7 @@ func (c *courier) post(ctx context.Context, a *attempt) {
 	a.posting, c.posting = false, c.posting-1
 	switch {
 	case err == nil:
-		a.done, c.delivered = true, time.Now()
+		a.done = true
 		posts.WithLabelValues("delivered").Inc()
 		// Only success starts the next at once, so a receiver that is down gets few posts a round.
 		c.start(ctx)
@@ -121,11 +139,7 @@ func (c *courier) noteFailure(a *attempt, err error) {
 	if throttled, is := errors.AsType[*ThrottledError](err); is && now.Add(throttled.Pause).After(c.resumes) {
 		c.resumes = now.Add(throttled.Pause)
 	}
-	if c.delivered.After(a.failed) {
-		a.refusals++
-	}
-	a.failed, a.next = now, now.Add(pause)
-	if a.refusals >= mostRefusals || a.age > giveUpAfter {
+	if a.next = now.Add(pause); a.age > giveUpAfter {
 		a.done = true
 		posts.WithLabelValues("given_up").Inc()
 		slog.Error("giving up on telling the webhook", "event", a.event.ID, "error", err)

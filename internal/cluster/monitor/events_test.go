@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -46,7 +47,12 @@ func deliverAll(t *testing.T, events int, gap time.Duration, answer func(id stri
 		for ; len(waiting) > 0; time.Sleep(roundEvery) {
 			reviews := make([]command.Review, 1)
 			now := time.Now().UnixMilli()
-			listed := slices.DeleteFunc(slices.Clone(waiting[:min(len(waiting), 128)]), func(e shard.PendingEvent) bool { return e.At > now })
+			resting := c.resting()
+			listed := slices.DeleteFunc(slices.Clone(waiting), func(e shard.PendingEvent) bool {
+				_, rests := slices.BinarySearch(resting, e.ID)
+				return e.At > now || rests
+			})
+			listed = listed[:min(len(listed), 128)]
 			c.step(t.Context(), []*shard.Pulse{{Now: now, Events: listed}}, reviews)
 			for _, key := range reviews[0].Delivered {
 				waiting = slices.DeleteFunc(waiting, func(e shard.PendingEvent) bool { return e.ID == string(key) })
@@ -57,9 +63,9 @@ func deliverAll(t *testing.T, events int, gap time.Duration, answer func(id stri
 	return delivered, posted
 }
 
-func TestEventsOutlastAReceiverThatIsDownOvernight(t *testing.T) {
+func TestEventsOutlastAReceiverThatIsDownForDays(t *testing.T) {
 	delivered, _ := deliverAll(t, 3, 0, func(_ string, at time.Duration) error {
-		if at < 14*time.Hour {
+		if at < 75*time.Hour {
 			return errRefused
 		}
 		return nil
@@ -71,24 +77,22 @@ func TestEventsOutlastAReceiverThatIsDownOvernight(t *testing.T) {
 
 func TestAnEventIsGivenUpBeforeItsShardForgetsIt(t *testing.T) {
 	_, posted := deliverAll(t, 1, 0, func(string, time.Duration) error { return errRefused })
-	if last := slices.Max(posted); last < 23*time.Hour || last > shard.EventLife*time.Millisecond {
+	if last := slices.Max(posted); last < 95*time.Hour || last > shard.EventLife*time.Millisecond {
 		t.Errorf("the last attempt was after %v", last)
 	}
 }
 
-func TestAnEventThatIsRefusedWhileOthersAreTakenIsGivenUpSooner(t *testing.T) {
-	// For three hours a new event comes each minute, and all are taken but the first.
-	const events = 180
-	var last time.Duration
-	delivered, _ := deliverAll(t, events, time.Minute, func(id string, at time.Duration) error {
-		if id != "0" {
-			return nil
+func TestEventsThatAreRefusedAreKeptAndHoldUpNoOthers(t *testing.T) {
+	// More are refused for three hours than a shard lists at once.
+	const refused, events, mended = 200, 220, 3 * time.Hour
+	delivered, _ := deliverAll(t, events, time.Second, func(id string, at time.Duration) error {
+		if number, _ := strconv.Atoi(id); number < refused && at < mended {
+			return errRefused
 		}
-		last = at
-		return errRefused
+		return nil
 	})
-	if last < 45*time.Minute || last > 100*time.Minute || len(delivered) != events-1 {
-		t.Errorf("the last attempt was after %v, and %d others were delivered", last, len(delivered))
+	if last := delivered[fmt.Sprint(events-1)]; last > 10*time.Minute || len(delivered) != events {
+		t.Errorf("%d were delivered, and the newest after %v", len(delivered), last)
 	}
 }
 

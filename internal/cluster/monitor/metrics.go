@@ -47,7 +47,7 @@ var (
 		Name: "freezeframe_webhook_posts_total", Help: "Attempts to tell the webhook of an event.",
 	}, []string{"outcome"})
 	eventsWaiting = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "freezeframe_webhook_events_waiting", Help: "Events that the webhook has not taken yet, up to 128 a shard.",
+		Name: "freezeframe_webhook_events_waiting", Help: "Events that the webhook has not taken yet, as far as they have been listed.",
 	})
 
 	byRelay = []*prometheus.MetricVec{
@@ -62,6 +62,7 @@ func newSeries() *series {
 	for _, outcome := range []string{"delivered", "failed", "given_up"} {
 		posts.WithLabelValues(outcome)
 	}
+	judgements.WithLabelValues("given_up")
 	return &series{used: map[string]time.Time{}}
 }
 

@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query"
 )
@@ -45,6 +46,8 @@ type Cluster interface {
 type Config struct {
 	Cluster Cluster
 	Judge   func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error)
+	// VotesOf, if set, returns the evidence on relays that a shard's erased lane was part of.
+	VotesOf func(ctx context.Context, shard uint32, note votes.Change) ([]incident.Change, error)
 	// Deliver, if set, makes one attempt to tell a webhook of an event. Audience says of which.
 	Deliver  func(context.Context, *incident.Event) error
 	Audience incident.Audience
@@ -61,11 +64,10 @@ type monitor struct {
 	running sync.WaitGroup
 	cases   *docket
 	events  *courier
+	changes *herald
 	series  *series
 	// inUse has the relays that several rooms are using.
 	inUse map[string]*usedRelay
-	// told has the changes that the last round delivered.
-	told []forwarded
 }
 
 type usedRelay struct {
@@ -85,7 +87,7 @@ func Run(ctx context.Context, config Config) {
 
 func watch(ctx context.Context, config Config) {
 	m := &monitor{Config: config, series: newSeries()}
-	m.cases, m.events = newDocket(m), newCourier(m)
+	m.cases, m.events, m.changes = newDocket(m), newCourier(m), newHerald(m)
 	defer m.series.close()
 	defer m.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,16 +103,17 @@ func (m *monitor) round(ctx context.Context) {
 	seconds := query.RecentSeconds(m.Now(), pulseSeconds)
 	asking, cancel := context.WithTimeout(ctx, stepWait)
 	began := time.Now()
-	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true})
+	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true, Resting: m.events.resting()})
 	cancel()
 	m.cases.strained = time.Since(began) > slowPulse
+	m.cases.allAnswer = !slices.Contains(pulses, nil)
 	m.cases.overloaded = m.Overloaded != nil && m.Overloaded()
 	relays := shard.SumRelays(pulses)
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
 	m.events.step(ctx, pulses, reviews)
 	m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
-	sent := m.forwardChanges(ctx, pulses, reviews)
+	m.changes.step(ctx, pulses, reviews)
 	m.series.show(relays, m.cases.openRelays())
 
 	telling, cancel := context.WithTimeout(ctx, stepWait)
@@ -126,7 +129,7 @@ func (m *monitor) round(ctx context.Context) {
 	}
 	told.Wait()
 	m.cases.stored(reviews, failed)
-	m.told = slices.DeleteFunc(sent, func(f forwarded) bool { return failed[f.to] })
+	m.changes.told(failed)
 	if !slices.Contains(failed, true) {
 		for _, name := range start {
 			m.inUse[name].started = len(pulses)

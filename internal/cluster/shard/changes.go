@@ -6,18 +6,21 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 )
 
-// changesInPulse bounds the work of a review, when an overload has made every room late.
-const changesInPulse = 32
+// changesInPulse bounds the work of a review, when an overload has made every room late. Up to mootInPulse are of erased rooms.
+const changesInPulse, mootInPulse = 32, 8
 
 // PendingChange is a change, and its note on the shard where it happened.
 type PendingChange struct {
 	incident.Change
 	Note votes.Change
-	// Moot says that it is of a room which has been erased since.
+	// Moot says that it is of a room which has been erased since. VotesOf then says what has changed.
 	Moot bool
 }
 
@@ -27,33 +30,83 @@ func (s *Shard) pendingChanges() (pending []PendingChange, err error) {
 	slices.SortFunc(notes, func(a, b votes.Change) int {
 		return cmp.Or(cmp.Compare(min(a.Source.Lane, 1), min(b.Source.Lane, 1)), cmp.Compare(a.Serial, b.Serial))
 	})
-	for _, note := range notes[:min(len(notes), changesInPulse)] {
+	gone, moot := map[uint64]bool{}, 0
+	for _, note := range notes {
 		c := PendingChange{Change: incident.Change{Subject: incident.Subject{Relay: note.Source.Relay}, Span: note.Span}, Note: note}
-		if note.Source.Lane != 0 {
+		if lane := note.Source.Lane; lane != 0 && !gone[lane] {
 			var found bool
-			if c.Room, found, err = s.roomOfLane(note.Source.Lane); err != nil {
+			if c.Room, found, err = s.roomOfLane(lane); err != nil {
 				return nil, err
 			}
-			c.Moot = !found
+			gone[lane] = !found
 		}
-		pending = append(pending, c)
+		if c.Moot = gone[note.Source.Lane]; c.Moot {
+			if moot++; moot > mootInPulse {
+				continue
+			}
+		}
+		if pending = append(pending, c); len(pending) == changesInPulse {
+			break
+		}
 	}
 	return pending, nil
 }
 
-// takeChanges has the incidents that a review's changes bear on judged again.
+// VotesOf returns the evidence on relays that a lane which is gone was part of, during one of its notes.
+// It may wait for the archive, so it is no part of a pulse.
+func (s *Shard) VotesOf(note votes.Change) (changes []incident.Change, _ error) {
+	// Only a note from before NotesVersion is longer.
+	span := note.Span.Intersect(clock.Instant(note.Span.From).Widen(0, votes.PeriodMs))
+	err := s.read(func() error {
+		all, err := s.readEveryRelay(relayvote.SecondsOver(span), note.Source.Lane, s.store.AllBlocks)
+		for relay, counted := range all.Counted {
+			change := incident.Change{Subject: incident.Subject{Relay: relay}}
+			for _, c := range counted {
+				change.Span = change.Span.Cover(c.Seconds().Span())
+			}
+			changes = append(changes, change)
+		}
+		return err
+	})
+	return changes, err
+}
+
+// extentOf covers the seconds in which a whole lane's reports have voted.
+func extentOf(l *lane.Lane) (span clock.Span) {
+	// A report votes in the middle of its interval, by its own clock if it has no time exchange.
+	const marginMs = 60_000
+	for slot := range l.Endings() {
+		span = span.Cover(l.Ledger(slot).Extent())
+	}
+	if span.Empty() {
+		return span
+	}
+	return span.Widen(marginMs, marginMs)
+}
+
+// takeChanges has the cases that a review's changes bear on judged again.
 func (s *Shard) takeChanges(c *command.Review) error {
 	for _, note := range c.Forwarded {
 		s.votes.Forwarded(note)
 	}
 	for _, change := range c.Changed {
-		if err := s.reopenCases(change); err != nil {
+		err := s.reopenCases(change)
+		if err == nil && s.exactNotes() && change.Subject != (incident.Subject{}) {
+			err = s.reopenReaders(change)
+		}
+		if err != nil {
 			return err
 		}
+	}
+	if s.exactNotes() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.noteRecent(c.Changed...)
 	}
 	return nil
 }
 
+// reopenCases needs no record of what a case has read, which one that was judged before NotesVersion lacks.
 func (s *Shard) reopenCases(change incident.Change) error {
 	reopen := func(key votes.TroubleKey, i *incident.Incident) {
 		// One that lasts is provisional, and is judged again in any case.

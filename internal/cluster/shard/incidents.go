@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
@@ -30,9 +31,16 @@ const (
 	longMs = incident.LongestMs + incident.SliceMs
 	// expiredAtOnce bounds the work of one review.
 	expiredAtOnce = 512
-	// EventLife, in ms, is how long an event waits for the webhook.
-	EventLife = 24 * 60 * 60 * 1000
+	// EventLife, in ms, is how long an event waits for the webhook: a little longer than the schedule of Standard Webhooks.
+	EventLife = 4 * earlyEventLife
+	// earlyEventLife is the same before NotesVersion.
+	earlyEventLife = 24 * 60 * 60 * 1000
+	// NotesVersion is the cluster version from which notes of troubles and changes are exact, a shard keeps
+	// what its cases have read, an erasure withdraws open incidents, and events wait for days.
+	NotesVersion = 3
 )
+
+func (s *Shard) exactNotes() bool { return s.counters.Version >= NotesVersion }
 
 type storedCase struct {
 	At      int64
@@ -79,7 +87,7 @@ func (s *Shard) casesOf(subject incident.Subject) (prefix string, lane uint64, _
 }
 
 // storeCase takes the nth case of a review.
-func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Audience) error {
+func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Audience, recent []recentChange) error {
 	prefix, lane, err := s.casesOf(judged.Case.Subject)
 	if prefix == "" {
 		return err
@@ -92,7 +100,22 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	if err != nil || before.At > judged.At {
 		return err
 	}
-	s.votes.Pin(votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice}, len(judged.Incidents) > 0 && !judged.Closed)
+	note := votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice}
+	s.votes.Pin(note, len(judged.Incidents) > 0 && !judged.Closed)
+	switch {
+	case !s.exactNotes():
+		for i := range judged.Incidents {
+			judged.Incidents[i].Through = 0
+		}
+	case judged.Closed:
+		err = s.noteReader(note, judged, recent)
+	case found:
+		// It may be of the same tick as a closed judgement, whose note has been settled.
+		s.votes.Reopen(note)
+	}
+	if judged.Partial && s.exactNotes() {
+		judged.Incidents = incident.WithUndecided(judged.Incidents, before.Records)
+	}
 	records, events := incident.Replace(before.Records, judged.Incidents, audience)
 	for _, old := range before.Records {
 		s.table.delete(incidentKey(&old.Incident))
@@ -106,7 +129,7 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 		s.table.delete(key)
 	}
 	s.queueEvents(events, nth, judged.At)
-	return nil
+	return err
 }
 
 // queueEvents adds the nth list of events of the command that is being applied. It runs under Shard.mu.
@@ -170,8 +193,12 @@ func (s *Shard) expireIncidents() error {
 			return err
 		}
 	}
+	life := int64(earlyEventLife)
+	if s.exactNotes() {
+		life = EventLife
+	}
 	err := eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		old := e.At < logTime.Now-EventLife
+		old := e.At < logTime.Now-life
 		if old {
 			gone = append(gone, key)
 		}
@@ -210,7 +237,11 @@ func (s *Shard) eraseIncidents(home *held) error {
 	for _, key := range gone {
 		s.table.delete(key)
 	}
-	s.queueEvents(incident.Retract(records, undelivered), 0, s.LogTime().Now)
+	if s.exactNotes() {
+		s.queueEvents(incident.Retract(records, undelivered), 0, s.LogTime().Now)
+		s.votes.ErasedLane(home.id, s.kept(extentOf(home.lane)))
+		s.noteRecent(incident.Change{Subject: incident.Subject{Room: home.head.Name.Room}, Span: clock.Always})
+	}
 	return err
 }
 
@@ -220,11 +251,14 @@ type PendingEvent struct {
 	incident.Event
 }
 
-func (s *Shard) pendingEvents() (events []PendingEvent, _ error) {
+// pendingEvents passes over those of some incidents, whose ids are sorted.
+func (s *Shard) pendingEvents(resting []string) (events []PendingEvent, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		events = append(events, PendingEvent{[]byte(key), *e})
+		if _, rests := slices.BinarySearch(resting, e.Incident.ID); !rests {
+			events = append(events, PendingEvent{[]byte(key), *e})
+		}
 		return len(events) < eventsInPulse
 	})
 	return events, err

@@ -106,7 +106,7 @@ func TestIncidentsAndEventsGoWithTheirRoomOrTheirTime(t *testing.T) {
 }
 
 func TestAnErasedRoomsOpenIncidentIsWithdrawn(t *testing.T) {
-	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: 2})
+	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: shard.NotesVersion})
 	defer v.shard.Close()
 	v.join("a", "s")
 	open := incident.Incident{ID: "i", Blame: verdict.Blame{Side: verdict.Sender, Culprit: "u-1"}, Room: "a", Start: start, Compared: 9}

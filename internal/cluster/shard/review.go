@@ -2,13 +2,16 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/storage/history"
 )
 
 const (
@@ -23,6 +26,8 @@ type PulseQuestion struct {
 	Seconds relayvote.Seconds
 	// Work asks for the suspects, the events and the changes too.
 	Work bool
+	// Resting has, sorted, the incidents whose events are not wanted now.
+	Resting []string `cbor:",omitempty"`
 }
 
 // Pulse answers a PulseQuestion.
@@ -49,19 +54,38 @@ type Suspect struct {
 
 // Pulse says how the shard's rooms are faring.
 func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
-	p := &Pulse{Now: s.LogTime().Now, Relays: s.votes.Pulse(q.Seconds)}
-	if !q.Work {
-		return p, nil
-	}
-	return p, s.read(func() (err error) {
+	p := &Pulse{Now: s.LogTime().Now}
+	return p, s.read(func() error {
+		counted, err := s.readEveryRelay(q.Seconds, 0, s.localBlocks)
+		if err != nil {
+			return err
+		}
+		if p.Relays = counted.Pulse(); !q.Work {
+			return nil
+		}
 		if p.Suspects, err = s.suspects(); err == nil {
 			p.Changes, err = s.pendingChanges()
 		}
 		if err == nil {
-			p.Events, err = s.pendingEvents()
+			p.Events, err = s.pendingEvents(q.Resting)
 		}
 		return err
 	})
+}
+
+// readEveryRelay returns the votes in some seconds: of one lane, or with 0 of all.
+func (s *Shard) readEveryRelay(seconds relayvote.Seconds, lane uint64, list listBlocks) (*votes.EveryRelay, error) {
+	all := s.votes.ReadEveryRelay(seconds, lane)
+	return all, s.eachVoteBlock(list, all.Lanes(), seconds, all.Sealed, all.ReadBlock)
+}
+
+// localBlocks does not wait for the archive. What that alone holds of the last seconds came long ago, from clocks that were far ahead.
+func (s *Shard) localBlocks(lane uint64, ends clock.Span) ([]history.Block, error) {
+	blocks, err := s.store.Blocks(lane, ends)
+	if unlisted, _ := errors.AsType[*history.NotListed](err); unlisted != nil {
+		err = nil
+	}
+	return slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Archived }), err
 }
 
 // SumRelays adds up the relays of those shards that answered.
@@ -105,10 +129,16 @@ func (s *Shard) suspects() (suspects []Suspect, _ error) {
 func (s *Shard) review(c *command.Review) (result command.Result, err error) {
 	s.votes.Permit(c.Lease, c.Start, s.counters.Timekeeper.LogTime)
 	for _, settled := range c.Settled {
-		s.votes.Judged(settled.Key, settled.Reports)
+		if err := s.settle(settled); err != nil {
+			return result, err
+		}
+	}
+	recent, err := s.changesMissedBy(c.Judged)
+	if err != nil {
+		return result, err
 	}
 	for i := range c.Judged {
-		if err := s.storeCase(&c.Judged[i], i, c.Audience); err != nil {
+		if err := s.storeCase(&c.Judged[i], i, c.Audience, recent); err != nil {
 			return result, err
 		}
 	}
@@ -122,5 +152,18 @@ func (s *Shard) review(c *command.Review) (result command.Result, err error) {
 			s.table.delete(string(key))
 		}
 	}
-	return result, s.expireIncidents()
+	return result, errors.Join(s.expireIncidents(), s.expireReaders())
+}
+
+func (s *Shard) settle(settled command.Settled) error {
+	if settled.Key.Lane != 0 && s.exactNotes() {
+		// The incidents of a lane that is gone went with it, and no judgement will come to unpin their notes.
+		if _, found, err := s.roomOfLane(settled.Key.Lane); err != nil {
+			return err
+		} else if !found {
+			s.votes.Pin(settled.Key, false)
+		}
+	}
+	s.votes.Judged(settled.Key, settled.Reports)
+	return nil
 }

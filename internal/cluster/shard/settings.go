@@ -42,7 +42,9 @@ func (s *Shard) publishSettings() {
 }
 
 func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
-	s.counters.Version = max(s.counters.Version, c.ClusterVersion)
+	if s.counters.Version = max(s.counters.Version, c.ClusterVersion); s.exactNotes() {
+		s.votes.KeepExactNotes()
+	}
 	switch have := &s.counters.Settings.Cluster; {
 	case c.MapVersion == 0:
 		have.MapVersion = 0

@@ -189,20 +189,30 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 }
 
 func (s *Shard) readVoteBlocks(reading *votes.Reading, want relayvote.Want) error {
-	for _, lane := range votes.Lanes(want) {
-		blocks, err := s.store.AllBlocks(lane, want.Seconds.Span())
+	return s.eachVoteBlock(s.store.AllBlocks, votes.Lanes(want), want.Seconds, reading.Sealed, func(block []byte) (err error) {
+		reading.Counted, err = votes.ReadBlock(reading.Counted, block, want)
+		return err
+	})
+}
+
+type listBlocks func(lane uint64, ends clock.Span) ([]history.Block, error)
+
+// eachVoteBlock reads those of some made-up lanes' blocks, up to a log index, that overlap some seconds.
+func (s *Shard) eachVoteBlock(list listBlocks, lanes []uint64, seconds relayvote.Seconds, sealed uint64, read func(block []byte) error) error {
+	for _, lane := range lanes {
+		blocks, err := list(lane, seconds.Span())
 		if err != nil {
 			return err
 		}
 		for _, b := range blocks {
-			if b.Index > reading.Sealed {
+			if b.Index > sealed {
 				continue
 			}
 			bytes, err := s.voteBlock(b)
 			if err != nil {
 				return err
 			}
-			if reading.Counted, err = votes.ReadBlock(reading.Counted, bytes, want); err != nil {
+			if err := read(bytes); err != nil {
 				return fmt.Errorf("%w: %w", history.ErrDamaged, err)
 			}
 		}

@@ -82,24 +82,14 @@ type Counted struct {
 
 // ReadBlock appends what a block holds of a want.
 func ReadBlock(dst []Counted, block []byte, want relayvote.Want) ([]Counted, error) {
-	in := varint.NewReader(block)
-	if in.Uint() != blockVersion {
-		return nil, errBlock
-	}
-	for in.More() {
-		name, body := in.Bytes(), varint.NewReader(in.Bytes())
-		for string(name) == want.Relay && body.More() {
-			lane := body.Uint()
-			if t := relayvote.ReadTally(body).Within(want.Seconds); len(t.Counts) > 0 {
-				dst = append(dst, Counted{lane, t})
-			}
+	wanted := func(relay []byte) bool { return string(relay) == want.Relay }
+	err := eachTally(block, wanted, func(_ []byte, lane uint64, t relayvote.Tally) {
+		if t = t.Within(want.Seconds); len(t.Counts) > 0 {
+			dst = append(dst, Counted{lane, t})
 		}
-		if body.Err() != nil {
-			return nil, errBlock
-		}
-	}
-	if in.Err() != nil {
-		return nil, errBlock
+	})
+	if err != nil {
+		return nil, err
 	}
 	return dst, nil
 }

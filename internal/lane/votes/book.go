@@ -42,7 +42,8 @@ type Book struct {
 	rest     progress
 	troubles map[TroubleKey]*Trouble
 	changes  map[Source]Change
-	serial   uint64 // of the latest change
+	serial   uint64 // of the latest change, or exact trouble
+	exact    bool   // since KeepExactNotes
 	overdue  int64
 	// born is where the watermarks of an added shard begin, or 0 until it is known. lease is how far the watermarks may go.
 	born, lease int64

@@ -12,6 +12,8 @@ type Source struct {
 	_     struct{} `cbor:",toarray"`
 	Lane  uint64
 	Relay string
+	// period is set only in the key of an exact note.
+	period int64
 }
 
 // Change is a note that evidence has changed behind a watermark, so that incidents which were final may be out of date.
@@ -28,12 +30,13 @@ func (b *Book) noteChange(source Source, span clock.Span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.serial++
-	b.changes[source] = Change{Source: source, Span: b.changes[source].Span.Cover(span), Serial: b.serial}
+	place := b.placeOf(source, span)
+	b.changes[place] = Change{Source: source, Span: b.changes[place].Span.Cover(span), Serial: b.serial}
 }
 
-// extend adds to a run of changes, after ending it if it is another source's.
+// extend adds to a run of changes, after ending it if it is for another note.
 func (b *Book) extend(run *Change, source Source, span clock.Span) {
-	if run.Source != source {
+	if b.placeOf(run.Source, run.Span) != b.placeOf(source, span) {
 		b.endRun(run)
 	}
 	run.Source, run.Span = source, run.Span.Cover(span)
@@ -67,18 +70,9 @@ func (b *Book) Changes() []Change {
 func (b *Book) Forwarded(c Change) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.changes[c.Source] == c {
-		delete(b.changes, c.Source)
+	if place := b.placeOf(c.Source, c.Span); b.changes[place] == c {
+		delete(b.changes, place)
 	}
-}
-
-// Reopen has a slice judged again, whatever its signs say.
-func (b *Book) Reopen(key TroubleKey) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	t := b.trouble(key)
-	t.Signs.Add(0, false, true)
-	t.Pinned = true
 }
 
 // ErasedWhole notes that an erased lane was all of its room, so that its marks stand for one vote.

@@ -13,6 +13,7 @@ type State struct {
 	Rest                                   progress
 	Relays                                 []relayState
 	Lanes                                  []laneState
+	Exact                                  bool `cbor:",omitempty"`
 	Troubles                               []Trouble
 	Changes                                []Change         `cbor:",omitempty"`
 	Serial                                 uint64           `cbor:",omitempty"`
@@ -59,7 +60,7 @@ func (b *Book) Seal() *Sealed {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
-	s.State.Erased = maps.Clone(b.erased)
+	s.State.Erased, s.State.Exact = maps.Clone(b.erased), b.exact
 	b.mu.Unlock()
 	for lane, h := range b.lanes {
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
@@ -85,10 +86,10 @@ func (b *Book) Stored(index uint64) {
 func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
-	b.overdue, b.serial = s.Overdue, s.Serial
+	b.overdue, b.serial, b.exact = s.Overdue, s.Serial, s.Exact
 	maps.Copy(b.erased, s.Erased)
 	for _, c := range s.Changes {
-		b.changes[c.Source] = c
+		b.changes[b.placeOf(c.Source, c.Span)] = c
 	}
 	for _, t := range s.Troubles {
 		b.troubles[t.Key] = &t

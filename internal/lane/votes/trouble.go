@@ -13,8 +13,10 @@ const (
 	forgetAfter = 60_000
 	// relaySeats is about how many of a shard's sessions use one relay.
 	relaySeats = 200
-	// farFuture, in ms, is where only a wrong clock puts a report.
-	farFuture = 300_000
+	// FarFuture, in ms, is where only a wrong clock puts a report.
+	FarFuture = 300_000
+	// Until notes are exact, a trouble is listed only while no more than broadToNarrow reports were harmed broadly for each that was not.
+	broadToNarrow = 3
 )
 
 // TroubleKey names a slice of a lane, or else of a relay.
@@ -36,9 +38,11 @@ type Trouble struct {
 	Pinned bool
 }
 
-func (t *Trouble) enough() bool { return t.Pinned || t.Signs.Suspect() }
+func (b *Book) enough(t *Trouble) bool {
+	return t.Pinned || t.Signs.Suspect() && (b.exact || broadToNarrow*t.Signs.Narrow >= t.Signs.Broad)
+}
 
-// Reports counts those that showed it.
+// Reports grows with each report that shows it. ReportsIn gives their number.
 func (t *Trouble) Reports() int { return t.Signs.Narrow + t.Signs.Broad }
 
 // Weight is greater the likelier the trouble is to be a large incident. Some of a large lane always have trouble of their own.
@@ -48,7 +52,7 @@ func (t *Trouble) Weight() int { return t.Signs.Narrow * t.Signs.Narrow / max(1,
 func (b *Book) trouble(key TroubleKey) *Trouble {
 	t := b.troubles[key]
 	if t == nil {
-		t = &Trouble{Key: key}
+		t = &Trouble{Key: key, Signs: b.newSigns()}
 		b.troubles[key] = t
 	}
 	return t
@@ -63,7 +67,11 @@ func (b *Book) noteTrouble(key TroubleKey, second int64, harm relaysign.Harm, wh
 	for slice, last := incident.SlicesNear(second+1-int64(harm.Seconds), second); slice <= last; slice++ {
 		key.Slice = slice
 		t := b.trouble(key)
-		t.Signs.Add(who.Slot, harm.Broad, alone)
+		if harm.Broad && !b.exact {
+			t.Signs.Broad++
+		} else {
+			t.Signs.Add(who.Slot, harm.Broad, alone)
+		}
 		t.Seated = who.Seated
 	}
 }
@@ -82,18 +90,18 @@ func (b *Book) Troubles() (all []Trouble) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, t := range b.troubles {
-		if t.enough() {
+		if b.enough(t) {
 			all = append(all, *t)
 		}
 	}
 	return all
 }
 
-// Judged forgets a trouble, unless more reports than that have shown it.
+// Judged forgets a trouble, unless its count has changed.
 func (b *Book) Judged(key TroubleKey, reports int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if t := b.troubles[key]; t != nil && !t.Pinned && t.Reports() <= reports {
+	if t := b.troubles[key]; t != nil && !t.Pinned && (t.Reports() == reports || t.Reports() < reports && !b.exact) {
 		delete(b.troubles, key)
 	}
 }
@@ -102,6 +110,6 @@ func (b *Book) Judged(key TroubleKey, reports int) {
 func (b *Book) pruneTroubles(logTime watermark.LogTime) {
 	maps.DeleteFunc(b.troubles, func(key TroubleKey, t *Trouble) bool {
 		span := incident.Case{Slice: key.Slice}.Span()
-		return span.To < logTime.Expired || span.From > logTime.Now+farFuture || !t.enough() && span.To+forgetAfter < logTime.Overdue
+		return span.To < logTime.Expired || span.From > logTime.Now+FarFuture || !b.enough(t) && span.To+forgetAfter < logTime.Overdue
 	})
 }

@@ -12,7 +12,7 @@ import (
 // monitoring describes the monitor, which runs while this node leads shard 0, and lets this node judge for any.
 func (n *Node) monitoring(config Config) (monitor.Config, error) {
 	n.Router.ServeJudgements(n.server, n.admit)
-	m := monitor.Config{Cluster: n.Router, Judge: n.Router.JudgeCase, Now: config.Now, Overloaded: n.Watch.Overloaded, OnDuty: func() bool {
+	m := monitor.Config{Cluster: n.Router, Judge: n.Router.JudgeCase, VotesOf: n.Router.VotesOf, Now: config.Now, Overloaded: n.Watch.Overloaded, OnDuty: func() bool {
 		return n.Route.ClusterVersion() >= shard.VotesVersion && slices.Contains(n.host.Load().Leading(), 0)
 	}}
 	if config.Webhook == "" {

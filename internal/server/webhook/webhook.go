@@ -31,7 +31,7 @@ const (
 	// answerBytes of an answer are read, so that its connection can be used again.
 	answerBytes = 64 << 10
 	// All posts pause for a receiver that is busy and does not say for how long, for at most longestPause if it does, and for one that is gone.
-	busyPause, longestPause, gonePause = 5 * time.Second, time.Hour, 24 * time.Hour
+	busyPause, longestPause, gonePause = 5 * time.Second, 24 * time.Hour, 24 * time.Hour
 )
 
 // Secret returns the secret by which a receiver checks the posts of a cluster. It does not give the cluster's own away.

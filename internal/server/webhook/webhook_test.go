@@ -75,7 +75,7 @@ func TestAnAnswerCanPauseAllPosts(t *testing.T) {
 		pause      time.Duration
 	}{
 		{500, "", 0}, {503, "", 0}, {503, "soon", 0}, {503, "-5", 0}, {503, "Mon, 04 Jan 2027 11:00:00 GMT", 0},
-		{503, "120", 2 * time.Minute}, {429, "Mon, 04 Jan 2027 12:10:00 GMT", 10 * time.Minute}, {429, "99999999999999999999", time.Hour},
+		{503, "120", 2 * time.Minute}, {429, "Mon, 04 Jan 2027 12:10:00 GMT", 10 * time.Minute}, {429, "99999999999999999999", 24 * time.Hour},
 		{429, "", 5 * time.Second}, {502, "", 5 * time.Second}, {504, "1", 5 * time.Second}, {410, "", 24 * time.Hour},
 	} {
 		err := failureOf(&http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.retryAfter}}}, now)

@@ -41,6 +41,10 @@ type Judged struct {
 	At        int64
 	Closed    bool
 	Incidents []incident.Incident
+	// Read is the evidence on which a closed case was judged.
+	Read []incident.Evidence `cbor:",omitempty"`
+	// Partial says that the case cannot be judged in full. Its other incidents then stay, ended and provisional.
+	Partial bool `cbor:",omitempty"`
 }
 
 // Settled names a trouble, and how many reports had shown it before its case was judged.

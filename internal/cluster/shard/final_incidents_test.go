@@ -1,0 +1,285 @@
+package shard_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// sliceStart is the first start of a slice after start.
+const sliceStart = start - start%incident.SliceMs + incident.SliceMs
+
+// afterTheFact runs a test on three shards, five minutes after sliceStart and with an allowance of 3 s.
+func afterTheFact(t *testing.T, test func(w *watched)) {
+	t.Helper()
+	watch(t, 3, 8192, sliceStart+300_000, 3000, 1, test)
+}
+
+func split(all []arrival, later func(arrival) bool) (first, rest []arrival) {
+	for _, a := range all {
+		if a.report != nil && later(a) {
+			rest = append(rest, a)
+		} else {
+			first = append(first, a)
+		}
+	}
+	return first, rest
+}
+
+// A speaker's uplink fails for 3 s. Later in the same slice everybody loses both speakers.
+func TestIncidentsDoNotDependOnHowTheReportsAreBatched(t *testing.T) {
+	panel := lecture{"panel", "fra-3", sliceStart, 8, 150, func(person, second int) int {
+		return max(lostDuring(62, 65, true)(person, second), lostDuring(72, 88, false)(person, second))
+	}}.arrivals()
+	for _, a := range panel {
+		if r := a.report; r != nil && a.session.ID == "s-1" {
+			r.Received, r.Sent = nil, spoken(0, 0, true, 0).Sent
+		} else if r != nil && r.Sent == nil {
+			other := spoken(0, 0, false, lostDuring(72, 88, false)(1, int(r.Seq))).Received[0]
+			other.From = "u-1"
+			r.Received = append(r.Received, other)
+		}
+	}
+	for _, firstPart := range []int64{70, 150} {
+		watch(t, 1, 8192, sliceStart+600_000, 120_000, 1, func(w *watched) {
+			first, rest := split(panel, func(a arrival) bool { return a.report.Seq >= firstPart })
+			w.play(first)
+			w.wait(20_000)
+			w.play(rest)
+			if culprits := w.settle(); !slices.Contains(culprits, "u-0") {
+				w.t.Errorf("with %d s sent first, the incidents blame %q", firstPart, culprits)
+			}
+		})
+	}
+}
+
+// The camera's encoder slows to a slide show, of which no report by itself shows harm. A late report has the slices judged all the same.
+func TestASliceThatIsJudgedByChanceHasNoIncidentThatDiagnoseLacks(t *testing.T) {
+	slides := lecture{"slides", "fra-3", sliceStart, 8, 120, lostDuring(0, 0, false)}.arrivals()
+	for _, a := range slides {
+		if r := a.report; r != nil {
+			frames, limited := report.N(30), report.LimitNone
+			if r.Seq >= 40 && r.Seq < 55 {
+				frames, limited = report.N(2), report.LimitCPU
+			}
+			if r.Sent != nil {
+				r.Sent = append(r.Sent, report.Sent{Track: "cam", Kind: report.Video, Packets: report.N(100), Lost: report.N(0), Frames: frames, Limited: limited})
+			} else {
+				r.Received = append(r.Received, report.Received{Track: "cam", From: "u-0", Kind: report.Video, Packets: report.N(100), Lost: report.N(0), FramesDecoded: frames})
+			}
+		}
+	}
+	afterTheFact(t, func(w *watched) {
+		first, rest := split(slides, func(a arrival) bool { return a.session.ID == "s-7" && a.report.Seq == 45 })
+		w.play(first)
+		w.wait(30_000)
+		w.play(rest)
+		w.settle()
+	})
+}
+
+func TestASendersLateReportsOpenTheirIncident(t *testing.T) {
+	afterTheFact(t, func(w *watched) {
+		first, rest := split(lecture{"webinar", "fra-3", sliceStart, 7, 120, lostDuring(40, 50, true)}.arrivals(), func(a arrival) bool { return a.session.ID == "s-0" })
+		w.play(first)
+		w.expect("without the speaker's reports")
+		w.play(rest)
+		w.expect("with them", "u-0")
+	})
+}
+
+// hitTogether returns rooms on one relay whose speakers and listeners all lose packets at one time.
+func hitTogether(people int, rooms ...string) (all []arrival) {
+	for _, room := range rooms {
+		all = append(all, lecture{room, "fra-3", sliceStart, people, 70, lostDuring(40, 46, true)}.arrivals()...)
+	}
+	return all
+}
+
+func TestOtherRoomsLateReportsAndErasuresJudgeASenderAgain(t *testing.T) {
+	afterTheFact(t, func(w *watched) {
+		w.play(hitTogether(5, "a"))
+		w.expect("alone", "u-0")
+		others := []string{"b", "c", "d", "e"}
+		w.play(hitTogether(3, others...))
+		w.expect("with four more rooms", "fra-3")
+		w.sealAll()
+		for _, s := range w.shards {
+			w.mu.Lock()
+			w.restart(s)
+			w.mu.Unlock()
+		}
+		for _, room := range others {
+			w.eraseRoom(room)
+		}
+		w.expect("alone again", "u-0")
+	})
+}
+
+func TestErasingHealthyRoomsOpensTheRelaysIncident(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		afterTheFact(t, func(w *watched) {
+			all, healthy := hitTogether(3, "a", "b", "c"), []string{"x", "y", "z"}
+			for _, room := range healthy {
+				all = append(all, lecture{room, "fra-3", sliceStart, 3, 70, lostDuring(0, 0, false)}.arrivals()...)
+			}
+			w.play(all)
+			if w.expect("with six rooms"); sealed {
+				w.sealAll()
+			}
+			for _, room := range healthy {
+				w.eraseRoom(room)
+			}
+			w.expect("with the three that were hit", "fra-3")
+		})
+	}
+}
+
+// Rooms that were always dark may be muted. Late reports show that they went dark together, minutes before.
+func TestLateHealthyReportsOpenTheRelaysIncident(t *testing.T) {
+	var all []arrival
+	for i := range 4 {
+		all = append(all, lecture{fmt.Sprint("call-", i), "fra-3", sliceStart, 2, 280, lostDuring(0, 0, false)}.arrivals()...)
+	}
+	for _, a := range all {
+		if r := a.report; r != nil && r.Received != nil && r.Seq >= 20 && r.Seq < 250 {
+			r.Received[0].Packets = report.N(0)
+		} else if r != nil && r.Received != nil && r.Seq == 250 {
+			r.Received[0].Lost = report.N(11_500)
+		}
+	}
+	afterTheFact(t, func(w *watched) {
+		first, rest := split(all, func(a arrival) bool { return a.report.Seq < 20 })
+		w.play(first)
+		w.settle()
+		w.play(rest)
+		if w.expect("with the first seconds", "fra-3"); w.listed()[0].Span().Length() < 230_000 {
+			w.t.Errorf("the incident is %+v", w.listed())
+		}
+	})
+}
+
+func TestTheWebhookHearsThatAnErasedRoomsIncidentIsWithdrawn(t *testing.T) {
+	watch(t, 1, 8192, sliceStart-2000, 3000, 1, func(w *watched) {
+		first, _ := split(lecture{"a", "fra-3", sliceStart, 5, 99, lostDuring(10, 99, true)}.arrivals(), func(a arrival) bool { return a.report.Seq >= 40 })
+		w.play(first)
+		w.eraseRoom("a")
+		if w.expect("after the erasure"); len(w.heard) != 2 || w.heard[0].Type != incident.Opened || w.heard[1].Type != incident.Withdrawn {
+			w.t.Errorf("the webhook heard %+v", w.heard)
+		}
+	})
+}
+
+func TestACaseThatCannotBeJudgedIsGivenUpAndItsIncidentEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		failure error
+		givenUp bool
+	}{"it fails by itself": {errors.New("a bug"), true}, "a shard is out of reach": {errLost, false}} {
+		watch(t, 1, 8192, sliceStart-2000, 3000, 1, func(w *watched) {
+			first, rest := split(lecture{"a", "fra-3", sliceStart, 5, 70, lostDuring(10, 25, true)}.arrivals(), func(a arrival) bool { return a.report.Seq >= 24 })
+			w.play(first)
+			tries := 0
+			w.mu.Lock()
+			w.fails = func(of incident.Case) error {
+				if of.Room == "" || !of.Span().Contains(sliceStart) {
+					return nil
+				}
+				tries++
+				return c.failure
+			}
+			w.mu.Unlock()
+			w.play(rest)
+			w.wait(1_800_000)
+			found, left := w.listed(), w.workLeft()
+			w.mu.Lock()
+			failed := tries
+			w.fails = nil
+			w.mu.Unlock()
+			if !c.givenUp {
+				w.expect("once the shard is back", "u-0")
+			} else if failed > 10 || left != "" || len(found) != 1 || found[0].End == 0 || found[0].Status != verdict.Provisional {
+				w.t.Errorf("%s: after %d tries the incidents are %+v, and this is left: %s", name, failed, found, left)
+			}
+		})
+	}
+}
+
+// One report of a week ago, beside one of just now, must not have every slice in between judged.
+func TestLateReportsThatAreFarApartReopenOnlyTheirOwnSlices(t *testing.T) {
+	r := newRig(1, 8192, start, 3000, 1<<32).raiseTo(shard.NotesVersion)
+	defer r.close()
+	at := r.register("a", report.Session{ID: "s", Participant: "u-1", JoinedAt: start})
+	r.runTo(start + 60_000)
+	r.send(at, spoken(start-7*24*3_600_000, 0, false, 0))
+	r.send(at, spoken(start, 1, false, 0))
+	var length int64
+	for _, c := range must(r.shards[0].Pulse(&shard.PulseQuestion{Work: true})).Changes {
+		length += c.Span.Length()
+	}
+	if length == 0 || length > 10_000 {
+		t.Errorf("the changes cover %d ms", length)
+	}
+}
+
+// A judgement is stored after a change to another subject's evidence that it missed.
+func TestAJudgementThatAChangeOvertookIsMadeAgain(t *testing.T) {
+	r := newRig(1, 8192, start, 3000, 1<<32).raiseTo(shard.NotesVersion)
+	defer r.close()
+	opened, s := r.meet("a", "", 1, "u-0"), r.shards[0]
+	r.runTo(r.now + 300_000)
+	own := incident.Case{Subject: incident.Subject{Room: "a"}, Slice: opened / incident.SliceMs}
+	read := incident.Evidence{Subject: incident.Subject{Relay: "fra-3"}, Span: own.Span()}
+	began := r.now
+	s.review(command.Review{Changed: []incident.Change{{Subject: read.Subject, Span: clock.Instant(opened)}}})
+	r.runTo(r.now + 5000)
+	for _, c := range []struct {
+		at    int64
+		again bool
+	}{{r.now, false}, {began, true}} {
+		s.review(command.Review{Judged: []command.Judged{{Case: own, At: c.at, Closed: true, Read: []incident.Evidence{read}}}})
+		if again := slices.ContainsFunc(s.suspects(), func(o shard.Suspect) bool { return o.Case == own }); again != c.again {
+			t.Errorf("begun %d ms after the change, it is to be judged again: %v", c.at-began, again)
+		}
+	}
+}
+
+func (s *rigShard) review(review command.Review) { s.do(command.KindReview, &review) }
+
+func (s *rigShard) suspects() []shard.Suspect {
+	return must(s.Pulse(&shard.PulseQuestion{Work: true})).Suspects
+}
+
+// A copy of release 2.0.0 may apply the same log.
+func TestBeforeVersion3AShardKeepsIncidentsAsRelease2Does(t *testing.T) {
+	r := newRig(1, 8192, start, 20_000, 1<<32)
+	defer r.close()
+	opened, s := r.meet("a", "", 1, "u-0"), r.shards[0]
+	for i := range incident.LeastHit {
+		broad := spoken(opened, 5, false, 18)
+		broad.Received = append(broad.Received, broad.Received[0])
+		broad.Received[1].From, broad.Relay = "u-9", ""
+		r.send(r.register("a", report.Session{ID: fmt.Sprint(i), Participant: "u-1", JoinedAt: opened}), broad)
+	}
+	if suspects := s.suspects(); len(suspects) > 0 {
+		t.Errorf("broad harm alone is suspect: %+v", suspects)
+	}
+	open := incident.Incident{ID: "i", Blame: verdict.Blame{Side: verdict.Sender}, Room: "a", Start: opened, Through: opened + 1, Compared: 9}
+	own := incident.Case{Subject: incident.Subject{Room: "a"}, Slice: opened / incident.SliceMs}
+	s.review(command.Review{Audience: incident.Audience{LeastRoom: 1}, Judged: []command.Judged{{Case: own, At: r.now, Incidents: []incident.Incident{open}}}})
+	if stored := *must(s.Incidents(allIncidents)); len(stored) != 1 || stored[0].Through != 0 {
+		t.Errorf("it has stored %+v", stored)
+	}
+	s.review(command.Review{Delivered: [][]byte{must(s.Pulse(&shard.PulseQuestion{Work: true})).Events[0].Key}})
+	r.erase("a")
+	if p := must(s.Pulse(&shard.PulseQuestion{Work: true})); len(p.Events) > 0 || len(p.Changes) != 1 {
+		t.Errorf("an erasure gives the events %+v and the changes %+v", p.Events, p.Changes)
+	}
+}

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/votes"
+)
+
+// A case that is judged for good must be judged again when anything that it read changes, whether or not it had an incident.
+// What a slice always reads of its own subject needs no record. All else is kept here, with the subject as a hash.
+const (
+	readersPrefix = casePrefix + "e" // a period and a subject: the readers of its evidence then
+	recentPrefix  = casePrefix + "c" // a time and a log index: the changes that a command brought
+	// recentLife, in ms, is far longer than a judgement is on its way.
+	recentLife = 30 * 60_000
+)
+
+// reader is a case that has read some of a subject's evidence.
+type reader struct {
+	_    struct{} `cbor:",toarray"`
+	Case votes.TroubleKey
+	Span clock.Span
+}
+
+// recentChange is one that a judgement which is still on its way may have missed.
+type recentChange struct {
+	_       struct{} `cbor:",toarray"`
+	Subject uint64
+	Span    clock.Span
+	// at is in its key.
+	at int64
+}
+
+func hashOf(subject incident.Subject) uint64 {
+	return xxhash.Sum64String(subject.Room + "\xff" + subject.Relay)
+}
+
+func keyAt(prefix string, at int64, rest uint64) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(prefix), uint64(max(0, at))), rest))
+}
+
+func timeIn(key, prefix string) int64 {
+	return int64(binary.BigEndian.Uint64([]byte(key[len(prefix):])))
+}
+
+// kept returns the part of a span that reports can be in.
+func (s *Shard) kept(span clock.Span) clock.Span {
+	logTime := s.counters.Timekeeper.LogTime
+	return span.Intersect(clock.Span{From: max(0, logTime.Expired), To: logTime.Now + votes.FarFuture})
+}
+
+// eachReaders visits the lists of the cases that may have read some evidence. It runs under Shard.mu.
+func (s *Shard) eachReaders(e incident.Evidence, visit func(key string, readers []reader)) error {
+	span := s.kept(e.Span)
+	for from := span.From - span.From%votes.PeriodMs; from < span.To; from += votes.PeriodMs {
+		var readers []reader
+		key := keyAt(readersPrefix, from, hashOf(e.Subject))
+		if _, err := s.table.get(key, &readers); err != nil {
+			return err
+		}
+		visit(key, readers)
+	}
+	return nil
+}
+
+// noteReader keeps what a closed case has read, and has it judged again if that has changed since. It runs under Shard.mu.
+func (s *Shard) noteReader(of votes.TroubleKey, judged *command.Judged, recent []recentChange) error {
+	outdated := judged.At < s.counters.Timekeeper.LogTime.Now-recentLife
+	for _, e := range judged.Read {
+		subject := hashOf(e.Subject)
+		outdated = outdated || slices.ContainsFunc(recent, func(c recentChange) bool {
+			return c.Subject == subject && c.at >= judged.At && c.Span.Overlaps(e.Span)
+		})
+		if judged.Case.AlwaysReads(e) {
+			continue
+		}
+		err := s.eachReaders(e, func(key string, readers []reader) {
+			readers = slices.DeleteFunc(readers, func(r reader) bool { return r.Case == of })
+			s.table.put(key, append(readers, reader{Case: of, Span: e.Span}))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if outdated {
+		s.votes.Reopen(of)
+	}
+	return nil
+}
+
+// reopenReaders has every case on this shard judged again that has read what has changed.
+func (s *Shard) reopenReaders(change incident.Change) error {
+	_, lane, err := s.casesOf(change.Subject)
+	if change.Span = s.kept(change.Span); err != nil || change.Span.Empty() {
+		return err
+	}
+	if lane != 0 || change.Room == "" && s.id == 0 {
+		for slice, last := change.Readers(); slice <= last; slice++ {
+			s.votes.Reopen(votes.TroubleKey{Lane: lane, Relay: change.Relay, Slice: slice})
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.eachReaders(change, func(_ string, readers []reader) {
+		for _, r := range readers {
+			if r.Span.Overlaps(change.Span) {
+				s.votes.Reopen(r.Case)
+			}
+		}
+	})
+}
+
+// noteRecent keeps the changes of the command that is being applied. It runs under Shard.mu.
+func (s *Shard) noteRecent(changes ...incident.Change) {
+	var recent []recentChange
+	for _, c := range changes {
+		recent = append(recent, recentChange{Subject: hashOf(c.Subject), Span: c.Span})
+	}
+	if len(recent) > 0 {
+		s.table.put(keyAt(recentPrefix, s.counters.Timekeeper.LogTime.Now, s.Begun()), recent)
+	}
+}
+
+// changesMissedBy returns at least those that came after some closed judgements began.
+func (s *Shard) changesMissedBy(judged []command.Judged) (recent []recentChange, _ error) {
+	since := clock.Always.To
+	for i := range judged {
+		if judged[i].Closed {
+			since = min(since, judged[i].At)
+		}
+	}
+	if !s.exactNotes() || since == clock.Always.To {
+		return nil, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := eachFrom(&s.table, recentPrefix, keyAt(recentPrefix, since, 0), func(key string, changes *[]recentChange) bool {
+		for _, c := range *changes {
+			c.at = timeIn(key, recentPrefix)
+			recent = append(recent, c)
+		}
+		return true
+	})
+	return recent, err
+}
+
+// expireReaders runs under Shard.mu.
+func (s *Shard) expireReaders() error {
+	logTime := s.counters.Timekeeper.LogTime
+	for prefix, before := range map[string]int64{readersPrefix: logTime.Expired - votes.PeriodMs, recentPrefix: logTime.Now - recentLife} {
+		var gone []string
+		err := eachFrom(&s.table, prefix, prefix, func(key string, _ *any) bool {
+			old := timeIn(key, prefix) < before
+			if old {
+				gone = append(gone, key)
+			}
+			return old && len(gone) < expiredAtOnce
+		})
+		if err != nil {
+			return err
+		}
+		for _, key := range gone {
+			s.table.delete(key)
+		}
+	}
+	return nil
+}
