@@ -112,15 +112,63 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.say(presence.Trouble{}, "e0")
 			w.after(2, runs)
 		},
-		"a dead node and a dead edge pause it briefly": func(w *world) {
-			w.kill("n1", "e0")
+		"a dead node pauses it briefly": func(w *world) {
+			w.kill("n1")
 			w.after(2, presence.Reconnecting)
 			w.after(2, presence.Reconnecting)
 			w.after(5, runs)
 		},
-		"a front that is cut off knows it, and pauses it briefly": func(w *world) {
+		"a dead edge pauses it until it is back": func(w *world) {
+			w.kill("e0")
+			w.after(20, presence.EdgeMissing)
+			w.start("e0")
+			w.after(1, runs)
+		},
+		"a dead edge is given up after ten minutes, and so is the next": func(w *world) {
+			w.kill("e0")
+			w.after(9*minute, presence.EdgeMissing)
+			w.after(2*minute, runs)
+			w.kill("e1")
+			w.after(9*minute, presence.EdgeMissing)
+			w.after(2*minute, runs)
+		},
+		"one of two edges that is cut off pauses it, also while the other restarts": func(w *world) {
+			w.drain("e2")
 			w.change(func(f *gateway) { f.cut = true }, "e0")
-			w.after(9, runs)
+			w.after(3*minute, presence.EdgeMissing)
+			w.drain("e1")
+			w.after(5, presence.NoWayIn)
+			w.start("e1")
+			w.after(3*minute, presence.EdgeMissing)
+			w.restart(w.path)
+			w.after(3*minute, presence.EdgeMissing)
+			w.change(func(f *gateway) { f.cut = false }, "e0")
+			w.after(2, runs)
+		},
+		"a new edge replaces one that is cut off once that has let its clients go": func(w *world) {
+			w.change(func(f *gateway) { f.cut = true }, "e0")
+			w.after(10, presence.EdgeMissing)
+			w.start("e3")
+			w.after(100, presence.EdgeMissing)
+			w.after(15, runs)
+		},
+		"an edge that is cut off late in another's absence gets its own time": func(w *world) {
+			w.start("e3", "e4")
+			w.after(2, runs)
+			w.kill("e0")
+			w.after(9*minute, presence.EdgeMissing)
+			w.change(func(f *gateway) { f.cut = true }, "e1")
+			w.after(9*minute, presence.EdgeMissing)
+		},
+		"an edge that none of its clients reaches pauses it": func(w *world) {
+			w.say(presence.Trouble{Hushed: true, Waiting: 8}, "n0")
+			w.after(2, runs)
+			w.say(presence.Trouble{Hushed: true, Waiting: 8}, "e0")
+			w.after(2*minute, presence.Unheard)
+		},
+		"a front that is cut off knows it, and pauses it meanwhile": func(w *world) {
+			w.change(func(f *gateway) { f.cut = true }, "e0")
+			w.after(9, presence.EdgeMissing)
 			cut, other := w.gateways["e0"].contact.Err(), w.gateways["e1"].contact.Err()
 			w.change(func(f *gateway) { f.cut = false }, "e0")
 			w.after(2, runs)
@@ -142,8 +190,15 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(1, runs)
 			w.after(3, runs)
 		},
-		"one edge that lost the shard pauses it briefly": func(w *world) {
+		"one edge that lost the shard pauses it for up to ten minutes": func(w *world) {
 			w.say(cutOff, "e0")
+			w.after(2, presence.Reconnecting)
+			w.after(9*minute, presence.EdgeMissing)
+			w.after(minute, runs)
+		},
+		"one node that lost the shard, or one edge that is full, pauses it briefly": func(w *world) {
+			w.say(cutOff, "n1")
+			w.say(presence.Trouble{TurningAway: true}, "e0")
 			w.after(2, presence.Reconnecting)
 			w.after(5, runs)
 		},
@@ -163,6 +218,8 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.start("e3")
 			w.after(minute, presence.NoWayIn)
 			w.start("e4")
+			w.after(1, presence.EdgeMissing)
+			w.start("e5")
 			w.after(1, runs)
 		},
 		"a lone survivor becomes the whole fleet": func(w *world) {

@@ -16,11 +16,14 @@ const (
 	// silentAfter allows for two lost signals.
 	silentAfter = 3 * beaconEvery
 	// reconnectTime is how long clients take to move to another gateway. It is all
-	// the pause that one gateway's death, or its loss of a shard, can cause.
+	// the pause that one node's death, or its loss of a shard, can cause: a node that is cut off sends its clients away at once.
 	reconnectTime = 5 * time.Second
+	// strandedTime outlasts the 90 s for which an edge that is cut off keeps its clients. Another edge is no replacement for it until then.
+	strandedTime = 2 * time.Minute
 	// restartTime is how long the last edge is expected back after its goodbye. After that it counts as retired.
 	restartTime = 30 * time.Second
-	// shortfallMemory is how long edges that left with no goodbye are expected back while reports come in elsewhere.
+	// shortfallMemory is how long edges that left with no goodbye, or lost a shard, are expected back while reports come in elsewhere.
+	// A dead edge and one that is cut off look alike, so this is both the longest cut that makes no report late and what a death costs.
 	shortfallMemory = 10 * time.Minute
 	// outageMemory is the same when no gateway gets any. After it, the cluster is taken to have no edges any more.
 	outageMemory = 24 * time.Hour
@@ -48,8 +51,10 @@ type Watch struct {
 	gateways map[string]*gateway
 	// edges is how many stateless edges should be serving: the most seen at once, less
 	// those that left. It is a count, not names, so that any edge can replace a dead one.
-	edges      int
+	edges int
+	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
 	shortSince time.Time
+	lastLive   int
 	lastLeftAt time.Time // when the last edge said goodbye
 }
 
@@ -93,6 +98,9 @@ func (w *Watch) hear(s signal) {
 			w.lastLeftAt = now
 		}
 	case s.Stateless && (before == nil || !before.live(now)):
+		if before != nil && before.Goodbye && !s.Goodbye {
+			edges++ // it has restarted, and replaces none that is missing
+		}
 		live := w.liveEdges(now)
 		if edges = max(edges, live); live == 1 {
 			w.shortSince = time.Time{} // the first one back from an outage: give the others their time
@@ -134,6 +142,18 @@ func (f *gateway) away(shard uint32, now time.Time) (away, moving bool) {
 	return away, moving
 }
 
+// strands reports whether clients may be waiting at an edge that cannot get their reports to the shard.
+func (f *gateway) strands(shard uint32, now time.Time) bool {
+	since, lost := f.awaySince[int64(shard)]
+	switch {
+	case !f.Stateless || f.Goodbye:
+		return false
+	case !f.live(now):
+		return now.Sub(f.heard) < strandedTime
+	}
+	return lost && now.Sub(since) < shortfallMemory
+}
+
 func (w *Watch) liveEdges(now time.Time) (n int) {
 	for _, f := range w.gateways {
 		if f.Stateless && f.live(now) {
@@ -156,7 +176,7 @@ func (w *Watch) expectedEdges() int {
 	defer w.mu.Unlock()
 	now := w.now()
 	for name, f := range w.gateways {
-		if now.Sub(f.heard) > silentAfter+reconnectTime {
+		if now.Sub(f.heard) > strandedTime {
 			delete(w.gateways, name)
 		}
 	}
@@ -169,11 +189,12 @@ func (w *Watch) expectedEdges() int {
 	switch {
 	case live >= w.edges:
 		w.shortSince = time.Time{}
-	case w.shortSince.IsZero():
+	case w.shortSince.IsZero(), live < w.lastLive:
 		w.shortSince = now
 	case now.Sub(w.shortSince) > memory:
 		w.expect(live)
 	}
+	w.lastLive = live
 	return w.edges
 }
 
@@ -199,7 +220,8 @@ const (
 	Overload     Reason = "overload"     // a gateway tells the shard's clients to wait
 	Reconnecting Reason = "reconnecting" // a gateway's clients are moving to another
 	NoWayIn      Reason = "no_way_in"    // most edges, or most nodes, take no reports for the shard
-	Unheard      Reason = "unheard"      // the gateways hold open streams, and nothing reaches any of them
+	Unheard      Reason = "unheard"      // an edge, or all the gateways, hold open streams that nothing reaches
+	EdgeMissing  Reason = "edge_missing" // an edge is dead, or cut off from the shard with its clients
 )
 
 // Overloaded reports whether any gateway tells some shard's clients to wait.
@@ -219,14 +241,16 @@ func (w *Watch) Paused(shard uint32) Reason {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	var overloaded, moving, heard bool
+	var overloaded, moving, heard, stranded, hushedEdge bool
 	var usableEdges, usableNodes, nodes, waiting int
 	for _, f := range w.gateways {
 		silence := now.Sub(f.heard)
 		moving = moving || !f.Goodbye && silence > overdueAfter && silence < silentAfter+reconnectTime
-		if !f.live(now) {
+		if stranded = stranded || f.strands(shard, now); !f.live(now) {
 			continue
 		}
+		// A node is hushed whenever its clients use the edges, so a few silent streams there mean nothing.
+		hushedEdge = hushedEdge || f.Stateless && f.Trouble.Waiting >= hushedCrowd
 		heard, waiting = heard || !f.Trouble.Hushed, waiting+f.Trouble.Waiting
 		away, recently := f.away(shard, now)
 		overloaded, moving = overloaded || slices.Contains(f.Trouble.Overloaded, shard), moving || recently
@@ -246,10 +270,12 @@ func (w *Watch) Paused(shard uint32) Reason {
 		return Overload
 	case 2*usableEdges < w.edges, 2*usableNodes < nodes, w.edges == 0 && now.Sub(w.lastLeftAt) < restartTime:
 		return NoWayIn
-	case !heard && waiting >= hushedCrowd:
+	case hushedEdge, !heard && waiting >= hushedCrowd:
 		return Unheard
 	case moving:
 		return Reconnecting
+	case stranded, w.liveEdges(now) < w.edges:
+		return EdgeMissing
 	}
 	return ""
 }
