@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -24,6 +25,10 @@ const (
 	// relaysAtOnce bounds an export's memory, and evidenceWait each of its rounds.
 	relaysAtOnce = 8
 	evidenceWait = 5 * time.Second
+	// A verdict may ask about a relay at any time of its span, which is so many periods at most.
+	spanPeriods = MaxSpan/1000/evidencePeriod + 1
+	// widelyExported is more relays than a room has. Those that fewer reports name are exported only around these.
+	widelyExported = 1024
 )
 
 // ExportEvidence writes what a room's verdicts can read of other rooms: their votes on the relays
@@ -34,15 +39,9 @@ func (d *Service) ExportEvidence(ctx context.Context, room string, export func(i
 		return err
 	}
 	lines := recording.NewWriter(w)
-	for _, period := range slices.Sorted(maps.Keys(used.periods)) {
-		for relays := range slices.Chunk(slices.Sorted(maps.Keys(used.relays)), relaysAtOnce) {
-			var q VotesQuestion
-			for _, relay := range relays {
-				q.Wants = append(q.Wants, relayvote.Want{Relay: relay, Seconds: relayvote.Seconds{First: period * evidencePeriod, Next: (period + 1) * evidencePeriod}})
-			}
-			if err := d.writeEvidence(ctx, room, &q, lines); err != nil {
-				return err
-			}
+	for wants := range slices.Chunk(used.wants(), relaysAtOnce) {
+		if err := d.writeEvidence(ctx, room, &VotesQuestion{Wants: wants}, lines); err != nil {
+			return err
 		}
 	}
 	return lines.Flush()
@@ -88,14 +87,18 @@ func (d *Service) writeEvidence(ctx context.Context, room string, q *VotesQuesti
 	return nil
 }
 
-// usage is a recording.Sink that notes the relays that reports name, and the periods near them.
+// usage is a recording.Sink that counts the reports that name each relay, in or near each period.
 type usage struct {
-	relays  map[string]bool
-	periods map[int64]bool
+	reports map[use]int
 	all     *usage
 }
 
-func newUsage(all *usage) *usage { return &usage{map[string]bool{}, map[int64]bool{}, all} }
+type use struct {
+	relay  string
+	period int64
+}
+
+func newUsage(all *usage) *usage { return &usage{map[use]int{}, all} }
 
 func usageOf(ctx context.Context, export func(io.Writer) error) (*usage, error) {
 	all := newUsage(nil)
@@ -122,14 +125,44 @@ func (u *usage) Prepare(_ recording.Position, line *recording.Line) {
 	head := report.Head{T: r.T}
 	head.SetClock(r.Clock)
 	stamp := clock.StampOf(&head)
-	second := relaysign.Second(&stamp)
-	for near := second - evidenceMargin; near <= second+evidenceMargin; near += evidenceMargin {
-		u.periods[max(0, near)/evidencePeriod] = true
+	if line.Placed != nil {
+		stamp.T = line.Placed.End
 	}
-	u.relays[r.Relay] = true
+	second := relaysign.Second(&stamp)
+	for period := max(0, second-evidenceMargin) / evidencePeriod; period <= (second+evidenceMargin)/evidencePeriod; period++ {
+		u.reports[use{r.Relay, period}]++
+	}
 }
 
 func (u *usage) Commit() {
-	maps.Copy(u.all.relays, u.relays)
-	maps.Copy(u.all.periods, u.periods)
+	for named, reports := range u.reports {
+		u.all.reports[named] += reports
+	}
+	clear(u.reports)
+}
+
+// wants lists each relay in those of the room's periods that one verdict can span together with a report that names it.
+// So there are a few for each report at most, whatever relays and times a client makes up.
+func (u *usage) wants() (wants []relayvote.Want) {
+	periods, reports := map[int64]bool{}, map[string]int{}
+	for named, n := range u.reports {
+		periods[named.period], reports[named.relay] = true, reports[named.relay]+n
+	}
+	relays := slices.SortedFunc(maps.Keys(reports), func(a, b string) int { return cmp.Or(reports[b]-reports[a], cmp.Compare(a, b)) })
+	reach := map[string]int64{}
+	for _, relay := range relays[:min(len(relays), widelyExported)] {
+		reach[relay] = spanPeriods
+	}
+	wanted := map[use]bool{}
+	for named := range u.reports {
+		for period := named.period - reach[named.relay]; period <= named.period+reach[named.relay]; period++ {
+			if periods[period] {
+				wanted[use{named.relay, period}] = true
+			}
+		}
+	}
+	for _, w := range slices.SortedFunc(maps.Keys(wanted), func(a, b use) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.relay, b.relay)) }) {
+		wants = append(wants, relayvote.Want{Relay: w.relay, Seconds: relayvote.Seconds{First: w.period * evidencePeriod, Next: (w.period + 1) * evidencePeriod}})
+	}
+	return wants
 }

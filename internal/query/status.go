@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 )
 
@@ -33,6 +35,37 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 		return
 	}
 	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
+}
+
+// standing gives the rounds of a view the status that a verdict on its span has from its own room.
+type standing struct {
+	rounds rounds
+	span   clock.Span
+	// closed is as of the first round, and late as of any.
+	asked, closed, late bool
+}
+
+func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
+	q.Late = new(s.span.Widen(readsBefore, readsAfter))
+	answer, err := s.rounds(q)
+	if err != nil {
+		return nil, err
+	}
+	if !s.asked {
+		s.asked, s.closed = true, answer.Watermark >= q.Late.To
+	}
+	s.late = s.late || answer.Late > 0
+	return answer, checkKept(answer, rules.Reads(s.span))
+}
+
+func (s *standing) status() verdict.Status {
+	switch {
+	case !s.closed:
+		return verdict.Provisional
+	case s.late:
+		return verdict.Revised
+	}
+	return verdict.Final
 }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {

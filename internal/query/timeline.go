@@ -10,7 +10,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/panics"
@@ -249,8 +248,9 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		return nil, err
 	}
 	// The rules read more than the grid shows, and the same round serves both.
-	room := foreseen{rounds: v.ask.projected(participant), people: []string{participant}, ends: rules.Reads(v.grid.Span)}
-	answer, err := v.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}, Late: &room.ends})
+	standing := &standing{rounds: v.ask, span: v.grid.Span}
+	room := foreseen{rounds: rounds(standing.ask).projected(participant), people: []string{participant}, ends: rules.Reads(v.grid.Span)}
+	answer, err := standing.ask(&scan.Question{People: room.people, Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
 	if err != nil {
 		return nil, err
 	}
@@ -265,14 +265,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 	}
 	newest := latest(answer.People)
 	p := &timeline.Person{Room: v.id, Participant: participant, Name: newest.Name, Role: newest.Role, Grid: v.grid, Episodes: episodes}
-	switch p.Watermark = answer.Watermark; {
-	case p.Watermark < room.ends.To:
-		p.Status = verdict.Provisional
-	case answer.Late > 0:
-		p.Status = verdict.Revised
-	default:
-		p.Status = verdict.Final
-	}
+	p.Watermark, p.Status = answer.Watermark, standing.status()
 	for _, m := range answer.People {
 		stay := timeline.Stay{Session: m.Session, Joined: m.From}
 		if !m.Open {

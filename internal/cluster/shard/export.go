@@ -20,6 +20,8 @@ import (
 type contents struct {
 	sessions []report.Session
 	late     map[uint32]bool
+	// cut says by slot that some reports have expired, or end outside the span.
+	cut []bool
 	// The rest is in the lane's blocks up to the commit sealed.
 	lane, sealed uint64
 	stretches    []*lane.Stretch
@@ -37,10 +39,14 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	defer h.mu.RUnlock()
 	c.sessions, c.late = h.lane.Sessions(), h.lane.LateSessions()
 	expired := s.LogTime().Expired
+	c.cut = make([]bool, len(c.sessions))
 	for slot, ending := range h.lane.Endings() {
 		if session := &c.sessions[slot]; scan.StayOf(session, ending).To < expired {
 			session.Name = ""
 		}
+		// Blocks go on expiring during the export.
+		extent := h.lane.Ledger(slot).Extent()
+		c.cut[slot] = extent.From < max(ends.From, expired+clock.LookBack) || extent.To > ends.To
 	}
 	for _, stretch := range h.stretches(ends) {
 		c.stretches = append(c.stretches, stretch.Frozen())
@@ -86,7 +92,7 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 		return err
 	}
 
-	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, ends: ends}
+	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, cut: c.cut, ends: ends}
 	for _, block := range slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > c.sealed }) {
 		// The oldest blocks of a room in constant use expire all the time. An export that began a moment later would lack them too.
 		if err := s.exportBlock(ctx, block, &batch); err != nil && (!errors.Is(err, errGone) || block.Ends.To > s.LogTime().Expired) {
@@ -146,6 +152,7 @@ type exportBatch struct {
 	lines    *recording.Writer
 	room     string
 	sessions []report.Session
+	cut      []bool
 	ends     clock.Span
 	reports  []exported
 	row      report.Row
@@ -153,12 +160,13 @@ type exportBatch struct {
 
 type exported struct {
 	session string
+	cut     bool
 	saved   lane.Saved
 }
 
 func (b *exportBatch) add(slot uint32, saved *lane.Saved) {
 	if b.ends.Contains(saved.At.End) && b.sessions[slot].ID != "" {
-		b.reports = append(b.reports, exported{b.sessions[slot].ID, *saved})
+		b.reports = append(b.reports, exported{b.sessions[slot].ID, b.cut[slot], *saved})
 	}
 }
 
@@ -175,10 +183,22 @@ func (b *exportBatch) addSeries(slot uint32, series []lane.Saved) error {
 func (b *exportBatch) write() error {
 	for i := range b.reports {
 		e := &b.reports[i]
-		if err := b.lines.Row(b.room, e.session, e.saved.Layout, e.saved.Decode(&b.row), e.saved.Late); err != nil {
+		row := e.saved.Decode(&b.row)
+		if err := b.lines.PlacedRow(b.room, e.session, e.saved.Layout, row, e.borrowedPlace(row), e.saved.Late); err != nil {
 			return err
 		}
 	}
 	b.reports = b.reports[:0]
 	return b.lines.Flush()
+}
+
+// borrowedPlace returns the report's placement if it came from a neighbour that the export may lack, and otherwise nil.
+func (e *exported) borrowedPlace(row *report.Row) *clock.Placement {
+	if !e.cut {
+		return nil
+	}
+	if alone, _ := clock.Place([]clock.Stamp{clock.StampOf(&row.Head)}, 0); alone == e.saved.At {
+		return nil
+	}
+	return &e.saved.At
 }

@@ -90,11 +90,14 @@ func (l *lane) place(slot uint32, stamps []clock.Stamp) []clock.Stamp {
 		stamps = append(stamps, clock.StampOf(&row.Head))
 	}
 	for i := range reports {
-		at := clock.Placement{End: stamps[i].T}
-		if !l.rooms.options.RawClocks {
-			at, _ = clock.Place(stamps, i)
-		}
 		e := &reports[i]
+		at, settled := clock.Place(stamps, i)
+		switch {
+		case l.rooms.options.RawClocks:
+			at = clock.Placement{End: stamps[i].T}
+		case e.told && !settled:
+			at = clock.Placement{End: e.end, Err: e.err}
+		}
 		e.end, e.err = at.End, at.Err
 		l.ledgers[slot].Add(stamps[i], at)
 		l.windows.Add(slot, at, rows.decode(e, &row), &row)

@@ -22,8 +22,10 @@ type entry struct {
 	size    uint16
 	late    bool
 	anchors bool
-	sign    relayvote.Sign
-	harm    relaysign.Harm
+	// told says that a line gave the placement.
+	told bool
+	sign relayvote.Sign
+	harm relaysign.Harm
 }
 
 const pageBytes = 1 << 20
@@ -114,6 +116,9 @@ func (b *batch) Prepare(at recording.Position, line *recording.Line) {
 		p.evidence = line.Evidence
 	case line.IsReport:
 		p.relay = b.encode(&p.entry, &line.Report).Shape.Relay
+		if at := line.Placed; at != nil && !p.entry.anchors {
+			p.entry.end, p.entry.err, p.entry.told = at.End, at.Err, true
+		}
 	default:
 		p.registration = new(line.Session)
 	}

@@ -43,7 +43,7 @@ func parseEvidence(text []byte) (*Evidence, error) {
 	if digits := 2 * len(relayvote.RoomID{}); err != nil || len(line.Witness) != digits {
 		return nil, fmt.Errorf("witness must be %d hexadecimal digits", digits)
 	}
-	if line.From < 0 || line.From >= report.MaxTime || line.From%1000 != 0 {
+	if line.From < 0 || line.From > farthestPlace || line.From%1000 != 0 {
 		return nil, errors.New("from must be a whole second, in Unix milliseconds")
 	}
 	return &Evidence{line.Relay, relayvote.Tally{

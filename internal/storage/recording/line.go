@@ -3,8 +3,10 @@
 package recording
 
 import (
+	"bytes"
 	"errors"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/fastjson"
 	"example.com/freezeframe/report"
 )
@@ -16,6 +18,12 @@ const (
 	typeEvidence = "evidence"
 )
 
+const (
+	placedKey = `"placed_end"`
+	// farthestPlace bounds a corrected time. It is a valid time plus the difference of two, so it can lie outside the valid ones.
+	farthestPlace = 3 * report.MaxTime
+)
+
 // Line is one line of a recording: a session's registration, one of its reports, or evidence from another room.
 type Line struct {
 	Room string
@@ -25,6 +33,8 @@ type Line struct {
 	Report   report.Report
 	// Late says that it was saved behind the room's watermark.
 	Late bool
+	// Placed, if set, is where the cluster placed a report by neighbours that an export may lack.
+	Placed *clock.Placement
 	// Evidence, if it is set, is all that the line holds.
 	Evidence *Evidence
 }
@@ -32,14 +42,16 @@ type Line struct {
 // Parse reads and validates one line. Unknown fields are ignored.
 func (l *Line) Parse(text []byte) (err error) {
 	var e fastjson.Envelope
-	if fastjson.Line(text, &e, &l.Report) && e.Type == typeReport {
-		l.Room, l.IsReport, l.Session, l.Late, l.Evidence = e.Room, true, report.Session{ID: e.Session}, e.Late, nil
+	if fastjson.Line(text, &e, &l.Report) && e.Type == typeReport && !bytes.Contains(text, []byte(placedKey)) {
+		l.Room, l.IsReport, l.Session, l.Late, l.Placed, l.Evidence = e.Room, true, report.Session{ID: e.Session}, e.Late, nil, nil
 		return l.Validate()
 	}
 	both := struct {
-		Type string `json:"type"`
-		Room string `json:"room"`
-		Late bool   `json:"late"`
+		Type      string `json:"type"`
+		Room      string `json:"room"`
+		Late      bool   `json:"late"`
+		PlacedEnd *int64 `json:"placed_end"`
+		PlacedErr int32  `json:"placed_err"`
 		report.Session
 		report.Report
 	}{Report: report.Blank()}
@@ -52,6 +64,9 @@ func (l *Line) Parse(text []byte) (err error) {
 		l.Session = both.Session
 	case typeReport:
 		l.IsReport, l.Session.ID, l.Report = true, both.ID, both.Report
+		if both.PlacedEnd != nil {
+			l.Placed = &clock.Placement{End: *both.PlacedEnd, Err: both.PlacedErr}
+		}
 	case typeEvidence:
 		if l.Evidence, err = parseEvidence(text); err != nil {
 			return err
@@ -75,6 +90,9 @@ func (l *Line) Validate() error {
 	}
 	if err := report.CheckID("session", l.Session.ID); err != nil {
 		return err
+	}
+	if at := l.Placed; at != nil && (at.End < -farthestPlace || at.End > farthestPlace || at.Err < 0) {
+		return errors.New("placed_end must be a time in Unix milliseconds, and placed_err must not be negative")
 	}
 	return l.Report.Validate()
 }

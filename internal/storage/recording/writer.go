@@ -2,11 +2,13 @@ package recording
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 
@@ -66,6 +68,11 @@ func (w *Writer) Report(room, session string, r *report.Report, late bool) error
 
 // Row writes what Report would for a layout and one of its rows, much faster.
 func (w *Writer) Row(room, session string, layout *report.Layout, row *report.Row, late bool) error {
+	return w.PlacedRow(room, session, layout, row, nil, late)
+}
+
+// PlacedRow is Row with Line.Placed, which may be nil.
+func (w *Writer) PlacedRow(room, session string, layout *report.Layout, row *report.Row, at *clock.Placement, late bool) error {
 	if whose := (owner{typeReport, room, session}); whose != w.owner {
 		text, err := json.Marshal(&whose)
 		if err != nil {
@@ -78,7 +85,10 @@ func (w *Writer) Row(room, session string, layout *report.Layout, row *report.Ro
 		return err
 	}
 	w.numbers = numbersOf(w.numbers[:0], row)
-	if w.line = s.fill(w.line[:w.named], w.numbers); late {
+	if w.line = s.fill(w.line[:w.named], w.numbers); at != nil {
+		w.line = fmt.Appendf(w.line, `,%s:%d,"placed_err":%d`, placedKey, at.End, at.Err)
+	}
+	if late {
 		w.line = append(w.line, `,"late":true`...)
 	}
 	w.line = append(w.line, "}\n"...)
