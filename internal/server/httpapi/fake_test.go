@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
@@ -14,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
@@ -25,6 +27,8 @@ type fake struct {
 	onOpen     func(context.Context) error
 	onExport   func(io.Writer) error
 	distrusted bool
+	// noWrites and noNotes make PutNote and Notes fail.
+	noWrites, noNotes atomic.Bool
 
 	mu       sync.Mutex
 	sessions [][2]string // room and session, by slot
@@ -83,6 +87,9 @@ func (f *fake) Save(ctx context.Context, at command.Address, post *ingest.Post) 
 }
 
 func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error {
+	if f.noWrites.Load() {
+		return apierr.New(apierr.Unavailable, "the shard has no leader")
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.notes[question{room, key}] == nil {
@@ -92,6 +99,9 @@ func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error 
 }
 
 func (f *fake) Notes(_ context.Context, room, prefix string) (notes []fanout.Note, _ error) {
+	if f.noNotes.Load() {
+		return nil, apierr.New(apierr.Unavailable, "the shard is out of reach")
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for q, value := range f.notes {

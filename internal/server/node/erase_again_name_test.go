@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -32,5 +34,31 @@ func TestARepeatedErasureHoldsForAPersonWhoJoinedAfterTheBackup(t *testing.T) {
 	must(restored.nodes[0].Router.Register(restored.ctx, "7731", []report.Session{anna}))
 	if lines := strings.Join(must(restored.export("7731")), ""); strings.Contains(lines, anna.Name) {
 		t.Errorf("the repeat gave %q, and the backend's left_at has brought the name back:\n%s", err, lines)
+	}
+}
+
+// The backup lacks the room, and the backend's left_at makes it again.
+func TestARepeatedErasureHoldsForARoomThatWasMadeAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{LaneSize: 1})
+	router, erasedAt := c.nodes[0].Router, time.Now().Add(-time.Minute).UnixMilli()
+	sessions := []report.Session{
+		{ID: "next", Participant: "u-1", Name: "Anna Anew", JoinedAt: erasedAt + 1000, LeftAt: erasedAt + 2000},
+		{ID: "a", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: erasedAt - 1000, LeftAt: erasedAt + 2000},
+	}
+	for what, participant := range map[string]string{"name": "u-1", "room": ""} {
+		for _, closedFirst := range []bool{false, true} {
+			room := fmt.Sprint(what, closedFirst)
+			if closedFirst {
+				must(router.Register(c.ctx, room, sessions))
+			}
+			if err := router.EraseAgain(c.ctx, room, participant, erasedAt); err != nil && !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.Conflict) {
+				t.Fatal(err)
+			}
+			must(router.Register(c.ctx, room, sessions))
+			if lines := strings.Join(must(c.export(room)), ""); strings.Contains(lines, "Kowalska") || !strings.Contains(lines, "Anew") {
+				t.Errorf("room %s has:\n%s", room, lines)
+			}
+		}
 	}
 }
