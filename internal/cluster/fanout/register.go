@@ -29,6 +29,17 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if err != nil {
 		return nil, err
 	}
+	addresses, err := r.registerAt(ctx, room, sessions, now)
+	if now == 0 && apierr.Is(err, apierr.Unavailable) {
+		// A shard that has had no tick yet needs the time from its proposer.
+		if now = r.awaitClock(ctx); now != 0 {
+			return r.registerAt(ctx, room, sessions, now)
+		}
+	}
+	return addresses, err
+}
+
+func (r *Router) registerAt(ctx context.Context, room string, sessions []report.Session, now int64) ([]command.Address, error) {
 	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
 	assigned, err := r.assign(ctx, assign)
 	if err != nil {

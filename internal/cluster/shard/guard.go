@@ -32,6 +32,9 @@ type intent struct {
 	quotes bool
 }
 
+// mayPrecede is false for most registrations, which are younger than their room, and so than any erasure of its id.
+func (in *intent) mayPrecede(home *held) bool { return home == nil || in.now < home.head.LastExpiry }
+
 // guard returns a command's lane, or nil if there is none. If stop is set, the command must do nothing and give the result.
 func (s *Shard) guard(in *intent) (h *held, result command.Result, stop bool, err error) {
 	if h, err = s.byName(in.lane); err != nil {
@@ -92,7 +95,10 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 		return result, true, err
 	}
 	home := in.lane.Number == 0
-	latest, void := erased.room, erased.gone || h == nil && erased.room != 0
+	latest, void := int64(0), erased.gone || h == nil && erased.room != 0
+	if in.mayPrecede(h) {
+		latest = erased.room
+	}
 	for i := range in.sessions {
 		session := &in.sessions[i]
 		at, err := erased.name(session, in.now)
@@ -138,8 +144,7 @@ func (s *Shard) erasuresOf(in *intent, h *held) (e erasures, err error) {
 	} else {
 		e.gone, e.names = tombstone.Gone, tombstone.Names
 	}
-	// Most registrations are younger than their room, and so than any erasure of its id.
-	if in.lane.Number == 0 && (h == nil || in.now < h.head.LastExpiry || slices.ContainsFunc(in.sessions, closing)) {
+	if in.lane.Number == 0 && (in.mayPrecede(h) || slices.ContainsFunc(in.sessions, closing)) {
 		if e.room, err = s.roomErasedAt(in.lane.Room); err != nil {
 			return e, err
 		}
