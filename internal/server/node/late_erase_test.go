@@ -15,6 +15,7 @@ func TestAnErasureThatFailedLeavesTheNextMeetingAlone(t *testing.T) {
 	links := new(cutLinks)
 	cutOff := must(node.Connect(c.ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.configs[0].Secrets, Dial: links.dial}))
 	defer cutOff.Close()
+	c.eventually("the process trusts its clock", cutOff.ClockTrusted)
 	first := call{id: "stand-up", relay: "fra-3", opened: time.Now().Add(-20 * time.Minute).UnixMilli(), people: 3}
 	c.hold(first)
 	must(cutOff.Router.Register(c.ctx, first.id, first.sessions())) // so it has its connections
