@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/report"
 )
@@ -29,7 +30,9 @@ func (p *proposer) ProposeCut(_ context.Context, _ uint32, since uint64) error {
 
 // The follower applies a log of three cuts long after the leader, and each shipment is slow to come.
 func TestALateFollowerCutsWhereItsLeaderDidAndCodesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	// The first store starts the process's cache, whose goroutines would outlive the bubble.
+	must(0, open(vfs.NewMem(), time.Hour).Close())
+	bubble.Test(t, func(t *testing.T) {
 		with := func(shipper shard.Shipper) *shard.Shard {
 			return must(shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Minute, Now: time.Now, Shipper: shipper, Windows: shard.NewWindowCache(1 << 20)}))
 		}
