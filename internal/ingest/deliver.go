@@ -28,7 +28,7 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 	}
 	// A shard keeps one layout a session. Another front may have replaced it, or the entry that held it may have failed.
 	var again []int
-	resent := command.NewReports(nil)
+	resent, latest := command.NewReports(nil), map[command.Address]uint64{}
 	end := headerBytes
 	for i, p := range e.parts {
 		start := end
@@ -40,7 +40,10 @@ func (q *queue) deliver(e *entry) ([]command.Outcome, error) {
 		if _, err := decoded.Decode(e.command[start:end]); err != nil {
 			return nil, err
 		}
-		decoded.Layout = p.layout.encoded
+		// A row can take a few bytes, and its layout 100 KB.
+		if latest[p.stream.at] != p.layout.hash {
+			decoded.Layout, latest[p.stream.at] = p.layout.encoded, p.layout.hash
+		}
 		again, resent = append(again, i), command.AppendPart(resent, &decoded)
 	}
 	if len(again) == 0 {
@@ -107,6 +110,8 @@ func explain(status command.Status) error {
 		return apierr.New(apierr.UnknownRoom, "this session's room was erased or has expired")
 	case command.Scattered:
 		return apierr.New(apierr.Invalid, "this session has too many gaps in seq: send the missing reports, or register a new session")
+	case command.NeedLayout: // the part that brought it again was refused
+		return apierr.New(apierr.RateLimited, "other reports of this session were refused just before these: send them again")
 	default:
 		return apierr.New(apierr.Internal, "the shard could not read reports that this server had checked (status %d)", status)
 	}

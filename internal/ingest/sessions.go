@@ -49,6 +49,7 @@ type allowance struct {
 	held      int32
 	sender    bool   // it has reported a sent track
 	layout    uint64 // the hash of the last layout sent
+	names     naming
 }
 
 func (a *allowance) take(now time.Duration, size, surcharge int) error {
@@ -101,7 +102,7 @@ func (s *sessions) sweep(ctx context.Context, started time.Time) {
 		case now := <-tick:
 			s.mu.Lock()
 			maps.DeleteFunc(s.all, func(_ command.Address, a *allowance) bool {
-				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(a.fullAt.Load()) > sweepEvery
+				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(max(a.fullAt.Load(), a.names.fullAt.Load())) > sweepEvery
 			})
 			s.mu.Unlock()
 		}

@@ -17,7 +17,8 @@ type Layout struct {
 	sends    bool // it has a sent track
 	encoded  []byte
 	hash     uint64
-	rowCost  int // against a session's rate limit, beside the row's bytes
+	names    []uint32 // hashes
+	rowCost  int      // against a session's rate limit, beside the row's bytes
 }
 
 // ParseLayout validates a layout's binary form. It keeps no reference to b.
@@ -26,7 +27,7 @@ func ParseLayout(b []byte) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
+	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, names: namesOf(&l.Shape), rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
 }
 
 // Run is valid items of one session: rows of one layout, and dropped ranges.
@@ -101,10 +102,10 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 	if s.err != nil {
 		return false
 	}
-	latest := s.allowance.layout
+	latest, changed := s.allowance.layout, make([]*Layout, 0, 1)
 	for i := range runs {
 		if l := runs[i].Layout; l != nil && l.hash != latest {
-			size, latest = size+len(l.encoded), l.hash
+			size, latest, changed = size+len(l.encoded), l.hash, append(changed, l)
 			if l.sends && !s.allowance.sender {
 				s.allowance.sender, q.sendersHeld = true, q.sendersHeld+int(s.allowance.held)
 			}
@@ -112,6 +113,9 @@ func (s *Stream) Add(now time.Time, runs ...Run) (taken bool) {
 	}
 	// The rate limit comes first, so that a runaway's excess never counts as the service's overload.
 	err := q.checkSize(size)
+	if err == nil && len(changed) > 0 {
+		err = s.allowance.names.take(now.Sub(q.batcher.started), changed)
+	}
 	if err == nil {
 		err = s.allowance.take(now.Sub(q.batcher.started), size, surcharge)
 	}
