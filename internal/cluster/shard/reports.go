@@ -11,6 +11,9 @@ import (
 	"example.com/freezeframe/report"
 )
 
+// WaitingVersion is the cluster version from which a report is refused that would add to too many waiting ones.
+const WaitingVersion = 3
+
 // groupSize parts are looked up together, and so are the lanes of a tick.
 const groupSize = 128
 
@@ -31,6 +34,8 @@ type saver struct {
 	targets [groupSize]lane.Target
 	row     report.Row
 	late    int
+	// bounded says that the cluster has reached WaitingVersion.
+	bounded bool
 	body    []byte // of the last compressed command
 	// recent spares most parts the shard's lock and its map. It is emptied when lanes are evicted.
 	recent [recentLanes]*held
@@ -52,6 +57,7 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 	s.changed.bytes += len(body)
 	result = make([]byte, 0, 16+len(body)/32)
 	v, saved := &s.saver, 0
+	v.bounded = s.ClusterVersion() >= WaitingVersion
 	for v.late = 0; len(body) > 0; {
 		count := 0
 		for ; count < groupSize && len(body) > 0; count++ {
@@ -158,6 +164,10 @@ func (v *saver) save(l *lane.Lane, part *command.Part) (outcome command.Outcome)
 	}
 	for rows := part.Rows; len(rows) > 0; {
 		row, rest, cut := command.NextRow(rows)
+		if v.bounded && l.Overfills(slot, row) {
+			outcome.Status = command.Scattered
+			return outcome
+		}
 		did, err := l.Save(slot, row, &v.row)
 		if cut != nil || err != nil {
 			outcome.Status = command.Malformed
