@@ -2,8 +2,10 @@ package query
 
 import (
 	"context"
+	"iter"
 
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -11,10 +13,16 @@ import (
 // The largest that a room needs is half of it: an hour of a sender whom 250,000 watch on 625 relays.
 const maxCells = 10_000_000
 
-var errGrid = apierr.New(apierr.TooLarge, "this room's reports name far more tracks or relays than a room has; "+
-	"all viewers must give a track the same id, and a relay the same name. A shorter span may still be answered")
+// What a report and a track take in memory once the rules have read them.
+const reportBytes, trackBytes = 512, 200
 
-// bounded is a room that refuses a grid too large to hold, as where each of a keynote's viewers has ids of their own for its tracks.
+// maxAccountBytes bounds the reports in one answer. It is more than a lane gives of any one session.
+const maxAccountBytes = 512 << 20
+
+var errAccounts = apierr.New(apierr.TooLarge, "these people have far more reports for that time than clients make; ask about a shorter span")
+
+// bounded is a room that refuses an answer too large to hold, as where each of a keynote's viewers has ids of their own
+// for its tracks. It gives any other once the question has the memory to unpack it.
 type bounded struct {
 	Room
 	cells int64
@@ -30,13 +38,36 @@ func (b bounded) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 	if err != nil {
 		return nil, err
 	}
-	if a.Crowd != nil && a.Crowd.Cells.Exceeds(&q.Crowd.Cells, b.cells) {
-		return nil, errGrid
+	bytes := accountBytes(a.Accounts)
+	if bytes > maxAccountBytes {
+		return nil, errAccounts
 	}
-	for i := 0; a.Windows != nil && i < len(a.Windows.Grids); i++ {
-		if a.Windows.Grids[i].Exceeds(&q.Windows.Grids[i], b.cells) {
-			return nil, errGrid
+	for grid, cells := range gridsOf(q, a) {
+		if cells.Exceeds(grid, b.cells) {
+			return nil, scan.ErrManyNames
 		}
+		bytes += cells.Bytes(grid)
+	}
+	if err := borrow(ctx, bytes); err != nil {
+		return nil, err
 	}
 	return a, nil
+}
+
+func gridsOf(q *scan.Question, a *scan.Answer) iter.Seq2[*window.Grid, *window.GridAnswer] {
+	return func(yield func(*window.Grid, *window.GridAnswer) bool) {
+		more := a.Crowd == nil || yield(&q.Crowd.Cells, &a.Crowd.Cells)
+		for i := 0; more && a.Windows != nil && i < len(a.Windows.Grids); i++ {
+			more = yield(&q.Windows.Grids[i], &a.Windows.Grids[i])
+		}
+	}
+}
+
+func accountBytes(accounts scan.Accounts) (n int64) {
+	for i := range accounts {
+		for _, row := range accounts[i].Rows {
+			n += reportBytes + trackBytes*int64(len(row.Layout.Shape.Sent)+len(row.Layout.Shape.Received))
+		}
+	}
+	return n
 }

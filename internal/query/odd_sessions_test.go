@@ -88,7 +88,7 @@ func TestTheRulesGiveUpAfterWhicheverRoundTheDeadlinePassesIn(t *testing.T) {
 			if asked < last {
 				break
 			}
-			if asked > last || !errors.Is(err, context.Canceled) || !apierr.Is(err, apierr.Unavailable) {
+			if asked > last || !errors.Is(err, context.Canceled) || !apierr.Is(err, apierr.Overloaded) {
 				t.Fatalf("%s, cancelled in round %d: %d rounds, and %v", who, last, asked, err)
 			}
 		}

@@ -69,7 +69,7 @@ func heeding(ctx context.Context, room rules.Room) rules.Room {
 	})
 }
 
-var errOutOfTime = apierr.New(apierr.Unavailable, "reading and judging this room's reports took longer than a question may; ask again, or about a shorter span")
+var errOutOfTime = apierr.New(apierr.Overloaded, "reading and judging this room's reports took longer than a question may; ask again, or about a shorter span")
 
 func (ask rounds) Ask(q *window.Query) (*window.Answer, error) {
 	answer, err := ask.Round(rules.Question{Windows: q})

@@ -29,6 +29,7 @@ type View struct {
 
 // visit is an opened room and a grid on it.
 type visit struct {
+	ctx  context.Context //nolint:containedctx // a visit is one request
 	id   string
 	grid timeline.Grid
 	ask  rounds
@@ -41,7 +42,7 @@ func (d *Service) visit(ctx context.Context, room string, view View) (*visit, er
 	if err != nil {
 		return nil, err
 	}
-	v, span := &visit{id: room}, view.Span
+	v, span := &visit{ctx: ctx, id: room}, view.Span
 	switch {
 	case span.From == 0 && span.To == 0:
 		if span, err = d.Extent(ctx, room); err != nil {
@@ -259,7 +260,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 	}
 	room.accounts = answer.Accounts
 	shown := room.accountsOf(room.people, v.grid.Widen(0, timeline.Context))
-	episodes, losses, err := rules.Episodes(room, participant, v.grid.Span)
+	episodes, losses, err := rules.Episodes(heeding(v.ctx, room), participant, v.grid.Span)
 	if err != nil {
 		return nil, err
 	}

@@ -24,12 +24,9 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcou
 	if err != nil {
 		return m, nil, err
 	}
-	var present []string
-	for i := range answer.People {
-		// A client's clock may put its reports a little before its joining.
-		if stay := answer.People[i].Stay(); stay.Widen(timeline.Context, 0).Overlaps(v.grid.Span) {
-			present = append(present, answer.People[i].Participant)
-		}
+	present, few := toCount(answer.People, v.grid)
+	if !few {
+		return m, nil, nil
 	}
 	count, err := v.headcount(present, s.AllSenders(), nil)
 	if apierr.Is(err, apierr.TooLarge) {
@@ -50,7 +47,7 @@ func (v *visit) headcount(people, senders []string, sessions map[string][]string
 		return nil, err
 	}
 	room.accounts = answer.Accounts
-	reader, err := episode.NewLossReader(room, senders, v.grid.Span)
+	reader, err := episode.NewLossReader(heeding(v.ctx, room), senders, v.grid.Span)
 	count := timeline.NewHeadcount(v.grid)
 	for i := 0; i < len(people) && err == nil; i++ {
 		err = reader.Each(people[i], count.Add)

@@ -68,7 +68,7 @@ func (r *Router) Incidents(ctx context.Context, f *incident.Filter) (found []inc
 	for range shards {
 		got := <-replies
 		if got.err != nil {
-			return nil, apierr.New(apierr.Unavailable, "some incidents are out of reach: no copy of shard %d answered in time (%v)", got.shard, got.err)
+			return nil, unanswered("some incidents", got.shard, got.err)
 		}
 		if got.reply != nil {
 			found = append(found, *got.reply...)

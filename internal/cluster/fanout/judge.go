@@ -41,7 +41,10 @@ func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) 
 
 // ServeJudgements answers other nodes' JudgeCase.
 func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
+	memory := query.NewMemory(query.DefaultMemory)
 	on.Handle(judgeMethod, answering(gate, func(ctx context.Context, request *judgeRequest) (query.Judgement, error) {
+		ctx, repay := memory.Lend(ctx)
+		defer repay()
 		return query.New(r, func() time.Time { return time.UnixMilli(request.Now) }).JudgeCase(ctx, request.Case, request.MayClose)
 	}))
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/panics"
 )
 
 const knownMethod, knownMethodV1 = "known.v2", "known.v1"
@@ -44,7 +45,8 @@ func (logs Logs) knownV1(ctx context.Context, shards *[]uint32) (map[uint32]know
 	return old, err
 }
 
-func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (map[uint32]multiraft.Known, error) {
+func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (_ map[uint32]multiraft.Known, err error) {
+	defer panics.Panic(knownMethod, &err)
 	if r.cluster.ClusterVersion() < knownVersion {
 		return r.askKnownV1(ctx, addr, shards)
 	}

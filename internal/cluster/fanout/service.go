@@ -20,7 +20,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, knownMethodV1, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
+var AgentMethods = []string{knownMethod, knownMethodV1, conditionMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -63,7 +63,9 @@ type Gate func(cluster uint64) error
 
 // Serve answers routers from a node's replicas.
 func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
-	for method, known := range map[string]rpc.Handler{knownMethod: answering(gate, logs.known), knownMethodV1: answering(gate, logs.knownV1)} {
+	for method, known := range map[string]rpc.Handler{
+		knownMethod: answering(gate, logs.known), knownMethodV1: answering(gate, logs.knownV1), conditionMethod: answering(gate, logs.condition),
+	} {
 		on.HandleInline(method, func(body []byte, answer func([]byte, error)) { answer(known(context.Background(), body)) })
 	}
 	on.Handle(askMethod, answering(gate, replicas.ask))

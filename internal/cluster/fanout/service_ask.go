@@ -51,7 +51,7 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 		if err != nil {
 			return err
 		}
-		one, err := queueForLane(ctx, replica, lane.Name, request.Question)
+		one, err := queueForLane(ctx, replica, lane, request.Question)
 		if err != nil {
 			return err
 		}
@@ -76,13 +76,13 @@ var laneWork = fairqueue.New(fairqueue.Limits{
 	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
 })
 
-func queueForLane(ctx context.Context, replica *shard.Shard, lane command.LaneName, q *scan.Question) (one *askResponse, err error) {
-	err = laneWork.Do(ctx, lane.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
-		one, err = askLane(ctx, replica, lane, q, pause)
+func queueForLane(ctx context.Context, replica *shard.Shard, lane laneRef, q *scan.Question) (one *askResponse, err error) {
+	err = laneWork.Do(ctx, lane.Name.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
+		one, err = askLane(ctx, replica, lane.Name, q, archiveWaits.counting(ctx, lane.Shard, pause))
 		return err
 	})
 	if errors.Is(err, fairqueue.ErrFull) {
-		return nil, apierr.New(apierr.Overloaded, "questions on room %q come faster than a node can answer them", lane.Room)
+		return nil, apierr.New(apierr.Overloaded, "questions on room %q come faster than a node can answer them", lane.Name.Room)
 	}
 	return one, err
 }

@@ -2,8 +2,11 @@ package fanout
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/stack"
 )
 
@@ -65,25 +68,26 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	for t, items := range s.targets(items, attempt) {
 		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
 		a.probes = s.probes
-		first := func(ctx context.Context) (*Reply, error) { return s.call(ctx, t.addr, items) }
+		first := func(ctx context.Context) (_ *Reply, err error) {
+			defer panics.Panic("a call to a copy", &err)
+			return s.call(ctx, t.addr, items)
+		}
 		second := func(ctx context.Context) (*Reply, error) { return s.gather(ctx, items, attempt+1) }
 		done := func(got *Reply, err error) {
 			defer calls.Done()
 			if err != nil && attempt == 0 {
-				err = s.giveUp(items, err)
+				err = s.giveUp(ctx, items, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			switch {
-			case failure != nil:
-			case err != nil:
-				if failure = err; s.failed == nil {
-					cancel()
-				}
-			case all == nil:
-				all = got
-			default:
-				s.merge(all, got)
+			if failure != nil {
+				return
+			}
+			if err == nil {
+				all, err = s.merged(all, got)
+			}
+			if failure = err; err != nil && s.failed == nil {
+				cancel()
 			}
 		}
 		calls.Add(1)
@@ -98,10 +102,19 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	return all, failure
 }
 
-func (s *spread[Item, Reply]) giveUp(items []Item, err error) error {
+func (s *spread[Item, Reply]) merged(all, got *Reply) (_ *Reply, err error) {
+	defer panics.Panic("adding up the answers", &err)
+	if all == nil {
+		return got, nil
+	}
+	s.merge(all, got)
+	return all, nil
+}
+
+func (s *spread[Item, Reply]) giveUp(ctx context.Context, items []Item, err error) error {
+	shard, err := s.router.whyLate(ctx, slices.Sorted(maps.Keys(s.needs(items))), err)
 	if s.failed != nil {
 		s.failed(items, err)
 	}
-	shard, _ := s.need(items[0])
 	return outOfReach(err, shard)
 }

@@ -97,7 +97,7 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 			waited = !q.Whole
 		case got := <-replies:
 			if awaited--; got.err != nil {
-				all.Gap = apierr.New(apierr.Unavailable, "other rooms on the relay are out of reach: no copy of shard %d answered in time (%v)", got.shard, got.err)
+				all.Gap = unanswered("other rooms on the relay", got.shard, got.err)
 				continue
 			}
 			running = max(running, got.reply.Shards)

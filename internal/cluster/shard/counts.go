@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -47,7 +48,7 @@ func (v *view) Counts(ends clock.Span, detail summary.Detail) (all []*summary.Co
 		counts := v.shard.opt.Windows.getCounts(key)
 		if v.counts[key], all = &counts, append(all, counts); counts == nil {
 			v.wanted = append(v.wanted, func() (err error) {
-				counts, err = v.shard.loadFold(fold, key)
+				counts, err = v.loadFold(fold, key)
 				return err
 			})
 		}
@@ -77,14 +78,17 @@ func foldsOf(blocks []history.Block, detail summary.Detail) (folds [][]history.B
 	return folds
 }
 
-func (s *Shard) loadFold(blocks []history.Block, key countsKey) (_ *summary.Counts, err error) {
-	parts := make([]*summary.Counts, len(blocks))
+func (v *view) loadFold(blocks []history.Block, key countsKey) (_ *summary.Counts, err error) {
+	s, parts := v.shard, make([]*summary.Counts, len(blocks))
 	for i, b := range blocks {
 		own := s.countsKey(blocks[i:i+1], key.detail)
 		if parts[i] = s.opt.Windows.getCounts(own); parts[i] == nil {
 			if parts[i], err = s.loadCounts(b, own); err != nil {
 				return nil, err
 			}
+		}
+		if !v.fits(parts[i].Bytes()) {
+			return nil, scan.ErrManyNames
 		}
 	}
 	if len(parts) == 1 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/account"
@@ -25,7 +26,7 @@ const (
 	// keptBytes holds an hour of four senders, whom each ticket of a storm reads again.
 	keptBytes = 8 << 20
 	// rowBytes is what a kept row takes beside its own bytes, and trackBytes what a layout takes for each track.
-	rowBytes, trackBytes = 64, 256
+	rowBytes, trackBytes = 64, 128
 	// keptRows holds a client's longest backlog, and keeps a flood from emptying the cache. A block has usualRows of a session.
 	keptRows, usualRows = 640, 32
 	// usualBlocks hold what a ticket of five minutes reads.
@@ -60,17 +61,16 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 		if !ends.Contains(row.At.End) {
 			return
 		}
-		shape := &row.Layout.Shape
-		if tracks += reportTracks + len(shape.Sent) + len(shape.Received); tracks <= maxAccountTracks {
+		if tracks += tracksOf(&row); tracks <= maxAccountTracks {
 			if rows == nil {
 				rows = make(account.Rows, 0, min(keptRows, 2+ends.Length()/report.DefaultDur))
 			}
 			rows = append(rows, row)
 		}
 	}
-	sealed := make([]account.Rows, 0, usualBlocks)
+	sealed, reading := make([]account.Rows, 0, usualBlocks), &sessionRead{ends: ends, id: v.Roster().ID(slot)}
 	err = v.eachBlock(ends, func(b history.Block) {
-		sealed = append(sealed, v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}))
+		sealed = append(sealed, v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}, reading))
 	})
 	if len(v.wanted) > 0 || err != nil {
 		return nil, err
@@ -93,10 +93,24 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 		stretch.Each(slot, unsealed)
 	}
 	if v.held.lane.Waiting(slot, unsealed); tracks > maxAccountTracks {
-		return nil, apierr.New(apierr.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording",
-			v.Roster().Session(slot).ID)
+		return nil, reading.flooded()
 	}
 	return rows, nil
+}
+
+func tracksOf(row *account.Row) int {
+	return reportTracks + len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received)
+}
+
+// sessionRead counts a session's tracks as its blocks are read, so that a flood is refused before all of it is in memory.
+type sessionRead struct {
+	id     string
+	ends   clock.Span
+	tracks atomic.Int64
+}
+
+func (r *sessionRead) flooded() error {
+	return apierr.New(apierr.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording", r.id)
 }
 
 // seriesLoad is the sessions whose reports are read from one block together, as they share its pages and layouts.
@@ -104,10 +118,11 @@ type seriesLoad struct {
 	block     history.Block
 	projected bool
 	rows      map[uint32]*account.Rows // by slot
+	reads     map[uint32]*sessionRead
 }
 
 // sealedSeries returns one session's reports in a block if they are in memory, and otherwise notes that they are wanted.
-func (v *view) sealedSeries(b history.Block, key seriesKey) account.Rows {
+func (v *view) sealedSeries(b history.Block, key seriesKey, reading *sessionRead) account.Rows {
 	if noted := v.series[key]; noted != nil {
 		return *noted
 	}
@@ -120,10 +135,10 @@ func (v *view) sealedSeries(b history.Block, key seriesKey) account.Rows {
 		if v.seriesLoads == nil {
 			v.seriesLoads = map[seriesKey]*seriesLoad{}
 		}
-		load := &seriesLoad{b, key.projected, map[uint32]*account.Rows{}}
-		v.seriesLoads[ofBlock], v.wanted = load, append(v.wanted, func() error { return v.shard.loadSeries(load) })
+		load := &seriesLoad{b, key.projected, map[uint32]*account.Rows{}, map[uint32]*sessionRead{}}
+		v.seriesLoads[ofBlock], v.wanted = load, append(v.wanted, func() error { return v.loadSeries(load) })
 	}
-	v.seriesLoads[ofBlock].rows[key.slot] = &rows
+	v.seriesLoads[ofBlock].rows[key.slot], v.seriesLoads[ofBlock].reads[key.slot] = &rows, reading
 	return nil
 }
 
@@ -138,10 +153,11 @@ func (l *seriesLoad) unread() (slots []uint32) {
 	return slots
 }
 
-func (s *Shard) loadSeries(l *seriesLoad) (err error) {
+func (v *view) loadSeries(l *seriesLoad) (err error) {
+	s := v.shard
 	var projector account.Projector
 	var scratch []byte
-	add := func(e *history.Entry) error { //nolint:unparam // it is a visitor
+	add := func(e *history.Entry) error {
 		row := account.Row{Layout: e.Layout, At: e.At}
 		if l.projected {
 			row.Layout, row.Bytes = projector.Decoded(e.Layout, e.Row)
@@ -149,11 +165,16 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 			scratch = e.Row.Append(scratch[:0])
 			row.Bytes = slices.Clone(scratch)
 		}
+		if r := l.reads[e.Slot]; r.ends.Contains(e.At.End) && r.tracks.Add(int64(tracksOf(&row))) > maxAccountTracks {
+			return r.flooded()
+		}
 		rows := l.rows[e.Slot]
 		if *rows == nil {
 			*rows = make(account.Rows, 0, usualRows)
 		}
-		*rows = append(*rows, row)
+		if *rows = append(*rows, row); !v.fits(bytesAt(*rows, len(*rows)-1)) {
+			return errManyRows
+		}
 		return nil
 	}
 	if l.projected {
@@ -182,10 +203,16 @@ func (s *Shard) loadSeries(l *seriesLoad) (err error) {
 
 func bytesOf(rows account.Rows) (n int) {
 	n = trackBytes
-	for i, row := range rows {
-		if n += rowBytes + len(row.Bytes); i == 0 || row.Layout != rows[i-1].Layout {
-			n += trackBytes * (1 + len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received))
-		}
+	for i := range rows {
+		n += bytesAt(rows, i)
 	}
 	return n
+}
+
+func bytesAt(rows account.Rows, i int) int {
+	row := &rows[i]
+	if i > 0 && row.Layout == rows[i-1].Layout {
+		return rowBytes + len(row.Bytes)
+	}
+	return rowBytes + len(row.Bytes) + len(row.Layout.Encoded) + trackBytes*(1+len(row.Layout.Shape.Sent)+len(row.Layout.Shape.Received))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -51,7 +52,7 @@ func (s *Shard) AskPausing(ctx context.Context, name command.LaneName, q *scan.Q
 		}
 		v := &view{givenUp: ctx.Err, shard: s, held: h, windows: map[uint64]**summary.Set{}, counts: map[countsKey]**summary.Counts{}, series: map[seriesKey]*account.Rows{}}
 		for {
-			if answer, err = v.ask(q); len(v.wanted) == 0 {
+			if answer, err = v.draft(q); len(v.wanted) == 0 {
 				return err
 			}
 			if v.archived {
@@ -64,7 +65,10 @@ func (s *Shard) AskPausing(ctx context.Context, name command.LaneName, q *scan.Q
 			}
 		}
 	})
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	return answer, answer.Finish(ctx.Err)
 }
 
 // loaders is how many blocks one question reads at once, and archiveLoaders how many if it waits for the archive.
@@ -105,9 +109,23 @@ type view struct {
 	projector   account.Projector
 	// archived says that the question has met blocks that are only in the archive.
 	archived bool
+	// loaded is about the memory of all that has been read.
+	loaded atomic.Int64
 }
 
-func (v *view) ask(q *scan.Question) (*scan.Answer, error) {
+// maxLoadedBytes bounds what one question reads of a lane's history. An hour of a gallery
+// takes a twentieth of it, and a session of maxAccountTracks with a new layout in each report three quarters.
+const maxLoadedBytes = 384 << 20
+
+// A refusal for size would let the rules go on without those people, and which blocks hold a report must not decide that.
+var errManyRows = apierr.New(apierr.Overloaded, "this question reads more reports than a node has memory for; ask about a shorter span, or judge the room's recording")
+
+// fits counts bytes that were read, and reports whether the question may go on.
+func (v *view) fits(bytes int) bool { return v.loaded.Add(int64(bytes)) <= maxLoadedBytes }
+
+func (v *view) GivenUp() error { return v.givenUp() }
+
+func (v *view) draft(q *scan.Question) (*scan.Answer, error) {
 	if err := v.shard.readWhole(v.held); err != nil {
 		return nil, err
 	}
@@ -116,7 +134,7 @@ func (v *view) ask(q *scan.Question) (*scan.Answer, error) {
 		return nil, UnknownRoom(v.held.head.Name.Room)
 	}
 	v.logTime = v.shard.LogTime()
-	return scan.Ask(q, v)
+	return scan.Draft(q, v)
 }
 
 func (v *view) Roster() *roster.Roster            { return v.held.lane.Roster() }
@@ -188,7 +206,13 @@ func (v *view) sealedWindows(b history.Block, need *summary.Need) (set *summary.
 	}
 	if v.windows[b.Index] = &set; set == nil || set.Lacks(need) {
 		v.wanted = append(v.wanted, func() (err error) {
-			set, err = v.shard.loadWindows(b, set, need)
+			had := 0
+			if set != nil {
+				had = set.Bytes()
+			}
+			if set, err = v.shard.loadWindows(b, set, need); err == nil && !v.fits(set.Bytes()-had) {
+				return scan.ErrManyNames
+			}
 			return err
 		})
 	}

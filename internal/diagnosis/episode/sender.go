@@ -100,9 +100,12 @@ func sentIn(r *account.Placed, track string) *report.Sent {
 }
 
 // Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
-func Off(sender []account.Account, stream window.Stream) []clock.Span {
-	off, sparse := sendersOf(sender)[stream.From].idle(stream)
-	return unite(append(off, sparse...))
+func Off(sender []account.Account) func(window.Stream) []clock.Span {
+	senders := sendersOf(sender)
+	return func(stream window.Stream) []clock.Span {
+		off, sparse := senders[stream.From].idle(stream)
+		return unite(append(off, sparse...))
+	}
 }
 
 // idle returns when the stream was off, and when it sent only now and then.

@@ -31,7 +31,5 @@ func AudienceGrid(span clock.Span) window.Grid { return episode.AudienceGrid(spa
 // MayHoldSurge reports whether a step of so many seconds may hold one in which a shared episode shows.
 func MayHoldSurge(c window.Cell, seconds int64) bool { return episode.MayHoldSpike(c, seconds) }
 
-// Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
-func Off(sender []account.Account, stream window.Stream) []clock.Span {
-	return episode.Off(sender, stream)
-}
+// Off returns when, by its sender's accounts, any stream was switched off or had nothing to send.
+func Off(sender []account.Account) func(window.Stream) []clock.Span { return episode.Off(sender) }

@@ -59,8 +59,9 @@ const (
 // overlaps it, which is just when its own row shows a loss.
 type Headcount struct {
 	grid Grid
-	// counts has an audience for each stream on each relay. With no stream it is for any, and so with no relay.
-	counts map[place]Audience
+	// spells has those of each stream on each relay. With no stream they are for any, and so with no relay.
+	// Clients name both, so only the places that are shown ever get columns.
+	spells map[place][]spell
 	// Hit and Fine are the sessions that were watching in the first step.
 	Hit, Fine []Witness
 	episodes  []ViewerEpisode
@@ -72,8 +73,14 @@ type place struct {
 	onRelay bool
 }
 
+// spell is some steps in which one session was watching, and fared alike.
+type spell struct {
+	first, end int32
+	hit        bool
+}
+
 // NewHeadcount returns a count of nobody.
-func NewHeadcount(g Grid) *Headcount { return &Headcount{grid: g, counts: map[place]Audience{}} }
+func NewHeadcount(g Grid) *Headcount { return &Headcount{grid: g, spells: map[place][]spell{}} }
 
 // Add counts one session.
 func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
@@ -152,31 +159,30 @@ func (h *Headcount) Unshared(shared []verdict.Shared) []ViewerEpisode {
 }
 
 func (h *Headcount) count(stream window.Stream, states []state, relays []string) {
-	anywhere := h.at(place{stream: stream})
-	var here Audience
-	for step, s := range states {
-		if step == 0 || relays[step] != relays[step-1] {
-			here = h.at(place{stream, relays[step], true})
+	for first, end := 0, 1; first < len(states); first, end = end, end+1 {
+		for end < len(states) && states[end] == states[first] && (states[end] == notWatching || relays[end] == relays[first]) {
+			end++
 		}
-		for _, a := range [...]Audience{anywhere, here} {
-			tally(&a.Watching[step], s != notWatching)
-			tally(&a.Hit[step], s == hit)
+		if states[first] == notWatching {
+			continue
+		}
+		for _, p := range [...]place{{stream: stream}, {stream, relays[first], true}} {
+			h.spells[p] = append(h.spells[p], spell{int32(first), int32(end), states[first] == hit})
 		}
 	}
-}
-
-func (h *Headcount) at(p place) Audience {
-	if _, known := h.counts[p]; !known {
-		h.counts[p] = newAudience(h.grid)
-	}
-	return h.counts[p]
 }
 
 // Recount puts the count in place of the media's estimates.
 func (h *Headcount) Recount(m *Media) {
 	set := func(a Audience, p place) {
-		copy(a.Watching, h.at(p).Watching)
-		copy(a.Hit, h.at(p).Hit)
+		clear(a.Watching)
+		clear(a.Hit)
+		for _, s := range h.spells[p] {
+			for step := s.first; step < s.end; step++ {
+				a.Watching[step]++
+				tally(&a.Hit[step], s.hit)
+			}
+		}
 		for step := range a.Quiet {
 			a.Quiet[step] = min(a.Quiet[step], a.Watching[step]-a.Hit[step])
 		}

@@ -15,6 +15,9 @@ const maxTracks = 48
 // maxRelays bounds the relays that are listed one by one. Clients name them, and each takes columns in every track.
 const maxRelays = 256
 
+// maxStepsByRelay lists fewer of them where each track has its audience on each relay. It is an hour of four tracks on them all.
+const maxStepsByRelay = 4 * maxRelays * MaxSteps
+
 // Cells returns the question whose answer NewCrowd takes. One of seconds is wide enough for a search for shared episodes.
 func (g Grid) Cells(search bool) window.Grid {
 	if search && g.Step == second {
@@ -105,7 +108,7 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) []sending {
 // Media joins the viewers' counts with the senders' accounts, which tell an outage from a track that was switched off.
 // With byRelay, each track has its audience on each relay too, which is most of a keynote's answer.
 func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
-	relays, moreRelays := c.listedRelays()
+	relays, moreRelays := c.listedRelays(byRelay)
 	m, here := Media{Everyone: newAudience(c.grid), Estimated: true, MoreTracks: len(c.more), MoreRelays: moreRelays, Senders: senders}, newAudience(c.grid)
 	for _, stream := range c.streams {
 		track := Track{Track: stream[0].Track, From: stream[0].From, Kind: stream[0].Kind, Audience: newAudience(c.grid)}
@@ -137,14 +140,19 @@ func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
 }
 
 // listedRelays returns an empty audience for each of the most watched relays, and counts the rest.
-func (c *Crowd) listedRelays() (listed map[string]Audience, more int) {
-	watched := map[string]int64{}
+func (c *Crowd) listedRelays(byRelay bool) (listed map[string]Audience, more int) {
+	watched, tracks := map[string]int64{}, map[string]int{}
 	for _, series := range slices.Concat(c.streams...) {
 		watched[series.Relay] += watchedMs(series.Cells)
+		tracks[series.Relay]++
 	}
 	names := slices.SortedFunc(maps.Keys(watched), func(a, b string) int { return cmp.Or(cmp.Compare(watched[b], watched[a]), cmp.Compare(a, b)) })
 	listed = map[string]Audience{}
+	steps := 0
 	for _, name := range names[:min(len(names), maxRelays)] {
+		if steps += tracks[name] * c.grid.Steps(); byRelay && steps > maxStepsByRelay {
+			break
+		}
 		listed[name] = newAudience(c.grid)
 	}
 	return listed, len(names) - len(listed)

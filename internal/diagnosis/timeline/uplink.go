@@ -10,16 +10,22 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// maxListed bounds a session's relays, and its tracks. Each track costs a pass over
-// its reports while the lane waits, and a client may use new ids in every report.
+// maxListed bounds a session's relays, and its tracks. A client may use new ids in every report.
 const maxListed = report.MaxTracks
+
+// maxTracksPassed lists fewer tracks of a session that sends far more than a client does, as each costs a pass over all that it sent.
+const maxTracksPassed = 32 << 20
 
 // UplinkOf lays a session's reports on the grid.
 func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Off: map[string][]clock.Span{}}
 	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
 	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
-	own := []account.Account{{Session: *s, Reports: reports}}
+	off, allSent := rules.Off([]account.Account{{Session: *s, Reports: reports}}), 1
+	for i := range reports {
+		allSent += len(reports[i].Sent)
+	}
+	listed := min(maxListed, maxTracksPassed/allSent)
 	for i := range reports {
 		r := &reports[i]
 		if !g.Contains(r.At.End) {
@@ -34,8 +40,8 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 		fold(&u.RTT[step], r.RTT, highest)
 		var limited, muted bool
 		for _, sent := range r.Sent {
-			if _, seen := u.Off[sent.Track]; !seen && len(u.Off) < maxListed {
-				u.Off[sent.Track] = g.clip(rules.Off(own, window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}))
+			if _, seen := u.Off[sent.Track]; !seen && len(u.Off) < listed {
+				u.Off[sent.Track] = g.clip(off(window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}))
 			}
 			fold(&u.Packets[step], sent.Packets, sum)
 			fold(&u.Lost[step], sent.Lost, sum)

@@ -61,7 +61,11 @@ func (a *Answer) crowd(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	a.Crowd = &Crowd{Cells: asked.Cells.Ask(counts), Stage: summary.Senders(counts, MaxStage)}
+	cells, fits := asked.Cells.AskWithin(counts, mostGridLines)
+	if !fits {
+		return ErrManyNames
+	}
+	a.Crowd = &Crowd{Cells: cells, Stage: summary.Senders(counts, MaxStage)}
 	if asked.Census {
 		a.takeCensus(asked.Grid, lane, counts)
 	} else if err := a.extent(&Question{Extent: true}, lane); err != nil {

@@ -100,6 +100,9 @@ type Answer struct {
 	PassedOver bool `cbor:"21,keyasint,omitempty"`
 	// Idle is for IdleLanes. Only one lane's own answer has it.
 	Idle bool `cbor:"-"`
+
+	// senders is what Finish has yet to make Uplinks of.
+	senders []sender
 }
 
 // Young is a Lane that may have begun after the time before which its data is gone.
@@ -108,8 +111,8 @@ type Young interface {
 	LostNothing() bool
 }
 
-// Ask puts a question to a lane.
-func Ask(q *Question, lane Lane) (*Answer, error) {
+// Draft is as much of Ask as needs the lane. Finish does the rest.
+func Draft(q *Question, lane Lane) (*Answer, error) {
 	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
 	if young, is := lane.(Young); is && young.LostNothing() {
 		a.Expired = 0
@@ -147,14 +150,20 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	a.Windows = window.Ask(&sessions, lane.Roster(), sets, plan)
+	if a.Windows, err = window.AskUnless(givenUp(lane), &sessions, lane.Roster(), sets, plan); err != nil {
+		return err
+	}
 	for i := range q.Windows.Grids {
 		grid := &q.Windows.Grids[i]
 		counts, err := lane.Counts(grid.Reads(), summary.Seconds)
 		if err != nil {
 			return err
 		}
-		a.Windows.Grids = append(a.Windows.Grids, grid.Ask(counts))
+		cells, fits := grid.AskWithin(counts, mostGridLines)
+		if !fits {
+			return ErrManyNames
+		}
+		a.Windows.Grids = append(a.Windows.Grids, cells)
 	}
 	return nil
 }

@@ -65,8 +65,7 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 			return err
 		}
 		if len(reports) > 0 {
-			session := lane.Roster().Session(slot)
-			a.Uplinks = append(a.Uplinks, timeline.UplinkOf(q.Uplink.Grid, &session, reports.Unpack()))
+			a.senders = append(a.senders, sender{q.Uplink.Grid, Packed{Session: lane.Roster().Session(slot), Rows: reports}})
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 type gridBuilder struct {
 	*Grid
 	scale
+	most int
 
 	// These are the lane's own numbering, as each set has another.
 	streamID map[Stream]uint32
@@ -50,10 +52,19 @@ const unwanted = ^uint32(0)
 
 // Ask answers from the counts of one lane, which must hold every report that ends in g.Reads().
 func (g *Grid) Ask(sets []*Counts) GridAnswer {
+	a, _ := g.AskWithin(sets, math.MaxInt)
+	return a
+}
+
+// AskWithin is Ask, unless the answer would have more than so many streams, or troubled streams on relays.
+func (g *Grid) AskWithin(sets []*Counts, most int) (_ GridAnswer, fits bool) {
 	if len(sets) == 0 {
-		return GridAnswer{}
+		return GridAnswer{}, true
 	}
-	b := g.gather(sets)
+	b := g.gather(sets, most)
+	if b.full() {
+		return GridAnswer{}, false
+	}
 	a := GridAnswer{make(map[label][][]byte, len(b.groups))}
 	var column []byte
 	var streams []Stream
@@ -66,23 +77,25 @@ func (g *Grid) Ask(sets []*Counts) GridAnswer {
 		column = sum.appendColumn(column[:0])
 		a.add(labelOf(b.relays[p.Relay], streams...), slices.Clone(column))
 	})
-	return a
+	return a, true
 }
 
-// gather groups the sets' tallies. The caller must add them up.
-func (g *Grid) gather(sets []*Counts) *gridBuilder {
+// gather groups the sets' tallies, and stops once it is full. Otherwise the caller must add them up.
+func (g *Grid) gather(sets []*Counts, most int) *gridBuilder {
 	b := &gridBuilder{
-		Grid: g, scratch: spareScratch.Get().(*scratch),
+		Grid: g, most: most, scratch: spareScratch.Get().(*scratch),
 		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, groupOf: map[line]uint32{},
 	}
 	b.scale, b.tallies = g.scale(), b.tallies[:0]
 	sets = slices.DeleteFunc(slices.Clone(sets), func(s *Counts) bool { return !s.Ends.Overlaps(g.Reads()) })
 	flood := g.flood(sets)
-	for _, s := range sets {
-		b.addSet(s, flood)
+	for i := 0; i < len(sets) && !b.full(); i++ {
+		b.addSet(sets[i], flood)
 	}
 	return b
 }
+
+func (b *gridBuilder) full() bool { return max(len(b.streams), len(b.groupOf)) > b.most }
 
 // addSet takes, if there is a flood, no other strays than those.
 func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
@@ -91,6 +104,9 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 		stream := &s.Streams[i]
 		if streams[i] = unwanted; b.wants(stream) && (flood == nil || !b.isStray(stream) || flood[*stream]) {
 			streams[i] = intern(b.streamID, &b.streams, *stream)
+		}
+		if b.full() {
+			return
 		}
 	}
 	for i, relay := range s.Relays {
@@ -123,7 +139,7 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 		}
 		b.put(at, r)
 	}
-	for r = b.read(parts.trouble, steps); r.More(); {
+	for r = b.read(parts.trouble, steps); r.More() && !b.full(); {
 		stream, relay := r.Below(len(streams)), r.Below(len(relays))
 		if r.Err() != nil || streams[stream] == unwanted || relays[relay] == unwanted {
 			r.Bytes()

@@ -85,11 +85,20 @@ func (q *Query) Need() *summary.Need {
 
 // Ask answers a query from a lane's sets, which must hold every report that ends in q.Reads(). The plan may be nil.
 func Ask(q *Query, r *roster.Roster, sets []*summary.Set, plan Plan) *Answer {
+	a, _ := AskUnless(func() error { return nil }, q, r, sets, plan)
+	return a
+}
+
+// AskUnless is Ask for an asker who may give up. It then starts no more probes, and returns the reason.
+func AskUnless(givenUp func() error, q *Query, r *roster.Roster, sets []*summary.Set, plan Plan) (*Answer, error) {
 	a := &Answer{}
 	for i := range q.Grids {
 		a.Grids = append(a.Grids, q.Grids[i].Ask(summary.CountsOf(sets)))
 	}
 	for i := range q.Probes {
+		if err := givenUp(); err != nil {
+			return nil, err
+		}
 		a.Probes = append(a.Probes, plan.ask(i, &q.Probes[i], r, sets))
 	}
 	for i := range q.Moments {
@@ -99,7 +108,7 @@ func Ask(q *Query, r *roster.Roster, sets []*summary.Set, plan Plan) *Answer {
 	if q.Extended() {
 		a.Extended = 1
 	}
-	return a
+	return a, nil
 }
 
 // Merge adds another lane's answer to the same query. It neither changes b nor keeps a part of it that it will change.

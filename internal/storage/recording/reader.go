@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"example.com/freezeframe/internal/lib/panics"
 	"io"
 	"runtime"
 
@@ -43,7 +44,8 @@ func ReadParallel(ctx context.Context, file string, r io.Reader, newSink func() 
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range workers {
 		sink := newSink()
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Panic("reading a recording", &err)
 			var buffer *[MaxLineBytes]byte
 			var line Line
 			for reading.wait(ctx, i) {

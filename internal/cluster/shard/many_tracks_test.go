@@ -1,0 +1,74 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/report"
+)
+
+// Gateways no longer let so many through, but a log may hold them. The host's uplink is bad for eight seconds.
+func TestStoredReportsOfInventedTracksCostAQuestionLittleMemory(t *testing.T) {
+	const room, floodReports, mostBytes = "7731", 700, 200 << 20
+	r := newRig(1, 8192, start, 5000, 1<<32)
+	defer r.close()
+	opened := r.now
+	r.runTo(opened + 70_000)
+	for i := range 6 {
+		at := r.register(room, report.Session{ID: fmt.Sprint("s-", i), Participant: fmt.Sprint("u-", i), JoinedAt: opened})
+		for seq := range 70 {
+			lost := 0
+			if seq >= 40 && seq < 48 {
+				lost = 18
+			}
+			r.send(at, spoken(opened, seq, i == 0, lost))
+		}
+	}
+	odd := r.register(room, report.Session{ID: "s-odd", Participant: "u-odd", JoinedAt: opened})
+	for seq := range floodReports {
+		one := spoken(opened, seq%70, false, 0)
+		one.Seq, one.Received = int64(seq), nil
+		for k := range report.MaxTracks {
+			one.Received = append(one.Received, report.Received{
+				Track: fmt.Sprintf("%x", seq*report.MaxTracks+k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0),
+			})
+		}
+		r.send(odd, one)
+	}
+	r.shards[0].WantSeal()
+	r.runTo(r.now + 1000)
+	r.shards[0].WaitForSeal()
+
+	span, d := clock.Span{From: opened + 30_000, To: opened + 60_000}, r.service()
+	_, slice := incident.SlicesNear(opened+40_000, opened+40_000)
+	for name, ask := range map[string]func() error{
+		"a ticket": func() error {
+			v, err := d.Verdict(t.Context(), room, "u-1", span, query.Options{})
+			if err != nil || v.Side != verdict.Sender {
+				t.Errorf("another viewer's ticket got %+v, %v", v, err)
+			}
+			return nil
+		},
+		"a timeline": func() error {
+			_, err := d.Timeline(t.Context(), room, query.View{Span: span})
+			return err
+		},
+		"an incident": func() error {
+			_, err := d.JudgeCase(t.Context(), incident.Case{Subject: incident.Subject{Room: room}, Slice: slice}, true)
+			return err
+		},
+	} {
+		before := allocatedSoFar()
+		if err := ask(); err != nil && !apierr.Is(err, apierr.TooLarge) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if took := allocatedSoFar() - before; took > mostBytes {
+			t.Errorf("%s took %d MiB", name, took>>20)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package scan
+
+import (
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// Heeding is a Lane whose asker may stop waiting.
+type Heeding interface {
+	// GivenUp says why nobody waits for the answer any more, if so.
+	GivenUp() error
+}
+
+func givenUp(lane Lane) func() error {
+	if heeding, is := lane.(Heeding); is {
+		return heeding.GivenUp
+	}
+	return func() error { return nil }
+}
+
+// mostGridLines bounds the streams, and the troubled streams on relays, in one lane's answer to a grid. Each takes about
+// 2 KB on its way to the asker. It is a meeting of 500 on 150 relays, or a full lane whose viewers all have ids of their own.
+const mostGridLines = 150_000
+
+// ErrManyNames refuses a question that would not fit in memory.
+var ErrManyNames = apierr.New(apierr.TooLarge, "this room's reports name far more tracks or relays than a room has; "+
+	"all viewers must give a track the same id, and a relay the same name. A shorter span may still be answered")
+
+// Ask puts a question to a lane.
+func Ask(q *Question, lane Lane) (*Answer, error) {
+	a, err := Draft(q, lane)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.Finish(givenUp(lane))
+}
+
+// sender is what an Uplink is made from.
+type sender struct {
+	grid timeline.Grid
+	Packed
+}
+
+// Finish completes a draft, unless its asker has given up. The lane may change meanwhile.
+func (a *Answer) Finish(givenUp func() error) error {
+	for i := range a.senders {
+		if err := givenUp(); err != nil {
+			return err
+		}
+		s := &a.senders[i]
+		a.Uplinks = append(a.Uplinks, timeline.UplinkOf(s.grid, &s.Session, s.Rows.Unpack()))
+	}
+	a.senders = nil
+	return nil
+}

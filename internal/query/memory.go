@@ -1,0 +1,107 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	// DefaultMemory is what a process lends to its large questions together. It is some five tickets on an hour of a gallery.
+	DefaultMemory = 512 << 20
+	// ownBytes is what a question may take without a loan. Turns bound how many do, and a usual ticket takes a tenth of it.
+	ownBytes = 4 << 20
+	// A question may take so many times the whole Memory over all its rounds, as it lets go of most between them.
+	mostTimes = 2
+)
+
+var (
+	errMemoryInUse = apierr.New(apierr.Overloaded, "this node has too many large questions at once; try again, or ask about a shorter span")
+	errMemory      = apierr.New(apierr.Overloaded, "this question reads more than a node has memory for; ask about a shorter span, or judge the room's recording")
+)
+
+// Memory bounds what questions unpack of the lanes' answers. A question that needs more than is to spare waits.
+//
+// One holds no more than is still free, so a few large ones leave room for smaller ones.
+// The oldest never waits, or all might wait for each other with half of what they need.
+type Memory struct {
+	limit int64
+
+	mu    sync.Mutex
+	lent  int64
+	loans []*loan // oldest first
+	// repaid is closed and replaced as a loan ends.
+	repaid chan struct{}
+}
+
+// NewMemory returns a Memory of so many bytes.
+func NewMemory(limit int64) *Memory { return &Memory{limit: limit, repaid: make(chan struct{})} }
+
+type loan struct {
+	from *Memory
+	// taken is all that the question has taken, and lent is the part that counts against the Memory.
+	taken, lent int64
+	ended       bool
+}
+
+type loanKey struct{}
+
+// Lend returns the context for one question. Repay must be called once its answer is no longer in use.
+func (m *Memory) Lend(ctx context.Context) (_ context.Context, repay func()) {
+	l := &loan{from: m}
+	return context.WithValue(ctx, loanKey{}, l), l.repay
+}
+
+func (l *loan) repay() {
+	m := l.from
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.ended = true
+	if i := slices.Index(m.loans, l); i >= 0 {
+		m.lent, m.loans = m.lent-l.lent, slices.Delete(m.loans, i, i+1)
+		close(m.repaid)
+		m.repaid = make(chan struct{})
+	}
+}
+
+// borrow returns once the context's question may take so many more bytes. One with no loan always may.
+func borrow(ctx context.Context, bytes int64) error {
+	l, has := ctx.Value(loanKey{}).(*loan)
+	for has {
+		repaid, err := l.extend(bytes)
+		if repaid == nil {
+			return err
+		}
+		select {
+		case <-repaid:
+		case <-ctx.Done():
+			return errMemoryInUse
+		}
+	}
+	return nil
+}
+
+// extend returns what to wait for, if it cannot lend the bytes now.
+func (l *loan) extend(bytes int64) (repaid <-chan struct{}, _ error) {
+	m := l.from
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch want := l.taken + bytes; {
+	case want <= ownBytes || l.ended:
+		l.taken = want
+	case want > mostTimes*m.limit:
+		return nil, errMemory
+	default:
+		if !slices.Contains(m.loans, l) {
+			m.loans = append(m.loans, l)
+		}
+		others := m.lent - l.lent
+		if m.loans[0] != l && want > m.limit-others-want {
+			return m.repaid, nil
+		}
+		m.lent, l.taken, l.lent = others+want, want, want
+	}
+	return nil, nil
+}

@@ -1,0 +1,27 @@
+package query
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+// A headcount reads everyone who was there, also those who watched nothing, as in a keynote's lobby. It is
+// made for so many sessions, and so many ms of their reports: twice what the most viewers of one track that are counted need.
+const mostCounted, mostCountedMs = 4096, 1_200_000_000
+
+// toCount returns the participants whom a headcount of the grid must read, unless they are too many.
+func toCount(everyone []scan.Member, grid timeline.Grid) (participants []string, few bool) {
+	// A client's clock may put its reports a little before its joining.
+	present := slices.DeleteFunc(everyone, func(m scan.Member) bool { return !m.Stay().Widen(timeline.Context, 0).Overlaps(grid.Span) })
+	if len(present) > mostCounted {
+		present = slices.DeleteFunc(present, func(m scan.Member) bool { return m.To <= m.From+1 }) // they have not reported since
+	}
+	reads, ms := rules.Reads(grid.Span), int64(0)
+	for i := range present {
+		participants, ms = append(participants, present[i].Participant), ms+present[i].Stay().Intersect(reads).Length()
+	}
+	return participants, len(present) <= mostCounted && ms <= mostCountedMs
+}

@@ -1,0 +1,20 @@
+# One viewer's invented tracks exhausted the nodes
+
+**How it showed.** A viewer within its rate limit named 256 new lossy tracks in each report. With no ticket asked, three nodes passed 2 GiB each within 5 s, and went on growing.
+
+**The cause.** A new track costs ten bytes to send and a kilobyte or two in the windows. The monitor then asked for a grid of them all, and neither a lane's reads nor its answer had a bound.
+
+**The fix.** Three bounds, since a log may hold such reports already:
+
+- A gateway limits the names that are new to a session (`ingest/names.go`). It remembers names only for sessions that change their layout much, so paging through a gallery is free.
+- A lane refuses a grid of over 150,000 streams before it builds it, and stops reading history for a question at 384 MiB.
+- Judgements of incidents borrow their memory, as [tickets](gallery-hour-memory.md) do.
+
+The same flood now gets 300 reports in, and the nodes peak at 373 MiB.
+
+**Not chosen.** Leaving such a session out of the windows. Whether its tracks are new depends on its other reports, and so on how they fell into blocks. Verdicts would differ between copies.
+
+**Tests.** `TestNewNamesHaveARateLimit` and its neighbours; `TestStoredReportsOfInventedTracksCostAQuestionLittleMemory`.
+
+**Cost.** The limit is for each gateway. A session that floods through five or more of them, or dates hours of new names at one time, can pass a lane's bound.
+That room's timelines and incidents for that time are then refused. Its other people's tickets are answered, as those ask for the sender's own ids.
