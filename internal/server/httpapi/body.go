@@ -26,18 +26,25 @@ type bodyBudget struct{ used atomic.Int64 }
 // meter charges a body to the budget as it arrives. Charging what it
 // announces would let a few stalled uploads hold all of it.
 type meter struct {
-	from           io.Reader
-	budget         *bodyBudget
+	from   io.Reader
+	budget *bodyBudget
+	// share, if set, is the part of the budget that the body's session holds.
+	share          *bodyBudget
 	limit, charged int64
 }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.from.Read(p[:min(len(p), readStep)])
 	m.charged += int64(n)
-	used := m.budget.used.Add(int64(n))
+	used, own := m.budget.used.Add(int64(n)), int64(0)
+	if m.share != nil {
+		own = m.share.used.Add(int64(n))
+	}
 	switch {
 	case m.charged > m.limit:
 		return 0, tooLarge(m.limit)
+	case own > m.limit && m.charged > smallBodyBytes:
+		return 0, errOwnBodies
 	// Backlogs must leave room for the small bodies of clients that are up to date.
 	case used > bodyBudgetBytes, used > bodyBudgetBytes/2 && m.charged > smallBodyBytes:
 		return 0, apierr.New(apierr.Overloaded, "this node is taking in too many requests at once; try again, or at another node")
@@ -45,38 +52,43 @@ func (m *meter) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// release gives back what the body was charged.
+func (m *meter) release() {
+	if m.budget.used.Add(-m.charged); m.share != nil {
+		m.share.used.Add(-m.charged)
+	}
+}
+
 func tooLarge(limit int64) error {
 	return apierr.New(apierr.TooLarge, "the body has more than %d bytes", limit)
 }
 
-// decode reads the request's JSON into v, as read does.
+// decode reads the request's JSON into v. The body stays charged until release is called, which must happen even after an error.
 func (b *bodyBudget) decode(r *http.Request, limit int64, v any) (release func(), err error) {
-	return b.read(r, limit, func(text []byte) error { return report.Unmarshal(text, v) })
+	m := &meter{budget: b, limit: limit}
+	return m.release, m.read(r, func(text []byte) error { return report.Unmarshal(text, v) })
 }
 
-// read gives the request's body to parse, which must not keep it. The body
-// stays charged until release is called, which must happen even after an error.
-func (b *bodyBudget) read(r *http.Request, limit int64, parse func([]byte) error) (release func(), err error) {
-	m := &meter{from: r.Body, budget: b, limit: limit}
-	release = func() { b.used.Add(-m.charged) }
-	if r.ContentLength > limit {
-		return release, tooLarge(limit)
+// read gives the request's body to parse, which must not keep it.
+func (m *meter) read(r *http.Request, parse func([]byte) error) (err error) {
+	if m.from = r.Body; r.ContentLength > m.limit {
+		return tooLarge(m.limit)
 	}
 	switch coding := strings.ToLower(r.Header.Get("Content-Encoding")); coding {
 	case "", "identity":
 	case "gzip":
-		if m.from, err = gzip.NewReader(io.LimitReader(r.Body, limit)); err != nil {
-			return release, invalid(fmt.Errorf("the body is not gzip: %w", err))
+		if m.from, err = gzip.NewReader(io.LimitReader(r.Body, m.limit)); err != nil {
+			return invalid(fmt.Errorf("the body is not gzip: %w", err))
 		}
 	default:
-		return release, apierr.New(apierr.Invalid, "Content-Encoding must be gzip or absent")
+		return apierr.New(apierr.Invalid, "Content-Encoding must be gzip or absent")
 	}
 	text, err := readAll(m, r.ContentLength)
 	defer text.recycle()
 	if err != nil {
-		return release, invalid(fmt.Errorf("the body could not be read: %w", err))
+		return invalid(fmt.Errorf("the body could not be read: %w", err))
 	}
-	return release, invalid(parse(bytes.TrimPrefix(text.bytes, byteOrderMark)))
+	return invalid(parse(bytes.TrimPrefix(text.bytes, byteOrderMark)))
 }
 
 // invalid makes any error but a refusal or a stall the caller's fault. A client does not send again what was called invalid.

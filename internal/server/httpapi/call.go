@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,7 +43,11 @@ func (s *Server) serve(rt endpoint) http.Handler {
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		err := s.admit(c, rt.who)
-		if err == nil {
+		switch {
+		case err != nil:
+		case rt.who.console || slices.Contains(rt.who.roles, auth.Backend):
+			err = s.answerWhole(w, c, rt.handle)
+		default:
 			err = rt.handle(w, c)
 		}
 		c.subject.Outcome = "ok"

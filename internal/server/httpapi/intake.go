@@ -50,7 +50,7 @@ func (s *Server) register(w http.ResponseWriter, c *call) error {
 	var body struct {
 		Sessions sessionList `json:"sessions"`
 	}
-	release, err := s.bodies.decode(c.Request, maxBodyBytes, &body)
+	release, err := s.rosters.decode(c.Request, maxBodyBytes, &body)
 	defer release()
 	if err != nil {
 		return err

@@ -27,6 +27,10 @@ const (
 	trustedBytes    = 32 << 10
 	readStep        = 64 << 10
 	maxPooledBytes  = 256 << 10
+	// A session's large bodies may come so fast, counted after decompression. Usual reports meet ingest's own limit long before.
+	bodyBurstBytes, bodyBytesPerSecond = 512 << 20, 4 << 20
+	// unsentBudgetBytes bounds the large answers that their callers have yet to read.
+	unsentBudgetBytes = 256 << 20
 )
 
 // Waits.
@@ -40,14 +44,16 @@ const (
 	// writeWait outlasts an election with room to spare. Nobody is watching, and a refusal means sending it all again.
 	writeWait = 5 * time.Second
 	// stallLimit is how long a caller may take to send a body, or to take a part of an answer.
-	stallLimit        = 30 * time.Second
+	stallLimit = 30 * time.Second
+	// slowReader is how long a caller may take over a large answer before it is cut off, if other answers need the memory.
+	slowReader        = 2 * time.Second
 	retryAfterSeconds = "1"
 	// preflightLifeSeconds is the longest that Chromium remembers a CORS answer.
 	preflightLifeSeconds = 7200
 )
 
 // gates admit each kind of work apart, so that none can use up another's turns.
-type gates struct{ tickets, timelines, registrations, posts, exports, upkeep *gate }
+type gates struct{ tickets, timelines, registrations, posts, exports, upkeep, members, vouches *gate }
 
 func newGates() gates {
 	cores := runtimetune.Cores()
@@ -65,5 +71,19 @@ func newGates() gates {
 		exports: newGate("exports", admission{turns: max(2, cores/2), queue: 32, wait: 5 * time.Second}),
 		// One backup at a time, and beside it one other change.
 		upkeep: newGate("operator's requests", admission{turns: 2, queue: 64, wait: 2 * time.Second}),
+		// In an outage other changes wait until they time out, and are sent again. These are the ones that can end it. They queue by node.
+		members: newGate("changes of nodes", admission{turns: 8, queue: 64, wait: 2 * time.Second}),
+		vouches: newGate("vouches", admission{turns: 8, queue: 64, wait: 2 * time.Second}),
 	}
+}
+
+// forChange returns the gate of an operator's change, and its queue there.
+func (g *gates) forChange(c *call) (_ *gate, queue string) {
+	switch c.PathValue("action") {
+	case "":
+		return g.upkeep, "change"
+	case vouch:
+		return g.vouches, c.PathValue("node")
+	}
+	return g.members, c.PathValue("node")
 }

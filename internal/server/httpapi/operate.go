@@ -27,7 +27,8 @@ func (s *Server) backup(w http.ResponseWriter, c *call) error {
 
 // change makes one of an operator's changes.
 func (s *Server) change(w http.ResponseWriter, c *call, do func(context.Context) error) error {
-	return s.gates.upkeep.pass(c.Context(), "change", func() error {
+	gate, queue := s.gates.forChange(c)
+	return gate.pass(c.Context(), queue, func() error {
 		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
 		defer cancel()
 		if err := do(ctx); err != nil {

@@ -109,16 +109,21 @@ func (s *Server) savePost(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	if !s.senders.add(at) {
-		return apierr.New(apierr.RateLimited, "this session has over %d requests open at once", maxPostsOfASession)
+	share, err := s.senders.add(at, time.Now())
+	if err != nil {
+		return err
 	}
-	defer s.senders.remove(at)
+	body := &meter{budget: &s.bodies, share: share, limit: maxBodyBytes}
+	defer func() {
+		body.release()
+		s.senders.remove(at, time.Now(), body.charged)
+	}()
 	patient, post := s.Patient != nil && s.Patient(c.Context()), ingest.NewPost()
 	defer post.Recycle()
 	post.Extended = s.Extended != nil && s.Extended()
 	leave := func() {}
 	// The turn comes after the upload, which a client can stall, and before the parsing, which is most of the cost.
-	release, err := s.bodies.read(c.Request, maxBodyBytes, func(text []byte) error {
+	err = body.read(c.Request, func(text []byte) error {
 		done, err := s.gates.posts.enter(c.Context(), laneKey(at))
 		switch {
 		case err != nil:
@@ -130,7 +135,6 @@ func (s *Server) savePost(w http.ResponseWriter, c *call) error {
 		}
 		return parsePost(text, post, s.Now())
 	})
-	defer release()
 	defer leave()
 	if apierr.Is(err, apierr.Overloaded) {
 		s.Reports.NoteOverload(at.Shard)

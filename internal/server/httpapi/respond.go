@@ -104,11 +104,10 @@ func writeSized(w http.ResponseWriter, contentType string, produce func(io.Write
 	if err := produce(&body); err != nil {
 		return err
 	}
+	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
-	return stream(w, contentType, func(out io.Writer) error {
-		_, err := body.WriteTo(out)
-		return err
-	})
+	_, _ = body.WriteTo(w) // a caller who has gone needs no answer
+	return nil
 }
 
 // errCutShort is a failure after the 200 went out. The connection must be broken, so that the body cannot look whole.
@@ -116,6 +115,7 @@ var errCutShort = errors.New("the answer was cut short")
 
 // stream answers with what produce writes. Until its first byte, a failure is an ordinary refusal.
 func stream(w http.ResponseWriter, contentType string, produce func(io.Writer) error) error {
+	w = unheld(w)
 	out := &streamWriter{w: w, control: http.NewResponseController(w)}
 	w.Header().Set("Content-Type", contentType)
 	err := produce(out)

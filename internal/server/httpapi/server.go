@@ -96,15 +96,18 @@ type Server struct {
 	gates    gates
 	refusals *refusalPacer
 	senders  senders
-	bodies   bodyBudget
-	finals   *finals
+	// Registrations have a budget of their own, so that no flood of reports keeps people from joining.
+	bodies, rosters bodyBudget
+	unsent          unsent
+	memory          *query.Memory
+	finals          *finals
 }
 
 // New returns a Server, which must be closed.
 func New(config Config) *Server {
 	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
 	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), refusals: newRefusalPacer(), finals: newFinals(config.Rooms)}
-	s.mux = s.newMux()
+	s.mux, s.memory = s.newMux(), query.NewMemory(query.DefaultMemory)
 	return s
 }
 
