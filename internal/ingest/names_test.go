@@ -35,9 +35,9 @@ func TestNewNamesHaveARateLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, ingest.Options{}, func(r rig) {
-				saved, err := 0, error(nil)
+				saved := 0
 				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
-					if err = r.save(anna, test.report(saved)); err == nil {
+					if err := r.save(anna, test.report(saved)); err == nil {
 						saved++
 					} else {
 						r.want(err, apierr.RateLimited)

@@ -42,7 +42,7 @@ func TestALayoutThatIsSentAgainFailsNoOtherSession(t *testing.T) {
 
 	conn, _, err := websocket.Dial(t.Context(), c.Edges[0].URL+wire.Path, nil) //nolint:bodyclose // Dial closes it
 	check(t, err)
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	check(t, conn.Write(t.Context(), websocket.MessageBinary, (&wire.Frame{Kind: wire.Hello, Number: wire.Version, Bytes: []byte(runaway)}).Append(nil)))
 	const rows = 7000
 	var encoder wire.Encoder
