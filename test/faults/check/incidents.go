@@ -12,15 +12,27 @@ import (
 )
 
 // scope returns the rooms of an incident of a fleet's relay or of one room, unless they are not all in the closing audit.
-func (c *checker) scope(i record.Incident) []*room {
+// A timed check also takes an id's later meetings, and a fleet of which a room was erased.
+func (c *checker) scope(i record.Incident, list *record.Event) []*room {
 	rooms := c.fleets[i.Culprit]
-	if r := c.rooms[roomKey(&record.Event{Room: i.Room})]; rooms == nil && r != nil && r.fleet == "" {
+	if r := c.lastLife(i.Room); rooms == nil && r != nil && r.fleet == "" && (c.Timed || r == c.rooms[roomKey(&record.Event{Room: i.Room})]) {
 		rooms = []*room{r}
 	}
-	if slices.ContainsFunc(rooms, func(r *room) bool { return !r.audited || r.sessions["s-0"].sent < c.upgraded }) {
+	erasureCounts := c.Timed && len(rooms) > 1 && rejudged(rooms, list)
+	if slices.ContainsFunc(rooms, func(r *room) bool {
+		return !r.audited && (!erasureCounts || r.erasure.acked == never) || r.sessions["s-0"].sent < c.upgraded
+	}) {
 		return nil
 	}
 	return rooms
+}
+
+// lastLife returns the last room that had an id, if any did.
+func (h *history) lastLife(id string) (r *room) {
+	for e := (&record.Event{Room: id}); h.rooms[roomKey(e)] != nil; e.Life++ {
+		r = h.rooms[roomKey(e)]
+	}
+	return r
 }
 
 // punctual reports whether all of the rooms' reports came within the allowance. After one that did not, a final incident takes some seconds to be judged again.
@@ -81,10 +93,10 @@ func (c *checker) incidents() error {
 	for _, got := range list.Incidents {
 		c.hold(Incidents, !listed[got.ID], list, "%+v is listed twice", got)
 		listed[got.ID] = true
-		if r := c.rooms[roomKey(&record.Event{Room: got.Room})]; r != nil && c.rooms[roomKey(&record.Event{Room: got.Room, Life: 1})] == nil {
+		if r := c.lastLife(got.Room); r != nil && (c.Timed || r == c.rooms[roomKey(&record.Event{Room: got.Room})]) {
 			c.hold(Erased, !r.erasure.mustShow(list), list, "%+v is of a room that was erased", got)
 		}
-		if rooms := c.scope(got); rooms != nil && got.Status != "provisional" && (c.punctual(rooms) || rejudged(rooms, list)) {
+		if rooms := c.scope(got, list); rooms != nil && got.Status != "provisional" && (c.punctual(rooms) || rejudged(rooms, list)) {
 			want := offline[got.ID]
 			want.Status = got.Status
 			c.hold(Incidents, got == want, list, "the cluster has %+v, and diagnose gives %+v", got, want)
@@ -92,7 +104,7 @@ func (c *checker) incidents() error {
 		}
 	}
 	for _, want := range offline {
-		if rooms := c.scope(want); rooms != nil && want.Start < list.Question.To && !deliveredLately(rooms[0], want, list) && (c.punctual(rooms) || len(rooms) > 1) {
+		if rooms := c.scope(want, list); rooms != nil && want.Start < list.Question.To && !deliveredLately(rooms[0], want, list) && (c.punctual(rooms) || len(rooms) > 1 || c.Timed && rejudged(rooms, list)) {
 			c.hold(Incidents, listed[want.ID], list, "diagnose gives %+v, and the cluster has no such incident", want)
 		}
 	}

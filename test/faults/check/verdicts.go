@@ -87,10 +87,14 @@ func (c *checker) order(r *room) {
 	asked := slices.SortedFunc(slices.Values(r.answers()), func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
 	answered := slices.SortedFunc(slices.Values(asked), func(a, b *record.Event) int { return cmp.Compare(a.End, b.End) })
 	stage, final := map[versioned]int{}, map[versioned]string{}
+	firstFinal := map[versioned]*record.Event{}
 	var watermark int64
 	for _, e := range asked {
 		for ; answered[0].End < e.Start; answered = answered[1:] {
 			before := answered[0]
+			if before.Verdict.Status == "final" && firstFinal[versionOf(before)] == nil {
+				firstFinal[versionOf(before)] = before
+			}
 			watermark = max(watermark, before.Verdict.Watermark)
 			stage[versionOf(before)] = max(stage[versionOf(before)], slices.Index(stages, before.Verdict.Status))
 		}
@@ -102,11 +106,23 @@ func (c *checker) order(r *room) {
 		// Late evidence of other rooms revises a verdict only while it changes the digest, and more of it may change that back.
 		undone := r.fleet != "" && v.Status == "final"
 		c.hold(FinalStands, undone || slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
+		if given := firstFinal[q]; c.Timed && v.Status == "revised" && given != nil && given.Verdict.Digest != v.Digest && c.stored(given, e) {
+			c.hold(FinalStands, v.Earlier.Digest == given.Verdict.Digest, e, "%+v shows %q as earlier, and was final with %s at %d", q, v.Earlier.Digest, given.Verdict.Digest, given.End)
+		}
 		if v.Status == "final" {
 			final[q] = cmp.Or(final[q], v.Digest)
 			c.hold(FinalStands, v.Digest == final[q], e, "%+v is final with the digest %s, and had been with %s", q, v.Digest, final[q])
 		}
 	}
+}
+
+// stored reports whether a final must have been stored before a later call. One that is given during a fault
+// may wait for its end in the process that gave it, and so be lost with that process.
+func (h *history) stored(final, later *record.Event) bool {
+	const within = 5000 // ms
+	return final.Start > h.upgraded && !slices.ContainsFunc(h.faults, func(f *record.Event) bool {
+		return f.Start <= final.End && final.Start <= f.End && (later.Start < f.End+within || slices.Contains(f.Fault.Restarted, final.Node))
+	})
 }
 
 // versioned is a question under one version of the rules.
