@@ -35,7 +35,7 @@ type Votes struct {
 	Expired int64
 	// Gap says why some rooms could not be read. The watermarks are then those of the rest, and the true ones may be lower.
 	Gap error
-	// Uncounted says that no votes are counted yet, as during an upgrade. The watermarks have then not begun.
+	// Uncounted says that some want's votes are not counted yet, as during an upgrade. It then has none, and its watermark has not begun.
 	Uncounted bool
 }
 
@@ -106,7 +106,7 @@ func (o *others) fetch(wants []relayvote.Want) error {
 	if err := checkExpiry(votes.Expired, o.reads); err != nil {
 		return err
 	}
-	if o.uncounted = votes.Uncounted; votes.Gap != nil {
+	if o.uncounted = o.uncounted || votes.Uncounted; votes.Gap != nil {
 		o.gap = votes.Gap
 	}
 	for i, want := range q.Wants {

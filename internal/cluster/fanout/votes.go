@@ -89,7 +89,7 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 	}
 	patience := time.NewTimer(provisionalWait)
 	defer patience.Stop()
-	running = shards
+	running, uncounted := shards, make([]bool, len(q.Wants))
 	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards()})
 	for awaited, waited := shards, false; awaited > 0; {
 		select {
@@ -104,6 +104,9 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 			for i := range all.Evidence {
 				all.Evidence[i].Merge(&got.reply.Evidence[i])
 			}
+			for i, want := range q.Wants {
+				uncounted[i] = uncounted[i] || want.Seconds.First < got.reply.Uncounted
+			}
 			if all.Expired = max(all.Expired, got.reply.Expired); len(got.reply.Unstarted) > 0 {
 				unstarted[got.shard] = got.reply.Unstarted
 			}
@@ -114,5 +117,20 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 			break
 		}
 	}
+	for i := range all.Evidence {
+		if uncounted[i] {
+			all.Evidence[i], all.Uncounted = relayvote.Evidence{}, true
+		}
+	}
+	// A verdict or an incident can say that it is provisional, and nothing else can.
+	if all.Uncounted && q.Whole && q.Until == 0 {
+		all.Gap = apierr.New(apierr.Unavailable, "the votes of the rooms from before the upgrade are still being counted")
+	}
 	return all, unstarted, running
+}
+
+// Recount gives a shard what its leader has found in the reports from before votes were counted.
+func (r *Router) Recount(ctx context.Context, id uint32, c *command.Recount) error {
+	_, err := r.propose(ctx, id, command.KindRecount, c)
+	return err
 }

@@ -22,21 +22,44 @@ type contents struct {
 	late     map[uint32]bool
 	// cut says by slot that some reports have expired, or end outside the span.
 	cut []bool
-	// The rest is in the lane's blocks up to the commit sealed.
-	lane, sealed uint64
-	stretches    []*lane.Stretch
-	waiting      [][]lane.Saved // by slot
+	// The reports that end in ends are in these.
+	ends      clock.Span
+	lane      uint64
+	blocks    []history.Block
+	stretches []*lane.Stretch
+	waiting   [][]lane.Saved // by slot
 }
 
-func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, err error) {
-	h, err := s.byName(name)
-	if h == nil {
-		return c, cmp.Or(err, ErrNoLane)
-	}
-	if err := s.readWhole(h); err != nil {
-		return c, err
-	}
-	defer h.mu.RUnlock()
+// contents runs atOnce, which may be nil, at that moment and under the lane's lock.
+func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*held)) (c contents, err error) {
+	err = s.read(func() error {
+		h, err := s.byName(name)
+		if h == nil {
+			return cmp.Or(err, ErrNoLane)
+		}
+		if err := s.readWhole(h); err != nil {
+			return err
+		}
+		if c = s.inMemory(h, ends); atOnce != nil {
+			atOnce(h)
+		}
+		sealed := h.sealed
+		h.mu.RUnlock()
+		if c.blocks, err = s.store.AllBlocks(c.lane, ends); err != nil {
+			return err
+		}
+		c.blocks = slices.DeleteFunc(c.blocks, func(b history.Block) bool { return b.Index > sealed })
+		// A lane that has been erased since has no blocks, and would look like one without reports.
+		if h, err := s.byName(name); h == nil || h.id != c.lane {
+			return cmp.Or(err, ErrNoLane)
+		}
+		return nil
+	})
+	return c, err
+}
+
+// inMemory returns all of a lane's contents but its blocks, under its lock.
+func (s *Shard) inMemory(h *held, ends clock.Span) (c contents) {
 	c.sessions, c.late = h.lane.Sessions(), h.lane.LateSessions()
 	expired := s.LogTime().Expired
 	c.cut = make([]bool, len(c.sessions))
@@ -55,27 +78,13 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span) (c contents, er
 	for slot := range c.waiting {
 		h.lane.Waiting(uint32(slot), func(saved *lane.Saved) { c.waiting[slot] = append(c.waiting[slot], *saved) })
 	}
-	c.lane, c.sealed = h.id, h.sealed
-	return c, nil
+	c.lane, c.ends = h.id, ends
+	return c
 }
 
 // Export writes a lane's sessions, and each of its reports that ends in a span, once, as a recording.
 func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Span, w io.Writer) error {
-	var c contents
-	var blocks []history.Block
-	err := s.read(func() (err error) {
-		if c, err = s.contents(name, ends); err != nil {
-			return err
-		}
-		if blocks, err = s.store.AllBlocks(c.lane, ends); err != nil {
-			return err
-		}
-		// A lane that has been erased since has no blocks, and would look like one without reports.
-		if h, err := s.byName(name); h == nil || h.id != c.lane {
-			return cmp.Or(err, ErrNoLane)
-		}
-		return nil
-	})
+	c, err := s.contents(name, ends, nil)
 	if err != nil {
 		return err
 	}
@@ -92,8 +101,31 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 		return err
 	}
 
-	batch := exportBatch{lines: lines, room: name.Room, sessions: c.sessions, cut: c.cut, ends: ends}
-	for _, block := range slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > c.sealed }) {
+	var decoded report.Row
+	return s.eachBatch(ctx, &c, func(reports []exported) error {
+		for i := range reports {
+			slot, saved := reports[i].slot, &reports[i].saved
+			row, placed := saved.Decode(&decoded), (*clock.Placement)(nil)
+			if c.cut[slot] && placedByNeighbour(row, saved.At) {
+				placed = &saved.At
+			}
+			if err := lines.PlacedRow(name.Room, c.sessions[slot].ID, saved.Layout, row, placed, saved.Late); err != nil {
+				return err
+			}
+		}
+		return lines.Flush()
+	})
+}
+
+func placedByNeighbour(row *report.Row, at clock.Placement) bool {
+	alone, _ := clock.Place([]clock.Stamp{clock.StampOf(&row.Head)}, 0)
+	return alone != at
+}
+
+// eachBatch visits each of the reports once, some at a time.
+func (s *Shard) eachBatch(ctx context.Context, c *contents, visit func([]exported) error) error {
+	batch := exportBatch{contents: c, visit: visit}
+	for _, block := range c.blocks {
 		// The oldest blocks of a room in constant use expire all the time. An export that began a moment later would lack them too.
 		if err := s.exportBlock(ctx, block, &batch); err != nil && (!errors.Is(err, errGone) || block.Ends.To > s.LogTime().Expired) {
 			return err
@@ -147,26 +179,21 @@ func (s *Shard) exportBlock(ctx context.Context, block history.Block, batch *exp
 	return nil
 }
 
-// exportBatch is the reports that are about to be written.
+// exportBatch is the reports that are about to be visited.
 type exportBatch struct {
-	lines    *recording.Writer
-	room     string
-	sessions []report.Session
-	cut      []bool
-	ends     clock.Span
-	reports  []exported
-	row      report.Row
+	*contents
+	reports []exported
+	visit   func([]exported) error
 }
 
 type exported struct {
-	session string
-	cut     bool
-	saved   lane.Saved
+	slot  uint32
+	saved lane.Saved
 }
 
 func (b *exportBatch) add(slot uint32, saved *lane.Saved) {
 	if b.ends.Contains(saved.At.End) && b.sessions[slot].ID != "" {
-		b.reports = append(b.reports, exported{b.sessions[slot].ID, b.cut[slot], *saved})
+		b.reports = append(b.reports, exported{slot, *saved})
 	}
 }
 
@@ -181,24 +208,7 @@ func (b *exportBatch) addSeries(slot uint32, series []lane.Saved) error {
 }
 
 func (b *exportBatch) write() error {
-	for i := range b.reports {
-		e := &b.reports[i]
-		row := e.saved.Decode(&b.row)
-		if err := b.lines.PlacedRow(b.room, e.session, e.saved.Layout, row, e.borrowedPlace(row), e.saved.Late); err != nil {
-			return err
-		}
-	}
+	reports := b.reports
 	b.reports = b.reports[:0]
-	return b.lines.Flush()
-}
-
-// borrowedPlace returns the report's placement if it came from a neighbour that the export may lack, and otherwise nil.
-func (e *exported) borrowedPlace(row *report.Row) *clock.Placement {
-	if !e.cut {
-		return nil
-	}
-	if alone, _ := clock.Place([]clock.Stamp{clock.StampOf(&row.Head)}, 0); alone == e.saved.At {
-		return nil
-	}
-	return &e.saved.At
+	return b.visit(reports)
 }

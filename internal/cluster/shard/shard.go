@@ -167,6 +167,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.startRelays)
 	case command.KindReview:
 		return control(body, s.review)
+	case command.KindRecount:
+		return control(body, s.recount)
 	case command.KindCut:
 		return control(body, s.orderCut)
 	case command.KindAssign:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -34,6 +35,8 @@ const (
 type relayVotes struct {
 	*votes.Book
 	blocks *ttlcache.Cache[blockKey, []byte]
+	// allCounted says that no lane is left whose votes may be missing.
+	allCounted atomic.Bool
 }
 
 func (s *Shard) openVotes() (err error) {
@@ -95,7 +98,7 @@ func (s *Shard) advanceRelays(logTime watermark.LogTime, now bool) {
 // Until every shard's log says that this one runs, verdicts are final without it. It takes rooms only after that.
 func (s *Shard) beginning(logTime watermark.LogTime) int64 {
 	switch {
-	case s.counters.Version < holdsVersion:
+	case s.counters.Version < holdsVersion, int(s.id) < s.Settings().FoundingShards:
 		return logTime.Now
 	case int(s.id) >= s.Settings().RoomShards:
 		return 0
@@ -152,6 +155,8 @@ type Votes struct {
 	// Unstarted has the relays whose watermarks do not move here yet.
 	Unstarted []string
 	Expired   int64
+	// Uncounted is the second before which reports from before an upgrade may still lack their votes.
+	Uncounted int64 `cbor:",omitempty"`
 	// Shards is how many run, as far as this one knows.
 	Shards int
 }
@@ -162,6 +167,16 @@ type Votes struct {
 // its watermarks begin later, whatever it holds of earlier times is late, and none that has expired is missed.
 func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	all, began := new(Votes), clock.Always.From
+	if int(s.id) < q.FoundingShards {
+		// This is read first, so that the votes include all that it takes for counted.
+		err := s.read(func() (err error) {
+			all.Uncounted, err = s.uncountedUntil()
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, want := range q.Wants {
 		reading := s.votes.Read(want)
 		if err := s.read(func() error { return s.readVoteBlocks(&reading, want) }); err != nil {

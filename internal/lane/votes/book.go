@@ -11,6 +11,7 @@ package votes
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -25,9 +26,10 @@ type Book struct {
 	// epoch changes when cursors become stale.
 	epoch uint32
 	// pending is the counts that Flush will add one to. Done together, their waits for memory overlap.
-	pending []increment
-	open    map[pageKey]*page
-	lanes   map[uint64]*laneHold
+	pending   []increment
+	unflushed atomic.Bool
+	open      map[pageKey]*page
+	lanes     map[uint64]*laneHold
 	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
 	lateLane, lateRelay Change
 	// advanced and pruned are the log time's times when the watermarks last moved, and when idle lanes were last dropped.
@@ -45,10 +47,11 @@ type Book struct {
 	serial   uint64 // of the latest change, or exact trouble
 	exact    bool   // since KeepExactNotes
 	overdue  int64
-	// born is where the watermarks of an added shard begin, or 0 until it is known. lease is how far the watermarks may go.
+	// born is when counting began or, on an added shard, where the watermarks do. It is 0 until it is known. lease is how far the watermarks may go.
 	born, lease int64
 	// erased has, for each erased lane that was all of its room, when it was erased.
-	erased map[uint64]int64
+	erased  map[uint64]int64
+	recount Recount
 	// sealed is the log index of the last block that holds what is not in memory.
 	sealed uint64
 }
@@ -191,6 +194,9 @@ func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayv
 	if c.late {
 		b.extend(&b.lateRelay, Source{Relay: c.relay.name}, relayvote.Seconds{First: second, Next: second + 1}.Span())
 	}
+	if len(b.pending) == 0 {
+		b.unflushed.Store(true)
+	}
 	b.pending = append(b.pending, increment{p, uint8(uint64(second) % pageSeconds), sign})
 }
 
@@ -199,13 +205,20 @@ func (v Voter) pageOf(name string, second int64) *page {
 	r := b.named(name)
 	key := pageKey{relay: r, lane: v.lane, first: second - second%pageSeconds, late: r.isLate(second)}
 	b.holdOf(v.lane).heard(r, key.first+pageSeconds)
+	if p := b.open[key]; p != nil {
+		return p
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.openPage(key)
+}
+
+// openPage runs under mu.
+func (b *Book) openPage(key pageKey) *page {
 	p := b.open[key]
 	if p == nil {
 		p = &page{pageKey: key}
-		b.open[key] = p
-		b.mu.Lock()
-		r.open = append(r.open, p)
-		b.mu.Unlock()
+		b.open[key], key.relay.open = p, append(key.relay.open, p)
 	}
 	return p
 }
@@ -219,6 +232,7 @@ func (b *Book) Flush() {
 		i.page.counts[i.second][i.sign]++
 	}
 	b.mu.Unlock()
+	b.unflushed.Store(false)
 	clear(b.pending)
 	b.pending = b.pending[:0]
 }

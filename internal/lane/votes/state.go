@@ -17,6 +17,7 @@ type State struct {
 	Troubles                               []Trouble
 	Changes                                []Change         `cbor:",omitempty"`
 	Serial                                 uint64           `cbor:",omitempty"`
+	Recount                                Recount          `cbor:",omitzero"`
 	Erased                                 map[uint64]int64 `cbor:",omitempty"`
 }
 
@@ -56,6 +57,7 @@ func (b *Book) Seal() *Sealed {
 			s.pages[name] = r.sealing
 		}
 	}
+	s.State.Recount = b.recount
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
@@ -87,6 +89,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
 	b.overdue, b.serial, b.exact = s.Overdue, s.Serial, s.Exact
+	b.recount = s.Recount
 	maps.Copy(b.erased, s.Erased)
 	for _, c := range s.Changes {
 		b.changes[b.placeOf(c.Source, c.Span)] = c

@@ -111,7 +111,14 @@ func (b *Book) Permit(lease int64, start []string, logTime watermark.LogTime) {
 	}
 }
 
-// Begin says where the watermarks of an added shard begin, unless that is known. With 0 it is no longer known.
+// Began returns what Begin has said.
+func (b *Book) Began() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.born
+}
+
+// Begin says when counting began or, on an added shard, where the watermarks do, unless that is known. With 0 it is no longer known.
 func (b *Book) Begin(at int64) {
 	if b.born == 0 || at == 0 {
 		b.mu.Lock()

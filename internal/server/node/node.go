@@ -132,6 +132,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
 	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
+	n.running.Go(func() { n.recountVotes(background, host) })
 	n.running.Go(func() { watchDisk(background, config.Dir) })
 	monitoring, err := n.monitoring(config)
 	if err != nil {

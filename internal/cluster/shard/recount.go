@@ -1,0 +1,198 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/report"
+)
+
+// Release 1.0.0 counted no votes. So a shard's leader reads each lane that was made before they were, and puts in the log what
+// its reports show beyond what has been counted. That needs no record of which reports were, and any leader can go on with it.
+
+const (
+	// recountVersion is the cluster version that knows command.Recount.
+	recountVersion = 3
+	// An uncounted report is taken to lie no more than recountAheadMs after counting began,
+	// and to be placed no more than recountPlacedMs after its vote.
+	recountAheadMs, recountPlacedMs = 60_000, 3_600_000
+	// recountSeconds of tallies, some 100 KiB, go in one command.
+	recountSeconds = 64 << 10
+	// While recountTroubles wait to be judged, no more are noted.
+	recountTroubles = 4 * overdueInPulse
+)
+
+// uncountedUntil returns the second before which votes may be missing on a founding shard, or 0.
+func (s *Shard) uncountedUntil() (second int64, err error) {
+	began, state := s.votes.Began(), s.votes.Recount()
+	switch {
+	case began == 0:
+		return clock.Always.To / 1000, nil
+	case state.Pass > votes.CountingVotes || s.votes.allCounted.Load():
+		return 0, nil
+	}
+	id, _, err := s.nextEarlierLane(state.After, began)
+	if id == 0 {
+		s.votes.allCounted.Store(err == nil)
+		return 0, err
+	}
+	return (began + recountAheadMs) / 1000, err
+}
+
+// nextEarlierLane returns the first lane after an id that was made before a time, or 0.
+func (s *Shard) nextEarlierLane(after uint64, began int64) (id uint64, name command.LaneName, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err = eachFrom(&s.table, headPrefix, laneKey(headPrefix, after+1), func(key string, h *head) bool {
+		if h.Created < began {
+			id, name = laneOfKey([]byte(key)), h.Name
+		}
+		return false // lanes are numbered as they are made
+	})
+	for _, h := range s.lanes {
+		if h.id > after && (id == 0 || h.id < id) && h.head.Created < began {
+			id, name = h.id, h.head.Name
+		}
+	}
+	return id, name, err
+}
+
+// NextRecounts returns the commands that take the recount past one more lane, or none if there is nothing to do now.
+// They must be applied in order, and none after one that has failed.
+func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, err error) {
+	began, state, settings := s.votes.Began(), s.votes.Recount(), s.Settings()
+	switch {
+	case settings.ClusterVersion < recountVersion, int(s.id) >= settings.FoundingShards, began == 0, state.Pass == votes.Recounted:
+		return nil, nil
+	case state.Step == 0 && s.votes.allCounted.Load(), state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
+		return nil, nil
+	}
+	var id uint64
+	var name command.LaneName
+	err = s.read(func() (err error) {
+		id, name, err = s.nextEarlierLane(state.After, began)
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case id == 0 && state.Step == 0:
+		s.votes.allCounted.Store(true)
+		return nil, nil
+	case id == 0:
+		return []command.Recount{{Next: votes.Recount{Step: state.Step + 1, Pass: state.Pass + 1}}}, nil
+	}
+	commands, err = s.recountLane(ctx, id, name, state.Pass, relayvote.Seconds{Next: (began + recountAheadMs) / 1000})
+	if errors.Is(err, ErrNoLane) {
+		commands, err = make([]command.Recount, 1), nil
+	}
+	for i := range commands {
+		if state.Step++; i == len(commands)-1 {
+			state.After = id
+		}
+		commands[i].Lane, commands[i].Next = id, state
+	}
+	return commands, err
+}
+
+func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass, seconds relayvote.Seconds) ([]command.Recount, error) {
+	ends := clock.Span{From: clock.Always.From, To: seconds.Span().To + recountPlacedMs}
+	var counted *votes.EveryRelay
+	var partOfRoom bool
+	var c contents
+	for counted == nil {
+		var err error
+		// Under the lane's lock, and with nothing waiting for a flush, the book has counted exactly what it has of these reports.
+		c, err = s.contents(name, ends, func(h *held) {
+			if partOfRoom = h.head.partOfRoom(); s.votes.Flushed() {
+				counted = s.votes.ReadEveryRelay(seconds, id)
+			}
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case c.lane != id:
+			return nil, ErrNoLane
+		case counted == nil && !sleep.For(ctx, time.Millisecond):
+			return nil, ctx.Err()
+		}
+	}
+	book, err := s.countAfresh(ctx, &c, partOfRoom)
+	if err != nil {
+		return nil, err
+	}
+	if pass == votes.CountingVotes {
+		return s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
+	}
+	var found command.Recount
+	for _, t := range book.Troubles() {
+		if span := (incident.Case{Slice: t.Key.Slice}).Span(); span.From < seconds.Span().To && span.To > s.LogTime().Expired {
+			found.Troubles = append(found.Troubles, t.Key)
+		}
+	}
+	return []command.Recount{found}, nil
+}
+
+// countAfresh returns a book of a lane's reports alone.
+func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool) (*votes.Book, error) {
+	book := votes.NewBook()
+	book.KeepExactNotes()
+	voter := book.Voter(c.lane, partOfRoom)
+	var layout *report.Layout
+	var cursor votes.Cursor
+	var row report.Row
+	return book, s.eachBatch(ctx, c, func(reports []exported) error {
+		for i := range reports {
+			saved := &reports[i].saved
+			if saved.Layout != layout {
+				layout, cursor = saved.Layout, votes.CursorOf(saved.Layout)
+			}
+			stamp := clock.StampOf(&saved.Decode(&row).Head)
+			voter.Count(&cursor, layout, &stamp, &row, votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)})
+		}
+		book.Flush()
+		return nil
+	})
+}
+
+// uncountedVotes returns one command at least.
+func (s *Shard) uncountedVotes(reported, counted *votes.EveryRelay) ([]command.Recount, error) {
+	commands, size := []command.Recount{{Votes: map[string]relayvote.Tallies{}}}, 0
+	for _, relay := range reported.Relays() {
+		for _, period := range votes.Periods(reported.Counted[relay]) {
+			sealed := votes.Reading{Sealed: counted.Sealed}
+			if err := s.read(func() error { return s.readVoteBlocks(&sealed, relayvote.Want{Relay: relay, Seconds: period}) }); err != nil {
+				return nil, err
+			}
+			rest := votes.Uncounted(reported.Lane, period, reported.Counted[relay], append(sealed.Counted, counted.Counted[relay]...))
+			if len(rest.Counts) == 0 {
+				continue
+			}
+			if size += len(relay) + len(rest.Counts); size > recountSeconds {
+				commands, size = append(commands, command.Recount{Votes: map[string]relayvote.Tallies{}}), 0
+			}
+			last := commands[len(commands)-1].Votes
+			last[relay] = append(last[relay], rest)
+		}
+	}
+	return commands, nil
+}
+
+func (s *Shard) recount(c *command.Recount) (command.Result, error) {
+	if s.counters.Version < recountVersion || c.Next.Step != s.votes.Recount().Step+1 {
+		return refused(apierr.Conflict, "the count of earlier votes has moved on")
+	}
+	s.votes.AddEarlier(c.Lane, c.Votes, c.Next)
+	for _, key := range c.Troubles {
+		s.votes.Reopen(key)
+	}
+	return command.Result{}, nil
+}

@@ -1,0 +1,92 @@
+package votes
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+)
+
+// Recount is how far the reports that were saved before votes were counted have been gone through.
+type Recount struct {
+	_ struct{} `cbor:",toarray"`
+	// Step grows with each change, so that none is made twice.
+	Step uint64
+	Pass Pass
+	// After is the last lane that the pass is done with.
+	After uint64
+}
+
+// Pass is one way through those reports.
+type Pass uint8
+
+// The passes. Troubles come second, as they cannot be judged without the votes, and would pile up.
+const (
+	CountingVotes Pass = iota
+	NotingTroubles
+	Recounted
+)
+
+// Recount returns how far that has got.
+func (b *Book) Recount() Recount {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.recount
+}
+
+// AddEarlier counts some of a lane's earlier reports, by relay, and moves the recount on. They were saved before any watermark began.
+func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, next Recount) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.recount = next
+	for name, tallies := range byRelay {
+		r := b.relay(name)
+		for _, t := range tallies {
+			for i, counts := range t.Counts {
+				if second := t.First + int64(i); counts != (relayvote.Counts{}) {
+					b.openPage(pageKey{relay: r, lane: lane, first: second - second%pageSeconds}).counts[second%pageSeconds].Add(counts)
+				}
+			}
+		}
+	}
+}
+
+// Flushed reports whether readers see every report that has been counted.
+func (b *Book) Flushed() bool { return !b.unflushed.Load() }
+
+// Relays returns those that have counts, in order.
+func (all *EveryRelay) Relays() []string { return slices.Sorted(maps.Keys(all.Counted)) }
+
+// Periods returns the seconds of each made-up lane that holds some of the tallies, in order. They must each lie in one page.
+func Periods(counted []Counted) (periods []relayvote.Seconds) {
+	firsts := map[int64]bool{}
+	for _, c := range counted {
+		firsts[c.First-c.First%periodSeconds] = true
+	}
+	for _, first := range slices.Sorted(maps.Keys(firsts)) {
+		periods = append(periods, relayvote.Seconds{First: first, Next: first + periodSeconds})
+	}
+	return periods
+}
+
+// Uncounted returns what some seconds of one lane's reports hold beyond what has been counted of it.
+func Uncounted(lane uint64, seconds relayvote.Seconds, reported, counted []Counted) relayvote.Tally {
+	sum := func(list []Counted) []relayvote.Counts {
+		counts := make([]relayvote.Counts, seconds.Len())
+		for _, c := range list {
+			if t := c.Within(seconds); c.Lane == lane {
+				for i := range t.Counts {
+					counts[int(t.First-seconds.First)+i].Add(t.Counts[i])
+				}
+			}
+		}
+		return counts
+	}
+	rest := relayvote.Tally{First: seconds.First, Counts: sum(reported)}
+	for i, have := range sum(counted) {
+		for sign, n := range have {
+			rest.Counts[i][sign] -= min(n, rest.Counts[i][sign])
+		}
+	}
+	return rest.Within(seconds)
+}
