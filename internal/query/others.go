@@ -103,6 +103,9 @@ func (o *others) fetch(wants []relayvote.Want) error {
 	if err != nil {
 		return err
 	}
+	if votes.Gap != nil && o.ctx.Err() != nil {
+		return votes.Gap // the rules would give up next, and blame their own work
+	}
 	if err := checkExpiry(votes.Expired, o.reads); err != nil {
 		return err
 	}
