@@ -128,7 +128,7 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {
-		patch("cluster/fanout/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && home.Participant == "";`),
+		patch("cluster/fanout/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && e.first.Participant == "";`),
 		[]string{rig.Calm}, check.Erased,
 	},
 	"expired-span-answered": {

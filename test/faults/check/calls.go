@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/freezeframe/test/faults/record"
 )
@@ -53,6 +54,9 @@ func (c *checker) refusal(e *record.Event) {
 	code := refusalCode(e)
 	if code == expiredCode || code == "unknown_room" {
 		c.hold(Expires, false, e, "%+v is refused too soon: %s", e.Question, e.Error)
+	}
+	if strings.Contains(e.Error, "this verdict has been final") {
+		c.Counts["tickets refused as they would be provisional after a final"]++
 	}
 	_, err := strconv.Atoi(e.RetryAfter)
 	temporary := e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable

@@ -106,6 +106,7 @@ func (c *checker) order(r *room) {
 		// Late evidence of other rooms revises a verdict only while it changes the digest, and more of it may change that back.
 		undone := r.fleet != "" && v.Status == "final"
 		c.hold(FinalStands, undone || slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
+		c.hold(FinalStands, !v.Changed, e, "%+v would be final with the digest %s, and had been with %s", q, v.Digest, v.Earlier.Digest)
 		if given := firstFinal[q]; c.Timed && v.Status == "revised" && given != nil && given.Verdict.Digest != v.Digest && c.stored(given, e) {
 			c.hold(FinalStands, v.Earlier.Digest == given.Verdict.Digest, e, "%+v shows %q as earlier, and was final with %s at %d", q, v.Earlier.Digest, given.Verdict.Digest, given.End)
 		}

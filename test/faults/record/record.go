@@ -200,6 +200,8 @@ type Verdict struct {
 	} `json:"waiting,omitzero"`
 	// Gap says that the sentence owns up to other rooms that were out of reach.
 	Gap bool `json:"gap,omitzero"`
+	// Changed says that the sentence owns up to a final with another digest, which nothing late or erased explains.
+	Changed bool `json:"changed,omitzero"`
 	// Strangers are the ids of the listed witnesses that are no sessions of the room.
 	Strangers []string `json:"strangers,omitzero"`
 }
@@ -239,6 +241,11 @@ func Hash(text []byte) (uint32, error) {
 	}
 	for _, added := range []string{"type", "room", "session", "late", "export"} {
 		delete(fields, added)
+	}
+	// An export may also say where neighbours placed a report that has no time exchange.
+	if fields["clock"] == nil {
+		delete(fields, "placed_end")
+		delete(fields, "placed_err")
 	}
 	return hashOf(fields)
 }

@@ -68,6 +68,7 @@ func ReadVerdict(text []byte) (v Verdict, err error) {
 	err = json.Unmarshal(text, &whole)
 	v = whole.Verdict
 	v.Gap = strings.Contains(whole.Sentence, "out of reach")
+	v.Changed = strings.Contains(whole.Sentence, "has changed since it was final")
 	for _, w := range whole.Witnesses {
 		if !strings.HasPrefix(w.Session, "s-") {
 			v.Strangers = append(v.Strangers, w.Session+" "+w.Participant)
