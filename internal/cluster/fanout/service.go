@@ -20,7 +20,7 @@ const (
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
-var AgentMethods = []string{knownMethod, knownMethodV1, conditionMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
+var AgentMethods = []string{knownMethod, knownMethodV1, conditionMethod, askMethod, locateMethod, notesMethod, exportMethod, signedOutMethod, staysMethod, staysMethodV1, votesMethod, pulseMethod, incidentsMethod, incidentsDuringMethod}
 
 // streamStarted opens a stream, once nothing but its reader can hold it up.
 const streamStarted = "\n"
@@ -74,6 +74,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, eachShardWhileWanted(replicas, staysOn)))
+	on.Handle(staysMethodV1, answering(gate, replicas.staysV1))
 	on.Handle(votesMethod, answering(gate, eachShard(replicas, (*shard.Shard).Votes)))
 	on.Handle(pulseMethod, answering(gate, eachShard(replicas, (*shard.Shard).Pulse)))
 	on.Handle(incidentsMethod, answering(gate, eachShard(replicas, (*shard.Shard).Incidents)))

@@ -30,7 +30,9 @@ import (
 var erasureSeeds = flag.Uint64("erasure-seeds", 1, "how many seeds TestNothingErasedComesBack runs")
 
 const (
-	stormRooms, stormPeople = 12, 5
+	stormRooms, stormPeople = 15, 5
+	// So many of the rooms are in the backup.
+	earlyRooms = 9
 	// In each room, the name of the listener with this number is erased, unless the room is.
 	forgotten = 3
 )
@@ -374,7 +376,7 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	for number := range stormRooms {
 		rooms = append(rooms, newFatedRoom(rng, number))
 	}
-	early := rooms[:stormRooms*3/4]
+	early := rooms[:earlyRooms]
 	for _, r := range early {
 		s.open(r)
 	}
@@ -389,7 +391,7 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	for i, r := range rooms {
 		rng := fork(rng)
 		all.Go(func() {
-			if i >= len(early) {
+			if i >= earlyRooms {
 				<-backedUp
 				s.open(r)
 			}
@@ -415,9 +417,20 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	config.Restore = filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(config.Restore, backup.Bytes(), 0o600))
 	s = start(t, 1, config).storm(rng, keys)
-	for _, r := range rooms {
-		rng := fork(rng)
+	for i, r := range rooms {
+		rng, repeats := fork(rng), fmt.Sprint("?repeats=", r.erasedAt.UnixMilli())
 		all.Go(func() {
+			if i >= stormRooms-fates {
+				// The repeat finds nothing, and the backend comes after it.
+				s.eventually("the erasure is repeated", func() bool {
+					status, _ := s.steady.request(s.ctx, http.MethodDelete, r.erasurePath()+repeats, keys.Secret(auth.Operator))
+					return status == http.StatusNotFound || status == http.StatusOK
+				})
+				for range 10 {
+					s.register(rng, r)
+				}
+				s.expectErased(r)
+			}
 			if r.next != nil && rng.IntN(2) == 0 {
 				// The next meeting comes before the repeat, unless the backup has the room half erased.
 				brief, cancel := context.WithTimeout(s.ctx, time.Second)
@@ -425,7 +438,7 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 				_, _ = s.steady.Router.Register(brief, r.id, r.next)
 			}
 			if !r.erasedAt.Before(backupBegan) {
-				s.erase(rng, r, fmt.Sprint("?repeats=", r.erasedAt.UnixMilli()), http.StatusOK, http.StatusNotFound, http.StatusConflict)
+				s.erase(rng, r, repeats, http.StatusOK, http.StatusNotFound, http.StatusConflict)
 			}
 			if r.next != nil {
 				s.meetAgain(r)
