@@ -103,15 +103,27 @@ func (w *WAL) findChain(numbers []uint64, r *replay) error {
 		if previous, err = parseSegmentHeader(data); errors.Is(err, ErrVersion) {
 			return err
 		}
-		if _, begun := frameAt(data, number, segmentHeaderBytes); newest && (err != nil || !begun) {
-			r.checkTail(data, number, segmentHeaderBytes)
-			w.segments = nil
+		_, begun := frameAt(data, number, segmentHeaderBytes)
+		torn := newest && (err != nil || !begun) && !r.checkTail(data, number, segmentHeaderBytes)
+		if torn || newest && !begun {
+			w.segments, previous = nil, link{}
 			if err := file.Close(); err != nil {
 				return err
 			}
+		} else if err != nil {
+			// Only the header is bad. The frames are worth reading, as there may be no other copy.
+			previous = w.guessLink(number)
 		}
 	}
 	return nil
+}
+
+// guessLink returns the whole of the segment that was begun just before one, if that is there.
+func (w *WAL) guessLink(from uint64) link {
+	if info, err := w.fs.Stat(w.path(from - 1)); err == nil {
+		return link{from - 1, info.Size()}
+	}
+	return link{}
 }
 
 // load reads up to size bytes from the start of the segment.
@@ -126,14 +138,15 @@ func (s *segment) load(size int64) ([]byte, error) {
 }
 
 // checkTail tells a torn write at offset from damage, by whether any later frame is whole.
-func (r *replay) checkTail(data []byte, segment uint64, offset int64) {
+func (r *replay) checkTail(data []byte, segment uint64, offset int64) (damaged bool) {
 	for later := offset + 1; later < int64(len(data)); later++ {
 		if _, ok := frameAt(data, segment, later); ok {
 			r.lostTail = true
 			reportDamage(segment, offset)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func reportDamage(segment uint64, offset int64) {
