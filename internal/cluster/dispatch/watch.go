@@ -15,6 +15,8 @@ const (
 	pollUrgent = 50 * time.Millisecond
 	pollInUse  = 250 * time.Millisecond
 	pollIdle   = time.Second
+	// pollWidely is for the nodes that are asked only because the clock is in doubt.
+	pollWidely = 500 * time.Millisecond
 	// pollGap keeps a crowd of failing proposals from making a crowd of polls.
 	pollGap = 10 * time.Millisecond
 	// inUseFor is how long a shard counts as in use after it was last read, or a call to its leader was slow or failed.
@@ -146,10 +148,13 @@ func (c *Client) pollRound(now time.Time) (busy bool) {
 	return busy || !c.clock.Trusted()
 }
 
-// pollClockPeers polls the next few live nodes around the ring, and judges the clock by them.
+// pollClockPeers polls the next few live nodes around the ring, and judges the clock.
+//
+// Neighbours may share a wrong time server. So they only confirm a clock that is trusted already, and only while all of them
+// agree with it and trust their own. Otherwise every node is asked. Doubt thus spreads back through any run of wrong clocks.
 func (c *Client) pollClockPeers(now time.Time) {
-	nodes, every := c.layout.Nodes, pollIdle
-	if !c.clock.Trusted() {
+	nodes, every, doubt := c.layout.Nodes, pollIdle, !c.clock.Trusted()
+	if doubt {
 		every = pollInUse
 	}
 	self := slices.IndexFunc(nodes, func(n Node) bool { return n.Addr == c.config.Self })
@@ -157,11 +162,21 @@ func (c *Client) pollClockPeers(now time.Time) {
 	if self < 0 {
 		start, peers = c.spread%len(nodes), len(nodes)
 	}
-	for i := 1; i <= peers && live < clockPeers; i++ {
+	awaited := 0
+	for i := 1; i <= peers && (live < clockPeers || doubt); i++ {
 		addr := nodes[(start+i)%len(nodes)].Addr
+		if live == clockPeers {
+			every = max(every, pollWidely)
+		}
 		c.pollIfDue(addr, now, every)
-		if !c.contact(addr).suspect(now) {
+		n := c.contact(addr)
+		agrees, compared := c.clock.Agrees(addr)
+		if !compared && n.waiting && !n.failed && now.Sub(n.askedAt) < skew.MaxRoundTrip {
+			awaited++
+		}
+		if !n.suspect(now) {
 			live++
+			doubt = doubt || compared && (!agrees || n.health != nil && !n.health.ClockTrusted)
 		}
 	}
 	if live == 0 { // every node in the map may have been replaced
@@ -169,6 +184,7 @@ func (c *Client) pollClockPeers(now time.Time) {
 			c.pollIfDue(addr, now, pollIdle)
 		}
 	}
+	c.clock.Await(awaited)
 	c.clock.Judge(self >= 0, peers)
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// Tolerance is how far two clocks may differ, beyond the error of measuring, and still agree.
 	Tolerance = 250 * time.Millisecond
-	// maxRoundTrip discards comparisons that are too vague to show agreement.
-	maxRoundTrip = time.Second
+	// MaxRoundTrip discards comparisons that are too vague to show agreement.
+	MaxRoundTrip = time.Second
 	// maxAge is how long a comparison counts.
 	maxAge = 3 * time.Second
 	// settle is how long a clock is distrusted after a jump, whatever others say.
@@ -36,6 +36,7 @@ type Monitor struct {
 	mu       sync.Mutex
 	jumpedAt time.Duration
 	others   map[string]comparison
+	awaited  int
 }
 
 type comparison struct {
@@ -88,7 +89,7 @@ func (m *Monitor) jumped() bool {
 
 // Compare records that a node's clock read theirs at some moment in the round trip that has just ended.
 func (m *Monitor) Compare(node string, theirs time.Time, roundTrip time.Duration) {
-	if m.jumped() || roundTrip > maxRoundTrip {
+	if m.jumped() || roundTrip > MaxRoundTrip {
 		return
 	}
 	offset := time.Duration(theirs.UnixNano()-m.wall().UnixNano()) + roundTrip/2
@@ -102,6 +103,21 @@ func (m *Monitor) Offset(node string) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.others[node].offset
+}
+
+// Agrees reports whether a node's clock has been compared of late, and whether it agreed.
+func (m *Monitor) Agrees(node string) (agrees, compared bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c, compared := m.others[node]
+	return c.agrees, compared && m.monotonic()-c.at <= maxAge
+}
+
+// Await says how many more nodes' comparisons are on their way. Judge changes nothing while they could turn the count.
+func (m *Monitor) Await(comparisons int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.awaited = comparisons
 }
 
 // Judge counts the recent comparisons. A node's own clock has a vote, and an
@@ -125,7 +141,7 @@ func (m *Monitor) Judge(isNode bool, peers int) {
 	if isNode {
 		lead++
 	}
-	if lead != 0 && (len(m.others) > 0 || peers == 0) && now-m.jumpedAt >= settle {
+	if max(lead, -lead) > m.awaited && (len(m.others) > 0 || peers == 0) && now-m.jumpedAt >= settle {
 		m.trusted.Store(lead > 0)
 	}
 }
