@@ -6,8 +6,12 @@ import (
 	"slices"
 )
 
-// maxArrivals is how many copies may be on their way to one node.
-const maxArrivals = 3
+const (
+	// maxArrivals is how many copies may be on their way to one node.
+	maxArrivals = 3
+	// redirectVersion is the first cluster version at which every planner copes with several copies that are leaving a group.
+	redirectVersion = 3
+)
 
 // Facts is what the planner knows besides the map.
 type Facts struct {
@@ -94,17 +98,46 @@ func (p *planner) hasMajority(g *Group) bool {
 	return live > len(g.Members)/2
 }
 
-// finish ends a move that Raft has made, and turns back one whose target has been lost.
+// finish ends a move that Raft has made, and redirects one that it cannot or should not make.
 func (p *planner) finish(number uint32, g *Group) {
 	switch {
-	case g.Forming:
-	case g.Moving() && p.facts.Settled[number] >= g.Epoch:
+	case g.Forming || !g.Moving():
+	case p.facts.Settled[number] >= g.Epoch:
 		g.Joining, g.Leaving, p.changed = 0, nil, true
-	case g.Joining != 0 && !p.keeps(g.Joining.Node()):
-		i := slices.Index(g.Members, g.Joining)
-		g.Members = slices.Replace(g.Members, i, i+1, g.Leaving...)
-		g.Joining, g.Leaving, g.Epoch, p.changed = 0, []ReplicaID{g.Joining}, p.Version, true
+	case g.Joining == 0:
+		p.turnForward(g)
+	case !p.keeps(g.Joining.Node()) && (p.lost(g.Joining) || !slices.ContainsFunc(g.Leaving, p.lost)):
+		p.turnBack(g)
 	}
+}
+
+// lost reports whether a copy is silent, and is not waited for.
+func (p *planner) lost(r ReplicaID) bool { return !p.keeps(r.Node()) && !p.facts.Live[r.Node()] }
+
+// turnBack gives the place of the copy that is joining back to the one that it took it from, if any.
+func (p *planner) turnBack(g *Group) {
+	i, last := slices.Index(g.Members, g.Joining), max(0, len(g.Leaving)-1)
+	g.Members = slices.Replace(g.Members, i, i+1, g.Leaving[last:]...)
+	g.Joining, g.Leaving, g.Epoch, p.changed = 0, append(g.Leaving[:last], g.Joining), p.Version, true
+}
+
+// turnForward replaces a lost member of a group whose move was turned back. Raft may have
+// dropped that copy just before, and would then wait for ever to take it in again.
+func (p *planner) turnForward(g *Group) {
+	i := slices.IndexFunc(g.Members, p.lost)
+	if i < 0 {
+		return
+	}
+	lost := g.Members[i]
+	if j := slices.IndexFunc(g.Leaving, func(r ReplicaID) bool { return p.facts.Live[r.Node()] }); j >= 0 {
+		g.Joining = g.Leaving[j]
+		g.Leaving = slices.Delete(g.Leaving, j, j+1)
+	} else if to := p.target(g, lost); to != nil && p.ClusterVersion() >= redirectVersion {
+		g.Joining = newReplicaID(p.Version, to.ID)
+	} else {
+		return
+	}
+	g.Members[i], g.Leaving, g.Epoch, p.changed = g.Joining, append(g.Leaving, lost), p.Version, true
 }
 
 // target returns the best node to take the place of a copy, or to add one if from is 0.
@@ -149,7 +182,7 @@ func (p *planner) move(number uint32, g *Group, from ReplicaID, to *Node) {
 
 func (p *planner) repair(number uint32, g *Group) {
 	// A dead copy goes before one that is only being drained.
-	i := slices.IndexFunc(g.Members, func(r ReplicaID) bool { return !p.keeps(r.Node()) && !p.facts.Live[r.Node()] })
+	i := slices.IndexFunc(g.Members, p.lost)
 	if i < 0 {
 		i = slices.IndexFunc(g.Members, func(r ReplicaID) bool { return !p.keeps(r.Node()) })
 	}
