@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -32,7 +33,8 @@ This needs an operator key.`,
 		if several {
 			count = cobra.MinimumNArgs(1)
 		}
-		cmd.AddCommand(&cobra.Command{
+		var acceptLoss bool
+		action := &cobra.Command{
 			Use: use, Short: short, Args: count,
 			RunE: func(cmd *cobra.Command, args []string) error {
 				client, err := cluster.client()
@@ -43,15 +45,24 @@ This needs an operator key.`,
 				if several {
 					nodes, heir = args, nil
 				}
-				for _, node := range nodes {
-					path := "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() + "?" + url.Values{"heir": heir}.Encode()
-					if _, err := client.Operate(cmd.Context(), http.MethodPost, path, nil); err != nil {
-						return err
-					}
+				params := url.Values{"heir": heir}
+				if acceptLoss {
+					params.Set("accept_loss", "true")
 				}
-				return nil
+				// One node's refusal must not keep the word from the others.
+				var failed error
+				for _, node := range nodes {
+					path := "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() + "?" + params.Encode()
+					_, err := client.Operate(cmd.Context(), http.MethodPost, path, nil)
+					failed = errors.Join(failed, err)
+				}
+				return failed
 			},
-		})
+		}
+		if several {
+			action.Flags().BoolVar(&acceptLoss, "accept-loss", false, "also for a node that has lost data: give up the reports that only an absent node holds")
+		}
+		cmd.AddCommand(action)
 	}
 	return cmd
 }

@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show a cluster's nodes and shards",
-		Long:  "Show a cluster's nodes and shards. It exits with 1 unless every node is ready and every shard has a leader. It needs a monitor or operator key.",
+		Long:  "Show a cluster's nodes and shards. It exits with 1 unless every node is ready, every shard has a leader and no copy has halted. It needs a monitor or operator key.",
 		Args:  cobra.NoArgs,
 	}
 	cluster := addTargetFlags(cmd)
@@ -93,25 +93,38 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 	return table.Flush()
 }
 
-// vouchAdvice says what to run, if any node cannot prove that its disk is current.
+// vouchAdvice says what to run, if some group is down because a node cannot prove that its disk is current.
 func vouchAdvice(status *dispatch.Status) string {
-	var waiting, absent []string
+	var waiting, lossy, absent []string
 	for _, n := range status.Nodes {
-		if n.NeedsVouch {
-			waiting = append(waiting, n.Addr)
-		} else if !n.Reachable {
+		down := func(s dispatch.ShardStatus) bool { return s.Leader == "" && slices.Contains(s.Replicas, n.Addr) }
+		switch {
+		case !n.Reachable:
 			absent = append(absent, n.Addr)
+		case !n.NeedsVouch || !status.DirectoryLeaderless && !slices.ContainsFunc(status.Shards, down):
+		case n.LostData:
+			lossy = append(lossy, n.Addr)
+		default:
+			waiting = append(waiting, n.Addr)
 		}
 	}
-	if len(waiting) == 0 {
+	const command = "  freezeframe member vouch "
+	switch {
+	case len(waiting)+len(lossy) == 0:
 		return ""
+	case len(absent) == 0:
+		return "\nSome shards cannot tell whether they have lost reports. Unless a node is still starting, or cut off from the others, go on with what is left:\n" +
+			command + strings.Join(slices.Concat(waiting, lossy), " ") + "\n"
 	}
-	command := "  freezeframe member vouch " + strings.Join(waiting, " ") + "\n"
-	if len(absent) == 0 {
-		return "\nSome shards cannot tell whether they have lost reports. Unless a node is still starting, go on with what is left:\n" + command
+	advice := fmt.Sprintf("\nSome shards are down until %s is back, and that is the safe way to bring them up.\n", strings.Join(absent, " and "))
+	if len(waiting) > 0 {
+		advice += "If that cannot be, and each node below has the disk that it stopped with (no snapshot, no copy), run:\n" + command + strings.Join(waiting, " ") + "\n"
 	}
-	return fmt.Sprintf("\nSome shards are down until %s is back, and that is the safe way to bring them up.\n"+
-		"If that cannot be, and each node below has the disk that it stopped with (no snapshot, no copy), run:\n%s", strings.Join(absent, " and "), command)
+	if len(lossy) > 0 {
+		advice += "Each node below has lost data, so an absent one may be alone in holding acknowledged reports. If it is gone for good, give those up with:\n" +
+			command + "--accept-loss " + strings.Join(lossy, " ") + "\n"
+	}
+	return advice
 }
 
 func unhealthy(status *dispatch.Status) error {
@@ -120,6 +133,9 @@ func unhealthy(status *dispatch.Status) error {
 	}
 	if slices.ContainsFunc(status.Nodes, func(n dispatch.NodeStatus) bool { return !n.Ready }) {
 		return errors.New("some nodes are not ready")
+	}
+	if slices.ContainsFunc(status.Nodes, func(n dispatch.NodeStatus) bool { return n.Halted > 0 }) {
+		return errors.New("some copies have halted")
 	}
 	return nil
 }

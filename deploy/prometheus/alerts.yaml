@@ -18,7 +18,12 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Shards of {{ $labels.node }} are down, as it cannot prove that its disk is current. Start the nodes that are down. If you cannot, and it has the disk that it stopped with, run: freezeframe member vouch {{ $labels.node }}"
+          summary: "Shards of {{ $labels.node }} are down, as it cannot prove that its disk is current. Start the nodes that are down. If you cannot, `freezeframe status` gives the vouch command to run, and says what it risks."
+      - alert: FreezeframeShardHalted
+        expr: max_over_time(freezeframe_raft_copies_halted[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A panic has halted a copy of a shard on {{ $labels.node }}. Its log is intact. If every copy has halted, the shard answers 503 until a release without the bug runs. The node's log has the stack."
       - alert: FreezeframeTicketsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(freezeframe_http_request_seconds_bucket{route=~"verdict|ask|ask_in_body"}[5m]))) > 1
         for: 5m

@@ -3,6 +3,19 @@
 rule_files: [alerts.yaml]
 evaluation_interval: 1m
 tests:
+  - name: a copy that halts pages at once, and also between its attempts
+    interval: 15s
+    input_series:
+      - series: freezeframe_raft_copies_halted{node="a"}
+        values: 0x4 1 0x40
+    alert_rule_test:
+      - alertname: FreezeframeShardHalted
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, node: a}
+            exp_annotations: {summary: "A panic has halted a copy of a shard on a. Its log is intact. If every copy has halted, the shard answers 503 until a release without the bug runs. The node's log has the stack."}
+      - {alertname: FreezeframeShardHalted, eval_time: 9m}
+
   - name: refusals that last fire, and resolve when they stop
     interval: 15s
     input_series:

@@ -19,6 +19,10 @@ type Description struct {
 	Flags placement.Settings
 	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
 	NeedsVouch bool
+	// LostData means that some such copy has lost data which the absent peer may hold.
+	LostData bool
+	// Halted counts the copies that a panic has stopped.
+	Halted int
 	// Warnings are for the operator.
 	Warnings []string
 	// Copies has those that are current, by shard.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type Status struct {
 	Settings *SettingsStatus `json:"settings,omitzero"`
 	Nodes    []NodeStatus    `json:"nodes"`
 	Shards   []ShardStatus   `json:"shards"`
+	// DirectoryLeaderless means that no node that answered leads the directory.
+	DirectoryLeaderless bool `json:"directory_leaderless,omitzero"`
 }
 
 // SettingsStatus is the cluster's settings in a Status.
@@ -55,6 +58,10 @@ type NodeStatus struct {
 	LoadPercent int `json:"load_percent"`
 	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
 	NeedsVouch bool `json:"needs_vouch,omitzero"`
+	// LostData means that some such copy has lost data which the absent peer may hold.
+	LostData bool `json:"lost_data,omitzero"`
+	// Halted counts the copies that a panic has stopped.
+	Halted int `json:"halted_copies,omitzero"`
 	// Warnings are what an operator should put right, though the node serves.
 	Warnings []string `json:"warnings,omitzero"`
 }
@@ -104,6 +111,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if s := m.Settings; s != (placement.Settings{}) {
 		status.Settings = &SettingsStatus{s.Lateness.Milliseconds(), s.Retention.Milliseconds(), s.LaneSize}
 	}
+	status.DirectoryLeaderless = !slices.ContainsFunc(answers, func(h *Health) bool { return h.copyOf(placement.Directory).Leads })
 	load := LoadOf(m, described)
 	loads, mean := m.NodeLoads(load)
 	for i, d := range described {
@@ -140,6 +148,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // advise adds what a node's description shows.
 func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
+		n.LostData, n.Halted = d.LostData, d.Halted
 		n.NeedsVouch, n.Warnings = d.NeedsVouch, append(d.Warnings, m.Settings.Ignored(d.Flags)...)
 	}
 	switch {
@@ -165,7 +174,16 @@ func (c *Client) Change(ctx context.Context, change placement.Change) error {
 // Vouch tells the node at addr that its disk is not an old copy, so that it
 // stops waiting for absent peers. It returns the groups that were waiting.
 func (c *Client) Vouch(ctx context.Context, addr string) ([]uint32, error) {
-	groups, err := rpc.Ask[[]uint32](ctx, c.config.Peers, addr, MethodVouch, struct{}{})
+	return c.vouch(ctx, addr, Vouch{})
+}
+
+// AcceptLoss is Vouch for a node that has lost data. What only its absent peers hold is given up.
+func (c *Client) AcceptLoss(ctx context.Context, addr string) ([]uint32, error) {
+	return c.vouch(ctx, addr, Vouch{AcceptLoss: true})
+}
+
+func (c *Client) vouch(ctx context.Context, addr string, word Vouch) ([]uint32, error) {
+	groups, err := rpc.Ask[[]uint32](ctx, c.config.Peers, addr, MethodVouch, word)
 	if err != nil {
 		return nil, err
 	}

@@ -14,8 +14,14 @@ const (
 	MethodProposeNow = "cluster.propose-now" // the same, with an fsync of its own
 	MethodChange     = "cluster.change"      // placement.Change gives placement.Map
 	MethodDescribe   = "cluster.describe"    // a cluster's id gives Description
-	MethodVouch      = "cluster.vouch"       // nothing gives the numbers of the groups that were waiting
+	MethodVouch      = "cluster.vouch"       // Vouch gives the numbers of the groups that were waiting
 )
+
+// Vouch is an operator's word that a node's disk is the one that it stopped with.
+type Vouch struct {
+	// AcceptLoss also gives up what the node has lost, and only absent nodes hold.
+	AcceptLoss bool `cbor:",omitempty"`
+}
 
 // Poll asks a node how it is.
 type Poll struct {

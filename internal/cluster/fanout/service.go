@@ -68,7 +68,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	} {
 		on.HandleInline(method, func(body []byte, answer func([]byte, error)) { answer(known(context.Background(), body)) })
 	}
-	on.Handle(askMethod, answering(gate, replicas.ask))
+	on.Handle(askMethod, answering(gate, logs.marking(replicas.ask)))
 	on.Handle(locateMethod, answering(gate, replicas.locate))
 	on.Handle(standingMethod, answering(gate, replicas.standing))
 	on.Handle(notesMethod, answering(gate, replicas.notes))

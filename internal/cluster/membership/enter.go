@@ -159,7 +159,7 @@ func (e *entry) overhear(_ context.Context, poll *dispatch.Poll) (*dispatch.Heal
 func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 	start, logged := time.Now(), time.Now()
 	for asked := slices.Clone(e.seeds); ; {
-		answers, silence := e.greetAll(ctx, asked)
+		answers, silence := e.host.greetAll(ctx, asked)
 		var newest *placement.Map
 		for _, a := range answers {
 			if a != nil && a.Map != nil && (newest == nil || a.Map.Version > newest.Version) {
@@ -195,14 +195,14 @@ func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 }
 
 // greetAll returns nil for each node that does not answer, and why.
-func (e *entry) greetAll(ctx context.Context, addrs []string) ([]*hello, error) {
+func (h *Host) greetAll(ctx context.Context, addrs []string) ([]*hello, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloPatience)
 	defer cancel()
 	answers, failures := make([]*hello, len(addrs)), make([]error, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() {
-			if answers[i], failures[i] = rpc.Ask[hello](ctx, e.host.config.Peers, addr, methodHello, struct{}{}); failures[i] != nil {
+			if answers[i], failures[i] = rpc.Ask[hello](ctx, h.config.Peers, addr, methodHello, struct{}{}); failures[i] != nil {
 				answers[i], failures[i] = nil, fmt.Errorf("%s: %w", addr, failures[i])
 			}
 		})

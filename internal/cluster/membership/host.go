@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,6 +88,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	if err := h.enter(ctx); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	h.node.Await(h.unheard(nil))
 	h.node.Run(h.ClockTrusted)
 	config.Server.Handle(dispatch.MethodPoll, rpc.Answer(h.health))
 	config.Server.Handle(dispatch.MethodChange, rpc.Answer(h.change))
@@ -99,6 +99,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.Server.HandleInline(dispatch.MethodProposeNow, h.serveProposals(multiraft.Own))
 	ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.running.Go(func() { h.followMap(ctx) })
+	h.running.Go(func() { h.hearOthers(ctx) })
 	h.running.Go(func() { h.direct(ctx) })
 	h.running.Go(func() { h.keepZone(ctx) })
 	return h, nil
@@ -177,13 +178,13 @@ func (h *Host) Known(shard uint32) (multiraft.Known, bool) {
 	return multiraft.Known{}, false
 }
 
-// Reach returns the local machine once it has applied index.
-func (h *Host) Reach(ctx context.Context, shard uint32, index uint64) (Machine, error) {
+// Reach returns the local machine once it has applied the entry at a mark, which Known gives.
+func (h *Host) Reach(ctx context.Context, shard uint32, mark uint64) (Machine, error) {
 	g, err := h.group(shard)
 	if err != nil {
 		return nil, err
 	}
-	return g.Reach(ctx, index)
+	return g.Reach(ctx, mark)
 }
 
 // Machine returns the local machine of a shard as it is now, or nil. current means that it follows the log closely.
@@ -316,9 +317,4 @@ func (h *Host) health(_ context.Context, poll *dispatch.Poll) (*dispatch.Health,
 		health.Copies = append(health.Copies, dispatch.Copy{Group: number, Term: s.Term, Leads: s.Leads, Current: s.Current, Applied: s.Applied, Settled: s.Settled})
 	}
 	return health, nil
-}
-
-func (h *Host) vouch(context.Context, *struct{}) ([]uint32, error) {
-	groups := h.node.Groups()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), func(number uint32) bool { return !groups[number].Vouch() }), nil
 }

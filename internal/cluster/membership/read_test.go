@@ -73,7 +73,7 @@ func (c *cluster) readBy(ctx context.Context, look way, host *membership.Host, s
 	if err != nil {
 		return nil, err
 	}
-	items := machine.(*list).items()
+	items := machine.(interface{ items() []string }).items()
 	c.mu.Lock()
 	c.shown[shard] = max(c.shown[shard], len(items))
 	c.mu.Unlock()

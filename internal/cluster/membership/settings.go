@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -20,10 +21,10 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 		Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{},
 	}
 	if warnings := h.warnings.Load(); warnings != nil {
-		d.Warnings = *warnings
+		d.Warnings = slices.Clone(*warnings)
 	}
+	h.describeTrouble(d)
 	for number, g := range h.node.Groups() {
-		d.NeedsVouch = d.NeedsVouch || g.NeedsVouch()
 		if machine, current := g.Machine(); number != placement.Directory && machine != nil && current {
 			described := dispatch.CopyDescription{BytesPerSecond: g.BytesPerSecond()}
 			if h.config.Describe != nil {

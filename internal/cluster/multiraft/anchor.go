@@ -16,7 +16,10 @@ import (
 // So the peer's word is enough after a restart, whatever has happened to the disk, and the new process inherits the anchor.
 //
 // A copy anchors itself as it stops, and when the third voter has long been silent. Invariant: while a peer holds an
-// anchor, every process of that copy ignores the third voter. Neither side writes an anchor to disk, where it could be copied.
+// anchor, every process of that copy ignores all other voters. Neither side writes an anchor to disk, where it could be copied.
+//
+// The peer drops its holds when it learns that the voters have changed. Replacing the peer takes two such changes, and
+// neither can commit without it. So by the time that the map retires it, it holds nothing, and the copy needs no release.
 
 // Times, in ticks.
 const (
@@ -33,8 +36,11 @@ type anchorPhase int
 const (
 	offered   anchorPhase = iota // sent, and perhaps held
 	held                         // confirmed by the peer
-	releasing                    // the third voter is back, or the members have changed
+	releasing                    // another voter has been heard
 )
+
+// learnerMessages are those that ask no promise of their receiver, and count toward nothing unless a voter sends them.
+var learnerMessages = []pb.MessageType{pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgReadIndex, msgInquiry, msgTestimony, msgCompare}
 
 // anchor is what a copy has told its peer.
 type anchor struct {
@@ -86,21 +92,20 @@ func decodeAnchor(m *message) anchor {
 	return a
 }
 
-// mayAnchor reports whether the copy is one of three voters, has all that it ever promised, and knows of no change under way.
-// Anchors are void under any other members: a change cannot commit without passing through the copy's log or the peer's.
+// mayAnchor reports whether the copy is one of three voters, and has all that it ever promised.
 func (g *Group) mayAnchor() bool {
-	return g.recovery == nil && len(g.members.voters) == placement.Copies && g.members.votes(g.id) &&
-		g.state.Commit >= g.knowledge.changeAt && g.node.upgraded()
+	return g.recovery == nil && len(g.members.voters) == placement.Copies && g.members.votes(g.id) && g.node.upgraded()
 }
 
 // ignores notes that a peer was heard, and reports whether its part in Raft must be ignored.
-func (g *Group) ignores(from placement.ReplicaID) bool {
-	a := &g.anchoring
+func (g *Group) ignores(m *message) bool {
+	a, from := &g.anchoring, m.from
 	if from == 0 || from == g.id {
 		return false
 	}
 	a.heardAt[from] = g.ticks
-	if a.peer == 0 || from == a.peer || slices.Contains(g.members.learners, from) && g.members.seq == a.members {
+	// A learner may be fed. If it acts as a voter, it has been promoted.
+	if a.peer == 0 || from == a.peer || !g.members.votes(from) && slices.Contains(learnerMessages, m.kind) {
 		return false
 	}
 	g.release()
@@ -116,8 +121,8 @@ func (g *Group) release() {
 
 func (g *Group) tickAnchor() {
 	a := &g.anchoring
-	if a.peer != 0 && (g.members.seq != a.members || g.state.Commit < g.knowledge.changeAt && g.recovery == nil) {
-		g.release()
+	if a.peer != 0 && g.want.Retired(a.peer) {
+		a.peer = 0
 	}
 	if g.ticks%retryTicks != 0 && !a.leaving {
 		return
@@ -129,7 +134,7 @@ func (g *Group) tickAnchor() {
 		return
 	}
 	silence := func(id placement.ReplicaID) int { return g.ticks - a.heardAt[id] }
-	others := slices.DeleteFunc(slices.Clone(g.members.voters), func(id placement.ReplicaID) bool { return id == g.id })
+	others := g.others(g.members.voters)
 	wanted := a.peer == 0 && (a.leaving || max(silence(others[0]), silence(others[1])) >= g.node.config.anchorTicks)
 	if !wanted {
 		a.asked = 0
@@ -137,6 +142,10 @@ func (g *Group) tickAnchor() {
 		a.asked = g.random.Uint64() | 1
 	}
 	for _, id := range others {
+		// A vouch may have overruled the anchor while this copy was away. The other then releases it.
+		if hold := a.holds[id]; hold.isHeld() {
+			g.send(message{kind: msgAnchorState, to: id, index: hold.id})
+		}
 		if wanted || silence(id) >= min(probeTicks, g.node.config.anchorTicks/2) {
 			g.send(message{kind: msgAnchorRequest, to: id, hint: a.asked})
 		}
@@ -145,12 +154,11 @@ func (g *Group) tickAnchor() {
 
 func (g *Group) sendAnchor() {
 	a := &g.anchoring
-	if a.phase == releasing {
-		g.send(message{kind: msgAnchorRelease, to: a.peer, index: a.id})
-		return
-	}
-	// Were the end of the log lost in a power cut, the next process could never reach it.
 	m := message{kind: msgAnchor, to: a.peer, entries: a.encode()}
+	if a.phase == releasing {
+		m = message{kind: msgAnchorRelease, to: a.peer, index: a.id}
+	}
+	// A power cut must not take the end of the log, which the next process has to reach, nor the members that let it do without an anchor.
 	if !g.log.AfterSync(func() { g.do(func() { g.send(m) }) }) {
 		g.send(m)
 	}
@@ -187,6 +195,9 @@ func (g *Group) receiveAnchor(m *message) {
 	case msgAnchorState:
 		switch {
 		case m.from != a.peer || m.index != a.id:
+			if !m.reject && g.raft != nil {
+				g.send(message{kind: msgAnchorRelease, to: m.from, index: m.index})
+			}
 		case m.reject:
 			a.peer = 0
 		case a.phase == offered:
@@ -198,11 +209,43 @@ func (g *Group) receiveAnchor(m *message) {
 
 // holdFor returns the anchor to pass on to a copy that has restarted, if any. Anything else that it had here is void from now on.
 func (g *Group) holdFor(id placement.ReplicaID) []*pb.Entry {
-	if hold := g.anchoring.holds[id]; hold.isHeld() && hold.members == g.members.seq && g.mayAnchor() {
+	// Once its successor votes, a copy that is leaving can be done without: see outvotes.
+	outvoted := g.state.Commit < g.knowledge.changeAt && !slices.Contains(g.want.Members, g.id)
+	if hold := g.anchoring.holds[id]; hold.isHeld() && g.mayAnchor() && !outvoted {
 		return hold.encode()
 	}
 	delete(g.anchoring.holds, id)
 	return nil
+}
+
+// inherit takes over the anchor of an earlier process. That one had found the third voter silent, and so it counts until it is heard.
+func (g *Group) inherit(peer placement.ReplicaID, inherited anchor) {
+	a := &g.anchoring
+	a.peer, a.anchor, a.phase = peer, inherited, held
+	for _, id := range g.others(g.members.voters) {
+		if _, heard := a.heardAt[id]; !heard {
+			a.heardAt[id] = g.ticks - anchorTicks
+		}
+	}
+}
+
+// giveUpAbsent acts on an operator's word that the peers which are not present will stay away.
+func (g *Group) giveUpAbsent(present map[placement.ReplicaID]testimony) {
+	a := &g.anchoring
+	for _, id := range g.others(g.members.voters) {
+		if _, ok := present[id]; !ok {
+			a.heardAt[id] = g.ticks - anchorTicks
+		}
+	}
+	if _, ok := present[a.peer]; !ok {
+		a.peer = 0
+	}
+}
+
+// stranded reports whether the replica must ignore the only voter that it hears, as the peer that could release it is away.
+func (g *Group) stranded() bool {
+	a := &g.anchoring
+	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= leaderlessTicks
 }
 
 // leave has the copy anchor itself for good, and reports whether that is still under way.
@@ -213,7 +256,8 @@ func (g *Group) leave() (waiting bool) {
 			a.phase = offered // to be confirmed once more
 		}
 		a.leaving = true
-		waiting = g.mayAnchor() && (a.peer == 0 || a.phase != held)
+		// Four voters are soon three again.
+		waiting = g.mayAnchor() && (a.peer == 0 || a.phase != held) || len(g.members.voters) > placement.Copies && slices.Contains(g.want.Members, g.id)
 	})
 	return waiting
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/wal"
 )
 
@@ -20,6 +21,9 @@ type applying struct {
 	damage   error
 	pin      pin
 	erasures erasures
+	halt     halt
+	// release undoes the watch that interrupts the machine when the group stops.
+	release func() bool
 
 	proposals map[uint64]proposal
 	ledAt     int
@@ -79,7 +83,7 @@ func (g *Group) current() bool {
 func (g *Group) tickLag(paused bool) {
 	a := &g.apply
 	switch late := g.ticks-a.goalAt > lagTicks; {
-	case a.machine == nil || !g.hearsLeader() || paused:
+	case a.machine == nil || a.halt.cause != nil || !g.hearsLeader() || paused:
 		a.goal, a.current = 0, false
 	case a.index >= a.goal:
 		if a.goal != 0 {
@@ -98,22 +102,26 @@ func (g *Group) runMachine() {
 	ticker := time.NewTicker(cutEvery)
 	defer ticker.Stop()
 	var pace repairPace
-	for err := g.openMachine(); g.ctx.Err() == nil; {
+	for err := g.noteFailure(g.openMachine()); g.ctx.Err() == nil && !errors.Is(err, errReplaced); {
 		if err == nil {
-			err = g.applyCommitted(ticker.C)
+			err = g.noteFailure(g.applyCommitted(ticker.C))
 		} else if pace.wait(g.ctx) {
-			err = g.repair(err)
+			err = g.noteFailure(g.repair(err))
 		}
 	}
 }
 
 // applyCommitted applies some entries, or waits for some. An error means that the machine needs repair.
-func (g *Group) applyCommitted(cut <-chan time.Time) error {
+func (g *Group) applyCommitted(cut <-chan time.Time) (err error) {
+	defer panics.Bug("applying the log", &err)
 	g.mu.Lock()
-	a, commit := g.apply, g.knowledge.shared
+	a, commit, forked := g.apply, g.knowledge.shared, g.eras.failed != nil
 	behind := a.index < g.state.Base || a.durable < a.needs
 	g.mu.Unlock()
 	switch {
+	case forked:
+		g.cut() // notes the last erasure, for setAside
+		return errForked
 	case a.damage != nil:
 		return a.damage
 	case behind:
@@ -207,6 +215,7 @@ func (g *Group) applied(index uint64) (p proposal, awaited bool) {
 	defer g.mu.Unlock()
 	a := &g.apply
 	a.index = index
+	g.resumeIfPast()
 	p, awaited = a.proposals[index]
 	delete(a.proposals, index)
 	if a.index >= a.reachAt {

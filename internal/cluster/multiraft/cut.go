@@ -76,6 +76,7 @@ func shortOfSpace(disk vfs.DiskUsage, err error) bool {
 // cut drops the entries that the machine has on disk, except a bounded amount that a follower still lacks.
 func (g *Group) cut() {
 	durable, erased, short := g.apply.machine.Durable(), g.apply.machine.Erased(), shortOfSpace(g.node.config.FS.GetDiskUsage(g.node.config.Dir))
+	g.tendAside(erased, short)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a, config := &g.apply, &g.node.config
@@ -97,6 +98,7 @@ func (g *Group) cut() {
 		to = min(to, g.lead.bestFollower)
 	}
 	if term, err := g.log.Term(to); err == nil {
+		g.noteCut(to)
 		g.state.Base, g.state.BaseTerm = to, term
 		g.save()
 	}

@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"errors"
+	"sort"
+
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -8,7 +11,7 @@ import (
 // A vouch may be mistaken, and the absent copy may then have committed entries that the group went on without.
 // So a vouch starts a new era: a jump in terms that no absent copy can have reached. Its entries outrank all older ones, and
 // no term is used twice. Before a copy follows a leader of a later era, it checks that the leader has what it has committed.
-// If not, it is emptied and filled again.
+// If not, it fetches the group's machine, and only then sets its own aside (aside.go).
 
 const eraBits = 32
 
@@ -16,13 +19,23 @@ func era(term uint64) uint64 { return term >> eraBits }
 
 func nextEra(term uint64) uint64 { return (era(term) + 1) << eraBits }
 
+var (
+	errForked   = errors.New("the group went on without this copy")
+	errReplaced = errors.New("the copy is being replaced")
+)
+
 // eraCheck is a copy's part in that.
 type eraCheck struct {
 	// passed is the latest era whose history is known to include the copy's.
 	passed uint64
 	// failed is the answer of a leader whose history does not.
 	failed *message
+	// cut has, for each term, the last of its indexes that this process has cut from the log.
+	cut map[uint64]uint64
 }
+
+// era returns the latest era that the copy's history is known to be a part of.
+func (g *Group) era() uint64 { return max(g.eras.passed, era(g.last().term)) }
 
 // committed returns the last entry that the copy can no longer take back. Its term is 0 if only the machine has it.
 func (g *Group) committed() position {
@@ -33,7 +46,7 @@ func (g *Group) committed() position {
 
 // sharesHistory reports whether the copy may follow the sender. If it cannot tell, it asks.
 func (g *Group) sharesHistory(leader *message) bool {
-	if era(leader.term) <= max(g.eras.passed, era(g.last().term)) {
+	if era(leader.term) <= g.era() {
 		return true
 	}
 	if at := g.committed(); g.apply.tried && g.eras.failed == nil {
@@ -42,34 +55,68 @@ func (g *Group) sharesHistory(leader *message) bool {
 	return false
 }
 
-func (g *Group) receiveComparison(m *message) {
-	switch {
-	case m.kind == msgCompare && g.lead != nil:
-		// A copy from before the start of the log would need a snapshot anyway.
-		term, err := g.log.Term(m.index)
-		last := g.last()
-		g.send(message{
-			kind: msgCompared, to: m.from, hint: m.index, reject: m.index > 0 && (err != nil || term != m.logTerm),
-			term: g.state.Term, logTerm: last.term, index: last.index, context: g.members.encode(),
-		})
-	case m.kind != msgCompared || m.hint != g.committed().index || era(m.term) <= max(g.eras.passed, era(g.last().term)):
-	case !m.reject:
-		g.eras.passed = era(m.term)
-	case g.eras.failed == nil:
-		g.logger.Error("the group went on without this copy after a vouch, and may lack some of its entries: it will be fetched again")
-		g.eras.failed = m
-		g.quarantine()
-		g.node.config.spawn(func() {
-			if err := g.node.discard(g); err != nil {
-				g.logger.Error("cannot empty the copy: restart the node", "err", err)
-			}
-		})
+// noteCut keeps the ends of the terms in the log up to an index, so that a copy that is away for long can still be compared.
+func (g *Group) noteCut(to uint64) {
+	for from := g.state.Base; from <= to; {
+		term, _ := g.log.Term(from)
+		from += uint64(sort.Search(int(to-from+1), func(i int) bool {
+			other, _ := g.log.Term(from + uint64(i))
+			return other != term
+		}))
+		g.eras.cut[term] = from - 1
 	}
 }
 
-// discard replaces a copy that failed the check with an empty one. The leader's word is enough to start it,
-// as all that the old one promised is either in the leader's log or given up.
-func (n *Node) discard(old *Group) error {
+// includes reports whether this copy's history is sure to hold an entry that another has committed.
+func (g *Group) includes(theirs position) bool {
+	if term, err := g.log.Term(theirs.index); err == nil || theirs.index > g.state.Base || theirs.term == 0 {
+		return theirs.index == 0 || err == nil && term == theirs.term
+	}
+	// A log that has an entry of some term has all earlier ones of that term. And all that one era commits is one history.
+	own, _ := g.log.Term(g.state.Commit)
+	return theirs.term == g.state.BaseTerm || theirs.index <= g.eras.cut[theirs.term] || era(own) == era(theirs.term)
+}
+
+func (g *Group) receiveComparison(m *message) {
+	switch {
+	case m.kind == msgCompare && g.lead != nil:
+		last := g.last()
+		g.send(message{
+			kind: msgCompared, to: m.from, hint: m.index, reject: !g.includes(position{m.logTerm, m.index}),
+			term: g.state.Term, logTerm: last.term, index: last.index, context: g.members.encode(),
+		})
+	case m.kind != msgCompared || m.hint != g.committed().index || era(m.term) <= g.era():
+	case !m.reject:
+		g.eras.passed = era(m.term)
+	case g.eras.failed == nil:
+		g.logger.Error("the group went on without this copy after a vouch, and may lack some of its entries: it will be fetched again, and then set aside")
+		g.eras.failed = m
+		g.quarantine()
+		g.recovery.waiting = "was left out by a vouch, and is being fetched again"
+		g.wakeMachine()
+	}
+}
+
+// replace fetches the group's machine beside the copy's own. Until that is done nothing on the
+// disk changes, so after a crash the copy fails the check again.
+func (g *Group) replace() error {
+	if err := g.pullFromAny(g.pullBeside); err != nil {
+		if g.ctx.Err() == nil {
+			g.logger.Warn("no peer has given a snapshot", "err", err)
+		}
+		return errForked
+	}
+	g.node.config.spawn(func() {
+		if err := g.node.supplant(g); err != nil {
+			g.logger.Error("cannot set the copy aside: restart the node", "err", err)
+		}
+	})
+	return errReplaced
+}
+
+// supplant puts the fetched machine, with an empty log, in the place of a copy that failed the check. The leader's
+// word is enough to start it, as all that the old one promised is either in the leader's log or given up.
+func (n *Node) supplant(old *Group) error {
 	n.following.Lock()
 	defer n.following.Unlock()
 	current := n.view.Load()
@@ -78,10 +125,14 @@ func (n *Node) discard(old *Group) error {
 	}
 	old.close()
 	// The machine goes first: a log that is left behind fails the check again.
-	if err := durable.RemoveDir(n.config.FS, n.machineDir(old.number)); err != nil {
+	if err := old.setAside(); err != nil {
+		return err
+	}
+	if err := durable.Rename(n.config.FS, n.fetchedDir(old.number), n.machineDir(old.number)); err != nil {
 		return err
 	}
 	old.log.Drop()
+	n.wal.Scrub(0) // no erasure will reach its entries any more
 	leader := old.eras.failed
 	state := wal.State{Owner: uint64(old.id), Term: max(leader.term, old.state.Term), Lossy: true, Members: string(leader.context)}
 	g := n.newGroup(old.number, n.wal.Create(old.number, state), old.want)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -14,7 +15,11 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 )
 
-var seeds = flag.Int("seeds", 40, "how many seeds each simulation runs; replay one with -run 'TestName/^seed=N$'")
+var (
+	seeds     = flag.Int("seeds", 40, "how many seeds each simulation runs; replay one with -run 'TestName/^seed=N$'")
+	firstSeed = flag.Uint64("first", 0, "the first of those seeds")
+	tellFrom  = flag.Int("tell", 0, "from which tick the story of a run has the state of every replica")
+)
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -22,11 +27,20 @@ func TestMain(m *testing.M) {
 }
 
 func simulate(t *testing.T, scenario func(*simulation)) {
+	eachSeed(t, func(t *testing.T, seed uint64) { scenario(newSimulation(t, seed)) })
+}
+
+func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for seed := range uint64(*seeds) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			scenario(newSimulation(t, seed))
+			defer func() {
+				if p := recover(); p != nil {
+					t.Fatalf("%v\n%s", p, debug.Stack())
+				}
+			}()
+			run(t, seed)
 		})
 	}
 }
@@ -34,7 +48,7 @@ func simulate(t *testing.T, scenario func(*simulation)) {
 // forget restarts a host on an earlier copy of its disk, or an empty one. It does nothing while another has
 // yet to make up for the same, as no scheme survives the loss of both copies of a write.
 func (s *simulation) forget(h *host) {
-	if slices.ContainsFunc(s.hosts, func(other *host) bool { return other.forgot && other != h }) {
+	if !s.mayForget(h) {
 		return
 	}
 	s.crash(h)
@@ -48,6 +62,11 @@ func (s *simulation) forget(h *host) {
 	}
 	h.forgot = true
 	s.start(h)
+}
+
+// mayForget is also false while a peer holds an anchor that a vouch has overruled, and has not been in touch since to learn so.
+func (s *simulation) mayForget(h *host) bool {
+	return !slices.ContainsFunc(s.hosts, func(other *host) bool { return other != h && (other.forgot || s.holdsOverruled(other, h)) })
 }
 
 func (s *simulation) isolate(h *host) {
@@ -80,6 +99,10 @@ func (s *simulation) strike(moves bool) {
 	if moves && s.random.IntN(4) == 0 {
 		a = s.hosts[placement.Copies]
 	}
+	s.strikeAt(a, b, c, moves)
+}
+
+func (s *simulation) strikeAt(a, b, c *host, moves bool) {
 	switch s.random.IntN(14) {
 	case 0:
 		s.crash(a)
@@ -125,10 +148,12 @@ func (s *simulation) mend() {
 	}
 }
 
-func (s *simulation) suffer(moves bool) {
+func (s *simulation) suffer(moves bool) { s.endure(func() { s.strike(moves) }) }
+
+func (s *simulation) endure(strike func()) {
 	s.unruly = true
 	for range 60 {
-		s.strike(moves)
+		strike()
 		s.run(s.random.IntN(1 << s.random.IntN(7)))
 	}
 	s.unruly = false

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -89,6 +90,9 @@ func (g *Group) last() position {
 func (g *Group) save() { g.log.Save(g.state, nil) }
 
 func (g *Group) setMembers(m members) {
+	if !slices.Equal(m.voters, g.members.voters) {
+		clear(g.anchoring.holds)
+	}
 	g.members, g.state.Members = m, string(m.encode())
 }
 
@@ -160,7 +164,7 @@ func (g *Group) tick(paused, beat bool) {
 }
 
 func (g *Group) receive(m *message) {
-	switch ignored := g.ignores(m.from); {
+	switch ignored := g.ignores(m); {
 	case m.kind == msgInquiry:
 		g.testify(m)
 	case m.kind == msgTestimony:
@@ -197,7 +201,6 @@ func (g *Group) pump() {
 		if ready.SoftState != nil {
 			g.changeRole(ready.RaftState == raft.StateLeader)
 		}
-		var held []*pb.Message
 		for _, m := range ready.Messages {
 			switch kind := m.GetType(); {
 			case kind == pb.MsgStorageAppend:
@@ -206,11 +209,11 @@ func (g *Group) pump() {
 				g.commit(m)
 			case kind != pb.MsgApp || !g.trails(placement.ReplicaID(m.GetTo())):
 				g.emit(fromRaft(m))
-			case !g.node.stuck.Load(): // or they would pile up
-				held = append(held, m)
+			case g.lead != nil && !g.node.stuck.Load(): // or they would pile up
+				g.lead.trailing = append(g.lead.trailing, fromRaft(m))
 			}
 		}
-		g.keepAfterSync(held)
+		g.sendTrailing()
 		for _, read := range ready.ReadStates {
 			g.answerRead(read)
 		}
@@ -266,12 +269,6 @@ func (g *Group) store(m *pb.Message) {
 		g.follow.note(promise)
 	}
 	g.keepAfterSync(promises)
-}
-
-// trails reports whether a copy gets only the entries that this one has synced. Beside few voters, a learner's
-// log sets the floor after a restart. It cannot lead, so were it ahead of them all, nobody could.
-func (g *Group) trails(id placement.ReplicaID) bool {
-	return len(g.members.voters) < placement.Copies && !g.members.votes(id)
 }
 
 func (g *Group) keepAfterSync(promises []*pb.Message) {

@@ -45,7 +45,7 @@ func (g *Group) successor() (to placement.ReplicaID, pressing bool) {
 	switch replaying := !g.apply.caughtUp && g.ticks-g.lead.since > lagTicks; {
 	case g.node.stopping.Load():
 		least = behind
-	case !slices.Contains(g.want.Members, g.id), g.node.stuck.Load(), g.apply.machine == nil:
+	case !slices.Contains(g.want.Members, g.id), g.node.stuck.Load(), g.apply.machine == nil, g.apply.halt.cause != nil:
 		least = current
 	case g.node.fit.Load() && !replaying:
 		preferred := g.want.Members[:slices.Index(g.want.Members, g.id)]

@@ -28,7 +28,7 @@ type knowledge struct {
 // Known is what one copy knows of its group.
 type Known struct {
 	_ struct{} `cbor:",toarray"`
-	// Index is how far it knows the log to be committed, and Applied how far its machine has got.
+	// Index is how far it knows the log to be committed, and Applied how far its machine has got. They and Shown are marks: see mark.go.
 	Index, Applied uint64
 	Self           placement.ReplicaID
 	// Members tells one set of members, or one era, from another, and Voters is its size.
@@ -42,17 +42,23 @@ type Known struct {
 
 func (g *Group) begin(index uint64) { g.begun.Store(max(g.begun.Load(), index)) }
 
+// refreshed reports whether the log and the commit index have made up for the last restart or snapshot.
+func (g *Group) refreshed() bool {
+	k := &g.knowledge
+	return g.recovery == nil && k.refresher.index != 0 && g.state.Commit >= k.refresher.index
+}
+
 // Known answers at once, whether or not there is a leader. It is false while the copy has not made up
 // for a restart, and while members change: two copies that know need not then meet every majority.
 func (g *Group) Known() (Known, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	k, m, commit := &g.knowledge, &g.members, g.state.Commit
-	refreshed := g.recovery == nil && k.refresher.index != 0 && commit >= k.refresher.index
+	refreshed := g.refreshed()
 	// A change is in a majority's logs before it takes effect, so no majority can vouch for members that are out of date.
 	settled := commit >= k.changeAt && len(m.learners) == 0 && len(m.voters) <= 3 && m.votes(g.id)
 	known := Known{Index: commit, Self: g.id, Members: era(g.last().term)<<eraBits | m.seq, Voters: len(m.voters)}
-	if g.apply.machine != nil {
+	if g.outOfService() == nil {
 		known.Applied = g.apply.index
 		known.Lag = g.admission.timeToApply(g.log.BytesAfter(g.apply.index) - g.log.BytesAfter(commit))
 	}
@@ -60,6 +66,7 @@ func (g *Group) Known() (Known, bool) {
 		// The refresher covers what it showed before a restart, and the last change what the copies that have left did.
 		known.Shown = max(g.begun.Load(), k.refresher.index, k.changeAt)
 	}
+	g.stamp(&known)
 	return known, refreshed && settled && g.ctx.Err() == nil
 }
 

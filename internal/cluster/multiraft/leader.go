@@ -29,6 +29,8 @@ type leading struct {
 	changeAt, handoverAt int
 	// tickAt is the first tick at which Raft is ticked again.
 	tickAt int
+	// trailing are appends that wait to be committed. See trails.
+	trailing []message
 }
 
 // standing is how well a follower could lead.
@@ -234,5 +236,23 @@ func (g *Group) steerMembers() {
 		propose(pb.ConfChangeUpdateNode, 0)
 	case have.voters[i] != g.id: // else the next leader removes this one
 		propose(pb.ConfChangeRemoveNode, have.voters[i])
+	}
+}
+
+// trails reports whether a copy gets only the entries that are committed. Beside few voters, a learner's
+// log sets the floor after a restart. It cannot lead, so were it ahead of them all, nobody could.
+func (g *Group) trails(id placement.ReplicaID) bool {
+	return len(g.members.voters) < placement.Copies && !g.members.votes(id)
+}
+
+// sendTrailing sends the appends that were held back and need be no longer.
+func (g *Group) sendTrailing() {
+	for l := g.lead; l != nil && len(l.trailing) > 0; l.trailing = l.trailing[1:] {
+		m := l.trailing[0]
+		if g.trails(m.to) && m.index+uint64(len(m.entries)) > g.state.Commit {
+			return
+		}
+		m.commit = g.state.Commit // a learner must not get ahead without learning of its promotion
+		g.emit(m)
 	}
 }

@@ -7,6 +7,7 @@ type Machine interface {
 	// Apply is called in the log's order, from one goroutine. Indexes have
 	// gaps. It may keep command but not change it. An error means that the
 	// machine's own disk has failed it: the machine is closed and rebuilt from a peer.
+	// After a panic, or an error that wraps panics.ErrBug, the copy halts instead.
 	Apply(index uint64, command []byte) (result []byte, err error)
 	// Durable returns the index up to which all is on the machine's own disk.
 	// Replay starts after it, and the log may be cut to it. It is called often, beside Apply.
@@ -18,6 +19,12 @@ type Machine interface {
 	Snapshot() (index uint64, stream io.ReadCloser, err error)
 	// Close may be called while readers still hold the machine. They must then get an error or a right answer.
 	Close() error
+}
+
+// Interruptible is a Machine whose Apply may wait for its disk.
+type Interruptible interface {
+	// Interrupt is called, beside Apply, once the group stops. Apply must then return soon, if need be with an error. Close follows.
+	Interrupt()
 }
 
 // Machines opens and restores machines.

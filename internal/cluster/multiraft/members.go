@@ -38,8 +38,9 @@ func (m *members) encode() []byte {
 }
 
 // decodeMembers returns no members for bytes that are not whole.
-func decodeMembers(data []byte) members {
-	in := varint.NewReader(data)
+func decodeMembers(data []byte) members { return readMembers(varint.NewReader(data)) }
+
+func readMembers(in *varint.Reader) members {
 	m := members{seq: in.Uint(), epoch: in.Uint()}
 	for _, ids := range []*[]placement.ReplicaID{&m.voters, &m.learners} {
 		for n := in.Uint(); n > 0 && in.Err() == nil; n-- {

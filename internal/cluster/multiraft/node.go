@@ -38,7 +38,10 @@ var (
 	elections = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_elections_won_total", Help: "Times that this node became a group's leader."})
 	snapshots = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_snapshots_fetched_total", Help: "Copies of a shard fetched from a peer."})
 	unvouched = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_raft_copies_needing_vouch", Help: "Copies that wait for an absent peer, or for an operator to vouch for the node with this peer address.",
+		Name: "freezeframe_raft_copies_needing_vouch", Help: "Copies whose groups are down until an absent peer is back, or an operator vouches for the node with this peer address.",
+	}, []string{"node"})
+	halted = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "freezeframe_raft_copies_halted", Help: "Copies on the node with this peer address that a panic has stopped.",
 	}, []string{"node"})
 	overloads = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_raft_overloads_total", Help: "Commands refused because a shard's backlog was full."})
 )
@@ -65,6 +68,7 @@ type Config struct {
 	addr        string
 	anchorTicks int
 	send        func(class rpc.Class, addr, method string, fill func(dst []byte) []byte) error
+	stream      func(ctx context.Context, addr, method string, body []byte) (io.ReadCloser, error)
 	spawn       func(work func())
 }
 
@@ -84,6 +88,8 @@ type Node struct {
 	stuck atomic.Bool
 	// syncing means that a change has waited for its fsync for all of the last tick.
 	syncing atomic.Bool
+	// unheard is what Await was last given.
+	unheard atomic.Pointer[[]string]
 
 	applying *background.Turns
 	strain   strain
@@ -109,6 +115,7 @@ func (v *view) with(g *Group) *view {
 // Open recovers the node's log. No replica runs until Follow.
 func Open(config Config) (*Node, error) {
 	config.addr, config.anchorTicks, config.send, config.spawn = config.Server.Addr(), anchorTicks, config.Peers.Send, func(work func()) { go work() }
+	config.stream = config.Peers.Stream
 	n, err := open(config)
 	if err != nil {
 		return nil, err
@@ -191,7 +198,10 @@ func (n *Node) plant(shard uint32, seed func(uint32) (io.ReadCloser, error)) (ui
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(n.restoreMachine(shard, stream, func() {}), stream.Close()); err != nil {
+	if err := errors.Join(n.restoreBeside(shard, stream), stream.Close()); err != nil {
+		return 0, err
+	}
+	if err := n.installFetched(shard); err != nil {
 		return 0, err
 	}
 	machine, err := n.openMachine(shard)
@@ -220,7 +230,8 @@ func (n *Node) Follow(layout *placement.Map) error {
 				g.close()
 				delete(groups, number)
 			}
-			if err := errors.Join(n.config.FS.RemoveAll(n.machineDir(number)+".new"), durable.RemoveDir(n.config.FS, n.machineDir(number))); err != nil {
+			asides := n.dropAside(number, func(string, uint64) bool { return true })
+			if err := errors.Join(asides, n.config.FS.RemoveAll(n.fetchedDir(number)), durable.RemoveDir(n.config.FS, n.machineDir(number))); err != nil {
 				failed = errors.Join(failed, err)
 				continue
 			}
@@ -266,7 +277,7 @@ func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Gro
 		seed = n.config.simulated.Uint64
 	}
 	g := &Group{
-		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(),
+		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(), eras: eraCheck{cut: map[uint64]uint64{}},
 		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
 		logger: slog.With("node", n.config.addr, "group", placement.GroupName(number)),
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),
@@ -301,7 +312,7 @@ func (n *Node) Run(clockTrusted func() bool) {
 				g.do(func() { g.tick(paused, beat) })
 			}
 			if beat {
-				n.countUnvouched()
+				n.countTroubled()
 			}
 			n.tickedAt.Store(int64(time.Since(n.born)))
 			n.flush(prompt)
@@ -320,14 +331,18 @@ func (n *Node) Run(clockTrusted func() bool) {
 	})
 }
 
-func (n *Node) countUnvouched() {
-	count := 0
+func (n *Node) countTroubled() {
+	var waiting, stopped float64
 	for _, g := range n.Groups() {
-		if g.NeedsVouch() {
-			count++
+		if wait := g.Wait(); wait.Long && wait.Curable {
+			waiting++
+		}
+		if g.Halted() != nil {
+			stopped++
 		}
 	}
-	unvouched.WithLabelValues(n.config.addr).Set(float64(count))
+	unvouched.WithLabelValues(n.config.addr).Set(waiting)
+	halted.WithLabelValues(n.config.addr).Set(stopped)
 }
 
 // paused reports whether the process has been stopped for so long that its replicas must be behind.
@@ -337,6 +352,12 @@ func (n *Node) paused() bool {
 
 // Groups returns the node's replicas. The caller must not change the map.
 func (n *Node) Groups() map[uint32]*Group { return n.view.Load().groups }
+
+// Layout returns the map that the replicas follow.
+func (n *Node) Layout() *placement.Map { return n.view.Load().layout }
+
+// Await names the nodes that may know of a later map, and have not been heard. Until there are none, a lone voter stays in quarantine.
+func (n *Node) Await(addrs []string) { n.unheard.Store(&addrs) }
 
 // Disk returns the size of the log, and its error if it cannot be written.
 func (n *Node) Disk() (bytes int64, err error) {

@@ -80,19 +80,21 @@ func (g *Group) answerRead(state raft.ReadState) {
 	}
 }
 
-// Reach returns the machine once it has applied index, which must be committed.
-func (g *Group) Reach(ctx context.Context, index uint64) (Machine, error) {
-	for {
+// Reach returns the machine once it has applied the entry at a mark, which must be committed.
+func (g *Group) Reach(ctx context.Context, mark uint64) (Machine, error) {
+	for wanted, index := splitMark(mark); ; {
 		var machine Machine
 		var reached <-chan struct{}
 		err := g.request(func() error {
 			switch a := &g.apply; {
-			case a.machine != nil && a.index >= index:
-				machine = a.machine
-			case a.machine == nil && a.tried:
-				return g.unavailable("is being rebuilt")
-			default:
+			case a.tried && g.outOfService() != nil:
+				return g.outOfService()
+			case a.machine == nil || a.index < index:
 				reached = a.notifyAt(index)
+			case g.era() < wanted || g.eras.failed != nil:
+				return g.unavailable("has not joined the others since a vouch")
+			default:
+				machine = a.machine
 			}
 			return nil
 		})

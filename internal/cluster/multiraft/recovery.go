@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -15,26 +14,18 @@ import (
 // term and their best log cover all that it can have forgotten. It then takes
 // that term, as if it had voted in it. Until its own log reaches that floor it
 // votes as if its log ended there, and does not stand. Its acks are true from the start.
-// One peer is enough if it holds the replica's anchor: see anchor.go.
+// One peer is enough if it holds the replica's anchor (anchor.go), or if an operator says so (vouch.go).
 type recovery struct {
 	// nonce keeps out testimony that was given before this start.
 	nonce     uint64
 	testimony map[placement.ReplicaID]testimony
 	floor     position
-	vouched   bool
+	// declared means that an operator has vouched for the disk, and vouched that this has ended the wait.
+	declared, vouched bool
 	// waiting is why the quarantine goes on.
 	waiting string
 	// since is the tick at which it began.
 	since int
-}
-
-type testimony struct {
-	term  uint64
-	last  position
-	lossy bool
-	led   bool // it has a leader
-	// anchor is the asker's, if the peer holds it.
-	anchor anchor
 }
 
 func (g *Group) quarantine() {
@@ -60,42 +51,31 @@ func (g *Group) tickRecovery() {
 	if g.raft != nil && g.hearsLeader() || g.eras.failed != nil {
 		return
 	}
-	g.inquire()
+	for _, peer := range g.others(g.members.all(), g.want.Replicas()) {
+		g.send(message{kind: msgInquiry, to: peer, hint: g.recovery.nonce})
+	}
 	g.weigh()
 }
 
-func (g *Group) inquire() {
-	peers := slices.Concat(g.members.all(), g.want.Replicas())
+// others returns the replicas in the lists but this one, each once and in order.
+func (g *Group) others(lists ...[]placement.ReplicaID) []placement.ReplicaID {
+	peers := slices.Concat(lists...)
 	slices.Sort(peers)
-	for _, peer := range slices.Compact(peers) {
-		if peer != g.id {
-			g.send(message{kind: msgInquiry, to: peer, hint: g.recovery.nonce})
-		}
-	}
-}
-
-func (g *Group) testify(m *message) {
-	last, led := g.last(), uint64(0)
-	if g.raft != nil && g.hearsLeader() {
-		led = 1
-	}
-	g.send(message{
-		kind: msgTestimony, to: m.from, hint: m.hint, term: g.state.Term, logTerm: last.term, index: last.index,
-		commit: led, reject: g.state.Lossy, context: g.members.encode(), entries: g.holdFor(m.from),
-	})
+	return slices.DeleteFunc(slices.Compact(peers), func(id placement.ReplicaID) bool { return id == g.id })
 }
 
 func (g *Group) hear(m *message) {
 	if g.recovery == nil || m.hint != g.recovery.nonce || g.eras.failed != nil {
 		return
 	}
-	g.recovery.testimony[m.from] = testimony{term: m.term, last: position{m.logTerm, m.index}, lossy: m.reject, led: m.commit != 0, anchor: decodeAnchor(m)}
-	if theirs := decodeMembers(m.context); theirs.seq > g.members.seq && g.raft == nil && era(m.logTerm) >= era(g.last().term) {
-		g.setMembers(theirs)
+	t := readTestimony(m, g.ticks)
+	g.recovery.testimony[m.from] = t
+	if t.members.seq > g.members.seq && g.raft == nil && era(m.logTerm) >= era(g.last().term) {
+		g.setMembers(t.members)
 		g.save()
 	}
-	if inherited, a := decodeAnchor(m), &g.anchoring; inherited.isHeld() && g.raft == nil {
-		a.peer, a.anchor, a.phase = m.from, inherited, held
+	if t.anchor.isHeld() && g.raft == nil {
+		g.inherit(m.from, t.anchor)
 	}
 	g.weigh()
 }
@@ -107,32 +87,48 @@ func (g *Group) floorPeers() []placement.ReplicaID {
 		// A learner may have been promoted, and have made a majority with this replica alone.
 		peers = g.members.all()
 	}
-	if slices.ContainsFunc(peers, g.want.Retired) {
-		// The members that the peers know are out of date.
-		peers = append(slices.DeleteFunc(peers, g.want.Retired), g.want.Members...)
+	// The members that the peers know may be out of date, and a lone voter has no peer to tell it so.
+	if slices.ContainsFunc(peers, g.want.Retired) || len(g.members.voters) <= 1 && !g.recovery.vouched {
+		return g.others(slices.DeleteFunc(peers, g.want.Retired), g.want.Replicas())
 	}
-	slices.Sort(peers)
-	return slices.DeleteFunc(slices.Compact(peers), func(id placement.ReplicaID) bool { return id == g.id })
+	return g.others(peers)
 }
 
 // anchored reports whether the replica's anchor shows that one peer's log, or its own, covers all that it has promised.
 func (g *Group) anchored() bool {
-	a := &g.anchoring
-	t := g.recovery.testimony[a.peer]
-	return t.anchor.isHeld() && t.anchor.members == g.members.seq && (!t.last.before(t.anchor.last) || !g.last().before(t.anchor.last))
+	peer := g.anchoring.peer
+	t := g.recovery.testimony[peer]
+	return t.anchor.isHeld() && slices.Contains(g.floorPeers(), peer) && (!t.last.before(t.anchor.last) || !g.last().before(t.anchor.last))
+}
+
+// outvotes reports whether the peers that have testified meet every majority without one that is being replaced. They do
+// while its successor votes beside it, as three of the four are then needed. What was committed before that is in
+// any log that reaches the change, and a later change would be in one of their logs.
+func (g *Group) outvotes(silent placement.ReplicaID) bool {
+	m := &g.members
+	if len(m.voters) <= placement.Copies || slices.Contains(g.want.Members, silent) {
+		return false
+	}
+	reached := g.progressOfMove().reached
+	for _, peer := range g.others(m.voters) {
+		t := g.recovery.testimony[peer]
+		if peer != silent && (t.move == nil || t.lossy || t.move.latest.seq > m.seq && t.move.latest.votes(silent)) {
+			return false
+		} else if peer != silent {
+			reached = max(reached, t.move.reached)
+		}
+	}
+	return m.votes(silent) && reached >= m.seq
 }
 
 // doubt returns why the testimony so far is not enough, or "".
 func (g *Group) doubt() string {
-	if g.members.seq == 0 {
-		return "is empty, and no peer has told it the members yet"
-	}
-	var silent []string
+	var silent []placement.ReplicaID
 	answers, lossy := 0, 0
 	for _, peer := range g.floorPeers() {
 		t, ok := g.recovery.testimony[peer]
 		if !ok {
-			silent = append(silent, g.node.addrOf(peer))
+			silent = append(silent, peer)
 		} else if g.members.votes(peer) {
 			answers++
 			if t.lossy {
@@ -143,25 +139,47 @@ func (g *Group) doubt() string {
 	if g.state.Lossy {
 		lossy++
 	}
-	switch {
+	switch unheard := g.unheardNodes(); {
+	case g.members.seq == 0:
+		return "has lost its log, or is new, and no peer has told it the members yet" + g.remedy()
 	// A majority that knows nothing of its promotion shows that it has never counted.
 	case g.recovery.vouched, !g.members.votes(g.id) && answers >= g.members.majority(), g.anchored():
 		return ""
-	case len(silent) > 0:
-		return fmt.Sprintf("waits for %s to confirm that this disk is not an old copy. If that node cannot be started, and this disk is the one that this node stopped with, run: %s",
-			strings.Join(silent, " and "), g.vouchCommand())
+	case len(silent)+len(unheard) > 0 && (len(silent) != 1 || !g.outvotes(silent[0])):
+		if g.state.Lossy {
+			return "has lost data, and waits for " + g.names(silent, unheard) + ", which may hold it" + g.remedy()
+		}
+		return "waits for " + g.names(silent, unheard) + " to confirm that this disk is not an old copy" + g.remedy()
 	case lossy >= g.members.majority():
-		return "has lost data on a majority of its copies. To go on with what is left, run: " + g.vouchCommand()
+		return "has lost data on a majority of its copies" + g.remedy()
 	}
 	return ""
 }
 
-func (g *Group) vouchCommand() string { return "freezeframe member vouch " + g.node.addrOf(g.id) }
+// unheardNodes returns the nodes that may know of a later map, if nothing else could show that this replica is out of date.
+func (g *Group) unheardNodes() []string {
+	if unheard := g.node.unheard.Load(); unheard != nil && len(g.members.voters) <= 1 {
+		return *unheard
+	}
+	return nil
+}
+
+func (g *Group) names(peers []placement.ReplicaID, nodes []string) string {
+	names := slices.Clone(nodes)
+	for _, peer := range peers {
+		names = append(names, g.node.addrOf(peer))
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), " and ")
+}
 
 // weigh sets the floor, and ends the quarantine, once there is enough testimony.
 func (g *Group) weigh() {
 	r := g.recovery
-	if r.waiting = g.doubt(); r.waiting != "" {
+	if r.waiting = g.doubt(); r.waiting != "" && r.declared && g.raft == nil && g.mayOverrule(false) {
+		g.overrule()
+	}
+	if r.waiting != "" {
 		return
 	}
 	r.floor = position{}
@@ -188,54 +206,17 @@ func (g *Group) weigh() {
 	g.checkRecovered()
 }
 
+// overrule ends the wait on an operator's word.
+func (g *Group) overrule() {
+	g.logger.Warn("an operator has vouched for this copy", "it", g.recovery.waiting)
+	g.recovery.vouched = true
+	g.beginEra()
+	g.recovery.waiting = ""
+}
+
 func (g *Group) checkRecovered() {
 	if g.recovery != nil && g.raft != nil && !g.last().before(g.recovery.floor) {
 		g.recovery, g.state.Lossy = nil, false
 		g.save()
 	}
-}
-
-// stranded reports whether the replica must ignore the only voter that it hears, as the peer that could release it is away.
-func (g *Group) stranded() bool {
-	a := &g.anchoring
-	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= leaderlessTicks
-}
-
-// NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
-func (g *Group) NeedsVouch() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.stranded() || g.raft == nil && g.members.votes(g.id) && g.ticks-g.recovery.since >= leaderlessTicks
-}
-
-// Vouch ends the wait for absent peers, on the testimony at hand, and reports whether there was one to end.
-func (g *Group) Vouch() (waiting bool) {
-	g.do(func() {
-		if waiting = g.stranded(); waiting {
-			g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
-			g.anchoring.peer = 0
-			return
-		}
-		if waiting = g.raft == nil && g.members.seq != 0 && g.eras.failed == nil; !waiting {
-			return
-		}
-		g.logger.Warn("an operator has vouched for this copy", "it", g.recovery.waiting)
-		g.recovery.vouched = true
-		// If every log has lost entries that the machine holds, their indexes must not be given out again.
-		best, term := g.last(), g.state.Term
-		for _, t := range g.recovery.testimony {
-			best.index, term = max(best.index, t.last.index), max(term, t.term)
-		}
-		if term++; g.node.upgraded() {
-			term = nextEra(term)
-			g.state.Term, g.state.Vote = term, 0
-		}
-		if g.state.Lossy && g.apply.index > best.index {
-			g.state.Term, g.state.Vote = term, 0
-			g.state.Base, g.state.BaseTerm, g.state.Commit = g.apply.index, term, g.apply.index
-		}
-		g.save()
-		g.weigh()
-	})
-	return waiting
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/durable"
 )
@@ -31,6 +32,8 @@ type snapshotRequest struct {
 	Group   uint32
 	// Reaching is the least index that is of use.
 	Reaching uint64
+	// Era is the least that the sender's log must be of. A copy that a vouch has left out has another history.
+	Era uint64 `cbor:",omitempty"`
 	// Part is a request for Answerer, in place of the whole.
 	Part []byte `cbor:",omitempty"`
 }
@@ -49,10 +52,10 @@ func (p *repairPace) wait(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// Damaged has the machine replaced by a peer's. Its log is whole, so the replica goes on voting.
+// Damaged has the machine replaced by a peer's, or halted if the cause is a bug. Its log is whole, so the replica goes on voting.
 func (g *Group) Damaged(cause error) {
 	g.do(func() {
-		if len(g.members.voters) == 1 {
+		if len(g.members.voters) == 1 && !errors.Is(cause, panics.ErrBug) {
 			g.logger.Error("the only copy is damaged: restore a backup", "err", cause)
 		} else if g.apply.machine != nil {
 			g.apply.damage = cause
@@ -73,35 +76,78 @@ func (g *Group) openMachine() error {
 	a := &g.apply
 	if a.tried = true; err == nil {
 		a.machine, a.index, a.durable, a.damage = machine, index, index, nil
+		g.resumeIfPast()
+		if m, can := machine.(Interruptible); can {
+			a.release = context.AfterFunc(g.ctx, m.Interrupt)
+		}
 	}
 	a.notify()
 	return err
 }
 
-func (g *Group) closeMachine() {
+func (g *Group) closeMachine() { g.closeTaken(g.takeMachine()) }
+
+// takeMachine takes the machine, if there is one, out of service.
+func (g *Group) takeMachine() Machine {
 	g.mu.Lock()
-	machine := g.apply.machine
-	g.apply.machine = nil
-	g.apply.restart()
-	g.apply.abandon(func() error { return g.unavailable("is being rebuilt") })
-	g.apply.notify()
-	g.mu.Unlock()
-	if machine != nil {
-		if err := machine.Close(); err != nil {
-			g.logger.Warn("cannot close the machine", "err", err)
-		}
+	defer g.mu.Unlock()
+	a := &g.apply
+	machine := a.machine
+	if a.release != nil {
+		a.release()
 	}
+	a.machine, a.release = nil, nil
+	a.restart()
+	a.abandon(func() error { return g.unavailable("is being rebuilt") })
+	a.notify()
+	return machine
+}
+
+func (g *Group) closeTaken(machine Machine) {
+	if machine == nil {
+		return
+	}
+	err := func() (err error) {
+		defer panics.Bug("closing the machine", &err)
+		return machine.Close()
+	}()
+	if err != nil {
+		g.logger.Warn("cannot close the machine", "err", err)
+	}
+}
+
+// noteFailure keeps readers from a machine that has failed, without the pause that comes before its repair. It returns its argument.
+func (g *Group) noteFailure(cause error) error {
+	switch {
+	case cause == nil, errors.Is(cause, errBehind), errors.Is(cause, errReplaced):
+	case errors.Is(cause, panics.ErrBug):
+		g.haltFor(cause)
+	case errors.Is(cause, errForked), g.ctx.Err() != nil:
+		g.closeMachine()
+	default:
+		g.logger.Error("the machine has failed, and will be fetched from a peer", "err", cause)
+		g.closeMachine()
+	}
+	return cause
 }
 
 // repair replaces the machine with a peer's. Nothing is deleted until the
 // replacement is on disk, so a fault that hits every copy at once loses none of them.
 func (g *Group) repair(cause error) error {
-	behind := errors.Is(cause, errBehind)
-	if !behind {
-		g.logger.Error("the machine has failed, and will be fetched from a peer", "err", cause)
+	g.mu.Lock()
+	forked := g.eras.failed != nil
+	g.mu.Unlock()
+	switch {
+	case errors.Is(cause, panics.ErrBug) && !forked:
+		return g.retryHalted()
+	case forked:
 		g.closeMachine()
+		return g.replace()
 	}
-	if err := g.pullFromAny(!behind); err != nil && g.ctx.Err() == nil {
+	err := g.pullFromAny(g.pullInPlace(!errors.Is(cause, errBehind)))
+	if errors.Is(err, panics.ErrBug) {
+		return err
+	} else if err != nil && g.ctx.Err() == nil {
 		g.logger.Warn("no peer has given a snapshot", "err", err)
 	}
 	g.mu.Lock()
@@ -115,25 +161,29 @@ func (g *Group) repair(cause error) error {
 	return g.openMachine()
 }
 
-func (g *Group) pullFromAny(damaged bool) error {
+// source asks one peer for a part of its machine, or with nil for the whole.
+type source = func(part []byte) (io.ReadCloser, error)
+
+func (g *Group) pullFromAny(pull func(source) error) (failed error) {
+	defer panics.Bug("fetching the machine", &failed)
 	select {
 	case g.node.pulls <- struct{}{}:
 		defer func() { <-g.node.pulls }()
 	case <-g.ctx.Done():
 		return g.ctx.Err()
 	}
-	g.mu.Lock()
-	request := snapshotRequest{Cluster: g.node.view.Load().layout.Cluster, Group: g.number, Reaching: max(g.state.Base, g.apply.needs)}
-	// The leader is first because it then keeps its log for this replica.
-	peers := slices.Concat([]placement.ReplicaID{g.follow.leader}, g.want.Replicas())
-	g.mu.Unlock()
-	failed := errors.New("it has no peers")
+	request, peers := g.wanted()
+	failed = errors.New("it has no peers")
 	for i, peer := range peers {
 		if peer == 0 || peer == g.id || slices.Contains(peers[:i], peer) {
 			continue
 		}
 		addr, start := g.node.addrOf(peer), time.Now()
-		if failed = g.pull(addr, request, damaged); failed == nil {
+		failed = pull(func(part []byte) (io.ReadCloser, error) {
+			request.Part = part
+			return g.node.config.stream(g.ctx, addr, methodSnapshot, cborenc.Marshal(request))
+		})
+		if failed == nil {
 			snapshots.Inc()
 			g.logger.Info("fetched a snapshot", "from", addr, "took", time.Since(start).Round(time.Millisecond))
 			break
@@ -143,22 +193,43 @@ func (g *Group) pullFromAny(damaged bool) error {
 	return failed
 }
 
-func (g *Group) pull(addr string, request snapshotRequest, damaged bool) error {
+// wanted returns what machine would be of use, and whom to ask. The leader is first because it then keeps its log for this replica.
+func (g *Group) wanted() (snapshotRequest, []placement.ReplicaID) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	request, leader := snapshotRequest{Cluster: g.node.view.Load().layout.Cluster, Group: g.number}, g.follow.leader
+	if failed := g.eras.failed; failed != nil {
+		request.Era, leader = era(failed.term), failed.from
+	} else if request.Era, request.Reaching = g.era(), max(g.state.Base, g.apply.needs); g.apply.halt.cause != nil {
+		request.Reaching = max(request.Reaching, g.apply.halt.entry)
+	}
+	return request, slices.Concat([]placement.ReplicaID{leader}, g.want.Replicas())
+}
+
+// pullInPlace makes the machine the same as a peer's.
+func (g *Group) pullInPlace(damaged bool) func(source) error {
 	n := g.node
-	ask := func(part []byte) (io.ReadCloser, error) {
-		request.Part = part
-		return n.config.Peers.Stream(g.ctx, addr, methodSnapshot, cborenc.Marshal(request))
-	}
-	if machines, can := n.config.Machines(g.number).(Incremental); can && n.view.Load().layout.ClusterVersion() >= 2 {
+	return func(ask source) error {
+		if machines, can := n.config.Machines(g.number).(Incremental); can && n.view.Load().layout.ClusterVersion() >= 2 {
+			g.closeMachine()
+			return machines.CatchUp(n.machineDir(g.number), ask, damaged)
+		}
+		if err := g.pullBeside(ask); err != nil {
+			return err
+		}
 		g.closeMachine()
-		return machines.CatchUp(n.machineDir(g.number), ask, damaged)
+		return n.installFetched(g.number)
 	}
+}
+
+// pullBeside fetches a peer's whole machine, and leaves this copy's as it is.
+func (g *Group) pullBeside(ask source) error {
 	stream, err := ask(nil)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	return n.restoreMachine(g.number, stream, g.closeMachine)
+	return g.node.restoreBeside(g.number, stream)
 }
 
 func (n *Node) machineDir(number uint32) string {
@@ -168,29 +239,36 @@ func (n *Node) machineDir(number uint32) string {
 	return n.config.FS.PathJoin(n.config.Dir, "shards", fmt.Sprint(number))
 }
 
-func (n *Node) openMachine(number uint32) (Machine, error) {
+func (n *Node) fetchedDir(number uint32) string { return n.machineDir(number) + ".new" }
+
+func (n *Node) openMachine(number uint32) (_ Machine, err error) {
+	defer panics.Bug("opening the machine", &err)
 	fs, dir := n.config.FS, n.machineDir(number)
-	if err := errors.Join(fs.RemoveAll(dir+".new"), fs.RemoveAll(dir+".old"), durable.MakeDir(fs, dir)); err != nil {
+	if err := errors.Join(fs.RemoveAll(n.fetchedDir(number)), fs.RemoveAll(dir+".old"), durable.MakeDir(fs, dir)); err != nil {
 		return nil, err
 	}
 	return n.config.Machines(number).Open(number, dir)
 }
 
-// restoreMachine puts a snapshot in place of a machine's directory, and calls release before it touches the old one.
-func (n *Node) restoreMachine(number uint32, stream io.Reader, release func()) error {
-	fs, dir := n.config.FS, n.machineDir(number)
-	fresh := dir + ".new"
+// restoreBeside makes a machine from a snapshot, in fetchedDir.
+func (n *Node) restoreBeside(number uint32, stream io.Reader) (err error) {
+	defer panics.Bug("restoring the machine", &err)
+	fs, fresh := n.config.FS, n.fetchedDir(number)
 	if err := errors.Join(fs.RemoveAll(fresh), durable.MakeDir(fs, fresh)); err != nil {
 		return err
 	}
 	if err := n.config.Machines(number).Restore(fresh, stream); err != nil {
 		return errors.Join(err, fs.RemoveAll(fresh))
 	}
-	release()
-	if err := durable.RemoveDir(fs, dir); err != nil {
+	return nil
+}
+
+// installFetched puts that in the place of a machine that is closed.
+func (n *Node) installFetched(number uint32) error {
+	if err := durable.RemoveDir(n.config.FS, n.machineDir(number)); err != nil {
 		return err
 	}
-	return durable.Rename(fs, fresh, dir)
+	return durable.Rename(n.config.FS, n.fetchedDir(number), n.machineDir(number))
 }
 
 func (n *Node) serveSnapshot(ctx context.Context, body []byte, w io.Writer) error {
@@ -204,12 +282,15 @@ func (n *Node) serveSnapshot(ctx context.Context, body []byte, w io.Writer) erro
 		return apierr.New(apierr.Unavailable, "that node has no copy of %s", placement.GroupName(request.Group))
 	}
 	g.mu.Lock()
-	machine := g.apply.machine
+	machine, refusal := g.apply.machine, g.outOfService()
+	if g.era() < request.Era || g.eras.failed != nil {
+		refusal = g.unavailable("has not joined the others since a vouch")
+	}
 	g.apply.pin.sending++
 	g.mu.Unlock()
 	defer g.do(func() { g.apply.pin.sending, g.apply.pin.until = g.apply.pin.sending-1, g.ticks+pinTicks })
-	if machine == nil {
-		return g.unavailable("is being rebuilt")
+	if refusal != nil {
+		return refusal
 	}
 	copiedBytes.Add(float64(len(request.Part)))
 	open := machine.Snapshot

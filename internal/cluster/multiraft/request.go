@@ -113,10 +113,8 @@ func (g *Group) mayPropose() error {
 		return g.unavailable("cannot reach a majority")
 	case g.node.stuck.Load():
 		return g.unavailable("cannot write its log")
-	case g.apply.machine == nil:
-		return g.unavailable("is being rebuilt")
 	}
-	return nil
+	return g.outOfService()
 }
 
 // State is a replica's account of itself.
@@ -145,6 +143,9 @@ func (g *Group) State() State {
 func (g *Group) Machine() (machine Machine, current bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.outOfService() != nil {
+		return nil, false
+	}
 	return g.apply.machine, g.current()
 }
 
@@ -159,20 +160,25 @@ func (g *Group) Leader() string {
 }
 
 // Ready returns nil if the replica votes, has caught up since it started, and has a leader.
-// A copy that is only arriving or leaving is no part of the node's readiness.
+// A copy that does not vote yet, or no longer, is no part of the node's readiness. Nor is a
+// machine that has halted: all copies may have, and their nodes must go on serving the other shards.
 func (g *Group) Ready() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch {
-	case g.want.Joining == g.id && !g.members.votes(g.id), !slices.Contains(g.want.Members, g.id) && g.members.epoch >= g.want.Epoch:
+	switch leaving, votes := !slices.Contains(g.want.Members, g.id), g.members.votes(g.id); {
+	case !votes && (g.want.Joining == g.id || leaving && g.members.seq != 0):
+		return nil
+	case leaving && len(g.members.voters) > placement.Copies && g.recovery == nil: // it may never hear that it has been dropped
 		return nil
 	case g.raft == nil:
 		return g.unavailable(g.recovery.waiting)
 	case g.stranded():
 		return g.unavailable("may work with no other copy until " + g.node.addrOf(g.anchoring.peer) + " is back. If that node is lost, run: " + g.vouchCommand())
+	case g.waitsForPeers():
+		return g.unavailable("has no leader, and must catch up with a peer that it no longer hears, or that cannot lead" + g.remedy())
 	case g.ticks-g.follow.heardAt >= leaderlessTicks:
 		return g.unavailable("has no leader")
-	case g.recovery != nil || !g.apply.caughtUp || g.anchoring.peer != 0 && g.anchoring.phase == releasing:
+	case g.recovery != nil || !g.apply.caughtUp && g.apply.halt.cause == nil || g.anchoring.peer != 0 && g.anchoring.phase == releasing:
 		return g.unavailable("is catching up")
 	}
 	return nil

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +21,6 @@ import (
 
 // simulation runs one group on the real replicas and logs, with no goroutine, socket or clock of their own.
 // The seed decides when each message arrives, each fsync ends and each fault strikes, so a run can be replayed.
-// Logs are never cut, so no snapshot is sent.
 type simulation struct {
 	t      *testing.T
 	random *rand.Rand
@@ -36,6 +37,12 @@ type simulation struct {
 	trace      maphash.Hash
 
 	serial int
+	// unplanned stops the directory.
+	unplanned bool
+	// checkpoints has the machines save themselves, so that logs are cut and snapshots sent.
+	checkpoints bool
+	// steps are all that any machine has applied. A machine's state is one of them.
+	steps []step
 	// history is what any replica has applied at each index, and acked the last index that was acknowledged.
 	history map[uint64]string
 	acked   uint64
@@ -44,10 +51,14 @@ type simulation struct {
 	shown uint64
 	// forked suspends the checks while a mistaken vouch has left two histories.
 	forked bool
+	// told is the last line on the replicas that the story has.
+	told string
 }
 
 const (
-	maxHosts = 4
+	maxHosts = 5
+	// usualHosts are three founders and a spare.
+	usualHosts = 4
 	// simulatedAnchorTicks is short, so that anchors come and go many times in a run.
 	simulatedAnchorTicks = 20
 )
@@ -65,6 +76,14 @@ type host struct {
 	forgot      bool
 	pausedUntil int
 	stoppingFor int
+	// overruled are the ids of its anchors that peers had been offered when it was last vouched for.
+	overruled []uint64
+	// Until these ticks its disk is full, and its machine applies nothing.
+	fullUntil, slowUntil int
+	// broken is why the machine of a group needs the repair that ends at repairAt.
+	broken   error
+	brokenIn *Group
+	repairAt int
 }
 
 type disk struct {
@@ -83,13 +102,30 @@ func addressOf(number int) string { return fmt.Sprint("n", number) }
 
 // newSimulation founds the group on hosts 0 to 2, and waits until it works. Host 3 is a spare.
 func newSimulation(t *testing.T, seed uint64) *simulation {
-	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: map[uint64]string{}}
+	return setting{founders: placement.Copies, hosts: usualHosts}.found(t, seed)
+}
+
+// setting is what a simulation starts with.
+type setting struct {
+	founders, hosts int
+	checkpoints     bool
+}
+
+// found waits until the group works. The other hosts are members by then, unless the group would grow onto them.
+func (with setting) found(t *testing.T, seed uint64) *simulation {
+	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: map[uint64]string{}, checkpoints: with.checkpoints}
 	s.trace.SetSeed(traceSeed)
-	genesis := placement.Genesis([]placement.Node{{Addr: addressOf(0)}, {Addr: addressOf(1)}, {Addr: addressOf(2)}}, 1)
+	var founders []placement.Node
+	for number := range with.founders {
+		founders = append(founders, placement.Node{Addr: addressOf(number)})
+	}
+	genesis := placement.Genesis(founders, 1)
 	genesis.Directory, genesis.Shards[0].Forming = placement.Group{}, true
 	s.layout = genesis
-	s.change(placement.Change{Action: placement.Join, Addr: addressOf(3)})
-	for number := range maxHosts {
+	for number := with.founders; number < with.hosts && with.founders == placement.Copies; number++ {
+		s.change(placement.Change{Action: placement.Join, Addr: addressOf(number)})
+	}
+	for number := range with.hosts {
 		s.hosts = append(s.hosts, &host{number: number, disk: disk{vfs.NewCrashableMem(), s.layout}})
 		s.start(s.hosts[number])
 	}
@@ -129,8 +165,15 @@ func (s *simulation) start(h *host) {
 	}
 	s.note("n%d starts", h.number)
 	var err error
+	machines, retain := lists{s, h.disk.fs}, int64(0)
+	if s.checkpoints {
+		retain = int64(1 + s.random.IntN(3)*s.random.IntN(8000))
+	}
 	h.node, err = open(Config{
-		FS: h.disk.fs, Dir: "/", Machines: func(uint32) Machines { return lists{s} },
+		FS: h.disk.fs, Dir: "/", Machines: func(uint32) Machines { return machines }, RetainBytes: retain,
+		stream: func(ctx context.Context, addr, _ string, body []byte) (io.ReadCloser, error) {
+			return s.stream(ctx, h.number, int(addr[1]-'0'), body)
+		},
 		simulated: s.random, addr: addressOf(h.number), anchorTicks: simulatedAnchorTicks,
 		spawn: func(work func()) { s.afterwards = append(s.afterwards, work) },
 		send: func(_ rpc.Class, addr, _ string, fill func([]byte) []byte) error {
@@ -176,6 +219,16 @@ func (s *simulation) post(from, to int, body []byte) {
 	}
 }
 
+// stream has one host send another a snapshot, all at once.
+func (s *simulation) stream(ctx context.Context, asker, sender int, request []byte) (io.ReadCloser, error) {
+	if sender >= len(s.hosts) || s.hosts[sender].node == nil || s.now < s.hosts[sender].pausedUntil || s.cut[asker][sender] || s.cut[sender][asker] {
+		return nil, errors.New("out of reach")
+	}
+	var snapshot bytes.Buffer
+	err := s.hosts[sender].node.serveSnapshot(ctx, request, &snapshot)
+	return io.NopCloser(&snapshot), err
+}
+
 // run lets ticks pass. In each, every host is offered a command, and a reader asks two or three copies.
 func (s *simulation) run(ticks int) {
 	for range ticks {
@@ -191,6 +244,7 @@ func (s *simulation) run(ticks int) {
 			}
 		}
 		s.read()
+		s.tell()
 	}
 }
 
@@ -212,7 +266,7 @@ func (s *simulation) plan() {
 			facts.Settled[0] = max(facts.Settled[0], g.State().Settled)
 		}
 	}
-	if next := s.layout.Plan(facts); next != nil {
+	if next := s.layout.Plan(facts); next != nil && !s.unplanned {
 		s.layout = next
 		s.note("the map wants %x", s.layout.Shards[0])
 	}
@@ -224,6 +278,8 @@ func (s *simulation) tickHost(h *host) {
 		s.must(h.node.Follow(s.layout))
 	}
 	g := h.group()
+	h.node.stuck.Store(s.now < h.fullUntil)
+	h.node.fit.Store(s.now >= h.fullUntil)
 	if g != nil {
 		g.do(func() { g.tick(false, s.now%heartbeatTicks == 0) })
 		s.propose(g)
@@ -273,7 +329,7 @@ func (s *simulation) deliver() {
 // work may end a host's fsync, and applies what is committed.
 func (s *simulation) work(h *host) {
 	g := h.group()
-	if !s.unruly || s.random.IntN(3) > 0 {
+	if s.now >= h.fullUntil && (!s.unruly || s.random.IntN(3) > 0) {
 		whole := g != nil && g.recovery == nil || g == nil && h.disk.layout == s.layout
 		s.must(h.node.wal.Step())
 		h.forgot = h.forgot && !whole
@@ -287,11 +343,36 @@ func (s *simulation) work(h *host) {
 		s.must(g.openMachine())
 	}
 	// In turn, each machine is too busy for a few ticks, and sometimes all are.
-	busy := s.unruly && (s.now+int(g.id))%7 < 4
-	for g.apply.index < g.knowledge.shared && !busy {
-		s.must(g.applyCommitted(nil))
+	if busy := s.unruly && (s.now+int(g.id))%7 < 4 || s.now < h.slowUntil; !busy {
+		s.runMachine(h, g)
 	}
 	h.node.flush(prompt)
+}
+
+// runMachine does what the machine's goroutine would, until that would wait.
+func (s *simulation) runMachine(h *host, g *Group) {
+	if h.brokenIn != g {
+		h.broken, h.brokenIn = nil, g
+	}
+	if h.broken != nil {
+		if s.now >= h.repairAt && !errors.Is(h.broken, errReplaced) {
+			s.note("n%d repairs its machine: %v", h.number, h.broken)
+			h.broken, h.repairAt = g.noteFailure(g.repair(h.broken)), s.now+1+s.random.IntN(12)
+		}
+		return
+	}
+	for a := &g.apply; a.index < max(g.knowledge.shared, g.state.Base) || a.durable < a.needs || a.damage != nil || g.eras.failed != nil; {
+		if h.broken = g.noteFailure(g.applyCommitted(nil)); h.broken != nil {
+			h.repairAt = s.now + s.random.IntN(12)
+			return
+		}
+		if a.needs > 0 && a.durable >= a.needs {
+			break
+		}
+	}
+	if s.checkpoints && s.random.IntN(16) == 0 {
+		g.cut()
+	}
 }
 
 // read checks that any majority's answers cover what has been acknowledged, or could have been read.
@@ -304,14 +385,41 @@ func (s *simulation) read() {
 			}
 		}
 	}
-	if index, ok := ReadIndex(answers); ok && index < max(s.acked, s.shown) && !s.forked {
+	mark, ok := ReadIndex(answers)
+	if _, index := splitMark(mark); ok && index < max(s.acked, s.shown) && !s.forked {
 		s.t.Fatalf("tick %d: a read at index %d misses %d, which was acknowledged or applied: %+v", s.now, index, max(s.acked, s.shown), answers)
 	}
 }
 
+// tell adds to the story how each replica stands, whenever that has changed.
+func (s *simulation) tell() {
+	if *tellFrom == 0 || s.now < *tellFrom {
+		return
+	}
+	line := ""
+	for _, h := range s.hosts {
+		if g := h.group(); g != nil {
+			line += fmt.Sprintf("\n  n%d leads %v, quarantined %v, lossy %v, term %x, log %d-%x, commit %d, applied %d, members %x, anchor at %x",
+				h.number, g.lead != nil, g.raft == nil, g.state.Lossy, g.state.Term, g.state.Base, g.last(), g.state.Commit, g.apply.index, g.members, g.anchoring.peer)
+		}
+	}
+	if line != s.told {
+		s.note("%s", line)
+	}
+	s.told = line
+}
+
+// patience is in ticks. A log is kept for pinTicks after a snapshot.
+func (s *simulation) patience() int {
+	if s.checkpoints {
+		return 1500
+	}
+	return 600
+}
+
 func (s *simulation) until(what string, done func() bool) {
 	s.t.Helper()
-	for deadline := s.now + 600; !done(); s.run(1) {
+	for deadline := s.now + s.patience(); !done(); s.run(1) {
 		if s.now > deadline {
 			for _, h := range s.hosts {
 				if g := h.group(); g != nil {
@@ -337,37 +445,3 @@ func (s *simulation) expectProgress() {
 		})
 	})
 }
-
-// lists makes machines that are held in memory, and so apply the whole log at every start.
-type lists struct{ *simulation }
-
-type list struct {
-	*simulation
-	commands map[string]bool
-}
-
-func (l lists) Open(uint32, string) (Machine, error) {
-	return &list{l.simulation, map[string]bool{}}, nil
-}
-
-func (lists) Restore(string, io.Reader) error { return errors.ErrUnsupported }
-
-func (l *list) Apply(index uint64, command []byte) ([]byte, error) {
-	if earlier, applied := l.history[index]; applied && earlier != string(command) && !l.forked {
-		l.t.Fatalf("tick %d: index %d held %q, and now %q", l.now, index, earlier, command)
-	}
-	l.history[index], l.commands[string(command)] = string(command), true
-	if !l.forked {
-		l.shown = max(l.shown, index)
-	}
-	return binary.LittleEndian.AppendUint64(nil, index), nil
-}
-
-func (l *list) hasAll(commands []string) bool {
-	return !slices.ContainsFunc(commands, func(command string) bool { return !l.commands[command] })
-}
-
-func (*list) Durable() uint64                          { return 0 }
-func (*list) Erased() uint64                           { return 0 }
-func (*list) Snapshot() (uint64, io.ReadCloser, error) { return 0, nil, errors.ErrUnsupported }
-func (*list) Close() error                             { return nil }

@@ -605,6 +605,7 @@ paths:
       parameters:
         - {name: node, in: path, required: true, description: Its peer address., schema: {type: string}}
         - {name: action, in: path, required: true, schema: {type: string, enum: [drain, resume, remove, replace, vouch]}}
+        - {name: accept_loss, in: query, description: "With vouch, for a node that has lost data: give up what only an absent node holds. Without it that gets 409.", schema: {type: boolean}}
         - {name: heir, in: query, description: The peer address of the node that replaces it., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -1164,6 +1165,9 @@ components:
               load_percent: {type: integer, description: "Its shards' load, where the mean node has 100."}
               warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
               needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}
+              lost_data: {type: boolean, description: "It also knows that it has lost data, so a vouch needs accept_loss."}
+              halted_copies: {type: integer, description: The copies that a panic has stopped.}
+        directory_leaderless: {type: boolean}
         shards:
           type: array
           items:

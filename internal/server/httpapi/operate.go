@@ -87,7 +87,11 @@ func (s *Server) changeNode(w http.ResponseWriter, c *call) error {
 		if change.Action != vouch {
 			return s.Cluster.Change(ctx, change)
 		}
-		_, err := s.Cluster.Vouch(ctx, change.Addr)
+		give := s.Cluster.Vouch
+		if c.param("accept_loss") == "true" {
+			give = s.Cluster.AcceptLoss
+		}
+		_, err := give(ctx, change.Addr)
 		return err
 	})
 }

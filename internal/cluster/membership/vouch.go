@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// namedGroups is how many groups a message lists.
+const namedGroups = 5
+
+// vouch passes an operator's word to every copy, and returns the groups that were waiting. It fails
+// if some group stays down because the word does not cover a loss. The others go on all the same.
+func (h *Host) vouch(_ context.Context, request *dispatch.Vouch) (waiting []uint32, _ error) {
+	groups := h.node.Groups()
+	var refused []uint32
+	for _, number := range slices.Sorted(maps.Keys(groups)) {
+		g := groups[number]
+		vouch := g.Vouch
+		if request.AcceptLoss {
+			vouch = g.AcceptLoss
+		}
+		if !vouch() {
+			continue
+		}
+		if wait := g.Wait(); wait.Lossy && (wait.Curable || request.AcceptLoss) {
+			refused = append(refused, number)
+		}
+		waiting = append(waiting, number)
+	}
+	switch {
+	case len(refused) == 0:
+		return waiting, nil
+	case request.AcceptLoss:
+		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet: it hears no majority of the copies, or another copy has more and needs a vouch first", h.addr, listGroups(refused))
+	}
+	return nil, apierr.New(apierr.Conflict, "node %s has lost data of %s, which an absent node may be alone in holding. Start that node. If it is gone for good, give that data up with --accept-loss",
+		h.addr, listGroups(refused))
+}
+
+func listGroups(numbers []uint32) string {
+	var names []string
+	for _, number := range numbers[:min(len(numbers), namedGroups)] {
+		names = append(names, placement.GroupName(number))
+	}
+	if more := len(numbers) - len(names); more > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), more)
+	}
+	return strings.Join(names, ", ")
+}
+
+// describeTrouble adds what an operator must know of the node's copies.
+func (h *Host) describeTrouble(d *dispatch.Description) {
+	groups := h.node.Groups()
+	var lossy []uint32
+	for _, number := range slices.Sorted(maps.Keys(groups)) {
+		wait := groups[number].Wait()
+		if d.NeedsVouch = d.NeedsVouch || wait.Long; wait.Long && wait.Lossy {
+			lossy = append(lossy, number)
+		}
+		if cause := groups[number].Halted(); cause != nil {
+			d.Halted++
+			d.Warnings = append(d.Warnings, fmt.Sprintf("its copy of %s has halted at %v. The node's log has the stack", placement.GroupName(number), cause))
+		}
+	}
+	if d.LostData = len(lossy) > 0; d.LostData {
+		d.Warnings = append(d.Warnings, "it has lost data of "+listGroups(lossy)+", and waits for the nodes that may hold it")
+	}
+	for _, dir := range h.node.SetAside() {
+		d.Warnings = append(d.Warnings, "a copy that a vouch left out is set aside in "+dir+". It may hold reports that no other has. Delete it if they are not wanted")
+	}
+}

@@ -1,0 +1,151 @@
+package multiraft
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+// An operator releases b from its anchor at c, rightly, while c is cut off. c comes back, and all three work together for a long time.
+// Later b loses its disk while a is down and c is behind. b must wait for a, as it does in a cluster that never had a vouch.
+func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
+	for name, overrule := range map[string]func(s *simulation, b *host){
+		"b was stranded": func(*simulation, *host) {},
+		"b restarted":    func(s *simulation, b *host) { s.crash(b); s.start(b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *simulation) {
+				a, b, c := s.cast()
+				s.isolate(a)
+				s.run(4 * simulatedAnchorTicks) // b and c anchor themselves to each other
+				for _, h := range []*host{a, b, c} {
+					h.node.config.anchorTicks = anchorTicks
+				}
+				s.heal()
+				s.isolate(c)
+				overrule(s, b)
+				s.until("it asks for an operator", b.group().NeedsVouch)
+				b.group().Vouch() // b has the disk that it always had
+				s.run(100)
+				s.heal()
+				s.expectProgress()
+				s.run(2 * anchorTicks) // two minutes with all three in touch
+				s.expectProgress()
+
+				s.isolate(c)
+				before := len(s.acks)
+				s.until("the two have gone on", func() bool { return len(s.acks) > before+5 })
+				s.crash(a)
+				s.crash(b)
+				s.heal()
+				acked := s.acks
+				b.disk, s.forked = disk{vfs.NewCrashableMem(), s.layout}, true
+				s.start(b)
+				if s.run(200); len(s.acks) > len(acked) {
+					s.t.Fatalf("the emptied copy went on without a, with no operator; it has all that was acknowledged: %v",
+						b.group().apply.machine.(*list).hasAll(acked))
+				}
+			})
+		})
+	}
+}
+
+// One node has been dead for minutes. The other two are restarted in turn, and some seconds later the first of them crashes.
+func TestACrashNeedsNoOperatorAfterARollingRestartWithAPeerLongDead(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		dead, b, c := s.cast()
+		realTime := func(h *host) { h.node.config.anchorTicks = anchorTicks }
+		realTime(b)
+		realTime(c)
+		s.crash(dead)
+		s.run(2 * anchorTicks)
+		for _, h := range []*host{b, c} {
+			s.restartCleanly(h)
+			realTime(h)
+			s.expectProgress()
+		}
+		s.run(anchorTicks / 2)
+		s.crash(b)
+		s.start(b)
+		if s.run(600); b.group().NeedsVouch() {
+			s.t.Fatalf("the peer has been down for over two minutes: %v", b.group().Ready())
+		}
+		s.expectProgress()
+	})
+}
+
+// The link between a and b is broken for a while, so b anchors itself to c. While b is paused, c is drained. Then all is well again.
+func TestACopyIsNotStrandedByAnAnchorAtACopyThatHasMoved(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		a, b, c := s.cast()
+		s.cut[a.number][b.number], s.cut[b.number][a.number] = true, true
+		s.until("b is anchored to c", func() bool { return b.group().anchoring.peer != 0 && b.group().anchoring.phase == held })
+		b.pausedUntil = s.now + 10*anchorTicks
+		s.isolate(b)
+		s.change(placement.Change{Action: placement.Drain, Addr: addressOf(c.number)})
+		s.until("the copy has moved", func() bool { return c.group() == nil })
+		s.heal()
+		b.pausedUntil = 0
+		if s.run(2 * anchorTicks); b.group().Ready() != nil {
+			s.t.Fatalf("every node has been up and in touch for two minutes: %v", b.group().Ready())
+		}
+	})
+}
+
+// One node is dead, and its copy is being rebuilt on a spare. Another node gets SIGTERM at some moment of that, and is started again.
+func TestAPlannedRestartNeedsNoOperatorWhileADeadPeerIsReplaced(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		dead, b, _ := s.cast()
+		s.crash(dead)
+		s.run(4 * simulatedAnchorTicks)
+		s.change(placement.Change{Action: placement.Remove, Addr: addressOf(dead.number)})
+		s.run(s.random.IntN(20))
+		s.restartCleanly(b)
+		s.run(600)
+		if g := b.group(); g.NeedsVouch() {
+			s.t.Fatalf("30 s after a clean restart, with %d voters: %v", len(g.members.voters), g.Ready())
+		}
+		s.expectProgress()
+	})
+}
+
+// The same, with a crash.
+func TestACrashNeedsNoOperatorWhileALongDeadPeerIsReplaced(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		dead, b, _ := s.cast()
+		s.crash(dead)
+		s.run(4 * simulatedAnchorTicks)
+		s.change(placement.Change{Action: placement.Remove, Addr: addressOf(dead.number)})
+		s.run(s.random.IntN(40))
+		s.crash(b)
+		s.start(b)
+		s.expectProgress()
+	})
+}
+
+// The peer that has most testifies, and dies before it has passed anything on.
+func TestAFloorThatADeadPeerSetCanBeVouchedAway(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		a := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.group() != nil && h.group().lead != nil })]
+		b, c := s.hosts[(a.number+1)%placement.Copies], s.hosts[(a.number+2)%placement.Copies]
+		s.isolate(a)
+		s.run(2)
+		s.crash(b)
+		a.fullUntil = s.now + anchorTicks // so that it cannot lead
+		s.run(2 * quorumTicks)
+		s.heal()
+		s.start(b)
+		s.until("it has heard both", func() bool { return b.group().raft != nil })
+		s.crash(a)
+		s.until("it asks for an operator", b.group().NeedsVouch)
+		if c.group().NeedsVouch() || !strings.Contains(b.group().Ready().Error(), "member vouch") {
+			s.t.Fatalf("the two say %v and %v", b.group().Ready(), c.group().Ready())
+		}
+		b.group().Vouch()
+		s.expectProgress()
+	})
+}

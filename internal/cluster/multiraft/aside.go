@@ -1,0 +1,97 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"example.com/freezeframe/internal/storage/durable"
+	"example.com/freezeframe/internal/storage/wal"
+)
+
+// A copy that a vouch has left out may hold acknowledged commands that no other has. So it is kept beside the node's
+// own files, for an operator to look at. No command reaches it there, so it goes once it may hold what is erased or expired.
+
+const (
+	asideDir = "aside"
+	// asideName is the group, the last erasure that the copy is clean of, and a number that keeps names apart.
+	asideName = "%d-%d-%x"
+)
+
+// setAside moves the machine, and copies the log, of a group that has stopped.
+func (g *Group) setAside() error {
+	n, clean := g.node, g.apply.erasures.latest
+	if clean > g.state.Base {
+		clean = 0 // the log still has what it erased
+	}
+	disk := n.config.FS
+	dir := disk.PathJoin(n.config.Dir, asideDir, fmt.Sprintf(asideName, g.number, clean, g.random.Uint32()))
+	kept, err := wal.Open(disk, disk.PathJoin(dir, "log"), wal.Options{Stepped: true})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(g.copyLog(kept), kept.Close()); err != nil {
+		return errors.Join(err, disk.RemoveAll(dir))
+	}
+	g.logger.Warn("the copy that the group went on without is set aside", "dir", dir)
+	if err := durable.Rename(disk, n.machineDir(g.number), disk.PathJoin(dir, "machine")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// copyLog stops short if an entry is damaged.
+func (g *Group) copyLog(into *wal.WAL) error {
+	log := into.Create(g.number, g.state)
+	for next, end := g.state.Base+1, g.last().index+1; ; {
+		entries, _ := g.log.Entries(next, end, inflightBytes)
+		log.Save(g.state, entries)
+		if err := into.Step(); err != nil || len(entries) == 0 {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+}
+
+// SetAside returns the directories of the copies that have been set aside.
+func (n *Node) SetAside() (dirs []string) {
+	parent := n.config.FS.PathJoin(n.config.Dir, asideDir)
+	names, _ := n.config.FS.List(parent) // as a rule there is no such directory
+	for _, name := range names {
+		dirs = append(dirs, n.config.FS.PathJoin(parent, name))
+	}
+	return dirs
+}
+
+// dropAside deletes those of a group's copies that are due, given the last erasure that each is clean of.
+func (n *Node) dropAside(group uint32, due func(dir string, clean uint64) bool) (failed error) {
+	for _, dir := range n.SetAside() {
+		var number, unique uint32
+		var clean uint64
+		if _, err := fmt.Sscanf(n.config.FS.PathBase(dir), asideName, &number, &clean, &unique); err == nil && number == group && due(dir, clean) {
+			failed = errors.Join(failed, durable.RemoveDir(n.config.FS, strings.TrimSuffix(dir, ".old")))
+		}
+	}
+	return failed
+}
+
+// tendAside deletes what has been set aside once the group has erased something else, the retention has passed, or the disk is short.
+// The retention is counted in this process's ticks, which no clock's jump can hasten.
+func (g *Group) tendAside(erased uint64, short bool) {
+	g.mu.Lock()
+	age := time.Duration(g.ticks) * tick
+	g.mu.Unlock()
+	retention := g.node.view.Load().layout.Settings.Retention
+	err := g.node.dropAside(g.number, func(dir string, clean uint64) bool {
+		stale, expired := erased != 0 && erased != clean, retention != 0 && age > retention
+		if stale || expired || short {
+			g.logger.Warn("deleting a copy that was set aside", "dir", dir, "for_an_erasure", stale, "for_its_age", expired, "for_space", short)
+		}
+		return stale || expired || short
+	})
+	if err != nil {
+		g.logger.Warn("cannot delete a copy that was set aside", "err", err)
+	}
+}

@@ -1,0 +1,182 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/placement"
+)
+
+// A vouch declares that a disk is the one that its node stopped with, so that the copy may go on without an absent peer.
+// It is acted on only while a majority answers: fewer could do nothing, and would not know what the others have done.
+// A copy that knows that it has lost data needs more than that declaration, as the absent peer may be alone in holding it.
+
+// audience is who answers a copy that is recovering.
+type audience struct {
+	present map[placement.ReplicaID]testimony
+	// majority and whole say whether most of the voters, and all whom the copy must hear, are present.
+	majority, whole bool
+	led             bool
+}
+
+func (g *Group) audience() audience {
+	a := audience{present: maps.Clone(g.recovery.testimony), whole: len(g.unheardNodes()) == 0}
+	maps.DeleteFunc(a.present, func(_ placement.ReplicaID, t testimony) bool { return g.ticks-t.at >= leaderlessTicks })
+	voters, count := g.presumedVoters(), 0
+	for _, id := range voters {
+		if t, ok := a.present[id]; ok || id == g.id {
+			count, a.led = count+1, a.led || t.led
+		}
+	}
+	for _, id := range g.floorPeers() {
+		_, ok := a.present[id]
+		a.whole = a.whole && ok
+	}
+	a.majority = count > len(voters)/2
+	return a
+}
+
+// presumedVoters are the map's, if the copy has learned of none.
+func (g *Group) presumedVoters() []placement.ReplicaID {
+	if g.members.seq == 0 {
+		return g.want.Members
+	}
+	return g.members.voters
+}
+
+// waitsForPeers reports whether the copy is a voter that cannot vote until some peer is back: it is
+// in quarantine, or has been without a leader for long, and no voter that it hears reaches its floor.
+func (g *Group) waitsForPeers() bool {
+	switch {
+	case g.recovery == nil, g.eras.failed != nil, !slices.Contains(g.presumedVoters(), g.id), g.members.seq == 0 && g.want.Joining == g.id:
+		return false
+	case g.raft == nil:
+		return true
+	case g.ticks-max(g.follow.heardAt, g.recovery.since) < leaderlessTicks:
+		return false
+	}
+	for id, t := range g.audience().present {
+		if g.members.votes(id) && !t.last.before(g.recovery.floor) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayOverrule reports whether a vouch can be acted on now.
+func (g *Group) mayOverrule(acceptLoss bool) bool {
+	a := g.audience()
+	if !a.majority || !g.apply.tried || g.state.Lossy && !a.whole && !acceptLoss {
+		return false
+	}
+	// Of the copies whose machines have outlived every log, the one that has most goes first.
+	reach := max(g.apply.index, g.bestIndex(a))
+	for _, t := range a.present {
+		if t.lossy && t.applied > reach && !a.led {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *Group) bestIndex(a audience) uint64 {
+	best := g.last().index
+	for _, t := range a.present {
+		best = max(best, t.last.index)
+	}
+	return best
+}
+
+// beginEra gives up the peers that are absent, with what they said before they went.
+func (g *Group) beginEra() {
+	a, term := g.audience(), g.state.Term
+	for _, t := range g.recovery.testimony {
+		term = max(term, t.term)
+	}
+	if g.recovery.testimony = a.present; g.members.seq == 0 {
+		g.setMembers(members{seq: 1, epoch: g.want.Epoch, voters: g.want.Members})
+	}
+	g.giveUpAbsent(a.present)
+	if term++; g.node.upgraded() {
+		term = nextEra(term)
+		g.state.Term, g.state.Vote = term, 0
+	}
+	// If every log has lost entries that the machine holds, their indexes must not be given out again.
+	if g.state.Lossy && g.apply.index > g.bestIndex(a) && !a.led {
+		g.state.Term, g.state.Vote = term, 0
+		g.state.Base, g.state.BaseTerm, g.state.Commit = g.apply.index, term, g.apply.index
+	}
+	g.save()
+}
+
+// remedy returns the sentence that follows the reason for a wait, or "" if no vouch is called for.
+func (g *Group) remedy() string {
+	switch a := g.audience(); {
+	case !a.majority || a.led && !a.whole:
+		return ""
+	case a.whole:
+		return ". To go on with what is left, run: " + g.vouchCommand()
+	case g.state.Lossy:
+		return ". If that node is gone for good, give up what only it has with: " + g.vouchCommand() + " --accept-loss"
+	}
+	return ". If that node cannot be started, and this disk is the one that this node stopped with, run: " + g.vouchCommand()
+}
+
+func (g *Group) vouchCommand() string { return "freezeframe member vouch " + g.node.addrOf(g.id) }
+
+// Wait is what an operator should know of a copy that waits for its peers.
+type Wait struct {
+	// Long means that it has waited for longer than a start takes.
+	Long bool
+	// Curable means that a majority answers and has no leader, so that a vouch would bring the group back.
+	Curable bool
+	// Lossy means that it has lost data which an absent peer may hold, so that only AcceptLoss ends the wait.
+	Lossy bool
+}
+
+// Wait returns the zero Wait if the copy waits for no one.
+func (g *Group) Wait() Wait {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stranded() {
+		return Wait{Long: true, Curable: true}
+	} else if !g.waitsForPeers() {
+		return Wait{}
+	}
+	a := g.audience()
+	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
+}
+
+// NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
+func (g *Group) NeedsVouch() bool { return g.Wait().Long }
+
+// Vouch ends the wait for absent peers, now or once a majority answers, and reports whether there was one.
+// A copy that has lost data still waits until all answer.
+func (g *Group) Vouch() (waiting bool) { return g.vouch(false) }
+
+// AcceptLoss is Vouch, and also gives up what the copy has lost and only absent peers hold. That part is not kept for later.
+func (g *Group) AcceptLoss() (waiting bool) { return g.vouch(true) }
+
+func (g *Group) vouch(acceptLoss bool) (waiting bool) {
+	g.do(func() {
+		if waiting = g.stranded(); waiting {
+			g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
+			g.anchoring.peer = 0
+			return
+		}
+		if waiting = g.waitsForPeers(); !waiting {
+			return
+		}
+		before := g.recovery
+		if before.declared = true; !g.mayOverrule(acceptLoss) {
+			return
+		}
+		if g.raft != nil {
+			g.quarantine()
+			g.recovery.testimony, g.recovery.waiting = before.testimony, "cannot catch up with a peer that has gone"
+		}
+		g.overrule()
+		g.weigh()
+	})
+	return waiting
+}
