@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/skew"
@@ -280,6 +281,9 @@ func (c *Client) ProposeNow(ctx context.Context, shard uint32, command []byte) (
 }
 
 func (c *Client) propose(ctx context.Context, class rpc.Class, method string, shard uint32, command []byte) ([]byte, error) {
+	if err := multiraft.CheckCommand(command); err != nil {
+		return nil, err
+	}
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	*body = binary.LittleEndian.AppendUint64((*body)[:0], 0)

@@ -241,8 +241,12 @@ func TestBadProposals(t *testing.T) {
 		"too large":     {0, multiraft.MaxCommandBytes + 1, apierr.TooLarge},
 		"no such shard": {1, 1, apierr.Unavailable},
 	} {
-		if _, err := c.route.Propose(c.ctx(patience), bad.shard, make([]byte, bad.bytes)); !apierr.Is(err, bad.want) {
+		command := make([]byte, bad.bytes)
+		if _, err := c.route.Propose(c.ctx(patience), bad.shard, command); !apierr.Is(err, bad.want) {
 			t.Errorf("%s: got %v, want %s", name, err, bad.want)
+		}
+		if _, err := c.nodes[0].host.Propose(c.ctx(patience), bad.shard, command); !apierr.Is(err, bad.want) {
+			t.Errorf("%s, at a node: got %v, want %s", name, err, bad.want)
 		}
 	}
 }

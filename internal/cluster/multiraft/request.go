@@ -54,16 +54,24 @@ const (
 	Own
 )
 
+// CheckCommand returns why no group would take a command, or nil.
+func CheckCommand(command []byte) error {
+	switch {
+	case len(command) == 0:
+		return apierr.New(apierr.Invalid, "an empty command")
+	case len(command) > MaxCommandBytes:
+		return apierr.New(apierr.TooLarge, "a command of %d bytes is over the limit of %d", len(command), MaxCommandBytes)
+	}
+	return nil
+}
+
 // Submit calls answer with the command's result, once a majority has it on disk and this replica has applied it.
 // It does not wait, and does not keep command. answer must not block, nor call the group.
 // After apierr.Unavailable, the command may or may not be applied.
 func (g *Group) Submit(command []byte, fsync Fsync, answer func(result []byte, err error)) {
 	err := g.request(func() error {
-		switch {
-		case len(command) == 0:
-			return apierr.New(apierr.Invalid, "an empty command")
-		case len(command) > MaxCommandBytes:
-			return apierr.New(apierr.TooLarge, "a command of %d bytes is over the limit of %d", len(command), MaxCommandBytes)
+		if err := CheckCommand(command); err != nil {
+			return err
 		}
 		if err := g.mayPropose(); err != nil {
 			return err

@@ -163,7 +163,7 @@ func (s *Server) serve(c *conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, c.close)
-	f, err := readFrame(c.tls)
+	f, err := readFirstFrame(c)
 	version := knownVersion(c.tls.ConnectionState())
 	edge := s.isEdge(c)
 	if err == nil && f.kind == kindStream {
