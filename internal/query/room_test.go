@@ -58,7 +58,7 @@ func healthy(role report.Role, second int64) report.Report {
 	}
 	zero := report.N(0)
 	if role == report.Host {
-		r.UplinkKbps = report.N(900)
+		r.UplinkKbps, r.UnheardMs = report.N(900), zero
 		r.Sent = []report.Sent{{Track: "cam", Kind: report.Video, Packets: report.N(90), Lost: zero, Frames: report.N(30), Kbps: report.N(850)}}
 		return r
 	}

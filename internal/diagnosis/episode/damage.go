@@ -23,6 +23,8 @@ type Damage struct {
 	// Lagging says that frames arrived and were not decoded; FramesMissing, that whole frames did not arrive.
 	Lagging, FramesMissing bool
 	CountsLoss             bool
+	// Dropped says that clearly fewer frames were shown than arrived or, for want of that count, than usually are. Undecoded says that next to none was.
+	Dropped, Undecoded bool
 	// Uncounted says that no counter of lost picture or speech showed it, so witnesses' like browsers may not either.
 	Uncounted bool
 	// SomeLoss says that some packets were lost about then, if too few to count as lossy.
@@ -103,8 +105,11 @@ func (s *Episode) describe(watched []*viewing) {
 
 // add reads one track's samples during the fault.
 func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
-	var lost, packets, lostMs, hurt, lagging, unfed int64
+	var lost, packets, lostMs, hurt, lagging, unfed, undecoded, shown, due int64
 	for _, b := range samples {
+		if b.Decoded.Known() {
+			shown, due = shown+max(0, count(b.Decoded)), due+b.framesDue()
+		}
 		n.CountsLoss = n.CountsLoss || b.Lost.Known() && b.Packets.Known()
 		lost, packets = lost+max(0, count(b.Lost)), packets+min(mostCount, b.Got())
 		if b.lostMs == 0 {
@@ -120,8 +125,11 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 		n.Dark[kind] = n.Dark[kind] || b.Dark()
 		if b.lagging() {
 			lagging++
-		} else if b.Arrived.Known() && stat.Percent(rate(b.Arrived, b.Dur), b.usual.frames) <= 100-deficitPercent {
+		} else if b.Arrived.Known() && (b.standing || stat.Percent(rate(b.Arrived, b.Dur), b.usual.frames) <= 100-deficitPercent) {
 			unfed++
+		}
+		if b.Stalled() && !b.short() {
+			undecoded++
 		}
 	}
 	// A stream that sends little makes a large share of a healthy path's stray losses.
@@ -142,6 +150,8 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 		n.Outage = true
 	}
 	n.Lagging = n.Lagging || hurt > 0 && 2*lagging >= hurt
+	n.Dropped = n.Dropped || kind != report.Audio && hurt > 0 && (due == 0 || stat.Percent(shown, due) < decodedPercent)
+	n.Undecoded = n.Undecoded || kind != report.Audio && undecoded > 1 && undecoded+2 >= hurt
 	n.FramesMissing = n.FramesMissing || 2*unfed > hurt
 }
 

@@ -1,63 +1,141 @@
 package episode
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
-// starvedOfCPU returns when, by the sender's account, the processor held a camera to a fraction of its usual frames.
-// Viewers may book no freeze for that, as the few frames come evenly.
-func (s *Sender) starvedOfCPU(stream window.Stream) []Loss {
-	return s.dropsOf(stream, func(d drop) bool {
-		// Not every browser says why, but none makes a slideshow of a camera by choice.
-		slideshow := d.frames > 0 && d.frames < symptom.SlideshowFPS*1000 && 3*d.frames <= d.usual
-		return slideshow || d.cpu && stat.Percent(d.frames, d.usual) <= collapsePercent
-	})
-}
+// Frames that were never made reach nobody. Viewers may book no freeze for them, as the few others come evenly,
+// so the sender's own count is the evidence, for the sender and for all who watched.
 
-// shortOfFrames returns when a camera made fewer frames than backing off leaves it, or half of them for want of CPU.
-// Only a freeze counter could show that those came evenly.
-func (s *Sender) shortOfFrames(stream window.Stream) spans {
-	return spansOf(s.dropsOf(stream, func(d drop) bool {
-		kept := stat.Percent(d.frames, d.usual)
-		return kept <= collapsePercent || d.cpu && kept <= backoffPercent
-	}))
-}
-
-// drop is a camera's frame rate in one report, next to its usual rate.
-type drop struct {
+// output is a picture's frame rate in one of its sender's reports, next to its usual rate.
+type output struct {
+	span          clock.Span
 	frames, usual int64
-	cpu           bool
+	limited       report.Limit
 }
 
-// dropsOf returns the frames that a camera lost in the reports that pass the test.
-func (s *Sender) dropsOf(stream window.Stream, counts func(drop) bool) (losses []Loss) {
-	if !s.knows(stream) || stream.Kind != report.Video {
-		return nil
+// starved reports whether the picture was held to a fraction of its usual frames.
+func (o *output) starved() bool {
+	switch {
+	case o.usual == 0:
+		return false
+	case o.limited == report.LimitCPU:
+		return stat.Percent(o.frames, o.usual) <= collapsePercent
+	case o.limited == report.LimitBandwidth:
+		return 3*o.frames <= o.usual
 	}
+	// Not every browser says why, but none makes a slideshow of a camera by choice.
+	return o.frames > 0 && o.slides() && 3*o.frames <= o.usual
+}
+
+// thin reports whether it had fewer frames than backing off leaves it, or half of them for want of CPU.
+// Only a freeze counter could show that those came evenly.
+func (o *output) thin() bool {
+	kept := stat.Percent(o.frames, o.usual)
+	return o.usual > 0 && (kept <= collapsePercent || o.limited == report.LimitCPU && kept <= backoffPercent)
+}
+
+func (o *output) slides() bool { return o.frames < symptom.SlideshowFPS*1000 }
+
+func (s *Sender) findOutput(stream window.Stream) (all []output) {
+	find := s.finder(stream)
 	for _, a := range s.accounts {
-		usual := make([]int64, 0, usualReports)
-		for i := range a.Reports {
-			r := &a.Reports[i]
-			t := sentIn(r, stream.Track)
-			if t == nil || !t.Frames.Known() || t.Muted.On() || r.Hidden.On() || r.Interval().Empty() {
-				continue
-			}
-			interval := r.Interval()
-			d := drop{frames: rate(t.Frames, interval.Length()), usual: stat.Median(usual), cpu: t.Limited == report.LimitCPU}
-			if len(usual) > 0 && counts(d) {
-				losses = append(losses, Loss{Stream: stream, Span: interval, LostMs: interval.Length() * (100 - stat.Percent(d.frames, d.usual)) / 100})
-			} else if !d.cpu {
-				usual = append(slices.Delete(usual, 0, len(usual)/usualReports), d.frames)
-			}
+		if stream.Kind == report.Screen {
+			all = append(all, starvedScreenIn(a, find)...)
+		} else {
+			all = append(all, cameraIn(a, find)...)
 		}
 	}
-	return losses
+	return all
+}
+
+// outputAt reads the report at an index, if its picture was on and in the foreground throughout.
+func outputAt(a *account.Account, i int, find finder) (o output, known bool) {
+	r := &a.Reports[i]
+	t := find(r)
+	if t == nil || !t.Frames.Known() || t.EverMuted() || r.Hidden.On() || r.Interval().Empty() || r.Seq == 0 {
+		return o, false
+	}
+	if i > 0 {
+		if before := find(&a.Reports[i-1]); before == nil || before.Muted.On() {
+			return o, false
+		}
+	}
+	return output{span: r.Interval(), frames: rate(t.Frames, r.Interval().Length()), limited: t.Limited}, true
+}
+
+// cameraIn holds each report against the last ones in which nothing limited the camera or, for want of those, only the bandwidth.
+func cameraIn(a *account.Account, find finder) (all []output) {
+	var free, held []int64
+	note := func(rates []int64, frames int64) []int64 {
+		return append(slices.Delete(rates, 0, len(rates)/usualReports), frames)
+	}
+	for i := range a.Reports {
+		o, known := outputAt(a, i, find)
+		if !known {
+			continue
+		}
+		o.usual = cmp.Or(stat.Median(free), stat.Median(held))
+		if n := len(all); o.limited != report.LimitNone && o.slides() && n > 0 && all[n-1].slides() {
+			// The fall may lie before all the reports that are read.
+			o.usual = max(o.usual, ordinaryFPS*1000)
+		}
+		switch all = append(all, o); {
+		case o.thin() || o.limited == report.LimitCPU:
+		case o.limited == report.LimitBandwidth:
+			held = note(held, o.frames)
+		default:
+			free = note(free, o.frames)
+		}
+	}
+	return all
+}
+
+// starvedScreenIn returns the reports in which a screen made next to no frames for want of bandwidth. A still screen makes none either,
+// and the flag stays on long after its cause. So the screen must have been moving until the uplink was seen to be full.
+func starvedScreenIn(a *account.Account, find finder) (starved []output) {
+	moving, starving, floor := Several, false, leastRTT(a)
+	for i := range a.Reports {
+		o, known := outputAt(a, i, find)
+		held := known && o.frames < movingFPS*1000 && (o.limited == report.LimitBandwidth || o.limited == 0)
+		full := func() bool {
+			return strained(a.Reports[max(0, i-nearReports):min(len(a.Reports), i+nearReports)], floor)
+		}
+		if starving = held && (starving && o.limited != 0 || (starving || moving >= Several) && full()); starving {
+			starved = append(starved, output{span: o.span, frames: o.frames, usual: ordinaryFPS * 1000, limited: report.LimitBandwidth})
+		}
+		if moving++; !known || o.frames < movingFPS*1000 {
+			moving = 0
+		}
+	}
+	return starved
+}
+
+// outputOf returns a picture's frame rates. Of a screen, it has only the starved ones.
+func (s *Sender) outputOf(stream window.Stream) []output {
+	if s == nil {
+		return nil
+	}
+	return s.timesOf(stream).output
+}
+
+// timesWhen returns the time of the reports that pass the test.
+func timesWhen(all []output, test func(*output) bool) spans {
+	var times []clock.Span
+	for i := range all {
+		if test(&all[i]) {
+			times = appendSpan(times, all[i].span)
+		}
+	}
+	return unite(times)
 }
 
 func spansOf(losses []Loss) spans {
@@ -68,18 +146,25 @@ func spansOf(losses []Loss) spans {
 	return unite(all)
 }
 
-// encoderSpikes puts a sender's own account of a slow encoder or a dead microphone in the form of what their audience lost.
+// encoderSpikes puts a sender's own account of a starved picture or a dead device in the form of what their audience lost.
 func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 	for i := range series {
-		if i > 0 && series[i].Stream == series[i-1].Stream {
+		stream := series[i].Stream
+		if i > 0 && stream == series[i-1].Stream {
 			continue
 		}
-		for _, span := range s.deadTimes(series[i].Stream) {
-			dead := Loss{Stream: series[i].Stream, Span: span, LostMs: span.Length()}
+		for _, span := range s.deadTimes(stream) {
+			dead := Loss{Stream: stream, Span: span, LostMs: span.Length()}
 			spikes = append(spikes, spike{Loss: dead, relay: series[i].Relay, quiet: true, ended: true, harmPercent: 100})
 		}
-		for _, l := range s.starvedOfCPU(series[i].Stream) {
-			spikes = append(spikes, spike{Loss: l, relay: series[i].Relay, slideshow: true})
+		if !s.knows(stream) {
+			continue
+		}
+		for _, o := range s.outputOf(stream) {
+			if o.starved() {
+				unmade := Loss{Stream: stream, Span: o.span, LostMs: o.span.Length() * (100 - stat.Percent(o.frames, o.usual)) / 100}
+				spikes = append(spikes, spike{Loss: unmade, relay: series[i].Relay, slideshow: true})
+			}
 		}
 	}
 	return spikes
@@ -90,16 +175,40 @@ func (s *Sender) makesSlideshow(stream window.Stream, span clock.Span) bool {
 	return s != nil && s.timesOf(stream).slides.Overlap(span.Widen(switchMs, switchMs)) > 0
 }
 
-func (s *Sender) findSlides(stream window.Stream) spans {
-	var slides []clock.Span
-	find := s.finder(stream)
-	for _, a := range s.accounts {
-		for i := range a.Reports {
-			r := &a.Reports[i]
-			if t := find(r); t != nil && t.Frames.Known() && rate(t.Frames, r.Interval().Length()) <= symptom.SlideshowFPS*1000 {
-				slides = appendSpan(slides, r.Interval())
+// Unmade is how much of the picture that an episode lost had never been made.
+type Unmade struct {
+	// Percent is the share of its usual frames that the sender did not make meanwhile.
+	Percent int64
+	// Explains says that those are most of what was lost of it.
+	Explains bool
+}
+
+// UnmadeBy holds the episode's worst picture against its sender's count of frames. The sender may be nil.
+func (s *Episode) UnmadeBy(from *Sender) Unmade {
+	var worst Loss
+	for _, stream := range s.streams[:min(len(s.streams), mostSentTracks)] {
+		sum := Loss{Stream: stream}
+		for _, l := range s.Losses {
+			if l.Stream == stream && l.Kind != report.Audio {
+				sum.Span, sum.LostMs = sum.Span.Cover(l.Span), sum.LostMs+l.LostMs
+			}
+		}
+		if sum.LostMs > worst.LostMs {
+			worst = sum
+		}
+	}
+	if 2*worst.LostMs < s.WorstMs {
+		return Unmade{}
+	}
+	var usual, unmadeMs int64
+	for _, o := range from.outputOf(worst.Stream) {
+		// Reports straddle the loss, and a long one becomes its own baseline.
+		if o.span.Overlaps(worst.Span.Widen(switchMs+s.ErrMs, s.ErrMs)) {
+			if usual = max(usual, o.usual); usual > 0 {
+				unmadeMs += o.span.Length() * max(0, 100-stat.Percent(o.frames, usual)) / 100
 			}
 		}
 	}
-	return unite(slides)
+	percent := min(100, stat.Percent(unmadeMs, worst.Span.Length()))
+	return Unmade{Percent: percent, Explains: percent >= leastUnmadePercent && 3*unmadeMs >= 2*worst.LostMs}
 }

@@ -127,3 +127,40 @@ func (p *phases) timerRanLate() bool {
 	}
 	return late > 1 && 2*lateMs > allMs
 }
+
+// leastRTT is a session's shortest round trip, or 0.
+func leastRTT(a *account.Account) (least int64) {
+	for i := range a.Reports {
+		if rtt := count(a.Reports[i].RTT); rtt > 0 && (least == 0 || rtt < least) {
+			least = rtt
+		}
+	}
+	return least
+}
+
+// strained reports whether some of a sender's reports show a full uplink: a queue, or lost packets. It needs no healthy time before them.
+func strained(reports []account.Placed, leastRTT int64) bool {
+	way := Link{UsualRTT: leastRTT}
+	var lost, packets int64
+	for i := range reports {
+		way.RTT = max(way.RTT, count(reports[i].RTT))
+		for _, t := range reports[i].Sent {
+			lost, packets = lost+max(0, count(t.Lost)), packets+max(0, count(t.Packets))
+		}
+	}
+	return way.Queued() || way.RTT >= longRTTMs || lost >= leastExplainPackets && stat.Percent(lost, packets) >= PathLossPercent
+}
+
+// strainedDuring is strained for a span, and for as long before it as the bandwidth limited the sender.
+// A sender that has cut its rate to fit has no queue any more.
+func strainedDuring(a *account.Account, span clock.Span) bool {
+	first := max(0, slices.IndexFunc(a.Reports, func(r account.Placed) bool { return r.At.End > span.From }))
+	end := first
+	for end < len(a.Reports) && a.Reports[end].Interval().From < span.To+promptFeedbackMs {
+		end++
+	}
+	for first > 0 && slices.ContainsFunc(a.Reports[first-1].Sent, func(t report.Sent) bool { return t.Limited == report.LimitBandwidth }) {
+		first--
+	}
+	return strained(a.Reports[max(0, first-nearReports):end], leastRTT(a))
+}

@@ -15,11 +15,11 @@ import (
 // Before the sender's account is read, suspect counts all that it might confirm. With hints, those count too.
 func (v *viewing) measure(from *Sender, suspect, hints bool) {
 	var slowed, thinned spans
-	if v.has(func(b *sample) bool { return b.slowed }) {
-		slowed = spansOf(from.starvedOfCPU(v.Stream)).widen(switchMs)
+	if v.has(func(b *sample) bool { return b.slowed || b.Slideshow() }) {
+		slowed = timesWhen(from.outputOf(v.Stream), (*output).starved).widen(switchMs)
 	}
 	if v.has(func(b *sample) bool { return b.halved }) {
-		thinned = from.shortOfFrames(v.Stream).widen(switchMs)
+		thinned = timesWhen(from.outputOf(v.Stream), (*output).thin).widen(switchMs)
 	}
 	off, sparse := from.idle(v.Stream)
 	if from.disowns(v.Stream) && !v.has(func(b *sample) bool { return !b.Dark() }) {
@@ -37,7 +37,7 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 	for i := range v.samples {
 		b := &v.samples[i]
 		free := excuses.Overlap(b.span)
-		b.excused, b.lostMs = 2*free > b.Dur, 0
+		b.excused, b.lostMs, b.standing = 2*free > b.Dur, 0, false
 		// What is sent only now and then pauses without any fault. Only loss, or a long stall, counts there.
 		stray := b.Loss() == symptom.Fine || b.Kind == report.Screen && count(b.Lost) < leastExplainPackets
 		b.sparse = stray && sparse.Overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
@@ -57,6 +57,8 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		case v.lostUnbooked(i), v.slideshowAt(i) && (suspect || !v.onLowLayer(i, from)), hints && b.dipped, b.slowed && (suspect || slowed.Overlap(b.span) > 0),
 			b.halved && (suspect || thinned.Overlap(b.span) > 0):
 			b.lostMs = max(b.lostMs, b.deficit())
+		case b.Slideshow() && !v.slideshowAt(i) && (suspect || slowed.Overlap(b.span) > 0 || v.heldBack(i) && !from.makesSlideshow(v.Stream, b.span)):
+			b.lostMs, b.standing = b.Dur*(100-stat.Percent(b.fps(), ordinaryFPS*1000))/100, true
 		}
 	}
 	if v.countLag(); !suspect {
@@ -156,6 +158,21 @@ func (v *viewing) lostUnbooked(i int) bool {
 func (v *viewing) slideshowAt(i int) bool {
 	b := &v.samples[i]
 	return b.Slideshow() && b.usual.frames >= 3*b.fps()
+}
+
+// heldBack reports whether a slideshow with no better time before it is more than the smallest layer:
+// the viewer's link was full about then, or the packets of a larger layer came.
+func (v *viewing) heldBack(i int) bool {
+	var rtts, packets []int64
+	lossy := 0
+	for _, b := range v.samples[max(0, i-usualReports):min(len(v.samples), i+nearReports+1)] {
+		rtts, packets = append(rtts, count(b.report.RTT)), append(packets, b.pps())
+		if slices.ContainsFunc(b.report.Received, func(t report.Received) bool { return count(t.Lost) > 0 }) {
+			lossy++
+		}
+	}
+	rtt := stat.Median(rtts)
+	return rtt >= longRTTMs && lossy > 0 || 2*rtt >= longRTTMs && lossy >= Several || min(stat.Median(packets), v.samples[i].pps()) >= fullLayerPPS*1000
 }
 
 // onLowLayer reports whether a slideshow is only the smallest layer, as for a small tile:

@@ -58,6 +58,9 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 		if r.Responses.Int() > 0 || !r.Responses.Known() && before.RTT.Known() && r.RTT != before.RTT {
 			answered = 1
 		}
+		if r.Relay != before.Relay || r.Connection > report.Connected {
+			answered = 0 // it was on a new way
+		}
 		switch counted := counts(r); {
 		case counted && interval.Overlaps(span):
 			found.Seen, found.Ms = found.Seen+answered, found.Ms+interval.Length()

@@ -123,6 +123,7 @@ func cleaned(accounts []account.Account) []account.Account {
 			sharpen(a)
 		}
 		dropImpossible(a)
+		dropFalseMutes(a)
 	}
 	return accounts
 }

@@ -117,7 +117,7 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	return slices.Clone(found.off), slices.Clone(found.sparse)
 }
 
-func (s *Sender) findIdle(stream window.Stream) (off, sparse spans) {
+func (s *Sender) findIdle(stream window.Stream, starved spans) (off, sparse spans) {
 	find := s.finder(stream)
 	var senders []*account.Account
 	var offs, sparses, live, dead []clock.Span
@@ -139,7 +139,7 @@ func (s *Sender) findIdle(stream window.Stream) (off, sparse spans) {
 			switch {
 			case t == nil || t.EverMuted():
 				offs = appendSpan(offs, wide)
-			case t.SourceFailed.On():
+			case gaveNothing(t, r), 2*starved.Overlap(interval) > interval.Length():
 			case hasNothing(t, r):
 				offs = append(offs, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
 			case isSparse(t, interval.Length()):
@@ -171,7 +171,7 @@ func (s *Sender) findDead(stream window.Stream) spans {
 	for _, a := range s.accounts {
 		dead = append(dead, deadIn(a, find)...)
 		for i := range a.Reports {
-			if t := find(&a.Reports[i]); t != nil && t.SourceFailed.On() {
+			if t := find(&a.Reports[i]); t != nil && gaveNothing(t, &a.Reports[i]) {
 				dead = append(dead, a.Reports[i].Interval())
 			}
 		}
@@ -281,11 +281,18 @@ func nextDur(a *account.Account, i int) int64 {
 	return a.Reports[i].Interval().Length()
 }
 
-// hasNothing reports whether a track that is on had nothing to send. A camera always has, unless its app is hidden.
+// hasNothing reports whether a screen that is shared had nothing to send. A camera always has.
 func hasNothing(t *report.Sent, r *account.Placed) bool {
-	still := t.Frames.Known() && t.Frames.Int() <= 0 ||
-		!t.Frames.Known() && t.Packets.Known() && rate(t.Packets, r.Interval().Length()) < silentPackets*1000
-	return t.Kind != report.Audio && still && (t.Kind == report.Screen && t.Limited != report.LimitCPU || r.Hidden.On())
+	return t.Kind == report.Screen && madeNoFrame(t, r) && (t.Limited != report.LimitCPU || r.Hidden.On())
+}
+
+// gaveNothing reports whether a device that the user had on was gone. A phone takes the camera from an app in the background, and does not say so.
+func gaveNothing(t *report.Sent, r *account.Placed) bool {
+	return t.SourceFailed.On() || t.Kind == report.Video && r.Hidden.On() && !t.EverMuted() && r.Seq > 0 && madeNoFrame(t, r)
+}
+
+func madeNoFrame(t *report.Sent, r *account.Placed) bool {
+	return t.Frames.Known() && t.Frames.Int() <= 0 || !t.Frames.Known() && t.Packets.Known() && rate(t.Packets, r.Interval().Length()) < silentPackets*1000
 }
 
 // isSparse reports whether the track may be a screen that seldom changes, or a microphone in a pause.

@@ -25,7 +25,9 @@ type SenderStats struct {
 
 	CountsLoss        bool
 	Lost, LossPercent int64 // beyond the usual; the share is of the worst track
-	HasVoice          bool
+	// LostUntil is the end of its last report with more than stray loss.
+	LostUntil int64
+	HasVoice  bool
 
 	// reacts says that it tells its video's bitrate and is of a kind that backs off, and BackedOff that the bitrate fell.
 	reacts, BackedOff                bool
@@ -34,10 +36,19 @@ type SenderStats struct {
 	LimitedByCPU, LimitedByBandwidth bool
 	// Throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
 	Throttled bool
+	// ThrottledAtOnce says that it did so as the episode began, and CutAtOnce that its bitrate fell then, as behind a cap.
+	// Loss alone takes seconds to bring either about.
+	ThrottledAtOnce, CutAtOnce bool
+	// Strained says that its uplink was full, in the episode or since the bandwidth began to limit it.
+	Strained bool
+	// Resent says that it sent clearly more packets for the same picture, as when it is asked for them again.
+	Resent bool
 	// Dipped says, by kind, that it sent far fewer packets than usual, and Stopped that it sent next to none.
 	Dipped, Stopped [report.Screen + 1]bool
 	// SourceFailed says, by kind, that a device which the user had on gave nothing for most of the episode.
 	SourceFailed [report.Screen + 1]bool
+	// Halted says, by kind, that the app had stopped encoding a track that the user had on, for most of the episode.
+	Halted [report.Screen + 1]bool
 	// HeardRelay says that something came from the relay all through the episode, by a client that tells.
 	HeardRelay bool
 	// Answers is of its reports in an outage, and CutOff says that its transport gave up on the relay.
@@ -100,6 +111,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 				slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > pausePackets })
 		})
 	}
+	t.Strained = strainedDuring(a, span)
 	tracks := make([]string, 0, mostSentTracks)
 	for _, r := range p.during {
 		for i := range r.Sent {
@@ -107,7 +119,8 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 				tracks = append(tracks, sent.Track)
 				t.readLoss(sent.Track, &p, span)
 				t.readOutput(sent, &p, span)
-				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || sourceFailed(sent.Track, &p, span)
+				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || mostly(sent.Track, &p, span, sourceFailed)
+				t.Halted[sent.Kind] = t.Halted[sent.Kind] || mostly(sent.Track, &p, span, halted)
 			}
 		}
 	}
@@ -169,17 +182,22 @@ func unbroken(reports []*account.Placed, until int64) bool {
 	return false
 }
 
-// sourceFailed reports whether a track's device was gone for most of the span. A client that does not say
+// sourceFailed reports whether a track's device was gone. A client that does not say
 // shows it by a microphone that sends no packet at all, which it does even in silence, while it is still connected.
-func sourceFailed(track string, p *phases, span clock.Span) bool {
+func sourceFailed(t *report.Sent, r *account.Placed) bool {
+	return gaveNothing(t, r) || t.Kind == report.Audio && sendsNothing(t) && r.Connection <= report.Connected
+}
+
+// halted reports whether all of a track's encodings were switched off, by the platform's control of layers or by an app's own way to mute.
+func halted(t *report.Sent, _ *account.Placed) bool {
+	return t.Limited == report.LimitOther && !t.SourceFailed.On() && (sendsNothing(t) || t.Frames.Known() && count(t.Frames) <= 0)
+}
+
+// mostly reports whether a track was on, and passed the test, for most of the span.
+func mostly(track string, p *phases, span clock.Span, test func(*report.Sent, *account.Placed) bool) bool {
 	var ms int64
 	for _, r := range p.during {
-		sent := sentIn(r, track)
-		if sent == nil || sent.EverMuted() {
-			continue
-		}
-		hushed := sent.Kind == report.Audio && sent.Packets.Known() && count(sent.Packets) <= 0 && r.Connection <= report.Connected
-		if sent.SourceFailed.On() || hushed {
+		if sent := sentIn(r, track); sent != nil && !sent.EverMuted() && test(sent, r) {
 			ms += r.Interval().Intersect(span).Length()
 		}
 	}
@@ -204,6 +222,9 @@ func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
 		// What the relay repaired later was still lost on the uplink.
 		lost += max(0, count(sent.Lost))
 		lostMs += r.Interval().Length()
+		if count(sent.Lost) >= leastExplainPackets {
+			t.LostUntil = max(t.LostUntil, r.At.End)
+		}
 		// A sender that does not count its packets is taken to send as many as speech does.
 		packets += share(min(mostCount, max(0, sent.Packets.Or(r.Interval().Length()/20))), r.Interval(), span)
 	}
@@ -234,7 +255,7 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 		}
 		return stat.Median(before), least, mean / max(1, weight), weight > 0
 	}
-	usual, least, _, known := series(func(s *report.Sent) report.Num { return s.Packets })
+	usual, least, packets, known := series(func(s *report.Sent) report.Num { return s.Packets })
 	if track.Kind == report.Audio {
 		t.HasVoice = t.HasVoice || !track.Muted.On()
 		// Silence sends few packets too, so this counts only beside other signs.
@@ -253,7 +274,16 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 		sent := sentIn(r, track.Track)
 		return sent != nil && sent.Limited != report.LimitBandwidth
 	})
+	usualKbps, _, kbps, _ := series(func(s *report.Sent) report.Num { return s.Kbps })
+	for _, r := range p.during {
+		if sent := sentIn(r, track.Track); sent != nil && !sent.EverMuted() && r.At.End <= span.From+throttleMs {
+			t.ThrottledAtOnce = t.ThrottledAtOnce || t.Throttled && sent.Limited == report.LimitBandwidth
+			t.CutAtOnce = t.CutAtOnce || track.Kind == report.Video && sent.Kbps.Known() && stat.Percent(rate(sent.Kbps, r.Interval().Length()), usualKbps) <= backoffPercent
+		}
+	}
 	if track.Kind == report.Video && known && usual > 0 {
+		kept := stat.Percent(kbps, usualKbps)
+		t.Resent = t.Resent || usualKbps > 0 && kept > shortAudioPercent && stat.Percent(stat.Percent(packets, usual), kept) >= resentPercent
 		// Firefox, which never says what limits it, keeps its bitrate through a blackout.
 		t.reacts, t.BackedOff = t.reacts || track.Limited != 0, t.BackedOff || t.Dipped[track.Kind]
 	}

@@ -47,6 +47,15 @@ const (
 	// lossyDeficitPercent is taken for a freeze while the network is losing packets.
 	deficitPercent      = 30
 	lossyDeficitPercent = 15
+	// ordinaryFPS is the least that a camera is set to make. It stands in where no report shows the usual rate.
+	ordinaryFPS = 15
+	// A screen that makes movingFPS or more shows something that moves. A still one repeats a frame every second at most.
+	movingFPS = 2
+	// leastUnmadePercent fewer frames are more than a camera's rate wavers, and decodedPercent of them are all, but for a report's edges.
+	leastUnmadePercent = 8
+	decodedPercent     = 90
+	// No smallest layer takes fullLayerPPS packets a second.
+	fullLayerPPS = 30
 	// Within nearReports of lost speech, the hiccups of a lossy report count too.
 	nearReports = 3
 	// usualReports is how many healthy reports make a baseline.
@@ -133,6 +142,14 @@ const (
 	leastExplainPackets = 5
 	// queueMs more round trip, and twice the usual, is a queue on that session's own link.
 	queueMs = 150
+	// A round trip of longRTTMs has a queue in it, on all but a satellite's link. One of half that has, if packets are lost too.
+	longRTTMs = 400
+	// throttleMs is how soon a congestion controller owns up to a cap.
+	throttleMs = 1500
+	// resentPercent of the usual packets, for the same bitrate, is more than frames vary in size.
+	resentPercent = 112
+	// A camera that is off sends black frames, of far less than liveKbps.
+	liveKbps = 100
 	// delayMs more round trip, and delayPercent of the usual, is more than a healthy one wavers.
 	delayMs      = 80
 	delayPercent = 150

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -20,6 +21,7 @@ type trackTimes struct {
 	// slides is when a camera made only a few frames a second.
 	slides spans
 	pauses pauses
+	output []output
 }
 
 func (s *Sender) trackIDs() map[string]bool {
@@ -51,13 +53,14 @@ func (s *Sender) timesOf(stream window.Stream) trackTimes {
 	}
 	times, known := s.tracks.times[key]
 	if !known {
-		times.off, times.sparse = s.findIdle(stream)
-		times.dead = s.findDead(stream)
 		if stream.Kind == report.Audio {
 			times.pauses = s.findPauses(stream)
 		} else {
-			times.slides = s.findSlides(stream)
+			times.output = s.findOutput(stream)
+			times.slides = timesWhen(times.output, func(o *output) bool { return o.frames <= symptom.SlideshowFPS*1000 })
 		}
+		times.off, times.sparse = s.findIdle(stream, timesWhen(times.output, (*output).starved))
+		times.dead = s.findDead(stream)
 		s.tracks.times[key] = times
 	}
 	return times

@@ -18,6 +18,8 @@ type Unserved struct {
 	Relay   string
 	// Disconnected says that the connection was down, or never came up.
 	Disconnected bool
+	// Presents says that the session is one that an audience waits for.
+	Presents bool
 	// RelayServed says that others on the same relay got their streams well.
 	RelayServed bool
 }
@@ -89,7 +91,7 @@ func unservedIn(a *account.Account) (runs []Unserved) {
 		case open && runs[last].Disconnected == down:
 			runs[last].Span = runs[last].Span.Cover(r.Interval())
 		default:
-			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down}), true
+			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down, Presents: a.Session.Role == report.Host || a.Session.Role == report.Speaker}), true
 		}
 	}
 	return runs

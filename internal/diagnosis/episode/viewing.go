@@ -35,6 +35,8 @@ type sample struct {
 	slowed bool
 	// halved says that it showed about half of them or fewer, in a browser that books no freeze.
 	halved bool
+	// standing says that it is lost as a slideshow which no better time before it shows to be one.
+	standing bool
 	// delayed says that frames fell as jitter rose, in a browser that books no freeze.
 	delayed bool
 	// fell says that far fewer packets came than just before, and dipped that the sender's other track fell too.
@@ -212,7 +214,25 @@ func (v *viewing) learnUsual() bool {
 			v.samples[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
 		}
 	}
+	v.followLayer()
 	return true
+}
+
+// followLayer holds a picture that falls on a smaller layer against that layer, if the layer's packets go on coming.
+func (v *viewing) followLayer() {
+	var layer []*sample
+	for i := range v.samples {
+		switch b := &v.samples[i]; {
+		case !b.unusual() || !b.thinned():
+			layer = layer[:0]
+		case b.sign == symptom.Fine && !b.Slideshow():
+			layer = append(slices.Delete(layer, 0, len(layer)/usualReports), b)
+		case len(layer) >= Several:
+			if on := usualOf(layer); stat.Percent(b.pps(), on.packets) > shortAudioPercent && 3*b.fps() <= on.frames {
+				b.usual = on
+			}
+		}
+	}
 }
 
 func usualOf(healthy []*sample) usual {
@@ -277,6 +297,14 @@ func (b *sample) deficit() int64 {
 	return b.Dur * max(0, 100-stat.Percent(rate(got, b.Dur), usual)) / 100
 }
 
+// framesDue is the frames that arrived or, if the browser does not say, that usually do.
+func (b *sample) framesDue() int64 {
+	if b.Arrived.Known() {
+		return max(0, count(b.Arrived))
+	}
+	return min(mostCount, b.usual.frames) * b.Dur / 1_000_000
+}
+
 // full reports whether the usual frames were shown.
 func (b *sample) full() bool {
 	return b.Frames().Known() && b.usual.frames > 0 && stat.Percent(b.deficit(), b.Dur) < lossyDeficitPercent
@@ -313,5 +341,5 @@ func (b *sample) short() bool {
 		limit = shortAudioPercent
 	}
 	// A decoder falls silent only when it has nothing to decode.
-	return b.Dark() || b.sign == symptom.Hurt && count(b.Silent) > 0 || b.Packets.Known() && b.usual.packets > 0 && stat.Percent(rate(b.Packets, b.Dur), b.usual.packets) <= limit
+	return b.Dark() || b.standing && b.pps() < fullLayerPPS*1000 || b.sign == symptom.Hurt && count(b.Silent) > 0 || b.Packets.Known() && b.usual.packets > 0 && stat.Percent(rate(b.Packets, b.Dur), b.usual.packets) <= limit
 }

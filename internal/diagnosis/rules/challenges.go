@@ -3,7 +3,7 @@ package rules
 import "slices"
 
 // challengeTable has the last word. It takes back a blame that has a rival which the evidence does not rule out.
-var challengeTable = slices.Concat(awaitedReports, rivalCauses)
+var challengeTable = slices.Concat(awaitedReports, rivalCauses, twins)
 
 // awaitedReports is for a blame that reports which have not come could overturn.
 var awaitedReports = table{
@@ -91,3 +91,31 @@ var rivalCauses = table{
 		{"relay-or-downlink", all{restsOnOtherRooms, not(blamedRelayFitsClosely), not(severalHit)}, suspect(blamed, viewersDownlink), ruleContested},
 	}},
 }
+
+// twins is for a blame whose marks another cause leaves too, in a room that has nothing to tell them apart.
+var twins = table{
+	{all{blamesUplink}, []row{
+		{"loss-in-relays-failure", all{senderLostPackets, lossFitsRelaysFailure}, suspect(sendersRelay, sendersUplink), ruleContested},
+	}},
+	{all{blamesDownlink}, []row{
+		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), anyOf(viewerChecked, not(hasPeers)), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
+		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"link-or-downlink", all{mayBeLinkBetweenRelays}, suspect(viewersRelay, blamed), ruleLinkOrDownlink},
+	}},
+	{all{anyOf(blamesDownlink, allOf(blamesRelay, not(restsOnOtherRooms)))}, []row{
+		{"senders-link-troubled", all{sendersLinkMayAccount, anyOf(blamesDownlink, blamesOneStream, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"one-moved", all{restsOnOneMove}, suspect(mover, blamed), ruleOneMoved},
+		{"call-held-up", all{restsOnOneCall, heldNotLost}, suspect(sendersUplink, blamed, viewersDownlink), ruleHeldUp},
+		{"senders-share-a-queue", all{restsOnSendersLost, onlySendersQueued}, suspect(sendersUplink, blamed), ruleSeveralSenders},
+		{"viewers-share-a-queue", all{fewQueuedAlone, blamedRelayServedOtherRooms}, suspect(viewersDownlink, blamed), ruleOneLine},
+		{"sender-resent", all{everybodyHit, senderClean, senderResent, not(outage), not(lostOtherSenders), not(blamedRelayTroubled)}, suspect(sendersUplink, blamed), ruleDenied},
+	}},
+}
+
+// unprovenUplink is for a sender's link that is blamed while nothing shows that its relay worked. It is read once a fault's findings
+// are joined, since a sign in any of them will do, and until then the fault is dated and weighed as the sender's.
+var unprovenUplink = table{{nil, []row{
+	{"uplink-or-its-relay", nil, suspect(sendersUplink, sendersRelay), ruleTwinUplink},
+}}}

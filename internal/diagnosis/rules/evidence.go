@@ -109,6 +109,10 @@ func (f *finding) notRelay() string {
 		return "Some viewers on the sender's relay were spared, so it was working."
 	case f.sign == otherRooms:
 		return "The other rooms on the sender's relay were fine at that time."
+	case f.sign == someOtherRooms:
+		return "The sender's relay went on serving other rooms at that time."
+	case f.sign == nothingAdded:
+		return "The viewers on the sender's relay lost no more than the sender did, so it added no loss."
 	case f.sign == heardBySender:
 		return "The sender went on hearing from their relay."
 	case f.sign == answeredPeers:

@@ -21,10 +21,7 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 	r, c := f.rule, q.counselFor(f)
 	v.Figures = f.figures()
 	if f.relayUnproven() {
-		// A relay that passed on some of the packets, and told the sender of the rest, was at least running.
-		if c.open = "one of our servers"; f.facts.Outage {
-			r.sentence = strings.TrimSuffix(r.sentence, ".") + ", though nothing rules out relay {home}."
-		}
+		c.open = "one of our servers"
 	}
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
 	if missing := episode.MissingFrom(q.Accounts, q.Span, q.Reads); len(missing) > 0 && r != ruleWorseUnreported {
@@ -96,7 +93,7 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 		sender, title = s.Name, s.Name
 	}
 	whose := sender + "'s"
-	if n := len(f.senders()); n > 1 {
+	if n := len(f.sendersLost()); n > 1 {
 		whose = strconv.Itoa(n) + " senders'"
 	}
 	together := " together"

@@ -23,6 +23,8 @@ type facts struct {
 	// sender is the sender's own account, and self the viewer's of what they sent.
 	sender, self episode.SenderStats
 	stats        map[string]episode.SenderStats
+	// unmade is how much of the lost picture the sender never made.
+	unmade episode.Unmade
 	// settled and served remember, by relay, two facts that go through every sender.
 	settled map[string]bool
 	served  map[string]int
@@ -83,7 +85,10 @@ func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, outcomes *out
 		f.viewer = e.Viewer.Session.Participant
 		f.self = f.statsOf(f.viewer)
 	}
-	f.sender = f.statsOf(e.From)
+	f.sender, f.unmade = f.statsOf(e.From), e.UnmadeBy(q.Senders[e.From])
+	if sendersLossIsStray(f) {
+		f.sender.LossPercent = 0
+	}
 	return f
 }
 
@@ -135,6 +140,11 @@ func (f *facts) anyOther(test func(from string) bool) bool {
 }
 
 func outage(f *facts) bool { return f.Outage }
+
+// nothingCame: an outage, also of a sender who has no speech by which an audience's counts could show one.
+func nothingCame(f *facts) bool {
+	return f.Outage || f.Dark[report.Video] && !f.Speech && !f.SiblingIntact
+}
 
 // oneTrackStopped: nothing came of one of the sender's tracks, and all of another.
 func oneTrackStopped(f *facts) bool {

@@ -221,3 +221,66 @@ func viewersOwnWayFailed(f *facts) bool {
 func lostOtherRelaysSenders(f *facts) bool {
 	return f.anyOther(func(from string) bool { return f.concurrent(from) != nil && f.statsOf(from).Relay != f.sender.Relay })
 }
+
+// lostOwnRelaysSender: the viewer also lost a sender on their own relay, whom others got.
+func lostOwnRelaysSender(f *facts) bool {
+	return f.Viewer != nil && f.anyOther(func(from string) bool {
+		return f.concurrent(from) != nil && f.statsOf(from).Relay == f.Link.Relay && f.count(from, anywhere).cleared()
+	})
+}
+
+func blamesDownlink(f *facts) bool { return f.found.Cause == verdict.Downlink && f.Viewer != nil }
+
+// restsOnOneMove: all that accuses the relay is that one person came back through another.
+func restsOnOneMove(f *facts) bool {
+	if f.found.branch == branchViewerMoved {
+		return !f.sender.Moved || f.sender.Relay != f.Link.Relay
+	}
+	return f.found.branch == branchAbandoned && !severalMoved(f) && f.count(f.From, on(f.sender.Relay)).hit == 0
+}
+
+// mover is the link of that person.
+func mover(f *facts) verdict.Blame {
+	if f.found.branch == branchViewerMoved {
+		return viewersDownlink(f)
+	}
+	return sendersUplink(f)
+}
+
+// heldNotLost: packets came late, and none was missing. No count says where they waited.
+func heldNotLost(f *facts) bool {
+	return f.CountsLoss && !f.Lossy && !f.SomeLoss && !f.Dark[report.Audio] && !f.Dark[report.Video]
+}
+
+// fewQueuedAlone: those who were hit are as few as share a line, and waited in a queue that the sender, on the same relay, did not.
+func fewQueuedAlone(f *facts) bool {
+	return viewerQueued(f) && senderOnSameRelay(f) && senderUndelayed(f) && f.onRelay().hit < crowd
+}
+
+// onlySendersQueued: the sender waited in a queue, and most others on its relay did not.
+func onlySendersQueued(f *facts) bool { return f.sender.Queued() && f.peerDelays().cleared() }
+
+// mayBeLinkBetweenRelays: nothing from the sender's relay is seen to have reached the viewer's, and some other room on that one was hit too.
+// Few rooms cross any one link, so that the rest were fine says little.
+func mayBeLinkBetweenRelays(f *facts) bool {
+	if !senderOnOtherRelay(f) || hasPeers(f) || neighbourGotThrough(f) || viewersOwnWayFailed(f) || lostOtherRelaysSenders(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	return rooms != nil && max(hitShare(rooms), alikeShare(rooms)) >= crossingPercent
+}
+
+// lossFitsRelaysFailure: a brief failure of the sender's relay, which other rooms date, accounts for all that the sender lost.
+func lossFitsRelaysFailure(f *facts) bool {
+	if !sendersRelayFailedMeanwhile(f) || f.sender.Queued() {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	return f.relayAccountsForLoss(rooms) && f.sender.LostUntil <= rooms.Failure.To+lingersMs
+}
+
+// sendersLinkMayAccount: the sender's own reports show trouble on its uplink then, and the viewer's show none on their own link.
+func sendersLinkMayAccount(f *facts) bool {
+	troubled := onlyPictureFroze(f) && senderCutBack(f) || senderLostHeavily(f) && f.sender.Queued()
+	return troubled && !viewersOwnWayFailed(f) && !lostOtherSenders(f)
+}

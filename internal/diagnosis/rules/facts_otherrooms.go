@@ -93,8 +93,8 @@ func (f *facts) failedInPart(relay string) bool {
 		// A worker serves whole rooms, and no link is on this way. Those few rooms lost some other relay's senders.
 		return false
 	}
-	if alikeShare(rooms) < troubledPercent && f.onRelay().hit < 2 && (viewerLostOwnPackets(f) || viewerQueued(f) && !f.Outage) {
-		// A link between relays neither delays a person's checks nor loses what they send.
+	if alikeShare(rooms) < troubledPercent && f.onRelay().hit < 2 && (viewerLostOwnPackets(f) || viewerQueued(f) && !f.Outage || lostOwnRelaysSender(f)) {
+		// A link between relays neither delays a person's checks, nor loses what they send or what a neighbour does.
 		return false
 	}
 	served := f.servedOn(relay)
@@ -119,6 +119,12 @@ func (f *facts) otherRoomsClear(relay string) bool {
 	}
 	// A blip within a long episode leaves the relay undecided, though none of its rooms was hit for most of that time.
 	return rooms.Standing == relayvote.Healthy || rooms.Standing == relayvote.Undecided && rooms.RoomsHit == 0 && rooms.Rooms >= episode.Several
+}
+
+// someRoomsFine reports whether a relay went on serving half of its other rooms or more, and too few suffered for the same seconds to show a fault of a part of it.
+func (f *facts) someRoomsFine(relay string) bool {
+	rooms := f.otherRoomsOn(relay)
+	return rooms != nil && rooms.Rooms > 0 && 2*rooms.RoomsHit <= rooms.Rooms && rooms.FailedMs == 0 && rooms.Alike < episode.Several && 2*rooms.Alike < rooms.Rooms
 }
 
 // otherRoomsConvictSendersRelay: they were hit on it at the same time, and the stream suffered on it or before it.

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 )
 
@@ -26,8 +27,11 @@ func (f *facts) lossWasRelays() bool {
 	if rooms == nil || !sendersRelayFailedMeanwhile(f) || f.convicts(f.sender.Relay) || f.sender.Queued() {
 		return false
 	}
-	lost := f.sender.LossPercent
-	return 3*lost <= 2*f.HarmPercent && lost <= stat.Percent(rooms.FailedMs+sameStartMs, f.CoreSpan().Length())
+	return 3*f.sender.LossPercent <= 2*f.HarmPercent && f.relayAccountsForLoss(rooms)
+}
+
+func (f *facts) relayAccountsForLoss(rooms *relayvote.Finding) bool {
+	return f.sender.LossPercent <= stat.Percent(rooms.FailedMs+sameStartMs, f.CoreSpan().Length())
 }
 
 // senderLostLittle: the sender's loss, if any, is under half of the viewer's.

@@ -15,6 +15,13 @@ func senderReported(f *facts) bool { return f.sender.Reported }
 // senderLostPackets: the relay told the sender of enough loss to explain what the viewers lost.
 func senderLostPackets(f *facts) bool { return !f.relaysLoss && f.sender.LossExplains(f.HarmPercent) }
 
+// sendersLossIsStray: the sender lost a small part of what the viewer did, and nothing else shows trouble on its uplink.
+// Speech is not resent, so a loss there would show in full.
+func sendersLossIsStray(f *facts) bool {
+	s := &f.sender
+	return s.Complete && s.HasVoice && !f.Outage && s.LossPercent < strayLossPercent && strayShare*s.LossPercent < f.LossPercent && !s.Queued() && !s.BackedOff && !s.Throttled
+}
+
 func senderLostHeavily(f *facts) bool {
 	return !f.relaysLoss && f.sender.LossPercent >= episode.SeverePercent
 }
@@ -119,14 +126,43 @@ func backedOffWithoutCount(f *facts) bool {
 	return !f.sender.CountsLoss && f.sender.BackedOff && (!f.Outage || sendersRelayWorked(f))
 }
 
+// pictureNeverLeft: the frames that the sender did not make are most of what was lost, and its account covers any other harm.
+func pictureNeverLeft(f *facts) bool {
+	s := &f.sender
+	slight := f.HarmPercent < episode.UnmistakablePercent && !f.Dark[report.Audio]
+	return f.unmade.Explains && (slight || senderLostPackets(f) || s.Queued() || s.Strained && s.LimitedByBandwidth)
+}
+
+// senderStarved: it made fewer frames than backing off leaves it. So all who watched lost the picture, whatever their browsers book.
+func senderStarved(f *facts) bool { return pictureNeverLeft(f) && f.unmade.Percent >= starvedPercent }
+
+func senderStrained(f *facts) bool { return f.sender.Strained }
+
+// capShows: the sender's own reports have the marks of a cap, and not only lost packets.
+func capShows(f *facts) bool {
+	s, partial := &f.sender, !f.Outage || f.LossFirst
+	return s.Queued() && (partial || s.Throttled) || s.ThrottledAtOnce || partial && s.CutAtOnce || senderStarved(f) && s.Strained && !s.CutOff
+}
+
+// senderCutBack: the bandwidth began to limit the sender just then, and it sent far less. A layer that it drops stops for those who take it.
+func senderCutBack(f *facts) bool {
+	s := &f.sender
+	return s.BackedOff && (s.Throttled || s.Strained && (s.LimitedByBandwidth || s.Queued()))
+}
+
+func senderResent(f *facts) bool { return f.sender.Resent }
+
 // Facts about the sender's device.
 
 // sourceFailed: a microphone or camera that the user had on gave nothing, and the viewers lost that track and no other.
-func sourceFailed(f *facts) bool {
-	s := &f.sender
-	lostWith := func(l episode.Loss) bool { return s.SourceFailed[l.Kind] }
-	darkWithout := func(kind report.Kind) bool { return f.Dark[kind] && !s.SourceFailed[kind] }
-	return slices.ContainsFunc(f.Losses, lostWith) && !senderLostPackets(f) && !darkWithout(report.Video)
+func sourceFailed(f *facts) bool { return f.lostOnly(&f.sender.SourceFailed) }
+
+// encodingHalted: the same of a track that the sender's app had stopped encoding.
+func encodingHalted(f *facts) bool { return f.lostOnly(&f.sender.Halted) }
+
+func (f *facts) lostOnly(unsent *[report.Screen + 1]bool) bool {
+	lostWith := func(l episode.Loss) bool { return unsent[l.Kind] }
+	return slices.ContainsFunc(f.Losses, lostWith) && !senderLostPackets(f) && (unsent[report.Video] || !f.Dark[report.Video])
 }
 
 func senderShortOfCPU(f *facts) bool { return f.sender.LimitedByCPU || f.sender.TimerLate }
@@ -134,10 +170,16 @@ func senderShortOfCPU(f *facts) bool { return f.sender.LimitedByCPU || f.sender.
 // framesNeverMade: the sender's frame rate fell for no reason on the network, whatever the witnesses' browsers made of that.
 func framesNeverMade(f *facts) bool {
 	s := &f.sender
+	if s.LimitedByCPU && senderStarved(f) && s.LossPercent < strayLossPercent && !s.Queued() {
+		return true
+	}
 	if s.LossExplains(0) {
 		return false
 	}
-	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth
+	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth && (s.LimitedByCPU || s.TimerLate || !s.Strained)
+	if noNetworkReason && pictureNeverLeft(f) && !f.Speech && !f.Lossy && !f.Jittery {
+		return true
+	}
 	// Browsers with no freeze counter seem spared, so it need not be most. The viewer's own slight loss is then beside the point.
 	if s.FramesFell && noNetworkReason && crowdFrozeWithAllPackets(f) && (s.LimitedByCPU || !f.Speech || f.Lossy) {
 		return true
@@ -159,7 +201,15 @@ func encoderSaysCPU(f *facts) bool {
 	return s.LimitedByCPU && (s.FramesCollapsed && !f.Lossy || s.FramesFell && !lostInTransit(f))
 }
 
-func encoderSaysBandwidth(f *facts) bool { return f.sender.LimitedByBandwidth && f.sender.FramesFell }
+func encoderSaysBandwidth(f *facts) bool {
+	return f.sender.LimitedByBandwidth && (f.sender.FramesFell || senderStarved(f))
+}
+
+// manyFrozeWithAllPackets: more viewers than have trouble of their own lost the picture together, with no packet missing.
+func manyFrozeWithAllPackets(f *facts) bool {
+	audience := f.audience()
+	return audience.hit > 1 && audience.atLeast(episode.SpikePercent) && !f.witnessesStarved()
+}
 
 func senderMadeFewerFrames(f *facts) bool {
 	s := &f.sender

@@ -54,6 +54,8 @@ const (
 	heardBySender
 	answeredPeers
 	peersNotDelayed
+	someOtherRooms
+	nothingAdded
 )
 
 func (f *facts) signOfWork() sign {
@@ -68,26 +70,48 @@ func (f *facts) signOfWork() sign {
 		return sparedViewers
 	case f.otherRoomsClear(f.sender.Relay):
 		return otherRooms
-	case f.Outage && f.sender.HeardRelay:
+	case nothingCame(f) && f.sender.HeardRelay:
 		return heardBySender
-	case f.Outage && peersAnswered(f):
+	case nothingCame(f) && peersAnswered(f):
 		return answeredPeers
 	case (!f.Outage || f.LossFirst) && f.sender.Queued() && f.peerDelays().cleared():
 		return peersNotDelayed
 	case !f.Outage && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
 		return answeredPeers
+	case senderReported(f) && senderLostPackets(f) && !capShows(f) && f.someRoomsFine(f.sender.Relay):
+		return someOtherRooms
+	case wayOutLostNothing(f):
+		return nothingAdded
 	}
 	return noSign
+}
+
+// wayOutLostNothing: all the viewers are on the sender's relay, and lost no more than the sender did. A relay that drops packets drops them both ways.
+// One that feeds other relays is not cleared so, as it can lose a stream once, on its way in to them all.
+func wayOutLostNothing(f *facts) bool {
+	partial := !f.Outage || f.LossFirst
+	return partial && senderOnSameRelay(f) && !f.elsewhere().any() && senderLostPackets(f) && 4*f.sender.LossPercent >= 3*f.HarmPercent
+}
+
+// othersMoved counts the viewers who left the sender's relay for another.
+func (f *facts) othersMoved() int {
+	moved := f.turnout(f.sender.Relay).Moved
+	if f.Link.Relay == f.sender.Relay && f.Link.Moved {
+		moved++
+	}
+	return moved
+}
+
+// severalMoved: more than one person left it. One who changes networks comes back through another relay too.
+func severalMoved(f *facts) bool {
+	return f.othersMoved() > 1 || f.othersMoved() > 0 && (f.sender.Moved || f.sender.RejoinedElsewhere) ||
+		slices.ContainsFunc(f.neighbours(), func(from string) bool { return f.statsOf(from).Moved })
 }
 
 // sendersRelayAbandoned: its sessions fled from it.
 func sendersRelayAbandoned(f *facts) bool {
 	home := f.sender.Relay
-	turnout := f.turnout(home)
-	moved := turnout.Moved
-	if f.Link.Relay == home && f.Link.Moved {
-		moved++
-	}
+	turnout, moved := f.turnout(home), f.othersMoved()
 	switch {
 	case home == "":
 		return false

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -49,8 +50,8 @@ func linkLooksClean(f *facts) bool {
 
 // stoodStillForLong: no packet came, or no whole frame, for most of a long episode.
 func stoodStillForLong(f *facts) bool {
-	nothingCame := f.Dark[report.Audio] || f.Dark[report.Video] || f.FramesMissing && !f.Lossy
-	return nothingCame && lostForLong(f) && 2*f.WorstMs >= f.Span.Length()
+	stopped := f.Dark[report.Audio] || f.Dark[report.Video] || f.FramesMissing && !f.Lossy
+	return stopped && lostForLong(f) && 2*f.WorstMs >= f.Span.Length()
 }
 
 // frozeWithoutLoss: the viewer froze with nothing wrong on their own way. The relay's repairs hide a sender's loss
@@ -74,8 +75,18 @@ func playedTooSlowly(f *facts) bool {
 	}
 	slightLoss := f.Lagging && !f.Speech && f.LossPercent < 2*episode.PathLossPercent
 	networkFailed := f.Lossy && !slightLoss || f.Outage || f.Speech && f.Short[report.Audio] || viewerQueued(f)
-	return !networkFailed && (f.Lagging || allPacketsCame(f) && senderUntroubled(f) && !othersFrozeToo(f))
+	return !networkFailed && (f.Lagging || f.Dropped && allPacketsCame(f) && senderUntroubled(f) && !f.unmade.Explains && !othersFrozeToo(f))
 }
+
+// streamUndecodable: its packets came and were not played, by a device that played other pictures or by other devices from the same moment.
+func streamUndecodable(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	alike := votes{fates[window.Together], fates[window.Clean]}.atLeast(2*privatePercent) && !f.witnessesStarved()
+	return !f.Link.TimerLate && !lostOtherSenders(f) && (f.Undecoded || gotOtherSenders(f)) && (alike || f.Undecoded && gotOtherSenders(f))
+}
+
+// viewerChecked: the viewer's client counts the relay's responses.
+func viewerChecked(f *facts) bool { return f.Link.CountsChecks }
 
 // deviceFellBehind: frames arrived and were not decoded, or the app itself ran late.
 func deviceFellBehind(f *facts) bool { return f.Lagging || f.Link.TimerLate }

@@ -21,6 +21,8 @@ type finding struct {
 	span     clock.Span
 	// sign is, if an uplink is blamed, what shows that its relay worked.
 	sign sign
+	// capped says that the sender's own reports show a cap, which is blamed on the uplink with no such sign.
+	capped bool
 	// turnouts counts those compared, once the witnesses have been called.
 	turnouts []window.Turnout
 }
@@ -48,6 +50,12 @@ func (f *finding) senders() []string {
 	}
 	slices.Sort(senders)
 	return slices.Compact(senders)
+}
+
+// sendersLost is those whom the same people lost. A person's own stream, which their audience lost meanwhile, is not among what they lost.
+func (f *finding) sendersLost() []string {
+	alike := finding{episodes: slices.DeleteFunc(slices.Clone(f.episodes), func(s *episode.Episode) bool { return (s.Viewer == nil) != (f.facts.Viewer == nil) })}
+	return alike.senders()
 }
 
 // compare puts the groups to the room, but for the probes that earlier ones asked.
@@ -84,6 +92,14 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 		return !q.concerns(f) || vague && f.span.From >= q.Span.To
 	})
 	findings = combine(findings)
+	for _, f := range findings {
+		if f.relayUnproven() && !f.capped {
+			f.result = unprovenUplink.decide(f.facts)
+		}
+	}
+	if q.Person == "" {
+		findings = slices.DeleteFunc(findings, func(f *finding) bool { return f.Side == verdict.Inconclusive })
+	}
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
 		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
@@ -94,7 +110,7 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 // decide applies the tables, and notes what shows that a blamed sender's relay worked.
 func (f *finding) decide() {
 	if f.result, f.sign = f.facts.decide(), noSign; f.Cause == verdict.Uplink {
-		f.sign = f.facts.signOfWork()
+		f.sign, f.capped = f.facts.signOfWork(), capShows(f.facts)
 	}
 }
 
@@ -123,9 +139,9 @@ func (q *evaluation) concerns(f *finding) bool {
 		return !t.Hint || f.bearsOut()
 	}
 	audience := t.count(t.From, anywhere)
-	witnessed := audience.hit > 0 || audience.any() && f.Blame == sendersDevice(t)
-	// Freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
-	if traceless := f.Side == verdict.Relay && !lostInTransit(t) || f.rule == ruleNoTrace; traceless || !witnessed {
+	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
+	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
+	if traceless := f.Side == verdict.Relay && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t); traceless || !witnessed {
 		return false
 	}
 	if q.Person == "" {
@@ -135,7 +151,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		return f.suspects[0].Side == verdict.Sender || (f.rule == ruleContested || f.rule == ruleBetweenRelays) && slices.Contains(f.suspects, sendersRelay(t))
+		return f.suspected(verdict.Sender) || (f.rule == ruleContested || f.rule == ruleBetweenRelays) && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
 }
@@ -171,6 +187,9 @@ func combine(findings []*finding) (faults []*finding) {
 		}
 		fault := faults[i]
 		fault.episodes = append(fault.episodes, f.episodes...)
+		if fault.relayUnproven() && f.Cause == verdict.Uplink {
+			fault.sign, fault.capped = f.sign, fault.capped || f.capped
+		}
 		// A viewer's own reports date an episode more exactly than an audience's seconds.
 		if (f.facts.Viewer == nil) == (fault.facts.Viewer == nil) {
 			fault.span = fault.span.Cover(f.span)

@@ -10,6 +10,10 @@ import (
 
 // explainNothing gives the verdict on a person with no episode to be seen.
 func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.WitnessSum, error) {
+	unserved, err := q.FindUnserved()
+	if err != nil {
+		return verdict.WitnessSum{}, err
+	}
 	called := roll{verdict: v}
 	var reportedMs int64
 	for i := range q.Accounts {
@@ -18,7 +22,7 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 			reportedMs += a.Reports[j].Interval().Intersect(q.Span).Length()
 		}
 		if reportedMs > before {
-			called.add(&a.Session, false)
+			called.add(&a.Session, unserved != nil && unserved.Session == &a.Session)
 		}
 	}
 	v.Compared = v.WitnessCount
@@ -27,19 +31,15 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		return verdict.WitnessSum{}, err
 	}
 	missingMs := missing.Own.Overlap(q.Span)
-	unserved, err := q.FindUnserved()
-	if err != nil {
-		return verdict.WitnessSum{}, err
-	}
 	r, c := ruleNothing, counselNone
 	v.Side = verdict.None
 	var words []string
 	switch {
-	case q.Garbled:
-		r, c = ruleGarbled, counselInconclusive
 	case unserved != nil:
 		r, c = q.blameUnserved(v, unserved)
 		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay}
+	case q.Garbled:
+		r, c = ruleGarbled, counselInconclusive
 	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
 		r, c = ruleStopped, counselInconclusive
 	case missingMs > 0:
@@ -90,7 +90,17 @@ func (q *evaluation) inBackground() clock.Span {
 func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved) (rule, counsel) {
 	v.Start, v.End, v.Affected = u.Span.From, u.Span.To, 1
 	network := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}
+	if u.Presents {
+		network = verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: q.Person}
+	}
 	switch {
+	case u.Disconnected && u.RelayServed && u.Presents:
+		v.Blame = network
+		v.RuledOut = []verdict.RuledOut{
+			{Side: verdict.Relay, Reason: "The same relay kept serving the others."},
+			{Side: verdict.Viewer, Reason: "Nothing left the sender."},
+		}
+		return ruleSenderNeverConnected, counselFirewall
 	case u.Disconnected && u.RelayServed:
 		v.Blame = network
 		v.RuledOut = []verdict.RuledOut{

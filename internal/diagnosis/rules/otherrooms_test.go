@@ -147,7 +147,8 @@ func TestAnIngestRelaysFailureIsNotBlamedOnOthers(t *testing.T) {
 		{"whole-relay in loss=45", 3, "inconclusive"},
 		{"relay b loss=45", 10, "relay b"},
 		{"whole-relay in loss=45\n15..91 missing host", 10, "inconclusive"},
-		{"uplink host loss=45", 0, "sender uplink host"},
+		{"uplink host loss=45", 0, "inconclusive"},
+		{"uplink host loss=25 queue=400", 0, "sender uplink host"},
 		{"whole-relay b loss=25 queue=400", 10, "relay b"},
 	} {
 		room := newRoom(t, parseScene(t, "host relay=in sends=mic,cam\nv1..3 relay=b\n20..30 "+c.fault).play(), nil)

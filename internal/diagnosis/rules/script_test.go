@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/google/go-cmp/cmp"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
@@ -23,10 +24,14 @@ func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		t.Parallel()
 		var cast, accounts = "", []account.Account(nil)
+		var others func() relayvote.Others
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			t.Helper()
 			if d.Cmd == "room" {
-				cast = d.Input
+				cast, others = d.Input, alone
+				if d.HasArg("neighbour") {
+					others = func() relayvote.Others { return &otherRooms{rooms: 1} }
+				}
 				return ""
 			}
 			accounts = parseScene(t, cast+"\n"+d.Input).play()
@@ -41,23 +46,30 @@ func TestScripts(t *testing.T) {
 			}
 			var out strings.Builder
 			if d.Cmd == "shared" {
-				for _, s := range must(rules.SharedEpisodes(newRoom(t, accounts, nil), span))(t) {
+				for _, s := range must(rules.SharedEpisodesAmong(others(), newRoom(t, accounts, nil), span))(t) {
 					fmt.Fprintf(&out, "%s, %s\n  %s\n", blame(s.Blame), during(s.Start, s.End), s.Sentence)
 				}
 			}
 			for _, person := range people {
-				describe(&out, person, judgeEveryWay(t, accounts, person, span), d.Cmd == "explain")
+				describe(&out, person, judgeEveryWayAmong(t, others, accounts, person, span), d.Cmd == "explain")
 			}
 			return out.String()
 		})
 	})
 }
 
+func alone() relayvote.Others { return nil }
+
 func judgeEveryWay(tb testing.TB, accounts []account.Account, person string, span clock.Span) *verdict.Verdict {
+	tb.Helper()
+	return judgeEveryWayAmong(tb, alone, accounts, person, span)
+}
+
+func judgeEveryWayAmong(tb testing.TB, others func() relayvote.Others, accounts []account.Account, person string, span clock.Span) *verdict.Verdict {
 	tb.Helper()
 	judge := func(accounts []account.Account, dice *rand.Rand, opt rules.Options) *verdict.Verdict {
 		room := newRoom(tb, accounts, dice)
-		room.limits = rules.Reads(span)
+		room.limits, opt.Others = rules.Reads(span), others()
 		return must(rules.Judge(room, person, span, opt))(tb)
 	}
 	v := judge(accounts, nil, rules.Options{})

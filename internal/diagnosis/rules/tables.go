@@ -5,6 +5,8 @@ import "slices"
 // The rows that a challenge tells apart, though they lead to one rule.
 const (
 	branchSendersLost = "senders-relay-failed-senders"
+	branchAbandoned   = "senders-relay-abandoned"
+	branchViewerMoved = "viewer-moved"
 	branchKeptIt      = "senders-relay-kept-it"
 	branchGotIt       = "senders-relay-got-it"
 )
@@ -13,6 +15,7 @@ const (
 // and stops at the first part that the evidence convicts.
 var viewerTable = slices.Concat(
 	table{{nil, []row{
+		{"undecodable", all{playedTooSlowly, not(crowdHit), streamUndecodable}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
 		{"decoder", all{playedTooSlowly, not(crowdHit), anyOf(deviceFellBehind, not(otherRoomsConvictViewersRelay))}, blame(viewersDevice), ruleDecoder},
 	}}},
 	senderDevice, upstream,
@@ -46,15 +49,16 @@ var viewerTable = slices.Concat(
 		{nil, []row{
 			{"bystanders-hit", all{bystandersHit}, blame(viewersRelay), ruleRelay},
 			{"bystanders-spared", all{hasBystanders}, blame(viewersDownlink), ruleRelayServedOthers},
-			{"queue", all{viewerQueued, anyOf(otherRoomsClearViewersRelay, not(mayShareQueue))}, blame(viewersDownlink), ruleQueue},
+			{"queue", all{viewerQueued, anyOf(otherRoomsClearViewersRelay, allOf(senderOnSameRelay, not(mayShareQueue)))}, blame(viewersDownlink), ruleQueue},
 			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets, not(senderUnanswered)}, blame(viewersDownlink), ruleBothWays},
 			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
-			{"viewer-moved", all{viewerMoved, outage}, blame(viewersRelay), ruleRelayDied},
+			{branchViewerMoved, all{viewerMoved, outage, not(otherRoomsClearViewersRelay)}, blame(viewersRelay), ruleRelayDied},
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
 			// Few rooms cross a link between relays, and the rows for it need the sender's word on the whole episode.
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay, not(allOf(unfinished, senderOnOtherRelay))}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
 			{"sender-kept-pace", all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
+			{"only-viewer-queued", all{viewerQueued}, suspect(viewersDownlink, viewersRelay), ruleQueueOrRelay},
 			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		}},
 	},
@@ -71,12 +75,15 @@ var audienceTable = slices.Concat(
 	viewersRelayFailed,
 	table{{nil, []row{
 		{"audience-stream-withheld", all{oneTrackStopped, lostForLong, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
+		{"audience-top-layer", all{onlyPictureFroze, senderCutBack, lostForLong}, suspect(sendersUplink, viewersRelay), ruleLayerStopped},
+		{"audience-undecodable", all{onlyPictureFroze, lostForLong, manyFrozeWithAllPackets}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},
 )
 
 // senderDevice is for picture or speech that was never made.
 var senderDevice = table{{nil, []row{
+	{"encoding-halted", all{encodingHalted}, suspect(sendersDevice, sendersRelay), ruleHalted},
 	{"source-failed", all{sourceFailed}, blame(sendersDevice), ruleSource},
 	{"encoder", all{framesNeverMade, anyOf(senderShortOfCPU, not(otherRoomsConvictSendersRelay))}, blame(sendersDevice), ruleEncoder},
 }}}
@@ -85,7 +92,7 @@ var senderDevice = table{{nil, []row{
 // A sender cannot tell its uplink from its relay, so the relay is tried first, and must be seen to work.
 var upstream = table{
 	{all{everybodyHit}, []row{
-		{"senders-relay-abandoned", all{sendersRelayAbandoned}, blame(sendersRelay), ruleRelayDied},
+		{branchAbandoned, all{sendersRelayAbandoned, anyOf(severalMoved, not(otherRoomsClearSendersRelay))}, blame(sendersRelay), ruleRelayDied},
 		{"senders-relay-other-rooms", all{otherRoomsConvictSendersRelay}, blame(sendersRelay), ruleRelayRooms},
 		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), senderLostLittle, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 	}},
@@ -103,13 +110,15 @@ var upstream = table{
 		{"senders-relay-lost-checks", all{senderLostHeavily, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostChecks}, blame(sendersRelay), ruleRelayLossy},
 	}},
 	{all{everybodyHit}, []row{
-		{"outage-relay-unproven", all{outage, senderLostPackets, not(sendersRelayWorked), not(roundTripsCannotTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
+		{"outage-relay-unproven", all{outage, senderLostPackets, not(capShows), not(sendersRelayWorked), not(roundTripsCannotTell)}, suspect(sendersUplink, sendersRelay), ruleUplinkOrRelay},
 		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
 		{"uplink-unanswered", all{outage, not(senderClean), senderUnanswered, not(pointsAtViewersEnd), sendersRelayWorked}, blame(sendersUplink), ruleUplink},
 		{"uplink-unanswered-unbooked", all{outageUnbooked, senderUnanswered, peersAnswered}, blame(sendersUplink), ruleUplink},
 		{"encoder-cpu", all{encoderSaysCPU}, blame(sendersDevice), ruleEncoder},
 		{"uplink-queue", all{senderQueuedAlone}, blame(sendersUplink), ruleUplink},
-		{"uplink-bandwidth", all{encoderSaysBandwidth, not(lostInTransit)}, blame(sendersUplink), ruleUplink},
+		{"uplink-starved", all{senderStarved, senderStrained, not(senderShortOfCPU)}, blame(sendersUplink), ruleUplink},
+		{"uplink-bandwidth", all{encoderSaysBandwidth, not(lostInTransit), senderStrained}, blame(sendersUplink), ruleUplink},
+		{"bandwidth-unstrained", all{encoderSaysBandwidth, anyOf(not(lostInTransit), senderStarved)}, suspect(sendersUplink, sendersRelay), ruleThrottled},
 		{"encoder-fell", all{senderMadeFewerFrames, not(lostInTransit)}, blame(sendersDevice), ruleEncoder},
 		{"maybe-off", all{maybeSwitchedOff}, suspect(sendersUplink), ruleMaybeOff},
 		{"no-trace", all{severalHit, senderReported, nothingMissingInTransit}, suspect(sendersUplink, sharedRelay), ruleNoTrace},

@@ -17,6 +17,15 @@ const (
 	withheldMs = 2500
 )
 
+// What a sender's own account explains.
+const (
+	// A sender that backs off halves its frames. One that makes starvedPercent fewer is held to a slideshow.
+	starvedPercent = 58
+	// A sender's loss is stray if it is under strayLossPercent, and the viewer lost over strayShare times as much.
+	strayLossPercent = 10
+	strayShare       = 4
+)
+
 // How an episode is put to the witnesses.
 const (
 	// mostSharedProbes bounds the work of a list of shared episodes.
@@ -63,6 +72,8 @@ const (
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10
 	mostAlikePercent = 35
+	// crossingPercent of a relay's rooms hit at one time may be all that cross one of its links.
+	crossingPercent = 4
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.
 	troubledPercent = 30
 	// Up to spilloverPercent of a healthy relay's rooms are hit when another fails, as they have senders on that one.

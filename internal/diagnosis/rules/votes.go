@@ -1,8 +1,11 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // votes counts the witnesses that can tell: those that shared an episode, and those that were spared it.
@@ -37,6 +40,9 @@ func (f *facts) countWithOwn(from string, among filter) votes {
 // audience is all who took in the lost sender, the viewer included. elsewhere is those on other relays than the viewer's.
 func (f *facts) audience() votes { return f.countWithOwn(f.From, anywhere) }
 
+// watched reports whether anybody reported on the lost sender.
+func (f *facts) watched() bool { return f.fates(f.From, anywhere) != [window.Classes]int{} }
+
 func (f *facts) elsewhere() votes { return f.count(f.From, beside(f.Link.Relay)) }
 
 // withPartly adds the witnesses who had trouble for only some of the episode, if that shows them to be spared.
@@ -61,6 +67,8 @@ func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 		case f.viewer != "" && o.By == f.viewer:
 			// The viewer's second device may share their link, so it can only clear the relay.
 			fates[window.Clean] += o.Classes[window.Clean]
+		case f.mayHaveResumed(from, o):
+			fates[window.Clean] += o.Classes[window.Clean]
 		default:
 			for fate, n := range &o.Classes {
 				fates[fate] += n
@@ -68,6 +76,14 @@ func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 		}
 	}
 	return fates
+}
+
+// mayHaveResumed reports whether witnesses may only have booked, as a freeze, the time for which another sender had the camera off.
+// They missed no packet, and the probe was not told when that sender was idle.
+func (f *facts) mayHaveResumed(from string, o *window.Outcome) bool {
+	hit := o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+	return from != f.From && 2*o.Starved < hit && f.concurrent(from) == nil &&
+		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool { return p.From == from && p.Kind != report.Audio })
 }
 
 // overtaken reports whether the witnesses were hit together, but after this episode began.
@@ -143,6 +159,9 @@ func fewOthersHit(f *facts) bool {
 // everybodyHit: most viewers lost the sender, on this relay and on the others.
 // Fewer will do if the sender's own loss confirms it, or if the fault is mild and shows only in browsers that count freezes.
 func everybodyHit(f *facts) bool {
+	if senderStarved(f) {
+		return true
+	}
 	audience, here, elsewhere := f.audience(), f.countWithOwn(f.From, on(f.Link.Relay)), f.elsewhere()
 	confirmed := senderLostPackets(f) && (audience.hit > 1 || !f.severe() && senderLostHeavily(f))
 	if confirmed && audience.atLeast(confirmedPercent) {

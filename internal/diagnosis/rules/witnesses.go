@@ -17,6 +17,10 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	h := f.group
 	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
 	probe := q.ProbeFor(h.Episodes[0], own)
+	unmade := f.pictureUnmade()
+	for i := 0; unmade && i < len(probe.Streams); i++ {
+		probe.Streams[i].Lost = probe.Streams[i].Lost && probe.Streams[i].Kind != report.Audio
+	}
 	if probe.Witnesses = listed; h.Probe.Witnesses != listed || !slices.Equal(probe.Streams, h.Probe.Streams) {
 		h = &episode.Group{Episodes: own, Probe: probe}
 		if err := q.Compare([]*episode.Group{h}, nil, nil); err != nil {
@@ -24,7 +28,9 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 		}
 	}
 	f.turnouts, v.Witnesses = slices.Clone(h.Answer.Turnouts), slices.Clone(h.Answer.Witnesses)
-	if f.facts.Slideshow && f.facts.fates(f.facts.From, anywhere)[window.Grazed] > 0 {
+	if unmade {
+		f.countAllAsHit(v.Witnesses)
+	} else if f.restsOnGrazed() {
 		if err := q.countSlideshow(f, h, v.Witnesses); err != nil {
 			return verdict.WitnessSum{}, err
 		}
@@ -59,6 +65,28 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 		called.sum.Merge(rooms.Sum)
 	}
 	return called.close(listed), nil
+}
+
+// pictureUnmade reports whether the finding is a picture that never left its sender.
+func (f *finding) pictureUnmade() bool {
+	return senderStarved(f.facts) && (f.Side == verdict.Sender || f.suspected(verdict.Sender)) && len(f.sendersLost()) == 1
+}
+
+// countAllAsHit counts all who took in the picture, as few browsers book a low and even frame rate.
+func (f *finding) countAllAsHit(listed []verdict.Witness) {
+	for i := range f.turnouts {
+		f.turnouts[i].Affected = f.turnouts[i].Compared
+	}
+	for i := range listed {
+		listed[i].Affected = true
+	}
+}
+
+// restsOnGrazed reports whether the witnesses who show only light signs are most of those who shared the episode, or show a slideshow.
+func (f *finding) restsOnGrazed() bool {
+	t := f.facts
+	grazed := t.fates(t.From, anywhere)[window.Grazed]
+	return grazed > 0 && (t.Slideshow || !t.severe() && f.Side != verdict.Viewer && 2*grazed >= t.count(t.From, anywhere).hit)
 }
 
 // countSlideshow adds to the affected those whom the lanes count as grazed, which is all that a very low frame rate shows.
@@ -108,10 +136,10 @@ func (f *finding) otherRooms() *relayvote.Finding {
 		relay = f.worstSuspect()
 	case f.rule == ruleUnbooked:
 		relay = t.found.Culprit
-	case f.sign == otherRooms, f.rule == ruleOneCall, t.relaysLoss && f.Side == verdict.Viewer:
-		relay = t.sender.Relay
-	case f.Cause == verdict.Downlink && (f.rule == ruleRoomsServed || f.rule == ruleQueue) && otherRoomsClearViewersRelay(t):
+	case f.rule == ruleRoomsServed, f.rule == ruleLinkOrDownlink, f.rule == ruleOneLine, f.rule == ruleQueue && otherRoomsClearViewersRelay(t):
 		relay = t.Link.Relay
+	case f.sign == otherRooms, f.sign == someOtherRooms, f.rule == ruleOneCall, t.relaysLoss && f.Side == verdict.Viewer:
+		relay = t.sender.Relay
 	}
 	return t.further.rooms[t.subject(relay)]
 }

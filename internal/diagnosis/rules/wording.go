@@ -135,6 +135,61 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} together, but no report shows packets lost or an encoder held up.",
 		missing:  "any sign of loss or delay on the way",
 	}
+	ruleTwinUplink = rule{
+		name:     "uplink-or-relay",
+		sentence: "Inconclusive: either {suspects}, and no viewer's own link, because {audience} lost {sender}'s {media} between the two, and nothing shows whether the relay was working.",
+		missing:  ruleUplinkOrRelay.missing,
+	}
+	ruleQueueOrRelay = rule{
+		name:     "only-viewer-on-relay",
+		sentence: "Inconclusive: either {suspects}, because their round trip rose from {usual rtt} to {rtt} ms, and nobody else on {here} shows whether the queue was the relay's.",
+		missing:  "another session's reports from the same relay",
+	}
+	ruleThrottled = rule{
+		name:     "sender-throttled",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} when {sender} was told to send less, while their uplink shows no loss or queue.",
+		missing:  "the relay's own record of the bandwidth that it asked for, which may have been one slow viewer's",
+	}
+	ruleLayerStopped = rule{
+		name:     "sender-cut-back",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} just as {sender}'s uplink was short of bandwidth, and others did not.",
+		missing:  "which simulcast layer each viewer was sent, and which the sender stopped",
+	}
+	ruleHalted = rule{
+		name:     "encoding-halted",
+		sentence: "Inconclusive: {audience} lost {sender}'s {media} because {sender}'s app had stopped encoding it, which the platform or {sender} may have asked for.",
+		missing:  "the platform's own record of which layers it asked the sender for",
+	}
+	ruleUndecodable = rule{
+		name:     "undecodable",
+		sentence: "Inconclusive: either {sender}'s stream or the decoders that it reached, because {audience} got the packets of {sender}'s {media} and could not play them.",
+		missing:  "the codec and the decoder's errors, from those who were hit",
+	}
+	ruleAnswered = rule{
+		name:     "link-answered",
+		sentence: "Inconclusive: either {suspects}, because {viewer} got nothing of {whose} {media} while the relay went on answering their checks.",
+		missing:  "the relay's own record of what it sent to this viewer",
+	}
+	ruleLinkOrDownlink = rule{
+		name:     "link-or-downlink",
+		sentence: "Inconclusive: either the link from relay {home} to {here} or {viewer}'s downlink, because nobody else in the room depends on that link, and {rooms hit} on {here} were hit too.",
+		missing:  "another viewer behind the same link, or the relays' own records of it",
+	}
+	ruleOneMoved = rule{
+		name:     "one-moved",
+		sentence: "Inconclusive: either {suspects}, because one person came back through another relay, as after a change of network too, and nobody else shows how the first one fared.",
+		missing:  "other sessions or rooms on the relay that was left",
+	}
+	ruleHeldUp = rule{
+		name:     "call-held-up",
+		sentence: "Inconclusive: either {suspects}, because both ends of the call got each other late, with no packet lost to show where.",
+		missing:  "a third session or other rooms on the same relay",
+	}
+	ruleOneLine = rule{
+		name:     "part-of-relay",
+		sentence: "Inconclusive: either a network that {viewer} shares with others or part of relay {here}, because {on relay} waited in a queue that {sender}, on the same relay, did not, and its other rooms were fine.",
+		missing:  rulePartOfRelay.missing,
+	}
 	ruleUnreported = rule{
 		name:     "reports-missing",
 		sentence: "Inconclusive: {viewer}'s reports for {missing} of this span are missing, and no saved report of theirs shows an episode.",
@@ -166,8 +221,9 @@ var (
 		missing:  "counters in this person's reports",
 	}
 
-	ruleNeverConnected = rule{name: "viewer-not-connected", sentence: "{Viewer}'s downlink: for {unserved} no media connection to relay {here} came up, while it served the others."}
-	ruleDisconnected   = rule{
+	ruleNeverConnected       = rule{name: "viewer-not-connected", sentence: "{Viewer}'s downlink: for {unserved} no media connection to relay {here} came up, while it served the others."}
+	ruleSenderNeverConnected = rule{name: "sender-not-connected", sentence: "{Viewer}'s uplink: for {unserved} no media connection to relay {here} came up, while it served the others."}
+	ruleDisconnected         = rule{
 		name:     "not-connected",
 		sentence: "Inconclusive: for {unserved} {viewer} had no media connection, and nobody else shows whether their relay was working.",
 		missing:  "another viewer's reports from the same relay",

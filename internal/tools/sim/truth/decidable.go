@@ -72,10 +72,12 @@ func neighboursTell(room *world.Room, f, rival *world.Fault) bool {
 	return false
 }
 
-// farFetched reports whether the rival blames a whole relay for one sender's link, though others on that
-// relay still reach it. Their round trips stay fresh, and the captures count such a case as decidable.
+// farFetched reports whether the rival blames a whole relay for one sender's link, though others on that relay would wait
+// in its queue too, or have round trips that go stale. Loss alone, or a brief outage, leaves no such mark.
 func farFetched(rival, f *world.Fault, people []*world.Person) bool {
-	return rival.Site == world.RelayDown && (f.Site == world.Uplink || f.Site == world.Access) &&
+	const staleAfter = 5000 // ms, or two checks
+	marksOthers := f.Effect.Queues() || f.Effect == world.Blackout && f.Length() > staleAfter
+	return rival.Site == world.RelayDown && (f.Site == world.Uplink || f.Site == world.Access) && marksOthers &&
 		slices.ContainsFunc(people, func(p *world.Person) bool { return rival.HitsUplink(p) && !f.HitsUplink(p) })
 }
 
@@ -114,7 +116,7 @@ func marks(room *world.Room, f *world.Fault, people []*world.Person) (seen []boo
 
 // tellsQueue reports whether p's round trip would show the fault's queue, which takes a few measurements.
 func tellsQueue(p *world.Person, f *world.Fault) bool {
-	return p.Lacks&world.RoundTrip == 0 && (f.Effect == world.Cap || f.Effect == world.Trickle) &&
+	return p.Lacks&world.RoundTrip == 0 && f.Effect.Queues() &&
 		f.Length() > p.CheckGap()+1500 && (f.Adapts == 0 || f.Adapts > p.CheckGap()+1500)
 }
 

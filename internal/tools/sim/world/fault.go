@@ -39,6 +39,9 @@ const (
 	Trickle                   // a link carries speech, but only a few frames a second
 )
 
+// Queues reports whether packets wait in line behind the effect.
+func (e Effect) Queues() bool { return e == Cap || e == Trickle }
+
 // Fault is one thing going wrong for a time.
 type Fault struct {
 	Site   Site
