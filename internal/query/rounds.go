@@ -61,12 +61,14 @@ func (ask rounds) inHalves(q rules.Question) (all rules.Answer, err error) {
 
 // heeding gives the rules' work on a room the context's deadline.
 func heeding(ctx context.Context, room rules.Room) rules.Room {
-	return rules.Heeding(room, func() error {
-		if err := ctx.Err(); err != nil {
-			return fmt.Errorf("%w: %w", errOutOfTime, err)
-		}
-		return nil
-	})
+	return rules.Heeding(room, func() error { return outOfTime(ctx) })
+}
+
+func outOfTime(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", errOutOfTime, err)
+	}
+	return nil
 }
 
 var errOutOfTime = apierr.New(apierr.Overloaded, "reading and judging this room's reports took longer than a question may; ask again, or about a shorter span")
@@ -134,10 +136,17 @@ func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
 	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
 		return h.ask(ctx, q)
 	}}
-	if h.first.Lanes <= 1 {
-		return heeding(ctx, room)
+	var asked rules.Room = room
+	if h.first.Lanes > 1 {
+		asked = staging{room, func(senders []string) { d.noteStage(h.id, senders) }}
 	}
-	return heeding(ctx, staging{room, func(senders []string) { d.noteStage(h.id, senders) }})
+	return rules.Heeding(asked, func() error {
+		// Other rooms that are out of reach take all the time that there is, and are then the true reason.
+		if ctx.Err() != nil && h.others != nil && h.others.gap != nil {
+			return h.others.gap
+		}
+		return outOfTime(ctx)
+	})
 }
 
 func (s staging) Round(q rules.Question) (rules.Answer, error) {
