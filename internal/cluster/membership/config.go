@@ -51,6 +51,8 @@ type Config struct {
 	// Seed, if set, gives the snapshot that a shard starts from when the
 	// cluster is founded. It must give the same bytes on every founder.
 	Seed func(shard uint32) (io.ReadCloser, error)
+	// CannotFound, if set, is the error of a start that would found a cluster.
+	CannotFound error
 	// Flags are the settings that the node was given. They count only toward the cluster's first.
 	Flags placement.Settings
 	// Describe, if set, adds what a shard's machine knows to the description of its copy. Without it no shards are added.

@@ -214,6 +214,9 @@ func (h *Host) greetAll(ctx context.Context, addrs []string) ([]*hello, error) {
 // found takes the next step of founding, given every founder's answer. It returns the map after the last.
 func (e *entry) found(ctx context.Context, answers []*hello) (*placement.Map, error) {
 	h := e.host
+	if err := h.config.CannotFound; err != nil {
+		return nil, err
+	}
 	founders := make([]placement.Node, len(answers))
 	for i, a := range answers {
 		if !slices.Equal(a.Founders, e.seeds) || a.Shards != e.shards {

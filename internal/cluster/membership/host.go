@@ -72,7 +72,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 		config.Now = time.Now
 	}
 	h := &Host{config: config, addr: config.Server.Addr(), stop: func() {}}
-	if err := durable.MakeDir(config.FS, config.Dir); err != nil {
+	if err := errors.Join(durable.MakeDir(config.FS, config.Dir), durable.SyncPath(config.FS, config.Dir)); err != nil {
 		return nil, err
 	}
 	if h.lock, err = config.FS.Lock(config.FS.PathJoin(config.Dir, "lock")); err != nil {

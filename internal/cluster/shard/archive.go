@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -56,6 +57,13 @@ type archiving struct {
 	warnedAt int64
 }
 
+// round takes a panic for a failure of the archive, which stops neither reports nor tickets. Each change of history is whole or absent.
+func (a *archiving) round(ctx context.Context, now int64, leads bool) (status history.ArchiveStatus, err error) {
+	defer panics.Panic("the work on the archive", &err)
+	status.Damaged = a.damaged // the counter must not fall
+	return a.archiver.Round(ctx, now, leads)
+}
+
 // TendArchive does a round of the work on the archive, unless the last is still under way. Nothing else waits for it, not even Close.
 func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 	a, now := &s.archiving, s.LogTime().Now
@@ -69,7 +77,7 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 	if a.archiver == nil {
 		a.archiver = s.store.NewArchiver(cluster)
 	}
-	status, err := a.archiver.Round(ctx, now, leads)
+	status, err := a.round(ctx, now, leads)
 	if ctx.Err() != nil {
 		return
 	}

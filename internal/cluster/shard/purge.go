@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -38,16 +39,23 @@ func (s *Shard) purge(erased bool) {
 		for p.wanted && err == nil {
 			p.wanted = false
 			p.mu.Unlock()
-			err = s.store.Purge()
+			err = s.purgeOnce()
 			p.mu.Lock()
 		}
 		if p.running = false; err == nil {
 			return
 		}
-		p.wanted = true
+		if p.wanted = true; s.closing.Err() != nil {
+			return // the checkpoint says that it is owed
+		}
 		s.log.Error("cannot remove erased history; the next seal tries again", "error", err)
-		if errors.Is(err, history.ErrDamaged) {
+		if errors.Is(err, history.ErrDamaged) || errors.Is(err, panics.ErrBug) {
 			go s.opt.Damaged(s.id, err)
 		}
 	})
+}
+
+func (s *Shard) purgeOnce() (err error) {
+	defer panics.Bug("the purge", &err)
+	return s.store.Purge()
 }

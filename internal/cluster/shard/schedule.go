@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/panics"
 )
 
 // A checkpoint falls due by the log's time or size. The leader then waits until its last one is written, and
@@ -148,14 +149,25 @@ func (s *Shard) checkpoint(index uint64) {
 	c := s.cut(index)
 	cutSeconds.Observe(time.Since(began).Seconds())
 	sealer.running.Go(func() {
-		if err := s.writeUntilDone(c); err != nil {
+		if err := s.seal(c); err != nil {
+			// It stays busy, as a later checkpoint would cut the log over what this one holds.
 			sealer.failed.Store(&err)
+			sealer.failing.Store(true)
+			return
 		}
 		sealer.skips = skipsAfter(time.Since(began), s.opt.SealEvery, shortfall)
 		sealer.failing.Store(false)
 		sealer.busy.Store(false)
 	})
 }
+
+func (s *Shard) seal(c *checkpoint) (err error) {
+	defer panics.Bug("the seal", &err)
+	return s.writeUntilDone(c)
+}
+
+// Interrupt ends the work that Apply or Close could wait for without end, such as a seal on a full disk. Only Close may follow.
+func (s *Shard) Interrupt() { s.close() }
 
 // shortfall notes the log's bytes a second since the last checkpoint, and returns the highest recent rate as a multiple of that.
 func (s *sealer) shortfall(rate float64) float64 {

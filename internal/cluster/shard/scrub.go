@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/sleep"
 )
 
@@ -15,8 +16,13 @@ func (s *Shard) scrub() {
 		if !sleep.For(s.closing, wait) {
 			return
 		}
-		if err := s.read(s.store.Verify); err != nil {
+		if err := s.verify(); err != nil && s.closing.Err() == nil {
 			s.log.Error("history failed its check", "error", err)
 		}
 	}
+}
+
+func (s *Shard) verify() (err error) {
+	defer panics.Panic("the check of history", &err)
+	return s.read(s.store.Verify)
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lib/sleep"
-	"example.com/freezeframe/internal/storage/backup"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/internal/storage/objectstore"
 )
@@ -39,14 +38,6 @@ func (c *Config) OpenArchive() (*history.Archive, error) {
 		return nil, fmt.Errorf("--archive: %w", err)
 	}
 	return history.NewArchive(objects, c.KeepLocal), nil
-}
-
-func (c *Config) checkRestore(from *backup.File) error {
-	refers, err := from.RefersToArchive()
-	if refers && c.Archive == "" {
-		return fmt.Errorf("%s leaves most reports to an archive: give the --archive of the cluster that it was taken from", c.Restore)
-	}
-	return err
 }
 
 // tendArchive gives each of the node's shards its rounds. It does not wait for them, as a mount that hangs would keep the node from stopping.

@@ -24,7 +24,6 @@ import (
 	"example.com/freezeframe/internal/ingest/presence"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/background"
-	"example.com/freezeframe/internal/storage/backup"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -175,17 +174,7 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}
-	if config.Restore != "" {
-		archive, err := backup.Open(config.Restore)
-		if err != nil {
-			return err
-		}
-		n.closers = append(n.closers, archive)
-		if err := config.checkRestore(archive); err != nil {
-			return err
-		}
-		hosting.Shards, hosting.FoundingShards, hosting.Seed = archive.Shards, archive.FoundingShards, archive.Snapshot
-	}
+	defer config.offerBackup(&hosting)()
 	lone, err := newLoneFounder(&config)
 	if lone != nil && err == nil {
 		hosting.BeforeJoin = lone.beforeJoin

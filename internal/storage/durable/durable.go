@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,7 +39,24 @@ func MakeDir(fs vfs.FS, dir string) error {
 	if err := fs.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
-	return SyncDir(fs, parent)
+	if err := SyncDir(fs, parent); err != nil {
+		_ = fs.Remove(dir) // or the next call would take it for durable
+		return err
+	}
+	return nil
+}
+
+// SyncPath makes durable the name of a directory that something else may have made, and those of its parents.
+// It passes over parents that the process may not read, or whose file system takes no writes.
+func SyncPath(fs vfs.FS, dir string) error {
+	dir = fs.PathJoin(dir) // without a slash at its end
+	for parent := fs.PathDir(dir); parent != dir; dir, parent = parent, fs.PathDir(parent) {
+		err := SyncDir(fs, parent)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 // RemoveDir removes a directory, if it exists, without ever leaving a part of it under its name.
@@ -46,8 +65,10 @@ func RemoveDir(fs vfs.FS, dir string) error {
 	if err := fs.RemoveAll(trash); err != nil {
 		return err
 	}
-	if _, err := fs.Stat(dir); err != nil {
-		return nil //nolint:nilerr // nothing to remove
+	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	if err := Rename(fs, dir, trash); err != nil {
 		return err

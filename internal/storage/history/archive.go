@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/internal/storage/objectstore"
 )
@@ -95,7 +96,8 @@ func (a *Archive) request(at place) <-chan singleflight.Result {
 	return a.reading.DoChan(fmt.Sprint(at), func() (any, error) { return a.fetch(at) })
 }
 
-func (a *Archive) fetch(at place) ([]byte, error) {
+func (a *Archive) fetch(at place) (_ []byte, err error) {
+	defer panics.Panic("reading the archive", &err)
 	ctx, cancel := context.WithTimeout(context.Background(), readWithin)
 	defer cancel()
 	defer time.AfterFunc(readWithin, func() { a.stalled.Store(true) }).Stop()
@@ -145,7 +147,8 @@ func (f *packFile) ReadAt(p []byte, offset int64) (int, error) {
 	for end, start := offset+int64(len(p)), offset/chunkBytes*chunkBytes; start < end; start += chunkBytes {
 		at, from, to := place{f.key, start}, max(offset, start), min(end, start+chunkBytes)
 		f.read = append(f.read, at)
-		reads.Go(func() error {
+		reads.Go(func() (err error) {
+			defer panics.Panic("reading a pack", &err)
 			chunk, err := f.store.archive.chunk(f.store.waiting, at)
 			if err == nil && int64(len(chunk)) < to-start {
 				err = io.ErrUnexpectedEOF
@@ -233,6 +236,7 @@ func (n *NotListed) fetch() ([][]stored, error) {
 	reads.SetLimit(listsAtOnce)
 	for i, x := range n.extents {
 		reads.Go(func() (err error) {
+			defer panics.Panic("listing a pack", &err)
 			lists[i], err = n.store.list(x)
 			return err
 		})
@@ -265,6 +269,3 @@ func (s *Store) withArchived(b Block, read func(*blockReader) error) error {
 	}
 	return ErrGone
 }
-
-// StopWaiting makes every read of the archive fail from now on, so that Close need not wait for one.
-func (s *Store) StopWaiting() { s.stopWaiting() }

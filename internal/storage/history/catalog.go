@@ -2,12 +2,14 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -37,6 +39,7 @@ type catalog struct {
 	swap    bool
 	engine  *engine
 	absent  error // why engine is nil
+	scans   scans
 }
 
 func openCatalog(dir string, opt Options, readOnly bool) (c *catalog, err error) {
@@ -87,33 +90,42 @@ func (c *catalog) openForReads() *engine {
 	return e
 }
 
-// replace closes the engine at a moment when it has no users, and installs the next.
-func (c *catalog) replace(next func() (*engine, error)) error {
+// replace closes the engine, and installs the next. It fails with errScanning, and does nothing, if scans outlast its patience.
+func (c *catalog) replace(patience time.Duration, next func() (*engine, error)) (err error) {
 	c.mu.Lock()
-	for c.users > 0 {
+	if !c.barScans(patience) {
+		c.mu.Unlock()
+		return errScanning
+	}
+	// The other uses are brief, and none is within another.
+	for c.swap = true; c.users > 0; {
 		c.changed.Wait()
 	}
 	old := c.engine
-	c.swap = true
 	c.mu.Unlock()
+	var e *engine
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.engine, c.absent, c.swap = e, cmp.Or(err, errHalted), false
+		c.changed.Broadcast()
+	}()
 	if old != nil {
 		old.close()
 	}
-	e, err := next()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.engine, c.absent, c.swap = e, err, false
-	c.changed.Broadcast()
+	e, err = next()
 	return err
 }
 
 func (c *catalog) close() {
-	_ = c.replace(func() (*engine, error) { return nil, ErrClosed })
+	_ = c.betweenScans(func(patience time.Duration) error {
+		return c.replace(patience, func() (*engine, error) { return nil, ErrClosed })
+	})
 }
 
 // reopen also waits until Pebble has removed its obsolete files.
-func (c *catalog) reopen() error {
-	return c.replace(func() (*engine, error) {
+func (c *catalog) reopen(patience time.Duration) error {
+	return c.replace(patience, func() (*engine, error) {
 		e, err := openEngine(c.dir, c.opt, false)
 		if err != nil {
 			return nil, err
@@ -159,7 +171,7 @@ func (c *catalog) repair() error {
 		return err
 	}
 	if err != nil || halted || c.undo != nil {
-		return c.reopen()
+		return c.betweenScans(c.reopen)
 	}
 	return nil
 }
@@ -233,7 +245,7 @@ func (c *catalog) get(key []byte) (value []byte, err error) {
 
 // iterate gives walk an iterator over the keys that start with prefix.
 func (c *catalog) iterate(prefix []byte, walk func(*pebble.Iterator) error) error {
-	return c.use(func(e *engine) error {
+	return c.useAtLength(func(e *engine) error {
 		it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: after(prefix)})
 		if err != nil {
 			return err
@@ -248,18 +260,20 @@ func (c *catalog) iterate(prefix []byte, walk func(*pebble.Iterator) error) erro
 }
 
 func (c *catalog) scan(prefix []byte, visit func(key, value []byte) error) error {
-	return c.iterate(prefix, func(it *pebble.Iterator) error {
-		for it.First(); it.Valid(); it.Next() {
-			value, err := it.ValueAndErr()
-			if err == nil {
-				err = visit(it.Key(), value)
-			}
-			if err != nil {
-				return err
-			}
+	return c.iterate(prefix, func(it *pebble.Iterator) error { return each(it, visit) })
+}
+
+func each(it *pebble.Iterator, visit func(key, value []byte) error) error {
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if err == nil {
+			err = visit(it.Key(), value)
 		}
-		return nil
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // after is the least key above all that start with prefix, and nil if there is none.

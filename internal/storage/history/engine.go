@@ -46,6 +46,8 @@ type engine struct {
 	scheduler    scheduler
 	// abandon ends the wait for a requested compaction, which would otherwise queue behind a failing one for ever.
 	abandon atomic.Pointer[context.CancelCauseFunc]
+	// wanted is that request's context. Once it has ended, compactions fail at their next write, as closing waits for them.
+	wanted atomic.Pointer[context.Context]
 
 	// halted is set where Pebble would end the process. From then on its writes
 	// fail, so the disk stays as a crash would have left it.
@@ -133,9 +135,10 @@ func (e *engine) Fatalf(format string, args ...any) {
 }
 
 // compact drops the old versions of the keys that start with prefix.
-func (e *engine) compact(prefix []byte) error {
-	failed, abandon := context.WithCancelCause(context.Background())
+func (e *engine) compact(wanted context.Context, prefix []byte) error {
+	failed, abandon := context.WithCancelCause(wanted)
 	defer abandon(nil)
+	e.wanted.Store(&wanted)
 	if e.abandon.Store(&abandon); e.halted.Load() || e.spent.Load() {
 		return errHalted
 	}
@@ -155,7 +158,9 @@ func (e *engine) compact(prefix []byte) error {
 		}
 	}()
 	err := e.db.Compact(ctx, prefix, after(prefix), false)
-	if errors.Is(err, context.Canceled) {
+	if err != nil && wanted.Err() != nil {
+		return ErrClosed
+	} else if errors.Is(err, context.Canceled) {
 		return cmp.Or(e.damage(), context.Cause(failed))
 	}
 	return err

@@ -21,6 +21,9 @@ func guard(disk vfs.FS, e *engine) guardedDisk {
 		if e.halted.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 			return errHalted
 		}
+		if wanted := e.wanted.Load(); wanted != nil && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && (*wanted).Err() != nil {
+			return errHalted
+		}
 		return nil
 	})), e}
 }

@@ -21,20 +21,21 @@ func restoredBeside(t *testing.T) (archive *shelf, old, heir *replica, want cont
 	return archive, old, archive.restore(old, 2), want
 }
 
-func (s *shelf) handOver(t *testing.T, folder, heir uint64) error {
-	_, err := history.HandOver(t.Context(), s, folder, heir, 4, time.UnixMilli(s.now))
+// handOver gives away the folder of cluster 1.
+func (s *shelf) handOver(t *testing.T, heir uint64) error {
+	_, err := history.HandOver(t.Context(), s, 1, heir, 4, time.UnixMilli(s.now))
 	return err
 }
 
 // The heir deletes the packs that it does not know, so one that the old cluster wrote now would be lost.
 func TestAClusterThatComesBackAfterAHandOverKeepsItsBlocks(t *testing.T) {
 	archive, old, heir, want := restoredBeside(t)
-	must(t, errors.Join(archive.pass(2, heir), archive.handOver(t, 1, 2)))
+	must(t, errors.Join(archive.pass(2, heir), archive.handOver(t, 2)))
 	want, before := fill(t, old.Store, want, 3), archive.packs()
 	if err := archive.pass(12, old); err == nil || old.segmentBytes() == 0 || !slices.Equal(archive.packs(), before) {
 		t.Errorf("the old cluster got %v, and has written %v", err, archive.packs())
 	}
-	must(t, errors.Join(archive.handOver(t, 1, 1), archive.pass(12, old)))
+	must(t, errors.Join(archive.handOver(t, 1), archive.pass(12, old)))
 	if expect(t, old.Store, want); old.segmentBytes() > 0 {
 		t.Error("the folder was handed back, and is not used")
 	}
@@ -44,7 +45,7 @@ func TestAClusterThatComesBackAfterAHandOverKeepsItsBlocks(t *testing.T) {
 func TestAPausedClusterDeletesNothingAfterAHandOver(t *testing.T) {
 	archive, old, heir, want := restoredBeside(t)
 	paused := archive.now
-	must(t, errors.Join(archive.pass(2, heir), archive.handOver(t, 1, 2), old.Expire(stretch(20).To)))
+	must(t, errors.Join(archive.pass(2, heir), archive.handOver(t, 2), old.Expire(stretch(20).To)))
 	_, _ = old.archiver.Round(t.Context(), paused, true)
 	expect(t, heir.Store, want)
 }
@@ -54,12 +55,12 @@ func TestAHandOverIsRefusedWhileAnyCopyOfTheOwnerRuns(t *testing.T) {
 	archive.quarter = minute
 	for minutes := range 45 {
 		archive.now += minute
-		if _, err := old.round(false); err != nil || archive.handOver(t, 1, 2) == nil {
+		if _, err := old.round(false); err != nil || archive.handOver(t, 2) == nil {
 			t.Fatalf("after %d minutes in which only a follower used the archive, it was handed over, or %v", minutes, err)
 		}
 	}
-	must(t, errors.Join(archive.pass(21, heir), archive.handOver(t, 1, 2), archive.pass(1, heir), archive.handOver(t, 1, 2)))
-	if err := archive.handOver(t, 1, 3); err == nil || !strings.Contains(err.Error(), "was running") {
+	must(t, errors.Join(archive.pass(21, heir), archive.handOver(t, 2), archive.pass(1, heir), archive.handOver(t, 2)))
+	if err := archive.handOver(t, 3); err == nil || !strings.Contains(err.Error(), "was running") {
 		t.Errorf("once the command was repeated, taking the folder from its heir gives %v", err)
 	}
 }
@@ -82,4 +83,25 @@ func TestABackupWhosePacksHaveExpiredGivesNoPartOfThem(t *testing.T) {
 	if expect(t, heir.Store, want); heir.segmentBytes() > 0 {
 		t.Error("the restored cluster does not use the archive")
 	}
+}
+
+func TestAClusterThatWasRestoredTwiceErasesInBothFolders(t *testing.T) {
+	archive, _, second, want := restoredBeside(t)
+	c := begin(second.Store, want)
+	c.add(t, 0, stretch(11), "of the second cluster")
+	want = c.finish(t)
+	must(t, archive.pass(8, second))
+	third := archive.restore(second, 3)
+	c = begin(third.Store, want)
+	c.drop(0)
+	want = c.finish(t)
+	must(t, errors.Join(archive.pass(2, third), archive.handOver(t, 3)))
+	if status, err := third.round(true); err != nil || status.Unerased != 1 || !slices.Equal(status.Inherited, []uint64{2}) {
+		t.Errorf("with one folder handed over, got %+v, %v", status, err)
+	}
+	_, err := history.HandOver(t.Context(), archive, 2, 3, 4, time.UnixMilli(archive.now))
+	if status, failed := third.round(true); errors.Join(err, failed) != nil || status.Unerased > 0 {
+		t.Errorf("with both, got %+v, %v, %v", status, err, failed)
+	}
+	expect(t, third.Store, want)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // Each round of a ticket lists a lane's blocks, and each read finds one of them again.
@@ -42,30 +44,21 @@ func (s *Store) listing(lane uint64) (listing, error) {
 	if known {
 		return l, nil
 	}
-	err := s.catalog.scan(numberKey(blockPrefix, lane), func(key, value []byte) error {
-		if len(l.blocks) == maxListed {
-			return errTooLong
-		}
-		b, err := parseBlock(key, value)
-		l.blocks = append(l.blocks, b)
-		return err
+	var err error
+	l.remote, err = s.walkLane(lane, func(it *pebble.Iterator) error {
+		return each(it, func(key, value []byte) error {
+			if len(l.blocks) == maxListed {
+				return errTooLong
+			}
+			b, err := parseBlock(key, value)
+			l.blocks = append(l.blocks, b)
+			return err
+		})
 	})
 	if errors.Is(err, errTooLong) {
-		l = listing{tooLong: true}
+		l.blocks, l.tooLong = nil, true
 	} else if err != nil {
 		return l, err
-	}
-	// After the blocks, so that one which is leaving the disk is seen twice rather than not at all.
-	if s.packs.Load().last > 0 {
-		err = s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
-			if x.state == remote {
-				l.remote = append(l.remote, x)
-			}
-			return nil
-		})
-		if err != nil {
-			return l, err
-		}
 	}
 	slices.SortFunc(l.blocks, func(a, b stored) int { return cmp.Compare(a.Index, b.Index) })
 	all.mu.Lock()
@@ -75,6 +68,27 @@ func (s *Store) listing(lane uint64) (listing, error) {
 	}
 	all.lanes[lane] = l
 	return l, nil
+}
+
+// walkLane returns a lane's remote extents, and gives walk an iterator over its blocks in segments.
+// Blocks move both ways between the two, so one iterator reads both, as of one edit.
+func (s *Store) walkLane(lane uint64, walk func(*pebble.Iterator) error) (extents []extent, err error) {
+	err = s.catalog.iterate(numberKey(extentPrefix, lane), func(it *pebble.Iterator) error {
+		err := each(it, func(key, value []byte) error {
+			x, err := parseExtent(key, value)
+			if x.state == remote {
+				extents = append(extents, x)
+			}
+			return err
+		})
+		if err = cmp.Or(err, it.Error()); err != nil {
+			return err
+		}
+		blocks := numberKey(blockPrefix, lane)
+		it.SetBounds(blocks, after(blocks))
+		return walk(it)
+	})
+	return extents, err
 }
 
 func (s *Store) locate(b Block) (stored, error) {

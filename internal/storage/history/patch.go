@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/objectstore"
 )
 
@@ -83,7 +84,10 @@ func (s *Store) put(ctx context.Context, key, version string, content objectstor
 	r, w := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
-		err := write(w)
+		err := func() (err error) {
+			defer panics.Panic("writing a pack", &err)
+			return write(w)
+		}()
 		_ = w.CloseWithError(err)
 		written <- err
 	}()

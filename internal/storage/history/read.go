@@ -49,9 +49,7 @@ func (s *Store) blocks(lane uint64, ends clock.Span, wait bool) (blocks []Block,
 	}
 	l, err := s.listing(lane)
 	if l.tooLong && err == nil {
-		if blocks, err = s.search(lane, earliest, ends.To); err == nil {
-			l, err = s.listing(lane) // blocks may have left the disk since
-		}
+		blocks, l.remote, err = s.search(lane, earliest, ends.To)
 	}
 	if err != nil {
 		return nil, err
@@ -83,9 +81,9 @@ func (s *Store) blocks(lane uint64, ends clock.Span, wait bool) (blocks []Block,
 	return slices.CompactFunc(blocks, func(a, b Block) bool { return a.Index == b.Index }), nil
 }
 
-// search finds a long lane's blocks that end at earliest or later, and start before a time.
-func (s *Store) search(lane uint64, earliest, before int64) (blocks []Block, err error) {
-	err = s.catalog.iterate(numberKey(blockPrefix, lane), func(it *pebble.Iterator) error {
+// search finds a long lane's blocks that end at earliest or later, and start before a time, and its remote extents.
+func (s *Store) search(lane uint64, earliest, before int64) (blocks []Block, extents []extent, err error) {
+	extents, err = s.walkLane(lane, func(it *pebble.Iterator) error {
 		for it.SeekGE(classKey(lane, 0, earliest)); it.Valid(); {
 			value, err := it.ValueAndErr()
 			if err != nil {
@@ -110,10 +108,10 @@ func (s *Store) search(lane uint64, earliest, before int64) (blocks []Block, err
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Compare(a.Index, b.Index) })
-	return blocks, nil
+	return blocks, extents, nil
 }
 
 // Read visits the block's reports of the given slots, or of all if slots is nil:
@@ -155,8 +153,12 @@ func (s *Store) withBlock(b Block, read func(*blockReader) error) error {
 	for {
 		at, err := s.locate(b)
 		if errors.Is(err, ErrGone) {
-			return s.withArchived(b, read)
-		} else if err != nil {
+			if err := s.withArchived(b, read); !errors.Is(err, ErrGone) {
+				return err
+			}
+			at, err = s.locate(b) // it may have come back to the disk since
+		}
+		if err != nil {
 			return err
 		}
 		file, err := s.fs.Open(s.segmentPath(at.segment))
@@ -180,10 +182,10 @@ func (s *Store) Verify() error {
 		return err
 	}
 	var damage error
-	err = v.catalog.scan(nil, func(_, _ []byte) error { return nil })
+	err = v.catalog.scan(nil, func(_, _ []byte) error { return s.stopping() })
 	if err == nil {
 		err = v.eachSegment(func(id uint64, blocks []stored) error {
-			err := v.eachBlock(id, blocks, func(stored, []byte) error { return nil })
+			err := v.eachBlock(id, blocks, func(stored, []byte) error { return s.stopping() })
 			if errors.Is(err, ErrDamaged) {
 				damage, err = err, nil
 			}

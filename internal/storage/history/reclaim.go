@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -26,7 +27,7 @@ func (s *Store) Expire(before int64) error {
 		return err
 	}
 	for _, id := range due {
-		if err := s.change(func() error { return s.expire(id) }); err != nil {
+		if err := s.chore(func() error { return s.expire(id) }); err != nil {
 			return fmt.Errorf("expire history: %w", err)
 		}
 	}
@@ -142,7 +143,7 @@ func (s *Store) purgeSegments() error {
 		return err == nil && (seg.dropped > 0 || info.Size() > seg.size), damagedIfMissing(err)
 	})
 	for i := 0; err == nil && i < len(soiled); i++ {
-		err = s.change(func() error { return s.rewrite(soiled[i]) })
+		err = s.chore(func() error { return s.rewrite(soiled[i]) })
 	}
 	if err != nil {
 		return err
@@ -154,20 +155,27 @@ func (s *Store) purgeCatalog() error {
 	// Pebble compacts a table only with those above it. These two deletions, of
 	// keys that are never set, put a table above all values.
 	around := edit{string([]byte{valuePrefix - 1}): nil, string([]byte{valuePrefix + 1}): nil}
-	if err := s.change(func() error { return s.apply(around, s.Index(), nil) }); err != nil {
+	if err := s.chore(func() error { return s.apply(around, s.Index(), nil) }); err != nil {
 		return err
 	}
-	if err := s.catalog.use(func(e *engine) error { return e.compact([]byte{valuePrefix}) }); err != nil {
+	err := s.catalog.useAtLength(func(e *engine) error { return e.compact(s.waiting, []byte{valuePrefix}) })
+	// A manifest names the first and last key of each table. Each reopening starts a
+	// new one, Pebble keeps the one before, and the third waits for the removals.
+	for i := 0; i < 3 && err == nil; i++ {
+		err = s.catalog.betweenScans(func(patience time.Duration) error {
+			return s.chore(func() error { return s.catalog.reopen(patience) })
+		})
+	}
+	if err != nil {
 		return err
 	}
-	return s.change(func() error {
-		// A manifest names the first and last key of each table. Each reopening starts a
-		// new one, Pebble keeps the one before, and the third waits for the removals.
-		for range 3 {
-			if err := s.catalog.reopen(); err != nil {
-				return err
-			}
-		}
-		return errors.Join(syncDir(s.fs, s.catalog.dir), syncDir(s.fs, s.dir))
-	})
+	return errors.Join(syncDir(s.fs, s.catalog.dir), syncDir(s.fs, s.dir))
+}
+
+// chore is change for a step of long work that can be taken up again after a restart.
+func (s *Store) chore(do func() error) error {
+	if err := s.stopping(); err != nil {
+		return err
+	}
+	return s.change(do)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
@@ -121,7 +122,10 @@ func streamOf(write func(*frameWriter) error) io.ReadCloser {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = w.CloseWithError(write(&frameWriter{out: w}))
+		var err error
+		defer func() { _ = w.CloseWithError(err) }()
+		defer panics.Panic("sending a snapshot", &err)
+		err = write(&frameWriter{out: w})
 	}()
 	return &snapshotStream{r, done}
 }

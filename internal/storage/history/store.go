@@ -82,7 +82,7 @@ func (o Options) withDefaults() Options {
 }
 
 // Store is safe for concurrent use. Reads may be nested, and never wait for a
-// commit. They do wait for some milliseconds at the end of a Purge.
+// commit. They do wait at the end of a Purge, as a rule for some milliseconds.
 type Store struct {
 	fs      vfs.FS
 	dir     string // of the current generation
@@ -193,6 +193,16 @@ func (s *Store) load() error {
 		s.nextSegment = id + 1
 		return err
 	})
+}
+
+// StopWaiting makes Purge, Expire, Verify and every read of the archive fail soon and from now on, so that Close need not wait for one.
+func (s *Store) StopWaiting() { s.stopWaiting() }
+
+func (s *Store) stopping() error {
+	if s.waiting.Err() != nil {
+		return ErrClosed
+	}
+	return nil
 }
 
 // Close waits for calls that are under way. An open snapshot stream goes on working.
