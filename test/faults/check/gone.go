@@ -3,6 +3,7 @@ package check
 import (
 	"io"
 	"net/http"
+	"strings"
 
 	"example.com/freezeframe/test/faults/record"
 )
@@ -67,8 +68,10 @@ func (h *history) isGone(e *record.Event) bool {
 	}
 	overtaken := r.erasure.mayShow(e) && !r.erasure.mustShow(e)
 	if e.Status != http.StatusNotFound {
-		// An export that has begun can only break off.
-		return overtaken && e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error()
+		// An export that has begun can only break off, and a call that would store a name is told to try again.
+		raced := e.Kind == record.Glimpse && (overtaken || r.nameErasure(e).mayShow(e) && !r.nameErasure(e).mustShow(e))
+		return overtaken && e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error() ||
+			raced && e.Status == http.StatusServiceUnavailable && e.RetryAfter != "" && strings.Contains(e.Error, "erased")
 	}
 	switch from, needsSpan := readsFrom(e); refusalCode(e) {
 	case "unknown_room":
