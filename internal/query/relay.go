@@ -29,6 +29,8 @@ type RelayTimeline struct {
 	Sessions    []int  `json:"sessions"`
 	SessionsHit []int  `json:"sessions_hit"`
 	Failed      []bool `json:"failed"`
+	// EpisodesOmitted says that some rooms which had the relay to themselves are shown by their votes alone.
+	EpisodesOmitted bool `json:"episodes_omitted,omitzero"`
 	// Rows has the most hit of all RoomCount rooms.
 	RoomCount int        `json:"room_count"`
 	Rows      []RelayRow `json:"rows"`
@@ -39,7 +41,8 @@ type RelayRow struct {
 	Room     string `json:"room"`
 	Sessions int    `json:"sessions"`
 	HitMs    int64  `json:"hit_ms"`
-	// Steps has a character for each: "x" if the room was hit in any of its seconds, else "." if it was fine in any, else " ".
+	// Steps has a character for each: "x" if the room was hit in any of its seconds, else "." if it was fine in any,
+	// else "-" if its viewers got nothing, as in an outage or when all are muted, else " ".
 	Steps string `json:"steps"`
 }
 
@@ -59,19 +62,24 @@ func (d *Service) Relay(ctx context.Context, relay string, span clock.Span) (*Re
 	if err == nil {
 		votes, err = d.withOnsets(ctx, relay, votes, span, VotesQuestion{})
 	}
+	var searched bool
+	if err == nil {
+		searched, err = d.markLoneRooms(ctx, relay, votes, span)
+	}
 	if err != nil {
 		return nil, err
 	}
 	evidence, table := votes.Evidence, votes.table
-	skip, step := int(shown.First-table.Seconds.First), (shown.Len()+mostRelaySteps-1)/mostRelaySteps
+	first, step := int(shown.First-table.Seconds.First), (shown.Len()+mostRelaySteps-1)/mostRelaySteps
 	t := &RelayTimeline{Relay: relay, Span: shown.Span(), Step: int64(step) * 1000, Watermark: d.shownWatermark(evidence.Watermark, span.To)}
-	for results := range slices.Chunk(table.Results[skip:], step) {
+	t.EpisodesOmitted = !searched
+	for results := range slices.Chunk(table.Results[first:], step) {
 		r := relayvote.Worst(results)
 		t.Rooms, t.RoomsHit, t.Sessions, t.SessionsHit = append(t.Rooms, r.Rooms), append(t.RoomsHit, r.RoomsHit), append(t.Sessions, r.Compared), append(t.SessionsHit, r.Affected)
 		t.Failed = append(t.Failed, r.Standing() == relayvote.Failed)
 	}
 	for i, room := range table.Rooms {
-		if row := relayRow(evidence.Names[room.Room], room.Counts[skip:], table.Votes[i][skip:], step); row.Sessions > 0 {
+		if row := relayRow(evidence.Names[room.Room], room.Counts[first:], table.Votes[i][first:], step); row.Sessions > 0 || row.HitMs > 0 {
 			t.Rows = append(t.Rows, row)
 		}
 	}
@@ -93,8 +101,13 @@ func relayRow(room string, counts []relayvote.Counts, votes []relayvote.Vote, st
 		}
 	}
 	var steps []byte
-	for some := range slices.Chunk(votes, step) {
-		steps = append(steps, " .x"[slices.Max(some)])
+	for first := 0; first < len(votes); first += step {
+		end := min(first+step, len(votes))
+		mark := " .x"[slices.Max(votes[first:end])]
+		if mark == ' ' && slices.ContainsFunc(counts[first:end], func(c relayvote.Counts) bool { return c.Total() > 0 }) {
+			mark = '-'
+		}
+		steps = append(steps, mark)
 	}
 	row.Steps = string(steps)
 	return row

@@ -18,6 +18,9 @@ import (
 // searchesAtOnce is more stretches than a timeline of the default length has as a rule.
 const searchesAtOnce = 8
 
+// searchMargin, in ms, is judged with a stretch. The rules read less around a short span, and could then tell less than a ticket does.
+const searchMargin = 10_000
+
 // episodes also reports whether some were judged without the other rooms on their relays.
 func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool, _ error) {
 	found, gaps := make([][]verdict.Shared, len(stretches)), make([]bool, len(stretches))
@@ -26,7 +29,7 @@ func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool
 	for i, stretch := range stretches {
 		searches.Go(func() (err error) {
 			defer panics.Panic("the search for episodes", &err)
-			room := s.room
+			room, stretch := s.room, stretch.Widen(searchMargin, searchMargin)
 			if room.seconds == nil {
 				if room, err = s.foresee(stretch); err != nil {
 					return err
@@ -34,7 +37,7 @@ func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool
 			}
 			others := s.others(stretch)
 			found[i], err = rules.SharedEpisodesAmong(others, heeding(others.ctx, room), stretch)
-			gaps[i] = others.gap != nil || apierr.Is(err, apierr.Expired)
+			gaps[i] = others.gap != nil || others.uncounted || apierr.Is(err, apierr.Expired)
 			// Other rooms are read from further back than the timeline shows, so they expire before it does.
 			if apierr.Is(err, apierr.Expired) {
 				found[i], err = rules.SharedEpisodes(heeding(others.ctx, room), stretch)
@@ -43,7 +46,8 @@ func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool
 		})
 	}
 	err := searches.Wait()
-	return timeline.Join(found), slices.Contains(gaps, true), err
+	outside := func(e verdict.Shared) bool { return !s.span.Overlaps(clock.Span{From: e.Start, To: e.End}) }
+	return slices.DeleteFunc(timeline.Join(found), outside), slices.Contains(gaps, true), err
 }
 
 // foresee asks in one round for the seconds of a stretch, which a grid of longer steps lacks, and for its senders' reports.

@@ -116,10 +116,11 @@ func (d *Service) Timeline(ctx context.Context, room string, view View) (*timeli
 // sight is what the lanes say of a visit's grid.
 type sight struct {
 	*timeline.Crowd
-	senders   []timeline.Uplink
-	census    timeline.Census
-	extent    clock.Span
-	watermark int64
+	senders []timeline.Uplink
+	census  timeline.Census
+	// span is the grid's, and extent the room's.
+	span, extent clock.Span
+	watermark    int64
 	// room is for a search for shared episodes.
 	room   foreseen
 	others func(clock.Span) *others
@@ -145,7 +146,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	}
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
-	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
+	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}

@@ -12,6 +12,9 @@ import (
 // leastRoomSeconds of failure make a relay's. Two or three rooms have a bad second together by chance, and nobody should be woken for that.
 const leastRoomSeconds = 4
 
+// mostLoneRooms are too few to convict a relay by their votes, as a rule.
+const mostLoneRooms = 2
+
 // Parts are stretches of faults. They have no ids or sentences yet.
 type Parts []Incident
 
@@ -61,7 +64,6 @@ func DarkBefore(span clock.Span, votes *relayvote.Table) bool {
 // LoneRooms returns the rooms in which several were hit near a relay's slice, while the relay had too few rooms to be judged by their votes.
 // Such a room's own reports must tell, as for a relay that serves only a keynote.
 func LoneRooms(c Case, votes *relayvote.Table) (lone []relayvote.RoomID) {
-	const mostLoneRooms = 2
 	near := relayvote.SecondsOver(c.Span().Widen(0, LullMs)).Intersect(votes.Seconds)
 	for second := near.First; second < near.Next; second++ {
 		i := second - votes.Seconds.First
@@ -79,14 +81,34 @@ func LoneRooms(c Case, votes *relayvote.Table) (lone []relayvote.RoomID) {
 	return lone
 }
 
+// WhenAlone returns, for each of a table's rooms, a span that covers the seconds in which it was one of too few.
+func WhenAlone(votes *relayvote.Table) []clock.Span {
+	present, alone := make([]int, votes.Seconds.Len()), make([]clock.Span, len(votes.Rooms))
+	for _, room := range votes.Rooms {
+		for i, c := range room.Counts {
+			present[i] += min(1, c.Total())
+		}
+	}
+	for r, room := range votes.Rooms {
+		for i, c := range room.Counts {
+			if second := votes.Seconds.First + int64(i); c.Total() > 0 && present[i] <= mostLoneRooms {
+				alone[r] = alone[r].Cover(relayvote.Seconds{First: second, Next: second + 1}.Span())
+			}
+		}
+	}
+	return alone
+}
+
 // RoomParts returns what a room's shared episodes show of its slice. They are those from LullMs before it to LullMs after it.
 func RoomParts(c Case, episodes []verdict.Shared) (parts Parts) {
 	for _, e := range episodes {
 		part := Incident{Blame: e.Blame, Start: e.Start, End: e.End, Rooms: 1, Affected: e.Affected, Compared: e.Compared}
 		if e.Side == verdict.Sender {
 			part.Room = c.Room
+		} else if e.ComparedThere > 0 {
+			part.Affected, part.Compared = e.AffectedThere, e.ComparedThere
 		}
-		if e.Affected >= LeastHit && (e.Side == verdict.Sender || e.Side == verdict.Relay) {
+		if part.Affected >= LeastHit && (e.Side == verdict.Sender || e.Side == verdict.Relay) {
 			parts = append(parts, part)
 		}
 	}

@@ -145,7 +145,10 @@ func (q *evaluation) concerns(f *finding) bool {
 		return false
 	}
 	if q.Person == "" {
-		return f.Side == verdict.Sender || f.Side == verdict.Relay
+		// One that hit several, and that no viewer can have caused, is the room's even if its culprit is in doubt.
+		viewers := slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == verdict.Viewer })
+		undecided := f.Side == verdict.Inconclusive && len(f.suspects) > 0 && !viewers && !t.Doubtful && audience.hit >= episode.Several
+		return f.Side == verdict.Sender || f.Side == verdict.Relay || undecided
 	}
 	switch f.Side {
 	case verdict.Relay:

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -160,6 +161,9 @@ func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([
 		if f.Side == verdict.Sender {
 			audience := f.facts.count(f.facts.From, anywhere)
 			s.Affected, s.Compared = audience.hit, audience.hit+audience.spared
+		}
+		if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {
+			s.AffectedThere, s.ComparedThere = there.Affected, there.Compared
 		}
 		s.Sentence = q.wordsFor(f, s.Affected, s.Compared).Replace(f.rule.sentence)
 		shared = append(shared, s)

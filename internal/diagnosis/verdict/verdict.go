@@ -146,6 +146,8 @@ type Shared struct {
 	Compared int      `json:"compared"`
 	Rule     string   `json:"rule"`
 	Senders  []string `json:"senders"`
+	// AffectedThere and ComparedThere count those on one relay, if the sentence is about them alone.
+	AffectedThere, ComparedThere int `json:"-"`
 }
 
 // State is what a verdict says of one part of the picture.

@@ -136,9 +136,14 @@ func (a *Answer) people(q *Question, lane Lane) error {
 		slots = lane.Roster().ByID()
 	}
 	for _, slot := range slots {
-		if !lane.Roster().Vacant(slot) {
-			a.People = append(a.People, memberAt(lane, slot))
+		if lane.Roster().Vacant(slot) {
+			continue
 		}
+		m := memberAt(lane, slot)
+		if q.Reported {
+			m.From = m.Stay().Cover(lane.Ledger(slot).Extent()).From
+		}
+		a.People = append(a.People, m)
 	}
 	return nil
 }

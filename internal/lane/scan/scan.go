@@ -69,6 +69,8 @@ type Question struct {
 	FindSince int64 `cbor:"14,keyasint,omitempty"`
 	// Sessions narrows the Accounts of some participants to these sessions. A node of release 1.0.0 gives the others too.
 	Sessions map[string][]string `cbor:"15,keyasint,omitempty"`
+	// Reported has the sessions of People or Everyone begin with their earliest report, if that is before they joined.
+	Reported bool `cbor:"30,keyasint,omitempty"`
 }
 
 // FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.

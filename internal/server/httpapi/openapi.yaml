@@ -468,6 +468,7 @@ paths:
                   sessions: {$ref: "#/components/schemas/Counts"}
                   sessions_hit: {$ref: "#/components/schemas/Counts"}
                   failed: {type: array, items: {type: boolean}}
+                  episodes_omitted: {type: boolean, description: Some rooms that had the relay to themselves are shown by their votes alone.}
                   room_count: {type: integer}
                   rows:
                     type: array
@@ -479,7 +480,7 @@ paths:
                         room: {type: string}
                         sessions: {type: integer}
                         hit_ms: {type: integer}
-                        steps: {type: string, description: "A character for each step: x for hit, a dot for fine, a space for no vote."}
+                        steps: {type: string, description: "A character for each step: x for hit, a dot for fine, a dash if its viewers got nothing, which may be an outage or a pause, and a space for no viewers."}
         default: {$ref: "#/components/responses/Error"}
 
   /auth/session:
