@@ -15,9 +15,14 @@ export function Desk({ examples }: { examples: string[] }) {
   const [tz, setZone] = useZone();
   const { route, serial } = visit;
   const ask = (q: string, tz: string, at = serverNow()) => go(routeFor(q, tz, at));
+  // A ticket is read again in the new zone. Any other page only shows its times in it.
+  const changeZone = (zone: string) => {
+    setZone(zone);
+    if (route.page !== "home" && !("q" in route && route.q)) go({ ...route, tz: zone }, { replace: true });
+  };
   return (
     <>
-      <TicketBox ticket={"q" in route ? route : {}} visit={serial} zone={tz} onZone={setZone} onAsk={ask} />
+      <TicketBox ticket={"q" in route ? route : {}} visit={serial} zone={tz} onZone={changeZone} onAsk={ask} />
       <Page key={serial} {...visit} go={go} examples={examples} tz={tz} />
     </>
   );

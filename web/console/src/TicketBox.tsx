@@ -25,25 +25,39 @@ interface Props {
 
 /** A ticket longer than this was pasted, and may have been written some time ago. */
 const typedLength = 80;
+const isPasted = (text: string) => text.length > typedLength || text.includes("\n");
+
+/** mends reports whether an edit has left most of a text as it was. */
+function mends(before: string, after: string): boolean {
+  const shorter = Math.min(before.length, after.length);
+  let [start, end] = [0, 0];
+  while (start < shorter && before[start] === after[start]) start++;
+  while (start + end < shorter && before.at(-1 - end) === after.at(-1 - end)) end++;
+  return 2 * (start + end) > before.length;
+}
 
 export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, onAsk }: Props) {
   const box = useRef<HTMLTextAreaElement>(null);
   const [pasted, setPasted] = useState(false);
-  // The time at which the text in the box was written, if the agent has set it.
+  // The time at which the text in the box was written, if that need not be now.
   const [written, setWritten] = useState<number>();
+  // The text that it is the time of. Mending that text keeps the time, and replacing it does not.
+  const dated = useRef(text);
   const clock = useMemo(() => new Clock(zone), [zone]);
-  const measure = () => {
-    const value = box.current?.value ?? "";
-    setPasted(value.length > typedLength || value.includes("\n"));
-  };
+  const measure = () => setPasted(isPasted(box.current?.value ?? ""));
   const zones = useMemo(() => [...new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), zone])], [zone]);
   const shown = useRef<string | undefined>(undefined);
   useLayoutEffect(() => {
     // An answer that arrives must not wipe out the next ticket, which the agent has begun to type.
     if (box.current && (text !== shown.current || document.activeElement !== box.current)) box.current.value = text;
+    if (box.current?.value.trim() === text) {
+      dated.current = text;
+      // Only the field gives whole minutes. A short ticket without it is about now, whenever it is asked.
+      setWritten(isPasted(text) || (at ?? 1) % 60_000 === 0 ? at : undefined);
+    }
     shown.current = text;
     measure();
-  }, [text, visit]);
+  }, [text, at, visit]);
   useEffect(() => {
     const focusOnSlash = (event: KeyboardEvent) => {
       if (event.key !== "/" || (event.target as Element).matches("input, select, textarea")) return;
@@ -72,9 +86,10 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
       <textarea
         ref={box}
         rows={pasted ? 4 : 1}
-        onInput={() => {
+        onInput={({ currentTarget: { value } }) => {
           measure();
-          setWritten(undefined);
+          if (!mends(dated.current, value)) setWritten(undefined);
+          dated.current = value;
         }}
         onKeyDown={(event) => {
           if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -94,7 +109,7 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
           value={zone}
           onChange={({ currentTarget: { value } }) => {
             onZone(value);
-            if (text) ask(value, box.current?.value.trim() === text ? at : written);
+            if (text) ask(value, written ?? (box.current?.value.trim() === text ? at : undefined));
           }}
         >
           {zones.map((name) => (
@@ -102,7 +117,7 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
           ))}
         </select>
         <button class="primary">Get verdict</button>
-        {pasted && (
+        {(pasted || written !== undefined) && (
           <label class="written" title="What “yesterday” counts from, unless the mail has a date of its own">
             Written
             <input

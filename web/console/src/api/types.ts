@@ -219,7 +219,8 @@ export interface RelayTimeline extends Grid {
   sessions: number[];
   sessions_hit: number[];
   room_count: number;
-  /** In steps, "." is fine, "x" is hit, and a space is no viewers. */
+  episodes_omitted?: boolean;
+  /** In steps, "." is fine, "x" is hit, "-" is that nothing came, and a space is no viewers. */
   rows: { room: string; steps: string }[];
 }
 

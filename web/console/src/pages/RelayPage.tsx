@@ -20,6 +20,8 @@ import { count, duration, number, plain, relayName } from "../words";
 const longestSpan = 58 * 60_000;
 const roomsAtFirst = 15;
 
+const nothingCame = flat("off", "nothing came");
+
 const lately = () => show({ from: serverNow() - 9 * 60_000, to: serverNow() + 60_000 }, serverNow() - 10_000);
 
 /** RelayPage shows a relay's rooms over time, and its incidents. */
@@ -80,8 +82,11 @@ export function RelayPage({ route: { relay, tz, from, to } }: { route: Route & {
           </div>
         )}
         <p class="quiet small" id="timeline-keys">
-          Here a room is hit if half of its viewers on this relay lost packets, picture or sound. Drag to scrub, and
-          open a room to see who.
+          Here a room is hit if half of its viewers on this relay lost half of their streams.{" "}
+          {data?.episodes_omitted
+            ? "Zoom in to see more of the rooms that had the relay to themselves."
+            : "A room that has the relay to itself is also hit during its episodes that blame the relay."}{" "}
+          Drag to scrub, and open a room to see who.
         </p>
       </section>
       <section class="card" aria-label="Incidents">
@@ -101,8 +106,14 @@ function groupsOf(relay: RelayTimeline, links: Links, mostRooms: number): Group[
     (steps: string): Cells =>
     (step) => {
       if (steps[step] === "x") return { state: "trouble", level: 1, words: () => "hit" };
+      if (steps[step] === "-") return nothingCame;
       return steps[step] === "." ? flat("fine", "fine") : flat("absent", "no viewers here");
     };
+  // A room whose viewers got nothing has no vote, unless others' trouble or its own reports say why.
+  const unlessDark =
+    (cells: Cells): Cells =>
+    (step) =>
+      relay.rooms[step] === 0 && relay.rows.some(({ steps }) => steps[step] === "-") ? nothingCame : cells(step);
   /** A room's link opens on its first trouble. */
   const spanOf = (steps: string): Span => {
     const first = /x+/.exec(steps);
@@ -119,8 +130,8 @@ function groupsOf(relay: RelayTimeline, links: Links, mostRooms: number): Group[
       id: "all",
       title: "All its rooms",
       rows: [
-        { id: "rooms", label: "Rooms", cells: shareCells(relay.rooms_hit, relay.rooms) },
-        { id: "sessions", label: "Sessions", cells: shareCells(relay.sessions_hit, relay.sessions) },
+        { id: "rooms", label: "Rooms", cells: unlessDark(shareCells(relay.rooms_hit, relay.rooms)) },
+        { id: "sessions", label: "Sessions", cells: unlessDark(shareCells(relay.sessions_hit, relay.sessions)) },
       ],
     },
     {

@@ -100,6 +100,14 @@ export function Chart(props: Props) {
   );
 }
 
+/** between is the part of a span around a moment that none of the others reaches into. */
+function between(span: Span, moment: Span, others: Span[]): Span {
+  return {
+    from: Math.max(span.from, ...others.map(({ to }) => to).filter((to) => to <= moment.from)),
+    to: Math.min(span.to, ...others.map(({ from }) => from).filter((from) => from > moment.from)),
+  };
+}
+
 /** Opened is a witness's own account, on the same steps as the room's. */
 function Opened(props: Props & { who: Someone; shared: Span | undefined; stage: Stage }) {
   const { who, shared, subject, room, view, stage, links, onClose } = props;
@@ -112,10 +120,11 @@ function Opened(props: Props & { who: Someone; shared: Span | undefined; stage: 
     () => ({ id: "opened", title: "Opened", rows: load.data ? [rows.personRow(room, load.data)] : [] }),
     [room, load.data],
   );
-  // Their verdict is on what the cursor is at: their own episode, or else the room's, or else the time around it.
+  // Their verdict is on what the cursor is at: the room's episode, or else their own, or else the time around it.
+  // Their own may run on into another fault, so it is cut at the room's episodes.
   const second = { from: view.cursor, to: view.cursor + Math.max(1000, step) };
   const own = load.data?.episodes.map(spanOf).find((span) => overlap(span, second));
-  const asked = own ?? shared ?? widen(second, aroundCursorMs);
+  const asked = shared ?? between(own ?? widen(second, aroundCursorMs), second, (props.episodes ?? []).map(spanOf));
   const link = useRef<HTMLAnchorElement>(null);
   useEffect(() => {
     link.current?.focus({ preventScroll: true });

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { requestJSON, roomURL, serverNow } from "../api/request";
 import type { Episodes, SharedEpisode, Span } from "../api/types";
 import { useAction } from "../api/useAction";
@@ -20,10 +20,11 @@ interface Props {
   subject: Subject;
   clock: Clock;
   links: Links;
+  onFound: ((episodes: SharedEpisode[]) => void) | undefined;
 }
 
 /** EpisodeList has the room's shared episodes and, on the room's own page, its viewers' own. Each leads to its verdict. */
-export function EpisodeList({ subject: { room, span, episode, verdict }, clock, links }: Props) {
+export function EpisodeList({ subject: { room, span, episode, verdict }, clock, links, onFound }: Props) {
   const [wider, setWider] = useState<Span>();
   const { from, to } =
     wider ?? (length(span) < longestSpan / 2 ? widen(span, nearbyMs) : { ...span, to: span.from + longestSpan / 2 });
@@ -37,6 +38,7 @@ export function EpisodeList({ subject: { room, span, episode, verdict }, clock, 
     setWider({ from: Math.floor(all.from), to: Math.ceil(all.to) });
   });
   const { data } = load;
+  useEffect(() => onFound?.(data?.episodes ?? []), [data, onFound]);
   const isShown = (e: SharedEpisode) =>
     episode && overlap(episode, spanOf(e)) && (!verdict || (e.side === verdict.side && e.culprit === verdict.culprit));
   const when = ({ start, end }: { start: number; end: number }) =>
@@ -78,7 +80,8 @@ export function EpisodeList({ subject: { room, span, episode, verdict }, clock, 
               >
                 {when(e)}
               </a>
-              <span>{plain(e.sentence)}</span>
+              {/* The room's search compares other streams and seconds than a ticket, so its count may differ a little. */}
+              <span>{plain(verdict && isShown(e) ? verdict.sentence : e.sentence)}</span>
               <span class="row">
                 {isShown(e) && <span class="mark">{verdict ? "This verdict" : "Shown above"}</span>}
                 {unsettled(e.end)}

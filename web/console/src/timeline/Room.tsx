@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { roomURL } from "../api/request";
-import type { Episodes, Someone, Span, Timeline } from "../api/types";
+import type { Episodes, SharedEpisode, Someone, Span, Timeline } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { Refused } from "../parts/Refused";
@@ -30,6 +30,8 @@ interface Props {
   live: boolean;
   opened: Someone | undefined;
   onOpen: (who?: Someone) => void;
+  /** Is told of the shared episodes that are listed. */
+  onEpisodes?: (episodes: SharedEpisode[]) => void;
 }
 
 function askedView({ span, episode = span }: Subject): View {
@@ -72,7 +74,7 @@ function useView(subject: Subject) {
 }
 
 /** Room is the timeline and the episodes. It alone renders again as the view moves. */
-export function Room({ subject, clock, links, live, opened, onOpen }: Props) {
+export function Room({ subject, clock, links, live, opened, onOpen, onEpisodes }: Props) {
   const { room, episode, verdict } = subject;
   const { view, steer, extent, showWhole } = useView(subject);
   const [by, setBy] = useState<"relay">();
@@ -128,7 +130,7 @@ export function Room({ subject, clock, links, live, opened, onOpen }: Props) {
           </div>
         )}
       </section>
-      <EpisodeList subject={subject} clock={clock} links={links} />
+      <EpisodeList subject={subject} clock={clock} links={links} onFound={onEpisodes} />
     </>
   );
 }

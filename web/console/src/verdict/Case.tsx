@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useMemo, useRef, useState } from "preact/hooks";
 import { requestJSON, roomURL } from "../api/request";
-import type { Issued, Share, Someone, Verdict } from "../api/types";
+import type { Issued, Share, SharedEpisode, Someone, Verdict } from "../api/types";
 import { useAction } from "../api/useAction";
 import { useLoad } from "../api/useLoad";
 import { Clock } from "../clock";
@@ -14,6 +14,7 @@ import { subjectOf } from "../timeline/subject";
 import { nameOf, plain } from "../words";
 import { Evidence } from "./Evidence";
 import { Finding } from "./Finding";
+import { otherFaults } from "./gist";
 import { ShareLink } from "./ShareLink";
 import { Witnesses } from "./Witnesses";
 
@@ -100,16 +101,26 @@ interface CaseProps {
 
 function Case({ verdict, clock, links, live, children }: CaseProps) {
   const [opened, setOpened] = useState<Someone>();
+  const [episodes, setEpisodes] = useState<SharedEpisode[]>([]);
+  const others = otherFaults(verdict, episodes);
   // A copy, so that opening the same witness again scrolls to them again.
   const open = (who?: Someone) => setOpened(who && { ...who });
   useTitle(`${nameOf(verdict.reading)}, room ${plain(verdict.reading.room)} (${verdict.status})`);
   return (
     <>
-      <Finding verdict={verdict} clock={clock} links={links} live={live}>
+      <Finding verdict={verdict} others={others} clock={clock} links={links} live={live}>
         {children}
       </Finding>
-      <Evidence verdict={verdict} clock={clock} links={links} />
-      <Room subject={subjectOf(verdict)} clock={clock} links={links} live={live} opened={opened} onOpen={open} />
+      <Evidence verdict={verdict} others={others} clock={clock} links={links} />
+      <Room
+        subject={subjectOf(verdict)}
+        clock={clock}
+        links={links}
+        live={live}
+        opened={opened}
+        onOpen={open}
+        onEpisodes={setEpisodes}
+      />
       <Witnesses verdict={verdict} onOpen={open} />
     </>
   );

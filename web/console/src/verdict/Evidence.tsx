@@ -1,4 +1,4 @@
-import type { Blame, Side, Verdict } from "../api/types";
+import type { Blame, SharedEpisode, Side, Verdict } from "../api/types";
 import type { Clock } from "../clock";
 import type { Links } from "../route";
 import { blameInWords, count, duration, nameOf, number, plain, sentence } from "../words";
@@ -11,7 +11,15 @@ const sides: Partial<Record<Side, string>> = {
   viewer: "The viewer",
 };
 
-export function Evidence({ verdict, clock, links }: { verdict: Verdict; clock: Clock; links: Links }) {
+interface Props {
+  verdict: Verdict;
+  /** The room's other faults at the same time. */
+  others: SharedEpisode[];
+  clock: Clock;
+  links: Links;
+}
+
+export function Evidence({ verdict, others, clock, links }: Props) {
   const { picture, ruled_out, suspects, missing, other_episodes, reading } = verdict;
   const judged = judgedSpan(verdict);
   const named = (blame: Blame) => {
@@ -27,6 +35,7 @@ export function Evidence({ verdict, clock, links }: { verdict: Verdict; clock: C
           <Picture
             {...picture}
             blames={[verdict, ...(suspects ?? [])]}
+            others={others}
             linkTo={(relay) => links.relay(relay, judged)}
           />
         </section>

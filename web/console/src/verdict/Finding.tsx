@@ -1,13 +1,13 @@
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
-import type { Incident, Status, Verdict } from "../api/types";
+import type { Incident, SharedEpisode, Status, Verdict } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { CopyButton } from "../parts/CopyButton";
 import { incidentLink } from "../parts/Incidents";
 import { Name } from "../parts/Name";
 import type { Links } from "../route";
-import { judgedSpan } from "./gist";
+import { judgedSpan, spanOf } from "./gist";
 import { blameInWords, count, duration, number, percent, plain, relayName } from "../words";
 
 const marks: Record<Status, string> = { provisional: "Provisional", final: "Final", revised: "Revised" };
@@ -21,11 +21,12 @@ interface Props {
 /** Finding is all that an agent needs to answer the customer. */
 export function Finding({
   verdict,
+  others,
   clock,
   links,
   live,
   children,
-}: Props & { links: Links; children?: ComponentChildren }) {
+}: Props & { others: SharedEpisode[]; links: Links; children?: ComponentChildren }) {
   const { reading, start, end, status } = verdict;
   const reply = useRef<HTMLQuoteElement>(null);
   return (
@@ -44,6 +45,15 @@ export function Finding({
       </div>
       <Waiting verdict={verdict} clock={clock} live={live} />
       <Revision verdict={verdict} clock={clock} live={live} />
+      {others.map((e) => (
+        <p key={`${e.start} ${e.culprit ?? ""}`} class="notice warn">
+          {e.side === "inconclusive" ? "Taken as a whole, the room leaves " : "At the same time the room had "}
+          <a href={links.room(reading.room, spanOf(e))}>
+            {e.side === "inconclusive" ? "this episode in doubt" : "another fault"}
+          </a>
+          . {plain(e.sentence)}
+        </p>
+      ))}
       {verdict.incident && <PartOf id={verdict.incident} links={links} />}
       <dl class="reading">
         <Fact name="Person">

@@ -15,12 +15,16 @@ interface Props {
   relays: RelayView[];
   viewer?: End | undefined;
   blames: Blame[];
+  /** Other faults of the same time. Their culprits are not drawn as cleared. */
+  others: Blame[];
   /** The address of a relay's page. */
   linkTo: (relay: string) => string;
 }
 
 /** Picture draws the stream's way, from the sender through each relay to its viewers. */
-export function Picture({ sender, relays, viewer, blames, linkTo }: Props) {
+export function Picture({ sender, relays, viewer, blames, others, linkTo }: Props) {
+  const alsoFailed = ({ relay, state }: RelayView) =>
+    state === "cleared" && others.some(({ side, culprit }) => side === "relay" && culprit === relay);
   const own = (relay: RelayView) => viewer !== undefined && relay.relay === (viewer.relay ?? "");
   const weight = (relay: RelayView) =>
     relay.state === "faulty" ? 3 : own(relay) ? 2 : Number(relay.state === "suspect");
@@ -38,11 +42,11 @@ export function Picture({ sender, relays, viewer, blames, linkTo }: Props) {
           .filter((relay) => drawn.has(relay))
           .map((relay) => (
             <li key={relay.relay}>
-              <div class={`part ${relay.state}`}>
+              <div class={`part ${alsoFailed(relay) ? "suspect" : relay.state}`}>
                 <a class="name" href={relay.relay ? linkTo(relay.relay) : undefined}>
                   <bdi>{relayName(relay.relay)}</bdi>
                 </a>
-                <small class="state">{stateWords[relay.state]}</small>
+                <small class="state">{alsoFailed(relay) ? "Another fault then" : stateWords[relay.state]}</small>
               </div>
               <Viewers {...relay} />
               {viewer && own(relay) && person(viewer, "viewer")}

@@ -1,4 +1,4 @@
-import type { Span, Verdict } from "../api/types";
+import type { SharedEpisode, Span, Verdict } from "../api/types";
 
 export const spanOf = (episode: { start: number; end: number }): Span => ({ from: episode.start, to: episode.end });
 
@@ -11,6 +11,18 @@ export function judgedSpan({ start, end }: Verdict): Span | undefined {
  * it can change with every refresh, and a keynote's evidence would be asked for again before it had come.
  */
 export const gist = (v?: Verdict) => [v?.status, v?.side, v?.cause, v?.culprit].join();
+
+/** Episodes that overlap by less than this may only seem to, as each is dated to about a second. */
+const leastTogetherMs = 1500;
+
+/** otherFaults are the room's episodes that blame somebody else during the one that was judged. */
+export function otherFaults(verdict: Verdict, episodes: SharedEpisode[]): SharedEpisode[] {
+  const { start = 0, end = 0, side, culprit } = verdict;
+  return episodes.filter(
+    (e) =>
+      Math.min(e.end, end) - Math.max(e.start, start) >= leastTogetherMs && (e.side !== side || e.culprit !== culprit),
+  );
+}
 
 /** leastApartMs is the shortest part of an episode that a verdict can be asked about. */
 const leastApartMs = 500;
