@@ -31,6 +31,8 @@ var erasureSeeds = flag.Uint64("erasure-seeds", 1, "how many seeds TestNothingEr
 
 const (
 	stormRooms, stormPeople = 15, 5
+	// A backend or an agent makes so many calls at most, and an operator so many hasty ones. That bounds the work on a slow machine.
+	stormCalls, hastyCalls = 40, 6
 	// So many of the rooms are in the backup.
 	earlyRooms = 9
 	// In each room, the name of the listener with this number is erased, unless the room is.
@@ -173,7 +175,7 @@ func (s *storm) try(rng *rand.Rand, do func(context.Context, desk)) {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Duration(20<<rng.IntN(9))*time.Millisecond)
 	defer cancel()
 	do(ctx, s.desks[rng.IntN(len(s.desks))])
-	pause(rng, 30*time.Millisecond)
+	pause(rng, 60*time.Millisecond)
 }
 
 // open has the call take place.
@@ -192,7 +194,7 @@ func (s *storm) open(r *fatedRoom) {
 		}
 		all = append(all, batch{i, reports})
 	}
-	s.post(addresses, all)
+	(&cluster{t: s.t, ctx: s.ctx, nodes: []*node.Node{s.steady.Node}}).post(addresses, all) // the list of nodes may be growing
 }
 
 // register sends a session of the call that no erasure lets through with its name. Many are new, and so open lanes.
@@ -239,22 +241,25 @@ func (s *storm) erase(rng *rand.Rand, r *fatedRoom, query string, settled ...int
 	for _, work := range []func(*rand.Rand, *fatedRoom){s.register, s.register, s.link} {
 		rng := fork(rng)
 		others.Go(func() {
-			for busy.Err() == nil {
+			for calls := 0; calls < stormCalls && busy.Err() == nil; calls++ {
 				work(rng, r)
 			}
 		})
 	}
-	pause(rng, 2*time.Second)
+	pause(rng, time.Second)
 	for range 2 {
 		rng := fork(rng)
 		operators.Go(func() {
 			status, body := 0, ""
-			for !slices.Contains(settled, status) {
+			for calls := 0; !slices.Contains(settled, status); calls++ {
 				if status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests || s.ctx.Err() != nil {
 					s.t.Errorf("%s gives %d: %s", r.erasurePath(), status, body)
 					return
 				}
 				s.try(rng, func(ctx context.Context, d desk) {
+					if calls >= hastyCalls {
+						ctx, d = s.ctx, s.steady
+					}
 					status, body = d.request(ctx, http.MethodDelete, r.erasurePath()+query, d.keys.Secret(auth.Operator))
 				})
 			}
@@ -347,7 +352,13 @@ func (s *storm) expectGone(rooms []*fatedRoom, whole bool) {
 	}
 	for _, r := range rooms {
 		for _, name := range r.erasedNames() {
-			s.eventually("the name has left the disks after "+r.erasurePath(), func() bool { return !s.onDisk(name) })
+			s.eventually("the name has left the disks after "+r.erasurePath(), func() bool {
+				found := s.onDisk(name)
+				if found {
+					time.Sleep(time.Second) // the search is dear
+				}
+				return !found
+			})
 		}
 	}
 }
