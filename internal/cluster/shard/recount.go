@@ -30,14 +30,17 @@ const (
 	recountTroubles = 4 * overdueInPulse
 )
 
-// uncountedUntil returns the second before which votes may be missing on a founding shard, or 0.
+// ranUncounted reports whether the shard has ever had a tick at cluster version 1.
+func (s *Shard) ranUncounted() bool { return s.settings.Load().LastRetention != 0 }
+
+// uncountedUntil returns the second before which votes may be missing, or 0.
 func (s *Shard) uncountedUntil() (second int64, err error) {
 	began, state := s.votes.Began(), s.votes.Recount()
 	switch {
+	case !s.ranUncounted() || state.Pass > votes.CountingVotes || s.votes.allCounted.Load():
+		return 0, nil
 	case began == 0:
 		return clock.Always.To / 1000, nil
-	case state.Pass > votes.CountingVotes || s.votes.allCounted.Load():
-		return 0, nil
 	}
 	id, _, err := s.nextEarlierLane(state.After, began)
 	if id == 0 {
@@ -68,9 +71,9 @@ func (s *Shard) nextEarlierLane(after uint64, began int64) (id uint64, name comm
 // NextRecounts returns the commands that take the recount past one more lane, or none if there is nothing to do now.
 // They must be applied in order, and none after one that has failed.
 func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, err error) {
-	began, state, settings := s.votes.Began(), s.votes.Recount(), s.Settings()
+	began, state := s.votes.Began(), s.votes.Recount()
 	switch {
-	case settings.ClusterVersion < recountVersion, int(s.id) >= settings.FoundingShards, began == 0, state.Pass == votes.Recounted:
+	case s.ClusterVersion() < recountVersion, !s.ranUncounted(), began == 0, state.Pass == votes.Recounted:
 		return nil, nil
 	case state.Step == 0 && s.votes.allCounted.Load(), state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
 		return nil, nil

@@ -167,15 +167,13 @@ type Votes struct {
 // its watermarks begin later, whatever it holds of earlier times is late, and none that has expired is missed.
 func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	all, began := new(Votes), clock.Always.From
-	if int(s.id) < q.FoundingShards {
-		// This is read first, so that the votes include all that it takes for counted.
-		err := s.read(func() (err error) {
-			all.Uncounted, err = s.uncountedUntil()
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	// This is read first, so that the votes include all that it takes for counted.
+	err := s.read(func() (err error) {
+		all.Uncounted, err = s.uncountedUntil()
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, want := range q.Wants {
 		reading := s.votes.Read(want)
