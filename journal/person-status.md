@@ -4,8 +4,10 @@
 
 **Cause.** It waited only for the time that the rules read. A report that is placed a little behind the watermark is not late, and a verdict's further 10 s are the margin for that.
 
-**Fix.** It has the verdict's margins, for the watermark and for what is late. Late reports in any of its rounds count, and it is refused if some of what it reads has expired.
+**Fix.** It has the verdict's margins, for the watermark and for what is late. Late reports in any of its rounds count, and it is `revised` too once some of what it reads has expired.
+
+**Failed try.** To refuse it then, as a verdict is. That refused timelines whose own span was still kept.
 
 **Test.** `TestAPersonIsFinalOnlyWhenAVerdictIs` in `internal/cluster/shard`.
 
-**Cost.** It is final 10 s later, and is refused for a span that starts within a minute of the retention's end.
+**Cost.** It is final 10 s later.

@@ -41,8 +41,8 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 type standing struct {
 	rounds rounds
 	span   clock.Span
-	// closed is as of the first round, and late as of any.
-	asked, closed, late bool
+	// closed is as of the first round. changed says that, as of any, reports had come late or those just before the span had expired.
+	asked, closed, changed bool
 }
 
 func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
@@ -54,15 +54,15 @@ func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
 	if !s.asked {
 		s.asked, s.closed = true, answer.Watermark >= q.Late.To
 	}
-	s.late = s.late || answer.Late > 0
-	return answer, checkKept(answer, rules.Reads(s.span))
+	s.changed = s.changed || answer.Late > 0 || answer.Expired > max(rules.Reads(s.span).From, 0)
+	return answer, nil
 }
 
 func (s *standing) status() verdict.Status {
 	switch {
 	case !s.closed:
 		return verdict.Provisional
-	case s.late:
+	case s.changed:
 		return verdict.Revised
 	}
 	return verdict.Final
