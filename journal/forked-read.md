@@ -4,7 +4,7 @@ After a mistaken vouch, the copy that was cut off had applied further than the n
 
 **Cause.** A read named only an index, and after a fork one index names two entries.
 
-**Fix.** Readers deal in marks, an index with its era in the top 16 bits (`multiraft/mark.go`), and a copy of an earlier era refuses them. That covers the first round of a ticket, and the later ones that start from what was seen. A request for a snapshot names its era too, as a repair could have fetched the other history.
+**Fix.** Readers deal in marks, an index with a tag for its era in the top 16 bits (`multiraft/mark.go`), and a copy of another era refuses them. That covers the first round of a ticket, and the later ones that start from what was seen. A request for a snapshot names its era too, as a repair could have fetched the other history.
 
 **Tests.** `TestACopyThatAVouchLeftBehindAnswersNoRead`.
 

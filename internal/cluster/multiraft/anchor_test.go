@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +17,7 @@ func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
 		"b restarted":    func(s *simulation, b *host) { s.crash(b); s.start(b) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(s *simulation) {
+			simulateLong(t, func(s *simulation) {
 				a, b, c := s.cast()
 				s.isolate(a)
 				s.run(4 * simulatedAnchorTicks) // b and c anchor themselves to each other
@@ -56,7 +55,7 @@ func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
 
 // One node has been dead for minutes. The other two are restarted in turn, and some seconds later the first of them crashes.
 func TestACrashNeedsNoOperatorAfterARollingRestartWithAPeerLongDead(t *testing.T) {
-	simulate(t, func(s *simulation) {
+	simulateLong(t, func(s *simulation) {
 		dead, b, c := s.cast()
 		realTime := func(h *host) { h.node.config.anchorTicks = anchorTicks }
 		realTime(b)
@@ -80,7 +79,7 @@ func TestACrashNeedsNoOperatorAfterARollingRestartWithAPeerLongDead(t *testing.T
 
 // The link between a and b is broken for a while, so b anchors itself to c. While b is paused, c is drained. Then all is well again.
 func TestACopyIsNotStrandedByAnAnchorAtACopyThatHasMoved(t *testing.T) {
-	simulate(t, func(s *simulation) {
+	simulateLong(t, func(s *simulation) {
 		a, b, c := s.cast()
 		s.cut[a.number][b.number], s.cut[b.number][a.number] = true, true
 		s.until("b is anchored to c", func() bool { return b.group().anchoring.peer != 0 && b.group().anchoring.phase == held })
@@ -130,7 +129,7 @@ func TestACrashNeedsNoOperatorWhileALongDeadPeerIsReplaced(t *testing.T) {
 // The peer that has most testifies, and dies before it has passed anything on.
 func TestAFloorThatADeadPeerSetCanBeVouchedAway(t *testing.T) {
 	simulate(t, func(s *simulation) {
-		a := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.group() != nil && h.group().lead != nil })]
+		a := s.leader()
 		b, c := s.hosts[(a.number+1)%placement.Copies], s.hosts[(a.number+2)%placement.Copies]
 		s.isolate(a)
 		s.run(2)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"sort"
+	"time"
 
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
@@ -13,11 +14,21 @@ import (
 // no term is used twice. Before a copy follows a leader of a later era, it checks that the leader has what it has committed.
 // If not, it fetches the group's machine, and only then sets its own aside (aside.go).
 
-const eraBits = 32
+const (
+	eraBits = 32
+	// eraEpoch is the start of 2026, and lastTimedEra leaves a clock that is decades ahead room to count on.
+	eraEpoch     = 1767225600
+	lastTimedEra = 1 << 30
+)
 
 func era(term uint64) uint64 { return term >> eraBits }
 
-func nextEra(term uint64) uint64 { return (era(term) + 1) << eraBits }
+// nextEra returns the first term of a new era. A disk that was put back may have forgotten the last one, which only an absent
+// copy remembers. So eras are numbered by the second, if that is higher. A wrong clock can do no worse than leave that out.
+func nextEra(term uint64, now time.Time) uint64 {
+	second := min(max(0, now.Unix()-eraEpoch), lastTimedEra)
+	return max(era(term)+1, uint64(second)) << eraBits
+}
 
 var (
 	errForked   = errors.New("the group went on without this copy")

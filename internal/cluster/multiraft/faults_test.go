@@ -27,12 +27,25 @@ func TestMain(m *testing.M) {
 }
 
 func simulate(t *testing.T, scenario func(*simulation)) {
-	eachSeed(t, func(t *testing.T, seed uint64) { scenario(newSimulation(t, seed)) })
+	runSeeds(t, *seeds, func(t *testing.T, seed uint64) { scenario(newSimulation(t, seed)) })
+}
+
+// simulateLong is for a scenario that lets minutes pass, and so gets fewer seeds.
+func simulateLong(t *testing.T, scenario func(*simulation)) {
+	runSeeds(t, max(1, *seeds/8), func(t *testing.T, seed uint64) { scenario(newSimulation(t, seed)) })
 }
 
 func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
+	if testing.Short() {
+		runSeeds(t, max(1, *seeds/4), run)
+	} else {
+		runSeeds(t, *seeds, run)
+	}
+}
+
+func runSeeds(t *testing.T, count int, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			defer func() {
@@ -86,6 +99,10 @@ func (s *simulation) restartCleanly(h *host) {
 	s.until("it has stopped", func() bool { return h.node == nil })
 	s.run(s.random.IntN(20))
 	s.start(h)
+}
+
+func (s *simulation) leader() *host {
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.group() != nil && h.group().lead != nil })]
 }
 
 // cast returns the founders in a random order.
@@ -157,11 +174,15 @@ func (s *simulation) endure(strike func()) {
 		s.run(s.random.IntN(1 << s.random.IntN(7)))
 	}
 	s.unruly = false
+	s.awaitStops()
+	s.mend()
+	s.expectProgress()
+}
+
+func (s *simulation) awaitStops() {
 	s.until("all have stopped that were told to", func() bool {
 		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.node != nil && h.node.stopping.Load() })
 	})
-	s.mend()
-	s.expectProgress()
 }
 
 func TestNoFaultLosesAnAcknowledgedCommand(t *testing.T) {
@@ -337,8 +358,7 @@ func TestAnElectionThatFailsIsRepeatedThoughOtherGroupsKeepTheDisksBusy(t *testi
 		for _, h := range s.hosts {
 			h.node.syncing.Store(true)
 		}
-		leader := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.group() != nil && h.group().lead != nil })]
-		s.crash(leader)
+		s.crash(s.leader())
 		s.run(2)
 		for _, h := range s.hosts {
 			if g := h.group(); g != nil {

@@ -111,6 +111,9 @@ func (g *Group) toLeader(m *message) {
 	if m.kind == pb.MsgReadIndex && g.state.Commit < l.start && len(g.members.voters) == 1 {
 		return
 	}
+	if m.kind == pb.MsgAppResp && !m.reject && g.leavesTwo(m.from) {
+		return
+	}
 	quiet := false
 	if m.term == g.state.Term && m.from != g.id && (m.kind == pb.MsgHeartbeatResp || m.kind == pb.MsgAppResp) {
 		f := g.follower(m.from)
@@ -137,6 +140,16 @@ func (g *Group) toLeader(m *message) {
 		g.pump()
 		l.quiet = false
 	}
+}
+
+// leavesTwo reports whether a voter is being dropped from three. Its acks then do not count, so that the change commits only once
+// both of the others hold the whole log. Otherwise it would delete its copy while one of them was alone in having some entries.
+func (g *Group) leavesTwo(id placement.ReplicaID) bool {
+	if len(g.members.voters) != placement.Copies || g.state.Commit >= g.knowledge.changeAt {
+		return false
+	}
+	next := g.progressOfMove().latest
+	return next.seq > g.members.seq && g.members.votes(id) && !next.votes(id)
 }
 
 // renewTerm has the leader elected again, because a follower has lost entries that it

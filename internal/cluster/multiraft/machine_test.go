@@ -77,8 +77,8 @@ func (l *list) Apply(index uint64, command []byte) ([]byte, error) {
 	case l.forked:
 	case applied && earlier != entry:
 		l.t.Fatalf("tick %d: index %d held %q, and now %q", now, index, earlier, entry)
-	case !applied && index <= l.shown:
-		l.t.Fatalf("tick %d: index %d held no command, and now %q", now, index, entry)
+	case !applied && previous < l.shown:
+		l.t.Fatalf("tick %d: index %d has %q, and the command at %d is lost", now, index, entry, l.shown)
 	default:
 		l.shown = max(l.shown, index)
 	}

@@ -59,20 +59,14 @@ func TestALearnerThatIsAheadOfBothVotersDoesNotStopTheShard(t *testing.T) {
 		s.crash(leader)
 		leader.disk = disk{vfs.NewCrashableMem(), s.layout}
 		s.mend()
-		before := len(s.acks)
-		if s.run(2 * anchorTicks); len(s.acks) == before {
-			for _, h := range s.hosts {
-				t.Logf("n%d: log ends at %v, NeedsVouch %v, Vouch %v: %v", h.number, h.group().last(), h.group().NeedsVouch(), h.group().Vouch(), h.group().Ready())
-			}
-			t.Fatalf("seed %d: nothing was acknowledged in two minutes", seed)
-		}
+		s.expectProgress()
 	})
 }
 
 // A dead node's copy is rebuilt on a spare. The operator drains the spare just as Raft drops the dead copy, and then resumes it.
 // The move must end some day, and the dead node must leave the map.
 func TestAMoveThatIsTurnedBackToADeadNodeStillEnds(t *testing.T) {
-	simulate(t, func(s *simulation) {
+	simulateLong(t, func(s *simulation) {
 		dead, _, _ := s.cast()
 		spare := s.hosts[placement.Copies]
 		s.change(placement.Change{Action: placement.Join, Addr: "n9"}) // so that three nodes stay active
@@ -117,5 +111,22 @@ func (s *simulation) aboutToDrop() bool {
 	return slices.ContainsFunc(s.hosts, func(h *host) bool {
 		g := h.group()
 		return g != nil && g.lead != nil && len(g.members.voters) > placement.Copies && g.ticks+1 >= g.lead.changeAt
+	})
+}
+
+// One of two copies is moved. Its successor goes down as soon as it votes, and the copy that stays then loses its disk.
+func TestAMoveOfOneOfTwoCopiesLeavesNoCommandOnOneDisk(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := setting{founders: 2, hosts: placement.Copies}.found(t, seed)
+		stays, leaves, successor := s.hosts[seed%2], s.hosts[1-seed%2], s.hosts[2]
+		s.change(placement.Change{Action: placement.Join, Addr: addressOf(successor.number)})
+		s.change(placement.Change{Action: placement.Drain, Addr: addressOf(leaves.number)})
+		s.until("the successor votes", func() bool { return len(stays.group().members.voters) == placement.Copies })
+		s.crash(successor)
+		s.run(100)
+		s.crash(stays)
+		stays.disk = disk{vfs.NewCrashableMem(), s.layout}
+		s.mend()
+		s.expectProgress()
 	})
 }

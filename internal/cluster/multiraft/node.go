@@ -70,6 +70,7 @@ type Config struct {
 	send        func(class rpc.Class, addr, method string, fill func(dst []byte) []byte) error
 	stream      func(ctx context.Context, addr, method string, body []byte) (io.ReadCloser, error)
 	spawn       func(work func())
+	now         func() time.Time
 }
 
 // Node is one node's replicas.
@@ -115,7 +116,7 @@ func (v *view) with(g *Group) *view {
 // Open recovers the node's log. No replica runs until Follow.
 func Open(config Config) (*Node, error) {
 	config.addr, config.anchorTicks, config.send, config.spawn = config.Server.Addr(), anchorTicks, config.Peers.Send, func(work func()) { go work() }
-	config.stream = config.Peers.Stream
+	config.stream, config.now = config.Peers.Stream, time.Now
 	n, err := open(config)
 	if err != nil {
 		return nil, err

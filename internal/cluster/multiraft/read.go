@@ -82,7 +82,7 @@ func (g *Group) answerRead(state raft.ReadState) {
 
 // Reach returns the machine once it has applied the entry at a mark, which must be committed.
 func (g *Group) Reach(ctx context.Context, mark uint64) (Machine, error) {
-	for wanted, index := splitMark(mark); ; {
+	for tag, index := splitMark(mark); ; {
 		var machine Machine
 		var reached <-chan struct{}
 		err := g.request(func() error {
@@ -91,8 +91,8 @@ func (g *Group) Reach(ctx context.Context, mark uint64) (Machine, error) {
 				return g.outOfService()
 			case a.machine == nil || a.index < index:
 				reached = a.notifyAt(index)
-			case g.era() < wanted || g.eras.failed != nil:
-				return g.unavailable("has not joined the others since a vouch")
+			case !g.hasTag(tag):
+				return g.unavailable("is on the other side of a vouch")
 			default:
 				machine = a.machine
 			}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -44,6 +45,11 @@ func (g *Group) salvage() {
 	g.log.Salvage()
 	g.state = g.log.State()
 	g.quarantine()
+	// A vouch may start the log after the machine, which must then hold nothing that a crash would take.
+	if a := &g.apply; a.machine != nil {
+		a.damage, a.tried = cmp.Or(a.damage, errSalvaged), false
+		g.wakeMachine()
+	}
 }
 
 func (g *Group) tickRecovery() {

@@ -25,7 +25,10 @@ const (
 	countEvery = 16 << 20
 )
 
-var errBehind = errors.New("the machine is behind the start of the log")
+var (
+	errBehind   = errors.New("the machine is behind the start of the log")
+	errSalvaged = errors.New("the log has lost entries that the machine may hold only in memory")
+)
 
 type snapshotRequest struct {
 	Cluster uint64
@@ -122,7 +125,7 @@ func (g *Group) noteFailure(cause error) error {
 	case cause == nil, errors.Is(cause, errBehind), errors.Is(cause, errReplaced):
 	case errors.Is(cause, panics.ErrBug):
 		g.haltFor(cause)
-	case errors.Is(cause, errForked), g.ctx.Err() != nil:
+	case errors.Is(cause, errForked), errors.Is(cause, errSalvaged), g.ctx.Err() != nil:
 		g.closeMachine()
 	default:
 		g.logger.Error("the machine has failed, and will be fetched from a peer", "err", cause)
@@ -143,6 +146,8 @@ func (g *Group) repair(cause error) error {
 	case forked:
 		g.closeMachine()
 		return g.replace()
+	case errors.Is(cause, errSalvaged):
+		return g.openMachine()
 	}
 	err := g.pullFromAny(g.pullInPlace(!errors.Is(cause, errBehind)))
 	if errors.Is(err, panics.ErrBug) {

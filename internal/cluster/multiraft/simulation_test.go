@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,9 +81,9 @@ type host struct {
 	overruled []uint64
 	// Until these ticks its disk is full, and its machine applies nothing.
 	fullUntil, slowUntil int
-	// broken is why the machine of a group needs the repair that ends at repairAt.
+	// runs is the group whose machine has been opened, and broken why that needs the repair that ends at repairAt.
+	runs     *Group
 	broken   error
-	brokenIn *Group
 	repairAt int
 }
 
@@ -175,6 +176,7 @@ func (s *simulation) start(h *host) {
 			return s.stream(ctx, h.number, int(addr[1]-'0'), body)
 		},
 		simulated: s.random, addr: addressOf(h.number), anchorTicks: simulatedAnchorTicks,
+		now:   func() time.Time { return time.Unix(eraEpoch, 0).Add(time.Duration(s.now) * tick) },
 		spawn: func(work func()) { s.afterwards = append(s.afterwards, work) },
 		send: func(_ rpc.Class, addr, _ string, fill func([]byte) []byte) error {
 			s.post(h.number, int(addr[1]-'0'), fill(nil))
@@ -339,7 +341,8 @@ func (s *simulation) work(h *host) {
 	if g == nil {
 		return
 	}
-	if !g.apply.tried {
+	if h.runs != g {
+		h.broken, h.runs = nil, g
 		s.must(g.openMachine())
 	}
 	// In turn, each machine is too busy for a few ticks, and sometimes all are.
@@ -351,9 +354,6 @@ func (s *simulation) work(h *host) {
 
 // runMachine does what the machine's goroutine would, until that would wait.
 func (s *simulation) runMachine(h *host, g *Group) {
-	if h.brokenIn != g {
-		h.broken, h.brokenIn = nil, g
-	}
 	if h.broken != nil {
 		if s.now >= h.repairAt && !errors.Is(h.broken, errReplaced) {
 			s.note("n%d repairs its machine: %v", h.number, h.broken)

@@ -98,7 +98,7 @@ func (g *Group) beginEra() {
 	}
 	g.giveUpAbsent(a.present)
 	if term++; g.node.upgraded() {
-		term = nextEra(term)
+		term = nextEra(term, g.node.config.now())
 		g.state.Term, g.state.Vote = term, 0
 	}
 	// If every log has lost entries that the machine holds, their indexes must not be given out again.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"flag"
+	"maps"
 	"slices"
 	"testing"
 
@@ -169,4 +170,90 @@ func (s *simulation) holdsOverruled(holder, of *host) bool {
 		}
 	}
 	return false
+}
+
+// Here the operator vouches for whoever asks, whatever its disk has forgotten. Commands are lost, but the copies must end up the same.
+func TestTheGroupBecomesWholeAfterAnyVouches(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := setting{founders: placement.Copies, hosts: usualHosts, checkpoints: true}.found(t, seed)
+		s.forked, s.unruly = true, true
+		for range 40 {
+			if s.random.IntN(4) == 0 {
+				s.acceptAnyLoss()
+			} else {
+				s.strikeWidely(false, false)
+			}
+			s.run(s.random.IntN(1 << s.random.IntN(7)))
+		}
+		s.unruly = false
+		s.awaitStops()
+		s.mend()
+		s.run(2 * leaderlessTicks)
+		s.acceptAnyLoss()
+		s.run(4 * leaderlessTicks)
+		s.acks = nil
+		s.expectProgress()
+		var all []string
+		for _, h := range s.hosts[:placement.Copies] {
+			all = slices.AppendSeq(all, maps.Keys(h.group().apply.machine.(*list).commands))
+		}
+		s.acks = all
+		s.expectProgress()
+	})
+}
+
+func (s *simulation) acceptAnyLoss() {
+	s.run(leaderlessTicks + 5)
+	for _, h := range s.awake() {
+		if g := h.group(); g != nil && g.NeedsVouch() {
+			s.note("n%d is vouched for, whatever it has lost", h.number)
+			g.AcceptLoss()
+			s.run(s.random.IntN(3))
+		}
+	}
+}
+
+// The leader meets damage in an entry that it has applied, and that only an absent peer has too.
+func TestAVouchStartsNoLogAfterWhatAMachineHoldsOnlyInMemory(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		a := s.leader()
+		b, c := s.hosts[(a.number+1)%placement.Copies], s.hosts[(a.number+2)%placement.Copies]
+		a.node.config.anchorTicks = anchorTicks
+		s.isolate(c)
+		s.run(quorumTicks)
+		s.crash(b)
+		g := a.group()
+		for s.forked = true; !g.state.Lossy || g.last().index >= g.begun.Load(); s.misread(a) {
+			g.log.Release(g.last().index)
+		}
+		s.heal()
+		s.until("it asks for an operator", g.NeedsVouch)
+		g.AcceptLoss()
+		s.acks = nil
+		s.expectProgress()
+	})
+}
+
+// After a right vouch, b is put back to a disk from before it, and is vouched for again beside the copy that missed the first.
+func TestAVouchForADiskThatHasForgottenTheLastVouchBeginsAnotherEra(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		a, b, c := s.cast()
+		s.forked = true
+		var old disk
+		for _, with := range []*host{c, a} {
+			for _, h := range s.hosts {
+				s.crash(h)
+			}
+			if old.fs == nil {
+				old = b.disk.clone()
+			}
+			b.disk, s.acks = old.clone(), nil
+			s.start(b)
+			s.start(with)
+			s.acceptAnyLoss()
+			s.expectProgress()
+		}
+		s.mend()
+		s.expectProgress()
+	})
 }
