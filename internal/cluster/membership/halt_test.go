@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,7 @@ import (
 const poison = "poison"
 
 // buggy machines panic in the first shard, in the work that bug names: on the poison, or as they are opened or restored.
+// With "lock", the poison also keeps them from closing.
 type buggy struct {
 	membership.Machines
 	bug *atomic.Value
@@ -47,8 +49,15 @@ func (b buggy) Restore(dir string, stream io.Reader) error {
 	return b.Machines.Restore(dir, stream)
 }
 
+func (b buggyList) Close() error {
+	for b.bug.Load() == "lock" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return nil
+}
+
 func (b buggyList) Apply(index uint64, command []byte) ([]byte, error) {
-	if b.bug.Load() == "apply" && string(command) == poison {
+	if bug := b.bug.Load(); (bug == "apply" || bug == "lock") && string(command) == poison {
 		panic("a bug")
 	}
 	return b.list.Apply(index, command)
@@ -176,6 +185,27 @@ func TestABugBesideApplyHaltsALoneCopyUntilItHasReplayed(t *testing.T) {
 		}
 		return nil
 	})
+	c.write(3)
+	c.verify()
+}
+
+func TestAPanicThatLeavesALockHeldAsksForARestartAndAllowsIt(t *testing.T) {
+	t.Parallel()
+	c, bug := withBug(t, 3, "n000")
+	defer bug.Store("")
+	n := c.nodes[0]
+	bug.Store("lock")
+	must(c.route.Propose(c.ctx(patience), 0, []byte(poison)))
+	c.halted(n)
+	c.eventually(func() error {
+		if warnings := c.status().Nodes[0].Warnings; !strings.Contains(strings.Join(warnings, " "), "restart this node") {
+			return fmt.Errorf("status warns of %v", warnings)
+		}
+		return nil
+	})
+	c.stop(n)
+	bug.Store("")
+	c.start(n)
 	c.write(3)
 	c.verify()
 }

@@ -22,6 +22,8 @@ type applying struct {
 	pin      pin
 	erasures erasures
 	halt     halt
+	// agedAt is the tick up to which the copies that are set aside have been aged.
+	agedAt int
 	// release undoes the watch that interrupts the machine when the group stops.
 	release func() bool
 

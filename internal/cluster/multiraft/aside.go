@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	asideDir = "aside"
 	// asideName is the group, the last erasure that the copy is clean of, and a number that keeps names apart.
 	asideName = "%d-%d-%x"
+	// Its age is written down every ageEvery, or ageSteps times in the retention if that is more often.
+	ageEvery = time.Minute
+	ageSteps = 20
 )
 
 // setAside moves the machine, and copies the log, of a group that has stopped.
@@ -78,14 +82,18 @@ func (n *Node) dropAside(group uint32, due func(dir string, clean uint64) bool) 
 }
 
 // tendAside deletes what has been set aside once the group has erased something else, the retention has passed, or the disk is short.
-// The retention is counted in this process's ticks, which no clock's jump can hasten.
 func (g *Group) tendAside(erased uint64, short bool) {
-	g.mu.Lock()
-	age := time.Duration(g.ticks) * tick
-	g.mu.Unlock()
 	retention := g.node.view.Load().layout.Settings.Retention
+	g.mu.Lock()
+	passed := time.Duration(g.ticks-g.apply.agedAt) * tick
+	if passed < min(ageEvery, retention/ageSteps) {
+		passed = 0
+	} else {
+		g.apply.agedAt = g.ticks
+	}
+	g.mu.Unlock()
 	err := g.node.dropAside(g.number, func(dir string, clean uint64) bool {
-		stale, expired := erased != 0 && erased != clean, retention != 0 && age > retention
+		stale, expired := erased != 0 && erased != clean, passed > 0 && retention != 0 && g.node.age(dir, passed) > retention
 		if stale || expired || short {
 			g.logger.Warn("deleting a copy that was set aside", "dir", dir, "for_an_erasure", stale, "for_its_age", expired, "for_space", short)
 		}
@@ -94,4 +102,15 @@ func (g *Group) tendAside(erased uint64, short bool) {
 	if err != nil {
 		g.logger.Warn("cannot delete a copy that was set aside", "err", err)
 	}
+}
+
+// age adds to the time for which the node has run since a copy was set aside, and returns that. It is counted in ticks, which no clock's jump can hasten.
+func (n *Node) age(dir string, passed time.Duration) time.Duration {
+	path := n.config.FS.PathJoin(dir, "age")
+	text, _ := durable.ReadFile(n.config.FS, path) // one that cannot be read starts again
+	before, _ := time.ParseDuration(string(text))
+	if err := durable.WriteFile(n.config.FS, path, []byte((before + passed).String())); err != nil {
+		slog.Warn("cannot note the age of a copy that was set aside", "err", err)
+	}
+	return before + passed
 }

@@ -165,7 +165,10 @@ func (s *simulation) mend() {
 	}
 }
 
-func (s *simulation) suffer(moves bool) { s.endure(func() { s.strike(moves) }) }
+func (s *simulation) suffer(moves bool) {
+	s.endure(func() { s.strike(moves) })
+	s.expectProgress()
+}
 
 func (s *simulation) endure(strike func()) {
 	s.unruly = true
@@ -176,7 +179,6 @@ func (s *simulation) endure(strike func()) {
 	s.unruly = false
 	s.awaitStops()
 	s.mend()
-	s.expectProgress()
 }
 
 func (s *simulation) awaitStops() {

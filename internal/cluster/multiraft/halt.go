@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/freezeframe/internal/lib/panics"
@@ -17,6 +18,9 @@ const (
 	firstHaltPause = time.Second
 	lastHaltPause  = time.Minute
 )
+
+// closePatience is how long a machine that panicked may take to close before the operator is told that it will not.
+const closePatience = 10 * time.Second
 
 // halt is why a copy has halted.
 type halt struct {
@@ -46,9 +50,17 @@ func (g *Group) haltFor(cause error) {
 // retryHalted takes a peer's machine only if that has got past the entry.
 func (g *Group) retryHalted() error {
 	h := g.apply.halt
-	select {
-	case <-h.closed:
-	case <-g.ctx.Done():
+	for patience := time.After(closePatience); h.closed != nil; {
+		select {
+		case <-h.closed:
+			h.closed = nil
+		case <-g.ctx.Done():
+			return g.ctx.Err()
+		case <-patience:
+			g.mu.Lock()
+			g.apply.halt.cause = fmt.Errorf("%w, and left a lock held: restart this node to have it try again", h.cause)
+			g.mu.Unlock()
+		}
 	}
 	if !sleep.For(g.ctx, h.pause) {
 		return g.ctx.Err()

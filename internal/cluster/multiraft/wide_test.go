@@ -17,7 +17,11 @@ func wide(t *testing.T, founders int, moves bool) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		s := setting{founders: founders, hosts: maxHosts, checkpoints: true}.found(t, seed)
 		s.changeAll(placement.Join)
-		s.endure(func() { s.strikeWidely(moves, *onlyVouching || seed%2 == 1) })
+		vouches := *onlyVouching || seed%2 == 1
+		if s.endure(func() { s.strikeWidely(moves, vouches) }); vouches {
+			s.vouchTruthfully() // both followers may have been set aside, and then ask as two emptied copies do
+		}
+		s.expectProgress()
 		s.changeAll(placement.Resume)
 		s.until("the moves have ended", func() bool { return !s.layout.Moving() })
 		s.expectProgress()
