@@ -9,14 +9,18 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/storage/backup"
+	"example.com/freezeframe/internal/storage/durable"
 )
 
 func init() { commands = append(commands, newBackupCommand) }
+
+var errCutShort = errors.New("the backup was cut short")
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -31,7 +35,13 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return backUp(cmd.Context(), client, args[0], cmd.ErrOrStderr())
+		for tries := client.Tries(); ; tries-- {
+			err := backUp(cmd.Context(), client, args[0], cmd.ErrOrStderr())
+			if !errors.Is(err, errCutShort) || tries == 1 || cmd.Context().Err() != nil {
+				return err
+			}
+			cmd.PrintErrf("%v; starting again at the next URL\n", err)
+		}
 	}
 	return cmd
 }
@@ -82,9 +92,12 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 		err = backup.Check(file.Name())
 	}
 	if err != nil {
-		return fmt.Errorf("the backup was cut short after %d bytes: %w", size, err)
+		return fmt.Errorf("%w after %d bytes: %w", errCutShort, size, err)
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
 	fmt.Fprintf(progress, "wrote %d bytes to %s\n", size, path)

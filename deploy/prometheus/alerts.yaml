@@ -105,6 +105,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The disk of {{ $labels.instance }} delays acknowledgements and tickets."
+      - alert: FreezeframeKeysStale
+        expr: freezeframe_keys_stale > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "Removed keys may still work at {{ $labels.instance }}. freezeframe status says why."
       - alert: FreezeframeAuditLogFails
         expr: increase(freezeframe_audit_failures_total[5m]) > 0
         labels: {severity: warn}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/retrybudget"
@@ -49,6 +50,7 @@ type Client struct {
 	config Config
 	http   *http.Client
 	turn   atomic.Uint64
+	watch  watch
 	// answers counts each node's lasting answers.
 	answers map[string]*atomic.Uint64
 	repeats retrybudget.Budget
@@ -59,7 +61,9 @@ func New(config Config) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = config.TLS.Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxIdleConns
-	c := &Client{config: config, http: &http.Client{Transport: transport}, answers: map[string]*atomic.Uint64{}}
+	// No route redirects. Following a proxy that does would turn an erasure into a GET of some page, and take that for success.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	c := &Client{config: config, http: &http.Client{Transport: transport, CheckRedirect: stay}, watch: defaultWatch, answers: map[string]*atomic.Uint64{}}
 	for _, node := range config.URLs {
 		c.answers[node] = new(atomic.Uint64)
 	}
@@ -85,7 +89,7 @@ func Trust(caFile string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
 }
 
-// Error is an answer other than 200.
+// Error is an answer other than 200, or one that is not the cluster's.
 type Error struct {
 	Status     int
 	RetryAfter time.Duration
@@ -106,9 +110,17 @@ func readError(response *http.Response) error {
 	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), e) != nil || e.Refusal == nil {
 		e.Refusal = apierr.New(apierr.Internal, "%s answered %s", response.Request.URL.Host, response.Status)
 	}
+	if to, err := response.Location(); err == nil {
+		e.Refusal = strange(response.Request.URL.Host, "redirects to "+to.Scheme+"://"+to.Host+to.EscapedPath())
+	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	e.Status, e.RetryAfter = response.StatusCode, time.Duration(seconds)*time.Second
 	return e
+}
+
+// strange is the refusal for an answer that no node gives.
+func strange(host, what string) *apierr.Error {
+	return apierr.New(apierr.Internal, "%s %s, so the request has not reached the cluster; give the URL of a node, or of a proxy that passes its keys on", host, what)
 }
 
 type request struct {
@@ -136,7 +148,24 @@ func (c *Client) open(ctx context.Context, node string, r request) (io.ReadClose
 		defer response.Body.Close()
 		return nil, readError(response)
 	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		defer response.Body.Close()
+		return nil, &Error{Status: response.StatusCode, Refusal: strange(out.URL.Host, "answers with a web page")}
+	}
 	return response.Body, nil
+}
+
+// confirm fails unless an answer has a field that the route always gives, and that is not false.
+func confirm(answer []byte, field string) error {
+	var fields map[string]jsontext.Value
+	if json.Unmarshal(answer, &fields) != nil || fields[field] == nil || fields[field].Kind() == 'f' {
+		return lacks(field)
+	}
+	return nil
+}
+
+func lacks(field string) error {
+	return &Error{Status: http.StatusOK, Refusal: strange("the server", fmt.Sprintf("answers without %q", field))}
 }
 
 func (c *Client) fetch(ctx context.Context, node string, r request) ([]byte, error) {
@@ -151,7 +180,7 @@ func (c *Client) fetch(ctx context.Context, node string, r request) ([]byte, err
 // nodes returns the nodes that the next call tries, in order.
 func (c *Client) nodes() []string {
 	all, first := c.config.URLs, c.turn.Add(1)-1
-	chosen := make([]string, min(len(all), maxTries))
+	chosen := make([]string, c.Tries())
 	for i := range chosen {
 		chosen[i] = all[(first+uint64(i))%uint64(len(all))]
 	}
@@ -211,15 +240,4 @@ func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([
 	}
 	// A node's reason says more than a dead node's silence.
 	return nil, cmp.Or(refused, unreached, errNoNodes)
-}
-
-// stream returns the body of the first node that starts to answer. A body that is cut short ends in an error.
-func (c *Client) stream(ctx context.Context, r request) (body io.ReadCloser, err error) {
-	err = errNoNodes
-	for _, node := range c.nodes() {
-		if body, err = c.open(ctx, node, r); err == nil || !Temporary(err) {
-			break
-		}
-	}
-	return body, err
 }

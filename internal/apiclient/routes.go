@@ -33,12 +33,16 @@ func SpanQuery(span clock.Span) url.Values {
 	return url.Values{"from": {strconv.FormatInt(span.From, 10)}, "to": {strconv.FormatInt(span.To, 10)}}
 }
 
-func (c *Client) post(ctx context.Context, path, key string, in, out any) error {
+// post needs an answer that has the field.
+func (c *Client) post(ctx context.Context, path, key, field string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
 	}
 	if body, err = c.call(ctx, request{http.MethodPost, path, key, body}, writePatience); err != nil {
+		return err
+	}
+	if err := confirm(body, field); err != nil {
 		return err
 	}
 	return json.Unmarshal(body, out)
@@ -57,8 +61,11 @@ func (c *Client) Get(ctx context.Context, path string, query url.Values, out any
 func (c *Client) Ready(ctx context.Context, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := c.fetch(ctx, node, request{method: http.MethodGet, path: "/readyz"})
-	return err
+	answer, err := c.fetch(ctx, node, request{method: http.MethodGet, path: "/readyz"})
+	if err != nil {
+		return err
+	}
+	return confirm(answer, "ready")
 }
 
 // Time returns the server's time in Unix milliseconds.
@@ -77,7 +84,7 @@ func (c *Client) Register(ctx context.Context, room string, sessions []report.Se
 				Token string `json:"token"`
 			} `json:"sessions"`
 		}
-		if err := c.post(ctx, RoomPath(room)+"/sessions", c.config.BackendKey, map[string]any{"sessions": part}, &answer); err != nil {
+		if err := c.post(ctx, RoomPath(room)+"/sessions", c.config.BackendKey, "sessions", map[string]any{"sessions": part}, &answer); err != nil {
 			return nil, err
 		}
 		if len(answer.Sessions) != len(part) {
@@ -100,7 +107,7 @@ type Ack struct {
 // Report sends up to 1,000 reports of one session as JSON, with the seqs that it has given up on.
 func (c *Client) Report(ctx context.Context, token string, reports []report.Report, dropped ...report.SeqRange) (Ack, error) {
 	var ack Ack
-	err := c.post(ctx, "/v1/reports", token, map[string]any{"reports": reports, "dropped": dropped}, &ack)
+	err := c.post(ctx, "/v1/reports", token, "saved", map[string]any{"reports": reports, "dropped": dropped}, &ack)
 	return ack, err
 }
 
@@ -139,9 +146,17 @@ func (c *Client) ExportWith(ctx context.Context, room string, span clock.Span, e
 	}{recording.Whole(body), body}, nil
 }
 
-// Operate calls any route with the operator key, and returns the answer's body.
+// Operate calls any route with the operator key, and returns the answer's body. A change succeeds only if the cluster says that it is done.
 func (c *Client) Operate(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	return c.call(ctx, request{method, path, c.config.OperatorKey, body}, writePatience)
+	answer, err := c.call(ctx, request{method, path, c.config.OperatorKey, body}, writePatience)
+	switch {
+	case err != nil:
+	case method != http.MethodGet:
+		err = confirm(answer, "done")
+	case path == "/v1/status":
+		err = confirm(answer, "nodes")
+	}
+	return answer, err
 }
 
 // Metrics returns the Prometheus text of the process at the URL.

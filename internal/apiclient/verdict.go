@@ -68,13 +68,18 @@ func (c *Client) AskTicketJSON(ctx context.Context, t Ticket, opt Options) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, TicketPatience)
+	if body, err = c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, TicketPatience); err != nil {
+		return nil, err
+	}
+	return body, confirm(body, "side")
 }
 
 func (c *Client) verdict(ctx context.Context, path string, query url.Values) (*verdict.Verdict, error) {
 	var v verdict.Verdict
 	if err := c.Get(ctx, path, query, &v); err != nil {
 		return nil, err
+	} else if v.Side == "" {
+		return nil, lacks("side")
 	}
 	return &v, nil
 }

@@ -19,6 +19,8 @@ const (
 	// CodeLife is how long a sign-in link may wait to be clicked.
 	CodeLife = 15 * time.Minute
 	maxCodes = 256
+	// maxOwed is many times the sign-outs of all agents in one outage.
+	maxOwed = 16 << 10
 	// idBytes of base 32 tell one sign-in from all others.
 	idBytes = 16
 	// interimMark, which is not in base 32, starts the id of a sign-in that was made during an upgrade.
@@ -34,6 +36,8 @@ type Console struct {
 	keys   *Keys
 	secure bool
 	codes  *lru.Cache[string, code]
+	// owed has the sign-outs that the cluster has yet to record, with when their cookies have surely expired.
+	owed *lru.Cache[string, time.Time]
 	// policy stands for whom OpenID Connect lets in, and is zero without it. Its sign-ins carry this in place of a key.
 	policy [8]byte
 }
@@ -46,7 +50,8 @@ type code struct {
 // NewConsole returns the sign-in of a console. secure says that browsers reach it by HTTPS.
 func NewConsole(keys *Keys, secure bool) *Console {
 	codes, _ := lru.New[string, code](maxCodes) // fails only for a size of zero
-	return &Console{keys: keys, secure: secure, codes: codes}
+	owed, _ := lru.New[string, time.Time](maxOwed)
+	return &Console{keys: keys, secure: secure, codes: codes, owed: owed}
 }
 
 // setCookie removes the cookie if life is negative.
@@ -111,7 +116,31 @@ func (c *Console) Caller(r *http.Request, now time.Time) (SignIn, bool) {
 	payload = payload[copy(who.key[:], payload):]
 	who.Name = string(payload[idBytes:])
 	signIn := SignIn{who, string(payload[:idBytes])}
-	return signIn, (c.byProvider(who) || c.keys.holds(who)) && (!signIn.Interim() || c.upgrading())
+	return signIn, (c.byProvider(who) || c.keys.holds(who)) && (!signIn.Interim() || c.upgrading()) && !c.Owes(signIn)
+}
+
+// Owe has this process refuse a sign-in from now on, until SettleOwed has had the cluster record its end.
+func (c *Console) Owe(signIn SignIn, until time.Time) { c.owed.Add(signIn.ID, until) }
+
+// Owes reports whether that is still so.
+func (c *Console) Owes(signIn SignIn) bool { return c.owed.Contains(signIn.ID) }
+
+// SettleOwed gives record each sign-out that is owed, until one fails. Those of an upgrade are kept until that ends them.
+func (c *Console) SettleOwed(now time.Time, record func(id string, until time.Time) error) {
+	for _, id := range c.owed.Keys() {
+		until, _ := c.owed.Peek(id)
+		interim := SignIn{ID: id}.Interim()
+		if interim && c.upgrading() && now.Before(until) {
+			continue
+		}
+		if !interim && now.Before(until) {
+			if record(id, until) != nil {
+				c.owed.Get(id) // so that one shard that is down holds up no other's
+				return
+			}
+		}
+		c.owed.Remove(id)
+	}
 }
 
 // NewCode returns a code that signs the caller in once, at this process.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/google/renameio/v2"
 )
 
 // Role says what a key may do.
@@ -165,7 +164,7 @@ func ReadFile(path string) (*File, error) {
 }
 
 // Write replaces the file at path in one step, so that a reloading process never sees half of it.
-// A new file is readable by its owner alone.
+// Whoever could read it still can. A new file is readable by its owner alone.
 func (f *File) Write(path string) error {
 	if err := f.validate(); err != nil {
 		return err
@@ -174,5 +173,5 @@ func (f *File) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o600)
+	return replaceFile(path, append(text, '\n'))
 }

@@ -20,6 +20,8 @@ type Keys struct {
 	TokenLife time.Duration
 
 	ring atomic.Pointer[ring]
+	// stale is why the last reload failed, if it did.
+	stale atomic.Pointer[error]
 }
 
 // ring is one version of the keys file, made ready for checking.
@@ -27,6 +29,8 @@ type ring struct {
 	file    *File
 	bearers []bearer
 	signers []*signer
+	// era moves on whenever a signing key goes.
+	era uint64
 }
 
 type bearer struct {
@@ -61,7 +65,27 @@ func (k *Keys) use(f *File) {
 			r.bearers = append(r.bearers, bearer{hash, Caller{key.Role, "key:" + key.Name, [8]byte(hash[:])}})
 		}
 	}
+	if old := k.ring.Load(); old != nil {
+		kept := f.Secrets(Signing)
+		if r.era = old.era; slices.ContainsFunc(old.file.Secrets(Signing), func(secret string) bool { return !slices.Contains(kept, secret) }) {
+			r.era++
+		}
+	}
 	k.ring.Store(r)
+}
+
+// Era changes when a signing key is removed. A token that was checked in another era must be checked again.
+func (k *Keys) Era() uint64 { return k.ring.Load().era }
+
+// ClusterSecrets returns the cluster keys that the file now has.
+func (k *Keys) ClusterSecrets() []string { return k.ring.Load().file.Secrets(Cluster) }
+
+// Stale says why the keys in force may not be the file's, if the last reload failed.
+func (k *Keys) Stale() error {
+	if err := k.stale.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // Follow takes up changes to the file at path until ctx ends.
@@ -69,7 +93,7 @@ func (k *Keys) use(f *File) {
 func (k *Keys) Follow(ctx context.Context, path string) {
 	tick := time.NewTicker(reloadEvery)
 	defer tick.Stop()
-	for broken := false; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -77,13 +101,13 @@ func (k *Keys) Follow(ctx context.Context, path string) {
 		}
 		f, err := ReadFile(path)
 		switch {
-		case err != nil && !broken:
+		case err != nil && k.Stale() == nil:
 			slog.Error("cannot reload the keys; the last good ones stay in force", "error", err)
 		case err == nil && !reflect.DeepEqual(f, k.ring.Load().file):
 			k.use(f)
 			slog.Info("reloaded the keys", "keys", len(f.Keys))
 		}
-		broken = err != nil
+		k.stale.Store(&err)
 	}
 }
 

@@ -128,8 +128,9 @@ func localPath(next string) string {
 // Finish checks the provider's answer. It returns the agent, and the path to send the browser to.
 func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (who Caller, next string, err error) {
 	var a attempt
+	answer := r.URL.Query() // and never the body, which anyone can make endless
 	payload, ok := o.console.readCookie(r, attemptCookie, signInState, now)
-	if !ok || json.Unmarshal(payload, &a) != nil || a.State != r.FormValue("state") {
+	if !ok || json.Unmarshal(payload, &a) != nil || a.State != answer.Get("state") {
 		return who, "", apierr.New(apierr.Unauthorized, "this sign-in was not begun in this browser, or took too long; try again")
 	}
 	o.console.setCookie(w, r, attemptCookie, "", -time.Second, http.SameSiteLaxMode)
@@ -138,7 +139,7 @@ func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (wh
 	if err != nil {
 		return who, "", err
 	}
-	p, err := o.identify(ctx, provider, flow, r.FormValue("code"), a)
+	p, err := o.identify(ctx, provider, flow, answer.Get("code"), a)
 	if err != nil {
 		slog.Warn("a sign-in failed", "error", err)
 		return who, "", apierr.New(apierr.Unauthorized, "the provider did not confirm the sign-in")
@@ -194,8 +195,35 @@ func (o *OIDC) identify(ctx context.Context, provider *oidc.Provider, flow *oaut
 	if id.Nonce != a.Nonce {
 		return p, errors.New("the ID token belongs to another sign-in")
 	}
-	err = id.Claims(&p)
+	if err := id.Claims(&p); err != nil || bool(p.Verified) && p.Email != "" && o.config.allows(p) || provider.UserInfoEndpoint() == "" {
+		return p, err
+	}
+	// OpenID Connect Core 5.4 gives the claims of a scope by UserInfo, and the ID token need not repeat them.
+	err = p.complete(ctx, provider, token)
+	if err != nil && (p.Email != "" || o.config.allows(p)) {
+		slog.Warn("a sign-in is decided by its ID token alone", "error", err)
+		return p, nil
+	}
 	return p, err
+}
+
+// complete adds what the provider's UserInfo says of the same person.
+func (p *person) complete(ctx context.Context, provider *oidc.Provider, token *oauth2.Token) error {
+	var more person
+	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(token))
+	if err != nil || info.Claims(&more) != nil {
+		// The library's error holds the provider's body, which may repeat the token.
+		return errors.New("the provider's UserInfo endpoint gave no claims")
+	}
+	if more.Subject != p.Subject {
+		return errors.New("the provider's UserInfo is of another person")
+	}
+	// An address and its being verified count only together.
+	if more.Verified && more.Email != "" && (!p.Verified || p.Email == "") {
+		p.Email, p.Verified = more.Email, true
+	}
+	p.Groups = append(p.Groups, more.Groups...)
+	return nil
 }
 
 func (c *OIDCConfig) policy() [8]byte {

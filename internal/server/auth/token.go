@@ -26,12 +26,15 @@ func (k *Keys) Token(at command.Address, now time.Time) string {
 	return k.seal(sessionToken, b, now, now.Truncate(step).Add(step+k.TokenLife))
 }
 
+// ErrTokenExpired is Session's error for a token that is this cluster's, and too old.
+var ErrTokenExpired = apierr.New(apierr.Unauthorized, "the session's token has expired; register the session again for a new one")
+
 // Session returns the address that a token reports to, and when the token expires.
 // Its error is apierr.Unauthorized.
 func (k *Keys) Session(token string, now time.Time) (at command.Address, expires time.Time, err error) {
 	b, expires, err := k.unseal(sessionToken, token, now)
 	if errors.Is(err, errExpired) {
-		return at, expires, apierr.New(apierr.Unauthorized, "the session's token has expired; register the session again for a new one")
+		return at, expires, ErrTokenExpired
 	}
 	if err != nil || len(b) != addressBytes {
 		return at, expires, apierr.New(apierr.Unauthorized, "this is not a session's token of this cluster")

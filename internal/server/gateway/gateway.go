@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/presence"
@@ -37,6 +38,8 @@ type gateway struct {
 	api     httpapi.Config
 	tls     *tls.Config
 	secrets []string
+	// ticketSecret seals TLS sessions. It is the one secret that nodes and edges both have.
+	ticketSecret string
 }
 
 // Run serves until ctx ends, and then shuts down in an order that fails no client.
@@ -82,6 +85,9 @@ func prepare(config Config) (*gateway, error) {
 		Keys: keys, SignIn: auth.NewConsole(keys, config.https()), Page: console.Handler(),
 		Origins: config.Origins, TicketWait: config.TicketWait, Version: config.Version, Now: config.Now,
 	}}
+	if f.ticketSecret, err = rpc.EdgeSecret(f.secrets[0]); err != nil {
+		return nil, err
+	}
 	if f.tls, err = config.tls(); err != nil {
 		return nil, err
 	}
@@ -97,7 +103,7 @@ func prepare(config Config) (*gateway, error) {
 
 func (f *gateway) serveWaiting(socket net.Listener) (stop func()) {
 	server := &http.Server{
-		Handler: httpapi.Unavailable("this process is starting, or waiting for the cluster's other nodes"), ReadHeaderTimeout: drainLimit,
+		Handler: httpapi.Unavailable("this process is starting, or waiting for the cluster's other nodes"), ReadTimeout: drainLimit, WriteTimeout: drainLimit,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	server.SetKeepAlivesEnabled(false)
@@ -117,7 +123,9 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
-	f.api.Patient = listener.Rested
+	clock := clusterClock{f.Now, member.Route}
+	f.api.Patient, f.api.Now = listener.Rested, clock.now
+	f.api.Session = func(token string) (command.Address, time.Time, error) { return clock.session(f.api.Keys, token) }
 	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
 	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
 	routes := httpapi.New(f.api)
@@ -127,8 +135,8 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	cut := &cut{gateway: name, contact: &state.contact}
 	port := listener.New(listener.Config{
 		Batcher: batcher, Handler: cut.tell(routes), Ready: state.takesStreams, CutOff: state.contact.CutOff, SharedCut: cut.shared, Edge: member.Watch == nil,
-		Extended: f.api.Extended, TLS: f.tls, TicketSecret: []byte(f.secrets[0]),
-		Session: func(token string) (command.Address, time.Time, error) { return f.api.Keys.Session(token, f.Now()) },
+		Extended: f.api.Extended, TLS: f.tls, TicketSecret: []byte(f.ticketSecret),
+		Session: f.api.Session, KeysEra: f.api.Keys.Era,
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
 		Origins: f.Origins, Pace: f.Pace, MaxConnections: f.MaxConnections,
 	})
@@ -147,6 +155,8 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	})
 	background.Go(func() { cut.watch(open) })
 	background.Go(func() { f.api.Keys.Follow(open, f.KeysFile) })
+	background.Go(func() { f.watchKeys(open, member, name) })
+	background.Go(func() { routes.SettleSignOuts(open) })
 	background.Go(func() { state.watch(open) })
 	failed := make(chan error, 1)
 	background.Go(func() { failed <- port.Serve(socket) })

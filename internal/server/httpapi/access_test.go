@@ -126,14 +126,17 @@ func TestAuditLogSaysWhoLookedUpWhom(t *testing.T) {
 	b.want(http.StatusOK, "GET /v1/verdict?q=Kowalska,+room+7731,+around+20:12", b.as(auth.Agent), "")
 	b.want(http.StatusNotFound, "GET /v1/rooms/7731/verdict?participant=Anna+Kowalska&"+span, b.as(auth.Agent), "")
 	b.want(http.StatusNotFound, "GET /v1/rooms/Anna%20Kowalska/names", b.as(auth.Agent), "")
-	b.want(http.StatusBadRequest, "GET /v1/rooms/a%0Ab/verdict?participant=Anna+Kowalska", b.as(auth.Agent), "")
+	b.want(http.StatusBadRequest, "GET /v1/rooms/Anna%20Kowalska/verdict?participant=Anna+Kowalska", b.as(auth.Agent), "")
+	b.register("a\nb", "u-1", "Anna Kowalska")
+	b.want(http.StatusOK, "GET /v1/rooms/a%0Ab/names", b.as(auth.Agent), "")
 	b.want(http.StatusForbidden, "DELETE /v1/rooms/7731", b.as(auth.Agent), "")
 	b.want(http.StatusUnauthorized, "GET /v1/verdict?q=x", "guess", "")
 	const head = `{"v":1,"time":"2027-01-04T21:12:00Z","who":"key:first","role":"agent","address":"192.0.2.1:1234",`
 	want := head + `"action":"ask","room":"7731","participant":"u-1","from":1799093400000,"to":1799093700000,"outcome":"ok"}` + "\n" +
 		head + `"action":"verdict","room":"7731","from":1799093520000,"to":1799093580000,"outcome":"unknown_participant"}` + "\n" +
 		head + `"action":"names","outcome":"unknown_room"}` + "\n" +
-		head + `"action":"verdict","room":"a\nb","outcome":"invalid"}` + "\n" +
+		head + `"action":"verdict","outcome":"invalid"}` + "\n" +
+		head + `"action":"names","room":"a\nb","outcome":"ok"}` + "\n" +
 		head + `"action":"erase_room","outcome":"forbidden"}` + "\n"
 	b.Audit.Drain(time.Minute)
 	if diff := cmp.Diff(want, b.log.String()); diff != "" {

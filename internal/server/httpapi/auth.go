@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -71,13 +72,20 @@ func (s *Server) reporter(c *call) (command.Address, error) {
 	if secret == "" {
 		return command.Address{}, missingCredential("a session's token")
 	}
-	at, _, err := s.Keys.Session(secret, s.Now())
+	at, _, err := s.session(secret)
 	if err != nil {
 		if _, isKey := s.Keys.Identify(secret); isKey {
 			return at, apierr.New(apierr.Forbidden, "this route needs a session's token, not a key")
 		}
 	}
 	return at, err
+}
+
+func (s *Server) session(token string) (command.Address, time.Time, error) {
+	if s.Session != nil {
+		return s.Session(token)
+	}
+	return s.Keys.Session(token, s.Now())
 }
 
 func missingCredential(needs string) error {

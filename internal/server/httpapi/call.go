@@ -25,6 +25,7 @@ type call struct {
 	*http.Request
 	who     auth.Caller
 	subject audit.Entry
+	judged  bool // the subject is a verdict's
 	query   url.Values
 }
 
@@ -75,18 +76,20 @@ func (s *Server) serve(rt endpoint) http.Handler {
 func (s *Server) record(action string, c *call) {
 	e := c.subject
 	e.Time, e.Action, e.Who, e.Role, e.Address = s.Now().UTC(), action, c.who.Name, string(c.who.Role), c.RemoteAddr
-	// What was given as an id and is none is most often a name, which no erasure would reach here.
-	switch apierr.Code(e.Outcome) { //nolint:exhaustive // the others say nothing of the ids
-	case apierr.UnknownRoom:
-		e.Room, e.Participant = "", ""
-	case apierr.UnknownParticipant, apierr.Invalid:
+	// What was given as an id and is none is most often a name, which no erasure would reach here. A refusal seldom shows which it was.
+	switch code := apierr.Code(e.Outcome); {
+	case code == "ok", c.judged, c.who.Role == auth.Operator && code == apierr.Unavailable: // which may have erased a part
+	case code == apierr.UnknownParticipant:
 		e.Participant = ""
+	default:
+		e.Room, e.Participant = "", ""
 	}
 	s.Audit.Record(e)
 }
 
 func (c *call) about(r *verdict.Reading) {
 	c.subject.Room, c.subject.Participant, c.subject.From, c.subject.To = r.Room, r.Participant, r.From, r.To
+	c.judged = true
 }
 
 func (c *call) param(name string) string {

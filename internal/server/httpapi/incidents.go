@@ -37,7 +37,6 @@ func (s *Server) overview(w http.ResponseWriter, c *call, look func(context.Cont
 
 func (c *call) incidentFilter() (*incident.Filter, error) {
 	f := &incident.Filter{Side: verdict.Side(c.param("side")), Room: c.param("room"), Relay: c.param("relay"), Open: c.param("open") == "true"}
-	c.subject.Room = f.Room
 	var err error
 	if f.Limit, err = strconv.Atoi(cmp.Or(c.param("limit"), strconv.Itoa(defaultIncidents))); err != nil || f.Limit < 1 || f.Limit > mostIncidents {
 		return nil, apierr.New(apierr.Invalid, "limit must be from 1 to %d", mostIncidents)
@@ -73,6 +72,9 @@ func (s *Server) incidents(w http.ResponseWriter, c *call) error {
 		if page.Incidents, err = s.Rooms.Incidents(ctx, f); len(page.Incidents) > size {
 			last := page.Incidents[size-1]
 			page.Incidents, page.Next = page.Incidents[:size], fmt.Sprintf("%d.%s", last.Start, last.ID)
+		}
+		if len(page.Incidents) > 0 {
+			c.subject.Room = f.Room // which may otherwise be a name
 		}
 		return &page, err
 	})

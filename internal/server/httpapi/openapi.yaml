@@ -798,6 +798,7 @@ components:
               name: {type: string}
               oidc: {type: boolean, description: Whether /auth/login is set up.}
               examples: {type: array, description: Tickets to try., items: {type: string}}
+              revocation_owed: {type: boolean, description: "After a sign-out: the cluster has not recorded it yet, so a copy of the cookie may still work."}
     Done:
       description: The change is saved.
       content: {application/json: {schema: {type: object, properties: {done: {type: boolean}}}}}

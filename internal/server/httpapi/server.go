@@ -72,6 +72,9 @@ type Config struct {
 	// Patient, if set, says whether the post with this context may wait for others.
 	Patient func(context.Context) bool
 
+	// Session, if set, checks a session's token in place of Keys.
+	Session func(token string) (at command.Address, expires time.Time, err error)
+
 	Keys   *auth.Keys
 	SignIn *auth.Console
 	OIDC   *auth.OIDC // nil if agents sign in by key only

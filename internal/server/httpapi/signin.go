@@ -6,7 +6,15 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/server/auth"
+)
+
+const (
+	// signOutWait is short, as an agent who leaves a shared machine does not wait for a cluster that is down.
+	signOutWait = 2 * time.Second
+	// settleEvery is how often the sign-outs that it has not recorded are sent again.
+	settleEvery = time.Second
 )
 
 // signInState is what the console needs to show its first screen.
@@ -15,6 +23,8 @@ type signInState struct {
 	Name     string   `json:"name,omitzero"`
 	OIDC     bool     `json:"oidc"`
 	Examples []string `json:"examples,omitempty"`
+	// RevocationOwed says that a sign-out has ended this browser's sign-in, but that a copy of its cookie may still work.
+	RevocationOwed bool `json:"revocation_owed,omitzero"`
 }
 
 func (s *Server) writeSignInState(w http.ResponseWriter, who auth.Caller) error {
@@ -91,20 +101,32 @@ func (s *Server) signOut(w http.ResponseWriter, c *call) error {
 	if err := sameOrigin(c.Request); err != nil {
 		return err
 	}
-	// The cookie stays if this fails, so that the agent can try again and no copy of it outlives that.
-	signIn, ok := s.SignIn.Caller(c.Request, s.Now())
-	if ok {
-		c.who = signIn.Caller
-	}
-	if ok && !signIn.Interim() {
-		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
-		defer cancel()
-		if err := s.Rooms.SignOut(ctx, signIn.ID, s.Now().Add(auth.SignInLife+time.Hour)); err != nil {
-			return err
-		}
-	}
 	s.SignIn.SignOut(w, c.Request)
-	return s.writeSignInState(w, auth.Caller{})
+	state := signInState{OIDC: s.OIDC != nil}
+	if signIn, ok := s.SignIn.Caller(c.Request, s.Now()); ok {
+		c.who = signIn.Caller
+		until := s.Now().Add(auth.SignInLife + time.Hour)
+		if state.RevocationOwed = signIn.Interim() || s.recordSignOut(c.Context(), signIn.ID, until) != nil; state.RevocationOwed {
+			s.SignIn.Owe(signIn, until)
+			c.subject.Detail = "revocation owed"
+		}
+	} else {
+		state.RevocationOwed = s.SignIn.Owes(signIn)
+	}
+	return writeJSON(w, state)
+}
+
+func (s *Server) recordSignOut(ctx context.Context, id string, until time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, signOutWait)
+	defer cancel()
+	return s.Rooms.SignOut(ctx, id, until)
+}
+
+// SettleSignOuts has the cluster record the sign-outs that it could not when they were made, until ctx ends.
+func (s *Server) SettleSignOuts(ctx context.Context) {
+	for sleep.For(ctx, settleEvery) {
+		s.SignIn.SettleOwed(s.Now(), func(id string, until time.Time) error { return s.recordSignOut(ctx, id, until) })
+	}
 }
 
 func (s *Server) newSignInCode(w http.ResponseWriter, c *call) error {

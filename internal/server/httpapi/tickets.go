@@ -104,11 +104,12 @@ func (s *Server) judgeText(w http.ResponseWriter, c *call, t freeText) error {
 	if err != nil {
 		return err
 	}
-	// The ticket queues with the room that it most likely means. The query service settles which it is.
-	if c.subject.Room = t.Room; t.Room == "" && len(parsed.Readings) > 0 {
-		c.subject.Room = parsed.Readings[0].Room
+	// The ticket queues with the room that it most likely means. That may be any of its words, so it is not for the audit log.
+	queue := t.Room
+	if queue == "" && len(parsed.Readings) > 0 {
+		queue = parsed.Readings[0].Room
 	}
-	return s.judge(c, c.subject.Room, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
+	return s.judge(c, queue, s.patience(opt, clock.Span{}), asJSON(w, c), func(ctx context.Context) (*verdict.Verdict, error) {
 		return s.service.AskParsed(ctx, parsed, t.Zone, opt)
 	})
 }

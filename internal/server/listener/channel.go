@@ -12,11 +12,11 @@ import (
 
 // channel is one session on a link, from its Hello to its refusal.
 type channel struct {
-	link    *link
-	stream  *ingest.Stream
-	layout  *ingest.Layout
-	number  uint64
-	expires time.Time
+	link   *link
+	stream *ingest.Stream
+	layout *ingest.Layout
+	number uint64
+	credential
 	// welcomeBy is set while the client waits for its turn, and has not been welcomed.
 	welcomeBy    *time.Time
 	added, acked int
@@ -26,10 +26,7 @@ type channel struct {
 	ending error
 }
 
-var (
-	errExpired  = apierr.New(apierr.Unauthorized, "the token has expired")
-	errNoLayout = apierr.New(apierr.Invalid, "a Row came before any Layout")
-)
+var errNoLayout = apierr.New(apierr.Invalid, "a Row came before any Layout")
 
 // stay marks a refusal after which the client should try again here, whatever its code.
 type stay struct{ error }
@@ -87,9 +84,9 @@ func (c *channel) submit(w *workspace) {
 	}
 	run := w.run
 	w.run = ingest.Run{Rows: run.Rows[:0]}
-	switch {
-	case w.now.After(c.expires):
-		c.end(w, errExpired)
+	switch lapsed := c.lapsed(&c.link.server.config, w.now); {
+	case lapsed != nil:
+		c.end(w, lapsed)
 	case !c.stream.Add(w.now, run):
 		c.tend(w)
 	default:
@@ -139,9 +136,11 @@ func (c *channel) end(w *workspace, why error) {
 }
 
 func (c *channel) tend(w *workspace) {
-	if c.ending == nil && w.now.After(c.expires) {
-		c.end(w, errExpired)
-		return
+	if c.ending == nil {
+		if lapsed := c.lapsed(&c.link.server.config, w.now); lapsed != nil {
+			c.end(w, lapsed)
+			return
+		}
 	}
 	if c.welcomeBy != nil && c.tendTurn(w) {
 		return

@@ -32,6 +32,8 @@ var defaultTimeouts = timeouts{
 }
 
 const (
+	// bodyHellos times the wait for a header is the 30 s that a body has.
+	bodyHellos = 3
 	// crowd is the number of streams from which their cost is more than an idle process has anyway.
 	crowd = 200
 	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.

@@ -185,9 +185,10 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 		l.refuse(w, number, errFull)
 		return
 	}
-	at, expires, err := config.Session(string(f.Bytes))
+	held := credential{token: string(f.Bytes)}
+	at, err := held.check(config)
 	if err != nil {
-		l.refuse(w, number, apierr.New(apierr.Unauthorized, "%v", err))
+		l.refuse(w, number, err)
 		return
 	}
 	l.greeted = true
@@ -196,7 +197,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 		l.refuse(w, number, err)
 		return
 	}
-	c := &channel{link: l, number: number, stream: stream, expires: expires}
+	c := &channel{link: l, number: number, stream: stream, credential: held}
 	l.add(c)
 	l.dueBy(l.nextAck(w.now))
 	if stream.AwaitTurn(w.now) {

@@ -37,8 +37,10 @@ type Config struct {
 	Batcher  *ingest.Batcher
 	// Handler serves all but the report stream.
 	Handler http.Handler
-	// Session checks a token. Its error is shown to the client.
+	// Session checks a token. Its error is shown to the client, as Unauthorized unless it is an *apierr.Error.
 	Session func(token string) (at command.Address, expires time.Time, err error)
+	// KeysEra, if set, changes when the tokens of open streams must be checked again.
+	KeysEra func() uint64
 	// Now is the time to give to clients, in Unix ms. None is given unless it is trusted.
 	Now func() (ms int64, trusted bool)
 	// Ready says why this process cannot reach the cluster. New streams are then sent elsewhere.
@@ -99,6 +101,9 @@ func New(config Config) *Server {
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }
 	}
+	if config.KeysEra == nil {
+		config.KeysEra = func() uint64 { return 0 }
+	}
 	s := &Server{config: config, started: time.Now(), leavers: rate.NewLimiter(leaversPerSecond, leaversBurst)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.closed, s.close = context.WithCancel(context.Background())
@@ -111,8 +116,11 @@ func New(config Config) *Server {
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       withSocket,
 		ReadHeaderTimeout: config.timeouts.hello,
-		IdleTimeout:       config.timeouts.idle,
-		MaxHeaderBytes:    maxHeaderBytes,
+		// These hold for what no route answers, such as the console's page, a redirect or OPTIONS *. Routes set their own.
+		ReadTimeout:    bodyHellos * config.timeouts.hello,
+		WriteTimeout:   2 * bodyHellos * config.timeouts.hello,
+		IdleTimeout:    config.timeouts.idle,
+		MaxHeaderBytes: maxHeaderBytes,
 		// What net/http logs is failed handshakes, which any stranger can cause.
 		ErrorLog:  slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		Protocols: new(http.Protocols),

@@ -96,6 +96,8 @@ type Node struct {
 	closers []io.Closer                     // closed last to first
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	warnings warnings
 }
 
 // Connect returns an edge's link, once it has reached a node or ctx ends.
@@ -188,8 +190,9 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	if m, _ := host.Route().Map(); lone != nil {
-		host.Warn(lone.check(m))
+		n.warnings.lasting = lone.check(m)
 	}
+	n.warnings.serve(server, host)
 	n.host.Store(host)
 	n.closers = append(n.closers, host)
 	return nil

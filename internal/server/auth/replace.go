@@ -1,0 +1,58 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"example.com/freezeframe/internal/storage/durable"
+)
+
+// replaceFile puts a new file in place of the one that path leads to. A process that could not read the new one,
+// or that reads the old one by another name, would keep the old keys.
+func replaceFile(path string, text []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := copyAccess(file.File, path); err != nil {
+		return fmt.Errorf("%s is unchanged, as a new one cannot be given the same owner, group and permissions: %w", path, err)
+	}
+	if _, err := file.Write(text); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+func copyAccess(to *os.File, from string) error {
+	old, err := os.Stat(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner := old.Sys().(*syscall.Stat_t)
+	if err := errors.Join(to.Chown(int(owner.Uid), int(owner.Gid)), to.Chmod(old.Mode().Perm())); err != nil {
+		return err
+	}
+	const aclName, mostACLBytes = "system.posix_acl_access", 64 << 10
+	acl := make([]byte, mostACLBytes)
+	if size, err := unix.Getxattr(from, aclName, acl); err == nil {
+		return unix.Fsetxattr(int(to.Fd()), aclName, acl[:size], 0)
+	}
+	return nil
+}
