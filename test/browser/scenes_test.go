@@ -149,6 +149,12 @@ var moreScenes = []scene{
 		tickets: map[string]blame{"anna": nobody, "host": nobody},
 	},
 	{
+		name:    "encodings-halted",
+		fault:   func(r room) { toggle(r["host"], "deactivateEncodings") },
+		shows:   map[string]string{"host": `"limited":"other"`},
+		tickets: map[string]blame{"anna": {Side: "inconclusive"}, "host": {Side: "inconclusive"}},
+	},
+	{
 		name:    "still-screen",
 		shares:  true,
 		fault:   func(r room) { toggle(r["host"], "holdScreen") },
