@@ -61,24 +61,24 @@ func TestIncidentsDoNotDependOnHowTheReportsAreBatched(t *testing.T) {
 	}
 }
 
-// The camera's encoder slows to a slide show, of which no report by itself shows harm. A late report has the slices judged all the same.
+// The camera's encoder stops, and no freeze is booked, so no report by itself shows harm. A late report has the slices judged all the same.
 func TestASliceThatIsJudgedByChanceHasNoIncidentThatDiagnoseLacks(t *testing.T) {
-	slides := lecture{"slides", "fra-3", sliceStart, 8, 120, lostDuring(0, 0, false)}.arrivals()
-	for _, a := range slides {
+	stalled := lecture{"stalled", "fra-3", sliceStart, 8, 120, lostDuring(0, 0, false)}.arrivals()
+	for _, a := range stalled {
 		if r := a.report; r != nil {
-			frames, limited := report.N(30), report.LimitNone
+			packets, frames, limited := report.N(100), report.N(30), report.LimitNone
 			if r.Seq >= 40 && r.Seq < 55 {
-				frames, limited = report.N(2), report.LimitCPU
+				packets, frames, limited = report.N(0), report.N(0), report.LimitCPU
 			}
 			if r.Sent != nil {
-				r.Sent = append(r.Sent, report.Sent{Track: "cam", Kind: report.Video, Packets: report.N(100), Lost: report.N(0), Frames: frames, Limited: limited})
+				r.Sent = append(r.Sent, report.Sent{Track: "cam", Kind: report.Video, Packets: packets, Lost: report.N(0), Frames: frames, Limited: limited})
 			} else {
-				r.Received = append(r.Received, report.Received{Track: "cam", From: "u-0", Kind: report.Video, Packets: report.N(100), Lost: report.N(0), FramesDecoded: frames})
+				r.Received = append(r.Received, report.Received{Track: "cam", From: "u-0", Kind: report.Video, Packets: packets, Lost: report.N(0), FramesDecoded: frames})
 			}
 		}
 	}
 	afterTheFact(t, func(w *watched) {
-		first, rest := split(slides, func(a arrival) bool { return a.session.ID == "s-7" && a.report.Seq == 45 })
+		first, rest := split(stalled, func(a arrival) bool { return a.session.ID == "s-7" && a.report.Seq == 45 })
 		w.play(first)
 		w.wait(30_000)
 		w.play(rest)
