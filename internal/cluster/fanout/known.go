@@ -2,6 +2,8 @@ package fanout
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -69,4 +71,19 @@ func (r *Router) askKnownV1(ctx context.Context, addr string, shards []uint32) (
 		known[shard] = multiraft.Known{Index: k.Index, Applied: k.Applied, Self: k.Self, Members: k.Members, Voters: k.Voters}
 	}
 	return known, nil
+}
+
+// preferUpgraded moves to the front, during an upgrade, the copies that run this release and have answered of late.
+// The others count a session's overlapping reports many times, and cannot say that votes are missing.
+func (r *Router) preferUpgraded(order map[uint32][]string) {
+	if r.cluster.ClusterVersion() >= placement.LatestClusterVersion {
+		return
+	}
+	for shard, addrs := range order {
+		for _, addr := range slices.Backward(addrs) {
+			if !r.peers.Outdated(addr) && r.health.heardSince(addr, time.Now().Add(-avoidFor)) {
+				order[shard] = promote(order[shard], addr)
+			}
+		}
+	}
 }

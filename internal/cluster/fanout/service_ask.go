@@ -21,6 +21,8 @@ import (
 type askRequest struct {
 	Question *scan.Question
 	Lanes    []laneRef
+	// Rules is the asker's rules_version. Releases up to 2.0.0 give none.
+	Rules int `cbor:",omitempty"`
 }
 
 type askResponse struct {
@@ -43,6 +45,9 @@ func (a *askResponse) merge(b *askResponse) {
 }
 
 func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResponse, error) {
+	if request.Question != nil {
+		request.Question.FromRelease2 = request.Rules == 0
+	}
 	var all askResponse
 	var merging sync.Mutex
 	return &all, inturn.Each(ctx, request.Lanes, lanesAtOnce, helpAfter, func(ctx context.Context, lane laneRef) (err error) {

@@ -196,6 +196,9 @@ type link struct {
 	fail context.CancelCauseFunc
 	out  *queue
 
+	// outdated says that the server runs an earlier release.
+	outdated atomic.Bool
+
 	sent, heard atomic.Bool   // since the watchdog last looked
 	used        chan struct{} // wakes the watchdog
 
@@ -210,6 +213,7 @@ func (l *link) run(client *Client) error {
 		return err
 	}
 	context.AfterFunc(l.ctx, c.close)
+	l.outdated.Store(knownVersion(c.tls.ConnectionState()) < len(protocols))
 	c.socket.onRead = func() { l.heard.Store(true) }
 	go func() { l.fail(l.out.drain(l.ctx, c)) }()
 	go l.watch()

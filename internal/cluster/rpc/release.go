@@ -56,6 +56,14 @@ func (s *Server) RefuseClientsBefore(version int) { s.old.floor.Store(int32(vers
 // RefuseServersBefore makes no more connections to releases that do not know this cluster version.
 func (c *Client) RefuseServersBefore(version int) { c.floor.Store(int32(version)) }
 
+// Outdated reports whether the client is connected to a server of an earlier release at an address.
+func (c *Client) Outdated(addr string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	l := c.links[linkKey{addr, Small}]
+	return l != nil && l.outdated.Load()
+}
+
 // refuse tells a caller why it is not served.
 func (in *inbound) refuse(f frame) {
 	if f.kind == kindCall || f.kind == kindPatient {

@@ -61,11 +61,11 @@ func (a *Answer) crowd(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	cells, fits := asked.Cells.AskWithin(counts, mostGridLines)
-	if !fits {
-		return ErrManyNames
+	answer, err := cells(q, &asked.Cells, lane, counts)
+	if err != nil {
+		return err
 	}
-	a.Crowd = &Crowd{Cells: cells, Stage: summary.Senders(counts, MaxStage)}
+	a.Crowd = &Crowd{Cells: answer, Stage: summary.Senders(counts, MaxStage)}
 	if asked.Census {
 		a.takeCensus(asked.Grid, lane, counts)
 	} else if err := a.extent(&Question{Extent: true}, lane); err != nil {

@@ -71,6 +71,8 @@ type Question struct {
 	Sessions map[string][]string `cbor:"15,keyasint,omitempty"`
 	// Reported has the sessions of People or Everyone begin with their earliest report, if that is before they joined.
 	Reported bool `cbor:"30,keyasint,omitempty"`
+	// FromRelease2 has the lane answer as release 2.0.0 did, since the asker's rules are those, or older.
+	FromRelease2 bool `cbor:"-"`
 }
 
 // FollowsUp reports whether the question is a later round of a verdict, on which work has been spent already.
@@ -161,11 +163,11 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 		if err != nil {
 			return err
 		}
-		cells, fits := grid.AskWithin(counts, mostGridLines)
-		if !fits {
-			return ErrManyNames
+		answer, err := cells(q, grid, lane, counts)
+		if err != nil {
+			return err
 		}
-		a.Windows.Grids = append(a.Windows.Grids, cells)
+		a.Windows.Grids = append(a.Windows.Grids, answer)
 	}
 	return nil
 }

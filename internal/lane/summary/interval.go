@@ -62,6 +62,11 @@ type Intervals struct {
 
 // add records that id had the traits during a span, by a report that ended at end.
 func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64) {
+	l.addApart(slot, id, t, during, end, 0)
+}
+
+// addApart is add, but joins the span only to an interval that it makes leastGrowth ms longer.
+func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) {
 	if missing := int(slot) + 1 - len(l.Newest); missing > 0 {
 		l.Newest = append(l.Newest, make([]uint32, missing)...)
 	}
@@ -72,9 +77,10 @@ func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64)
 		for at, depth := l.Newest[slot], 0; at != 0 && depth < joinDepth; at, depth = l.Previous[at-1], depth+1 {
 			s := &l.All[at-1]
 			if s.ID == id && s.Traits == t && during.From <= s.to() && s.From <= during.To && s.Length < 1<<30 {
-				from := min(s.From, during.From)
-				s.From, s.Length = from, int32(max(s.to(), during.To)-from)
-				return
+				if joined := s.Span().Cover(during); joined.Length()-int64(s.Length) >= leastGrowth {
+					s.From, s.Length = joined.From, int32(joined.Length())
+					return
+				}
 			}
 		}
 	}

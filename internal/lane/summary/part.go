@@ -35,6 +35,8 @@ type Need struct {
 	// It reads the intervals that overlap these times: those of hurts too, if that is set.
 	times []clock.Span
 	Hurts bool
+	// watchingOnly leaves out the marks too.
+	watchingOnly bool
 	// counts says that it counts the reports that end in Ends.
 	counts bool
 }
@@ -53,7 +55,8 @@ func (s *Set) lacking(n *Need) (parts []*part) {
 		return nil
 	}
 	for _, list := range s.lists() {
-		for i := 0; i < len(list.Buckets) && len(n.times) > 0 && (list != &s.Hurts || n.Hurts); i++ {
+		wanted := list == &s.Watching || !n.watchingOnly && (list != &s.Hurts || n.Hurts)
+		for i := 0; i < len(list.Buckets) && len(n.times) > 0 && wanted; i++ {
 			if bucket := &list.Buckets[i]; bucket.held.Load() == nil && slices.ContainsFunc(n.times, bucket.Overlaps) {
 				parts = append(parts, &bucket.part)
 			}

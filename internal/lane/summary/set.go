@@ -101,6 +101,8 @@ type builder struct {
 	readings   []reading
 
 	changes changes
+	// narrow, if set, says which tracks to take in.
+	narrow *Pruning
 }
 
 // Plan is how to read the rows of one layout.
@@ -174,7 +176,7 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 
 	interval, shape := spanCovered(at, dur), s.shapeOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
-	s.Watching.add(slot, shape, 0, interval.Widen(SeamMs, 0), at.End)
+	s.Watching.addApart(slot, shape, 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
 	b.changes.add(slot, interval.From-SeamMs)
 	b.spread(b.watched[shape], interval, nil)
 }
@@ -256,7 +258,7 @@ func (s *Set) Plan(layout *report.Layout) *Plan {
 	var stream uint32
 	for i := range layout.Shape.Received {
 		t := &layout.Shape.Received[i]
-		if !symptom.Watched(t, false) || !symptom.Legible(t) {
+		if !takenIn(t) || b.narrow != nil && !b.narrow.needs(layout.Shape.Received, i) {
 			continue
 		}
 		// A room's clients list its streams in much the same order, which spares the map.
@@ -275,6 +277,8 @@ func (s *Set) Plan(layout *report.Layout) *Plan {
 	b.planned += len(p.tracks) + 1
 	return p
 }
+
+func takenIn(t *report.Received) bool { return symptom.Watched(t, false) && symptom.Legible(t) }
 
 // voiceOf returns the index of the last audio track of a track's sender, or -1. Few plans are ever asked.
 func (p *Plan) voiceOf(t *plannedTrack) int32 {

@@ -6,6 +6,7 @@
 package window
 
 import (
+	"slices"
 	"sort"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -36,7 +37,7 @@ type Query struct {
 // Extended reports whether the query has a part that a node of release 1.0.0 would pass over in silence.
 // The asker must then check that Answer.Extended counts every lane.
 func (q *Query) Extended() bool {
-	return len(q.Attached) > 0
+	return len(q.Attached) > 0 || slices.ContainsFunc(q.Probes, func(p Probe) bool { return p.Slideshow })
 }
 
 // Answer answers each question of a Query, at the same index. Answers of
