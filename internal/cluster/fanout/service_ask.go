@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard"
@@ -50,13 +51,14 @@ func (replicas Replicas) ask(ctx context.Context, request *askRequest) (*askResp
 	}
 	var all askResponse
 	var merging sync.Mutex
+	var turn requestTurn
 	return &all, inturn.Each(ctx, request.Lanes, lanesAtOnce, helpAfter, func(ctx context.Context, lane laneRef) (err error) {
 		defer panics.Panic(askMethod, &err)
 		replica, err := replicas(ctx, lane.Shard, lane.After)
 		if err != nil {
 			return err
 		}
-		one, err := queueForLane(ctx, replica, lane, request.Question)
+		one, err := queueForLane(ctx, &turn, replica, lane, request.Question)
 		if err != nil {
 			return err
 		}
@@ -81,8 +83,25 @@ var laneWork = fairqueue.New(fairqueue.Limits{
 	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
 })
 
-func queueForLane(ctx context.Context, replica *shard.Shard, lane laneRef, q *scan.Question) (one *askResponse, err error) {
-	err = laneWork.Do(ctx, lane.Name.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
+// requestTurn lets a request's lanes into a queue.
+type requestTurn struct{ begun atomic.Bool }
+
+// do refuses a lane for waiting only if no other of the request has had a place. Otherwise it may have waited for nothing but those.
+func (t *requestTurn) do(ctx context.Context, queue *fairqueue.Queue, room string, urgent bool, work func(fairqueue.Pause) error) error {
+	placed := false
+	err := queue.Do(ctx, room, urgent, func(pause fairqueue.Pause) error {
+		placed = true
+		t.begun.Store(true)
+		return work(pause)
+	})
+	if errors.Is(err, fairqueue.ErrFull) && !placed && !urgent && t.begun.Load() {
+		return queue.Do(ctx, room, true, work)
+	}
+	return err
+}
+
+func queueForLane(ctx context.Context, turn *requestTurn, replica *shard.Shard, lane laneRef, q *scan.Question) (one *askResponse, err error) {
+	err = turn.do(ctx, laneWork, lane.Name.Room, q.FollowsUp(), func(pause fairqueue.Pause) (err error) {
 		one, err = askLane(ctx, replica, lane.Name, q, archiveWaits.counting(ctx, lane.Shard, pause))
 		return err
 	})

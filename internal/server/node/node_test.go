@@ -55,7 +55,13 @@ func TestVerdictsDependOnTheReportsAlone(t *testing.T) {
 			for i, session := range s.sessions {
 				span := s.span.Widen(-rng.Int64N(60_000), -rng.Int64N(60_000))
 				want, wantErr := oracle.Service().Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
-				got, err := c.service(i%3).Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
+				var got *verdict.Verdict
+				var err error
+				// All the nodes of this process share one queue, so the tests beside this one can fill it.
+				c.eventually("the ticket gets a turn", func() bool {
+					got, err = c.service(i%3).Verdict(c.ctx, s.room, session.Participant, span, query.Options{})
+					return !apierr.Is(err, apierr.Overloaded)
+				})
 				if err != nil || wantErr != nil {
 					if err == nil || wantErr == nil || apierr.From(err).Code != apierr.From(wantErr).Code {
 						t.Fatalf("%s: the cluster says %v and the recording %v", session.ID, err, wantErr)
