@@ -4,8 +4,8 @@
 
 **Cause.** Only `Close` ended the seal's retries, and the host closes a machine only once Apply has returned. `Close` in turn waited for a whole scrub or purge, which can take minutes.
 
-**Fix.** The host interrupts the shard as soon as its group stops. That ends the retries, and a scrub, a purge and an expiry at their next step, Pebble's compaction included. The checkpoint records that a purge is owed, so it runs again after the start.
+**Fix.** The host interrupts the shard as soon as its group stops. That ends the retries, and a scrub, a purge and an expiry at their next step, Pebble's compaction included. The checkpoint records that a purge is owed, so it runs again after the start. The purge with which a copy ends its catching up stops too, and the next attempt resumes.
 
 **Tests.** `TestANodeStopsWhileASealKeepsFailing`, `TestInterruptEndsTheWaitForASealThatKeepsFailing`, `TestLongWorkEndsWhenTheStoreStops`.
 
-**Left.** A stop still waits for the purge with which a copy ends its catching up.
+**Cost.** None.

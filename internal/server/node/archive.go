@@ -83,6 +83,6 @@ func copiesOf(host *membership.Host, address string, shard uint32) (self uint32,
 }
 
 // CatchUp makes machines a multiraft.Incremental.
-func (machines) CatchUp(dir string, ask func(request []byte) (io.ReadCloser, error), damaged bool) error {
-	return history.Options{}.CatchUp(dir, ask, damaged)
+func (m machines) CatchUp(dir string, ask func(request []byte) (io.ReadCloser, error), damaged bool) error {
+	return history.Options{Stopping: m.History.Stopping}.CatchUp(dir, ask, damaged)
 }

@@ -1,14 +1,18 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 )
 
@@ -40,4 +44,25 @@ func TestALostMountLosesNoReportAndNoErasure(t *testing.T) {
 	if !slices.Equal(must(c.export(kept.room)), lines) {
 		t.Error("the room that was played meanwhile has changed")
 	}
+}
+
+func TestATicketOnALostPackGetsThatAsItsReason(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	c := start(t, 3, node.Config{SealEvery: 200 * time.Millisecond, Archive: "file://" + archive, KeepLocal: time.Second})
+	m := call{id: "room", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 4}
+	c.hold(m)
+	c.archived()
+	c.down()
+	check(t, os.RemoveAll(archive))
+	c.up()
+	c.eventually("the refusal names the archive", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+		defer cancel()
+		v, err := c.service(0).Verdict(ctx, m.id, "u-1", m.span(), query.Options{})
+		if err == nil {
+			t.Fatalf("without its reports, a ticket got: %s", v.Sentence)
+		}
+		return apierr.Is(err, apierr.Unavailable) && strings.Contains(err.Error(), "archive")
+	})
 }

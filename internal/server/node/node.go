@@ -124,7 +124,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	background, stop := context.WithCancel(context.Background())
 	n := &Node{stop: stop}
 	earlier, _ := os.ReadDir(config.Dir)
-	if err := n.join(ctx, config); err != nil {
+	if err := n.join(ctx, background, config); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	host := n.host.Load()
@@ -145,7 +145,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) join(ctx context.Context, config Config) (err error) {
+func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if n.archive, err = config.OpenArchive(); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (n *Node) join(ctx context.Context, config Config) (err error) {
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{
-			History: history.Options{Archive: n.archive}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
+			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}

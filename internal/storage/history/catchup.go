@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,9 @@ func (o Options) CatchUp(dir string, peer Peer, damaged bool) error {
 	c := &catchUp{opt: o, current: o.FS.PathJoin(dir, numbered(generationName, old)), staging: o.FS.PathJoin(dir, catchingUpDir)}
 	have, err := c.prepare(damaged)
 	if err == nil {
+		if o.Stopping != nil {
+			c.store.waiting, c.store.stopWaiting = context.WithCancel(o.Stopping)
+		}
 		err = c.fetch(peer, have)
 	}
 	if c.store != nil {

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -64,5 +65,32 @@ func TestLongWorkEndsWhenTheStoreStops(t *testing.T) {
 				expect(t, s, want)
 			}
 		})
+	}
+}
+
+func TestACatchUpThatIsStoppedPurgesWhenItResumes(t *testing.T) {
+	secret, archive := noise(rand.New(rand.NewPCG(1, 1)), 40), newShelf(t)
+	peer, behind := archive.replica(t), archive.replica(t)
+	var want contents
+	for _, r := range []*replica{peer, behind} {
+		c := begin(r.Store, empty())
+		c.add(t, 0, stretch(1), secret)
+		want = c.finish(t)
+	}
+	c := begin(peer.Store, want)
+	c.drop(0)
+	want = c.finish(t)
+
+	opt := options(behind.disk)
+	ended, end := context.WithCancel(t.Context())
+	opt.Stopping = ended
+	end()
+	must(t, behind.Close())
+	if err := opt.CatchUp(dir, peer.peer(-1).ask, false); !errors.Is(err, history.ErrClosed) {
+		t.Errorf("got %v", err)
+	}
+	must(t, behind.catchUp(peer.peer(-1), false))
+	if expect(t, behind.Store, want); len(holders(t, behind.disk, secret)) > 0 {
+		t.Error("the erased lane is still on the disk")
 	}
 }

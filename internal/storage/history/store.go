@@ -66,6 +66,8 @@ type Options struct {
 	// Archive, if it is not nil, has the packs of the shard with the number Shard.
 	Archive *Archive
 	Shard   uint32
+	// Stopping, if it is not nil, ends the purge with which a CatchUp finishes. The next one resumes.
+	Stopping context.Context
 }
 
 func (o Options) withDefaults() Options {
