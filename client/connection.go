@@ -117,6 +117,9 @@ func (c *Client) connect(ctx context.Context, transport http.RoundTripper, targe
 	conn, response, err := websocket.Dial(dialing, target, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}}) //nolint:bodyclose // Dial closes it
 	if err != nil && response != nil {
 		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
+			if response.Header.Get("Retry-After") == "" {
+				return fmt.Errorf("a proxy answered %s", response.Status)
+			}
 			return refusedBy(response)
 		}
 		c.tell(fmt.Errorf("%s: a WebSocket got %s, so reports are posted; check the proxy", target, response.Status))

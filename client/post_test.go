@@ -18,7 +18,8 @@ import (
 
 func TestReportsArePostedWhereAProxyBreaksTheSocket(t *testing.T) {
 	for name, proxy := range map[string]http.HandlerFunc{
-		"it drops the handshake": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"it drops the handshake":           func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"it answers with a server's error": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotImplemented) },
 		"it hangs up at the first frame": func(w http.ResponseWriter, r *http.Request) {
 			if conn, err := websocket.Accept(w, r, nil); err == nil {
 				_, _, _ = conn.Read(r.Context())

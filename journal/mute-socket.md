@@ -4,7 +4,7 @@
 
 **Cause.** Both fell back to JSON only if the handshake was refused.
 
-**Fix.** Once every address has failed with neither an ack nor a server's refusal, a post is tried.
+**Fix.** Once every address has failed with neither an ack nor a server's refusal, a post is tried. The first fix still took a proxy's 501 or 502 for a server's refusal; only an answer with `Retry-After` counts as one now.
 
 **Tests.** `web/client/test/mute_socket.test.ts`, and `TestReportsArePostedWhereAProxyBreaksTheSocket` in `client`.
 
