@@ -4,10 +4,10 @@
 
 **Cause.** A lane held a relay only through the pages of its votes. A session that had reported, but nothing that votes, held none.
 
-**Fix.** Every report holds the relay that it names: a sender's, a waiting viewer's, a paused one's, a background tab's. One that names none holds all relays, as a session that has not reported does.
+**Fix.** Every report holds the relay that it names: a sender's, a waiting viewer's, a paused one's, a background tab's. One that names none holds all relays, as a session does until its first report is in.
 
 **Not chosen.** To let every session that owes hold every relay. One crashed client would then keep all relays an allowance behind. So a straggler that has moved to another relay meanwhile can still be late there, as the contract allows.
 
-**Test.** `TestAStragglerHoldsItsRelayBeforeItsFirstVote` in `internal/cluster/shard`.
+**Tests.** `TestAStragglerHoldsItsRelayBeforeItsFirstVote` and `TestASessionThatSendsItsNewestFirstHoldsEveryRelay`, in `internal/cluster/shard`.
 
 **Cost.** A comparison for each report that does not vote. Clients that never name a relay hold all relays while they owe. It needs cluster version 3.

@@ -22,9 +22,14 @@ func (l *Lane) Claim(logTime watermark.LogTime) votes.Claim {
 		if !irregular || l.frontiers[seat] >= c.Unheard {
 			continue
 		}
-		if s := &l.sessions[seat]; s.ledger.Next() == 0 && s.registered > logTime.Overdue {
+		if s := &l.sessions[seat]; s.registered > logTime.Overdue && l.unheard(s) {
 			c.Unheard = l.frontiers[seat]
 		}
 	}
 	return c
+}
+
+// unheard reports whether a session has yet to say where it began. One that sends its newest reports first may have moved since.
+func (l *Lane) unheard(s *session) bool {
+	return s.ledger.Next() == 0 || l.voter.HoldsByAll() && !s.ledger.Has(0)
 }

@@ -147,6 +147,22 @@ func TestAStragglerHoldsItsRelayBeforeItsFirstVote(t *testing.T) {
 	}
 }
 
+func TestASessionThatSendsItsNewestFirstHoldsEveryRelay(t *testing.T) {
+	r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(3)
+	defer r.close()
+	opened := r.now - 300_000
+	call, moved := r.enter("call", opened, true, true), r.enter("moved", opened, true, true)
+	r.deliver(call, 0, pastSeconds, nil)
+	r.deliver(moved, 65, pastSeconds, func(one *report.Report) { one.Relay = "ams-1" })
+	if v := r.verdictOn(t, call); v.Status != verdict.Provisional {
+		t.Errorf("while a room has not said where it was then: %s, %q", v.Status, v.Sentence)
+	}
+	r.deliver(moved, 0, 65, nil)
+	if v := r.verdictOn(t, call); v.Status != verdict.Final {
+		t.Errorf("once it has: %s, %q", v.Status, v.Sentence)
+	}
+}
+
 // addShard gives the rig a shard that has ticks, and takes no rooms yet.
 func (r *rig) addShard(retention int64) (added *rigShard, takeRooms func()) {
 	founding := len(r.shards)

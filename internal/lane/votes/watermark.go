@@ -69,6 +69,9 @@ func (v Voter) HoldingByAll() Voter {
 	return v
 }
 
+// HoldsByAll reports whether the voter is from HoldingByAll.
+func (v Voter) HoldsByAll() bool { return v.allHold }
+
 // attend takes a report that casts no vote.
 func (v Voter) attend(c *Cursor, layout *report.Layout, stamp *clock.Stamp) {
 	if !v.allHold {
