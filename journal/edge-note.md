@@ -6,6 +6,6 @@
 
 **Fix.** From cluster version 3 such a key is refused. Where one is stored already, or takes a date's place, it is passed over until it expires. A Register for a home lane, which an edge could also send to go round the home's checks, is refused too.
 
-**Test.** `TestANoteFromAnEdgeCannotStopAShard`, `TestANoteInThePlaceOfADateStopsNothing`.
+**Test.** `TestANoteFromAnEdgeCannotStopAShard`, `TestANoteInThePlaceOfADateStopsNothing`, and `TestNoOddCommandOfAnEdgeStopsAShard` for the other commands.
 
 **Cost.** None.

@@ -184,7 +184,7 @@ func TestAHomeOutlivesTheReportsOfItsFurtherLanes(t *testing.T) {
 	wait := func(hours int) {
 		for range hours {
 			d.now += hour
-			d.seal()
+			d.tick()
 			for _, word := range must(d.DueToKeepHome()) {
 				d.do(command.KindKeepHome, &word)
 			}
@@ -192,6 +192,7 @@ func TestAHomeOutlivesTheReportsOfItsFurtherLanes(t *testing.T) {
 	}
 	for seq, hours := range []int{50, 10, 50} {
 		wait(hours)
+		d.seal()
 		if !d.saves(token, int64(seq)) {
 			t.Fatalf("report %d is refused", seq)
 		}

@@ -1,6 +1,11 @@
 package shard
 
-import "example.com/freezeframe/internal/cluster/shard/command"
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
 
 // A room is known for as long as its home lane, which does not see the further lanes' reports. Their tokens may
 // last for a year with no registration. So a further lane that is older than the retention tells the home that it is in use.
@@ -9,24 +14,32 @@ import "example.com/freezeframe/internal/cluster/shard/command"
 const (
 	// toldAfter spares that for a lane that was in use only briefly.
 	toldAfter = 60 * 60 * 1000
-	// lingerFor covers toldAfter, and the time until a lane's next report has been sealed, found and told.
+	// lingerFor covers toldAfter, and the time until a lane's next report has been found and told.
 	lingerFor = 4 * toldAfter
 )
 
 // DueToKeepHome lists what the further lanes have to tell their homes.
-func (s *Shard) DueToKeepHome() (due []command.KeepHome, err error) {
+func (s *Shard) DueToKeepHome() ([]command.KeepHome, error) {
 	if !s.guarding() {
 		return nil, nil
 	}
-	logTime := s.LogTime()
-	err = s.read(func() error {
-		return s.eachHeadBefore(logTime.Expired, func(_ uint64, h *head) {
-			if h.Name.Number > 0 && h.Active > h.Created+toldAfter && !h.expired(logTime) {
-				due = append(due, command.KeepHome{Lane: h.Name, Active: h.Active})
-			}
-		})
-	})
-	return due, err
+	logTime, latest := s.LogTime(), map[uint64]command.KeepHome{}
+	visit := func(id uint64, h *head) {
+		if h.Name.Number > 0 && h.Created < logTime.Expired && h.Active > h.Created+toldAfter && !h.expired(logTime) {
+			latest[id] = command.KeepHome{Lane: h.Name, Active: h.Active}
+		}
+	}
+	err := s.read(func() error { return s.eachHeadBefore(logTime.Expired, visit) })
+	// The lanes in memory may be a seal ahead of those.
+	s.mu.Lock()
+	inMemory := slices.Collect(maps.Values(s.lanes))
+	s.mu.Unlock()
+	for _, h := range slices.DeleteFunc(inMemory, func(h *held) bool { return h.head.Name.Number == 0 }) {
+		h.mu.RLock()
+		visit(h.id, &h.head)
+		h.mu.RUnlock()
+	}
+	return slices.Collect(maps.Values(latest)), err
 }
 
 func (s *Shard) keepHome(c *command.KeepHome) (command.Result, error) {
