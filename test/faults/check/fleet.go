@@ -18,11 +18,6 @@ func (h *history) others(r *room) []*room {
 	return slices.DeleteFunc(slices.Clone(h.fleets[r.fleet]), func(o *room) bool { return o == r })
 }
 
-// predatesVotes reports whether a fleet opened before the upgrade was over. Other rooms are evidence only from then on.
-func (h *history) predatesVotes(r *room) bool {
-	return slices.ContainsFunc(h.fleets[r.fleet], func(o *room) bool { return o.sessions["s-0"].sent < h.votesFrom })
-}
-
 // othersReading says whether all that other rooms ever sent, and their erasures, were acknowledged before a ticket,
 // and whether any of that can have been behind the relay's watermark.
 func (h *history) othersReading(r *room, e *record.Event) (complete, mayBeLate, mayBeErased bool) {
@@ -64,7 +59,7 @@ func (c *checker) otherRooms(r *room) {
 		if e.Culprit != "" && r.fleet == "" {
 			c.Counts["verdicts beside an odd client with side "+v.Side]++
 			c.hold(Outvoted, v.Culprit == e.Culprit || v.Side == "inconclusive", e, "%+v blames %s %q, and the fault was %s's", e.Question, v.Side, v.Culprit, e.Culprit)
-		} else if e.Culprit != "" && v.Status != "provisional" && !c.predatesVotes(r) {
+		} else if e.Culprit != "" && v.Status != "provisional" {
 			c.hold(OtherRooms, v.Culprit == e.Culprit && len(v.Strangers) > 0, e,
 				"%+v blames %s %q with %d other rooms as witnesses, and the fault was %s's", e.Question, v.Side, v.Culprit, len(v.Strangers), e.Culprit)
 		}

@@ -86,8 +86,9 @@ type history struct {
 	rooms  map[string]*room
 	fleets map[string][]*room
 	faults []*record.Event
-	// upgraded is when the last process of an earlier release was surely gone, if there was one, and votesFrom the same for release 1.0.0.
-	upgraded, votesFrom int64
+	// upgraded is when the last process of an earlier release was surely gone, if there was one.
+	// Incidents from before ownIncidentsFrom may have been judged by that release's rules.
+	upgraded, ownIncidentsFrom int64
 	// absences are the faults and steps in which one process alone was away.
 	absences           []*record.Event
 	outages, overloads []span
@@ -109,8 +110,8 @@ func index(events []*record.Event) (*history, error) {
 			drained = true
 		case record.Fault:
 			if h.faults = append(h.faults, e); e.Fault.Name == "upgrade" {
-				if h.upgraded = e.End; !e.Fault.Votes {
-					h.votesFrom = e.End
+				if h.upgraded = e.End; e.Fault.Incidents {
+					h.ownIncidentsFrom = e.End
 				}
 			}
 		case record.Register:

@@ -20,7 +20,7 @@ func (c *checker) scope(i record.Incident, list *record.Event) []*room {
 	}
 	erasureCounts := c.Timed && len(rooms) > 1 && rejudged(rooms, list)
 	if slices.ContainsFunc(rooms, func(r *room) bool {
-		return !r.audited && (!erasureCounts || r.erasure.acked == never) || r.sessions["s-0"].sent < c.upgraded
+		return !r.audited && (!erasureCounts || r.erasure.acked == never) || r.sessions["s-0"].sent < c.ownIncidentsFrom
 	}) {
 		return nil
 	}

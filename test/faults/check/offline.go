@@ -72,7 +72,7 @@ func (c *checker) digest(e *record.Event, onTime, all string) {
 	if v.Status == "final" && r.fleet == "" {
 		c.hold(SameAsOffline, v.Digest == onTime, e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime)
 	}
-	if complete && (r.fleet == "" || othersComplete && v.Status != "provisional" && !c.predatesVotes(r)) {
+	if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {
 		c.hold(SameAsOffline, v.Digest == all, e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all)
 	}
 	c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)

@@ -63,8 +63,6 @@ func (h *history) quietAt(r *room, e *record.Event) (quiet, bool) {
 // replayable reports whether this build's offline desk is an oracle for an answer.
 func (c *checker) replayable(r *room, e *record.Event) bool {
 	switch {
-	case c.predatesVotes(r):
-		return false
 	case e.Kind == record.Ticket:
 		return c.binaryOf(e) == c.Binary
 	case e.Kind == record.Witnesses && r.fleet != "": // nothing says whether other rooms were out of reach

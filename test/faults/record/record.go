@@ -149,8 +149,8 @@ type Trouble struct {
 	Overload bool `json:"overload,omitzero"`
 	// EdgeCut says that Alone is an edge which could reach no node, and that some of its clients had no other process.
 	EdgeCut bool `json:"edge_cut,omitzero"`
-	// Votes says of an upgrade that the old release counted votes already.
-	Votes bool `json:"votes,omitzero"`
+	// Incidents says of an upgrade that the old release judged incidents too.
+	Incidents bool `json:"incidents,omitzero"`
 	// Shards is how many it had then.
 	Shards int `json:"shards,omitzero"`
 	// ClockShift is by how many ms all the cluster's clocks were ahead.
@@ -198,7 +198,7 @@ type Verdict struct {
 	Waiting struct {
 		Relays []string `json:"relays,omitzero"`
 	} `json:"waiting,omitzero"`
-	// Gap says that the sentence owns up to other rooms that were out of reach.
+	// Gap says that the sentence owns up to other rooms that were out of reach, or not yet counted in an upgrade.
 	Gap bool `json:"gap,omitzero"`
 	// Changed says that the sentence owns up to a final with another digest, which nothing late or erased explains.
 	Changed bool `json:"changed,omitzero"`

@@ -45,7 +45,7 @@ func (n *Nemesis) rollingRestart() error {
 
 // upgrade gives one process after another the new binary, in any order. While both releases run, either may be killed or paused.
 func (n *Nemesis) upgrade() error {
-	n.event.Fault.Votes = !n.FirstRelease
+	n.event.Fault.Incidents = !n.FirstRelease
 	processes := n.all()
 	n.rng.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
 	// The first also goes back to the old release for a while, as an operator in doubt would have it.

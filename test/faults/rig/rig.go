@@ -29,7 +29,7 @@ type Config struct {
 	Binary, Dir string
 	// OldBinary, if set, is an earlier release, which founds the cluster and runs until the fault Upgrade.
 	OldBinary string
-	// FirstRelease says that the OldBinary is of release 1.0.0, which has no archive, webhook, settings or votes.
+	// FirstRelease says that the OldBinary is of release 1.0.0, which has no archive, webhook, settings or incidents.
 	FirstRelease bool
 	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
 	Port  int
