@@ -26,8 +26,8 @@ export function App() {
 }
 
 function Console() {
-  const first = useLoad<SignInState>(sessionURL);
   const [changed, setChanged] = useState<SignInState>();
+  const first = useLoad<SignInState>(changed ? undefined : sessionURL);
   const [expired, setExpired] = useState(false);
   const state = changed ?? first.data;
   const change = (next: SignInState) => {
@@ -54,9 +54,10 @@ function Console() {
           <img src="icon.svg" alt="" width="22" height="22" />
           Freezeframe
         </a>
-        {signedIn && (
+        {/* While the cluster cannot say whether there is a sign-in, the browser may well hold one. */}
+        {(signedIn ?? first.refusal) && (
           <p class="who">
-            <bdi>{state.name}</bdi>
+            <bdi>{state?.name}</bdi>
             <button class="link" onClick={signOut.run}>
               Sign out
             </button>
@@ -65,7 +66,13 @@ function Console() {
       </header>
       <main>
         <Refused refusal={first.refusal} retryAt={first.retryAt} retry={first.retry} />
-        <Refused refusal={signOut.refusal} retry={signOut.run} />
+        <Refused refusal={signOut.refusal} retry={signOut.run} effect="You are still signed in." />
+        {state?.revocation_owed && (
+          <p class="notice warn" role="status">
+            You are signed out in this browser. The cluster has not recorded it yet, so a copy of this sign-in could
+            still work until it has.
+          </p>
+        )}
         {signedIn && <Desk examples={state.examples ?? []} />}
         {state && !signedIn && <SignIn oidc={state.oidc} expired={expired} onChange={change} />}
       </main>

@@ -65,6 +65,27 @@ test("Sign out signs out in a tab that was opened from a sign-in link, needed or
   await signOut();
 });
 
+test("Sign out works while the cluster is down, and says so if no process answers", async (t) => {
+  const agent = await signedIn(t);
+  await shows(agent.region("How to ask"), "Whose side");
+  await agent.page.route("**/auth/session", (route) => route.abort(), { times: 1 });
+  await agent.button("Sign out").click();
+  await shows(agent.page.getByRole("alert"), "You are still signed in.");
+
+  await cluster.withoutMajority(async () => {
+    await agent.page.route("**/auth/session", (route) =>
+      route.request().method() === "GET" ? route.fulfill({ status: 503 }) : route.fallback(),
+    );
+    await agent.page.reload();
+    await agent.button("Sign out").click();
+    await shows(agent.headline(), "Sign in");
+    await shows(agent.page.getByRole("status"), "signed out in this browser", "not recorded it yet");
+    assert.equal(await agent.page.getByRole("alert").count(), 0);
+    await agent.review("signed-out");
+    assert.deepEqual(await agent.page.context().cookies(), []);
+  });
+});
+
 test("the console works under a path prefix behind a proxy", async (t) => {
   await new Room(cluster, {
     id: "3",

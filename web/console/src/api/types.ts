@@ -10,6 +10,8 @@ export interface SignInState {
   name?: string;
   oidc: boolean;
   examples?: string[];
+  /** The sign-out has ended the sign-in in this browser, but the cluster has not recorded it yet. */
+  revocation_owed?: boolean;
 }
 
 export interface Someone {
