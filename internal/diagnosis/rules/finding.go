@@ -97,9 +97,6 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 			f.result = unprovenUplink.decide(f.facts)
 		}
 	}
-	if q.Person == "" {
-		findings = slices.DeleteFunc(findings, func(f *finding) bool { return f.Side == verdict.Inconclusive })
-	}
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
 		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
