@@ -34,13 +34,14 @@ type halt struct {
 
 // haltFor takes the machine out of service at once, as it may be half changed. It may also have been left locked, so nothing waits for it to close.
 func (g *Group) haltFor(cause error) {
-	machine, closed := g.takeMachine(), make(chan struct{})
+	closed := make(chan struct{})
 	g.mu.Lock()
 	h := &g.apply.halt
 	h.cause, h.entry, h.closed = cause, g.begun.Load(), closed
 	h.pause = min(max(2*h.pause, firstHaltPause), lastHaltPause)
 	g.logger.Error("this copy has halted, and keeps its log", "err", cause, "entry", h.entry, "next_attempt_in", h.pause)
 	g.mu.Unlock()
+	machine := g.takeMachine()
 	go func() {
 		defer close(closed)
 		g.closeTaken(machine)
@@ -74,7 +75,7 @@ func (g *Group) retryHalted() error {
 // resumeIfPast ends the halt once the machine has got through that entry. It needs mu.
 func (g *Group) resumeIfPast() {
 	if h := &g.apply.halt; h.cause != nil && g.apply.index >= h.entry {
-		h.cause = nil
+		h.cause, g.apply.caughtUp = nil, true // or the node would be unready for a moment at each attempt
 		g.logger.Info("the copy that had halted serves again")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/freezeframe/internal/cluster/placement"
 )
@@ -128,5 +129,17 @@ func TestAMoveOfOneOfTwoCopiesLeavesNoCommandOnOneDisk(t *testing.T) {
 		stays.disk = disk{vfs.NewCrashableMem(), s.layout}
 		s.mend()
 		s.expectProgress()
+	})
+}
+
+func TestALeaderStaysReadyAsItHandsOver(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		g := s.leader().group()
+		g.do(func() {
+			g.step((&message{kind: pb.MsgAppResp, from: g.others(g.members.voters)[0], term: g.state.Term + 1}).raft())
+		})
+		if err := g.Ready(); g.lead != nil || err != nil {
+			s.t.Fatalf("once deposed: %v", err)
+		}
 	})
 }
