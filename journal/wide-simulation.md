@@ -13,7 +13,7 @@ With the known bugs fixed, long runs found three more. Each now has a scenario o
 | 1 of 500 runs with any vouch | A log was damaged while its node ran, and a vouch started it again after the machine. The machine had that only in memory, so no copy could ever reach the log's start | A copy that salvages its log opens its machine again from the disk | `TestAVouchStartsNoLogAfterWhatAMachineHoldsOnlyInMemory` |
 | 1 of 2,500 runs with any vouch | A disk was put back to before a vouch, and vouched for again. Two histories had the same era and terms, and the copies differed for good | An era is numbered by the second in which it begins, if that is higher than the next number | `TestAVouchForADiskThatHasForgottenTheLastVouchBeginsAnotherEra` |
 
-One run of 3,000 with `-vouch` ended in a wait, and lost nothing. A vouched disk had been put back, both followers were behind the log of a leader that had restarted, and both were set aside.
-The power went before they had caught up, so they asked for a vouch as two emptied copies do. That is right, and a run that vouches now ends with the vouches that are asked for.
+About one run in 2,000 with `-vouch` ended in a wait, and lost nothing. In the one that was traced, a vouched disk had been put back, both followers were behind the log of a leader that had restarted, and both were set aside.
+The power went before they had caught up, so they asked for a vouch as two emptied copies do. The others ended with the same message. That is right, so a run that vouches ends with the vouches that are asked for, and must then have every command.
 
 Terms after a vouch are now large numbers, which is all that these cost.

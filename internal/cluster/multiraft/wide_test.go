@@ -19,7 +19,8 @@ func wide(t *testing.T, founders int, moves bool) {
 		s.changeAll(placement.Join)
 		vouches := *onlyVouching || seed%2 == 1
 		if s.endure(func() { s.strikeWidely(moves, vouches) }); vouches {
-			s.vouchTruthfully() // both followers may have been set aside, and then ask as two emptied copies do
+			// A copy that was set aside counts as emptied, and two such ask for an operator. All are up, so nothing may be lost by that.
+			s.vouchForAll((*Group).Vouch)
 		}
 		s.expectProgress()
 		s.changeAll(placement.Resume)
@@ -206,12 +207,14 @@ func TestTheGroupBecomesWholeAfterAnyVouches(t *testing.T) {
 	})
 }
 
-func (s *simulation) acceptAnyLoss() {
+func (s *simulation) acceptAnyLoss() { s.vouchForAll((*Group).AcceptLoss) }
+
+func (s *simulation) vouchForAll(vouch func(*Group) bool) {
 	s.run(leaderlessTicks + 5)
 	for _, h := range s.awake() {
 		if g := h.group(); g != nil && g.NeedsVouch() {
 			s.note("n%d is vouched for, whatever it has lost", h.number)
-			g.AcceptLoss()
+			vouch(g)
 			s.run(s.random.IntN(3))
 		}
 	}
