@@ -64,6 +64,7 @@ func TestAPurgeThatFailsIsTriedAgain(t *testing.T) {
 	for holds(disk, "/shard/generation-000001/segment-000001", relay) {
 		seal()
 	}
+	s.WaitForPurge()
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}

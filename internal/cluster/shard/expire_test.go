@@ -51,6 +51,7 @@ func (w *weekly) seal() {
 
 func (w *weekly) restart() {
 	w.seal()
+	w.WaitForPurge()
 	if err := w.Close(); err != nil {
 		panic(err)
 	}
@@ -203,6 +204,7 @@ func useARoomAgain(t *testing.T, version int) {
 			w.seal()
 			w.restart()
 			check("after a restart", gone, newNote)
+			w.WaitForPurge()
 			if err := w.Close(); err != nil {
 				t.Fatal(err)
 			}

@@ -1,12 +1,18 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/lib/panics"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/history"
 )
+
+// purgeGrace lets most purges end before their node stops, as it may stay down for long with the erased bytes on its disk.
+const purgeGrace = 5 * time.Second
 
 // purger takes erased bytes off the disk. That rewrites all of the shard's keys, which with weeks of history
 // takes minutes, so it runs beside the seals. One purge serves all the erasures that came during the one before.
@@ -57,5 +63,11 @@ func (s *Shard) purge(erased bool) {
 
 func (s *Shard) purgeOnce() (err error) {
 	defer panics.Bug("the purge", &err)
-	return s.store.Purge()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(s.closing, func() {
+		sleep.For(ctx, purgeGrace)
+		cancel()
+	})()
+	return s.store.PurgeWhile(ctx)
 }

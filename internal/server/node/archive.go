@@ -37,7 +37,9 @@ func (c *Config) OpenArchive() (*history.Archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--archive: %w", err)
 	}
-	return history.NewArchive(objects, c.KeepLocal), nil
+	archive := history.NewArchive(objects, c.KeepLocal)
+	archive.Location = c.Archive
+	return archive, nil
 }
 
 // tendArchive gives each of the node's shards its rounds. It does not wait for them, as a mount that hangs would keep the node from stopping.

@@ -21,10 +21,11 @@ func TestALostMountLosesNoReportAndNoErasure(t *testing.T) {
 	t.Parallel()
 	mounted, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
 	c := start(t, 3, node.Config{LaneSize: 4, SealEvery: 200 * time.Millisecond, Archive: "file://" + mounted, KeepLocal: time.Second})
-	// Its lanes are on every shard, so that each has used the archive.
-	doomed, kept := simulate(41, 20, 5*time.Minute, time.Hour), simulate(42, 4, time.Minute, time.Hour)
+	// The first room leaves some shards without a pack, and the second has lanes on all.
+	doomed, kept := simulate(41, 4, 30*time.Minute, time.Hour), simulate(42, 16, 10*time.Second, time.Hour)
 	c.play(doomed)
 	c.archived()
+	c.eventually("every shard has its folder", func() bool { return len(must(filepath.Glob(mounted+"/*/*/owner"))) == 4 })
 	stored := nonZeroBytes(mounted)
 
 	check(t, errors.Join(os.Rename(mounted, away), os.MkdirAll(mounted, 0o700)))
@@ -32,7 +33,7 @@ func TestALostMountLosesNoReportAndNoErasure(t *testing.T) {
 	lines := must(c.export(kept.room))
 	check(t, errors.Join(c.nodes[0].Router.EraseRoom(c.ctx, doomed.room), c.nodes[0].Router.Backup(c.ctx, io.Discard)))
 	time.Sleep(4 * time.Second) // in which a wrong step could be taken
-	if written, _ := os.ReadDir(mounted); len(written) > 0 {
+	if written := must(filepath.Glob(mounted + "/*/*/*.pack")); len(written) > 0 {
 		t.Errorf("%v was written to the bare mount point", written)
 	}
 

@@ -39,6 +39,9 @@ var ErrArchive = errors.New("the archive did not give the blocks")
 
 // Archive is the object store that a node's stores share, with what was last read from it.
 type Archive struct {
+	// Location is its URL. A shard that has no pack yet may start again at another. Set it before the first round.
+	Location string
+
 	objects   objectstore.Store
 	keepLocal time.Duration
 	copies    Copies

@@ -234,3 +234,52 @@ func TestALostArchiveCanBeReplaced(t *testing.T) {
 		t.Error("the blocks have not gone to the new archive")
 	}
 }
+
+func TestAShardWithNoPackYetWritesNoneUnderALostMount(t *testing.T) {
+	archive := newShelf(t)
+	shards := make([]*replica, 3)
+	for i := range shards {
+		r := archive.replica(t)
+		r.shard, r.copies = uint32(i), func(uint32) (uint32, []uint32) { return 1, []uint32{1} }
+		r.restart()
+		shards[i] = r
+	}
+	pass := func(shards ...*replica) (failed int) {
+		for _, r := range shards {
+			if archive.pass(8, r) != nil {
+				failed++
+			}
+		}
+		return failed
+	}
+	pass(shards[:2]...) // the last is added later
+	mount := archive.unmount(t)
+	var want contents
+	for _, r := range shards {
+		r.restart()
+		want = fill(t, r.Store, empty(), 3)
+	}
+	if failed := pass(shards...); failed != len(shards) || len(archive.packs()) > 0 {
+		t.Errorf("%d shards failed, and %v was written to the bare mount point", failed, archive.packs())
+	}
+	mount()
+	if failed := pass(shards...); failed > 0 || len(archive.packs()) != len(shards) {
+		t.Errorf("with the mount back, %d shards failed, and the archive has %v", failed, archive.packs())
+	}
+	for _, r := range shards {
+		expect(t, r.Store, want)
+	}
+}
+
+func TestAURLCanBeCorrectedBeforeTheFirstPack(t *testing.T) {
+	mistyped, archive := newShelf(t), newShelf(t)
+	r := mistyped.replica(t)
+	want := fill(t, r.Store, empty(), 3)
+	must(t, mistyped.pass(1, r))
+	r.shelf = archive
+	r.restart()
+	must(t, archive.pass(8, r))
+	if expect(t, r.Store, want); len(archive.packs()) != 1 {
+		t.Errorf("the archive has %v", archive.packs())
+	}
+}

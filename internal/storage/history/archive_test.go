@@ -113,6 +113,7 @@ type replica struct {
 	cluster  uint64
 	archiver *history.Archiver
 	copies   history.Copies
+	shard    uint32
 }
 
 func (s *shelf) replica(t *testing.T) *replica {
@@ -135,6 +136,7 @@ func (r *replica) open() {
 	opt := options(r.disk)
 	opt.Archive = history.NewArchive(r.shelf, keepLocal)
 	opt.Archive.CallRoll(r.copies)
+	opt.Archive.Location, opt.Shard = r.shelf.dir, r.shard
 	var err error
 	r.Store, err = history.Open(dir, opt)
 	must(r.t, err)

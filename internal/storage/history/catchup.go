@@ -1,7 +1,7 @@
 package history
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,9 +26,6 @@ func (o Options) CatchUp(dir string, peer Peer, damaged bool) error {
 	c := &catchUp{opt: o, current: o.FS.PathJoin(dir, numbered(generationName, old)), staging: o.FS.PathJoin(dir, catchingUpDir)}
 	have, err := c.prepare(damaged)
 	if err == nil {
-		if o.Stopping != nil {
-			c.store.waiting, c.store.stopWaiting = context.WithCancel(o.Stopping)
-		}
 		err = c.fetch(peer, have)
 	}
 	if c.store != nil {
@@ -127,7 +124,7 @@ func (c *catchUp) fetch(peer Peer, have *inventory) error {
 		err = s.fetchBlocks(peer)
 	}
 	if err == nil && !have.empty {
-		err = s.Purge() // what the peer no longer has may have been erased
+		err = s.PurgeWhile(cmp.Or(c.opt.Stopping, s.waiting)) // what the peer no longer has may have been erased
 	}
 	if err == nil {
 		err = s.change(func() error { return s.apply(edit{}, index, nil) })

@@ -140,18 +140,30 @@ func (c *catalog) droppedLanes() (map[uint64]droppedLane, error) {
 // packs is a store's packs as of one edit. It is replaced, never changed.
 type packs struct {
 	byID map[uint64]pack
-	// last is the highest number that there has been, and lastBy the cluster that wrote that pack, or 0 if it is not known.
-	last, lastBy uint64
+	// last is the highest number that there has been.
+	last uint64
+	home archiveHome
 }
 
-func lastPackValue(id, cluster uint64) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(nil, id), cluster)
+// archiveHome says that a cluster's folder has been started, so that one which is missing is lost and not new.
+type archiveHome struct {
+	cluster uint64 // 0 if none is known to have been
+	// location is a hash of the archive's URL. It is 0 once the folder has had a pack, from when no other URL may start it anew.
+	location uint64
 }
 
-func parseLastPack(value []byte) (id, cluster uint64) {
-	id, size := binary.Uvarint(value)
-	cluster, _ = binary.Uvarint(value[max(0, size):])
-	return id, cluster
+func lastPackValue(id uint64, home archiveHome) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, id), home.cluster), home.location)
+}
+
+func parseLastPack(value []byte) (id uint64, home archiveHome) {
+	f := varint.NewReader(value)
+	for _, field := range []*uint64{&id, &home.cluster, &home.location} {
+		if f.More() {
+			*field = f.Uint()
+		}
+	}
+	return id, home
 }
 
 var lastPackKey = []byte{lastPackPrefix}
@@ -164,7 +176,7 @@ func (c *catalog) loadPacks() (*packs, error) {
 	if err != nil {
 		return nil, err
 	}
-	all.last, all.lastBy = parseLastPack(last)
+	all.last, all.home = parseLastPack(last)
 	return all, c.scan([]byte{packPrefix}, func(key, value []byte) error {
 		id, p, err := parsePack(key, value)
 		all.byID[id] = p
@@ -180,10 +192,10 @@ func (p *packs) after(e edit) *packs {
 			continue
 		}
 		if next == p {
-			next = &packs{maps.Clone(p.byID), p.last, p.lastBy}
+			next = &packs{maps.Clone(p.byID), p.last, p.home}
 		}
 		if key[0] == lastPackPrefix {
-			next.last, next.lastBy = parseLastPack(value)
+			next.last, next.home = parseLastPack(value)
 		} else if id, edited, _ := parsePack([]byte(key), value); value == nil {
 			delete(next.byID, id)
 		} else {

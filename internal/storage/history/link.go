@@ -61,7 +61,7 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 		if err != nil {
 			return err
 		}
-		e, p := edit{string(lastPackKey): lastPackValue(id, cluster)}, pack{cluster: cluster, size: r.size, lastCommit: r.lastCommit, due: s.expired.Load(), linked: now}
+		e, p := edit{string(lastPackKey): lastPackValue(id, archiveHome{cluster: cluster})}, pack{cluster: cluster, size: r.size, lastCommit: r.lastCommit, due: s.expired.Load(), linked: now}
 		if !r.complete {
 			p.due = now + strayTime // another copy may have read more of it
 		}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/freezeframe/internal/storage/objectstore"
 )
 
@@ -39,8 +41,8 @@ type owners struct {
 	foreign map[uint64]bool
 	// unsureSince is when this copy began to wait for the others, or 0.
 	unsureSince int64
-	// writing says that the archive has been found fit, and that packs may have been written to it.
-	writing bool
+	// checked says that the archive has been found fit for use.
+	checked bool
 	leads   bool
 }
 
@@ -54,10 +56,13 @@ func ownerKey(folder uint64, shard uint32) string { return shardFolder(folder, s
 func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	clear(o.foreign)
 	all, inherited := o.store.packs.Load(), map[uint64]bool{}
-	used := o.writing || all.lastBy == o.cluster
+	home := archiveHome{o.cluster, xxhash.Sum64String(o.store.archive.Location) | 1}
+	if all.home == (archiveHome{cluster: o.cluster}) {
+		home.location = 0
+	}
 	for _, p := range all.byID {
 		if p.cluster == o.cluster {
-			used = true
+			home.location = 0
 		} else if p.due > o.store.expired.Load() {
 			inherited[p.cluster] = true
 		}
@@ -69,7 +74,7 @@ func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	}
 	owns, err := o.claim(ctx, o.cluster, now)
 	started := err == nil
-	if !started && (used || !errors.Is(err, errNoOwner)) {
+	if used := all.home == home || home.location == 0; !started && (used || !errors.Is(err, errNoOwner)) {
 		return false, err
 	} else if started && !owns {
 		return false, o.handedOver()
@@ -81,6 +86,12 @@ func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	overdue := now-o.unsureSince > gatherRounds*o.store.archive.RoundEvery().Milliseconds()
 	if sure && !started {
 		sure, err = o.start(ctx, now, overdue, len(inherited) > 0)
+	}
+	if sure && all.home != home {
+		err = o.store.change(func() error {
+			return o.store.apply(edit{string(lastPackKey): lastPackValue(all.last, home)}, o.store.Index(), nil)
+		})
+		sure = err == nil
 	}
 	if sure {
 		o.unsureSince = 0
@@ -95,6 +106,14 @@ func (o *owners) start(ctx context.Context, now int64, overdue, inherits bool) (
 	_, nodes := o.roll.copies()
 	if standsIn := len(nodes) > 0 && overdue || len(nodes) == 0 && inherits; !o.leads && !standsIn {
 		return false, nil
+	}
+	// A shard that is added while the mount is gone knows nothing of the archive, but the first shard does.
+	if len(nodes) > 0 && o.store.shard != 0 {
+		if _, _, _, err := readOwner(ctx, o.store.archive.objects, ownerKey(o.cluster, 0)); errors.Is(err, objectstore.ErrNotFound) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
 	}
 	err = o.store.archive.objects.Put(ctx, o.key(o.cluster), objectstore.Absent, ownerContent(o.cluster, now))
 	if errors.Is(err, objectstore.ErrConflict) {
@@ -113,7 +132,7 @@ func (o *owners) handedOver() error {
 func (o *owners) prepare(ctx context.Context, now int64) error {
 	if owns, err := o.claim(ctx, o.cluster, now); !owns {
 		return cmp.Or(err, o.handedOver())
-	} else if o.writing {
+	} else if o.checked {
 		return nil
 	}
 	switch err := o.write(ctx, o.cluster, objectstore.Absent, now); {
@@ -122,7 +141,7 @@ func (o *owners) prepare(ctx context.Context, now int64) error {
 	case !errors.Is(err, objectstore.ErrConflict):
 		return err
 	}
-	o.writing = true
+	o.checked = true
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,7 +28,7 @@ func (s *Store) Expire(before int64) error {
 		return err
 	}
 	for _, id := range due {
-		if err := s.chore(func() error { return s.expire(id) }); err != nil {
+		if err := s.chore(s.waiting, func() error { return s.expire(id) }); err != nil {
 			return fmt.Errorf("expire history: %w", err)
 		}
 	}
@@ -120,14 +121,17 @@ func (s *Store) rewrite(id uint64) error {
 // Purge takes off the disk the bytes of dropped lanes, of deleted keys, and of
 // values that were overwritten. It rewrites each segment that held such a lane,
 // and lets commits in between. An open snapshot keeps its bytes until it is closed.
-func (s *Store) Purge() error {
+func (s *Store) Purge() error { return s.PurgeWhile(s.waiting) }
+
+// PurgeWhile is Purge, but ends with ctx in place of StopWaiting. It then fails with ErrClosed.
+func (s *Store) PurgeWhile(ctx context.Context) error {
 	s.purging.Lock()
 	defer s.purging.Unlock()
-	err := s.purgeSegments()
+	err := s.purgeSegments(ctx)
 	if err == nil {
 		// A compaction that failed earlier may report it only now, which ends the first try.
-		if err = s.purgeCatalog(); err != nil {
-			err = s.purgeCatalog()
+		if err = s.purgeCatalog(ctx); err != nil {
+			err = s.purgeCatalog(ctx)
 		}
 	}
 	if err != nil {
@@ -136,14 +140,14 @@ func (s *Store) Purge() error {
 	return nil
 }
 
-func (s *Store) purgeSegments() error {
+func (s *Store) purgeSegments(ctx context.Context) error {
 	soiled, err := s.segmentsWhere(func(id uint64, seg segment) (bool, error) {
 		// Bytes past the recorded size are from a commit that failed, and may be of any lane.
 		info, err := s.fs.Stat(s.segmentPath(id))
 		return err == nil && (seg.dropped > 0 || info.Size() > seg.size), damagedIfMissing(err)
 	})
 	for i := 0; err == nil && i < len(soiled); i++ {
-		err = s.chore(func() error { return s.rewrite(soiled[i]) })
+		err = s.chore(ctx, func() error { return s.rewrite(soiled[i]) })
 	}
 	if err != nil {
 		return err
@@ -151,19 +155,19 @@ func (s *Store) purgeSegments() error {
 	return s.change(func() error { return s.removeStrays(false) })
 }
 
-func (s *Store) purgeCatalog() error {
+func (s *Store) purgeCatalog(ctx context.Context) error {
 	// Pebble compacts a table only with those above it. These two deletions, of
 	// keys that are never set, put a table above all values.
 	around := edit{string([]byte{valuePrefix - 1}): nil, string([]byte{valuePrefix + 1}): nil}
-	if err := s.chore(func() error { return s.apply(around, s.Index(), nil) }); err != nil {
+	if err := s.chore(ctx, func() error { return s.apply(around, s.Index(), nil) }); err != nil {
 		return err
 	}
-	err := s.catalog.useAtLength(func(e *engine) error { return e.compact(s.waiting, []byte{valuePrefix}) })
+	err := s.catalog.useAtLength(func(e *engine) error { return e.compact(ctx, []byte{valuePrefix}) })
 	// A manifest names the first and last key of each table. Each reopening starts a
 	// new one, Pebble keeps the one before, and the third waits for the removals.
 	for i := 0; i < 3 && err == nil; i++ {
 		err = s.catalog.betweenScans(func(patience time.Duration) error {
-			return s.chore(func() error { return s.catalog.reopen(patience) })
+			return s.chore(ctx, func() error { return s.catalog.reopen(patience) })
 		})
 	}
 	if err != nil {
@@ -173,9 +177,9 @@ func (s *Store) purgeCatalog() error {
 }
 
 // chore is change for a step of long work that can be taken up again after a restart.
-func (s *Store) chore(do func() error) error {
-	if err := s.stopping(); err != nil {
-		return err
+func (s *Store) chore(ctx context.Context, do func() error) error {
+	if ctx.Err() != nil {
+		return ErrClosed
 	}
 	return s.change(do)
 }
