@@ -78,12 +78,17 @@ func cameraIn(a *account.Account, find finder) (all []output) {
 	note := func(rates []int64, frames int64) []int64 {
 		return append(slices.Delete(rates, 0, len(rates)/usualReports), frames)
 	}
+	squeezed, floor := false, leastRTT(a)
 	for i := range a.Reports {
 		o, known := outputAt(a, i, find)
 		if !known {
 			continue
 		}
 		o.usual = cmp.Or(stat.Median(free), stat.Median(held))
+		// Not every browser says what limits it.
+		if squeezed = o.limited == 0 && 3*o.frames <= o.usual && (squeezed || strainedNear(a, i, floor)); squeezed {
+			o.limited = report.LimitBandwidth
+		}
 		if n := len(all); o.limited != report.LimitNone && o.slides() && n > 0 && all[n-1].slides() {
 			// The fall may lie before all the reports that are read.
 			o.usual = max(o.usual, ordinaryFPS*1000)
@@ -106,10 +111,7 @@ func starvedScreenIn(a *account.Account, find finder) (starved []output) {
 	for i := range a.Reports {
 		o, known := outputAt(a, i, find)
 		held := known && o.frames < movingFPS*1000 && (o.limited == report.LimitBandwidth || o.limited == 0)
-		full := func() bool {
-			return strained(a.Reports[max(0, i-nearReports):min(len(a.Reports), i+nearReports)], floor)
-		}
-		if starving = held && (starving && o.limited != 0 || (starving || moving >= Several) && full()); starving {
+		if starving = held && (starving && o.limited != 0 || (starving || moving >= Several) && strainedNear(a, i, floor)); starving {
 			starved = append(starved, output{span: o.span, frames: o.frames, usual: ordinaryFPS * 1000, limited: report.LimitBandwidth})
 		}
 		if moving++; !known || o.frames < movingFPS*1000 {

@@ -146,9 +146,16 @@ func strained(reports []account.Placed, leastRTT int64) bool {
 		way.RTT = max(way.RTT, count(reports[i].RTT))
 		for _, t := range reports[i].Sent {
 			lost, packets = lost+max(0, count(t.Lost)), packets+max(0, count(t.Packets))
+			if count(t.Lost) >= leastExplainPackets && stat.Percent(count(t.Lost), count(t.Packets)) >= densePercent {
+				return true
+			}
 		}
 	}
 	return way.Queued() || way.RTT >= longRTTMs || lost >= leastExplainPackets && stat.Percent(lost, packets) >= PathLossPercent
+}
+
+func strainedNear(a *account.Account, i int, leastRTT int64) bool {
+	return strained(a.Reports[max(0, i-nearReports):min(len(a.Reports), i+nearReports)], leastRTT)
 }
 
 // strainedDuring is strained for a span, and for as long before it as the bandwidth limited the sender.

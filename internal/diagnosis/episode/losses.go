@@ -13,8 +13,7 @@ type LossReader struct{ search *Search }
 // NewLossReader reads the senders' accounts, which tell a loss from a track that was switched off.
 func NewLossReader(room Room, senders []string, span clock.Span) (*LossReader, error) {
 	q := NewSearch(room, "", span)
-	_, err := q.read(senders, q.Reads)
-	return &LossReader{q}, err
+	return &LossReader{q}, q.read(senders, q.Reads)
 }
 
 // Each visits each of a person's sessions, with the losses that are part of an episode in the span.

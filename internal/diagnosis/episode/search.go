@@ -44,11 +44,11 @@ func NewSearch(room Room, person string, span clock.Span) *Search {
 }
 
 // read fetches other people's accounts, and keeps them as Senders.
-func (q *Search) read(participants []string, ends clock.Span) ([]account.Account, error) {
+func (q *Search) read(participants []string, ends clock.Span) error {
 	accounts, err := q.fetchOthers(Question{People: participants, Ends: ends})
 	accounts = cleaned(q.withoutEarlier(participants, accounts))
 	maps.Copy(q.Senders, sendersOf(accounts))
-	return accounts, err
+	return err
 }
 
 // readSenders fetches the accounts of those who were lost most, around the losses.
@@ -63,8 +63,7 @@ func (q *Search) readSenders(losses []Loss) error {
 	}
 	senders := slices.SortedFunc(maps.Keys(lost), func(a, b string) int { return cmp.Or(cmp.Compare(lost[b], lost[a]), cmp.Compare(a, b)) })
 	// A sender who left before this, and is still listed, has said so since the viewer last got anything.
-	_, err := q.read(senders[:min(len(senders), mostSenders)], around.Widen(baselineMs, backgroundMs))
-	return err
+	return q.read(senders[:min(len(senders), mostSenders)], around.Widen(baselineMs, backgroundMs))
 }
 
 // Find finds what the person lost as a viewer and, if they may send, what their audience lost of them.

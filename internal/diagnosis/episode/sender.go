@@ -124,7 +124,10 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, sparse span
 	for _, a := range s.accounts {
 		if len(s.reported) == 0 && len(a.Reports) > 0 {
 			// Reports that do not say what was sent still say when the sender came and went.
-			senders, live = append(senders, a), append(live, reportedBy([]account.Account{*a})...)
+			senders = append(senders, a)
+			for i := range a.Reports {
+				live = appendSpan(live, a.Reports[i].Interval())
+			}
 		}
 		if !carries(a, find) {
 			continue

@@ -66,10 +66,6 @@ const (
 	gapMs = 1500
 	// TailMs may be missing at the end of a span: one report, which ends after it.
 	TailMs = 1100
-	// Sessions whose reports stop within togetherMs of each other stopped together. With enoughReportedMs of the span
-	// reported on, that is taken for the end of the room's reports and not for a fault that held them all up.
-	togetherMs       = 2500
-	enoughReportedMs = 30_000
 	// connectMs is how long a stream that was just taken up may take to bring its first packet.
 	connectMs = 4000
 	// backgroundMs is how long a hidden app may take over one report.
@@ -147,7 +143,7 @@ const (
 	// throttleMs is how soon a congestion controller owns up to a cap.
 	throttleMs = 1500
 	// resentPercent of the usual packets, for the same bitrate, is more than frames vary in size.
-	resentPercent = 112
+	resentPercent = 110
 	// A camera that is off sends black frames, of far less than liveKbps.
 	liveKbps = 100
 	// delayMs more round trip, and delayPercent of the usual, is more than a healthy one wavers.

@@ -1,6 +1,7 @@
 package episode
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -22,12 +23,6 @@ type unreported struct {
 // LookIntoGaps has the next round ask about the person's missing time, if that could hold a costlier episode than the group.
 func (q *Search) LookIntoGaps(worst *Group) {
 	q.lookInto(MissingFrom(q.Accounts, q.Span, q.Reads), worst.Episodes[0].Cost(q.Span))
-}
-
-// FaultUnread reports whether most others on the person's relay lost something noticeable in a time that no report of theirs is read on.
-func (q *Search) FaultUnread(unread clock.Span) (bool, error) {
-	q.lookInto(spans{unread}, NoticeMs)
-	return q.WorseUnreported(clock.Span{}, NoticeMs)
 }
 
 func (q *Search) lookInto(missing spans, costMs int64) {
@@ -93,7 +88,7 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 			return true, nil
 		}
 	}
-	return false, err
+	return false, cmp.Or(err, q.Late())
 }
 
 // mayCost is what an audience's episode lost in the missing time. One that goes on where the audience's reports thin out may last through the rest.

@@ -17,6 +17,8 @@ var awaitedReports = table{
 		{"no-sender-cleared", all{blamesViewer, blamesCustomersLink, nobodyGotItWhole, not(viewerQueued), not(lostBlamelessSender)}, suspect(sendersRelay, blamed), ruleSenderUnheard},
 		{"relay-answered-peers", all{blamesSendersRelay, restsOnOtherRooms, outage, everybodyHit, not(lostOtherSenders), peersAnswered}, suspect(sendersUplink, blamed), ruleContested},
 		{"part-of-senders-relay", all{blamesSendersRelay, restsOnOtherRooms, senderOnOtherRelay, not(everybodyHit), someRoomsSpared}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"few-got-it-whole", all{anyOf(blamesDownlink, allOf(blamesRelay, not(restsOnOtherRooms))), screenStoodStill, fewGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"line-shared-with-sender", all{blamesDownlink, not(hasPeers), senderAtSameRelay, viewerQueued, viewerLostOwnPackets, not(lostOtherSenders)}, suspect(blamed, sendersUplink), ruleSenderUnheard},
 		{"uplink-or-troubled-relay", all{blamesSender, anyOf(sendersRelayFailedMeanwhile, sendersLostTogether)}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
 	}},
 	{all{firstMoment}, []row{
@@ -96,21 +98,38 @@ var rivalCauses = table{
 var twins = table{
 	{all{blamesUplink}, []row{
 		{"loss-in-relays-failure", all{senderLostPackets, lossFitsRelaysFailure}, suspect(sendersRelay, sendersUplink), ruleContested},
+		{"began-as-relays-failure", all{beganAsSendersRelaysFailure}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"both-ways-with-other-rooms", all{senderLostOthers, not(sendersRelayServedOthers), sendersRelayTroubledAlike}, suspect(sendersRelay, sendersUplink), ruleContested},
+		{"loss-before-the-outage", all{outage, lossEndedEarly, not(capShows)}, suspect(viewersDownlink, sendersUplink), ruleLossTooEarly},
 	}},
 	{all{blamesDownlink}, []row{
 		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), anyOf(viewerChecked, not(hasPeers)), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
 		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"held-while-relay-failed", all{heldNotLost, viewersRelayFailedMeanwhile}, suspect(viewersRelay, blamed), ruleContested},
+		{"held-and-nobody-whole", all{heldNotLost, nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders)}, suspect(sendersRelay, blamed), ruleNoTrace},
 		{"link-or-downlink", all{mayBeLinkBetweenRelays}, suspect(viewersRelay, blamed), ruleLinkOrDownlink},
 	}},
-	{all{anyOf(blamesDownlink, allOf(blamesRelay, not(restsOnOtherRooms)))}, []row{
-		{"senders-link-troubled", all{sendersLinkMayAccount, anyOf(blamesDownlink, blamesOneStream, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
+	{all{anyOf(blamesAnyDownlink, allOf(blamesRelay, not(restsOnOtherRooms)))}, []row{
+		{"senders-link-troubled", all{sendersLinkMayAccount, anyOf(blamesDownlink, blamesOneStream, onlyPictureFroze, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
+		{"sender-resent", all{senderClean, senderResent, not(outage), anyOf(everybodyHit, nobodyGotItWhole), not(lostOtherSenders), not(viewersOwnWayFailed), not(sendersRelayTroubled)}, suspect(sendersUplink, blamed), ruleDenied},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"one-moved", all{restsOnOneMove}, suspect(mover, blamed), ruleOneMoved},
 		{"call-held-up", all{restsOnOneCall, heldNotLost}, suspect(sendersUplink, blamed, viewersDownlink), ruleHeldUp},
 		{"senders-share-a-queue", all{restsOnSendersLost, onlySendersQueued}, suspect(sendersUplink, blamed), ruleSeveralSenders},
-		{"viewers-share-a-queue", all{fewQueuedAlone, blamedRelayServedOtherRooms}, suspect(viewersDownlink, blamed), ruleOneLine},
-		{"sender-resent", all{everybodyHit, senderClean, senderResent, not(outage), not(lostOtherSenders), not(blamedRelayTroubled)}, suspect(sendersUplink, blamed), ruleDenied},
+		{"viewers-share-a-queue", all{blamedRelayServedOtherRooms, fewQueuedAlone}, suspect(viewersDownlink, blamed), ruleOneLine},
+		{"sender-denies-on-healthy-relay", all{restsOnSendersCount, not(outage), not(oneTrackStopped), not(lostOtherSenders), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleDenied},
+		{"few-failed-both-ways", all{restsOnBothWays, not(crowdOnSendersRelayHit), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleFewBothWays},
+		{"sender-held-up", all{heldNotLost, speechLost, everybodyHit, not(restsOnDelays), not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleNoTrace},
+		{"earlier-relay-failed", all{not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), not(sparedOnSendersRelay), sendersRelayFailedMeanwhile, blamedRelayServedOtherRooms}, suspect(sendersRelay, blamed), ruleContested},
+		{"loss-outlasts-relays-failure", all{blamesSendersRelay, senderLostPackets, lossOutlastsRelaysFailure}, suspect(sendersUplink, blamed), ruleContested},
+		{"outlasts-relays-failure", all{outlastsViewersRelaysFailure}, suspect(viewersDownlink, blamed), ruleContested},
+	}},
+	{all{blamesRelay, restsOnOtherRooms}, []row{
+		{"queue-one-way", all{blamesSendersRelay, not(outage), senderQueuedAlone, senderReceivedWell}, suspect(sendersUplink, blamed), ruleContested},
+		{"starved-meanwhile", all{senderShortOfCPU, senderStarved}, suspect(sendersDevice, blamed), ruleContested},
+		{"began-well-before", all{beganWellBeforeFailure}, suspect(rival, blamed), ruleContested},
+		{"alone-in-this-room", all{aloneAmongSpared, halfOfRoomsSpared}, suspect(blamed, viewersDownlink), ruleContested},
 	}},
 }
 

@@ -155,7 +155,7 @@ func (q *evaluation) picture(f *finding) *verdict.Picture {
 			return verdict.Faulty
 		case slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == side && b.Culprit == id }):
 			return verdict.Suspect
-		case side == verdict.Relay && (id == "" || id == t.sender.Relay && f.relayUnproven()):
+		case side == verdict.Relay && (id == "" || id == t.sender.Relay && f.relayUnproven() || t.seenFailing(id)):
 			return verdict.Unknown
 		}
 		return verdict.Cleared

@@ -26,7 +26,7 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
 	if missing := episode.MissingFrom(q.Accounts, q.Span, q.Reads); len(missing) > 0 && r != ruleWorseUnreported {
 		ms, why := missing.Overlap(q.Span), "the rest is still to come"
-		if q.now == 0 || q.now > q.Span.To || missing[0].From < q.now-episode.LullMs {
+		if !q.stillToCome(missing[0]) {
 			why = "{viewer}'s reports on the rest are missing"
 		}
 		c.advice += " {viewer}'s reports for " + seconds(ms) + " of the span are not in, and could hold a worse episode."
@@ -105,8 +105,12 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 	if others := compared - here.Compared; others > 0 {
 		elsewhere = fmt.Sprintf(", against %s of %s on other relays", number(affected-here.Affected), number(others))
 	}
-	spared := viewers(compared-affected, compared-1)
-	if compared <= 2 {
+	spared := strings.Replace(viewers(compared-affected, compared-1), " viewers", " other viewers", 1)
+	switch peers := t.peers(); {
+	case 2*(compared-affected) < compared-1 && peers.spared > 0 && t.Link.Relay != "":
+		// Most of the others had another fault then, so the count is of those who speak for this relay.
+		spared = number(peers.spared) + " of " + number(peers.hit+peers.spared) + " others on " + t.Link.Relay
+	case compared <= 2:
 		spared = "the other viewer"
 	}
 	var suspects []string
@@ -142,7 +146,7 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 		"{Sender}", title, "{sender}", sender, "{presenter}", presenter, "{whose}", whose, "{media}", f.media(),
 		"{Viewer}", q.name(), "{viewer}", q.name(), "{cause}", string(f.Cause), "{suspects}", strings.Join(suspects, " or "),
 		"{relay}", f.Culprit, "{here}", t.Link.Relay, "{home}", cmp.Or(t.sender.Relay, "unknown"),
-		"{audience}", viewers(affected, compared), "{together}", together, "{spared}", strings.Replace(spared, " viewers", " other viewers", 1),
+		"{audience}", viewers(affected, compared), "{together}", together, "{spared}", spared,
 		"{on relay}", viewers(here.Affected, here.Compared)+" on "+t.Link.Relay, "{elsewhere}", elsewhere,
 		"{usual rtt}", number(int(t.Link.UsualRTT)), "{rtt}", number(int(t.Link.RTT)),
 	)

@@ -139,6 +139,18 @@ func (f *facts) anyOther(test func(from string) bool) bool {
 	return slices.ContainsFunc(f.others, test)
 }
 
+// lostOf is what the episode lost of one kind of track.
+func (f *facts) lostOf(kind report.Kind) (ms int64) {
+	for _, l := range f.Losses {
+		if l.Kind == kind {
+			ms += l.LostMs
+		}
+	}
+	return ms
+}
+
+func speechOnly(f *facts) bool { return f.lostOf(report.Video)+f.lostOf(report.Screen) == 0 }
+
 func outage(f *facts) bool { return f.Outage }
 
 // nothingCame: an outage, also of a sender who has no speech by which an audience's counts could show one.

@@ -97,7 +97,7 @@ func relayMayYetShow(f *facts) bool {
 	if sendersRelayWorked(f) {
 		return false
 	}
-	if f.sender.Queued() && (f.somePeerDelayed() || viewerQueued(f) && f.Link.Relay == f.sender.Relay) {
+	if f.sender.Queued() && (!senderStarved(f) && f.somePeerDelayed() || viewerQueued(f) && f.Link.Relay == f.sender.Relay) {
 		return true
 	}
 	return unfinished(f) && !senderAwaited(f) && (f.Outage || !f.sender.Complete) || !senderReported(f) && senderLostPackets(f) ||

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -57,7 +55,7 @@ func (f *facts) failedThroughout(relay string) bool {
 
 // briefSpeechOnly: a moment of speech was lost, with no packet counted as lost and no harm to the picture.
 func briefSpeechOnly(f *facts) bool {
-	return !f.Lossy && f.WorstMs < firstMomentMs && !slices.ContainsFunc(f.Losses, func(l episode.Loss) bool { return l.Kind != report.Audio })
+	return !f.Lossy && f.WorstMs < firstMomentMs && speechOnly(f)
 }
 
 func senderSentLessSpeech(f *facts) bool { return f.sender.Dipped[report.Audio] }
@@ -130,7 +128,7 @@ func bothRelaysTroubled(f *facts) bool {
 // or they lost another relay's senders. The sender took in nothing that would tell.
 func sendersRelayFailedSomeRooms(f *facts) bool {
 	home := f.sender.Relay
-	if !f.failedInPart(home) || f.senderReceivedWell() {
+	if !f.failedInPart(home) || senderReceivedWell(f) {
 		return false
 	}
 	return f.troubled(home) || !sendersRelayLetOthersOut(f) && !f.peersUntroubled()
@@ -203,8 +201,10 @@ func sendersRelayHasNoVotes(f *facts) bool {
 }
 
 // viewersRelayTroubledAlike: several of its other rooms suffered for the same seconds.
-func viewersRelayTroubledAlike(f *facts) bool {
-	rooms := f.otherRoomsOn(f.Link.Relay)
+func viewersRelayTroubledAlike(f *facts) bool { return f.troubledAlike(f.Link.Relay) }
+
+func (f *facts) troubledAlike(relay string) bool {
+	rooms := f.otherRoomsOn(relay)
 	return rooms != nil && rooms.Alike >= episode.Several && alikeShare(rooms) >= alikePercent
 }
 
@@ -231,6 +231,9 @@ func lostOwnRelaysSender(f *facts) bool {
 
 func blamesDownlink(f *facts) bool { return f.found.Cause == verdict.Downlink && f.Viewer != nil }
 
+// blamesAnyDownlink: that of the viewer, or of some in the audience.
+func blamesAnyDownlink(f *facts) bool { return f.found.Cause == verdict.Downlink }
+
 // restsOnOneMove: all that accuses the relay is that one person came back through another.
 func restsOnOneMove(f *facts) bool {
 	if f.found.branch == branchViewerMoved {
@@ -249,12 +252,16 @@ func mover(f *facts) verdict.Blame {
 
 // heldNotLost: packets came late, and none was missing. No count says where they waited.
 func heldNotLost(f *facts) bool {
+	if f.Viewer == nil {
+		return !f.Outage && !f.witnessesStarved()
+	}
 	return f.CountsLoss && !f.Lossy && !f.SomeLoss && !f.Dark[report.Audio] && !f.Dark[report.Video]
 }
 
-// fewQueuedAlone: those who were hit are as few as share a line, and waited in a queue that the sender, on the same relay, did not.
+// fewQueuedAlone: those who were hit are as few as share a line, and waited in a queue that the sender did not.
 func fewQueuedAlone(f *facts) bool {
-	return viewerQueued(f) && senderOnSameRelay(f) && senderUndelayed(f) && f.onRelay().hit < crowd
+	few := f.found.Culprit == f.Link.Relay && (!f.sender.Delayed() || f.Viewer == nil) && f.onRelay().hit < crowd
+	return few && (viewerQueued(f) || f.Viewer == nil && senderOnSameRelay(f) && peersDelayed(f))
 }
 
 // onlySendersQueued: the sender waited in a queue, and most others on its relay did not.
@@ -272,15 +279,93 @@ func mayBeLinkBetweenRelays(f *facts) bool {
 
 // lossFitsRelaysFailure: a brief failure of the sender's relay, which other rooms date, accounts for all that the sender lost.
 func lossFitsRelaysFailure(f *facts) bool {
-	if !sendersRelayFailedMeanwhile(f) || f.sender.Queued() {
+	if !sendersRelayFailedMeanwhile(f) {
 		return false
 	}
 	rooms := f.otherRoomsOn(f.sender.Relay)
-	return f.relayAccountsForLoss(rooms) && f.sender.LostUntil <= rooms.Failure.To+lingersMs
+	// A blip inside the episode is not dated.
+	blip := rooms.Failure.Empty() && rooms.FailedMs <= lingersMs && f.sender.LossPercent <= episode.SeverePercent && !f.sender.Queued()
+	return f.relayAccountsForLoss(rooms) && (blip || f.sender.LostUntil <= rooms.Failure.To+lingersMs)
+}
+
+// beganAsSendersRelaysFailure: other rooms show the sender's relay failing as the episode began, and for half of it.
+func beganAsSendersRelaysFailure(f *facts) bool {
+	if !sendersRelayFailedMeanwhile(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	return rooms.Standing == relayvote.Failed && rooms.Failure.From <= f.Span.From+sameStartMs && 2*rooms.FailedMs >= f.CoreSpan().Length()
+}
+
+// lossOutlastsRelaysFailure: the sender went on losing packets well after its relay's other rooms were back.
+func lossOutlastsRelaysFailure(f *facts) bool {
+	if !sendersRelayFailedMeanwhile(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	return rooms.Standing == relayvote.Failed && f.sender.LostUntil > rooms.Failure.To+lingersMs+sameStartMs && 2*rooms.FailedMs < f.Span.Length()
 }
 
 // sendersLinkMayAccount: the sender's own reports show trouble on its uplink then, and the viewer's show none on their own link.
 func sendersLinkMayAccount(f *facts) bool {
 	troubled := onlyPictureFroze(f) && senderCutBack(f) || senderLostHeavily(f) && f.sender.Queued()
 	return troubled && !viewersOwnWayFailed(f) && !lostOtherSenders(f)
+}
+
+func speechLost(f *facts) bool { return f.Speech }
+
+func restsOnDelays(f *facts) bool { return f.found.rule == ruleRelayOverloaded }
+
+// restsOnBothWays: what accuses the relay is that it failed people both ways, as a line that they share does too.
+func restsOnBothWays(f *facts) bool {
+	return blamesSendersRelay(f) && (restsOnDelays(f) || restsOnSendersLost(f) && senderLostPackets(f))
+}
+
+func crowdOnSendersRelayHit(f *facts) bool {
+	return f.countWithOwn(f.From, on(f.sender.Relay)).hit >= crowd
+}
+
+// lossEndedEarly: the sender lost packets, but none since well before the episode ended. An outage of its uplink is booked when it is over.
+func lossEndedEarly(f *facts) bool {
+	s := &f.sender
+	return s.Complete && s.LostUntil != 0 && s.LostUntil+lingersMs+f.ErrMs < f.CoreSpan().To && 2*s.LossPercent < f.HarmPercent && !f.Coarse
+}
+
+// outlastsViewersRelaysFailure: the viewer got nothing for about twice as long as other rooms show their relay failing, or longer.
+func outlastsViewersRelaysFailure(f *facts) bool {
+	if f.Viewer == nil || !f.Dark[report.Audio] || f.found.Culprit != f.Link.Relay || f.Link.Moved || f.Coarse || !viewersRelayFailedMeanwhile(f) {
+		return false
+	}
+	failedMs := f.otherRoomsOn(f.Link.Relay).FailedMs
+	return f.CoreSpan().Length() >= failedMs+lingersMs && 2*failedMs <= f.CoreSpan().Length()+sameStartMs
+}
+
+func screenStoodStill(f *facts) bool { return f.Dark[report.Screen] }
+
+// fewGotItWhole: most witnesses had trouble with the sender for some of the time. An unheard sender's screen is not compared, as it may stand still.
+func fewGotItWhole(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	return fates[window.Clean] < fates[window.Partly]+fates[window.Grazed]+fates[window.Together]
+}
+
+// senderAtSameRelay is senderOnSameRelay, also if its reports stop before the episode.
+func senderAtSameRelay(f *facts) bool { return f.sender.Relay == f.Link.Relay }
+
+func sendersRelayTroubledAlike(f *facts) bool { return f.troubledAlike(f.sender.Relay) }
+
+// beganWellBeforeFailure: a third of a severe episode had passed when the blamed relay began to fail.
+func beganWellBeforeFailure(f *facts) bool {
+	rooms := f.otherRoomsOn(f.found.Culprit)
+	aheadMs := rooms.Failure.From - f.Span.From - f.group.Shift() - f.ErrMs
+	return rooms.Standing == relayvote.Failed && f.severe() && !f.Coarse && aheadMs > max(lingersMs, f.Span.Length()/3)
+}
+
+// aloneAmongSpared: several others on the viewer's relay got the sender well, and none was hit.
+func aloneAmongSpared(f *facts) bool {
+	peers := f.peers()
+	return f.Viewer != nil && f.found.Culprit == f.Link.Relay && peers.hit == 0 && peers.spared > 1
+}
+
+func halfOfRoomsSpared(f *facts) bool {
+	return hitShare(f.otherRoomsOn(f.found.Culprit)) <= episode.MostPercent
 }

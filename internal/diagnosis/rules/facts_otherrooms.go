@@ -124,7 +124,8 @@ func (f *facts) otherRoomsClear(relay string) bool {
 // someRoomsFine reports whether a relay went on serving half of its other rooms or more, and too few suffered for the same seconds to show a fault of a part of it.
 func (f *facts) someRoomsFine(relay string) bool {
 	rooms := f.otherRoomsOn(relay)
-	return rooms != nil && rooms.Rooms > 0 && 2*rooms.RoomsHit <= rooms.Rooms && rooms.FailedMs == 0 && rooms.Alike < episode.Several && 2*rooms.Alike < rooms.Rooms
+	return rooms != nil && rooms.Rooms > 0 && 2*rooms.RoomsHit <= rooms.Rooms && (rooms.RoomsHit <= episode.Several || !f.troubled(relay)) &&
+		rooms.FailedMs == 0 && rooms.Alike < episode.Several && 2*rooms.Alike < rooms.Rooms
 }
 
 // otherRoomsConvictSendersRelay: they were hit on it at the same time, and the stream suffered on it or before it.
@@ -160,7 +161,7 @@ func (f *facts) senderSingledOut(rooms *relayvote.Finding) bool {
 	switch {
 	case sendersLostTogether(f):
 		return false
-	case !f.failedAsAWhole(home) && (f.senderReceivedWell() || alikeShare(rooms) < troubledPercent):
+	case !f.failedAsAWhole(home) && (senderReceivedWell(f) || alikeShare(rooms) < troubledPercent):
 		// On a part that failed, it would have lost what it took in too. And a few rooms do not outweigh its own loss.
 		return true
 	case sendersRelayLetOthersOut(f):
@@ -177,8 +178,8 @@ func (f *facts) senderSingledOut(rooms *relayvote.Finding) bool {
 	return delays.hit == 0 && delays.spared >= episode.Several
 }
 
-// senderReceivedWell reports whether the sender, as a viewer, got some other sender well.
-func (f *facts) senderReceivedWell() bool {
+// senderReceivedWell: the sender, as a viewer, got some other sender well.
+func senderReceivedWell(f *facts) bool {
 	return f.anyOther(func(from string) bool { return f.count(from, by(f.From)).cleared() })
 }
 

@@ -15,6 +15,11 @@ func (f *facts) failedMeanwhile(relay string) bool {
 	return rooms != nil && rooms.FailedMs > 0 && rooms.Rooms >= episode.Several
 }
 
+// seenFailing is failedMeanwhile, by the other rooms that have been read.
+func (f *facts) seenFailing(relay string) bool {
+	return f.further.rooms[f.subject(relay)] != nil && f.failedMeanwhile(relay)
+}
+
 func sendersRelayFailedMeanwhile(f *facts) bool { return f.failedMeanwhile(f.sender.Relay) }
 
 func viewersRelayFailedMeanwhile(f *facts) bool { return f.failedMeanwhile(f.Link.Relay) }
@@ -24,7 +29,7 @@ func viewersRelayFailedMeanwhile(f *facts) bool { return f.failedMeanwhile(f.Lin
 func (f *facts) lossWasRelays() bool {
 	// This asks nothing: a row about the sender's relay has, if its other rooms matter.
 	rooms := f.further.rooms[f.subject(f.sender.Relay)]
-	if rooms == nil || !sendersRelayFailedMeanwhile(f) || f.convicts(f.sender.Relay) || f.sender.Queued() {
+	if !f.seenFailing(f.sender.Relay) || f.convicts(f.sender.Relay) || f.sender.Queued() {
 		return false
 	}
 	return 3*f.sender.LossPercent <= 2*f.HarmPercent && f.relayAccountsForLoss(rooms)

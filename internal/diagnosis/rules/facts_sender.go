@@ -130,6 +130,10 @@ func backedOffWithoutCount(f *facts) bool {
 func pictureNeverLeft(f *facts) bool {
 	s := &f.sender
 	slight := f.HarmPercent < episode.UnmistakablePercent && !f.Dark[report.Audio]
+	if f.unmade.Percent >= starvedPercent && !viewerQueued(f) {
+		// So few packets are left that one burst of loss is a large share of them.
+		slight = slight || episode.Several*f.lostOf(report.Audio) <= f.WorstMs
+	}
 	return f.unmade.Explains && (slight || senderLostPackets(f) || s.Queued() || s.Strained && s.LimitedByBandwidth)
 }
 
@@ -141,13 +145,20 @@ func senderStrained(f *facts) bool { return f.sender.Strained }
 // capShows: the sender's own reports have the marks of a cap, and not only lost packets.
 func capShows(f *facts) bool {
 	s, partial := &f.sender, !f.Outage || f.LossFirst
-	return s.Queued() && (partial || s.Throttled) || s.ThrottledAtOnce || partial && s.CutAtOnce || senderStarved(f) && s.Strained && !s.CutOff
+	// Under loss alone an encoder makes its frames smaller, and not fewer.
+	fewerFrames := s.FramesFell && s.BackedOff && s.LossPercent < episode.MostPercent && !s.LimitedByCPU
+	return s.Queued() && (partial || s.Throttled) || s.ThrottledAtOnce || partial && (s.CutAtOnce || fewerFrames) || senderStarved(f) && s.Strained && !s.CutOff
 }
 
-// senderCutBack: the bandwidth began to limit the sender just then, and it sent far less. A layer that it drops stops for those who take it.
+// senderCutBack: the sender began to send far less just then, for want of bandwidth. A layer that it drops stops for those who take it.
 func senderCutBack(f *facts) bool {
 	s := &f.sender
-	return s.BackedOff && (s.Throttled || s.Strained && (s.LimitedByBandwidth || s.Queued()))
+	return s.ThrottledAtOnce || s.CutAtOnce || s.BackedOff && (s.Throttled || s.Strained && (s.LimitedByBandwidth || s.Queued()))
+}
+
+// mayBePause: a moment of speech alone was lost, just as the sender said less. A relay need not forward a pause.
+func mayBePause(f *facts) bool {
+	return speechOnly(f) && f.SiblingIntact && !lostForLong(f) && senderSentLessSpeech(f)
 }
 
 func senderResent(f *facts) bool { return f.sender.Resent }

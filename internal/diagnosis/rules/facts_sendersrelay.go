@@ -60,7 +60,7 @@ const (
 
 func (f *facts) signOfWork() sign {
 	switch {
-	case sendersRelayServedOthers(f), sendersRelayNamed(f) && sendersRelayLetOthersOut(f):
+	case sendersRelayServedOthers(f), sendersRelayNamed(f) && (sendersRelayLetOthersOut(f) || senderAtSameRelay(f) && gotOtherSenders(f)):
 		return otherStreams
 	case senderUnplaced(f):
 		return noSign
@@ -74,11 +74,11 @@ func (f *facts) signOfWork() sign {
 		return heardBySender
 	case nothingCame(f) && peersAnswered(f):
 		return answeredPeers
-	case (!f.Outage || f.LossFirst) && f.sender.Queued() && f.peerDelays().cleared():
+	case (!f.Outage || f.LossFirst) && f.sender.Queued() && fewPeersDelayed(f):
 		return peersNotDelayed
 	case !f.Outage && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
 		return answeredPeers
-	case senderReported(f) && senderLostPackets(f) && !capShows(f) && f.someRoomsFine(f.sender.Relay):
+	case senderReported(f) && senderLostPackets(f) && !capShows(f) && !senderLostOthers(f) && f.someRoomsFine(f.sender.Relay):
 		return someOtherRooms
 	case wayOutLostNothing(f):
 		return nothingAdded
@@ -246,7 +246,8 @@ func (f *facts) peerDelays() votes { return f.delaysOn(f.sender.Relay) }
 
 func (f *facts) delaysOn(relay string) (v votes) {
 	// The sample is of those who were frozen at one instant. If few of those hit were, they had trouble of their own.
-	if 2*len(f.peersOn(relay)) < min(episode.SampledPeers, f.count(f.From, on(relay)).hit) {
+	hit := max(f.count(f.From, on(relay)).hit, f.fates(f.From, on(relay))[window.Grazed])
+	if 2*len(f.peersOn(relay)) < min(episode.SampledPeers, hit) {
 		return v
 	}
 	for _, p := range f.peerLinks(relay) {
@@ -265,6 +266,13 @@ func (f *facts) delaysOn(relay string) (v votes) {
 func peersDelayed(f *facts) bool {
 	delays := f.peerDelays()
 	return delays.most() && (delays.hit > 1 || f.sender.Queued())
+}
+
+// fewPeersDelayed: most others' round trips stayed as they were, and no more rose than of those with trouble of their own.
+// A relay that only pauses now and then delays just the checks that fall in a pause.
+func fewPeersDelayed(f *facts) bool {
+	delays := f.peerDelays()
+	return delays.cleared() && (delays.hit < 2 || !delays.atLeast(settledHitPercent))
 }
 
 // allPeersDelayed: several others' round trips rose, and nobody's stayed as it was.

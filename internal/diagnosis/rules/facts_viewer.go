@@ -78,6 +78,10 @@ func playedTooSlowly(f *facts) bool {
 	return !networkFailed && (f.Lagging || f.Dropped && allPacketsCame(f) && senderUntroubled(f) && !f.unmade.Explains && !othersFrozeToo(f))
 }
 
+func nothingDecoded(f *facts) bool {
+	return f.Undecoded && !f.Speech && allPacketsCame(f) && senderUntroubled(f)
+}
+
 // streamUndecodable: its packets came and were not played, by a device that played other pictures or by other devices from the same moment.
 func streamUndecodable(f *facts) bool {
 	fates := f.fates(f.From, anywhere)

@@ -138,7 +138,8 @@ func (q *evaluation) concerns(f *finding) bool {
 	audience := t.count(t.From, anywhere)
 	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
 	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
-	if traceless := f.Side == verdict.Relay && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t); traceless || !witnessed {
+	traceless := !t.Speech && (f.Side == verdict.Relay && f.rule != ruleRelayRooms && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t))
+	if traceless || !witnessed || f.Side != verdict.Sender && mayBePause(t) {
 		return false
 	}
 	if q.Person == "" {
@@ -201,7 +202,7 @@ func combine(findings []*finding) (faults []*finding) {
 // precedence says which of a fault's findings speaks for it.
 func (f *finding) precedence() int64 {
 	switch own := f.facts.Viewer != nil; {
-	case own && (f.Side == verdict.Relay || f.rule == ruleOneCall):
+	case own && (f.Side == verdict.Relay || f.rule == ruleOneCall || f.rule == ruleHeldUp):
 		return 4
 	case f.Side == verdict.Inconclusive:
 		return 0
@@ -219,7 +220,7 @@ func (f *finding) covers(other *finding) bool {
 	case f.Side == verdict.Relay && f.facts.Viewer != nil && other.facts.ownTicket() && other.Cause == verdict.Uplink:
 		// The relay that failed this person as a viewer lost their packets too, unless it let others' out.
 		return f.Culprit == other.facts.sender.Relay && episode.Alike(f.span, other.span) && !sendersRelayLetOthersOut(other.facts)
-	case f.rule == ruleOneCall && other.facts.ownTicket() && other.Cause == verdict.Uplink:
+	case (f.rule == ruleOneCall || f.rule == ruleHeldUp) && other.facts.ownTicket() && other.Cause == verdict.Uplink:
 		// Either of its suspects would have lost this person's packets too.
 		return episode.Alike(f.span, other.span)
 	case other.Side != verdict.Inconclusive:

@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -26,11 +28,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		}
 	}
 	v.Compared = v.WitnessCount
-	missing, err := q.FindGaps(reportedMs)
-	if err != nil {
-		return verdict.WitnessSum{}, err
-	}
-	missingMs := missing.Own.Overlap(q.Span)
+	missing := episode.MissingFrom(q.Accounts, q.Span, q.Reads)
+	missingMs := missing.Overlap(q.Span)
 	r, c := ruleNothing, counselNone
 	v.Side = verdict.None
 	var words []string
@@ -40,8 +39,13 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay}
 	case q.Garbled:
 		r, c = ruleGarbled, counselInconclusive
-	case missingMs > 0 && missing.Own[0].To == q.Span.To && reportedMs > 0:
-		r, c = ruleStopped, counselInconclusive
+	case missingMs > 0 && missing[0].To == q.Span.To && reportedMs > 0:
+		if r, c = ruleStopped, counselInconclusive; q.stillToCome(missing[0]) {
+			r.sentence = "Inconclusive: {viewer}'s reports show no episode for {reported}, and the rest of this span is still to come."
+		}
+	case missingMs > 0 && q.now != 0 && q.now <= q.Span.From:
+		r, c = ruleUnreported, counselInconclusive
+		r.sentence = "Inconclusive: that time has not come yet."
 	case missingMs > 0:
 		if r, c = ruleUnreported, counselInconclusive; q.Unheard() {
 			r.sentence = "Inconclusive: nothing was heard from {viewer} around that time, so they were not in the room or their reports are missing."
@@ -50,19 +54,19 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleUnwitnessed, counselInconclusive
 	case q.Uncounted():
 		r, c = ruleIllegible, counselInconclusive
-	case !q.inBackground().Empty():
-		r = ruleBackground
-		if missed, err := q.FaultUnread(q.inBackground()); err != nil {
-			return verdict.WitnessSum{}, err
-		} else if missed {
-			r, c = ruleBackgroundUnread, counselInconclusive
-		}
+	case q.lastReportUnread():
+		r, c = ruleUnread, counselInconclusive
 	case reportedMs == 0:
 		r = ruleAbsent
 	case q.ExcusedMs >= episode.NoticeMs:
 		r, c = ruleOff, counselOff
-	case len(missing.Beyond) > 0:
-		r = ruleNothingSoFar
+	}
+	if r.missing == "" {
+		if frozen, err := q.FrozeUnbooked(); err != nil {
+			return verdict.WitnessSum{}, err
+		} else if frozen {
+			r, c = ruleFreezesUncounted, counselInconclusive
+		}
 	}
 	if r.missing != "" {
 		v.Side = verdict.Inconclusive
@@ -75,15 +79,22 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	return called.close(listed), nil
 }
 
-// inBackground returns the rest of the span, if a session of the person's was last seen hidden well before its end, and has not ended.
-// Its next report ends too late to be read.
-func (q *evaluation) inBackground() clock.Span {
-	for _, a := range q.Accounts {
-		if n := len(a.Reports); n > 0 && a.Reports[n-1].Hidden.On() && !a.Reports[n-1].Last.On() && a.Reports[n-1].At.End < q.Span.To-episode.TailMs {
-			return clock.Span{From: max(a.Reports[n-1].At.End, q.Span.From), To: q.Span.To}
+// lastReportUnread reports whether a session of the person's that has not ended was last heard from well before the span's end.
+// It is not missing, so its reports are long, as a hidden app's are, and the next one ends too late to be read.
+func (q *evaluation) lastReportUnread() bool {
+	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
+		if len(a.Reports) == 0 {
+			return false
 		}
-	}
-	return clock.Span{}
+		last := &a.Reports[len(a.Reports)-1]
+		long := last.Hidden.On() || last.Interval().Length() > q.Reads.To-q.Span.To
+		return long && !last.Last.On() && last.At.End < q.Span.To-episode.TailMs
+	})
+}
+
+// stillToCome reports whether a gap in the person's reports begins about now, in a span that is not over. It only chooses words.
+func (q *evaluation) stillToCome(gap clock.Span) bool {
+	return q.now != 0 && q.now <= q.Span.To && gap.From >= q.now-episode.LullMs
 }
 
 // blameUnserved judges a person who got no stream at all. Only a connection that failed while its relay served others convicts their network.

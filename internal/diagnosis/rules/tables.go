@@ -15,7 +15,7 @@ const (
 // and stops at the first part that the evidence convicts.
 var viewerTable = slices.Concat(
 	table{{nil, []row{
-		{"undecodable", all{playedTooSlowly, not(crowdHit), streamUndecodable}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
+		{"undecodable", all{anyOf(playedTooSlowly, nothingDecoded), streamUndecodable}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
 		{"decoder", all{playedTooSlowly, not(crowdHit), anyOf(deviceFellBehind, not(otherRoomsConvictViewersRelay))}, blame(viewersDevice), ruleDecoder},
 	}}},
 	senderDevice, upstream,
@@ -68,15 +68,16 @@ var viewerTable = slices.Concat(
 // It has no viewer's own reports to go by, so below the relay it only needs to see that the fault was private.
 var audienceTable = slices.Concat(
 	senderDevice, upstream,
-	table{{all{noRelayNamed}, []row{
+	table{{nil, []row{
+		{"audience-undecodable", all{onlyPictureFroze, lostForLong, manyFrozeWithAllPackets}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
+	}}, {all{noRelayNamed}, []row{
 		{"audience-no-relay-private", all{anyOf(oneViewerHit, fewOthersHit)}, blame(viewersDownlink), ruleAlone},
 		{"audience-no-relay", nil, suspect(viewersRelay, viewersDownlink), ruleNoRelay},
 	}}},
 	viewersRelayFailed,
 	table{{nil, []row{
 		{"audience-stream-withheld", all{oneTrackStopped, lostForLong, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
-		{"audience-top-layer", all{onlyPictureFroze, senderCutBack, lostForLong}, suspect(sendersUplink, viewersRelay), ruleLayerStopped},
-		{"audience-undecodable", all{onlyPictureFroze, lostForLong, manyFrozeWithAllPackets}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
+		{"audience-top-layer", all{onlyPictureFroze, senderCutBack}, suspect(sendersUplink, viewersRelay), ruleLayerStopped},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},
 )

@@ -69,6 +69,9 @@ func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 			fates[window.Clean] += o.Classes[window.Clean]
 		case f.mayHaveResumed(from, o):
 			fates[window.Clean] += o.Classes[window.Clean]
+		case from == f.From && f.outageUnshared(o):
+			fates[window.Clean] += o.Classes[window.Clean]
+			fates[window.Partly] += o.Classes[window.Partly] + o.Classes[window.Grazed] + hitIn(o)
 		default:
 			for fate, n := range &o.Classes {
 				fates[fate] += n
@@ -78,11 +81,20 @@ func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 	return fates
 }
 
+func hitIn(o *window.Outcome) int {
+	return o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+}
+
+// outageUnshared reports whether witnesses froze with their packets coming, while the viewer got none for long. That is another fault.
+func (f *facts) outageUnshared(o *window.Outcome) bool {
+	dark := f.Viewer != nil && f.Dark[report.Audio] && f.Dark[report.Video] && f.CoreSpan().Length() >= episode.LongMs && f.HarmPercent >= episode.MostPercent
+	return dark && !f.Coarse && 4*o.Starved < hitIn(o)
+}
+
 // mayHaveResumed reports whether witnesses may only have booked, as a freeze, the time for which another sender had the camera off.
 // They missed no packet, and the probe was not told when that sender was idle.
 func (f *facts) mayHaveResumed(from string, o *window.Outcome) bool {
-	hit := o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
-	return from != f.From && 2*o.Starved < hit && f.concurrent(from) == nil &&
+	return from != f.From && 2*o.Starved < hitIn(o) && f.concurrent(from) == nil &&
 		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool { return p.From == from && p.Kind != report.Audio })
 }
 
@@ -103,7 +115,7 @@ func (f *facts) witnessesStarved() bool {
 	var starved, hit int
 	for _, o := range f.outcomes.of(f.From, anywhere) {
 		starved += o.Starved
-		hit += o.Classes[window.Grazed] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+		hit += o.Classes[window.Grazed] + hitIn(&o)
 	}
 	return 2*starved > hit
 }

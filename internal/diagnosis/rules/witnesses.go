@@ -98,7 +98,7 @@ func (q *evaluation) countSlideshow(f *finding, h *episode.Group, listed []verdi
 			hit := 0
 			for _, o := range h.Answer.Outcomes {
 				if o.From == from && o.Relay == f.turnouts[i].Relay {
-					hit += o.Classes[window.Grazed] + o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
+					hit += o.Classes[window.Grazed] + hitIn(&o)
 				}
 			}
 			f.turnouts[i].Affected = max(f.turnouts[i].Affected, min(hit, f.turnouts[i].Compared))
@@ -138,7 +138,7 @@ func (f *finding) otherRooms() *relayvote.Finding {
 		relay = t.found.Culprit
 	case f.rule == ruleRoomsServed, f.rule == ruleLinkOrDownlink, f.rule == ruleOneLine, f.rule == ruleQueue && otherRoomsClearViewersRelay(t):
 		relay = t.Link.Relay
-	case f.sign == otherRooms, f.sign == someOtherRooms, f.rule == ruleOneCall, t.relaysLoss && f.Side == verdict.Viewer:
+	case f.sign == otherRooms, f.sign == someOtherRooms, f.rule == ruleOneCall, f.rule == ruleFewBothWays, t.relaysLoss && f.Side == verdict.Viewer:
 		relay = t.sender.Relay
 	}
 	return t.further.rooms[t.subject(relay)]

@@ -180,6 +180,16 @@ var (
 		sentence: "Inconclusive: either {suspects}, because one person came back through another relay, as after a change of network too, and nobody else shows how the first one fared.",
 		missing:  "other sessions or rooms on the relay that was left",
 	}
+	ruleFewBothWays = rule{
+		name:     "several-senders",
+		sentence: "Inconclusive: either a network that {sender} shares with others in the room or part of relay {home}, because they lost packets or waited together while its other rooms were fine.",
+		missing:  ruleOneCall.missing,
+	}
+	ruleLossTooEarly = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} for far longer than {sender} lost packets.",
+		missing:  "another viewer's reports on the rest of the episode",
+	}
 	ruleHeldUp = rule{
 		name:     "call-held-up",
 		sentence: "Inconclusive: either {suspects}, because both ends of the call got each other late, with no packet lost to show where.",
@@ -187,7 +197,7 @@ var (
 	}
 	ruleOneLine = rule{
 		name:     "part-of-relay",
-		sentence: "Inconclusive: either a network that {viewer} shares with others or part of relay {here}, because {on relay} waited in a queue that {sender}, on the same relay, did not, and its other rooms were fine.",
+		sentence: "Inconclusive: either a network that they share or part of relay {here}, because {on relay} waited in a queue while its other rooms were fine.",
 		missing:  rulePartOfRelay.missing,
 	}
 	ruleUnreported = rule{
@@ -200,15 +210,20 @@ var (
 		sentence: "Inconclusive: {viewer}'s reports show no episode for {reported}, and there are none for the rest of this span.",
 		missing:  "this person's later reports",
 	}
-	ruleBackgroundUnread = rule{
+	ruleUnread = rule{
 		name:     "reports-missing",
-		sentence: "Inconclusive: most others on {viewer}'s relay lost speech while {viewer}'s app was in the background, and its report on that time ends after what this span reads.",
+		sentence: "Inconclusive: {viewer}'s reports show no episode for {reported}; their app then reported only about once a minute, as in the background, and its report on the rest ends after what this span reads.",
 		missing:  "a span that ends a minute later",
 	}
 	ruleUnwitnessed = rule{
 		name:     "audience-missing",
 		sentence: "Inconclusive: {viewer}'s uplink lost packets, and their audience's reports, which would show what that cost, are missing.",
 		missing:  "the audience's reports",
+	}
+	ruleFreezesUncounted = rule{
+		name:     "no-counters",
+		sentence: "Inconclusive: {viewer}'s browser counts no freezes, and showed fewer frames while others on the same relay froze.",
+		missing:  "freeze_ms in this person's reports",
 	}
 	ruleGarbled = rule{
 		name:     "not-one-client",
@@ -234,9 +249,7 @@ var (
 		missing:  "the streams that this person's app asked for, with their counters",
 	}
 
-	ruleNothing      = rule{name: "no-episode", sentence: "No episode: {viewer}'s reports show no noticeable loss of picture or speech."}
-	ruleNothingSoFar = rule{name: "no-episode", sentence: "No episode: {viewer}'s reports show no noticeable loss of picture or speech in the {reported} of this span that the room has reported on."}
-	ruleOff          = rule{name: "switched-off", sentence: "No episode: {viewer}'s picture or sound stopped only while its sender had it off or had nothing new to send."}
-	ruleBackground   = rule{name: "in-background", sentence: "No episode seen: {viewer}'s app was in the background, where it shows no picture and reports only about once a minute."}
-	ruleAbsent       = rule{name: "not-in-room", sentence: "No episode: {viewer} was not in the room at that time."}
+	ruleNothing = rule{name: "no-episode", sentence: "No episode: {viewer}'s reports show no noticeable loss of picture or speech."}
+	ruleOff     = rule{name: "switched-off", sentence: "No episode: {viewer}'s picture or sound stopped only while its sender had it off or had nothing new to send."}
+	ruleAbsent  = rule{name: "not-in-room", sentence: "No episode: {viewer} was not in the room at that time."}
 )

@@ -24,7 +24,7 @@ type Kind struct {
 }
 
 // Kinds lists every kind, by group.
-var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sfuKinds, sharedKinds)
+var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sfuKinds, maskedKinds, sharedKinds, maskedFleetKinds)
 
 // Select returns the kinds with these names, or in groups with these names. No names select all.
 func Select(names ...string) ([]Kind, error) {
@@ -109,7 +109,7 @@ func (k Kind) build(seed uint64, opt Options) *Scenario {
 	if opt.Size > 0 {
 		shape = Keynote(opt.Size)
 	}
-	if k.Group == SharedGroup {
+	if k.Group == SharedGroup || k.Group == maskedFleetGroup {
 		f := newFleet(d, shape, id, opt)
 		k.play(f.rooms[0])
 		return f.finish(k.Name)

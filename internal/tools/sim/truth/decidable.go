@@ -8,8 +8,11 @@ import (
 
 // decidable reports whether one answer is right for every fault that would leave the same marks in the reports.
 func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
-	if f.Effect == world.Stall {
-		return true // no network fault lowers frames sent, or frames decoded, and loses no packet
+	if f.Unprovable {
+		return true // inconclusive is a right answer, and anything else but the truth is wrong
+	}
+	if f.Effect == world.Stall || f.Effect == world.Squeeze || f.Effect == world.Trickle && (f.Site == world.Encoder || f.Site == world.Decoder) {
+		return true // only the person's own device or link lowers the frames that they send, or decode, in this way
 	}
 	if f.Track != nil {
 		return true // a link carries all tracks, and the sender's account says whether this one left

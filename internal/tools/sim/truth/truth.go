@@ -99,7 +99,7 @@ func Of(room *world.Room, sessions []*world.Person, span world.Span) (t Truth, c
 	blames := blamesFor(worst.fault, worst.person)
 	t.Blame, t.Also = blames[0], blames[1:]
 	// With one stream to one viewer, or no media or counters at all, the reports point one way but prove nothing.
-	if blind || worst.fault.Viewers != nil || worst.person.NeverConnects() {
+	if blind || worst.fault.Viewers != nil || worst.fault.Unprovable || worst.person.NeverConnects() {
 		t.Also = append(t.Also, Blame{Side: Inconclusive})
 	}
 	t.Decidable = testified(worst.person, worst.fault) && decidable(room, worst.fault, worst.person)
@@ -161,7 +161,11 @@ func blamesFor(f *world.Fault, p *world.Person) []Blame {
 	relay := func(id string) Blame { return Blame{"relay", "relay", id} }
 	switch f.Site {
 	case world.Uplink:
-		return []Blame{{"sender", "uplink", f.Who[0].Participant}}
+		var blames []Blame
+		for _, sender := range f.Who {
+			blames = append(blames, Blame{"sender", "uplink", sender.Participant})
+		}
+		return blames
 	case world.Encoder:
 		if f.Effect == world.Blackout { // from outside, a crash and a link that never comes back look alike
 			return []Blame{{"sender", "device", f.Who[0].Participant}, {"sender", "uplink", f.Who[0].Participant}}

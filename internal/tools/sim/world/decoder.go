@@ -5,6 +5,9 @@ import "example.com/freezeframe/report"
 // harmlessLoss is the loss, in permille, below which retransmission keeps the picture moving.
 const harmlessLoss = 80
 
+// slowDecodeMs is what a frame takes a decoder that is slow but keeps an even pace.
+const slowDecodeMs = 400
+
 // counts is what a browser's counters gain in an interval.
 type counts struct {
 	packets, lost, jitter int64
@@ -66,9 +69,13 @@ func (p *pipeline) sound(t int64) {
 		switch e := &p.exposures[i]; {
 		case !e.active(t) || e.Effect == Stall:
 		case e.Effect == Blackout:
-			if cut = true; e.Track != nil {
+			if cut = true; e.Track != nil || e.Viewers != nil {
 				packets = 0 // the relay numbers what it forwards, so nothing looks lost
 			}
+		case e.Effect == Hold && e.holds(t), e.fills(t):
+			queued, sway = true, 30
+			p.packets += packets // too late to be played
+		case e.Site == Encoder || e.Site == Decoder:
 		case e.Effect == Cap && t-e.From < 2*e.Queue:
 			// While the queue fills, packets arrive at half their pace and none is lost.
 			queued, sway = t/100%2 == 0, 30
@@ -137,9 +144,12 @@ func (p *pipeline) picture(t int64) {
 	if p.viewer.spell(LowestLayer, p.track, t) != nil && !out.blank {
 		out.slow(4, 60)
 	}
+	slowDecoder := false
 	for i := range p.exposures {
 		switch e := &p.exposures[i]; {
-		case e.leg != LastHop || !e.on.Contains(t):
+		case e.leg == Sink && e.Effect == Trickle && e.on.Contains(t):
+			slowDecoder = true
+		case e.leg != LastHop || e.Effect >= Squeeze || !e.on.Contains(t):
 		case e.Effect == Trickle && !out.blank:
 			out.starve(p.track)
 		case !e.active(t):
@@ -169,8 +179,13 @@ func (p *pipeline) picture(t int64) {
 		}
 		return
 	}
-	if out.starved && !out.blank {
-		p.decoded += frames
+	if slowDecoder && t%slowDecodeMs >= tick {
+		frames = 0
+	} else if slowDecoder {
+		frames = 1
+	}
+	if (out.starved || slowDecoder) && !out.blank {
+		p.decoded, p.waiting = p.decoded+frames+int64(p.waiting), 0
 		p.unbooked(t)
 	} else if t >= p.blocked {
 		p.show(t, frames, out.every)
@@ -190,7 +205,7 @@ func (p *pipeline) travel(t int64, frames *int64, packets int64) (whole int64, s
 		}
 		switch e.Effect {
 		case Blackout:
-			if e.Track == nil {
+			if e.Track == nil && e.Viewers == nil {
 				p.backlog += int32(packets)
 			}
 			p.blocked = max(p.blocked, t+p.keyFrameWait(e))
@@ -218,6 +233,10 @@ func (p *pipeline) travel(t int64, frames *int64, packets int64) (whole int64, s
 			packets = p.squeeze(e, t, packets)
 			if sway = max(sway, 6); e.leg == FirstHop {
 				sway = e.Queue / 3
+			}
+		case Squeeze, Garbled, Hold, DropLayer:
+			if p.mask(e, t, frames, &packets) {
+				return 0, true
 			}
 		}
 		if t < p.blocked {

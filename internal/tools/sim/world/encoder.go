@@ -59,7 +59,7 @@ func (e *encoder) at(t int64) output {
 	for _, f := range e.faults {
 		if f.Effect == Dead {
 			out.stalled = out.stalled || f.Track == tr && f.Contains(t)
-		} else if tr.Kind != report.Audio {
+		} else if tr.Kind != report.Audio && !out.reactToMasked(f, tr, t) {
 			out.react(f, tr, t)
 		}
 	}
@@ -208,7 +208,7 @@ func (e *encoder) sent(s Span, software *Software) report.Sent {
 	}
 	if p := tr.Sender; p.Current && !out.Muted.On() {
 		out.WasMuted = report.FlagIf(p.wasIn(Muted, tr, s) || p.wasIn(Off, tr, s))
-		out.SourceFailed = report.FlagIf(slices.ContainsFunc(e.faults, func(f *Fault) bool { return f.Effect == Dead && f.Track == tr && f.Contains(s.To) }))
+		out.SourceFailed = report.FlagIf(p.spell(Hidden, nil, s.To) == nil && slices.ContainsFunc(e.faults, func(f *Fault) bool { return f.Effect == Dead && f.Track == tr && f.Contains(s.To) }))
 	}
 	return out
 }

@@ -36,11 +36,17 @@ const (
 	Stall                     // a device handles pictures only in fits and starts
 	Dead                      // a microphone or camera gives nothing
 	Undecodable               // packets arrive, but no key frame
-	Trickle                   // a link carries speech, but only a few frames a second
+	Trickle                   // a link carries speech, but only a few frames a second; a device makes or decodes only so many
+	Squeeze                   // an uplink's queue of Queue ms overflows, and the encoder then fits by keeping Permille of its frames
+	Stutter                   // a camera hands over no frame for Permille ms in each Burst ms
+	Garbled                   // whole frames arrive, and none can be decoded
+	Hold                      // all packets wait for Permille ms in each Burst ms, and none is lost
+	DropLayer                 // an uplink narrows, and the encoder stops the layer that the Viewers are sent
+	Throttle                  // a relay asks a sender for a few frames a second, on behalf of one slow viewer
 )
 
 // Queues reports whether packets wait in line behind the effect.
-func (e Effect) Queues() bool { return e == Cap || e == Trickle }
+func (e Effect) Queues() bool { return e == Cap || e == Trickle || e == Squeeze }
 
 // Fault is one thing going wrong for a time.
 type Fault struct {
@@ -64,6 +70,8 @@ type Fault struct {
 	Viewers []*Person
 	// MediaOnly says that reports get through all the same.
 	MediaOnly bool
+	// Unprovable says that the reports point to it at best, so that inconclusive is a right answer too.
+	Unprovable bool
 }
 
 // AnyFault draws the strength of a fault that people will notice.
@@ -79,6 +87,14 @@ func AnyFault(d *dice.Dice, site Site, effect Effect, span Span) *Fault {
 		}
 	case Trickle:
 		f.Permille, f.Queue = d.Between(10, 40), d.Between(150, 350)
+	case Squeeze:
+		f.Permille, f.Queue = dice.Pick(d, d.Between(30, 130), d.Between(30, 270), d.Between(130, 1000)), d.Between(400, 900)
+	case Stutter:
+		f.Permille, f.Burst = d.Between(220, 400), d.Between(800, 1600)
+	case Hold:
+		f.Permille, f.Burst = d.Between(340, 600), d.Between(1800, 3200)
+	case DropLayer:
+		f.Queue = d.Between(0, 300)
 	case Stall:
 		f.Burst = dice.Pick(d, d.Between(330, 600), d.Between(900, 2600), d.Between(900, 2600), span.Length())
 	}
@@ -209,6 +225,8 @@ func (e *exposure) drops(t int64) bool {
 	switch e.Effect {
 	case Loss, Trickle:
 		return e.key.With(t / max(e.Burst, tick)).Chance(e.Permille)
+	case Squeeze:
+		return e.overflows(t) && e.key.With(t/tick).Chance(overflowLoss)
 	case Cap:
 		return e.key.With(t / tick).Chance(170 - e.Permille/4)
 	}

@@ -91,6 +91,7 @@ type Person struct {
 	Current bool
 	// UnsignedLoss says that the browser reads a negative count of lost packets as an unsigned number.
 	UnsignedLoss bool
+	Lies         Lie
 	// Interval is the ms between reports, if not a second.
 	Interval int32
 	Lacks    Fields

@@ -215,6 +215,9 @@ func (s *Stream) disturbed(tr *Track, slot int, listed Span) (counts, bool) {
 		return counts{}, false
 	}
 	p := pipeline{encoder: encoder{tr, s.near(tr.Sender, s.Person)}, viewer: s.Person, software: &s.Room.Software, decoder: &t.decoders[slot]}
+	if s.Person.Lies == ClaimsHealth {
+		p.faults = nil
+	}
 	t.exposures = t.exposures[:0]
 	bears := s.spellbound(tr.Sender, tr) || s.spellbound(s.Person, tr)
 	for _, f := range p.faults {

@@ -10,7 +10,7 @@ var (
 		"uplink", "downlink", "link both ways", "encoder", "decoder", "relay to its clients",
 		"all that a relay sends", "whole relay", "one sender's track at its relay", "link to a relay", "link between relays", "one sender's feed",
 	}
-	effectNames = []string{"loss", "cap", "blackout", "stall", "dead source", "no key frame", "trickle"}
+	effectNames = []string{"loss", "cap", "blackout", "stall", "dead source", "no key frame", "trickle", "squeeze", "stutter", "garbled frames", "hold", "dropped layer", "throttle"}
 	spellNames  = []string{"muted", "off", "silent", "still", "hidden", "throttled", "paused", "low layer", "lowest layer", "asleep", "offline", "dropping"}
 )
 
@@ -32,7 +32,7 @@ func (f *Fault) String() string {
 	switch f.Effect {
 	case Loss:
 		text += fmt.Sprintf(" of %d%%", f.Permille/10)
-	case Cap:
+	case Cap, Squeeze:
 		text += fmt.Sprintf(" at %d%% with a queue of %d ms", f.Permille/10, f.Queue)
 	}
 	return text

@@ -23,6 +23,7 @@ func (s *Stream) send(r *report.Report, nacks int64) {
 		}
 		sent := e.sent(on, &s.Room.Software)
 		media += sent.Kbps.Int()
+		p.Lies.lie(&sent)
 		if s.seq == 0 {
 			sent.Lost = 0 // no receiver report has come yet
 		}
@@ -50,6 +51,8 @@ func (s *Stream) send(r *report.Report, nacks int64) {
 			}
 		case (f.Effect == Cap || f.Effect == Trickle) && on.Contains(checked) && (f.Adapts == 0 || checked < on.From+f.Adapts):
 			queue = max(queue, min(f.Queue, checked-on.From)+f.Key.With(checked).Between(0, 30))
+		case f.Effect >= Squeeze:
+			queue = max(queue, f.wait(checked))
 		case f.Effect == Loss && up && on.Contains(end):
 			kbps += media * f.Permille / 1000 // retransmissions
 		}
