@@ -18,3 +18,12 @@ The same flood now gets 300 reports in, and the nodes peak at 373 MiB.
 
 **Cost.** The limit is for each gateway. A session that floods through five or more of them, or dates hours of new names at one time, can pass a lane's bound.
 That room's timelines and incidents for that time are then refused. Its other people's tickets are answered, as those ask for the sender's own ids.
+
+## Siblings
+
+Seven kinds of flood were then sent to three real nodes, each with four threads and `GOMEMLIMIT=1800MiB`, and each question was asked eight times at once.
+
+- Lossy reports of one layout, scattered in time, named nothing new. Their block stored no windows, so each question rebuilt 700 MB, and after the seal the whole room got 429.
+  Such a block now stores them, a rebuild heeds the deadline and the bound, and an entry that is too large for a cache no longer empties it (`TestLossyReportsThatAreScatteredInTimeCostAQuestionLittleMemory`).
+- A new layout in each report made tickets on that person hold 140 MB each while they waited for memory. One with so large an answer is now refused at once.
+- The most waiting reports that a session may have add up to a second to each ticket in its room, since their windows are made for each round. A lower bound would refuse real backlogs.

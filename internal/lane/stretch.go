@@ -47,6 +47,8 @@ type Stretch struct {
 	newest  []position // by seat
 	ends    clock.Span
 	reports int
+	// decoded counts the received tracks of the reports that are not plain.
+	decoded int
 	serial  uint32 // tells it from the lane's other stretches
 
 	seats   seating
@@ -60,7 +62,9 @@ func (s *Stretch) add(slot, seat uint32, layout *form, saved *Saved) {
 		layout.stretch, layout.number, s.layouts = s.serial, uint32(len(s.layouts)), append(s.layouts, layout.layout)
 	}
 	s.newest[seat] = s.arena.add(slot, layout.number, s.newest[seat], saved)
-	s.reports++
+	if s.reports++; !saved.plain {
+		s.decoded += len(saved.Layout.Shape.Received)
+	}
 	s.ends = s.ends.Cover(clock.Instant(saved.At.End))
 }
 

@@ -19,6 +19,8 @@ const (
 	storedFrom = 128
 	// They are stored too if the layouts list storedTracksFrom tracks in all, as where a client invents ids. Each costs a ticket 3 µs to rebuild.
 	storedTracksFrom = 2048
+	// They are stored too if the reports that may show trouble have storedDecodedFrom tracks in all. Each can take 600 bytes to rebuild.
+	storedDecodedFrom = 64 << 10
 	// They are stored too if a sender takes in galleryFrom tracks, as so few such sessions have as much to read as a large lane.
 	galleryFrom = 24
 )
@@ -66,7 +68,7 @@ func (s *Stretch) WorthStoring() bool {
 	for _, layout := range s.layouts {
 		tracks += len(layout.Shape.Received)
 	}
-	return s.HasMany() || tracks >= storedTracksFrom
+	return s.HasMany() || tracks >= storedTracksFrom || s.decoded >= storedDecodedFrom
 }
 
 // HasMany reports whether the stretch has so many sessions that a ticket reads only parts of its windows.

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
 )
 
 // maxCells bounds a grid, in steps of one track on one relay, each of which takes 40 bytes.
@@ -15,6 +16,9 @@ const maxCells = 10_000_000
 
 // What a report and a track take in memory once the rules have read them.
 const reportBytes, trackBytes = 512, 200
+
+// What a track takes in a layout, and what the rules keep for a stream. Each track of a changed layout may be a new one.
+const layoutTrackBytes, streamBytes = 128, 1536
 
 // maxAccountBytes bounds the reports in one answer. It is more than a lane gives of any one session.
 const maxAccountBytes = 512 << 20
@@ -38,17 +42,17 @@ func (b bounded) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 	if err != nil {
 		return nil, err
 	}
-	bytes := accountBytes(a.Accounts)
-	if bytes > maxAccountBytes {
+	need := needOf(a.Accounts)
+	if need.bytes > maxAccountBytes {
 		return nil, errAccounts
 	}
 	for grid, cells := range gridsOf(q, a) {
 		if cells.Exceeds(grid, b.cells) {
 			return nil, scan.ErrManyNames
 		}
-		bytes += cells.Bytes(grid)
+		need.bytes += cells.Bytes(grid)
 	}
-	if err := borrow(ctx, bytes); err != nil {
+	if err := borrow(ctx, need); err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -63,10 +67,14 @@ func gridsOf(q *scan.Question, a *scan.Answer) iter.Seq2[*window.Grid, *window.G
 	}
 }
 
-func accountBytes(accounts scan.Accounts) (n int64) {
+func needOf(accounts scan.Accounts) (n need) {
 	for i := range accounts {
+		var layout *report.Layout
 		for _, row := range accounts[i].Rows {
-			n += reportBytes + trackBytes*int64(len(row.Layout.Shape.Sent)+len(row.Layout.Shape.Received))
+			tracks := int64(len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received))
+			if n.bytes, n.held = n.bytes+reportBytes+trackBytes*tracks, n.held+int64(len(row.Bytes)); row.Layout != layout {
+				layout, n.held, n.perhaps = row.Layout, n.held+layoutTrackBytes*tracks, n.perhaps+streamBytes*tracks
+			}
 		}
 	}
 	return n

@@ -13,6 +13,8 @@ const (
 	DefaultMemory = 512 << 20
 	// ownBytes is what a question may take without a loan. Turns bound how many do, and a usual ticket takes a tenth of it.
 	ownBytes = 4 << 20
+	// mostHeldWaiting is the largest answer that a question may hold while it waits. With more it is refused at once.
+	mostHeldWaiting = 16 << 20
 	// A question may take so many times the whole Memory over all its rounds, as it lets go of most between them.
 	mostTimes = 2
 )
@@ -41,9 +43,17 @@ func NewMemory(limit int64) *Memory { return &Memory{limit: limit, repaid: make(
 
 type loan struct {
 	from *Memory
-	// taken is all that the question has taken, and lent is the part that counts against the Memory.
-	taken, lent int64
-	ended       bool
+	// taken is all that the question has surely taken, and perhaps what it may have besides. Lent counts against the Memory.
+	taken, perhaps, lent int64
+	ended                bool
+}
+
+// need is the memory that an answer takes.
+type need struct {
+	// bytes is what unpacking it surely takes, and perhaps what it may take besides. That can make a question wait, and never refuses it.
+	bytes, perhaps int64
+	// held is what it takes as it is.
+	held int64
 }
 
 type loanKey struct{}
@@ -66,13 +76,16 @@ func (l *loan) repay() {
 	}
 }
 
-// borrow returns once the context's question may take so many more bytes. One with no loan always may.
-func borrow(ctx context.Context, bytes int64) error {
+// borrow returns once the context's question may unpack an answer. One with no loan always may.
+func borrow(ctx context.Context, n need) error {
 	l, has := ctx.Value(loanKey{}).(*loan)
 	for has {
-		repaid, err := l.extend(bytes)
+		repaid, err := l.extend(n)
 		if repaid == nil {
 			return err
+		}
+		if n.held > mostHeldWaiting {
+			return errMemoryInUse
 		}
 		select {
 		case <-repaid:
@@ -84,24 +97,26 @@ func borrow(ctx context.Context, bytes int64) error {
 }
 
 // extend returns what to wait for, if it cannot lend the bytes now.
-func (l *loan) extend(bytes int64) (repaid <-chan struct{}, _ error) {
+func (l *loan) extend(n need) (repaid <-chan struct{}, _ error) {
 	m := l.from
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	switch want := l.taken + bytes; {
+	taken, perhaps := l.taken+n.bytes, l.perhaps+n.perhaps
+	switch want := taken + perhaps; {
 	case want <= ownBytes || l.ended:
-		l.taken = want
-	case want > mostTimes*m.limit:
+	case taken > mostTimes*m.limit:
 		return nil, errMemory
 	default:
 		if !slices.Contains(m.loans, l) {
 			m.loans = append(m.loans, l)
 		}
-		others := m.lent - l.lent
+		// What it may take leaves room for others, however much that is.
+		want, others := min(want, max(taken, m.limit/2)), m.lent-l.lent
 		if m.loans[0] != l && want > m.limit-others-want {
 			return m.repaid, nil
 		}
-		m.lent, l.taken, l.lent = others+want, want, want
+		m.lent, l.lent = others+want, want
 	}
+	l.taken, l.perhaps = taken, perhaps
 	return nil, nil
 }

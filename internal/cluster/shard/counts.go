@@ -83,7 +83,7 @@ func (v *view) loadFold(blocks []history.Block, key countsKey) (_ *summary.Count
 	for i, b := range blocks {
 		own := s.countsKey(blocks[i:i+1], key.detail)
 		if parts[i] = s.opt.Windows.getCounts(own); parts[i] == nil {
-			if parts[i], err = s.loadCounts(b, own); err != nil {
+			if parts[i], err = v.loadCounts(b, own); err != nil {
 				return nil, err
 			}
 		}
@@ -99,7 +99,8 @@ func (v *view) loadFold(blocks []history.Block, key countsKey) (_ *summary.Count
 	return folded, nil
 }
 
-func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *summary.Counts, err error) {
+func (v *view) loadCounts(b history.Block, key countsKey) (counts *summary.Counts, err error) {
+	s := v.shard
 	err = s.readWindows(b, func(stored history.Source) error {
 		if stored.Size() == 0 {
 			return nil
@@ -120,7 +121,7 @@ func (s *Shard) loadCounts(b history.Block, key countsKey) (counts *summary.Coun
 		s.opt.Windows.putCounts(key, counts)
 		return counts, nil
 	}
-	set, err := s.loadWindows(b, nil, new(summary.Need))
+	set, err := v.loadWindows(b, nil, new(summary.Need))
 	if err != nil {
 		return nil, err
 	}

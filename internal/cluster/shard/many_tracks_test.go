@@ -14,7 +14,16 @@ import (
 
 // Gateways no longer let so many through, but a log may hold them. The host's uplink is bad for eight seconds.
 func TestStoredReportsOfInventedTracksCostAQuestionLittleMemory(t *testing.T) {
-	const room, floodReports, mostBytes = "7731", 700, 200 << 20
+	askBesideAFlood(t, 700, 200<<20, func(seq int) (second, firstTrack int) { return seq % 70, seq * report.MaxTracks })
+}
+
+// These have one layout, which is no sign of a flood. Each report takes other pages of the windows.
+func TestLossyReportsThatAreScatteredInTimeCostAQuestionLittleMemory(t *testing.T) {
+	askBesideAFlood(t, 1500, 80<<20, func(seq int) (second, firstTrack int) { return -20 * seq, 0 })
+}
+
+func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place func(seq int) (second, firstTrack int)) {
+	const room = "7731"
 	r := newRig(1, 8192, start, 5000, 1<<32)
 	defer r.close()
 	opened := r.now
@@ -31,11 +40,12 @@ func TestStoredReportsOfInventedTracksCostAQuestionLittleMemory(t *testing.T) {
 	}
 	odd := r.register(room, report.Session{ID: "s-odd", Participant: "u-odd", JoinedAt: opened})
 	for seq := range floodReports {
-		one := spoken(opened, seq%70, false, 0)
+		second, firstTrack := place(seq)
+		one := spoken(opened, second, false, 0)
 		one.Seq, one.Received = int64(seq), nil
 		for k := range report.MaxTracks {
 			one.Received = append(one.Received, report.Received{
-				Track: fmt.Sprintf("%x", seq*report.MaxTracks+k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0),
+				Track: fmt.Sprintf("%x", firstTrack+k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0),
 			})
 		}
 		r.send(odd, one)

@@ -206,13 +206,7 @@ func (v *view) sealedWindows(b history.Block, need *summary.Need) (set *summary.
 	}
 	if v.windows[b.Index] = &set; set == nil || set.Lacks(need) {
 		v.wanted = append(v.wanted, func() (err error) {
-			had := 0
-			if set != nil {
-				had = set.Bytes()
-			}
-			if set, err = v.shard.loadWindows(b, set, need); err == nil && !v.fits(set.Bytes()-had) {
-				return scan.ErrManyNames
-			}
+			set, err = v.loadWindows(b, set, need)
 			return err
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/ttlcache"
@@ -104,10 +105,23 @@ func (c *WindowCache) putCounts(key countsKey, counts *summary.Counts) {
 	c.sets.Put(cacheKey{key, false}, cachedSet{nil, counts}, counts.Bytes())
 }
 
+// chargeEvery is how many tracks are added to a set between two looks at its size and at the deadline.
+const chargeEvery = 16 << 10
+
 // loadWindows reads what is needed of a block's windows, of which it may be given some, and caches them.
 // A small lane's were not kept, and another release's do not fit these rules, so those are worked out from the reports.
-func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Need) (*summary.Set, error) {
-	fresh := set == nil
+func (v *view) loadWindows(b history.Block, set *summary.Set, need *summary.Need) (*summary.Set, error) {
+	s, fresh, charged := v.shard, set == nil, 0
+	if !fresh {
+		charged = set.Bytes()
+	}
+	charge := func() error {
+		grown := set.Bytes() - charged
+		if charged += grown; !v.fits(grown) {
+			return scan.ErrManyNames
+		}
+		return v.givenUp()
+	}
 	err := s.readWindows(b, func(stored history.Source) (err error) {
 		if fresh && stored.Size() > 0 {
 			set, err = openWindows(stored)
@@ -122,9 +136,14 @@ func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Nee
 	}
 	if set == nil {
 		set = summary.NewSet()
+		tracks := 0
 		err = s.store.Read(b, nil, func(e *history.Entry) error {
 			set.Add(e.Slot, e.At, e.Layout, e.Row)
-			return nil
+			if tracks += reportTracks + len(e.Layout.Shape.Received); tracks < chargeEvery {
+				return nil
+			}
+			tracks = 0
+			return charge()
 		})
 	}
 	if err != nil {
@@ -134,5 +153,5 @@ func (s *Shard) loadWindows(b history.Block, set *summary.Set, need *summary.Nee
 		set.KeepAs(b.Index)
 	}
 	s.opt.Windows.put(blockKey{s.store, b.Lane, b.Index}, set)
-	return set, nil
+	return set, charge()
 }

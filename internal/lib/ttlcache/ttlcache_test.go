@@ -30,5 +30,5 @@ func TestACacheKeepsWhatWasUsedOfLateWithinItsBytes(t *testing.T) {
 	c.Age(900, 100)
 	expect("only what was used since stays", 10, "a")
 	c.Put("e", 1, 31)
-	expect("a value beyond the limit is not kept", 0)
+	expect("a value beyond the limit is not kept, and pushes out no other", 10, "a")
 }
