@@ -6,7 +6,7 @@
 A shard's 429 for a question on other rooms or incidents was wrapped in a 503. And the rules' own deadline gave 503.
 
 **The fix.** When time runs out, the router asks the shards' copies how they are, for 100 ms at most. If a majority is there, one has applied the log or is applying it,
-and no question waits for the archive, the refusal is 429. The other two keep or get that code.
+and no question waits for the archive, the refusal is 429. A copy that is too starved to say so counts if it has answered anything since the ticket began. The other two keep or get that code.
 
 **Tests.** `TestOnlyAShardThatCouldAnswerIsCalledBusy`, `TestATicketThatRunsOutOfTimeSaysWhetherTheNodesAreWell`.
 

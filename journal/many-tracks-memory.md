@@ -26,4 +26,6 @@ Seven kinds of flood were then sent to three real nodes, each with four threads 
 - Lossy reports of one layout, scattered in time, named nothing new. Their block stored no windows, so each question rebuilt 700 MB, and after the seal the whole room got 429.
   Such a block now stores them, a rebuild heeds the deadline and the bound, and an entry that is too large for a cache no longer empties it (`TestLossyReportsThatAreScatteredInTimeCostAQuestionLittleMemory`).
 - A new layout in each report made tickets on that person hold 140 MB each while they waited for memory. One with so large an answer is now refused at once.
+- Sent tracks were not charged to a session's rate; now they are. A session too large to read failed its room's moments and, if it listed itself as a sender, its timelines.
+  Those now leave it out (`TestASessionThatIsTooLargeToReadFailsNoViewOfItsRoom`).
 - The most waiting reports that a session may have add up to a second to each ticket in its room, since their windows are made for each round. A lower bound would refuse real backlogs.

@@ -18,7 +18,7 @@ const (
 	sessionBurst     = 16 << 20
 	sessionPerSecond = 64 << 10
 	itemCost         = 200
-	// trackCost for each received track replaces itemCost where that is more. A track
+	// trackCost for each track replaces itemCost where that is more. A track
 	// can be sent in one byte, and take 600 in the windows of every copy.
 	trackCost = 32
 	// sessionHeld bounds what one session has waiting. It is a quarter of a queue, so

@@ -27,7 +27,7 @@ func ParseLayout(b []byte) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, names: namesOf(&l.Shape), rowCost: max(itemCost, trackCost*len(l.Shape.Received))}, nil
+	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, names: namesOf(&l.Shape), rowCost: max(itemCost, trackCost*(len(l.Shape.Sent)+len(l.Shape.Received)))}, nil
 }
 
 // Run is valid items of one session: rows of one layout, and dropped ranges.

@@ -75,5 +75,5 @@ func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
 	for _, sender := range senders {
 		delete(sessions, sender)
 	}
-	return v.headcount(people, senders, sessions)
+	return v.countReadable(people, senders, sessions)
 }

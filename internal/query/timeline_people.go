@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // A headcount reads everyone who was there, also those who watched nothing, as in a keynote's lobby. It is
@@ -24,4 +25,27 @@ func toCount(everyone []scan.Member, grid timeline.Grid) (participants []string,
 		participants, ms = append(participants, present[i].Participant), ms+present[i].Stay().Intersect(reads).Length()
 	}
 	return participants, len(present) <= mostCounted && ms <= mostCountedMs
+}
+
+// countReadable is a headcount for a sample, which may leave out those who are too large to read. Without their senders it is empty.
+func (v *visit) countReadable(people, senders []string, sessions map[string][]string) (*timeline.Headcount, error) {
+	people = slices.Compact(slices.Sorted(slices.Values(people)))
+	count, err := v.headcount(people, senders, sessions)
+	if !apierr.Is(err, apierr.TooLarge) {
+		return count, err
+	}
+	all := timeline.NewHeadcount(v.grid)
+	if len(people) <= 1 {
+		return all, nil
+	}
+	if _, err := v.headcount(nil, senders, sessions); apierr.Is(err, apierr.TooLarge) {
+		return all, nil
+	}
+	for half := range slices.Chunk(people, (len(people)+1)/2) {
+		if count, err = v.countReadable(half, senders, sessions); err != nil {
+			return nil, err
+		}
+		all.Hit = append(all.Hit, count.Hit...)
+	}
+	return all, nil
 }

@@ -22,8 +22,8 @@ const conditionMethod = "condition.v1"
 const (
 	// conditionWait fits between a ticket's deadline and the two seconds in which it must be refused.
 	conditionWait = 100 * time.Millisecond
-	// heardLately is how long ago a node that is too busy to say how it stands must have answered something else.
-	heardLately = 500 * time.Millisecond
+	// waitMemory is for how long a wait for the archive counts after it has ended.
+	waitMemory = 500 * time.Millisecond
 )
 
 // condition is how a node's copy of a shard stands.
@@ -78,14 +78,14 @@ func (w *waits) counting(ctx context.Context, shard uint32, pause fairqueue.Paus
 func (w *waits) lately(shard uint32) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.pending[shard] > 0 || time.Since(w.outlasted[shard]) < heardLately
+	return w.pending[shard] > 0 || time.Since(w.outlasted[shard]) < waitMemory
 }
 
 // inquiry is what the copies of a shard said of themselves.
 type inquiry struct {
 	copies  int
 	replies []reply
-	// starved counts the copies that did not answer in time, and have lately answered something else.
+	// starved counts the copies that did not answer in time, and have answered something else since the question began.
 	starved int
 	archive bool
 }
@@ -107,10 +107,10 @@ func (q *inquiry) busy() bool {
 	return q.starved > 0 && len(q.replies)+q.starved > q.copies/2
 }
 
-func (r *Router) inquire(ctx context.Context, shards []uint32) map[uint32]*inquiry {
+func (r *Router) inquire(ctx context.Context, shards []uint32, since time.Time) map[uint32]*inquiry {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conditionWait)
 	defer cancel()
-	all, byNode, since := map[uint32]*inquiry{}, map[string][]uint32{}, time.Now().Add(-heardLately)
+	all, byNode := map[uint32]*inquiry{}, map[string][]uint32{}
 	for _, shard := range shards {
 		copies := r.cluster.Replicas(shard)
 		all[shard] = &inquiry{copies: len(copies)}
@@ -142,11 +142,11 @@ func (r *Router) inquire(ctx context.Context, shards []uint32) map[uint32]*inqui
 
 // whyLate turns a question's running out of time into a refusal for overload, if all of some shards are well.
 // Otherwise it returns the same error, and the shard to name for it.
-func (r *Router) whyLate(ctx context.Context, shards []uint32, err error) (uint32, error) {
+func (r *Router) whyLate(ctx context.Context, shards []uint32, began time.Time, err error) (uint32, error) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return shards[0], err
 	}
-	all := r.inquire(ctx, shards)
+	all := r.inquire(ctx, shards, began)
 	if i := slices.IndexFunc(shards, func(shard uint32) bool { return !all[shard].busy() }); i >= 0 {
 		return shards[i], err
 	}

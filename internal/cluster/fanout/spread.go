@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/stack"
@@ -14,6 +15,8 @@ import (
 // the items that it is asked about, and those of a call that is slow or fails are spread again over their next copies.
 type spread[Item, Reply any] struct {
 	router *Router
+	// began is when the first call for its ticket was made.
+	began time.Time
 	// order has each shard's copies in the order in which to ask them.
 	order map[uint32][]string
 	// need returns an item's shard, and the log index that its answer must include, as in laneRef.
@@ -112,7 +115,7 @@ func (s *spread[Item, Reply]) merged(all, got *Reply) (_ *Reply, err error) {
 }
 
 func (s *spread[Item, Reply]) giveUp(ctx context.Context, items []Item, err error) error {
-	shard, err := s.router.whyLate(ctx, slices.Sorted(maps.Keys(s.needs(items))), err)
+	shard, err := s.router.whyLate(ctx, slices.Sorted(maps.Keys(s.needs(items))), s.began, err)
 	if s.failed != nil {
 		s.failed(items, err)
 	}

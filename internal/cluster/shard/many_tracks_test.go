@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
@@ -12,7 +13,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// Gateways no longer let so many through, but a log may hold them. The host's uplink is bad for eight seconds.
+// Gateways no longer let so many through, but a log may hold them.
 func TestStoredReportsOfInventedTracksCostAQuestionLittleMemory(t *testing.T) {
 	askBesideAFlood(t, 700, 200<<20, func(seq int) (second, firstTrack int) { return seq % 70, seq * report.MaxTracks })
 }
@@ -24,21 +25,7 @@ func TestLossyReportsThatAreScatteredInTimeCostAQuestionLittleMemory(t *testing.
 
 func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place func(seq int) (second, firstTrack int)) {
 	const room = "7731"
-	r := newRig(1, 8192, start, 5000, 1<<32)
-	defer r.close()
-	opened := r.now
-	r.runTo(opened + 70_000)
-	for i := range 6 {
-		at := r.register(room, report.Session{ID: fmt.Sprint("s-", i), Participant: fmt.Sprint("u-", i), JoinedAt: opened})
-		for seq := range 70 {
-			lost := 0
-			if seq >= 40 && seq < 48 {
-				lost = 18
-			}
-			r.send(at, spoken(opened, seq, i == 0, lost))
-		}
-	}
-	odd := r.register(room, report.Session{ID: "s-odd", Participant: "u-odd", JoinedAt: opened})
+	r, odd, opened := roomWithAnOddViewer(t, room)
 	for seq := range floodReports {
 		second, firstTrack := place(seq)
 		one := spoken(opened, second, false, 0)
@@ -79,6 +66,54 @@ func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place fun
 		}
 		if took := allocatedSoFar() - before; took > mostBytes {
 			t.Errorf("%s took %d MiB", name, took>>20)
+		}
+	}
+}
+
+// roomWithAnOddViewer has a host whose uplink is bad for eight seconds, five viewers, and one who has not reported yet.
+func roomWithAnOddViewer(t *testing.T, room string) (r *rig, odd command.Address, opened int64) {
+	r = newRig(1, 8192, start, 5000, 1<<32)
+	t.Cleanup(r.close)
+	opened = r.now
+	r.runTo(opened + 70_000)
+	for i := range 6 {
+		at := r.register(room, report.Session{ID: fmt.Sprint("s-", i), Participant: fmt.Sprint("u-", i), JoinedAt: opened})
+		for seq := range 70 {
+			lost := 0
+			if seq >= 40 && seq < 48 {
+				lost = 18
+			}
+			r.send(at, spoken(opened, seq, i == 0, lost))
+		}
+	}
+	odd = r.register(room, report.Session{ID: "s-odd", Participant: "u-odd", JoinedAt: opened})
+	return r, odd, opened
+}
+
+// A lane refuses to read such a session. It is hit, so a moment samples it, and it may list itself as a sender.
+func TestASessionThatIsTooLargeToReadFailsNoViewOfItsRoom(t *testing.T) {
+	const room = "7731"
+	for _, watched := range []string{"u-0", "u-odd"} {
+		r, odd, opened := roomWithAnOddViewer(t, room)
+		one := spoken(opened, 44, false, 18)
+		one.Received[0].From = watched
+		for i := range report.MaxTracks {
+			one.Sent = append(one.Sent, report.Sent{Track: fmt.Sprint(i), Kind: report.Video})
+		}
+		for one.Seq = 0; one.Seq < 8200; one.Seq++ {
+			r.send(odd, one)
+		}
+		span, d := clock.Span{From: opened + 30_000, To: opened + 60_000}, r.service()
+		for _, when := range []string{"before the seal", "after it"} {
+			if got, err := d.Timeline(t.Context(), room, query.View{Span: span}); err != nil || len(got.Episodes) == 0 {
+				t.Errorf("watching %s, %s: the timeline has no episode: %v", watched, when, err)
+			}
+			if got, err := d.Moment(t.Context(), room, opened+44_500); err != nil || watched == "u-0" && len(got.Hit) != 5 {
+				t.Errorf("watching %s, %s: the moment does not list the others: %v", watched, when, err)
+			}
+			r.shards[0].WantSeal()
+			r.runTo(r.now + 1000)
+			r.shards[0].WaitForSeal()
 		}
 	}
 }

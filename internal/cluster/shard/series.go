@@ -29,6 +29,8 @@ const (
 	rowBytes, trackBytes = 64, 128
 	// keptRows holds a client's longest backlog, and keeps a flood from emptying the cache. A block has usualRows of a session.
 	keptRows, usualRows = 640, 32
+	// heedEvery is how many reports are read between two looks at the deadline.
+	heedEvery = 256
 	// usualBlocks hold what a ticket of five minutes reads.
 	usualBlocks = 16
 )
@@ -68,7 +70,10 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 			rows = append(rows, row)
 		}
 	}
-	sealed, reading := make([]account.Rows, 0, usualBlocks), &sessionRead{ends: ends, id: v.Roster().ID(slot)}
+	sealed, reading := make([]account.Rows, 0, usualBlocks), &sessionRead{ends: ends}
+	if _, flooded := v.floods.Load(slot); flooded {
+		return nil, v.flooded(slot)
+	}
 	err = v.eachBlock(ends, func(b history.Block) {
 		sealed = append(sealed, v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}, reading))
 	})
@@ -93,7 +98,7 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 		stretch.Each(slot, unsealed)
 	}
 	if v.held.lane.Waiting(slot, unsealed); tracks > maxAccountTracks {
-		return nil, reading.flooded()
+		return nil, v.flooded(slot)
 	}
 	return rows, nil
 }
@@ -102,15 +107,15 @@ func tracksOf(row *account.Row) int {
 	return reportTracks + len(row.Layout.Shape.Sent) + len(row.Layout.Shape.Received)
 }
 
-// sessionRead counts a session's tracks as its blocks are read, so that a flood is refused before all of it is in memory.
+// sessionRead counts a session's tracks as its blocks are read, so that not all of a flood is kept.
 type sessionRead struct {
-	id     string
 	ends   clock.Span
 	tracks atomic.Int64
 }
 
-func (r *sessionRead) flooded() error {
-	return apierr.New(apierr.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording", r.id)
+func (v *view) flooded(slot uint32) error {
+	return apierr.New(apierr.TooLarge, "session %q has far more reports for that time than a client makes; ask about a shorter span, or judge the room's recording",
+		v.Roster().ID(slot))
 }
 
 // seriesLoad is the sessions whose reports are read from one block together, as they share its pages and layouts.
@@ -157,7 +162,15 @@ func (v *view) loadSeries(l *seriesLoad) (err error) {
 	s := v.shard
 	var projector account.Projector
 	var scratch []byte
+	entries := 0
 	add := func(e *history.Entry) error {
+		if entries++; entries%heedEvery == 0 && v.givenUp() != nil {
+			return v.givenUp()
+		}
+		r := l.reads[e.Slot]
+		if r.tracks.Load() > maxAccountTracks {
+			return nil
+		}
 		row := account.Row{Layout: e.Layout, At: e.At}
 		if l.projected {
 			row.Layout, row.Bytes = projector.Decoded(e.Layout, e.Row)
@@ -165,8 +178,8 @@ func (v *view) loadSeries(l *seriesLoad) (err error) {
 			scratch = e.Row.Append(scratch[:0])
 			row.Bytes = slices.Clone(scratch)
 		}
-		if r := l.reads[e.Slot]; r.ends.Contains(e.At.End) && r.tracks.Add(int64(tracksOf(&row))) > maxAccountTracks {
-			return r.flooded()
+		if r.ends.Contains(e.At.End) && r.tracks.Add(int64(tracksOf(&row))) > maxAccountTracks {
+			v.floods.Store(e.Slot, true)
 		}
 		rows := l.rows[e.Slot]
 		if *rows == nil {
@@ -194,7 +207,7 @@ func (v *view) loadSeries(l *seriesLoad) (err error) {
 	for slot, rows := range l.rows {
 		// A complainant who only watches is seldom asked about again. Senders, and the few who stand for a relay, are.
 		shared := l.projected || slices.ContainsFunc(*rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 })
-		if err == nil && shared && len(*rows) <= keptRows {
+		if whole := l.reads[slot].tracks.Load() <= maxAccountTracks; err == nil && whole && shared && len(*rows) <= keptRows {
 			s.series.Put(seriesKey{l.block.Lane, l.block.Index, slot, l.projected}, *rows, bytesOf(*rows))
 		}
 	}

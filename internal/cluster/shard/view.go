@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -111,6 +112,8 @@ type view struct {
 	archived bool
 	// loaded is about the memory of all that has been read.
 	loaded atomic.Int64
+	// floods has the slots whose series were cut short.
+	floods sync.Map
 }
 
 // maxLoadedBytes bounds what one question reads of a lane's history. An hour of a gallery

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // MaxStage is the most senders whose reports are sent before anyone has asked for them.
@@ -80,5 +81,10 @@ func (a *Answer) crowd(q *Question, lane Lane) error {
 	if err := a.uplinks(&senders, lane); err != nil {
 		return err
 	}
-	return a.accounts(&senders, lane)
+	if err := a.accounts(&senders, lane); !apierr.Is(err, apierr.TooLarge) {
+		return err
+	}
+	// Nobody has asked for these yet, and the rules can do without a sender who floods.
+	a.Crowd.Stage, a.Accounts, a.senders = nil, nil, nil
+	return nil
 }

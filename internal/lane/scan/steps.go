@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
 
@@ -60,8 +61,9 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 		return err
 	}
 	for _, slot := range slots {
+		// A session that is too large to read is one of which nothing is known. Any viewer can name itself as a sender.
 		reports, err := reportsOf(lane, slot, ends, true)
-		if err != nil {
+		if err != nil && !apierr.Is(err, apierr.TooLarge) {
 			return err
 		}
 		if len(reports) > 0 {
