@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	patience = time.Minute
 	// aWhile is how long a test watches for something that must not happen: several elections' time.
 	aWhile = 2 * time.Second
+	// leastParallel is how many clusters run at once on any machine.
+	leastParallel = 6
 )
 
 var (
@@ -40,6 +43,10 @@ func TestMain(m *testing.M) {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	} else {
 		slog.SetLogLoggerLevel(slog.LevelDebug)
+	}
+	// The tests mostly wait, so with few cores they would take many minutes. A -parallel that is given still counts, as it is parsed later.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(leastParallel, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
 	}
 	os.Exit(m.Run())
 }
