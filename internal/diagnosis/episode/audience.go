@@ -193,6 +193,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {
 			s.core = spans{s.Span}
 		}
+		s.LossFirst = q.Senders[s.From].heardOfLossEarly(s.CoreSpan())
 	}
 	return episodes
 }
@@ -209,14 +210,15 @@ func (s *Sender) lostUnwitnessed(grid *window.Grid, audience []window.Series, sp
 		}
 	}
 	watched := unite(seconds)
-	heavy := func(t report.Sent) bool {
-		return count(t.Lost) >= leastExplainPackets && stat.Percent(count(t.Lost), count(t.Packets)) >= SeverePercent
-	}
 	return slices.ContainsFunc(s.accounts, func(a *account.Account) bool {
 		return slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
-			return span.Contains(r.At.End) && slices.ContainsFunc(r.Sent, heavy) && watched.Overlap(r.Interval()) == 0
+			return span.Contains(r.At.End) && slices.ContainsFunc(r.Sent, lostHeavily) && watched.Overlap(r.Interval()) == 0
 		})
 	})
+}
+
+func lostHeavily(t report.Sent) bool {
+	return count(t.Lost) >= leastExplainPackets && stat.Percent(count(t.Lost), count(t.Packets)) >= SeverePercent
 }
 
 func secondOf(grid *window.Grid, c window.Cell) clock.Span {
