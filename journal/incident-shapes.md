@@ -6,6 +6,8 @@
 
 **Fix.** Each slice is judged on fixed margins, and cut to its own 30 s. An incident is a run of such parts. A relay's votes are read further back for as long as that could convict it, and its page does the same. `diagnose` follows a verdict's incident back to its start.
 
-**Tests.** `TestASendersFaultThatPausesIsNotLost`, `TestARelaysFaultIsOneIncident`.
+**Tried.** Parts alone. A slice two minutes into a fault has no baseline, and blames nobody, so long caps and outages were cut or split. Such a slice now carries on the fault before it.
+
+**Tests.** `TestALongFaultIsOneIncidentThoughItsLaterSlicesCannotTellWhoseItIs`, `TestASendersFaultThatPausesIsNotLost`, `TestARelaysFaultIsOneIncident`.
 
 **Cost.** An incident of n slices takes n judgements of a slice each time, where it took log n longer ones. One that ends within 5 s of a slice's end is final 30 s later.

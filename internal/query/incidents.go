@@ -106,10 +106,14 @@ func (q *inquest) follow(ctx context.Context) (incidents []incident.Incident, er
 		parts = append(parts, more...)
 		incidents, q.found.Continued = parts.Incidents(q.of)
 	}
+	const mostSlices = incident.LongestMs / incident.SliceMs
 	if add(q.of); err == nil && parts.Touch(q.of.Span().From) {
-		add(q.of.Step(-1))
+		first := q.of.Step(-1)
+		for add(first); err == nil && first != q.of.Step(-mostSlices) && parts.HaveSequelAt(first.Span().From, incidents); add(first) {
+			first = first.Step(-1)
+		}
 	}
-	end := q.of.Step(incident.LongestMs / incident.SliceMs)
+	end := q.of.Step(mostSlices)
 	for next := q.of.Step(1); err == nil && next != end && incident.Parts(incidents).Touch(next.Span().From); next = next.Step(1) {
 		add(next)
 	}

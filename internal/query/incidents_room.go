@@ -73,7 +73,13 @@ func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(in
 		return nil, h.others.gap
 	}
 	q.restOn(h)
-	return slices.DeleteFunc(incident.RoomParts(c, episodes), func(i incident.Incident) bool { return !wanted(i) }), nil
+	unwanted := func(i incident.Incident) bool { return !wanted(i) }
+	parts := slices.DeleteFunc(incident.RoomParts(c, episodes), unwanted)
+	if c == q.of && len(parts) == 0 {
+		return nil, nil // a sequel starts no incident
+	}
+	lost, err := rules.LostThrough(heeding(ctx, room), h.span, c.Span().From)
+	return append(parts, slices.DeleteFunc(incident.Sequels(c, lost, episodes), unwanted)...), q.forgive(err)
 }
 
 // askNotingWitnesses has a round's probes list some of their witnesses too.

@@ -16,6 +16,7 @@ const leastRoomSeconds = 4
 const mostLoneRooms = 2
 
 // Parts are stretches of faults. They have no ids or sentences yet.
+// One with no Rooms is a sequel: a loss that its own slice blames on nobody. It can only carry on a fault that lasts up to its start.
 type Parts []Incident
 
 // RelayParts returns what the votes of all its rooms show of a relay's slice.
@@ -116,6 +117,32 @@ func RoomParts(c Case, episodes []verdict.Shared) (parts Parts) {
 	return slices.DeleteFunc(slices.Clone(all), all.shareACause).within(c)
 }
 
+// Sequels returns those of a room's slice, given its shared episodes and each sender's loss on each relay through its start.
+// A sender or a relay has one until most of its losses that nobody is blamed for have ended.
+func Sequels(c Case, losses, episodes []verdict.Shared) (parts Parts) {
+	start, ends := c.Span().From, map[verdict.Blame][]int64{}
+	for _, l := range losses {
+		blamed := func(e verdict.Shared) bool {
+			return e.Side != verdict.Inconclusive && e.Start <= start && start < e.End && slices.Contains(e.Senders, l.Senders[0])
+		}
+		if sender := (verdict.Blame{Side: verdict.Sender, Culprit: l.Senders[0]}); !slices.ContainsFunc(episodes, blamed) {
+			ends[sender], ends[l.Blame] = append(ends[sender], l.End), append(ends[l.Blame], l.End)
+		}
+	}
+	for blame, all := range ends {
+		slices.Sort(all)
+		parts = append(parts, Incident{Blame: blame, Start: start, End: all[(len(all)-1)/2]})
+	}
+	return parts.within(c)
+}
+
+// HaveSequelAt reports whether a sequel starts at a time, and may lead on to one of some incidents.
+func (parts Parts) HaveSequelAt(start int64, incidents []Incident) bool {
+	return slices.ContainsFunc(parts, func(p Incident) bool {
+		return p.Rooms == 0 && p.Start == start && slices.ContainsFunc(incidents, func(i Incident) bool { return i.Culprit == p.Culprit })
+	})
+}
+
 // shareACause reports whether so many senders were lost together with one that the cause is not each one's own.
 func (parts Parts) shareACause(i Incident) bool {
 	const many, togetherMs = 4, 2000
@@ -143,8 +170,10 @@ func (parts Parts) within(c Case) (cut Parts) {
 func (parts Parts) joined() (runs Parts) {
 	for _, p := range slices.SortedStableFunc(slices.Values(parts), func(a, b Incident) int { return cmp.Compare(a.Start, b.Start) }) {
 		at := slices.IndexFunc(runs, func(r Incident) bool { return r.Side == p.Side && r.Culprit == p.Culprit && p.Start < r.End+LullMs })
-		if at < 0 {
+		if at < 0 && p.Rooms > 0 {
 			runs = append(runs, p)
+		}
+		if at < 0 || p.Rooms == 0 && runs[at].End < p.Start {
 			continue
 		}
 		run := &runs[at]
