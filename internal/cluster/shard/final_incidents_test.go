@@ -283,3 +283,29 @@ func TestBeforeVersion3AShardKeepsIncidentsAsRelease2Does(t *testing.T) {
 		t.Errorf("an erasure gives the events %+v and the changes %+v", p.Events, p.Changes)
 	}
 }
+
+func TestReportsFromTheFarFutureOpenNoIncident(t *testing.T) {
+	afterTheFact(t, func(w *watched) {
+		all := lecture{"a", "fra-3", sliceStart + 365*24*3_600_000, 5, 70, lostDuring(40, 50, true)}.arrivals()
+		for i := range all {
+			all[i].at = 0
+		}
+		w.play(all)
+		w.wait(20_000)
+		w.expect("a year early")
+	})
+}
+
+// The receiver has taken the event, and its shard has not been told yet.
+func TestAnErasureWithdrawsAnIncidentWhoseOpeningIsStillListed(t *testing.T) {
+	r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(shard.NotesVersion)
+	defer r.close()
+	opened, s := r.meet("a", "", 1, "u-0"), r.shards[0]
+	open := incident.Incident{ID: "i", Blame: verdict.Blame{Side: verdict.Sender}, Room: "a", Start: opened, Compared: 9}
+	own := incident.Case{Subject: incident.Subject{Room: "a"}, Slice: opened / incident.SliceMs}
+	s.review(command.Review{Audience: incident.Audience{LeastRoom: 1}, Judged: []command.Judged{{Case: own, At: r.now, Incidents: []incident.Incident{open}}}})
+	r.erase("a")
+	if events := must(s.Pulse(&shard.PulseQuestion{Work: true})).Events; len(events) != 1 || events[0].Type != incident.Withdrawn {
+		t.Errorf("the events are %+v", events)
+	}
+}

@@ -110,6 +110,9 @@ func (s *Shard) suspects() (suspects []Suspect, _ error) {
 	places := map[bool]int{true: overdueInPulse, false: earlyInPulse}
 	for _, t := range troubles {
 		c := incident.Case{Subject: incident.Subject{Relay: t.Key.Relay}, Slice: t.Key.Slice}
+		if c.Span().From > logTime.Now+votes.FarFuture {
+			continue // its note is about to be dropped, and an incident of it would never end
+		}
 		overdue := c.Span().To+readAfterSlice <= logTime.Overdue
 		if places[overdue]--; places[overdue] < 0 {
 			continue

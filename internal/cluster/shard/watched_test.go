@@ -87,13 +87,15 @@ var warmUp = sync.OnceFunc(func() {
 	must(r.service().Timeline(context.Background(), "room", query.View{}))
 })
 
+const watchedRetention = 3 * 3_600_000
+
 // watch runs a test on a rig at the latest cluster version, whose first monitor is on duty.
 func watch(t *testing.T, shards, laneSize int, now, lateness int64, seed uint64, test func(w *watched)) {
 	t.Helper()
 	warmUp()
 	bubble.Test(t, func(t *testing.T) {
 		w := &watched{
-			t: t, rig: newRig(shards, laneSize, now, lateness, 1<<32).raiseTo(placement.LatestClusterVersion),
+			t: t, rig: newRig(shards, laneSize, now, lateness, watchedRetention).raiseTo(placement.LatestClusterVersion),
 			random: rand.New(rand.NewPCG(seed, 3)), addresses: map[*report.Session]command.Address{},
 		}
 		defer w.close()
@@ -282,7 +284,9 @@ func (w *watched) settle() (culprits []string) {
 			w.t.Fatalf("work is left: %s", w.workLeft())
 		}
 	}
-	got, want := w.listed(), must(record(w.saved).Incidents(w.t.Context(), allIncidents))
+	// diagnose has no clock, and so also judges the times that only stray timestamps name.
+	kept := &incident.Filter{Span: clock.Span{From: w.now - watchedRetention, To: w.now}, Limit: allIncidents.Limit}
+	got, want := w.listed(), must(record(w.saved).Incidents(w.t.Context(), kept))
 	for at, i := range got {
 		if i.Status == verdict.Revised {
 			got[at].Status = verdict.Final

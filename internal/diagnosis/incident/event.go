@@ -82,7 +82,8 @@ func WithUndecided(judged []Incident, before []Record) []Incident {
 }
 
 // Retract returns the events that take the place of an erased room's undelivered ones, which are in order.
-// They withdraw each incident that a webhook takes to be open, and say nothing of the room.
+// They withdraw each incident that a webhook may take to be open, and say nothing of the room.
+// An event is listed for a while after it was delivered, so any of them may have been heard.
 func Retract(records []Record, undelivered []Event) (events []Event) {
 	seen := map[string]bool{}
 	note := func(i *Incident, open bool) {
@@ -93,7 +94,7 @@ func Retract(records []Record, undelivered []Event) (events []Event) {
 		seen[i.ID] = true
 	}
 	for _, e := range undelivered {
-		note(&e.Incident, e.Type != Opened)
+		note(&e.Incident, true)
 	}
 	for _, r := range records {
 		note(&r.Incident, r.Announced && r.End == 0)

@@ -104,7 +104,7 @@ func TestErasingARoomWithdrawsWhatAWebhookTakesToBeOpen(t *testing.T) {
 			t.Errorf("got %+v", e)
 		}
 	}
-	if !slices.Equal(withdrawn, []string{"end untold", "open"}) {
+	if !slices.Equal(withdrawn, []string{"untold", "end untold", "open"}) {
 		t.Errorf("withdrawn: %q", withdrawn)
 	}
 }

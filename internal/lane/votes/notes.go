@@ -50,9 +50,12 @@ func (v Voter) Moved(end int64) {
 }
 
 // ErasedLane notes that the votes which a lane cast during a span no longer count.
+// The latest come first, as one stray timestamp can stretch the span back over the whole retention.
 func (b *Book) ErasedLane(lane uint64, span clock.Span) {
-	for from := span.From; from < span.To; from += PeriodMs - from%PeriodMs {
-		b.noteChange(Source{Lane: lane}, span.Intersect(clock.Span{From: from, To: from - from%PeriodMs + PeriodMs}))
+	for !span.Empty() {
+		from := max(span.From, (span.To-1)/PeriodMs*PeriodMs)
+		b.noteChange(Source{Lane: lane}, clock.Span{From: from, To: span.To})
+		span.To = from
 	}
 }
 
