@@ -7,7 +7,7 @@
 **Fix.** The allowance is paused while any edge is silent with no goodbye, or says that it cannot reach the shard. A node cannot tell a dead edge from one that is cut off, so the pause ends after 10 minutes. An edge that says goodbye costs none.
 An edge whose streams all fall silent also pauses it, while other gateways still hear theirs.
 
-**Test.** `TestWhenTheAllowanceRuns` in `internal/ingest/presence`. Its cases that had one edge's loss pause it "briefly" held the fault itself, and now hold the opposite.
+**Tests.** `TestReportsThatWaitAtOneOfTwoEdgesAreNotLate` in `test/cluster`, and `TestWhenTheAllowanceRuns` in `internal/ingest/presence`. That one's cases that had one edge's loss pause it "briefly" held the fault itself, and now hold the opposite.
 
 **Cost.** An edge that dies and stays away keeps the rooms of crashed clients, and their relays, provisional for 10 minutes more. A cut that lasts longer than that and the allowance still makes reports late, and verdicts `revised`.
 
