@@ -107,6 +107,7 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 		all.Absent = nil
 		all.merge(more)
 	}
+	noteNames(ctx, m.id, q, &all.Answer)
 	// A lane that the room gains from now on starts from the home lane's watermark, so no more than that is promised.
 	all.Answer.Watermark = min(all.Answer.Watermark, info.Watermark)
 	m.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,12 +30,6 @@ func (r *Router) EraseRoom(ctx context.Context, room string) error { return r.er
 
 // EraseName removes a participant's name from a room, and the room's notes that may quote it.
 func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	// A room is hidden as soon as it expires, and its names stay on disk for a day more.
-	if found, err := r.concerns(ctx, room, &command.Erase{Participant: participant}); err != nil && !apierr.Is(err, apierr.UnknownRoom) {
-		return err
-	} else if err == nil && !found {
-		return unknownParticipant(room, participant)
-	}
 	return r.erase(ctx, room, participant, 0)
 }
 
@@ -48,18 +43,23 @@ func (r *Router) EraseAgain(ctx context.Context, room, participant string, at in
 }
 
 // BarName keeps a participant's name out of what any room is yet to be told of their sessions up to a time, which is now if it is 0.
-func (r *Router) BarName(ctx context.Context, participant string, at int64) error {
+// It also removes the notes that had it by then, and reports whether any has had it.
+func (r *Router) BarName(ctx context.Context, participant string, at int64) (bool, error) {
 	if !r.guarded() {
-		return nil
+		return false, nil
 	}
 	if at == 0 {
 		if at = r.awaitClock(ctx); at == 0 {
-			return apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
+			return false, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
 		}
 	}
-	return forEachShard(r.cluster.Shards(), func(shard uint32) error {
-		return done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Participant: participant, At: at}))
+	var quoted atomic.Bool
+	err := forEachShard(r.cluster.Shards(), func(shard uint32) error {
+		result, err := r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Participant: participant, At: at})
+		quoted.CompareAndSwap(false, result.Quoted)
+		return done(result, err)
 	})
+	return quoted.Load(), err
 }
 
 func (r *Router) guarded() bool { return r.cluster.ClusterVersion() >= shard.GuardVersion }
@@ -76,9 +76,13 @@ func unknownParticipant(room, participant string) error {
 	return apierr.New(apierr.UnknownParticipant, "room %q has no participant with the id %q, so nothing was erased; give the id, not the name", room, participant)
 }
 
-// concerns reports whether a room has a session whose name a command erases.
-func (r *Router) concerns(ctx context.Context, room string, c *command.Erase) (bool, error) {
-	return r.hasSession(ctx, room, c.Participant, func(m scan.Member) bool {
+// concernsAny reports whether the room has a session or a note with a name that is to be erased.
+func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
+	c := &e.first
+	if e.quotedFrom != 0 && (c.Repeats == 0 || e.quotedFrom <= c.Repeats) {
+		return true, nil
+	}
+	return e.hasSession(ctx, e.room, c.Participant, func(m scan.Member) bool {
 		return (c.Repeats == 0 || m.From <= c.Repeats) && (c.Only != command.ClosedEarlier || !m.Open)
 	})
 }
@@ -96,6 +100,8 @@ type erasure struct {
 	home uint32
 	// first is the command for the home lane. It has no Basis until the cluster has shard.GuardVersion.
 	first command.Erase
+	// quotedFrom is as in shard.Standing.
+	quotedFrom int64
 }
 
 // erase starts again for as long as the room changes under it, but never on another room of the same id.
@@ -127,7 +133,8 @@ func (e *erasure) look(ctx context.Context) (standing shard.Standing, err error)
 	if e.home, err = e.locate(ctx, e.room); err != nil || !e.guarded() {
 		return standing, err
 	}
-	standing, err = readShard[shard.Standing](ctx, e.Router, e.home, standingMethod, e.room)
+	standing, err = readShard[shard.Standing](ctx, e.Router, e.home, standingMethod, shard.StandingQuestion{Room: e.room, Participant: e.first.Participant})
+	e.quotedFrom = standing.QuotedFrom
 	life := attemptLife
 	if deadline, set := ctx.Deadline(); set {
 		life = min(life, time.Until(deadline))
@@ -182,15 +189,21 @@ func (e *erasure) eraseName(ctx context.Context) error {
 	return err
 }
 
-// eraseNames reports whether the room has any such session. If not, a repeat leaves its tombstones, and spares the notes.
+// eraseNames reports whether the room had any of them. If not, a repeat leaves its tombstones, and spares the notes.
 func (e *erasure) eraseNames(ctx context.Context) (found bool, err error) {
+	if e.first.Repeats == 0 {
+		// A room is hidden as soon as it expires, and its names stay on disk for a day more.
+		if found, err = e.concernsAny(ctx); !found && !apierr.Is(err, apierr.UnknownRoom) {
+			return false, err
+		}
+	}
 	e.first.Begin = e.first.Basis != nil
 	begun, err := e.eraseLanes(ctx)
 	if err != nil {
 		return false, err
 	}
 	if e.first.Repeats != 0 {
-		if found, err = e.concerns(ctx, e.room, &e.first); !found && !apierr.Is(err, apierr.UnknownRoom) {
+		if found, err = e.concernsAny(ctx); !found && !apierr.Is(err, apierr.UnknownRoom) {
 			return false, err
 		}
 	}
@@ -235,10 +248,10 @@ func (e *erasure) end(ctx context.Context, last command.Erase) error {
 	return done(e.proposeThawed(ctx, e.home, command.KindErase, &last))
 }
 
-func (replicas Replicas) standing(ctx context.Context, request *shardRequest[string]) (shard.Standing, error) {
+func (replicas Replicas) standing(ctx context.Context, request *shardRequest[shard.StandingQuestion]) (shard.Standing, error) {
 	replica, err := replicas(ctx, request.Shard, request.After)
 	if err != nil {
 		return shard.Standing{}, err
 	}
-	return replica.Standing(request.Question)
+	return replica.Standing(&request.Question)
 }

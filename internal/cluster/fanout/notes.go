@@ -3,11 +3,14 @@ package fanout
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -19,41 +22,83 @@ var ErrErasedSince = apierr.New(apierr.Unavailable, "something in the room was e
 
 type sourcesKey struct{}
 
-// sources has the command.Basis of each room's first answer, by the room's id.
-type sources struct{ sync.Map }
+// sources is what has been read under a context, by room.
+type sources struct {
+	mu    sync.Mutex
+	rooms map[string]*source
+}
+
+type source struct {
+	// basis is that of the room's first answer.
+	basis command.Basis
+	// named has the participants whose names were read.
+	named map[string]bool
+}
 
 // WithSources returns a context that remembers how each room stood when it was first asked under it.
 // A note that is put under it is refused if an erasure has come between.
 func WithSources(ctx context.Context) context.Context {
-	return context.WithValue(ctx, sourcesKey{}, new(sources))
+	return context.WithValue(ctx, sourcesKey{}, &sources{rooms: map[string]*source{}})
 }
 
 func noteSource(ctx context.Context, room string, info *command.Room) {
-	if known, wanted := ctx.Value(sourcesKey{}).(*sources); wanted {
-		known.LoadOrStore(room, info.Basis())
-	}
+	editSource(ctx, room, func(s *source) {
+		if s.basis.Home == 0 {
+			s.basis = info.Basis()
+		}
+	})
 }
 
-// basisOfNote returns nil if nothing was read of the room.
-func basisOfNote(ctx context.Context, room, key string) *command.Basis {
+// Quote says that the notes which are put under ctx may have a participant's name, which did not come from the room's lanes.
+func Quote(ctx context.Context, room, participant string) {
+	editSource(ctx, room, func(s *source) { s.named[participant] = true })
+}
+
+// noteNames does that for the names in an answer. Everyone is asked for to count them, and no note quotes such a list.
+func noteNames(ctx context.Context, room string, q *scan.Question, a *scan.Answer) {
+	editSource(ctx, room, func(s *source) {
+		members := slices.Concat(a.Found, a.Coverage.Named)
+		if !q.Everyone {
+			members = append(members, a.People...)
+		}
+		for _, m := range members {
+			if m.Name != "" {
+				s.named[m.Participant] = true
+			}
+		}
+		for i := range a.Accounts {
+			if session := &a.Accounts[i].Session; session.Name != "" {
+				s.named[session.Participant] = true
+			}
+		}
+	})
+}
+
+func editSource(ctx context.Context, room string, edit func(*source)) {
 	known, wanted := ctx.Value(sourcesKey{}).(*sources)
 	if !wanted {
-		return nil
+		return
 	}
-	found, read := known.Load(room)
-	if !read {
-		return nil
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if known.rooms[room] == nil {
+		known.rooms[room] = &source{named: map[string]bool{}}
 	}
-	basis := found.(command.Basis)
-	if strings.HasSuffix(key, command.Nameless) {
-		return basis.AnyNames()
-	}
-	return &basis
+	edit(known.rooms[room])
 }
 
 // PutNote stores a note. The first value of a key stands. Whatever the value quotes must have been read under WithSources.
 func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) error {
-	note := &command.Note{Room: room, Key: key, Value: value, Basis: basisOfNote(ctx, room, key)}
+	note := &command.Note{Room: room, Key: key, Value: value}
+	editSource(ctx, room, func(s *source) {
+		switch {
+		case s.basis.Home == 0: // nothing was read of the room
+		case strings.HasSuffix(key, command.Nameless):
+			note.Basis = s.basis.AnyNames()
+		default:
+			note.Basis, note.Quotes = new(s.basis), slices.Sorted(maps.Keys(s.named))
+		}
+	})
 	err := done(atHome(ctx, r, room, func(home uint32) (command.Result, error) {
 		return r.propose(ctx, home, command.KindNote, note)
 	}))

@@ -130,9 +130,15 @@ func (s *Shard) removeQuotes(h *held) error {
 	return s.removeNotes(h.id, s.guarding())
 }
 
+// registeredAhead, in ms, bounds how far a joined_at that is yet to come extends an erasure. One wild value must not void a later meeting's sessions.
+const registeredAhead = 60 * 60 * 1000
+
 func (s *Shard) removeLane(c *command.Erase, h *held, at int64) (err error) {
 	if c.Lane.Number > 0 {
 		err = s.noteInLaneTombstone(c)
+	} else if h.head.LatestJoin > at && c.Repeats == 0 {
+		// Sessions were registered ahead of their joined_at, and the backend may still close them.
+		err = s.noteInLaneTombstone(&command.Erase{Lane: c.Lane, Only: command.ClosedEarlier, Now: min(h.head.LatestJoin, at+registeredAhead)})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

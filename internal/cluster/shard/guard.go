@@ -99,6 +99,7 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 	if in.mayPrecede(h) {
 		latest = erased.room
 	}
+	closed := max(erased.room, erased.names[everyone])
 	for i := range in.sessions {
 		session := &in.sessions[i]
 		at, err := erased.name(session, in.now)
@@ -106,9 +107,9 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 			return result, true, err
 		}
 		latest = max(latest, at)
-		void = void && (erased.gone || closes(session, erased.room))
+		void = void && (erased.gone || closes(session, closed))
 		// A further lane cannot send a registration back, as the home has placed it before the erasure.
-		if session.Name != "" && (in.now < at || (home || s.guarding()) && predates(session, at) || closes(session, max(erased.room, erased.names[everyone]))) {
+		if session.Name != "" && (in.now < at || (home || s.guarding()) && predates(session, at) || closes(session, closed)) {
 			session.Name, result.Nameless = "", append(result.Nameless, i)
 		}
 	}

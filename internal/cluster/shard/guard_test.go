@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/storage/history"
@@ -260,10 +261,37 @@ func TestAShardOfVersion2WritesNoKeyThatItsReleaseLacks(t *testing.T) {
 	d.Close()
 	store := must(history.Open("/shard", history.Options{FS: disk}))
 	defer store.Close()
-	for _, prefix := range []string{"X", "Y"} {
+	for _, prefix := range []string{"X", "Y", "q"} {
 		must(0, store.Scan([]byte(prefix), func(key, _ []byte) error {
 			t.Errorf("it has the key %q", key)
 			return nil
 		}))
+	}
+}
+
+func TestANoteKeepsItsLifeAndStaysWithinAnErasuresReach(t *testing.T) {
+	d := newGuarded(t)
+	d.keeps = 10 * oneDay
+	d.register(largeRoom.Room, report.Session{ID: "s", Participant: "u-1", Name: "Anna", JoinedAt: start, LeftAt: start + 1})
+	pass := func(days int64) {
+		d.now += days * oneDay
+		d.tick()
+		d.register(largeRoom.Room, report.Session{ID: "staying", Participant: "u-2"})
+		d.do(command.KindExpire, &command.Expire{Lane: largeRoom})
+		d.seal()
+	}
+	pass(9)
+	stored := d.now
+	d.do(command.KindNote, &command.Note{Room: largeRoom.Room, Key: "issued", Value: []byte("Anna"), Quotes: []string{"u-1"}})
+	pass(9)
+	if people := must(d.Ask(largeRoom, &scan.Question{People: []string{"u-1"}})).People; len(people) > 0 {
+		t.Fatal("the session has not expired")
+	}
+	d.do(command.KindErasePerson, &command.ErasePerson{Participant: "u-1", At: stored - 1}) // the repeat of an earlier one
+	if len(d.noteKeys()) == 0 {
+		t.Error("the note has gone before its time")
+	}
+	if !d.result(command.KindErasePerson, &command.ErasePerson{Participant: "u-1", At: d.now}).Quoted || len(d.noteKeys()) > 0 {
+		t.Error("the erasure has not found the note")
 	}
 }

@@ -43,7 +43,10 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 	found, err := s.table.get(owner+c.Key, new(any)) // under such a key of an earlier release there may be a date
 	if !found {
 		s.table.put(owner+c.Key, c.Value)
-		s.table.put(owner+datePrefix+c.Key, max(s.counters.Timekeeper.LogTime.Now, home.head.Active))
+		date := max(s.counters.Timekeeper.LogTime.Now, home.head.Active)
+		if s.table.put(owner+datePrefix+c.Key, date); s.guarding() {
+			err = errors.Join(err, s.noteQuoted(c.Quotes, home.id, date))
+		}
 	}
 	return command.Result{}, err
 }

@@ -12,13 +12,18 @@ type Standing struct {
 	Room                command.Room
 	Erasing             bool
 	Created, LatestJoin int64
+	// QuotedFrom is the date of the room's first note that may have the participant's name, or 0 if it has had none.
+	QuotedFrom int64
 }
 
+// StandingQuestion names a room, and perhaps a participant.
+type StandingQuestion struct{ Room, Participant string }
+
 // Standing describes a room whose home is this shard.
-func (s *Shard) Standing(room string) (found Standing, err error) {
+func (s *Shard) Standing(q *StandingQuestion) (found Standing, err error) {
 	err = s.read(func() error {
 		found.Now = s.LogTime().Now
-		home, err := s.byName(command.LaneName{Room: room})
+		home, err := s.byName(command.LaneName{Room: q.Room})
 		if err != nil {
 			return err
 		}
@@ -27,7 +32,15 @@ func (s *Shard) Standing(room string) (found Standing, err error) {
 			found.Room, found.Erasing, found.Created, found.LatestJoin = s.room(home), home.head.Erasing, home.head.Created, home.head.LatestJoin
 			home.mu.RUnlock()
 		}
-		found.ErasedAt, err = s.roomErasedAt(room)
+		if found.ErasedAt, err = s.roomErasedAt(q.Room); home == nil || err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		dates, quoted, err := s.quotedUnder(quotedKey(q.Participant, home.id))
+		if quoted {
+			found.QuotedFrom = dates.First
+		}
 		return err
 	})
 	return found, err

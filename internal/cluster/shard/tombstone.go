@@ -2,6 +2,8 @@ package shard
 
 import (
 	"crypto/sha256"
+	"errors"
+	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -14,7 +16,7 @@ import (
 // personTombstonePrefix and a hash of a participant's id hold when their name was erased in every room. Alone, it holds the latest of those times.
 const personTombstonePrefix = "Y"
 
-// everyone stands among a lane's erased names for a repeated erasure of the room that had to spare the lane. No participant's id is empty.
+// everyone stands among a lane's erased names for an erasure of the room that its tombstone does not cover. No participant's id is empty.
 var everyone = idHash("")
 
 func hashedKey(prefix, id string) string {
@@ -59,11 +61,13 @@ func (s *Shard) erasePerson(c *command.ErasePerson) (command.Result, error) {
 	if !s.guarding() {
 		return command.Result{Outdated: true}, nil
 	}
-	_, err := s.raiseTombstone(personTombstoneKey(c.Participant), c.At)
-	if err == nil {
-		_, err = s.raiseTombstone(personTombstonePrefix, c.At)
+	for _, key := range []string{personTombstoneKey(c.Participant), personTombstonePrefix} {
+		if _, err := s.raiseTombstone(key, c.At); err != nil {
+			return command.Result{}, err
+		}
 	}
-	return command.Result{}, err
+	quoted, err := s.eraseQuoted(c.Participant, c.At)
+	return command.Result{Quoted: quoted}, err
 }
 
 // withErasedName returns a new map, as a checkpoint may share the old one.
@@ -77,18 +81,13 @@ func withErasedName(before map[uint64]int64, participant string, at int64, logTi
 	return names
 }
 
-// expiredTombstones finds the keys of the stored tombstones that already count as absent.
+// expiredTombstones finds the keys of the stored tombstones, and of those who were quoted, that already count as absent.
 func (s *Shard) expiredTombstones(logTime watermark.LogTime) ([]string, error) {
-	keys, err := expiredUnder(s, laneTombstonePrefix, logTime, func(t laneTombstone) int64 { return t.At })
-	for _, prefix := range []string{tombstonePrefix, personTombstonePrefix} {
-		if err != nil {
-			return nil, err
-		}
-		var more []string
-		more, err = expiredUnder(s, prefix, logTime, func(at int64) int64 { return at })
-		keys = append(keys, more...)
-	}
-	return keys, err
+	rooms, roomsErr := expiredUnder(s, tombstonePrefix, logTime, func(at int64) int64 { return at })
+	people, peopleErr := expiredUnder(s, personTombstonePrefix, logTime, func(at int64) int64 { return at })
+	lanes, lanesErr := expiredUnder(s, laneTombstonePrefix, logTime, func(t laneTombstone) int64 { return t.At })
+	quotes, quotesErr := expiredUnder(s, quotedPrefix, logTime, func(q quoted) int64 { return q.Last })
+	return slices.Concat(rooms, people, lanes, quotes), errors.Join(roomsErr, peopleErr, lanesErr, quotesErr)
 }
 
 func expiredUnder[T any](s *Shard, prefix string, logTime watermark.LogTime, erasedAt func(T) int64) (keys []string, err error) {

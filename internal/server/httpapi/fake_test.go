@@ -124,7 +124,7 @@ func (f *fake) EraseAgain(_ context.Context, room, _ string, _ int64) error {
 	return f.note("erase again " + room)
 }
 
-func (f *fake) BarName(context.Context, string, int64) error { return nil }
+func (f *fake) BarName(context.Context, string, int64) (bool, error) { return false, nil }
 
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
 func (f *fake) EraseName(_ context.Context, room, participant string) error {

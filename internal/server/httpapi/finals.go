@@ -113,6 +113,9 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 		v.Sentence = strings.TrimSuffix(v.Sentence, ".") + " (revised: the evidence has changed since it was final)."
 		v.SetStatus(verdict.Revised)
 	}
+	if given.Culprit != "" {
+		fanout.Quote(ctx, q.room, given.Culprit)
+	}
 	return given, nil
 }
 

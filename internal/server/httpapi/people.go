@@ -92,14 +92,16 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), erasePersonWait)
 	defer cancel()
 	return s.gates.upkeep.pass(ctx, "change", func() error {
-		if err := s.barName(ctx, participant, repeats); err != nil {
+		// This reaches what the search cannot find: a registration on its way, a room that a restore has lost, a note on a session that has expired.
+		quoted, err := s.Rooms.BarName(ctx, participant, repeats)
+		if err != nil {
 			return err
 		}
 		rooms, err := s.roomsOf(ctx, participant)
 		if err != nil {
 			return err
 		}
-		if len(rooms) == 0 {
+		if len(rooms) == 0 && !quoted {
 			return unknownPerson(participant)
 		}
 		var group errgroup.Group
@@ -117,17 +119,6 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 		}
 		return writeJSON(w, map[string]bool{"done": true})
 	})
-}
-
-// barName reaches the rooms that the search for a person cannot find: a registration may be on its way, or a restore may have lost it.
-func (s *Server) barName(ctx context.Context, participant string, repeats int64) error {
-	if repeats == 0 {
-		known, err := s.service.Stays(ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always, Expired: true, Limit: 1})
-		if err != nil || len(known.List) == 0 {
-			return cmp.Or(err, unknownPerson(participant))
-		}
-	}
-	return s.Rooms.BarName(ctx, participant, repeats)
 }
 
 func (s *Server) roomsOf(ctx context.Context, participant string) (map[string]bool, error) {

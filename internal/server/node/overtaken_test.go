@@ -70,3 +70,17 @@ func TestAnErasedNameDoesNotOpenAFurtherLane(t *testing.T) {
 		}
 	}
 }
+
+func TestALeftAtBringsBackNoSessionThatWasRegisteredAhead(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	router, anna := c.nodes[0].Router, []report.Session{annaIn("a")}
+	anna[0].JoinedAt = time.Now().Add(30 * time.Minute).UnixMilli()
+	must(router.Register(c.ctx, "7731", anna))
+	check(t, router.EraseRoom(c.ctx, "7731"))
+	anna[0].LeftAt = anna[0].JoinedAt + 1
+	must(router.Register(c.ctx, "7731", anna))
+	if lines, err := c.export("7731"); err == nil {
+		t.Errorf("the room was erased, and a left_at brings back: %s", lines)
+	}
+}

@@ -37,6 +37,8 @@ type Note struct {
 	Value     []byte
 	// Basis is the room as it was before the value was made from it.
 	Basis *Basis `cbor:",omitempty"`
+	// Quotes lists the participants whose names it may have. It counts from cluster version 3.
+	Quotes []string `cbor:",omitempty"`
 }
 
 // Nameless ends the key of a note that quotes no name, and so stays when one is erased. No id has this byte, which is not UTF-8.
@@ -78,6 +80,8 @@ type Result struct {
 	Nameless []int `cbor:",omitempty"`
 	// Later says that the command did nothing, as the room belongs on a shard that was added later.
 	Later bool `cbor:",omitempty"`
+	// Quoted says that a note on the shard has had the name of an ErasePerson.
+	Quoted bool `cbor:",omitempty"`
 	// Outdated says that it did nothing, as its Basis no longer holds.
 	Outdated bool `cbor:",omitempty"`
 	// RoomShards is, for a Freeze, how many shards take rooms while it holds.

@@ -54,7 +54,8 @@ const (
 // KindErasePerson is the kind of ErasePerson.
 const KindErasePerson Kind = 21
 
-// ErasePerson has a shard remember that a name is erased in every room, also in those that it does not have yet. It needs cluster version 3.
+// ErasePerson has a shard remember that a name is erased in every room, also in those that it does not have yet, and remove
+// the notes that had it by then. It needs cluster version 3.
 type ErasePerson struct {
 	Participant string
 	At          int64
