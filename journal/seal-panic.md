@@ -8,4 +8,4 @@ A seal that has failed now also stays busy. Apply could otherwise miss the failu
 
 **Tests.** `seal_failure_test.go` in `internal/cluster/shard`.
 
-**Left.** A panic on one of Pebble's own goroutines cannot be caught.
+**Left.** A panic on one of Pebble's own goroutines cannot be caught, as Go recovers only on the goroutine that panics. Those compact keys as plain bytes, so no report can cause one.

@@ -8,4 +8,4 @@
 
 **Test.** `TestSignOutEndsTheBrowsersSignInWhateverTheClusterDoes`.
 
-**Left.** What is owed is in memory. If that process ends first, a copy of the cookie works until it expires.
+**Left.** What is owed is in memory. If that process ends first, a copy of the cookie works until it expires. That cannot be closed: with no quorum, any record is on one machine, which the others cannot read and which may be lost. The only other safe course is to refuse all sign-ins after every outage. So the agent is told.

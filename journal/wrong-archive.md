@@ -13,3 +13,5 @@ A signature runs out before `--keep-local` does, so that node frees nothing of w
 
 **Cost.** A small write for each copy every half hour. A shard archives nothing while fewer than two of its three copies reach the archive. The roll waits for cluster version 3, as 2.0.0 does not sign.
 A copy that 2.0.0 let free its disk into another archive reports failures on erasures until it is rebuilt; other copies answer for it.
+
+**What cannot be told.** A URL that most nodes share, or that of a lone node, is the archive at its first use: an empty place that takes writes looks the same whether or not it was meant. Nothing is lost, as the packs are there, and a later change of the URL is refused until they are moved.

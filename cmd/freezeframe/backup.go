@@ -101,5 +101,20 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 		return err
 	}
 	fmt.Fprintf(progress, "wrote %d bytes to %s\n", size, path)
-	return nil
+	return warnOfArchive(path, progress)
+}
+
+// warnOfArchive is given with each backup, as nothing can be done by the time that one is restored.
+func warnOfArchive(path string, out io.Writer) error {
+	written, err := backup.Open(path)
+	if err != nil {
+		return err
+	}
+	defer written.Close()
+	refers, err := written.RefersToArchive()
+	if refers {
+		fmt.Fprintln(out, "This backup leaves most reports to the archive, from which the cluster deletes them as they pass its retention.\n"+
+			"To keep them for longer, or before you shorten the retention, copy the archive beside the backup now.")
+	}
+	return err
 }
