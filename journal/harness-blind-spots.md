@@ -11,7 +11,7 @@ no operator read `status`, the archive never changed under the nodes, and every 
 
 | what was added | what it broke there |
 | --- | --- |
-| raced rooms | `erased`: issued verdicts and links kept the name |
+| raced rooms | `erased`: issued verdicts, links and registrations kept the name |
 | `advice-on-damage` | `durable`: acknowledged reports and whole rooms were gone |
 | `archive-vanishes`, then `archive-mistyped` | `recovers`: rooms stayed unreadable |
 | a room with one edge, and `cut-edge-long` | `not-early`: the allowance ran while that edge was cut off |

@@ -120,7 +120,7 @@ func (c *checker) availability() {
 
 // answered reports whether a call got the answer that a healthy cluster would give.
 func (h *history) answered(e *record.Event) bool {
-	return e.OK() || h.isGone(e) || e.Kind == record.Mistake && refusalCode(e) == e.Text
+	return e.OK() || h.isGone(e) || e.Kind == record.Mistake && refusalCode(e) == e.Text || e.Odd && refusalCode(e) == "rate_limited"
 }
 
 // brokenEarlier reports whether a call found its stream dead because a fault that is over had ended the process since the stream was last used.

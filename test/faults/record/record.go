@@ -112,6 +112,8 @@ type Event struct {
 	Culprit string `json:"culprit,omitzero"`
 	// Awaits says that a Ticket reads other rooms, all of which were registered before any of them reported.
 	Awaits bool `json:"awaits,omitzero"`
+	// Odd says that a delivery is of reports that no real client would send.
+	Odd bool `json:"odd,omitzero"`
 	// Named is for a Glimpse.
 	Named bool `json:"named,omitzero"`
 	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.

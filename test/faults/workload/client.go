@@ -227,7 +227,7 @@ func (c *client) attempt(ctx context.Context, node string, b batch) *record.Even
 
 // exchange sends a batch to e.Node, and records e.
 func (c *client) exchange(ctx context.Context, e *record.Event, b batch) *record.Event {
-	e.Session = c.session.ID
+	e.Session, e.Odd = c.session.ID, c.oddity != nil
 	patience, via := reportPatience, cmp.Or(c.room.via, c.http)
 	if c.room.crowd {
 		patience = crowdPatience
