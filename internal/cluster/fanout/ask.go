@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +17,6 @@ import (
 type room struct {
 	router *Router
 	id     string
-	opened time.Time
 
 	mu sync.Mutex
 	// info is a guess until the first answer, which saves a round to look the room up.
@@ -41,7 +39,7 @@ func (r *Router) open(id string) *room {
 		home, _ := r.likelyHome(id)
 		guess = command.Room{Lanes: 1, Shards: []uint32{home}}
 	}
-	return &room{router: r, id: id, opened: time.Now(), info: guess, seen: map[int]uint64{}, order: map[uint32][]string{}}
+	return &room{router: r, id: id, info: guess, seen: map[int]uint64{}, order: map[uint32][]string{}}
 }
 
 // lanes lists a room's lanes, from one number on.

@@ -166,7 +166,7 @@ func (r *Router) copyToTry(shard uint32, preferred []string, attempt int) string
 
 // outOfReach words the failure of every copy for the caller.
 func outOfReach(err error, shard uint32) error {
-	if err == nil || settled(err) || apierr.Is(err, apierr.Overloaded) {
+	if !outOfOrder(err) {
 		return err
 	}
 	return apierr.New(apierr.Unavailable, "part of the room is out of reach: no copy of shard %d answered in time (%v)", shard, err)

@@ -81,6 +81,13 @@ func (w *waits) lately(shard uint32) bool {
 	return w.pending[shard] > 0 || time.Since(w.outlasted[shard]) < waitMemory
 }
 
+type beganKey struct{}
+
+// Begin returns the context for a request that begins now. A node that has answered anything since then is not out of its reach.
+func Begin(ctx context.Context) context.Context {
+	return context.WithValue(ctx, beganKey{}, time.Now())
+}
+
 // inquiry is what the copies of a shard said of themselves.
 type inquiry struct {
 	copies  int
@@ -88,6 +95,8 @@ type inquiry struct {
 	// starved counts the copies that did not answer in time, and have answered something else since the question began.
 	starved int
 	archive bool
+	// failed has the copies that have failed the question while it still had time.
+	failed []string
 }
 
 func (q *inquiry) add(addr string, s condition) {
@@ -102,22 +111,25 @@ func (q *inquiry) busy() bool {
 		return false
 	}
 	if index := readIndex(q.replies); index != 0 {
-		return slices.ContainsFunc(q.replies, func(r reply) bool { return r.Index >= index && (r.Applied >= index || r.Lag > 0) })
+		return slices.ContainsFunc(q.replies, func(r reply) bool {
+			return r.Index >= index && (r.Applied >= index || r.Lag > 0) && !slices.Contains(q.failed, r.addr)
+		})
 	}
 	return q.starved > 0 && len(q.replies)+q.starved > q.copies/2
 }
 
-func (r *Router) inquire(ctx context.Context, shards []uint32, since time.Time) map[uint32]*inquiry {
+func (r *Router) inquire(ctx context.Context, shards []uint32, failed []string) map[uint32]*inquiry {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conditionWait)
 	defer cancel()
 	all, byNode := map[uint32]*inquiry{}, map[string][]uint32{}
 	for _, shard := range shards {
 		copies := r.cluster.Replicas(shard)
-		all[shard] = &inquiry{copies: len(copies)}
+		all[shard] = &inquiry{copies: len(copies), failed: failed}
 		for _, addr := range copies {
 			byNode[addr] = append(byNode[addr], shard)
 		}
 	}
+	since, dated := ctx.Value(beganKey{}).(time.Time)
 	var adding sync.Mutex
 	var calls sync.WaitGroup
 	for addr, shards := range byNode {
@@ -130,7 +142,7 @@ func (r *Router) inquire(ctx context.Context, shards []uint32, since time.Time) 
 			for _, shard := range shards {
 				if err == nil {
 					all[shard].add(addr, (*got)[shard])
-				} else if ctx.Err() != nil && r.health.heardSince(addr, since) {
+				} else if ctx.Err() != nil && dated && r.health.heardSince(addr, since) && !slices.Contains(failed, addr) {
 					all[shard].starved++
 				}
 			}
@@ -142,15 +154,21 @@ func (r *Router) inquire(ctx context.Context, shards []uint32, since time.Time) 
 
 // whyLate turns a question's running out of time into a refusal for overload, if all of some shards are well.
 // Otherwise it returns the same error, and the shard to name for it.
-func (r *Router) whyLate(ctx context.Context, shards []uint32, began time.Time, err error) (uint32, error) {
-	if !errors.Is(err, context.DeadlineExceeded) {
+func (r *Router) whyLate(ctx context.Context, shards []uint32, failed []string, err error) (uint32, error) {
+	// The error need not say so. This node's own copy shares the deadline, and words what it was waiting for.
+	if !errors.Is(ctx.Err(), context.DeadlineExceeded) || !outOfOrder(err) {
 		return shards[0], err
 	}
-	all := r.inquire(ctx, shards, began)
+	all := r.inquire(ctx, shards, failed)
 	if i := slices.IndexFunc(shards, func(shard uint32) bool { return !all[shard].busy() }); i >= 0 {
 		return shards[i], err
 	}
 	return shards[0], errBusy
+}
+
+// outOfOrder reports whether an error may be a copy's failure, and is neither its answer nor its refusal for overload.
+func outOfOrder(err error) bool {
+	return err != nil && !settled(err) && !apierr.Is(err, apierr.Overloaded)
 }
 
 var errBusy = apierr.New(apierr.Overloaded, "the nodes that hold this data are well, but had too much to do to answer in time; try again, or ask about a shorter span")

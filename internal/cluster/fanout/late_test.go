@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 func TestOnlyAShardThatCouldAnswerIsCalledBusy(t *testing.T) {
 	copyAt := func(self placement.ReplicaID, applied uint64, lag time.Duration) reply {
-		return reply{Known: multiraft.Known{Self: self, Voters: 3, Index: 100, Applied: applied, Lag: lag}}
+		return reply{addr: fmt.Sprint(self), Known: multiraft.Known{Self: self, Voters: 3, Index: 100, Applied: applied, Lag: lag}}
 	}
 	a, b := copyAt(1, 100, 0), copyAt(2, 100, 0)
 	for name, test := range map[string]struct {
@@ -23,6 +24,8 @@ func TestOnlyAShardThatCouldAnswerIsCalledBusy(t *testing.T) {
 		"two are well":              {inquiry{replies: []reply{a, b}}, true},
 		"two are behind, at work":   {inquiry{replies: []reply{copyAt(1, 90, time.Second), copyAt(2, 90, time.Second)}}, true},
 		"one is well, one starved":  {inquiry{replies: []reply{a}, starved: 1}, true},
+		"one has failed it":         {inquiry{replies: []reply{a, b}, failed: []string{"1"}}, true},
+		"both have failed it":       {inquiry{replies: []reply{a, b}, failed: []string{"1", "2"}}, false},
 		"one is left":               {inquiry{replies: []reply{a}}, false},
 		"one is left, and starved":  {inquiry{starved: 1}, false},
 		"two are behind, and stuck": {inquiry{replies: []reply{copyAt(1, 90, 0), copyAt(2, 90, 0)}}, false},

@@ -23,7 +23,7 @@ func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	quorum := r.readQuorum(ctx, []uint32{shard})
-	s := spread[uint32, Reply]{router: r, began: quorum.began, order: quorum.order(), need: quorum.need}
+	s := spread[uint32, Reply]{router: r, order: quorum.order(), need: quorum.need}
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*Reply, error) {
 		return rpc.Ask[Reply](ctx, r.peers, addr, method, r.address(request(quorum.index(shard))))
 	}

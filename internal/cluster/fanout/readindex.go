@@ -16,7 +16,6 @@ import (
 // The order of the replies also shows which nodes are quick just now.
 type quorumRead struct {
 	router *Router
-	began  time.Time
 	// copies and usual are by shard, and answered has a channel for each node that is closed once it has.
 	copies   map[uint32][]string
 	usual    map[uint32]string
@@ -50,7 +49,7 @@ func (r reply) prompt(index uint64) bool { return r.Applied >= index || r.Lag <=
 // readQuorum returns once each shard has a majority with a prompt copy, or cannot get one soon. Later replies come in until ctx ends.
 func (r *Router) readQuorum(ctx context.Context, shards []uint32) *quorumRead {
 	p := &quorumRead{
-		router: r, began: time.Now(), copies: map[uint32][]string{}, answered: map[string]chan struct{}{},
+		router: r, copies: map[uint32][]string{}, answered: map[string]chan struct{}{},
 		replies: map[uint32][]reply{}, awaited: map[uint32]int{}, unsettled: map[uint32]bool{}, settled: make(chan struct{}),
 	}
 	byNode := map[string][]uint32{}

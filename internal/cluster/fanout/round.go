@@ -31,7 +31,7 @@ func (m *room) read(ctx context.Context, q *scan.Question, lanes []laneRef) (*as
 	}
 	r := round{room: m, question: q, quorum: m.router.readQuorum(ctx, unread)}
 	r.quorum.awaitUsual()
-	s := spread[laneRef, askResponse]{router: m.router, began: m.opened, need: r.need, call: r.call, merge: (*askResponse).merge}
+	s := spread[laneRef, askResponse]{router: m.router, need: r.need, call: r.call, merge: (*askResponse).merge}
 	m.mu.Lock()
 	maps.Copy(m.order, r.quorum.order())
 	s.order = maps.Clone(m.order)

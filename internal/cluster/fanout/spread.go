@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/stack"
@@ -15,8 +14,6 @@ import (
 // the items that it is asked about, and those of a call that is slow or fails are spread again over their next copies.
 type spread[Item, Reply any] struct {
 	router *Router
-	// began is when the first call for its ticket was made.
-	began time.Time
 	// order has each shard's copies in the order in which to ask them.
 	order map[uint32][]string
 	// need returns an item's shard, and the log index that its answer must include, as in laneRef.
@@ -28,6 +25,10 @@ type spread[Item, Reply any] struct {
 	// failed, if set, is told of the items that no copy answered for. The others then go on,
 	// and a shard that has no majority just now gets a call of its own, so that it holds up none of them.
 	failed func(items []Item, err error)
+
+	mu sync.Mutex
+	// failing has the nodes whose calls have failed before their time ran out.
+	failing []string
 }
 
 // target is a node, and the shard plus one that is asked there apart from the others, if any.
@@ -71,10 +72,7 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	for t, items := range s.targets(items, attempt) {
 		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
 		a.probes = s.probes
-		first := func(ctx context.Context) (_ *Reply, err error) {
-			defer panics.Panic("a call to a copy", &err)
-			return s.call(ctx, t.addr, items)
-		}
+		first := func(ctx context.Context) (*Reply, error) { return s.try(ctx, t.addr, items) }
 		second := func(ctx context.Context) (*Reply, error) { return s.gather(ctx, items, attempt+1) }
 		done := func(got *Reply, err error) {
 			defer calls.Done()
@@ -105,6 +103,18 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	return all, failure
 }
 
+func (s *spread[Item, Reply]) try(ctx context.Context, addr string, items []Item) (_ *Reply, err error) {
+	defer func() {
+		if outOfOrder(err) && ctx.Err() == nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.failing = promote(s.failing, addr)
+		}
+	}()
+	defer panics.Panic("a call to a copy", &err)
+	return s.call(ctx, addr, items)
+}
+
 func (s *spread[Item, Reply]) merged(all, got *Reply) (_ *Reply, err error) {
 	defer panics.Panic("adding up the answers", &err)
 	if all == nil {
@@ -115,7 +125,10 @@ func (s *spread[Item, Reply]) merged(all, got *Reply) (_ *Reply, err error) {
 }
 
 func (s *spread[Item, Reply]) giveUp(ctx context.Context, items []Item, err error) error {
-	shard, err := s.router.whyLate(ctx, slices.Sorted(maps.Keys(s.needs(items))), s.began, err)
+	s.mu.Lock()
+	failing := slices.Clone(s.failing)
+	s.mu.Unlock()
+	shard, err := s.router.whyLate(ctx, slices.Sorted(maps.Keys(s.needs(items))), failing, err)
 	if s.failed != nil {
 		s.failed(items, err)
 	}

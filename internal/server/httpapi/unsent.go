@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -40,7 +41,7 @@ func (s *Server) answerWhole(w http.ResponseWriter, c *call, handle handler) err
 	h := &heldAnswer{to: w, body: takeBuffer()}
 	defer returnBuffer(h.body)
 	err := func() error {
-		ctx, repay := s.memory.Lend(c.Context())
+		ctx, repay := s.memory.Lend(fanout.Begin(c.Context()))
 		defer repay()
 		c.Request = c.WithContext(ctx)
 		return handle(h, c)
