@@ -29,3 +29,8 @@ Seven kinds of flood were then sent to three real nodes, each with four threads 
 - Sent tracks were not charged to a session's rate; now they are. A session too large to read failed its room's moments and, if it listed itself as a sender, its timelines.
   Those now leave it out (`TestASessionThatIsTooLargeToReadFailsNoViewOfItsRoom`).
 - The most waiting reports that a session may have add up to a second to each ticket in its room, since their windows are made for each round. A lower bound would refuse real backlogs.
+
+## Still open
+
+Past a lane's bound, the flooder's room has no timeline or incident for that time (`TestAFloodOfNewTracksLeavesItsRoomATimeline`, marked as a known bug).
+A fix would leave a session of over 1,024 streams out of every grid, as probes do. That changes the rules, and the lane must then count that session's share of the real streams without holding its flood.

@@ -9,3 +9,6 @@
 **Tests.** `TestOneSessionsLargePostsDoNotPauseTheAllowance`, `TestOneSessionsStalledPostsDoNotRefuseEveryLargeBody`, and those on a session's bodies in `httpapi/bounds_test.go`.
 
 **Cost.** Bodies may take 512 MiB in all. Five sessions that act together can still fill the half of the posts' budget that is for backlogs, and that counts as an overload.
+
+No rule on bodies can tell those five from five honest clients with backlogs on slow links: until a body has ended, both are the same bytes at the same pace.
+An honest client that is refused must pause the allowance, so they do too. That delays final verdicts, and makes none wrong.

@@ -9,13 +9,14 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
 
 // Gateways no longer let so many through, but a log may hold them.
 func TestStoredReportsOfInventedTracksCostAQuestionLittleMemory(t *testing.T) {
-	askBesideAFlood(t, 700, 200<<20, func(seq int) (second, firstTrack int) { return seq % 70, seq * report.MaxTracks })
+	askBesideAFlood(t, 700, 200<<20, withNewTracks)
 }
 
 // These have one layout, which is no sign of a flood. Each report takes other pages of the windows.
@@ -26,21 +27,7 @@ func TestLossyReportsThatAreScatteredInTimeCostAQuestionLittleMemory(t *testing.
 func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place func(seq int) (second, firstTrack int)) {
 	const room = "7731"
 	r, odd, opened := roomWithAnOddViewer(t, room)
-	for seq := range floodReports {
-		second, firstTrack := place(seq)
-		one := spoken(opened, second, false, 0)
-		one.Seq, one.Received = int64(seq), nil
-		for k := range report.MaxTracks {
-			one.Received = append(one.Received, report.Received{
-				Track: fmt.Sprintf("%x", firstTrack+k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0),
-			})
-		}
-		r.send(odd, one)
-	}
-	r.shards[0].WantSeal()
-	r.runTo(r.now + 1000)
-	r.shards[0].WaitForSeal()
-
+	r.flood(odd, opened, floodReports, place)
 	span, d := clock.Span{From: opened + 30_000, To: opened + 60_000}, r.service()
 	_, slice := incident.SlicesNear(opened+40_000, opened+40_000)
 	for name, ask := range map[string]func() error{
@@ -115,5 +102,37 @@ func TestASessionThatIsTooLargeToReadFailsNoViewOfItsRoom(t *testing.T) {
 			r.runTo(r.now + 1000)
 			r.shards[0].WaitForSeal()
 		}
+	}
+}
+
+func withNewTracks(seq int) (second, firstTrack int) { return seq % 70, seq * report.MaxTracks }
+
+// flood saves and seals so many reports of one session, each with the most tracks, all lossy.
+func (r *rig) flood(odd command.Address, opened int64, floodReports int, place func(seq int) (second, firstTrack int)) {
+	for seq := range floodReports {
+		second, firstTrack := place(seq)
+		one := spoken(opened, second, false, 0)
+		one.Seq, one.Received = int64(seq), nil
+		for k := range report.MaxTracks {
+			one.Received = append(one.Received, report.Received{
+				Track: fmt.Sprintf("%x", firstTrack+k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0),
+			})
+		}
+		r.send(odd, one)
+	}
+	r.shards[0].WantSeal()
+	r.runTo(r.now + 1000)
+	r.shards[0].WaitForSeal()
+}
+
+// It takes the bursts of five gateways to get so many new tracks in.
+func TestAFloodOfNewTracksLeavesItsRoomATimeline(t *testing.T) {
+	if knownbug.Expect(t, "far more tracks or relays than a room has") {
+		return
+	}
+	r, odd, opened := roomWithAnOddViewer(t, "7731")
+	r.flood(odd, opened, 700, withNewTracks)
+	if _, err := r.service().Timeline(t.Context(), "7731", query.View{Span: clock.Span{From: opened, To: opened + 70_000}}); err != nil {
+		t.Error(err)
 	}
 }
