@@ -61,7 +61,7 @@ func (s *Sender) findOutput(stream window.Stream) (all []output) {
 func outputAt(a *account.Account, i int, find finder) (o output, known bool) {
 	r := &a.Reports[i]
 	t := find(r)
-	if t == nil || !t.Frames.Known() || t.EverMuted() || r.Hidden.On() || r.Interval().Empty() || r.Seq == 0 {
+	if t == nil || !t.Frames.Known() && !t.Packets.Known() || t.EverMuted() || r.Hidden.On() || r.Interval().Empty() || r.Seq == 0 {
 		return o, false
 	}
 	if i > 0 {
@@ -69,7 +69,14 @@ func outputAt(a *account.Account, i int, find finder) (o output, known bool) {
 			return o, false
 		}
 	}
-	return output{span: r.Interval(), frames: rate(t.Frames, r.Interval().Length()), limited: t.Limited}, true
+	o = output{span: r.Interval(), frames: rate(t.Frames, r.Interval().Length()), limited: t.Limited}
+	if !t.Frames.Known() {
+		// The packets stand in, at two to a small frame, if the sender says that something limits it.
+		if o.frames = ordinaryFPS * 1000; t.Kind == report.Screen || t.Limited == report.LimitCPU || t.Limited == report.LimitBandwidth {
+			o.frames = min(o.frames, rate(t.Packets, o.span.Length())/2)
+		}
+	}
+	return o, true
 }
 
 // cameraIn holds each report against the last ones in which nothing limited the camera or, for want of those, only the bandwidth.
@@ -105,13 +112,17 @@ func cameraIn(a *account.Account, find finder) (all []output) {
 }
 
 // starvedScreenIn returns the reports in which a screen made next to no frames for want of bandwidth. A still screen makes none either,
-// and the flag stays on long after its cause. So the screen must have been moving until the uplink was seen to be full.
+// and the flag stays on long after its cause. So the screen must have been moving until the flag came on, or the uplink was seen to be full.
 func starvedScreenIn(a *account.Account, find finder) (starved []output) {
-	moving, starving, floor := Several, false, leastRTT(a)
+	moving, limited, starving, floor := Several, Several, false, leastRTT(a)
 	for i := range a.Reports {
 		o, known := outputAt(a, i, find)
 		held := known && o.frames < movingFPS*1000 && (o.limited == report.LimitBandwidth || o.limited == 0)
-		if starving = held && (starving && o.limited != 0 || (starving || moving >= Several) && strainedNear(a, i, floor)); starving {
+		if limited++; o.limited != report.LimitBandwidth {
+			limited = 0
+		}
+		justLimited := limited > 0 && limited <= Several
+		if starving = held && (starving && o.limited != 0 || (starving || moving >= Several) && (justLimited || strainedNear(a, i, floor))); starving {
 			starved = append(starved, output{span: o.span, frames: o.frames, usual: ordinaryFPS * 1000, limited: report.LimitBandwidth})
 		}
 		if moving++; !known || o.frames < movingFPS*1000 {

@@ -172,7 +172,8 @@ func (v *viewing) heldBack(i int) bool {
 		}
 	}
 	rtt := stat.Median(rtts)
-	return rtt >= longRTTMs && lossy > 0 || 2*rtt >= longRTTMs && lossy >= Several || min(stat.Median(packets), v.samples[i].pps()) >= fullLayerPPS*1000
+	full := rtt >= longRTTMs && lossy > 0 || 2*rtt >= longRTTMs && lossy >= Several || rtt == 0 && 2*lossy > len(rtts)
+	return full || min(stat.Median(packets), v.samples[i].pps()) >= fullLayerPPS*1000
 }
 
 // onLowLayer reports whether a slideshow is only the smallest layer, as for a small tile:

@@ -60,7 +60,9 @@ func dropFalseMutes(a *account.Account) {
 	for i := 0; i < len(a.Reports) && live <= Several; i++ {
 		r := &a.Reports[i]
 		if live++; !slices.ContainsFunc(r.Sent, func(t report.Sent) bool {
-			return t.Muted.On() && t.Kind != report.Audio && count(t.Kbps) >= liveKbps && rate(t.Frames, r.Interval().Length()) >= symptom.SlideshowFPS*1000
+			dur := r.Interval().Length()
+			heavy := count(t.Kbps) >= liveKbps || !t.Kbps.Known() && rate(t.Packets, dur) >= 2*fullLayerPPS*1000
+			return t.Muted.On() && t.Kind != report.Audio && heavy && (!t.Frames.Known() || rate(t.Frames, dur) >= symptom.SlideshowFPS*1000)
 		}) {
 			live = 0
 		}

@@ -34,6 +34,7 @@ type SenderStats struct {
 	UsualFPS, FPS                    int64
 	FramesCollapsed, FramesFell      bool // frames fell far; frames fell at all
 	LimitedByCPU, LimitedByBandwidth bool
+	SaysLimits                       bool
 	// Throttled says that it became limited by bandwidth only then. The flag stays on long after its cause.
 	Throttled bool
 	// ThrottledAtOnce says that it did so as the episode began, and CutAtOnce that its bitrate fell then, as behind a cap.
@@ -266,6 +267,7 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 	t.Stopped[track.Kind] = known && least < silentPackets*1000
 	for _, r := range p.during {
 		if sent := sentIn(r, track.Track); sent != nil {
+			t.SaysLimits = t.SaysLimits || sent.Limited != 0
 			t.LimitedByCPU = t.LimitedByCPU || sent.Limited == report.LimitCPU
 			t.LimitedByBandwidth = t.LimitedByBandwidth || sent.Limited == report.LimitBandwidth
 		}
@@ -282,8 +284,11 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 		}
 	}
 	if track.Kind == report.Video && known && usual > 0 {
-		kept := stat.Percent(kbps, usualKbps)
-		t.Resent = t.Resent || usualKbps > 0 && kept > shortAudioPercent && stat.Percent(stat.Percent(packets, usual), kept) >= resentPercent
+		kept := int64(100)
+		if usualKbps > 0 {
+			kept = stat.Percent(kbps, usualKbps)
+		}
+		t.Resent = t.Resent || kept > shortAudioPercent && stat.Percent(stat.Percent(packets, usual), kept) >= resentPercent
 		// Firefox, which never says what limits it, keeps its bitrate through a blackout.
 		t.reacts, t.BackedOff = t.reacts || track.Limited != 0, t.BackedOff || t.Dipped[track.Kind]
 	}

@@ -54,6 +54,8 @@ const (
 	// leastUnmadePercent fewer frames are more than a camera's rate wavers, and decodedPercent of them are all, but for a report's edges.
 	leastUnmadePercent = 8
 	decodedPercent     = 90
+	// stutterDips in stutterReports are more than a switch of layers, or a rough link, gives.
+	stutterDips, stutterReports = 4, 10
 	// No smallest layer takes fullLayerPPS packets a second.
 	fullLayerPPS = 30
 	// Within nearReports of lost speech, the hiccups of a lossy report count too.

@@ -39,7 +39,7 @@ var awaitedReports = table{
 // An episode that is not seen to end is the usual case: its end is what best tells two causes apart.
 var rivalCauses = table{
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
-		{"relay-or-fading-speech", all{briefSpeechOnly, senderSentLessSpeech, everybodyHit}, suspect(sendersDevice, blamed), ruleLittleSpeech},
+		{"relay-or-fading-speech", all{anyOf(briefSpeechOnly, allOf(mayBePause, vaguelyPlaced)), senderSentLessSpeech, everybodyHit}, suspect(sendersDevice, blamed), ruleLittleSpeech},
 		{"sender-cut-off", all{restsOnSendersCount, senderCutOff}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
 		{"viewers-relay-failed", all{restsOnSendersCount, senderOnOtherRelay, onlyViewersRelayFailed}, suspect(sendersRelay, viewersRelay), ruleContested},
 		{"relay-or-slow-sender", all{senderSlowedUnprompted, anyOf(blamesOneStream, everybodyHit), not(lostOtherSenders), not(blamedRelayTroubled)}, suspect(sendersDevice, blamed), ruleSlowSender},
@@ -102,6 +102,12 @@ var twins = table{
 		{"both-ways-with-other-rooms", all{senderLostOthers, not(sendersRelayServedOthers), sendersRelayTroubledAlike}, suspect(sendersRelay, sendersUplink), ruleContested},
 		{"loss-before-the-outage", all{outage, lossEndedEarly, not(capShows)}, suspect(viewersDownlink, sendersUplink), ruleLossTooEarly},
 	}},
+	{all{anyOf(blamesDownlink, blamesOneStream), not(speechLost)}, []row{
+		{"sender-short-of-cpu", all{senderShortOfCPU, senderSentLessPicture, nobodyGotItWhole, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleSlowSender},
+	}},
+	{all{blamesEncoder}, []row{
+		{"slide-show-unexplained", all{slideShowUnexplained}, suspect(sendersDevice, sendersRelay), ruleSlowSender},
+	}},
 	{all{blamesDownlink}, []row{
 		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), anyOf(viewerChecked, not(hasPeers)), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
 		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
@@ -129,7 +135,8 @@ var twins = table{
 		{"queue-one-way", all{blamesSendersRelay, not(outage), senderQueuedAlone, senderReceivedWell}, suspect(sendersUplink, blamed), ruleContested},
 		{"starved-meanwhile", all{senderShortOfCPU, senderStarved}, suspect(sendersDevice, blamed), ruleContested},
 		{"began-well-before", all{beganWellBeforeFailure}, suspect(rival, blamed), ruleContested},
-		{"alone-in-this-room", all{aloneAmongSpared, halfOfRoomsSpared}, suspect(blamed, viewersDownlink), ruleContested},
+		{"alone-in-this-room", all{aloneAmongSpared, blamedRelayFailedInPart}, suspect(blamed, viewersDownlink), ruleContested},
+		{"spillover-or-uplink", all{mayBeSpillover, senderLostPackets, not(lostOtherSenders), not(senderLostOthers)}, suspect(sendersUplink, blamed), ruleContested},
 	}},
 }
 

@@ -258,10 +258,10 @@ func heldNotLost(f *facts) bool {
 	return f.CountsLoss && !f.Lossy && !f.SomeLoss && !f.Dark[report.Audio] && !f.Dark[report.Video]
 }
 
-// fewQueuedAlone: those who were hit are as few as share a line, and waited in a queue that the sender did not.
+// fewQueuedAlone: those who were hit are as few as share a line, and waited in a queue that the sender did not, or cannot say.
 func fewQueuedAlone(f *facts) bool {
 	few := f.found.Culprit == f.Link.Relay && (!f.sender.Delayed() || f.Viewer == nil) && f.onRelay().hit < crowd
-	return few && (viewerQueued(f) || f.Viewer == nil && senderOnSameRelay(f) && peersDelayed(f))
+	return few && (viewerQueued(f) || f.Viewer != nil && !viewerTimed(f) && f.onRelay().hit < episode.Several || f.Viewer == nil && senderOnSameRelay(f) && peersDelayed(f))
 }
 
 // onlySendersQueued: the sender waited in a queue, and most others on its relay did not.
@@ -331,9 +331,9 @@ func lossEndedEarly(f *facts) bool {
 	return s.Complete && s.LostUntil != 0 && s.LostUntil+lingersMs+f.ErrMs < f.CoreSpan().To && 2*s.LossPercent < f.HarmPercent && !f.Coarse
 }
 
-// outlastsViewersRelaysFailure: the viewer got nothing for about twice as long as other rooms show their relay failing, or longer.
+// outlastsViewersRelaysFailure: the viewer got nothing, or waited in a queue, for about twice as long as other rooms show their relay failing, or longer.
 func outlastsViewersRelaysFailure(f *facts) bool {
-	if f.Viewer == nil || !f.Dark[report.Audio] || f.found.Culprit != f.Link.Relay || f.Link.Moved || f.Coarse || !viewersRelayFailedMeanwhile(f) {
+	if f.Viewer == nil || !f.Dark[report.Audio] && !viewerQueued(f) || f.found.Culprit != f.Link.Relay || f.Link.Moved || f.Coarse || !viewersRelayFailedMeanwhile(f) {
 		return false
 	}
 	failedMs := f.otherRoomsOn(f.Link.Relay).FailedMs
@@ -366,6 +366,16 @@ func aloneAmongSpared(f *facts) bool {
 	return f.Viewer != nil && f.found.Culprit == f.Link.Relay && peers.hit == 0 && peers.spared > 1
 }
 
-func halfOfRoomsSpared(f *facts) bool {
-	return hitShare(f.otherRoomsOn(f.found.Culprit)) <= episode.MostPercent
+func blamedRelayFailedInPart(f *facts) bool { return !f.failedAsAWhole(f.found.Culprit) }
+
+func blamesEncoder(f *facts) bool { return f.found.rule == ruleEncoder }
+
+// slideShowUnexplained: a few frames came evenly, from a sender whose browser does not say why. A relay can ask for that.
+func slideShowUnexplained(f *facts) bool {
+	even := f.Slideshow || f.Viewer == nil && f.count(f.From, anywhere).hit == f.fates(f.From, anywhere)[window.Grazed]
+	return even && !f.Dark[report.Video] && !f.sender.SaysLimits && !f.sender.TimerLate && sendersRelayNamed(f) && f.sender.BackedOff && f.fates(f.From, anywhere)[window.Together] == 0
 }
+
+func vaguelyPlaced(f *facts) bool { return f.Coarse || f.ErrMs > episode.VagueErrMs }
+
+func senderSentLessPicture(f *facts) bool { return f.sender.Dipped[report.Video] }

@@ -91,7 +91,7 @@ func senderUndelayed(f *facts) bool {
 
 // senderMayBeUntimed: it lost packets for so short a time that its round trip need not have been measured meanwhile.
 func senderMayBeUntimed(f *facts) bool {
-	return !f.Outage && senderLostPackets(f) && f.sender.BackedOff && f.CoreSpan().Length() < longestCheckGapMs
+	return !f.Outage && senderLostPackets(f) && f.sender.BackedOff && f.CoreSpan().Length() < longestCheckGapMs+sameStartMs
 }
 
 // senderQueuedAlone: the sender's round trip rose, and not in a queue that it shares with the viewer.
@@ -188,7 +188,7 @@ func framesNeverMade(f *facts) bool {
 		return false
 	}
 	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth && (s.LimitedByCPU || s.TimerLate || !s.Strained)
-	if noNetworkReason && pictureNeverLeft(f) && !f.Speech && !f.Lossy && !f.Jittery {
+	if noNetworkReason && pictureNeverLeft(f) && !f.Speech && (!f.Lossy || senderStarved(f) && f.LossPercent < strayLossPercent) && !f.Jittery {
 		return true
 	}
 	// Browsers with no freeze counter seem spared, so it need not be most. The viewer's own slight loss is then beside the point.

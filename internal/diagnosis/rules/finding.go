@@ -87,9 +87,8 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	}
 	findings = slices.DeleteFunc(findings, func(f *finding) bool {
 		// A long or vaguely placed report reaches into the span with trouble that the witnesses may place after it.
-		vague := f.facts.Coarse || f.facts.ErrMs > episode.VagueErrMs
 		f.date()
-		return !q.concerns(f) || vague && f.span.From >= q.Span.To
+		return !q.concerns(f) || vaguelyPlaced(f.facts) && f.span.From >= q.Span.To
 	})
 	findings = combine(findings)
 	for _, f := range findings {
@@ -168,7 +167,7 @@ func (f *finding) date() {
 		if middle, known := f.group.Middle(); known && t.ErrMs > episode.VagueErrMs && f.span.Length() < episode.ProbeMs {
 			f.span = clock.Span{From: middle - f.span.Length()/2, To: middle + f.span.Length()/2}
 		}
-	case t.Coarse || t.ErrMs > episode.VagueErrMs:
+	case vaguelyPlaced(t):
 		f.span = clock.Span{From: onset, To: onset + f.span.Length()}
 	case t.overtaken() && f.span.Contains(onset):
 		f.span.From = onset
@@ -243,6 +242,8 @@ func (f *finding) bearsOut() bool {
 	switch f.Side {
 	case verdict.Sender:
 		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU
+	case verdict.Inconclusive:
+		return t.Undecoded && t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs
 	case verdict.Relay:
 		if f.rule == ruleRelayWithheld {
 			return t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs

@@ -77,6 +77,7 @@ var audienceTable = slices.Concat(
 	viewersRelayFailed,
 	table{{nil, []row{
 		{"audience-stream-withheld", all{oneTrackStopped, lostForLong, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
+		{"audience-stream-stopped", all{oneTrackStopped, lostForLong, everybodyHit}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"audience-top-layer", all{onlyPictureFroze, senderCutBack}, suspect(sendersUplink, viewersRelay), ruleLayerStopped},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},

@@ -23,7 +23,7 @@ const (
 	starvedPercent = 58
 	// A sender's loss is stray if it is under strayLossPercent, and the viewer lost over strayShare times as much.
 	strayLossPercent = 10
-	strayShare       = 4
+	strayShare       = 3
 )
 
 // How an episode is put to the witnesses.

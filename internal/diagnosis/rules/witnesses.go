@@ -17,9 +17,13 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	h := f.group
 	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
 	probe := q.ProbeFor(h.Episodes[0], own)
-	unmade := f.pictureUnmade()
+	unmade := f.pictureUnmade() && slices.ContainsFunc(probe.Streams, func(p window.Probed) bool { return p.Lost && p.Kind != report.Audio })
 	for i := 0; unmade && i < len(probe.Streams); i++ {
-		probe.Streams[i].Lost = probe.Streams[i].Lost && probe.Streams[i].Kind != report.Audio
+		if p := &probe.Streams[i]; p.Kind == report.Audio {
+			p.Lost = false
+		} else if p.Lost {
+			p.Idle = 0
+		}
 	}
 	if probe.Witnesses = listed; h.Probe.Witnesses != listed || !slices.Equal(probe.Streams, h.Probe.Streams) {
 		h = &episode.Group{Episodes: own, Probe: probe}

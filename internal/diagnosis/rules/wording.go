@@ -197,7 +197,7 @@ var (
 	}
 	ruleOneLine = rule{
 		name:     "part-of-relay",
-		sentence: "Inconclusive: either a network that they share or part of relay {here}, because {on relay} waited in a queue while its other rooms were fine.",
+		sentence: "Inconclusive: either a network that they share or part of relay {here}, because only {on relay} were hit, while its other rooms were fine.",
 		missing:  rulePartOfRelay.missing,
 	}
 	ruleUnreported = rule{
@@ -222,7 +222,7 @@ var (
 	}
 	ruleFreezesUncounted = rule{
 		name:     "no-counters",
-		sentence: "Inconclusive: {viewer}'s browser counts no freezes, and showed fewer frames while others on the same relay froze.",
+		sentence: "Inconclusive: {viewer}'s browser counts no freezes, and showed fewer frames for a while, which may have been some.",
 		missing:  "freeze_ms in this person's reports",
 	}
 	ruleGarbled = rule{

@@ -12,7 +12,10 @@ import (
 var maskedKinds = []Kind{
 	{"deep-cap", "masked", anyShape, func(s *script) { s.strike(world.Uplink, world.Squeeze, s.lasting(4000, 32_000), s.sender()) }},
 	{"old-slide-show", "masked", anyShape, oldSlideShow},
-	{"even-encoder", "masked", anyShape, func(s *script) { s.strike(world.Encoder, world.Trickle, s.lasting(4000, 25_000), s.sender()) }},
+	{"even-encoder", "masked", anyShape, func(s *script) {
+		p := s.sender()
+		s.strike(world.Encoder, world.Trickle, s.lasting(4000, 25_000), p).Unprovable = p.Lacks&world.Limited != 0
+	}},
 	{"even-decoder", "masked", anyShape, evenDecoder},
 	{"camera-stutters", "masked", anyShape, func(s *script) {
 		s.strike(world.Encoder, world.Stutter, s.lasting(8000, 32_000), s.sender()).Unprovable = true
