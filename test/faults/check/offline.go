@@ -101,7 +101,10 @@ func (r *room) lateIn(e *record.Event) (least, most int) {
 		}
 	}
 	for _, s := range r.sessions {
-		see(s.delivery, s.joined, s.late)
+		// A session that is registered late is missed from its joining on, so one that joined earlier may count too.
+		if see(s.delivery, s.joined, s.late); s.late && s.mayShow(e) && s.joined < since-1000 {
+			most++
+		}
 		before, loose := most, 0
 		for _, m := range s.reports {
 			if see(m.delivery, m.end, m.late); m.loose {
