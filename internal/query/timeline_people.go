@@ -15,12 +15,12 @@ const mostCounted, mostCountedMs = 4096, 1_200_000_000
 
 // toCount returns the participants whom a headcount of the grid must read, unless they are too many.
 func toCount(everyone []scan.Member, grid timeline.Grid) (participants []string, few bool) {
-	// A client's clock may put its reports a little before its joining.
-	present := slices.DeleteFunc(everyone, func(m scan.Member) bool { return !m.Stay().Widen(timeline.Context, 0).Overlaps(grid.Span) })
+	// A report that ends after the grid may reach back into it.
+	reads, ms := rules.Reads(grid.Span), int64(0)
+	present := slices.DeleteFunc(everyone, func(m scan.Member) bool { return m.From >= reads.To || m.To <= grid.From })
 	if len(present) > mostCounted {
 		present = slices.DeleteFunc(present, func(m scan.Member) bool { return m.To <= m.From+1 }) // they have not reported since
 	}
-	reads, ms := rules.Reads(grid.Span), int64(0)
 	for i := range present {
 		participants, ms = append(participants, present[i].Participant), ms+present[i].Stay().Intersect(reads).Length()
 	}
