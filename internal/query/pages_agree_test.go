@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	pageKinds = flag.String("page-kinds", "shared,relay-blackout,relay-dies,stuck-producer,relay-overload,late-witnesses", "the kinds whose verdicts are held against the other pages")
+	pageKinds = flag.String("page-kinds", "shared,shared-masked,relay-blackout,relay-dies,stuck-producer,relay-overload,late-witnesses", "the kinds whose verdicts are held against the other pages")
 	pageSeeds = flag.Uint64("page-seeds", 1, "how many seeds of each")
 )
 
@@ -104,8 +104,11 @@ func (p pages) checkRoom(room *scenario.Scenario, exact bool) {
 		}
 		span := clock.Span{From: v.Start, To: v.End}
 		then := slices.DeleteFunc(slices.Clone(episodes), func(e verdict.Shared) bool { return !span.Overlaps(clock.Span{From: e.Start, To: e.End}) })
-		// Either end of a link between two relays may be blamed, and the sentence names both.
+		// Either end of a link between two relays may be blamed, and the sentence names both. So does that of an episode in doubt.
 		agrees := func(e verdict.Shared) bool {
+			if e.Side == verdict.Inconclusive {
+				return v.Side == verdict.Relay && strings.Contains(e.Sentence, v.Culprit)
+			}
 			return e.Side == v.Side && (e.Culprit == v.Culprit || v.Rule == "relay-link" && strings.Contains(v.Sentence, e.Culprit))
 		}
 		if len(then) == 0 || exact && !slices.ContainsFunc(then, agrees) {

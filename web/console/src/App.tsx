@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useCallback, useEffect, useState } from "preact/hooks";
 import { requestJSON, signIn } from "./api/request";
 import type { SignInState } from "./api/types";
 import { useAction } from "./api/useAction";
@@ -9,6 +9,9 @@ import { Refused } from "./parts/Refused";
 import { forgetLink, SignIn, sessionURL } from "./SignIn";
 
 const customerToken = () => new URLSearchParams(location.hash.slice(1)).get("view");
+
+/** The tabs of one console share its cookie, so none may go on showing a verdict, or a name, after another has signed out or in. */
+const otherTabs = new BroadcastChannel(`freezeframe ${location.pathname}`);
 
 export function App() {
   const [token, setToken] = useState(customerToken);
@@ -29,22 +32,32 @@ function Console() {
   const [changed, setChanged] = useState<SignInState>();
   const first = useLoad<SignInState>(changed ? undefined : sessionURL);
   const [expired, setExpired] = useState(false);
-  const state = changed ?? first.data;
-  const change = (next: SignInState) => {
+  const adopt = useCallback((next: SignInState) => {
+    if (!next.signed_in) {
+      history.replaceState(null, "", location.pathname);
+      forgetLink();
+    }
     setChanged(next);
     setExpired(false);
+  }, []);
+  const state = changed ?? first.data;
+  const change = (next: SignInState) => {
+    adopt(next);
+    otherTabs.postMessage(next);
   };
   const signOut = useAction(async () => {
-    const next = await requestJSON<SignInState>(sessionURL, { method: "DELETE" });
-    history.replaceState(null, "", location.pathname);
-    forgetLink();
-    change(next);
+    change(await requestJSON<SignInState>(sessionURL, { method: "DELETE" }));
   });
   useEffect(() => {
     const expire = () => setExpired(true);
     signIn.addEventListener("expired", expire);
     return () => signIn.removeEventListener("expired", expire);
   }, []);
+  useEffect(() => {
+    const follow = (event: MessageEvent<SignInState>) => adopt(event.data);
+    otherTabs.addEventListener("message", follow);
+    return () => otherTabs.removeEventListener("message", follow);
+  }, [adopt]);
 
   const signedIn = state?.signed_in && !expired;
   return (

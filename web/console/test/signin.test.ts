@@ -6,7 +6,7 @@ import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { OAuth2Server, type MutableToken } from "oauth2-mock-server";
-import { office, shows } from "./rig/agent";
+import { Agent, office, shows } from "./rig/agent";
 import { eventually } from "./rig/cluster";
 import { around, crowd, Room } from "./rig/room";
 
@@ -84,6 +84,23 @@ test("Sign out works while the cluster is down, and says so if no process answer
     await agent.review("signed-out");
     assert.deepEqual(await agent.page.context().cookies(), []);
   });
+});
+
+test("a second tab follows the first as it signs out and in", async (t) => {
+  await new Room(cluster, { id: "2", people: [{ name: "Hal" }, { name: "Berit" }, ...crowd(2)] }).play();
+  const first = await signedIn(t);
+  await shows(first.region("How to ask"), "Whose side");
+  const second = new Agent(await first.page.context().newPage(), cluster.url);
+  await second.page.goto(cluster.url);
+  await second.ask(`Berit, room 2, around ${around}`);
+  await shows(second.headline(), "Berit");
+
+  await first.button("Sign out").click();
+  await shows(second.headline(), "Sign in");
+  assert.doesNotMatch(second.page.url() + (await second.page.title()) + (await second.page.content()), /Berit/);
+  await first.signIn(cluster.manifest.agent_key);
+  await shows(second.region("How to ask"), "Whose side");
+  assert.deepEqual(second.mishaps, []);
 });
 
 test("the console works under a path prefix behind a proxy", async (t) => {
