@@ -32,7 +32,8 @@ test("an agent key signs in, and a sign-in that ends keeps the agent's place", a
   await shows(agent.region("How to ask"), "Whose side");
 
   await agent.page.context().clearCookies();
-  await agent.ask(`Anna, room 1, around ${around}`);
+  // The page's own next request may end the sign-in first, and take the box away.
+  await agent.page.goto(`${cluster.url}/#q=${encodeURIComponent(`Anna, room 1, around ${around}`)}`);
   await shows(agent.page.getByRole("alert"), "Your sign-in has ended");
   await agent.signIn(cluster.manifest.agent_key);
   await shows(agent.headline(), "No episode");
@@ -87,12 +88,12 @@ test("Sign out works while the cluster is down, and says so if no process answer
 });
 
 test("a second tab follows the first as it signs out and in", async (t) => {
-  await new Room(cluster, { id: "2", people: [{ name: "Hal" }, { name: "Berit" }, ...crowd(2)] }).play();
+  await new Room(cluster, { id: "4", people: [{ name: "Hal" }, { name: "Berit" }, ...crowd(2)] }).play();
   const first = await signedIn(t);
   await shows(first.region("How to ask"), "Whose side");
   const second = new Agent(await first.page.context().newPage(), cluster.url);
   await second.page.goto(cluster.url);
-  await second.ask(`Berit, room 2, around ${around}`);
+  await second.ask(`Berit, room 4, around ${around}`);
   await shows(second.headline(), "Berit");
 
   await first.button("Sign out").click();

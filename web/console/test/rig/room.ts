@@ -107,12 +107,15 @@ export class Room {
   private report(who: number, second: number) {
     const { uplink, cameraOff, people, id, relays = [`fra-${id}`, `iad-${id}`] } = this.script;
     const t = at(second + 1) - 1;
+    // A round trip is measured anew every other second, and goes stale while one's own link is out.
+    const cut = who === 0 ? uplink : people[who]?.outage;
+    const measured = cut && within(second, cut) ? cut[0] - 1 : second;
     const common = {
       seq: second,
       t,
       last: second === this.seconds - 1,
       relay: relays[who % relays.length],
-      rtt_ms: 30,
+      rtt_ms: 30 + (Math.floor(measured / 2) % 3),
       clock: [{ sent: t - 20, server: t - 10, received: t }],
     };
     const track = { track: "cam", kind: "video" };
