@@ -131,11 +131,14 @@ var twins = table{
 		{"loss-outlasts-relays-failure", all{blamesSendersRelay, senderLostPackets, lossOutlastsRelaysFailure}, suspect(sendersUplink, blamed), ruleContested},
 		{"outlasts-relays-failure", all{outlastsViewersRelaysFailure}, suspect(viewersDownlink, blamed), ruleContested},
 	}},
+	{all{blamesSendersRelay, outage, senderCutOff, senderLostHeavily, not(sendersLostTogether)}, []row{
+		{"cut-off-from-running-relay", all{anyOf(sendersRelayLetOthersOut, allOf(restsOnOtherRooms, not(someRoomsSpared), peersAnswered))}, suspect(sendersUplink, blamed), ruleContested},
+	}},
 	{all{blamesRelay, restsOnOtherRooms}, []row{
-		{"queue-one-way", all{blamesSendersRelay, not(outage), senderQueuedAlone, senderReceivedWell}, suspect(sendersUplink, blamed), ruleContested},
+		{"one-way-only", all{blamesSendersRelay, anyOf(senderLostPackets, allOf(not(outage), senderQueuedAlone)), senderReceivedWell}, suspect(sendersUplink, blamed), ruleContested},
 		{"starved-meanwhile", all{senderShortOfCPU, senderStarved}, suspect(sendersDevice, blamed), ruleContested},
 		{"began-well-before", all{beganWellBeforeFailure}, suspect(rival, blamed), ruleContested},
-		{"alone-in-this-room", all{aloneAmongSpared, blamedRelayFailedInPart}, suspect(blamed, viewersDownlink), ruleContested},
+		{"alone-in-this-room", all{aloneAmongSpared, anyOf(manyPeersSpared, blamedRelayFailedInPart)}, suspect(blamed, viewersDownlink), ruleContested},
 		{"spillover-or-uplink", all{mayBeSpillover, senderLostPackets, not(lostOtherSenders), not(senderLostOthers)}, suspect(sendersUplink, blamed), ruleContested},
 	}},
 }

@@ -308,7 +308,9 @@ func lossOutlastsRelaysFailure(f *facts) bool {
 
 // sendersLinkMayAccount: the sender's own reports show trouble on its uplink then, and the viewer's show none on their own link.
 func sendersLinkMayAccount(f *facts) bool {
-	troubled := onlyPictureFroze(f) && senderCutBack(f) || senderLostHeavily(f) && f.sender.Queued()
+	// Trouble that began long before is its own baseline.
+	standing := f.sender.Strained && f.sender.Lost > 0 && blamesOneStream(f) && nobodyGotItWhole(f)
+	troubled := onlyPictureFroze(f) && senderCutBack(f) || senderLostPackets(f) && f.sender.Queued() || standing
 	return troubled && !viewersOwnWayFailed(f) && !lostOtherSenders(f)
 }
 
@@ -379,3 +381,5 @@ func slideShowUnexplained(f *facts) bool {
 func vaguelyPlaced(f *facts) bool { return f.Coarse || f.ErrMs > episode.VagueErrMs }
 
 func senderSentLessPicture(f *facts) bool { return f.sender.Dipped[report.Video] }
+
+func manyPeersSpared(f *facts) bool { return f.peers().spared > episode.Several }

@@ -227,8 +227,8 @@ func (f *finding) covers(other *finding) bool {
 	case f.Side == verdict.Inconclusive:
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
 		return f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
-	case other.span.Length() > 2*(f.span.Length()+lingersMs):
-		// A blip does not settle a long episode beside it.
+	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.rule == ruleContested && other.span.Length() > f.span.Length()+lingersMs:
+		// A blip does not settle a long episode beside it, nor any fault a longer one that has the marks of two.
 		return false
 	}
 	return slices.ContainsFunc(other.suspects, func(b verdict.Blame) bool { return b.Culprit == f.Culprit }) ||

@@ -16,6 +16,10 @@ import (
 func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (verdict.WitnessSum, error) {
 	h := f.group
 	own := slices.DeleteFunc(slices.Clone(h.Episodes), func(s *episode.Episode) bool { return !slices.Contains(f.episodes, s) })
+	if f.restsOnGrazed() {
+		// The lanes count the grazed by sender, and those of two senders do not add up.
+		own = slices.DeleteFunc(own, func(s *episode.Episode) bool { return s.From != f.facts.From })
+	}
 	probe := q.ProbeFor(h.Episodes[0], own)
 	unmade := f.pictureUnmade() && slices.ContainsFunc(probe.Streams, func(p window.Probed) bool { return p.Lost && p.Kind != report.Audio })
 	for i := 0; unmade && i < len(probe.Streams); i++ {
@@ -96,17 +100,14 @@ func (f *finding) restsOnGrazed() bool {
 // countSlideshow adds to the affected those whom the lanes count as grazed, which is all that a very low frame rate shows.
 // It finds out which of the listed witnesses they are by naming them in a probe, as a node of any release can answer that.
 func (q *evaluation) countSlideshow(f *finding, h *episode.Group, listed []verdict.Witness) error {
-	senders := (&finding{episodes: h.Episodes}).senders()
 	for i := range f.turnouts {
-		for _, from := range senders {
-			hit := 0
-			for _, o := range h.Answer.Outcomes {
-				if o.From == from && o.Relay == f.turnouts[i].Relay {
-					hit += o.Classes[window.Grazed] + hitIn(&o)
-				}
+		hit := 0
+		for _, o := range h.Answer.Outcomes {
+			if o.From == f.facts.From && o.Relay == f.turnouts[i].Relay {
+				hit += o.Classes[window.Grazed] + hitIn(&o)
 			}
-			f.turnouts[i].Affected = max(f.turnouts[i].Affected, min(hit, f.turnouts[i].Compared))
 		}
+		f.turnouts[i].Affected = max(f.turnouts[i].Affected, min(hit, f.turnouts[i].Compared))
 	}
 	named := &episode.Group{Episodes: h.Episodes, Probe: h.Probe}
 	named.Probe.Witnesses, named.Probe.Named = 0, slices.Clone(h.Probe.Named)
@@ -120,7 +121,7 @@ func (q *evaluation) countSlideshow(f *finding, h *episode.Group, listed []verdi
 	}
 	grazed := map[string]bool{}
 	for _, o := range named.Answer.Outcomes {
-		grazed[o.By] = grazed[o.By] || o.Classes[window.Grazed] > 0 && slices.Contains(senders, o.From)
+		grazed[o.By] = grazed[o.By] || o.Classes[window.Grazed] > 0 && o.From == f.facts.From
 	}
 	for i := range listed {
 		listed[i].Affected = listed[i].Affected || grazed[listed[i].Participant]
