@@ -95,3 +95,24 @@ func TestOtherRoomsDecideSmallOnes(t *testing.T) {
 		t.Errorf("%v of the tickets on a relay's fault are right, and %v of all", relays, all)
 	}
 }
+
+func TestMaskedFaultsBlameNobodyElse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("judges a few thousand tickets")
+	}
+	kinds, err := scenario.Select("masked")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kinds, FirstSeed: 1, Seeds: 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	total, caps := sheet.Total(), sheet.kind("deep-cap").Right
+	if total.WrongBlame.Count+total.Innocent.Count > 0 || total.Right.Percent() < 98 || caps.Count < caps.Of {
+		t.Errorf("%#v; %v of the caps are right", total, caps)
+		for _, m := range sheet.Misses {
+			t.Log(&m)
+		}
+	}
+}
