@@ -10,4 +10,4 @@ The node stays ready. Otherwise a load balancer would drop all three nodes, and 
 
 **Tests.** `TestAPanicInApplyStopsOnlyItsShardAndSkipsNothing` and the others in `membership/halt_test.go`.
 
-**Cost.** If the panic left a lane locked, its readers and the close wait for ever, and the copy needs a restart, as `status` then says. Unlocking would show them a lane that is half changed. While one copy is halted alone, its log is not cut. A panic inside the Raft library still ends the process.
+**Cost.** If the panic left a lane locked, its readers and the close wait for ever, and the copy needs a restart, as `status` then says. Unlocking would show them a lane that is half changed. While one copy is halted alone, its log is not cut. A panic inside the Raft library still ends the process, by design: it means that a rule of consensus is broken, no command's content reaches that code, and a start asks the peers again.

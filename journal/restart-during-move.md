@@ -11,3 +11,5 @@ Anchors among four voters were rejected: they would do nothing for a crash.
 **Tests.** `TestAPlannedRestartNeedsNoOperatorWhileADeadPeerIsReplaced`, `TestAPlannedRestartWhileADeadNodeIsReplaced`.
 
 **Cost.** Testimony has a few more bytes, which earlier releases ignore.
+
+One case still waits: a crash in the quarter of a second in which a shard has four voters, while a voter that is staying is dead. That voter may hold the copy's anchor from before, which would then outlive the copy's promise, so it must be heard.

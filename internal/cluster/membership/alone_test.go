@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -88,4 +89,49 @@ func TestAFounderThatWaitsForAStrangerCanBeVouchedFor(t *testing.T) {
 	c.join()
 	c.even(c.nodes...)
 	c.verify()
+}
+
+// The founder cannot know that the others have most of the history, but they do.
+func TestAFalseVouchForAFounderDoesNotRollBackTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("the others have restarted: ", restarted), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1, nil)
+			founder := c.nodes[0]
+			c.write(5)
+			old := founder.copyOfDisk()
+			c.join()
+			c.join()
+			c.even(c.nodes...)
+			c.write(2 * checkpointEvery)
+			if c.kill(founder); restarted {
+				c.kill(c.nodes...)
+			}
+			founder.disk = old
+			c.tune = func(_ *node, config *membership.Config) { config.Seeds = []string{"n001", "n002"} }
+			for _, other := range c.nodes {
+				c.net.block(founder.name, other.name)
+				c.net.block(other.name, founder.name)
+			}
+			c.start(founder)
+			c.needsVouch(founder)
+			c.vouch(founder)
+			c.eventually(func() error {
+				<-founder.started
+				_, err := founder.host.Propose(c.ctx(aWhile), 0, []byte("alone"))
+				return err
+			})
+			c.mend()
+			c.eventually(func() error {
+				if aside, _ := founder.disk.List("/data/aside"); len(aside) < 2 {
+					return fmt.Errorf("the founder has set aside only %v", aside)
+				}
+				return nil
+			})
+			c.ready(c.nodes...)
+			c.write(5)
+			c.verify()
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -89,23 +90,43 @@ func (g *Group) includes(theirs position) bool {
 }
 
 func (g *Group) receiveComparison(m *message) {
-	switch {
+	switch theirs := decodeMembers(m.context); {
 	case m.kind == msgCompare && g.lead != nil:
-		last := g.last()
-		g.send(message{
-			kind: msgCompared, to: m.from, hint: m.index, reject: !g.includes(position{m.logTerm, m.index}),
-			term: g.state.Term, logTerm: last.term, index: last.index, context: g.members.encode(),
-		})
-	case m.kind != msgCompared || m.hint != g.committed().index || era(m.term) <= g.era():
+		g.answerComparison(m.from, m.index, !g.includes(position{m.logTerm, m.index}))
+	case m.kind != msgCompared:
+	case m.reject && outgrown(&g.members, &theirs):
+		g.giveWay(m)
+	case m.hint != g.committed().index || era(m.term) <= g.era():
 	case !m.reject:
 		g.eras.passed = era(m.term)
-	case g.eras.failed == nil:
-		g.logger.Error("the group went on without this copy after a vouch, and may lack some of its entries: it will be fetched again, and then set aside")
-		g.eras.failed = m
-		g.quarantine()
-		g.recovery.waiting = "was left out by a vouch, and is being fetched again"
-		g.wakeMachine()
+	case outgrown(&theirs, &g.members):
+		g.answerComparison(m.from, 0, true)
+	default:
+		g.giveWay(m)
 	}
+}
+
+// outgrown reports whether a lone voter's members are from before the group grew. Its
+// era rests on its own disk alone, so it is the one to give way, though that era is later.
+func outgrown(lone, other *members) bool {
+	return len(lone.voters) == 1 && len(other.voters) > 1 && other.seq > lone.seq
+}
+
+func (g *Group) answerComparison(to placement.ReplicaID, index uint64, differs bool) {
+	last := g.last()
+	g.send(message{
+		kind: msgCompared, to: to, hint: index, reject: differs,
+		term: g.state.Term, logTerm: last.term, index: last.index, context: g.members.encode(),
+	})
+}
+
+// giveWay has the copy replaced by one with the history of the answer's sender.
+func (g *Group) giveWay(answer *message) {
+	g.logger.Error("the group went on without this copy after a vouch, and may lack some of its entries: it will be fetched again, and then set aside")
+	g.eras.failed = answer
+	g.quarantine()
+	g.recovery.waiting = "was left out by a vouch, and is being fetched again"
+	g.wakeMachine()
 }
 
 // replace fetches the group's machine beside the copy's own. Until that is done nothing on the
@@ -148,7 +169,7 @@ func (n *Node) supplant(old *Group) error {
 	state := wal.State{Owner: uint64(old.id), Term: max(leader.term, old.state.Term), Lossy: true, Members: string(leader.context)}
 	g := n.newGroup(old.number, n.wal.Create(old.number, state), old.want)
 	g.do(func() {
-		g.eras.passed, g.recovery.vouched = era(leader.term), true
+		g.eras.passed, g.recovery.vouched = era(leader.logTerm), true
 		g.recovery.testimony[leader.from] = testimony{term: leader.term, last: position{leader.logTerm, leader.index}, led: true}
 		g.weigh()
 	})

@@ -204,7 +204,7 @@ func (g *Group) wanted() (snapshotRequest, []placement.ReplicaID) {
 	defer g.mu.Unlock()
 	request, leader := snapshotRequest{Cluster: g.node.view.Load().layout.Cluster, Group: g.number}, g.follow.leader
 	if failed := g.eras.failed; failed != nil {
-		request.Era, leader = era(failed.term), failed.from
+		request.Era, leader = era(failed.logTerm), failed.from
 	} else if request.Era, request.Reaching = g.era(), max(g.state.Base, g.apply.needs); g.apply.halt.cause != nil {
 		request.Reaching = max(request.Reaching, g.apply.halt.entry)
 	}
