@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -243,12 +245,16 @@ func TestHistoryOutlivesTheLossOfEveryLog(t *testing.T) {
 			c := newCluster(t, size, 1, nil)
 			c.write(checkpointEvery)
 			c.verify()
-			first := c.nodes[0]
-			old := first.copyOfDisk()
+			// Those that are vouched for first have least.
+			poor, old := c.nodes[:size-1], map[*node]*vfs.MemFS{}
+			for _, n := range poor {
+				old[n] = n.copyOfDisk()
+			}
 			c.write(2 * checkpointEvery)
 			c.verify()
-			if c.kill(c.nodes...); size > 1 {
-				first.disk = old // the first to be vouched for has least
+			c.kill(c.nodes...)
+			for _, n := range poor {
+				n.disk = old[n]
 			}
 			c.acked[0] = c.acked[0][:2*checkpointEvery] // an item that was proposed twice moves the checkpoints
 			for _, n := range c.nodes {
@@ -258,6 +264,7 @@ func TestHistoryOutlivesTheLossOfEveryLog(t *testing.T) {
 			}
 			c.shown[0] = 0
 			c.start(c.nodes...)
+			c.vouch(poor...)
 			c.refuses(c.nodes...)
 			c.vouch(c.nodes...)
 			c.write(1)

@@ -143,3 +143,36 @@ func TestALeaderStaysReadyAsItHandsOver(t *testing.T) {
 		}
 	})
 }
+
+func TestWhenTwoPeersOfFourVotersAreEnough(t *testing.T) {
+	s := newSimulation(t, 1)
+	g := s.hosts[0].group()
+	others := g.others(g.members.voters)
+	leaving, staying, successor := others[0], others[1], placement.ReplicaID(9<<32|4)
+	four := members{seq: 3, voters: []placement.ReplicaID{g.id, leaving, staying, successor}}
+	without := func(id placement.ReplicaID) members {
+		return decodeMembers(four.change(pb.ConfChangeRemoveNode, id, 9).GetContext())
+	}
+	g.quarantine()
+	g.members, g.want = four, &placement.Group{Members: without(leaving).voters, Leaving: []placement.ReplicaID{leaving}}
+	for name, test := range map[string]struct {
+		silent placement.ReplicaID
+		said   testimony
+		want   bool
+	}{
+		"their logs hold the promotion":                {leaving, testimony{move: &move{3, four}}, true},
+		"the silent one is being dropped":              {leaving, testimony{move: &move{3, without(leaving)}}, true},
+		"it may have been left with this copy alone":   {leaving, testimony{move: &move{3, without(successor)}}, false},
+		"no log is known to reach the promotion":       {leaving, testimony{move: &move{2, members{}}}, false},
+		"they have lost data":                          {leaving, testimony{move: &move{3, four}, lossy: true}, false},
+		"they run an earlier release":                  {leaving, testimony{}, false},
+		"the silent one stays, and may hold an anchor": {staying, testimony{move: &move{3, four}}, false},
+	} {
+		for _, id := range g.others(four.voters) {
+			g.recovery.testimony[id] = test.said
+		}
+		if delete(g.recovery.testimony, test.silent); g.outvotes(test.silent) != test.want {
+			t.Errorf("%s: want %v", name, test.want)
+		}
+	}
+}

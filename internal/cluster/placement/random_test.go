@@ -1,24 +1,22 @@
-package placement_test
+package placement
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"example.com/freezeframe/internal/cluster/placement"
 )
 
 // Nodes die, return and are drained while the load shifts and moves end or stall. Every map must be sound, and the planner must come to rest.
 func TestThePlannerStaysSoundAndComesToRestUnderAnyFacts(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 3))
-		var nodes []placement.Node
+		var nodes []Node
 		for i := range 4 + random.IntN(6) {
-			nodes = append(nodes, placement.Node{Addr: fmt.Sprint("n", i), Zone: fmt.Sprint(random.IntN(1 + int(seed%3)))})
+			nodes = append(nodes, Node{Addr: fmt.Sprint("n", i), Zone: fmt.Sprint(random.IntN(1 + int(seed%3)))})
 		}
-		m := placement.Genesis(nodes, 12)
-		facts := placement.Facts{Live: map[placement.NodeID]bool{}, Dead: map[placement.NodeID]bool{}, Settled: map[uint32]uint64{}, Uneven: true}
+		m := Genesis(nodes, 12)
+		facts := Facts{Live: map[NodeID]bool{}, Dead: map[NodeID]bool{}, Settled: map[uint32]uint64{}, Uneven: true}
 		step := func(calm bool) (changed bool) {
 			for number, g := range m.Groups {
 				if calm || random.IntN(3) == 0 {
@@ -30,13 +28,13 @@ func TestThePlannerStaysSoundAndComesToRestUnderAnyFacts(t *testing.T) {
 				m = next
 			}
 			for number, g := range m.Groups {
-				var holders []placement.NodeID
+				var holders []NodeID
 				for _, r := range g.Replicas() {
 					holders = append(holders, r.Node())
 				}
 				slices.Sort(holders)
-				if len(g.Members) != placement.Copies || len(slices.Compact(holders)) != len(g.Replicas()) || g.Joining != 0 && !slices.Contains(g.Members, g.Joining) {
-					t.Fatalf("seed %d: %s is %+v", seed, placement.GroupName(number), g)
+				if len(g.Members) != Copies || len(slices.Compact(holders)) != len(g.Replicas()) || g.Joining != 0 && !slices.Contains(g.Members, g.Joining) {
+					t.Fatalf("seed %d: %s is %+v", seed, GroupName(number), g)
 				}
 			}
 			return next != nil
@@ -45,8 +43,8 @@ func TestThePlannerStaysSoundAndComesToRestUnderAnyFacts(t *testing.T) {
 			n := m.Nodes[random.IntN(len(m.Nodes))]
 			facts.Dead[n.ID] = random.IntN(4) == 0
 			facts.Live[n.ID] = !facts.Dead[n.ID] && random.IntN(8) > 0
-			action := []placement.Action{placement.Drain, placement.Resume, placement.Resume}[random.IntN(3)]
-			if next, err := m.Apply(placement.Change{Action: action, Addr: m.Nodes[random.IntN(len(m.Nodes))].Addr}); err == nil {
+			action := []Action{Drain, Resume, Resume}[random.IntN(3)]
+			if next, err := m.Apply(Change{Action: action, Addr: m.Nodes[random.IntN(len(m.Nodes))].Addr}); err == nil {
 				m = next
 			}
 			facts.Load = nil
