@@ -109,3 +109,30 @@ func TestAProbeOfReleaseTwoCountsASlideShow(t *testing.T) {
 		}
 	}
 }
+
+// Within its rate limits at three gateways: ten overlapping reports, and 5,000 lossy ones scattered over the day before.
+func TestAnOverlapperWithScatteredReportsFailsNobody(t *testing.T) {
+	r, odd, opened := roomWithAnOddViewer(t, "7731")
+	for seq := range 5010 {
+		second := 44
+		if seq >= 10 {
+			second = -20 * seq
+		}
+		one := spoken(opened, second, false, 0)
+		one.Seq, one.Dur = int64(seq), report.N(12000)
+		for k := range 250 {
+			one.Received = append(one.Received, report.Received{Track: fmt.Sprintf("%x", k), From: "u-0", Kind: report.Video, Packets: report.N(0), Lost: report.N(9), FramesDecoded: report.N(0)})
+		}
+		r.send(odd, one)
+	}
+	r.shards[0].WantSeal()
+	r.runTo(r.now + 1000)
+	r.shards[0].WaitForSeal()
+	for _, who := range []string{"u-0", "u-1", "u-0"} {
+		before := allocatedSoFar()
+		_, err := r.service().Verdict(t.Context(), "7731", who, clock.Span{From: opened + 30_000, To: opened + 60_000}, query.Options{})
+		if took := (allocatedSoFar() - before) >> 20; err != nil || took > 400 {
+			t.Errorf("%s: %d MiB, %v", who, took, err)
+		}
+	}
+}

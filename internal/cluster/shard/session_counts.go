@@ -10,10 +10,14 @@ import (
 	"example.com/freezeframe/report"
 )
 
+// sessionCountsMs is what a span is rounded to, so that tickets on nearly the same time share a session's counts.
+const sessionCountsMs = 60_000
+
 // CountsOf keeps each block's, as every ticket on the room asks about the same session.
 func (v *view) CountsOf(slot uint32, ends clock.Span, pruning *summary.Pruning) (all []*summary.Counts, err error) {
 	// No fold's key begins with a zero byte, as no block has the index 0.
-	whose := fmt.Sprintf("\x00%s%d", pruning.Key(), slot)
+	rounded := clock.Span{From: ends.From - ends.From%sessionCountsMs, To: ends.To - ends.To%sessionCountsMs + sessionCountsMs}.Cover(ends)
+	whose := fmt.Sprint("\x00", pruning.Key(), slot, rounded)
 	err = v.eachBlock(ends, func(b history.Block) {
 		key := countsKey{blockKey{v.shard.store, b.Lane, b.Index}, summary.Seconds, whose}
 		if loaded := v.counts[key]; loaded != nil {
@@ -23,7 +27,7 @@ func (v *view) CountsOf(slot uint32, ends clock.Span, pruning *summary.Pruning) 
 		counts := v.shard.opt.Windows.getCounts(key)
 		if v.counts[key], all = &counts, append(all, counts); counts == nil {
 			v.wanted = append(v.wanted, func() (err error) {
-				counts, err = v.countSession(b, slot, key, pruning.NewSet())
+				counts, err = v.countSession(b, slot, rounded, key, pruning.NewSet())
 				return err
 			})
 		}
@@ -45,17 +49,28 @@ func (v *view) CountsOf(slot uint32, ends clock.Span, pruning *summary.Pruning) 
 	return append(all, &unsealed.Counts), nil
 }
 
-func (v *view) countSession(b history.Block, slot uint32, key countsKey, set *summary.Set) (*summary.Counts, error) {
+func (v *view) countSession(b history.Block, slot uint32, ends clock.Span, key countsKey, set *summary.Set) (*summary.Counts, error) {
+	charged, tracks := 0, 0
+	charge := func() error {
+		grown := set.Bytes() - charged
+		if charged += grown; !v.fits(grown) {
+			return errManyRows
+		}
+		return v.givenUp()
+	}
 	err := v.shard.store.Read(b, []uint32{slot}, func(e *history.Entry) error {
-		set.Add(0, e.At, e.Layout, e.Row)
-		return nil
+		if ends.Contains(e.At.End) {
+			set.Add(0, e.At, e.Layout, e.Row)
+		}
+		if tracks += reportTracks + len(e.Layout.Shape.Received); tracks < chargeEvery {
+			return nil
+		}
+		tracks = 0
+		return charge()
 	})
-	switch set.Finish(); {
-	case err != nil:
+	if set.Finish(); err != nil {
 		return nil, err
-	case !v.fits(set.Bytes()):
-		return nil, errManyRows
 	}
 	v.shard.opt.Windows.sets.Put(cacheKey{key, false}, cachedSet{nil, &set.Counts}, set.Bytes())
-	return &set.Counts, nil
+	return &set.Counts, charge()
 }
