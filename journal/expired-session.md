@@ -10,5 +10,6 @@
 To leave them all out would tell a viewer whose reports are held up that they were not in the room.
 
 **Tests.** `TestAFinalStandsWhenAnEarlierMeetingExpires`, `TestAFinalStandsWhenASendersCrashedSessionExpires` and `TestAVerdictServesNoExpiredName`, in `internal/cluster/shard`.
+`TestFinalsStandWhateverHappensNext` asks the same tickets through seeded stragglers, erasures, expiry, restarts and an upgrade. It fails without this fix, and passed 500 seeds with it.
 
 **Cost.** A ticket on a time over 20 s before the person first joined is `inconclusive`, where it was `none`. It is part of rules version 3.

@@ -12,4 +12,13 @@ a lane looks for sessions with three intervals at one instant, and takes their s
 **Tests.** `TestOverlappingReportsDoNotOutvoteAnAudience` in `internal/query/offline`; `TestOverlappingReportsCountAlikeHoweverTheyAreSealed` in `internal/cluster/shard`.
 
 **Cost.** Each grid also reads its blocks' intervals of watching, 8 bytes for each session and block. No format changes. A viewer can still count four times.
-Windows that an earlier release stored, as it did for large lanes and galleries, have joined the overlaps within each block, so those still count.
+
+## Still open: lanes and windows of earlier releases
+
+Overlapping reports still count many times in two places, so a host's ticket can be "No episode" there.
+
+- During an upgrade, at a lane of an earlier release. That answers only if no upgraded copy does in time.
+- In the windows that an earlier release stored for a large lane or a gallery, until they expire. Those have joined the overlaps within each block.
+
+Neither answer shows the asker who overlapped. To refuse every grid from an old lane would refuse all senders' tickets in every upgrade of more than three nodes.
+To rebuild all old windows from the reports would have each ticket on an old keynote decode tens of millions. `TestOverlappingReportsHideNoOutageAtLanesOfReleaseTwo` in `internal/query/offline` is expected to fail.

@@ -21,7 +21,11 @@ var finalsRuns = flag.Uint64("finals-runs", 12, "how many seeds TestFinalsStandW
 // are upgraded, rooms are erased and used again, and earlier meetings expire. The same tickets are asked throughout.
 func TestFinalsStandWhateverHappensNext(t *testing.T) {
 	statuses := map[verdict.Status]int{}
-	for seed := range *finalsRuns {
+	runs := *finalsRuns
+	if testing.Short() {
+		runs = 3
+	}
+	for seed := range runs {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		const retention = 700_000
 		r := newRig(3, []int{3, 8192}[rng.IntN(2)], start, 20_000, retention)

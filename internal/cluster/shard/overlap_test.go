@@ -112,7 +112,7 @@ func TestAProbeOfReleaseTwoCountsASlideShow(t *testing.T) {
 
 // Within its rate limits at three gateways: ten overlapping reports, and 5,000 lossy ones scattered over the day before.
 func TestAnOverlapperWithScatteredReportsFailsNobody(t *testing.T) {
-	r, odd, opened := roomWithAnOddViewer(t, "7731")
+	r, odd, opened := roomWithAnOddViewer(t, "webinar")
 	for seq := range 5010 {
 		second := 44
 		if seq >= 10 {
@@ -130,7 +130,7 @@ func TestAnOverlapperWithScatteredReportsFailsNobody(t *testing.T) {
 	r.shards[0].WaitForSeal()
 	for _, who := range []string{"u-0", "u-1", "u-0"} {
 		before := allocatedSoFar()
-		_, err := r.service().Verdict(t.Context(), "7731", who, clock.Span{From: opened + 30_000, To: opened + 60_000}, query.Options{})
+		_, err := r.service().Verdict(t.Context(), "webinar", who, clock.Span{From: opened + 30_000, To: opened + 60_000}, query.Options{})
 		if took := (allocatedSoFar() - before) >> 20; err != nil || took > 400 {
 			t.Errorf("%s: %d MiB, %v", who, took, err)
 		}

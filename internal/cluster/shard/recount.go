@@ -21,9 +21,8 @@ import (
 const (
 	// recountVersion is the cluster version that knows command.Recount.
 	recountVersion = 3
-	// An uncounted report is taken to lie no more than recountAheadMs after counting began,
-	// and to be placed no more than recountPlacedMs after its vote.
-	recountAheadMs, recountPlacedMs = 60_000, 3_600_000
+	// Verdicts wait for the recount if they read a time up to recountAheadMs after counting began.
+	recountAheadMs = 60_000
 	// recountSeconds of tallies, some 100 KiB, go in one command.
 	recountSeconds = 64 << 10
 	// While recountTroubles wait to be judged, no more are noted.
@@ -47,8 +46,10 @@ func (s *Shard) uncountedUntil() (second int64, err error) {
 		s.votes.allCounted.Store(err == nil)
 		return 0, err
 	}
-	return (began + recountAheadMs) / 1000, err
+	return awaitedSeconds(began), err
 }
+
+func awaitedSeconds(began int64) int64 { return (began + recountAheadMs) / 1000 }
 
 // nextEarlierLane returns the first lane after an id that was made before a time, or 0.
 func (s *Shard) nextEarlierLane(after uint64, began int64) (id uint64, name command.LaneName, err error) {
@@ -93,7 +94,7 @@ func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, e
 	case id == 0:
 		return []command.Recount{{Next: votes.Recount{Step: state.Step + 1, Pass: state.Pass + 1}}}, nil
 	}
-	commands, err = s.recountLane(ctx, id, name, state.Pass, relayvote.Seconds{Next: (began + recountAheadMs) / 1000})
+	commands, err = s.recountLane(ctx, id, name, state.Pass)
 	if errors.Is(err, ErrNoLane) {
 		commands, err = make([]command.Recount, 1), nil
 	}
@@ -106,15 +107,15 @@ func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, e
 	return commands, err
 }
 
-func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass, seconds relayvote.Seconds) ([]command.Recount, error) {
-	ends := clock.Span{From: clock.Always.From, To: seconds.Span().To + recountPlacedMs}
+func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
+	seconds := relayvote.Seconds{Next: clock.Always.To / 1000}
 	var counted *votes.EveryRelay
 	var partOfRoom bool
 	var c contents
 	for counted == nil {
 		var err error
 		// Under the lane's lock, and with nothing waiting for a flush, the book has counted exactly what it has of these reports.
-		c, err = s.contents(name, ends, func(h *held) {
+		c, err = s.contents(name, clock.Always, func(h *held) {
 			if partOfRoom = h.head.partOfRoom(); s.votes.Flushed() {
 				counted = s.votes.ReadEveryRelay(seconds, id)
 			}
@@ -136,8 +137,10 @@ func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneNam
 		return s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
 	}
 	var found command.Recount
+	// Later slices were noted as their reports came, or are judged again for a late vote.
+	uncounted := clock.Span{From: s.LogTime().Expired, To: awaitedSeconds(s.votes.Began()) * 1000}
 	for _, t := range book.Troubles() {
-		if span := (incident.Case{Slice: t.Key.Slice}).Span(); span.From < seconds.Span().To && span.To > s.LogTime().Expired {
+		if uncounted.Overlaps(incident.Case{Slice: t.Key.Slice}.Span()) {
 			found.Troubles = append(found.Troubles, t.Key)
 		}
 	}
@@ -193,7 +196,7 @@ func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if s.counters.Version < recountVersion || c.Next.Step != s.votes.Recount().Step+1 {
 		return refused(apierr.Conflict, "the count of earlier votes has moved on")
 	}
-	s.votes.AddEarlier(c.Lane, c.Votes, c.Next)
+	s.votes.AddEarlier(c.Lane, c.Votes, awaitedSeconds(s.votes.Began()), c.Next)
 	for _, key := range c.Troubles {
 		s.votes.Reopen(key)
 	}

@@ -34,21 +34,31 @@ func (b *Book) Recount() Recount {
 	return b.recount
 }
 
-// AddEarlier counts some of a lane's earlier reports, by relay, and moves the recount on. They were saved before any watermark began.
-func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, next Recount) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.recount = next
-	for name, tallies := range byRelay {
-		r := b.relay(name)
-		for _, t := range tallies {
+// AddEarlier counts some of a lane's earlier reports, by relay, and moves the recount on.
+// No verdict on the seconds before awaited has been final without them. Later ones, which only a wrong clock gives, can be late.
+func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, awaited int64, next Recount) {
+	for _, name := range slices.Sorted(maps.Keys(byRelay)) {
+		r := b.named(name)
+		for _, t := range byRelay[name] {
 			for i, counts := range t.Counts {
-				if second := t.First + int64(i); counts != (relayvote.Counts{}) {
-					b.openPage(pageKey{relay: r, lane: lane, first: second - second%pageSeconds}).counts[second%pageSeconds].Add(counts)
+				if counts == (relayvote.Counts{}) {
+					continue
 				}
+				second := t.First + int64(i)
+				key := pageKey{relay: r, lane: lane, first: second - second%pageSeconds, late: second >= awaited && r.isLate(second)}
+				if key.late {
+					b.extend(&b.lateRelay, Source{Relay: name}, relayvote.Seconds{First: second, Next: second + 1}.Span())
+				}
+				b.mu.Lock()
+				b.openPage(key).counts[second%pageSeconds].Add(counts)
+				b.mu.Unlock()
 			}
 		}
 	}
+	b.endRun(&b.lateRelay)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.recount = next
 }
 
 // Flushed reports whether readers see every report that has been counted.
