@@ -4,8 +4,8 @@
 
 **Cause.** A headcount read only the sessions whose stays overlapped its span.
 
-**Fix.** For a headcount, a stay begins with the earliest report if that comes first.
+**Fix.** For a headcount, a stay begins with the earliest report if that comes first. A room whose reports all come before its joins opens on those reports.
 
 **Tests.** `TestATimelineCountsTheReportsThatAVerdictDoes`.
 
-**Cost.** A headcount reads each session's ledger. A node of an earlier release does not know the question, and answers as before. The census and the room's extent still go by `joined_at`.
+**Cost.** A headcount reads each session's ledger. A node of an earlier release does not know the question, and answers as before. The count of those present still goes by `joined_at`.

@@ -17,4 +17,4 @@
 
 **Cost.** A relay's page searches up to eight rooms for episodes. A search at the edge of a timeline takes more rounds.
 
-**Left.** With `-page-seeds 6`, three of some 2,000 rooms still have a ticket that the room's episodes contradict. Each has three or four viewers and overlapping faults.
+**Left.** Two bugs are open: [a brief shared fault in a tiny room](brief-shared-fault.md), and [witnesses who pass through](passing-witness.md). In one room of `shared-pauses` seed 5, tickets blame the host where the room's own search is in doubt, so there is no incident.

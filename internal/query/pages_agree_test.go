@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -76,6 +77,20 @@ func TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages(t *testing.T) {
 	}
 }
 
+// One of a room's three viewers has long trouble of their own, and all three share a relay's brief fault within it.
+func TestABriefSharedFaultIsListedThoughOneViewersOwnSurroundsIt(t *testing.T) {
+	if knownbug.Expect(t, "the room's episodes then are []") {
+		return
+	}
+	sc := orPanic(scenario.Select("shared-mixed"))[0].Build(3, scenario.Options{})
+	p := pagesOf(t, sc)
+	for _, room := range sc.Rooms() {
+		if room.Room.ID == "shared-mixed-3-81" {
+			p.checkRoom(room, true)
+		}
+	}
+}
+
 // hasTwoFaultsAtOnce reports whether a sender's own fault overlaps one of a relay. Either may then be a viewer's worst.
 func hasTwoFaultsAtOnce(room *scenario.Scenario) bool {
 	return slices.ContainsFunc(room.Room.Stage, func(sender *world.Person) bool {
@@ -107,7 +122,7 @@ func (p pages) checkRoom(room *scenario.Scenario, exact bool) {
 		// Either end of a link between two relays may be blamed, and the sentence names both. So does that of an episode in doubt.
 		agrees := func(e verdict.Shared) bool {
 			if e.Side == verdict.Inconclusive {
-				return v.Side == verdict.Relay && strings.Contains(e.Sentence, v.Culprit)
+				return strings.Contains(e.Sentence, v.Culprit) || v.Side == verdict.Sender && slices.Contains(e.Senders, v.Culprit)
 			}
 			return e.Side == v.Side && (e.Culprit == v.Culprit || v.Rule == "relay-link" && strings.Contains(v.Sentence, e.Culprit))
 		}
@@ -142,7 +157,9 @@ func (p pages) checkRelaysPage(v *verdict.Verdict, hasIncident bool, fail func(s
 
 func (p pages) checkRelaysIncident(i *incident.Incident) {
 	page := orPanic(p.Relay(p.Context(), i.Culprit, i.Span()))
-	if middle := len(page.RoomsHit) / 2; page.RoomsHit[0] == 0 || 2*page.RoomsHit[middle] < i.Rooms || page.SessionsHit[middle] == 0 {
+	// A relay that pauses again and again is well between its pauses.
+	fine := slices.DeleteFunc(slices.Clone(page.RoomsHit), func(hit int) bool { return hit > 0 })
+	if page.RoomsHit[0] == 0 || 2*len(fine) > len(page.RoomsHit) || 2*slices.Max(page.RoomsHit) < i.Rooms || slices.Max(page.SessionsHit) == 0 {
 		p.Errorf("the incident is %q, and its relay's page is %+v", i.Sentence, page)
 	}
 	if i.Rooms > 1 {

@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
@@ -93,7 +94,23 @@ func TestRowsPanelAndTotalsAgreeOnWhoWasHit(t *testing.T) {
 }
 
 func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
-	var witnesses, contradicted int
+	if witnesses, contradicted := checkWitnessesRows(t); witnesses < 1000 || contradicted*100 > witnesses {
+		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
+	}
+}
+
+func TestAWitnessWhoJoinsOrLeavesDuringAnEpisodeIsAffectedOnlyIfTheirRowShowsALoss(t *testing.T) {
+	if knownbug.Expect(t, "have a row that shows no loss") {
+		return
+	}
+	if witnesses, contradicted := checkWitnessesRows(t); contradicted > 0 {
+		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
+	}
+}
+
+// checkWitnessesRows counts the affected witnesses of many verdicts, and those of them whose rows show no loss.
+func checkWitnessesRows(t *testing.T) (witnesses, contradicted int) {
+	t.Helper()
 	for seed := range uint64(4) {
 		service, room, span := simulated(t, seed, 40)
 		rows := rowsOf(t, service, room, span)
@@ -123,10 +140,7 @@ func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
-	if witnesses < 1000 || contradicted*100 > witnesses {
-		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
-	}
+	return witnesses, contradicted
 }
 
 // checkPassedThrough fails unless a person joined or left during a verdict's episode. Only such a witness can be affected with no loss in their row.

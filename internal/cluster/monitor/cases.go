@@ -69,6 +69,8 @@ type openCase struct {
 	troubles map[troubleAt]int
 	weight   int
 	isDue    bool // overdue on every shard that lists it
+	// pinned says that a shard has had a provisional incident of it, which another monitor may have found.
+	pinned bool
 
 	judging bool
 	// outdated says that the judgement under way may have missed a change.
@@ -126,6 +128,9 @@ func (d *docket) step(ctx context.Context, pulses []*shard.Pulse, failing []inci
 		for _, s := range cmp.Or(p, new(shard.Pulse)).Suspects {
 			o := d.list(s.Case, now)
 			o.troubles[troubleAt{id, s.Trouble.Key}], o.weight, o.isDue = s.Trouble.Reports, o.weight+s.Weight, o.isDue && s.Overdue
+		}
+		for _, c := range cmp.Or(p, new(shard.Pulse)).Pinned {
+			d.list(c, now).pinned = true
 		}
 	}
 	for _, c := range failing {
@@ -203,7 +208,7 @@ func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Puls
 	slices.SortFunc(wanted, func(a, b *openCase) int { return cmp.Compare(b.weight, a.weight) })
 	chosen := slices.DeleteFunc(slices.Clone(wanted), func(o *openCase) bool { return o.isDue })
 	if len(chosen) > weightiestInRound {
-		rest := slices.DeleteFunc(chosen[weightiestInRound:], func(o *openCase) bool { return !o.lasts() })
+		rest := slices.DeleteFunc(chosen[weightiestInRound:], func(o *openCase) bool { return !o.lasts() && (!o.pinned || o.last != nil) })
 		slices.SortFunc(rest, func(a, b *openCase) int { return a.due.Compare(b.due) })
 		chosen = chosen[:weightiestInRound+min(len(rest), openInRound)]
 	}

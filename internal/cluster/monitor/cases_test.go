@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 )
 
@@ -25,5 +27,22 @@ func TestAnOverloadHoldsBackOnlyCasesThatAreOver(t *testing.T) {
 			t.Errorf("overloaded %v: %d judgements began, %d of them early", overloaded, d.pending, early)
 		}
 		m.running.Wait()
+	}
+}
+
+// Its incident may be open, and would otherwise stay so until its time is overdue.
+func TestANewMonitorJudgesACaseWithAProvisionalIncidentAtOnce(t *testing.T) {
+	m, pulse := new(monitor), new(shard.Pulse)
+	for i := range 2 * weightiestInRound {
+		pulse.Suspects = append(pulse.Suspects, shard.Suspect{Case: incident.Case{Slice: int64(i)}, Weight: i})
+	}
+	lightest := pulse.Suspects[0].Case
+	pulse.Pinned = []incident.Case{lightest}
+	d := newDocket(m)
+	d.series = newSeries()
+	d.step(t.Context(), []*shard.Pulse{pulse}, nil, make([]command.Review, 1))
+	m.running.Wait()
+	if o := d.all[lightest]; !o.judging && o.last == nil {
+		t.Error("it waits behind the weightier cases")
 	}
 }

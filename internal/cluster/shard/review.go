@@ -37,6 +37,8 @@ type Pulse struct {
 	// Relays has a result for each of the seconds.
 	Relays   map[string][]relayvote.Result
 	Suspects []Suspect
+	// Pinned has those of them that have a provisional incident.
+	Pinned []incident.Case `cbor:",omitempty"`
 	// Events are those that no webhook has taken yet, oldest first.
 	Events  []PendingEvent
 	Changes []PendingChange
@@ -63,7 +65,7 @@ func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
 		if p.Relays = counted.Pulse(); !q.Work {
 			return nil
 		}
-		if p.Suspects, err = s.suspects(); err == nil {
+		if p.Suspects, p.Pinned, err = s.suspects(); err == nil {
 			p.Changes, err = s.pendingChanges()
 		}
 		if err == nil {
@@ -104,7 +106,7 @@ func SumRelays(pulses []*Pulse) map[string][]relayvote.Result {
 	return sums
 }
 
-func (s *Shard) suspects() (suspects []Suspect, _ error) {
+func (s *Shard) suspects() (suspects []Suspect, pinned []incident.Case, _ error) {
 	troubles, logTime := s.votes.Troubles(), s.LogTime()
 	slices.SortFunc(troubles, func(a, b votes.Trouble) int { return cmp.Compare(b.Weight(), a.Weight()) })
 	places := map[bool]int{true: overdueInPulse, false: earlyInPulse}
@@ -121,12 +123,15 @@ func (s *Shard) suspects() (suspects []Suspect, _ error) {
 			// That of an erased room has no subject, and is settled at once.
 			var err error
 			if c.Room, _, err = s.roomOfLane(t.Key.Lane); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
+		}
+		if t.Pinned {
+			pinned = append(pinned, c)
 		}
 		suspects = append(suspects, Suspect{Case: c, Trouble: command.Settled{Key: t.Key, Reports: t.Reports()}, Weight: t.Weight(), Overdue: overdue})
 	}
-	return suspects, nil
+	return suspects, pinned, nil
 }
 
 func (s *Shard) review(c *command.Review) (result command.Result, err error) {

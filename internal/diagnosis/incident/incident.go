@@ -114,9 +114,9 @@ func Behind(v *verdict.Verdict, incidents []Incident) string {
 	var most int64
 	for _, i := range incidents {
 		known := i.Span()
-		if i.End == 0 && i.Through != 0 {
+		if i.End == 0 {
 			// It may have ended since it was judged. Only trouble that follows within a lull is sure to belong to it.
-			known.To = i.Through + LullMs - 1000
+			known.To = max(i.Through, i.Start) + LullMs - 1000
 		}
 		// A relay's incident is dated in whole seconds, and a picture freezes a moment after its cause.
 		shared := known.Widen(1000, 1000).Intersect(clock.Span{From: v.Start, To: v.End}).Length()

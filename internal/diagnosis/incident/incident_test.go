@@ -86,6 +86,12 @@ func TestAVerdictNamesAnOpenIncidentOnlyAsFarAsItWasJudged(t *testing.T) {
 			t.Errorf("an episode from %d names %q, want %q", start, got, want)
 		}
 	}
+	beforeVersion3 := []Incident{{ID: "first", Blame: blame, Start: 100_000}}
+	for start, want := range map[int64]string{100_200: "first", 140_000: ""} {
+		if got := Behind(&verdict.Verdict{Blame: blame, Start: start, End: start + 4000}, beforeVersion3); got != want {
+			t.Errorf("without Through, an episode from %d names %q, want %q", start, got, want)
+		}
+	}
 	var stored Incident
 	if err := cborenc.Unmarshal(cborenc.Marshal(&open[0]), &stored); err != nil || stored != open[0] {
 		t.Errorf("it is stored as %+v: %v", stored, err)

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"cmp"
+
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
@@ -29,6 +31,7 @@ func eachStay(lane Lane, visit func(ticketparse.Stay)) {
 func (a *Answer) extent(q *Question, lane Lane) error {
 	if q.Extent {
 		eachStay(lane, func(stay ticketparse.Stay) { a.Extent = a.Extent.Cover(stay.Span) })
+		a.Extent = cmp.Or(reportedBeforeJoining(lane), a.Extent)
 	}
 	return nil
 }
@@ -43,6 +46,7 @@ func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*summary.Cou
 		}
 		a.Census.AddStay(grid, stay.Span)
 	})
+	a.Extent = cmp.Or(reportedBeforeJoining(lane), a.Extent)
 	now := lane.Now()
 	for slot := range lane.MayOwe(min(grid.To, now)) {
 		s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
