@@ -8,7 +8,9 @@
 
 **Test.** `TestAnErasedNameDoesNotComeBackAsAnEarlierFinal`, `TestAFinalThatFollowsAnErasureIsShownWhenItIsOverturned`, and `internal/server/httpapi/finals_test.go`.
 
-**What remains.** If the write takes over 0.7 s, the final is given and the process goes on trying. Should it die before the shard takes writes, that final is lost.
+A provisional verdict can be overtaken by another ticket's final. Refusing it gave 503 with no fault, so it is first judged once more.
+
+**What remains.** If the write takes over 0.7 s, the final is given and the process goes on trying. Should it die before the shard takes writes, that final is lost: `TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored` is marked as a known bug.
 Answering `provisional` meanwhile would break the contract, as the watermark has passed. Refusing would stop all tickets on a shard whose disks are full, though all their evidence is in reach.
 
 **Cost.** A final costs one more read. The first on a question also waits for a commit and reads once more, and during an election for up to 0.7 s.

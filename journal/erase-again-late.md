@@ -10,6 +10,7 @@ A room that was made after the erasure, by the backend's `left_at`, used to be s
 **Test.** `TestALateRepeatOfAnErasureSparesTheNextMeeting`, `TestARepeatedErasureDoesNotBeginOnceALaterMeetingHas`, `TestARepeatedErasureHoldsForARoomThatWasMadeAfterTheBackup`.
 
 **What remains.** The earlier meeting's ids and reports stay until they expire. History and the archive erase by the lane, and both meetings share one. Emptying the sessions' slots would hide them from some routes and leave their reports in the windows and on disk, which would only look like an erasure.
+`TestALateRepeatRemovesTheEarlierMeeting` is marked as a known bug.
 Giving a restored room's new sessions lanes of their own would mend it, at the price of a second lane for every such room.
 
 **Cost.** The repeat lists the room's sessions once.

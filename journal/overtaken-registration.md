@@ -10,4 +10,9 @@
 
 **Upgrades.** All of it waits for cluster version 3, as copies of 2.0.0 would not do the same. 70,000 random commands at versions 1 and 2 were put to this code and to 2.0.0's. That found one difference, in when a registration is sent back. With it mended, the lanes, notes and tombstones are the same. `TestAShardOfVersion2WritesNoKeyThatItsReleaseLacks` keeps the new keys out.
 
+Until then the old races remain, and no release can close them: copies of 2.0.0 apply the same log, and must reach the same state.
+
+**What remains.** A lane that 2.0.0 left of an erased room stays until it expires. `erase person` now goes straight to the lanes that its search finds, and so takes names out of it (`TestErasingAPersonReachesALaneThatNoRoomLists`), but erasing the room again does not: `TestErasingARoomAgainRemovesALaneThatNoRoomLists` is marked as a known bug.
+Removing every lane whose home is not found was rejected. 2.0.0 could also leave a room's tombstone on the wrong shard, and a live room's lanes would then go.
+
 **Cost.** One more key is read for each registration, and one for each session that is older than the last erasure of a person.

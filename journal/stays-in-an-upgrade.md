@@ -6,6 +6,6 @@
 
 **Fix.** That request is `stays.v2`, and is asked from cluster version 3. `stays.v1` is as in 2.0.0.
 
-**Test.** The fault harness with `--upgrade-from` a binary of 2.0.0, which found it.
+**Test.** `TestAPeerOfRelease2IsAnsweredAPersonsStays`, and the fault harness with `--upgrade-from` a binary of 2.0.0, which found it.
 
 **Cost.** A search takes a call for each shard until the upgrade is over.

@@ -59,6 +59,9 @@ func (r *Router) BarName(ctx context.Context, participant string, at int64) (boo
 		quoted.CompareAndSwap(false, result.Quoted)
 		return done(result, err)
 	})
+	if err == nil {
+		err = r.eraseInFurtherLanes(ctx, participant, at)
+	}
 	return quoted.Load(), err
 }
 

@@ -70,6 +70,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	}
 	on.Handle(askMethod, answering(gate, logs.marking(replicas.ask)))
 	on.Handle(locateMethod, answering(gate, replicas.locate))
+	on.Handle(erasedPeopleMethod, answering(gate, replicas.erasedPeople))
 	on.Handle(standingMethod, answering(gate, replicas.standing))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))

@@ -159,5 +159,8 @@ func (s *Shard) stayAt(q *scan.StaysQuestion, at place) (stay scan.Stay, fits bo
 		return stay, false, nil
 	}
 	stay, fits = q.Stay(h.head.Name.Room, v, at.slot)
+	if name := h.head.Name; name.Number > 0 {
+		stay.Further = &scan.FurtherLane{Shard: s.id, Home: name.Home, Number: name.Number}
+	}
 	return stay, fits, nil
 }

@@ -61,6 +61,9 @@ func (s *Shard) erasePerson(c *command.ErasePerson) (command.Result, error) {
 	if !s.guarding() {
 		return command.Result{Outdated: true}, nil
 	}
+	if c.Inherited != nil {
+		return command.Result{}, s.inherit(c.Inherited)
+	}
 	for _, key := range []string{personTombstoneKey(c.Participant), personTombstonePrefix} {
 		if _, err := s.raiseTombstone(key, c.At); err != nil {
 			return command.Result{}, err
@@ -68,6 +71,31 @@ func (s *Shard) erasePerson(c *command.ErasePerson) (command.Result, error) {
 	}
 	quoted, err := s.eraseQuoted(c.Participant, c.At)
 	return command.Result{Quoted: quoted}, err
+}
+
+// ErasedPeople returns the tombstones of people, for command.ErasePerson's Inherited.
+func (s *Shard) ErasedPeople() (map[string]int64, error) {
+	people := map[string]int64{}
+	return people, s.read(func() error {
+		s.mu.Lock()
+		stored, err := s.table.under(personTombstonePrefix)
+		s.mu.Unlock()
+		for key, value := range stored {
+			var at int64
+			err = errors.Join(err, cborenc.Unmarshal(value, &at))
+			people[key[len(personTombstonePrefix):]] = at
+		}
+		return err
+	})
+}
+
+func (s *Shard) inherit(people map[string]int64) error {
+	for hash, at := range people {
+		if _, err := s.raiseTombstone(personTombstonePrefix+hash, at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withErasedName returns a new map, as a checkpoint may share the old one.

@@ -38,6 +38,15 @@ type Stay struct {
 	Room   string
 	Member Member
 	LeftAt int64 // as the backend gave it
+	// Further is set if the session is not in its room's home lane.
+	Further *FurtherLane `cbor:",omitempty"`
+}
+
+// FurtherLane says where a lane is, and which of its room's.
+type FurtherLane struct {
+	Shard  uint32
+	Home   uint64
+	Number int
 }
 
 // Key returns the stay's place in the order.

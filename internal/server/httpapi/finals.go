@@ -87,6 +87,19 @@ func (f *finals) close() {
 	f.writers.Wait()
 }
 
+// judge hears a ticket, and settles its verdict. One that was provisional may have been overtaken by another ticket's final, and is heard once more.
+func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finding, err error) {
+	for range 2 {
+		if v, err = hear(ctx); err != nil {
+			return nil, nil, err
+		}
+		if earlier, err = f.settle(ctx, v, now()); !errors.Is(err, errWasFinal) {
+			break
+		}
+	}
+	return v, earlier, err
+}
+
 // settle returns the final that a verdict overturns, if any. A second final with another digest becomes revised.
 // The verdict must have been judged under ctx, and ctx come from fanout.WithSources.
 func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) (*finding, error) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -95,4 +97,36 @@ func TestNoVerdictIsProvisionalAfterAFinal(t *testing.T) {
 	if err := settle(verdict.Provisional); !apierr.Is(err, apierr.Unavailable) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAProvisionalVerdictThatAFinalOvertookIsHeardAgain(t *testing.T) {
+	f := newFinals(newFake())
+	defer f.close()
+	statuses := []verdict.Status{verdict.Final, verdict.Provisional, verdict.Final}
+	hear := func(context.Context) (v *verdict.Verdict, _ error) {
+		v, statuses = &verdict.Verdict{Status: statuses[0], Watermark: 2, Waiting: &verdict.Waiting{Until: 1}, Reading: &verdict.Reading{Room: "7731"}}, statuses[1:]
+		return v, nil
+	}
+	for range 2 {
+		if v, _, err := f.judge(t.Context(), hear, time.Now); err != nil || v.Status != verdict.Final {
+			t.Fatal(v, err)
+		}
+		f.writers.Wait()
+	}
+}
+
+func TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored(t *testing.T) {
+	if knownbug.Expect(t, "after map[") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t)
+		b.fillRoom()
+		b.cluster.noWrites.Store(true)
+		final := b.askTicket(http.StatusOK)
+		b.finals.close()
+		b.cluster.noWrites.Store(false)
+		b.finals = newFinals(b.cluster)
+		b.expectOverturned(final)
+	})
 }

@@ -127,12 +127,10 @@ func (s *Server) judge(c *call, room string, patience time.Duration, send delive
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()
 	return s.gates.tickets.pass(ctx, room, func() error {
-		v, err := hear(ctx)
-		if err != nil {
-			return err
+		v, earlier, err := s.finals.judge(ctx, hear, s.Now)
+		if v != nil {
+			c.about(v.Reading)
 		}
-		c.about(v.Reading)
-		earlier, err := s.finals.settle(ctx, v, s.Now())
 		if err != nil {
 			return err
 		}

@@ -18,15 +18,20 @@ const (
 	// expireWithin must stay under the shard's margin of 15 s, so that a lane that was found empty still is when it retires.
 	expireWithin  = 10 * time.Second
 	expiresAtOnce = 8
+	inheritEvery  = time.Hour
 )
 
 // expireSessions has the room ids that stay in use, on the shards that this node leads, shed what is past the retention and keep their homes.
 func (n *Node) expireSessions(ctx context.Context, host *membership.Host) {
-	searched := map[uint32]time.Time{}
+	searched, inherited := map[uint32]time.Time{}, map[uint32]time.Time{}
 	for sleep.For(ctx, time.Second) {
 		for _, id := range host.Leading() {
 			machine, current := host.Machine(id)
 			replica, open := machine.(*shard.Shard)
+			// It is repeated, as a process with an old map leaves an added shard out of an erasure.
+			if added := int(id) >= n.Route.FoundingShards(); added && time.Since(inherited[id]) > inheritEvery && n.inheritErasures(ctx, id) {
+				inherited[id] = time.Now()
+			}
 			if !open || !current || replica.Settings().Retention == 0 || time.Since(searched[id]) < replica.ExpiryPeriod()/expirySearches {
 				continue
 			}
@@ -36,6 +41,12 @@ func (n *Node) expireSessions(ctx context.Context, host *membership.Host) {
 			}
 		}
 	}
+}
+
+func (n *Node) inheritErasures(ctx context.Context, added uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return n.Router.InheritErasures(ctx, added) == nil
 }
 
 func (n *Node) expireLanes(ctx context.Context, id uint32, replica *shard.Shard) error {

@@ -59,4 +59,6 @@ const KindErasePerson Kind = 21
 type ErasePerson struct {
 	Participant string
 	At          int64
+	// Inherited, in place of those, is what another shard remembers, for one that was added since.
+	Inherited map[string]int64 `cbor:",omitempty"`
 }

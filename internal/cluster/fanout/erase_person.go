@@ -1,0 +1,57 @@
+package fanout
+
+import (
+	"context"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+const (
+	erasedPeopleMethod = "erased-people.v1"
+	// staysAtOnce is a page of the search for a person's lanes.
+	staysAtOnce = 100
+)
+
+// InheritErasures tells a shard that was added which people's names had been erased before it ran.
+func (r *Router) InheritErasures(ctx context.Context, added uint32) error {
+	if !r.guarded() {
+		return nil
+	}
+	people, err := readShard[map[string]int64](ctx, r, 0, erasedPeopleMethod, struct{}{})
+	if err != nil || len(people) == 0 {
+		return err
+	}
+	return done(r.propose(ctx, added, command.KindErasePerson, &command.ErasePerson{Inherited: people}))
+}
+
+func (replicas Replicas) erasedPeople(ctx context.Context, request *shardRequest[struct{}]) (map[string]int64, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return nil, err
+	}
+	return replica.ErasedPeople()
+}
+
+// eraseInFurtherLanes goes straight to those that have a person's name. Release 2.0.0 could leave one that no room lists.
+func (r *Router) eraseInFurtherLanes(ctx context.Context, participant string, joinedBy int64) error {
+	for q := (scan.StaysQuestion{Participant: participant, Span: clock.Always, Expired: true, Limit: staysAtOnce}); ; {
+		stays, err := r.Stays(ctx, &q)
+		if err != nil {
+			return err
+		}
+		for _, stay := range stays.List {
+			if q.After = new(stay.Key()); stay.Further == nil || stay.Member.Name == "" || stay.Member.From > joinedBy {
+				continue
+			}
+			lane := command.LaneName{Room: stay.Room, Home: stay.Further.Home, Number: stay.Further.Number}
+			if _, err := r.proposeThawed(ctx, stay.Further.Shard, command.KindErase, &command.Erase{Lane: lane, Participant: participant, Repeats: joinedBy}); err != nil {
+				return err
+			}
+		}
+		if !stays.More {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
+)
+
+func (c *cluster) staysOf(participant string) string {
+	var stays scan.Stays
+	c.eventually("the index is ready", func() (ready bool) {
+		var err error
+		stays, err = c.service(0).Stays(c.ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always})
+		return err == nil
+	})
+	return fmt.Sprint(stays.List)
+}
+
+// withLeftoverLane has what release 2.0.0 could leave: a further lane of a room that has been erased.
+func withLeftoverLane(t *testing.T) *cluster {
+	c := start(t, 1, node.Config{})
+	must(c.nodes[0].Router.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
+	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
+	register := &command.Register{Lane: command.LaneName{Room: "7731", Home: 1, Number: 1}, Sessions: []report.Session{annaIn("b")}, Now: time.Now().UnixMilli() - 1000}
+	must(c.nodes[0].Route.Propose(c.ctx, 1, command.Encode(command.KindRegister, register)))
+	if !strings.Contains(c.staysOf("u-1"), "Kowalska") {
+		t.Fatal("the lane was not made")
+	}
+	return c
+}
+
+func TestErasingAPersonReachesALaneThatNoRoomLists(t *testing.T) {
+	t.Parallel()
+	c := withLeftoverLane(t)
+	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
+	status, body := d.request(c.ctx, http.MethodDelete, "/v1/people/u-1/name", d.keys.Secret(auth.Operator))
+	if stays := c.staysOf("u-1"); status != http.StatusOK || strings.Contains(stays, "Kowalska") {
+		t.Errorf("the erasure gives %d %s, and leaves %s", status, body, stays)
+	}
+}
+
+func TestErasingARoomAgainRemovesALaneThatNoRoomLists(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the search still gives") {
+		return
+	}
+	c := withLeftoverLane(t)
+	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
+	if stays := c.staysOf("u-1"); strings.Contains(stays, "7731") {
+		t.Errorf("the search still gives %s", stays)
+	}
+}
+
+// Such a note does not list whom it quotes, and the session that it names has expired.
+func TestErasingANameReachesANoteOfRelease2(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the note is still there") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	router := c.nodes[0].Router
+	must(router.Register(c.ctx, "7731", []report.Session{{ID: "staying", Participant: "u-2"}}))
+	check(t, router.PutNote(c.ctx, "7731", "issued/1", []byte(`{"verdict":{"reading":{"participant":"u-1","name":"Anna Kowalska"}}}`)))
+	if err := router.EraseName(c.ctx, "7731", "u-1"); len(must(router.Notes(c.ctx, "7731", ""))) > 0 {
+		t.Errorf("the erasure gives %v, and the note is still there", err)
+	}
+}
+
+func TestALateRepeatRemovesTheEarlierMeeting(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the earlier meeting is still served") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
+	c.hold(m)
+	erasedAt := time.Now().UnixMilli() + 1
+	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", JoinedAt: erasedAt + 1000}}))
+	if err := c.nodes[0].Router.EraseAgain(c.ctx, m.id, "", erasedAt); len(must(c.export(m.id))) != 1 {
+		t.Errorf("the repeat gives %v, and the earlier meeting is still served", err)
+	}
+}
+
+func TestAnAddedShardKnowsWhoWasErased(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, node.Config{})
+	erasedAt := time.Now().UnixMilli()
+	c.staysOf("u-1") // which waits for the index
+	must(c.nodes[0].Router.BarName(c.ctx, "u-1", erasedAt))
+	c.grow(4, 6)
+	anna, rooms := annaIn("a"), 0
+	anna.JoinedAt, anna.LeftAt = erasedAt-1000, erasedAt+1000
+	c.eventually("a room on an added shard is kept from the name", func() bool {
+		rooms++
+		room := movingRoom(fmt.Sprint(rooms, "-"))
+		must(c.nodes[0].Router.Register(c.ctx, room, []report.Session{anna}))
+		return !strings.Contains(strings.Join(must(c.export(room)), ""), anna.Name)
+	})
+}
+
+func TestAPeerOfRelease2IsAnsweredAPersonsStays(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	n := c.nodes[0]
+	at := must(n.Router.Register(c.ctx, "7731", []report.Session{annaIn("a")}))[0]
+	request := map[string]any{"Shard": at.Shard, "After": 0, "Question": scan.StaysQuestion{Participant: "u-1", Span: clock.Always, Limit: 1}}
+	c.eventually("the index is ready", func() bool {
+		reply, err := rpc.Ask[struct{ Stays scan.Stays }](c.ctx, n.Peers, c.configs[0].Address, "stays.v1", []any{n.Route.Cluster(), request})
+		return err == nil && len(reply.Stays.List) == 1
+	})
+}
