@@ -37,7 +37,7 @@ func (replicas Replicas) erasedPeople(ctx context.Context, request *shardRequest
 // eraseInFurtherLanes goes straight to those that have a person's name. Release 2.0.0 could leave one that no room lists.
 func (r *Router) eraseInFurtherLanes(ctx context.Context, participant string, joinedBy int64) error {
 	for q := (scan.StaysQuestion{Participant: participant, Span: clock.Always, Expired: true, Limit: staysAtOnce}); ; {
-		stays, err := r.Stays(ctx, &q)
+		stays, err := r.Stays(ctx, new(q)) // a copy, as a call that was hedged may still read it
 		if err != nil {
 			return err
 		}

@@ -17,11 +17,11 @@ import (
 	"example.com/freezeframe/report"
 )
 
-func (c *cluster) staysOf(participant string) string {
+func (c *cluster) staysOfAnna() string {
 	var stays scan.Stays
 	c.eventually("the index is ready", func() (ready bool) {
 		var err error
-		stays, err = c.service(0).Stays(c.ctx, scan.StaysQuestion{Participant: participant, Span: clock.Always})
+		stays, err = c.service(0).Stays(c.ctx, scan.StaysQuestion{Participant: "u-1", Span: clock.Always})
 		return err == nil
 	})
 	return fmt.Sprint(stays.List)
@@ -34,7 +34,7 @@ func withLeftoverLane(t *testing.T) *cluster {
 	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
 	register := &command.Register{Lane: command.LaneName{Room: "7731", Home: 1, Number: 1}, Sessions: []report.Session{annaIn("b")}, Now: time.Now().UnixMilli() - 1000}
 	must(c.nodes[0].Route.Propose(c.ctx, 1, command.Encode(command.KindRegister, register)))
-	if !strings.Contains(c.staysOf("u-1"), "Kowalska") {
+	if !strings.Contains(c.staysOfAnna(), "Kowalska") {
 		t.Fatal("the lane was not made")
 	}
 	return c
@@ -45,7 +45,7 @@ func TestErasingAPersonReachesALaneThatNoRoomLists(t *testing.T) {
 	c := withLeftoverLane(t)
 	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
 	status, body := d.request(c.ctx, http.MethodDelete, "/v1/people/u-1/name", d.keys.Secret(auth.Operator))
-	if stays := c.staysOf("u-1"); status != http.StatusOK || strings.Contains(stays, "Kowalska") {
+	if stays := c.staysOfAnna(); status != http.StatusOK || strings.Contains(stays, "Kowalska") {
 		t.Errorf("the erasure gives %d %s, and leaves %s", status, body, stays)
 	}
 }
@@ -57,7 +57,7 @@ func TestErasingARoomAgainRemovesALaneThatNoRoomLists(t *testing.T) {
 	}
 	c := withLeftoverLane(t)
 	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
-	if stays := c.staysOf("u-1"); strings.Contains(stays, "7731") {
+	if stays := c.staysOfAnna(); strings.Contains(stays, "7731") {
 		t.Errorf("the search still gives %s", stays)
 	}
 }
@@ -96,7 +96,7 @@ func TestAnAddedShardKnowsWhoWasErased(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3, node.Config{})
 	erasedAt := time.Now().UnixMilli()
-	c.staysOf("u-1") // which waits for the index
+	c.staysOfAnna() // which waits for the index
 	must(c.nodes[0].Router.BarName(c.ctx, "u-1", erasedAt))
 	c.grow(4, 6)
 	anna, rooms := annaIn("a"), 0

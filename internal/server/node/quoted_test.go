@@ -18,7 +18,7 @@ func TestErasingAPersonReachesANoteThatOutlivedTheirSession(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
-	c.staysOf("u-1") // which waits for the index
+	c.staysOfAnna() // which waits for the index
 	for room, path := range map[string]string{"a": "/v1/people/of-a/name", "b": "/v1/rooms/b/participants/of-b/name"} {
 		must(d.Router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
 		ctx := fanout.WithSources(c.ctx)
@@ -38,7 +38,7 @@ func TestALinkIsFoundByEveryNameInIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{LaneSize: 2, Lateness: time.Second})
 	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
-	c.staysOf("u-1") // which waits for the index
+	c.staysOfAnna() // which waits for the index
 	for who := range 2 {
 		m := call{id: fmt.Sprint("room-", who), relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 5, hit: true, uplink: true}
 		speaker := m.sessions()[:1]
