@@ -5,7 +5,7 @@
 **The cause.** Turns count tickets, and one of these unpacks a thousand times as much as a usual one.
 
 **The fix.** A question borrows the memory for each answer before it unpacks it (`query/memory.go`), from 512 MiB for the process. The first 4 MiB are free, so usual tickets never wait.
-With eight threads, 60 of the 98 are now answered, the rest are refused by 5.1 s, and the node peaks at 1,034 MiB.
+With eight threads, on a busy machine, two runs answered 60 and 40 of the 98, refused the rest by 5.3 s, and peaked at 1,034 MiB.
 
 **Tests.** `TestLargeTicketsTakeTurnsByTheirMemory`, `TestATicketAloneMayOverdrawTheMemoryOnlySoFar`.
 

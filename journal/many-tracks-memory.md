@@ -10,7 +10,7 @@
 - A lane refuses a grid of over 150,000 streams before it builds it, and stops reading history for a question at 384 MiB.
 - Judgements of incidents borrow their memory, as [tickets](gallery-hour-memory.md) do.
 
-The same flood now gets 300 reports in, and the nodes peak at 373 MiB.
+The same flood now gets 300 reports in, and the nodes peaked at 373 MiB. With the later work on incidents and overlapping reports they peak at 1,515 MiB, under `GOMEMLIMIT=3686MiB`.
 
 **Not chosen.** Leaving such a session out of the windows. Whether its tracks are new depends on its other reports, and so on how they fell into blocks. Verdicts would differ between copies.
 

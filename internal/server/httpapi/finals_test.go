@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
@@ -33,7 +33,7 @@ func (b *rig) expectOverturned(final map[string]any) {
 }
 
 func TestASecondFinalWithAnotherDigestIsRevised(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		final := b.askTicket(http.StatusOK)
@@ -43,7 +43,7 @@ func TestASecondFinalWithAnotherDigestIsRevised(t *testing.T) {
 }
 
 func TestAFinalThatWasGivenDuringAnOutageIsShownWhenItIsOverturned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
@@ -55,7 +55,7 @@ func TestAFinalThatWasGivenDuringAnOutageIsShownWhenItIsOverturned(t *testing.T)
 }
 
 func TestAVerdictIsRefusedIfItsFinalCannotBeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
@@ -70,7 +70,7 @@ func TestAVerdictIsRefusedIfItsFinalCannotBeRead(t *testing.T) {
 }
 
 func TestAProcessThatStopsStoresTheFinalsThatItOwes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
@@ -119,7 +119,7 @@ func TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored(t *testing.T) {
 	if knownbug.Expect(t, "after map[") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
