@@ -100,7 +100,7 @@ var twins = table{
 		{"loss-in-relays-failure", all{senderLostPackets, lossFitsRelaysFailure}, suspect(sendersRelay, sendersUplink), ruleContested},
 		{"began-as-relays-failure", all{beganAsSendersRelaysFailure}, suspect(sendersUplink, sendersRelay), ruleContested},
 		{"both-ways-with-other-rooms", all{senderLostOthers, not(sendersRelayServedOthers), sendersRelayTroubledAlike}, suspect(sendersRelay, sendersUplink), ruleContested},
-		{"loss-before-the-outage", all{outage, lossEndedEarly, not(capShows)}, suspect(viewersDownlink, sendersUplink), ruleLossTooEarly},
+		{"loss-before-the-outage", all{outage, not(severalHit), lossEndedEarly, not(capShows)}, suspect(viewersDownlink, sendersUplink), ruleLossTooEarly},
 	}},
 	{all{anyOf(blamesDownlink, blamesOneStream), not(speechLost)}, []row{
 		{"sender-short-of-cpu", all{senderShortOfCPU, senderSentLessPicture, nobodyGotItWhole, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleSlowSender},
