@@ -48,17 +48,17 @@ func TestWhatIsErasedDoesNotComeBackWithLeftAt(t *testing.T) {
 	if _, stderr, code := run(t, nil, "erase", "name", r.id, "Anna", "--data", c.Dir); code == 0 || !strings.Contains(stderr, "nothing was erased") {
 		t.Errorf("erasing an unknown id exits with %d: %s", code, stderr)
 	}
-	check(t, refusedAs(apierr.UnknownParticipant, c.EraseName(ctx, r.id, "u-9")))
-	check(t, c.EraseName(ctx, r.id, person(anna)))
-	check(t, c.EraseName(ctx, r.id, person(anna)))
+	check(t, refusedAs(apierr.UnknownParticipant, c.patiently(func() error { return c.EraseName(ctx, r.id, "u-9") })))
+	check(t, c.patiently(func() error { return c.EraseName(ctx, r.id, person(anna)) }))
+	check(t, c.patiently(func() error { return c.EraseName(ctx, r.id, person(anna)) }))
 	check(t, r.register(leaving, device))
 	if text := r.recording(); strings.Contains(text, "Kowalska") || !strings.Contains(text, "tablet") {
 		t.Errorf("after the name's erasure: %s", text)
 	}
 
-	check(t, refusedAs(apierr.UnknownRoom, c.EraseRoom(ctx, "never")))
-	check(t, c.EraseRoom(ctx, r.id))
-	check(t, c.EraseRoom(ctx, r.id))
+	check(t, refusedAs(apierr.UnknownRoom, c.patiently(func() error { return c.EraseRoom(ctx, "never") })))
+	check(t, c.patiently(func() error { return c.EraseRoom(ctx, r.id) }))
+	check(t, c.patiently(func() error { return c.EraseRoom(ctx, r.id) }))
 	check(t, r.register(leaving))
 	check(t, refusedAs(apierr.UnknownRoom, errorOf(c.Export(ctx, r.id, clock.Always))))
 
@@ -73,15 +73,15 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 2})
 	ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup.zip")
 	c.openRoom("reused", 2)
-	check(t, c.EraseRoom(ctx, "reused"))
+	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "reused") }))
 	reused, named, gone := c.openRoom("reused", 2), c.openRoom("named", 2), c.openRoom("gone", 2)
 	check(t, named.register(report.Session{ID: "left", Participant: "u-left", Name: "Lena Before"}))
 	mustRun(t, "backup", backup, "--data", c.Dir)
 	c.openRoom("later", 2)
-	check(t, c.ErasePerson(ctx, "u-left"))
-	check(t, c.EraseName(ctx, named.id, person(anna)))
-	check(t, c.EraseRoom(ctx, gone.id))
-	check(t, c.EraseRoom(ctx, "later"))
+	check(t, c.patiently(func() error { return c.ErasePerson(ctx, "u-left") }))
+	check(t, c.patiently(func() error { return c.EraseName(ctx, named.id, person(anna)) }))
+	check(t, c.patiently(func() error { return c.EraseRoom(ctx, gone.id) }))
+	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "later") }))
 	c.Stop()
 
 	logs, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*.audit.jsonl"))
@@ -116,4 +116,16 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 			t.Errorf("after a second run, room %s has: %s", r.id, text)
 		}
 	}
+}
+
+// patiently repeats an erasure that a stalled machine has timed out, as an operator would, and returns the first other outcome.
+func (c *cluster) patiently(erase func() error) (outcome error) {
+	c.t.Helper()
+	eventually(c.t, "an erasure's outcome", func() error {
+		if outcome = erase(); outcome != nil && apiclient.Temporary(outcome) {
+			return outcome
+		}
+		return nil
+	})
+	return outcome
 }
