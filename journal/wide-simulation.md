@@ -17,3 +17,5 @@ About one run in 2,000 with `-vouch` ended in a wait, and lost nothing. In the o
 The power went before they had caught up, so they asked for a vouch as two emptied copies do. The others ended with the same message. That is right, so a run that vouches ends with the vouches that are asked for, and must then have every command.
 
 Terms after a vouch are now large numbers, which is all that these cost.
+
+After these fixes, 3,000 seeds of each of the six random tests passed, and so did 3,000 of each of the three wide ones with `-vouch`. So did 800 new seeds of each after the last change to the package.
