@@ -99,6 +99,7 @@ var twins = table{
 	{all{blamesUplink}, []row{
 		{"loss-in-relays-failure", all{senderLostPackets, lossFitsRelaysFailure}, suspect(sendersRelay, sendersUplink), ruleContested},
 		{"began-as-relays-failure", all{beganAsSendersRelaysFailure}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"part-of-relay-failed-too", all{partOfSendersRelayFailed}, suspect(sendersRelay, sendersUplink), rulePartOfSendersRelay},
 		{"both-ways-with-other-rooms", all{senderLostOthers, not(sendersRelayServedOthers), sendersRelayTroubledAlike}, suspect(sendersRelay, sendersUplink), ruleContested},
 		{"loss-before-the-outage", all{outage, not(severalHit), lossEndedEarly, not(capShows)}, suspect(viewersDownlink, sendersUplink), ruleLossTooEarly},
 	}},
@@ -117,7 +118,7 @@ var twins = table{
 	}},
 	{all{anyOf(blamesAnyDownlink, allOf(blamesRelay, not(restsOnOtherRooms)))}, []row{
 		{"senders-link-troubled", all{sendersLinkMayAccount, anyOf(blamesDownlink, blamesOneStream, onlyPictureFroze, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
-		{"sender-resent", all{senderClean, senderResent, not(outage), anyOf(everybodyHit, nobodyGotItWhole), not(lostOtherSenders), not(viewersOwnWayFailed), not(sendersRelayTroubled)}, suspect(sendersUplink, blamed), ruleDenied},
+		{"sender-resent", all{senderClean, senderResent, anyOf(not(outage), viewerLostPacketsFirst), anyOf(everybodyHit, nobodyGotItWhole), not(lostOtherSenders), not(viewersOwnWayFailed), not(sendersRelayTroubled)}, suspect(sendersUplink, blamed), ruleDenied},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"one-moved", all{restsOnOneMove}, suspect(mover, blamed), ruleOneMoved},

@@ -310,7 +310,7 @@ func lossOutlastsRelaysFailure(f *facts) bool {
 func sendersLinkMayAccount(f *facts) bool {
 	// Trouble that began long before is its own baseline.
 	standing := f.sender.Strained && f.sender.Lost > 0 && blamesOneStream(f) && nobodyGotItWhole(f)
-	troubled := onlyPictureFroze(f) && senderCutBack(f) || senderLostPackets(f) && f.sender.Queued() || standing
+	troubled := onlyPictureFroze(f) && senderCutBack(f) || f.sender.Queued() && (senderLostPackets(f) || heldNotLost(f)) || standing
 	return troubled && !viewersOwnWayFailed(f) && !lostOtherSenders(f)
 }
 
@@ -383,3 +383,12 @@ func vaguelyPlaced(f *facts) bool { return f.Coarse || f.ErrMs > episode.VagueEr
 func senderSentLessPicture(f *facts) bool { return f.sender.Dipped[report.Video] }
 
 func manyPeersSpared(f *facts) bool { return f.peers().spared > episode.Several }
+
+// partOfSendersRelayFailed: from the same second on, a crowd on it, but not all, lost another sender whom other relays got well.
+func partOfSendersRelayFailed(f *facts) bool {
+	return f.anyOther(func(from string) bool {
+		fates := f.fates(from, on(f.sender.Relay))
+		here := votes{fates[window.Together], fates[window.Clean]}
+		return here.hit >= crowd && here.atLeast(episode.SpikePercent) && !here.atLeast(wholePercent) && f.count(from, beside(f.sender.Relay)).cleared()
+	})
+}

@@ -60,7 +60,7 @@ const (
 
 func (f *facts) signOfWork() sign {
 	switch {
-	case sendersRelayServedOthers(f), sendersRelayNamed(f) && (sendersRelayLetOthersOut(f) || senderAtSameRelay(f) && gotOtherSenders(f)):
+	case sendersRelayServedOthers(f), sendersRelayNamed(f) && (sendersRelayLetOthersOut(f) || senderAtSameRelay(f) && gotOthersAsWitnessesDid(f)):
 		return otherStreams
 	case senderUnplaced(f):
 		return noSign

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -28,6 +30,11 @@ func viewerMoved(f *facts) bool { return f.Link.Moved }
 func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }
 
 func gotOtherSenders(f *facts) bool { return len(f.Intact) > 0 }
+
+// gotOthersAsWitnessesDid: the viewer got another sender well, and not by luck, as in a blip that fell in a pause.
+func gotOthersAsWitnessesDid(f *facts) bool {
+	return slices.ContainsFunc(f.Intact, func(from string) bool { return !f.count(from, without(f.From)).most() })
+}
 
 // lostOtherSenders: the viewer lost other senders too, and got none well.
 func lostOtherSenders(f *facts) bool {

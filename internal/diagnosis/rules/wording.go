@@ -185,6 +185,11 @@ var (
 		sentence: "Inconclusive: either a network that {sender} shares with others in the room or part of relay {home}, because they lost packets or waited together while its other rooms were fine.",
 		missing:  ruleOneCall.missing,
 	}
+	rulePartOfSendersRelay = rule{
+		name:     "part-of-relay",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} just as many on {home} lost other senders too.",
+		missing:  "the relay's own record of which clients it failed",
+	}
 	ruleLossTooEarly = rule{
 		name:     "two-causes",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} for far longer than {sender} lost packets.",
