@@ -164,7 +164,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.FinalStands,
 	},
 	"erased-witness-not-revised": {
-		patch("query/others.go", "max(o.erased, erased)", "0"),
+		patch("query/status.go", "+h.others.erased > 0 || h.others.inPieces:", " > 0:"),
 		untilFleetsClose, check.FinalStands,
 	},
 	"evidence-not-exported": {
