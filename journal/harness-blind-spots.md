@@ -20,6 +20,12 @@ no operator read `status`, the archive never changed under the nodes, and every 
 
 Reused rooms, odd clients, `loss-in-move` and `growth-cut-off` have not been seen to catch a bug, so less is known of their strength.
 
+**Mutants.** One run caught 39 of the 41, and a second run the other two. `erased-witness-not-revised` had its patch moved in between.
+`fsync-error-ignored` was left as it is: at times the nodes notice what the power cut took and refuse to serve, and then `recovers` breaks in place of `durable`.
+
 **Failed tries.** A report with a far-off `t` and no time exchange is placed by its neighbour, as documented, so the checker miscounted it. Such reports now have no neighbour.
+
+**Still weak.** A keynote whose shard is down while the lane size is set gets some 860 lanes of four. On a busy machine its tickets then break `prompt` and `seamless`.
+Incidents of rooms that opened before an upgrade from 2.0.0 was over are not held to `diagnose`, as either release's rules may have judged them.
 
 **Cost.** A round takes half as long again. `go test` keeps its load and its faults. The checks that give background work a deadline, those of late incidents and stored finals, are made only in a timed run.
