@@ -4,7 +4,7 @@
 
 **Cause.** Only `visibilitychange` wrote to storage.
 
-**Fix.** While hidden, each report and each ack writes it again.
+**Fix.** While hidden, each report and each ack writes it again. The old entry goes only once the new one is written, or a full storage would lose both.
 
 **Test.** `web/client/test/hidden_stash.test.ts`.
 

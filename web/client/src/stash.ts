@@ -63,18 +63,24 @@ export class Stash {
 
   /** Replaces this session's entry with the newest reports that fit, and says whether that worked. */
   write({ urls, token }: Route, outbox: Outbox): boolean {
-    this.erase();
-    const { storage } = this;
-    if (!storage || outbox.empty) return false;
+    const { storage, own } = this;
+    if (!storage || outbox.empty) {
+      this.erase();
+      return false;
+    }
     const reports = outbox.newestThat(roomInStash()).map(({ row, layout }, i, kept) => {
       return layout === kept[i - 1]?.layout ? [toText(row)] : [toText(row), toText(layout)];
     });
     const key = `${PREFIX}${Date.now()}.${Math.random().toString(36).slice(2)}`;
-    return !!attempt(() => {
-      this.prune(MAX_ENTRIES - 1);
-      storage.setItem(key, JSON.stringify({ urls, token, dropped: outbox.ranges, reports }));
-      return taken.add((this.own = key));
-    });
+    const put = (key: string) =>
+      !!attempt(() => {
+        this.prune(own ? MAX_ENTRIES : MAX_ENTRIES - 1);
+        storage.setItem(key, JSON.stringify({ urls, token, dropped: outbox.ranges, reports }));
+        if (key !== own) this.erase();
+        return taken.add((this.own = key));
+      });
+    // The old entry stays until the new one is written. Where there is no room for both, it is overwritten.
+    return put(key) || (!!own && put(own));
   }
 
   erase(): void {

@@ -5,7 +5,7 @@ import type { Part } from "./link.js";
 import { INTERVAL_MS } from "./report.js";
 import { type Interval, LONGEST_HIDDEN_MS } from "./timekeeper.js";
 
-/** The usual rate is the highest of so many intervals, so that a quiet second and a burst on waking do not pass for a hang. */
+/** The usual rate is the median of so many intervals, which neither a quiet second nor a burst moves. */
 const REMEMBERED = 10;
 /** Packets a second, under which the flow is too uneven to tell. Speech has 50. */
 const LEAST_RATE = 20;
@@ -19,7 +19,8 @@ export class Wakefulness {
   slept({ dur, overlong }: Interval, parts: Part[]): boolean {
     const tracks = parts.flatMap((part) => [...(part.sent ?? []), ...(part.received ?? [])]);
     const rate = ((sum(tracks.map((track) => track.packets)) ?? 0) * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
-    if (overlong) return dur > LONGEST_HIDDEN_MS || rate < Math.max(LEAST_RATE, AWAKE_SHARE * Math.max(...this.rates));
+    const usual = [...this.rates].sort((a, b) => a - b)[this.rates.length >> 1] ?? 0;
+    if (overlong) return dur > LONGEST_HIDDEN_MS || rate < Math.max(LEAST_RATE, AWAKE_SHARE * usual);
     this.rates = [rate, ...this.rates].slice(0, REMEMBERED);
     return false;
   }

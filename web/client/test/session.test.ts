@@ -65,6 +65,17 @@ test("a page that hangs while packets arrive keeps the interval and its counts",
   assert.deepEqual([dur, received?.[0]?.packets], [12_000, 600]);
 });
 
+test("a burst of packets does not make a later hang pass for a sleep", async (t) => {
+  const world = new World(t);
+  const packets = () => Math.floor(performance.now() / 20) + (performance.now() > 2500 ? 500 : 0);
+  const stats = () => [{ id: "in", type: "inbound-rtp", mid: "0", packetsReceived: packets() }];
+  world.start().attach(connection([transceiver("0", "audio", "recvonly")], stats), labels);
+  await world.pass(5500);
+  world.clock.jump(11_500);
+  await world.pass(3000);
+  assert.equal(world.reports[5]?.dur, 12_000);
+});
+
 test("a short sleep, in which no packet arrives, is not taken for a hang", async (t) => {
   const world = new World(t);
   let asleep = 0;
