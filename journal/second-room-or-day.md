@@ -9,10 +9,11 @@
 - Any day, room or word of regret in a newer mail puts the quoted one in doubt.
 - A day that is compared with, that owns something other than the meeting, or whose clause is in the present tense, is in doubt.
 - A time before 05:00 is tried on its day and in the night after.
+- A day below the signature, alone or beside a word of regret, is a second day.
 - A desk's numbers are taken out before the text is read.
 
 Promoting only the ids that follow `sorry` or `wrong` was tried first. It missed 13 of 40 rewordings, with the other rules as they then were.
 
 **Tests.** `TestNoTicketIsMisreadWhereStaysOverlap`. Of its 40 tickets that were written without sight of the reader, one was misread before this fix.
 
-**Cost.** Up to ten more rooms are looked up for a long mail, and none for a short ticket. Slightly more tickets get a question: the older test allowed one in 16, and now allows one in 14.
+**Cost.** Up to ten more rooms are looked up for a long mail, and none for a short ticket. About 6% of the 2,502 older test tickets get a needless question, as before.

@@ -131,7 +131,7 @@ func expectNoMisreading(t *testing.T, dir string) {
 			}
 		}
 		t.Logf("%s: %d of %d need a question that they should not", how, len(questions), len(tickets))
-		if len(questions) > len(tickets)/8 || how == "as written" && len(questions) > len(tickets)/14 {
+		if len(questions) > len(tickets)/8 || how == "as written" && len(questions) > len(tickets)/16 {
 			t.Errorf("%s, too many tickets need a question:\n%s", how, strings.Join(questions, "\n"))
 		}
 	}

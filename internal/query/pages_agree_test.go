@@ -122,7 +122,7 @@ func (p pages) checkRoom(room *scenario.Scenario, exact bool) {
 		// Either end of a link between two relays may be blamed, and the sentence names both. So does that of an episode in doubt.
 		agrees := func(e verdict.Shared) bool {
 			if e.Side == verdict.Inconclusive {
-				return strings.Contains(e.Sentence, v.Culprit) || v.Side == verdict.Sender && slices.Contains(e.Senders, v.Culprit)
+				return v.Side == verdict.Relay && strings.Contains(e.Sentence, v.Culprit)
 			}
 			return e.Side == v.Side && (e.Culprit == v.Culprit || v.Rule == "relay-link" && strings.Contains(v.Sentence, e.Culprit))
 		}
@@ -157,9 +157,7 @@ func (p pages) checkRelaysPage(v *verdict.Verdict, hasIncident bool, fail func(s
 
 func (p pages) checkRelaysIncident(i *incident.Incident) {
 	page := orPanic(p.Relay(p.Context(), i.Culprit, i.Span()))
-	// A relay that pauses again and again is well between its pauses.
-	fine := slices.DeleteFunc(slices.Clone(page.RoomsHit), func(hit int) bool { return hit > 0 })
-	if page.RoomsHit[0] == 0 || 2*len(fine) > len(page.RoomsHit) || 2*slices.Max(page.RoomsHit) < i.Rooms || slices.Max(page.SessionsHit) == 0 {
+	if middle := len(page.RoomsHit) / 2; page.RoomsHit[0] == 0 || 2*page.RoomsHit[middle] < i.Rooms || page.SessionsHit[middle] == 0 {
 		p.Errorf("the incident is %q, and its relay's page is %+v", i.Sentence, page)
 	}
 	if i.Rooms > 1 {

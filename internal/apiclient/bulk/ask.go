@@ -124,6 +124,9 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 			zone = time.UTC
 		}
 		at, err := parseTime(field("at"), opt.Dates, zone)
+		if named := inZone.FindStringSubmatch(s.header[s.columns["at"]]); err == nil && named != nil && !inUTC.MatchString(named[0]) && !shows(at, named[1]) {
+			err = fmt.Errorf("its heading says %s, and %s is not in that zone then: give its zone with --tz", named[1], opt.Zone)
+		}
 		if err == nil && !opt.Now.IsZero() && at.After(opt.Now.Add(clockSlack)) {
 			err = fmt.Errorf("%q lies in the future: check the order of day and month (--dates) and the zone (--tz)", field("at"))
 		}

@@ -20,8 +20,11 @@ var headings = map[string][]string{
 	"tz":          {"tz", "timezone", "requestertimezone", "usertimezone", "customertimezone"},
 }
 
-// inUTC ends the heading of a column whose times are in UTC.
-var inUTC = regexp.MustCompile(`(?i)[ _(\[](?:UTC|GMT)[)\]]?\s*$`)
+var (
+	// inUTC ends the heading of a column whose times are in UTC, and inZone that of one in a zone that it abbreviates.
+	inUTC  = regexp.MustCompile(`(?i)[ _(\[]*(?:UTC|GMT)(?:[+-]00?(?::?00)?)?[)\]]?\s*$`)
+	inZone = regexp.MustCompile(`[ _(\[]([A-Z]{1,3}[SDE]T|(?:UTC|GMT)[+-][\d:]+)[)\]]?\s*$`)
+)
 
 // Fields lists what a column can hold.
 func Fields() []string { return slices.Sorted(maps.Keys(headings)) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -114,4 +115,10 @@ func parseTime(text string, order DateOrder, zone *time.Location) (time.Time, er
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is no date and time such as 2027-01-04 20:14", text)
+}
+
+// shows reports whether a time's zone goes by a name such as CET or UTC+1.
+func shows(at time.Time, name string) bool {
+	_, seconds := at.Zone()
+	return slices.Contains([]string{at.Format("MST"), at.Format("UTC-07:00"), fmt.Sprintf("UTC%+g", float64(seconds)/3600)}, strings.Replace(name, "GMT", "UTC", 1))
 }

@@ -16,8 +16,10 @@ const sampledRows = 50
 var (
 	// afterwards are the headings of times that come after a ticket's writing.
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
-	zoneHeading = regexp.MustCompile(`zone|^tz|tz$|utcoffset`)
-	anyDate     = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4})\b`)
+	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
+	timeHeading = regexp.MustCompile(`date|datum|fecha|time|creat|submit|receiv`)
+	anyOffset   = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
+	anyDate     = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
 // checkUnusedColumns refuses a sheet with a column that could change which time a ticket means, unless the user has said which counts.
@@ -28,7 +30,7 @@ func (s *Sheet) checkUnusedColumns() error {
 		switch {
 		case slices.Contains(used, i):
 			continue
-		case s.mostly(i, isDate) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
+		case (s.mostly(i, isDate) || timeHeading.MatchString(plain(heading)) && s.mostly(i, isTime)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
@@ -61,11 +63,15 @@ func (s *Sheet) mostly(column int, is func(string) bool) bool {
 
 // isDate passes over plain numbers of Unix seconds or days, as ids look the same.
 func isDate(cell string) bool {
+	return anyDate.MatchString(cell) || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
+}
+
+func isTime(cell string) bool {
 	_, err := parseTime(cell, DayFirst, time.UTC)
-	return anyDate.MatchString(cell) || (err == nil || errors.Is(err, errNoClock)) && strings.Trim(cell, "0123456789.,") != ""
+	return err == nil || errors.Is(err, errNoClock)
 }
 
 func isZone(cell string) bool {
 	_, err := time.LoadLocation(cell)
-	return err == nil && strings.Contains(cell, "/")
+	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell)
 }

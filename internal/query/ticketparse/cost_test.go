@@ -17,6 +17,10 @@ func TestATicketOfManyLabelsIsParsedQuickly(t *testing.T) {
 	const tolerated = 25
 	fill := func(piece string) string { return strings.Repeat(piece, MaxBytes/len(piece)) }
 	prose := fill("Hello, my video in room 7731 froze for a while, and I missed what Grace said.\n")
+	// Allocations stand in for prose's own cost, which no comparison with itself would bound.
+	if allocations := testing.AllocsPerRun(1, func() { parsing(prose) }); allocations > 50*MaxBytes {
+		t.Errorf("prose takes %v allocations", allocations)
+	}
 	for _, piece := range []string{"to:\n", "Agent:", "a..", "date: x\n", "> ", "[#1", "Re: #1 ", "room ", "in a ", "From: a\n", "1 "} {
 		text := fill(piece)
 		// A busy moment slows one measurement, and a fault slows them all.

@@ -225,7 +225,9 @@ func (m *message) markSignature() {
 		}
 		line := m.tokens[first:end]
 		troubled := slices.ContainsFunc(line, func(t token) bool { return t.is(trouble) })
-		resumed = resumed || line[0].is(postscript)
+		// "Sorry, Monday" and "*Monday" below the name take the day back.
+		amends := has(line, weekday, daysAgo) && (has(line, correction) || line[0].is(retracts) || len(line) == 1 && !line[0].is(alsoName))
+		resumed = resumed || line[0].is(postscript) || amends
 		for i := range line {
 			line[i].signature = (line[i].signature || below) && !troubled && !resumed
 		}

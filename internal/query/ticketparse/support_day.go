@@ -59,7 +59,7 @@ func (m *message) compares(d *day, o *option) string {
 	if follows := m.next(d.end); m.tokens[d.end-1].owns && follows.unknown() && !m.hasRoom(extent{d.end, min(d.end+3, len(m.tokens))}) && !m.modifies(d.end, o) {
 		return follows.text
 	}
-	if t := m.find(again); t != nil && m.clauseOf(d.extent) != m.clauseOf(o.extent) && !m.hasKind(m.clauseOf(d.extent), again) {
+	if t := m.find(again); t != nil && m.clauseOf(d.extent) != m.clauseOf(o.extent) && !m.hasKind(m.clauseOf(d.extent), again) && !m.touchesAcrossComma(d, o) {
 		return t.text
 	}
 	return ""
@@ -155,6 +155,11 @@ func (m *message) onlyDay(d *day, near bool) bool {
 		!slices.ContainsFunc(m.days, func(other *day) bool { return !other.orName && !other.sameAs(d) })
 }
 
+// touchesAcrossComma reports whether a day and a time stand side by side: "on Sunday, 19:44".
+func (m *message) touchesAcrossComma(d *day, o *option) bool {
+	return d.end == o.first && m.tokens[o.first].pause <= comma
+}
+
 // tellsOfNow reports whether a clause is in the present tense, so that its day may be one to come: "my exam is on Friday".
 func (m *message) tellsOfNow(c extent) bool {
 	return slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
@@ -201,7 +206,7 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 		slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool { return t.key == "this" }):
 		return false
 	}
-	return !m.corrects(d.first) && !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].is(event) })
+	return !m.corrects(d.first) && !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].is(event, postscript) })
 }
 
 // movesDay returns a word that counts from the day that the ticket names: "the previous Sunday", "Monday a week ago".

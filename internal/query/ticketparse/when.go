@@ -268,7 +268,7 @@ func (d *day) sameAs(other *day) bool {
 // amends reports whether a message with no time of its own has any word for a time, a place or a mistake.
 func (m *message) amends() bool {
 	return len(m.zones)+len(m.hints) > 0 && !m.tokens[len(m.tokens)-1].signature || m.find(unit) != nil || m.find(correction, clockTalk, zoneTalk, later, livesIn) != nil ||
-		slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(retracts) && !t.is(grammar) && !t.signature }) ||
+		slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(retracts) && !t.is(grammar, postscript) && !t.signature }) ||
 		slices.ContainsFunc(m.moments, func(o *moment) bool { return o.shifted != 0 })
 }
 
