@@ -18,8 +18,8 @@ import (
 // Proxies write URLs to their logs, and nginx refuses one of over 8 KiB.
 func TestAskKeepsTheTicketOutOfTheURL(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 1})
-	// On the hour, a time is the likeliest to be asked back.
-	r := c.openRoomAt("7731", 3, time.Now().Add(-10*time.Minute).Truncate(time.Hour).UnixMilli())
+	// "Kept freezing" at a round time may mean a whole meeting, and is asked back.
+	r := c.openRoomAt("7731", 3, time.Now().Add(-20*time.Minute).Truncate(time.Hour).Add(7*time.Minute).UnixMilli())
 	r.sendAll(roomSeconds)
 	node, err := url.Parse(c.Nodes[0].URL)
 	check(t, err)
@@ -30,7 +30,7 @@ func TestAskKeepsTheTicketOutOfTheURL(t *testing.T) {
 		httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, in)
 	}))
 	defer proxy.Close()
-	mail := strings.Replace(r.ticket(), "Anna", "Guest", 1) + strings.Repeat("\nThe picture froze for me.", 400)
+	mail := strings.Replace(r.ticket(), "Anna", "Guest", 1) + strings.Repeat("\nThe picture kept freezing.", 400)
 	answer := mustRun(t, "ask", mail, "--tz", "UTC", "--witnesses", "all", "--participant", person(anna), "--url", proxy.URL, "--keys", filepath.Join(c.Dir, "keys.json"))
 	if !strings.Contains(answer, "Anna Kowalska") {
 		t.Errorf("the answer is %s", answer)

@@ -33,7 +33,12 @@ func TestACopiedCookieEndsWithItsSignOut(t *testing.T) {
 	}
 	_, ended := session(0, http.MethodPost, "")
 	_, colleagues := session(0, http.MethodPost, "")
-	session(1, http.MethodDelete, ended)
+	eventually(t, "the sign-out to be recorded", func() error {
+		if got, _ := session(1, http.MethodDelete, ended); strings.Contains(got, `"revocation_owed":true`) {
+			return fmt.Errorf("%s", got)
+		}
+		return nil
+	})
 	for _, when := range []string{"at once", "after a crash of every node"} {
 		for node := range 3 {
 			for cookie, want := range map[string]string{ended: `"signed_in":false`, colleagues: `"signed_in":true`} {

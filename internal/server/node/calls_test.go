@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -67,8 +68,13 @@ func (c *cluster) hold(m call) []command.Address {
 	return addresses
 }
 
-func (c *cluster) ticket(m call) (*verdict.Verdict, error) {
-	return c.service(0).Verdict(c.ctx, m.id, "u-1", m.span(), query.Options{})
+func (c *cluster) ticket(m call) (v *verdict.Verdict, err error) {
+	// All the nodes of this process share one queue, so the tests beside this one can fill it.
+	c.eventually("the ticket gets a turn", func() bool {
+		v, err = c.service(0).Verdict(c.ctx, m.id, "u-1", m.span(), query.Options{})
+		return !apierr.Is(err, apierr.Overloaded)
+	})
+	return v, err
 }
 
 func (c *cluster) finalOn(m call) (v *verdict.Verdict) {

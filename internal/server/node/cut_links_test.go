@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // cutLinks is a network that can be cut. As with TCP, what was sent during a cut arrives when it ends, also if the sender has closed since.
@@ -14,6 +15,18 @@ type cutLinks struct {
 	// armed makes the cut begin with the next proposal. Those have a connection of their own, a process's second to a node.
 	armed   atomic.Bool
 	dialled sync.Map
+}
+
+// cutDuring repeats a call that has so long, until one gets as far as a proposal and so begins the cut.
+func (l *cutLinks) cutDuring(c *cluster, patience time.Duration, call func(context.Context) error) (err error) {
+	l.armed.Store(true)
+	c.eventually("a proposal meets the cut", func() bool {
+		brief, cancel := context.WithTimeout(c.ctx, patience)
+		defer cancel()
+		err = call(brief)
+		return !l.armed.Load()
+	})
+	return err
 }
 
 func (l *cutLinks) dial(ctx context.Context, addr string) (net.Conn, error) {

@@ -22,10 +22,7 @@ func TestAnErasureThatFailedLeavesTheNextMeetingAlone(t *testing.T) {
 	time.Sleep(2 * time.Second)
 
 	// The cut begins after the erasure has found the room's home, and before it has proposed anything.
-	links.armed.Store(true)
-	brief, cancel := context.WithTimeout(c.ctx, 5*time.Second)
-	defer cancel()
-	if err := cutOff.Router.EraseRoom(brief, first.id); err == nil {
+	if err := links.cutDuring(c, 5*time.Second, func(ctx context.Context) error { return cutOff.Router.EraseRoom(ctx, first.id) }); err == nil {
 		t.Fatal("the erasure got through the cut")
 	}
 	check(t, c.nodes[0].Router.EraseRoom(c.ctx, first.id))

@@ -26,10 +26,9 @@ func TestARepeatedErasureGivesNoRoomASecondHome(t *testing.T) {
 	m := call{id: movingRoom("weekly-"), relay: "fra-3", opened: time.Now().Add(-10 * time.Minute).UnixMilli(), people: 5, hit: true, uplink: true}
 	_ = cutOff.Router.PutNote(c.ctx, m.id, "none", nil) // so it has its connections
 	time.Sleep(2 * time.Second)
-	links.armed.Store(true)
-	brief, cancel := context.WithTimeout(c.ctx, time.Second)
-	defer cancel()
-	_ = cutOff.Router.EraseAgain(brief, m.id, "", time.Now().Add(-day).UnixMilli())
+	_ = links.cutDuring(c, time.Second, func(ctx context.Context) error {
+		return cutOff.Router.EraseAgain(ctx, m.id, "", time.Now().Add(-day).UnixMilli())
+	})
 	c.grow(4, 6)
 	first := c.hold(m)
 	final := c.finalOn(m)
