@@ -14,3 +14,13 @@ A verdict is a function of the reports, so the twin cannot get `inconclusive` un
 **Tests.** The cases `sim-twin-*` in `TestRecordedCases`.
 
 **Cost.** Such a fault is listed among the room's episodes with no culprit, and is no incident.
+
+These are final verdicts on the same rooms, from seed 9,800,000, before and after all the changes of `rules_version` 3. Wrong culprits include those on undecidable tickets.
+
+| rooms | tickets | wrong culprit | `inconclusive` |
+| --- | --- | --- | --- |
+| the 57 kinds | 16,433 | 30, then 11 | 69, then 273 |
+| the SFU and the lookalikes | 4,640 | 21, then 1 | 152, then 219 |
+| the fleets | 17,227 | 59, then 39 | 41, then 110 |
+
+So about five right answers were given up for each wrong one that went. The targets for wrong blame are still missed in fleets, in masked faults and in provisional verdicts: see [accuracy](../docs/accuracy.md).
