@@ -41,7 +41,7 @@ func (c *cluster) segmentBytes() (size int64) {
 // archived waits until the blocks of all that has been saved are only in the archive.
 func (c *cluster) archived() {
 	c.t.Helper()
-	check(c.t, c.nodes[0].Router.Backup(c.ctx, new(bytes.Buffer))) // which has it sealed
+	check(c.t, c.backUp(0, new(bytes.Buffer))) // which has it sealed
 	for range 2 {
 		time.Sleep(2 * c.configs[0].SealEvery) // as the other copies do a little later
 		c.eventually("the blocks have left the disks", func() bool { return c.segmentBytes() == 0 })
@@ -79,7 +79,7 @@ func TestHistoryInADirectory(t *testing.T) {
 	same(c, "from the archive")
 
 	var backup bytes.Buffer
-	check(t, c.nodes[0].Router.Backup(c.ctx, &backup))
+	check(t, c.backUp(0, &backup))
 	stored := nonZeroBytes(archive)
 	if backup.Len() > stored/2 {
 		t.Errorf("the backup has %d bytes, and the archive %d", backup.Len(), stored)

@@ -17,7 +17,7 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	source := start(t, 1, node.Config{})
 	source.play(old)
 	var backup bytes.Buffer
-	check(t, source.nodes[0].Router.Backup(source.ctx, &backup))
+	check(t, source.backUp(0, &backup))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, backup.Bytes(), 0o600))
 	check(t, source.nodes[0].Router.EraseRoom(source.ctx, old.room))

@@ -19,7 +19,7 @@ func TestARepeatedErasureHoldsForAPersonWhoJoinedAfterTheBackup(t *testing.T) {
 	source := start(t, 1, node.Config{})
 	must(source.nodes[0].Router.Register(source.ctx, "7731", []report.Session{{ID: "a", Participant: "u-2"}}))
 	var backup bytes.Buffer
-	check(t, source.nodes[0].Router.Backup(source.ctx, &backup))
+	check(t, source.backUp(0, &backup))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, backup.Bytes(), 0o600))
 	anna := report.Session{ID: "b", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: time.Now().UnixMilli()}

@@ -81,7 +81,7 @@ func TestAGrownClusterFindsEveryRoomAndUsesEveryShard(t *testing.T) {
 	shows = append(shows, keynote)
 
 	var archive bytes.Buffer
-	check(t, c.nodes[1].Router.Backup(c.ctx, &archive))
+	check(t, c.backUp(1, &archive))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, archive.Bytes(), 0o600))
 	restored := start(t, 1, node.Config{Restore: path})

@@ -118,7 +118,7 @@ func TestBackupRestoresIntoAnotherCluster(t *testing.T) {
 	source.play(s)
 	check(t, source.nodes[0].Router.PutNote(source.ctx, s.room, "issued/1", []byte("kept")))
 	var archive bytes.Buffer
-	check(t, source.nodes[1].Router.Backup(source.ctx, &archive))
+	check(t, source.backUp(1, &archive))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, archive.Bytes(), 0o600))
 

@@ -13,7 +13,7 @@ import (
 
 func (c *cluster) backupFile() string {
 	var backup bytes.Buffer
-	check(c.t, c.nodes[0].Router.Backup(c.ctx, &backup))
+	check(c.t, c.backUp(0, &backup))
 	path := filepath.Join(c.t.TempDir(), "backup.zip")
 	check(c.t, os.WriteFile(path, backup.Bytes(), 0o600))
 	return path

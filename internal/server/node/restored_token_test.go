@@ -20,7 +20,7 @@ func TestATokenFromBeforeARestoreReportsToNoOtherRoom(t *testing.T) {
 	t.Parallel()
 	source := start(t, 1, node.Config{})
 	var archive bytes.Buffer
-	check(t, source.nodes[0].Router.Backup(source.ctx, &archive))
+	check(t, source.backUp(0, &archive))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, archive.Bytes(), 0o600))
 	stage := call{id: "stage", relay: "fra-3", opened: time.Now().Add(-5 * time.Minute).UnixMilli(), people: 1}

@@ -76,7 +76,7 @@ func TestARestoredClusterKeepsItsSettings(t *testing.T) {
 	source.play(old)
 	check(t, source.ask(old, time.Now))
 	var archive bytes.Buffer
-	check(t, source.nodes[0].Router.Backup(source.ctx, &archive))
+	check(t, source.backUp(0, &archive))
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	check(t, os.WriteFile(path, archive.Bytes(), 0o600))
 
