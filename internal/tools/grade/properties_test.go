@@ -45,27 +45,31 @@ func TestVerdictsHaveTheirProperties(t *testing.T) {
 	if testing.Short() {
 		t.Skip("judges a few thousand tickets")
 	}
-	const askedPeople = 8
 	for _, kind := range scenario.Kinds {
 		t.Run(kind.Name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *propertySeeds {
-				s := kind.Build(seed, scenario.Options{Rooms: scenario.MinRooms, Backlog: seed%2 == 1})
-				r := newReplay(s, offline.Options{})
-				for _, now := range []int64{s.Event + 8000, s.Event + 25_000, math.MaxInt64} {
-					if err := r.until(now); err != nil {
-						t.Fatal(err)
-					}
-					for _, room := range s.Rooms() {
-						for _, p := range room.People[:min(askedPeople, len(room.People))] {
-							if p.JoinedAt < s.Event {
-								holdToProperties(t, &hearing{room: room, replay: r, person: p.Participant, now: now, span: world.Span{From: s.Event - 25_000, To: min(now, s.Event+45_000)}})
-							}
-						}
-					}
-				}
+				holdRoomsToProperties(t, kind, seed)
 			}
 		})
+	}
+}
+
+func holdRoomsToProperties(t *testing.T, kind scenario.Kind, seed uint64) {
+	const askedPeople = 8
+	s := kind.Build(seed, scenario.Options{Rooms: scenario.MinRooms, Backlog: seed%2 == 1})
+	r := newReplay(s, offline.Options{})
+	for _, now := range []int64{s.Event + 8000, s.Event + 25_000, math.MaxInt64} {
+		if err := r.until(now); err != nil {
+			t.Fatal(err)
+		}
+		for _, room := range s.Rooms() {
+			for _, p := range room.People[:min(askedPeople, len(room.People))] {
+				if p.JoinedAt < s.Event {
+					holdToProperties(t, &hearing{room: room, replay: r, person: p.Participant, now: now, span: world.Span{From: s.Event - 25_000, To: min(now, s.Event+45_000)}})
+				}
+			}
+		}
 	}
 }
 

@@ -1,0 +1,51 @@
+package grade
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+func kindsOf(t *testing.T, name string) []scenario.Kind {
+	t.Helper()
+	kinds, err := scenario.Select(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return kinds
+}
+
+func gradeFleet(t *testing.T, plan Plan) *Sheet {
+	t.Helper()
+	plan.Kinds, plan.Seeds = kindsOf(t, "shared-mixed"), 1
+	sheet, err := Seeds(t.Context(), plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sheet
+}
+
+func TestCoincidingFaultsBlameNobodyElse(t *testing.T) {
+	if knownbug.Expect(t, "blame the wrong party") {
+		return
+	}
+	if wrong := gradeFleet(t, Plan{FirstSeed: 9800007, FinalOnly: true}).Total().WrongBlame; wrong.Count > 0 {
+		t.Errorf("%d of %d final verdicts blame the wrong party", wrong.Count, wrong.Of)
+	}
+}
+
+func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
+	if knownbug.Expect(t, "blame an innocent") {
+		return
+	}
+	if wrong := gradeFleet(t, Plan{FirstSeed: 9800001}).Total().Innocent; wrong.Count > 0 {
+		t.Errorf("%d of %d provisional verdicts blame an innocent", wrong.Count, wrong.Of)
+	}
+}
+
+func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
+	if !knownbug.Expect(t, "a sender who is blamed has the same episode") {
+		holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
+	}
+}
