@@ -84,13 +84,23 @@ func (r *room) lines() []string {
 }
 
 // issue calls a route of issued verdicts, for which apiclient has no method.
-func (r *room) issue(method, rest string) []byte {
+func (r *room) issue(method, rest string) (body []byte) {
 	r.t.Helper()
-	agent := apiclient.New(apiclient.Config{URLs: r.NodeURLs(), OperatorKey: r.AgentKey})
-	defer agent.Close()
-	return insist(r.t, func(ctx context.Context) ([]byte, error) {
-		return agent.Operate(ctx, method, apiclient.RoomPath(r.id)+"/issued"+rest, nil)
+	eventually(r.t, "an issued verdict", func() error {
+		request, err := http.NewRequestWithContext(r.t.Context(), method, r.Nodes[0].URL+apiclient.RoomPath(r.id)+"/issued"+rest, nil)
+		check(r.t, err)
+		request.Header.Set("Authorization", "Bearer "+r.AgentKey)
+		answer, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if body, err = io.ReadAll(answer.Body); err == nil && answer.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s: %s", answer.Status, body)
+		}
+		return err
 	})
+	return body
 }
 
 // play leaves a room with late reports, a waiting report and an issued verdict.
