@@ -3,7 +3,7 @@
 ## The problem
 
 Three targets are ratios to other tools. A weak peer would meet them for us, so each job is the fastest that I could write, and must give our counts exactly.
-[The method](../bench/peers/README.md) has the details. Unless marked, figures are from 32 cores that were busy with other work, and vary by about a fifth.
+`bench/peers/README.md` has the method. Unless marked, figures are from 32 cores that were busy with other work, and vary by about a fifth.
 
 | ratio to the peer | first run (6bcb845) | at b4a78ef | target |
 | --- | --- | --- | --- |

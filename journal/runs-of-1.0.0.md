@@ -53,7 +53,7 @@ One node was killed at 181 s and restarted 20 s later, a second was paused for 1
 | node CPU a report on 3, 12 and 24 nodes, at 62,500 reports a second each, packed, with no tickets; `814162a` | throughput within 15% | 4.7 to 5.3 in three runs, 5.1 and 5.2 µs | met as cost; the nodes were not saturated |
 | `diagnose` on 13,066,708 lines | 500,000 a second, 4 GiB | 803,000 to 847,000 in three runs; 2.0 GiB | met |
 
-The DuckDB, Flink and Parquet rows are from [`go run ./bench/peers`](../bench/peers/README.md) with seeds 11, 12 and 13, on an idle 32-core machine, at `3e69cf9`.
+The DuckDB, Flink and Parquet rows are from `go run ./bench/peers` with seeds 11, 12 and 13, on an idle 32-core machine, at `3e69cf9`.
 The last row's recording is `freezeframe simulate --kinds uplink-cap --size 122000 --seed 11`, unzipped, read there on 8 cores.
 
 The comparison with the library is `bench --participants 45000 --keynote 1800 --ramp 6s` at `5413643`, with `--tickets 150 --timelines 2` for ours.

@@ -82,7 +82,7 @@ It still misses 99.5%. I did not read these seeds' misses. On the others, most w
 
 ## Firefox and the statistics
 
-The first 27 tickets on [Firefox rooms](../testdata/captures/firefox/README.md) were right with no change. Reading the reports found two faults that no ticket had met.
+The first 27 tickets on Firefox rooms (`testdata/captures/firefox`) were right with no change. Reading the reports found two faults that no ticket had met.
 Firefox does not back off in a blackout, and the rules took a steady sender as proof that its relay was answering. And its candidate pair's round trip never
 showed a queue, so the client now also reads the relay's receiver reports: 31 ms became 662 ms under the same cap.
 

@@ -19,7 +19,9 @@ var (
 	link      = regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	heading   = regexp.MustCompile(`(?m)^#+ (.*)`)
 	notInSlug = regexp.MustCompile(`[^\pL\pN _-]`)
-	source    = regexp.MustCompile("`((?:cmd|internal|report|test|web)/[\\w./-]+)`")
+	source    = regexp.MustCompile("`((?:bench|cmd|internal|report|test|testdata|web)/[\\w./-]+)`")
+	// shipped is what scripts/release puts into an archive.
+	shipped = regexp.MustCompile(`^(README\.md|CHANGELOG\.md|docs|journal|deploy)(/|$)`)
 )
 
 func prose(t *testing.T, page string) string {
@@ -68,6 +70,8 @@ func TestLinksLeadSomewhere(t *testing.T) {
 				t.Errorf("%s links to %s, which does not exist", page, match[1])
 			} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
 				t.Errorf("%s links to %s, which has no such heading", page, match[1])
+			} else if shipped.MatchString(page) && !shipped.MatchString(target) {
+				t.Errorf("%s links to %s, which a release's archive lacks", page, match[1])
 			}
 		}
 	}
