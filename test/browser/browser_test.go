@@ -149,10 +149,14 @@ func (s *stage) join(t *testing.T, sc scene, connect connector) room {
 
 func (p *participant) start(session string) {
 	p.call("start", map[string]any{
-		"urls": p.stage.urls(), "token": p.stage.register(p, session), "relay": p.relay,
+		"urls": p.stage.urls(), "token": p.stage.register(p, session), "relay": relayID(p.room, p.relay),
 		"skewMs": p.skew.Milliseconds(), "noSocket": p.noSocket, "staleToken": p.staleToken,
 	})
 }
+
+// relayID is what reports and verdicts call one of a scene's relays. One id is one server in every room,
+// and no two scenes share a server.
+func relayID(scene, relay string) string { return relay + "-of-" + scene }
 
 // leave has the viewers just close their windows, and then the senders leave in good order.
 func (r room) leave(t *testing.T) {
@@ -174,6 +178,9 @@ func (s *stage) judge(t *testing.T, sc scene, r room, began, ended time.Time) {
 	var tickets, expected []byte
 	for _, id := range slices.Sorted(maps.Keys(sc.tickets)) {
 		want := sc.tickets[id]
+		if want.Side == "relay" {
+			want.Culprit = relayID(sc.name, want.Culprit)
+		}
 		line, err := json.Marshal(struct {
 			blame
 			Why string `json:"why,omitempty"`
