@@ -29,7 +29,7 @@ export class Sampler {
   private seen = new Seen();
   /** A sender that is switched off may vanish from the stats, and its viewers' silence still needs explaining. */
   private readonly sources = new WeakMap<RTCRtpTransceiver, Source>();
-  /** For how many readings in a row a labelled track has had no stream. */
+  /** For how many readings in a row a track has had no stream. One that has ever flowed stays here, also while paused. */
   private readonly awaited = new WeakMap<RTCRtpTransceiver, number>();
 
   constructor(
@@ -44,14 +44,17 @@ export class Sampler {
     seen.connection = worst([seen.connection, stateOf(this.connection)]);
     this.each((transceiver) => {
       const source = this.sources.get(transceiver);
-      const label = source && labels.sent?.(transceiver);
-      const state = label ? source.state(label) : "on";
+      if (!source) return;
+      const label = labels.sent?.(transceiver);
+      const state = label ? source.state(label) : "muted";
       if (state !== "on") seen[state].add(transceiver);
     });
     this.each((transceiver) => {
       // A track that is still being negotiated is not paused.
-      const label = transceiver.currentDirection && this.awaited.has(transceiver) && labels.received?.(transceiver);
-      if (label && isPaused(transceiver, label)) seen.paused.add(transceiver);
+      const known = this.awaited.has(transceiver);
+      if (!transceiver.currentDirection || !(known || flows(transceiver, "recv"))) return;
+      const label = labels.received?.(transceiver);
+      if (label ? isPaused(transceiver, label) : known) seen.paused.add(transceiver);
     });
   }
 
@@ -150,9 +153,10 @@ export class Sampler {
   }
 
   private received(transceiver: RTCRtpTransceiver, streams: Stat[], strays: Stat[]): Received | undefined {
-    const label = (streams.length > 0 || flows(transceiver, "recv")) && this.labels.received?.(transceiver);
+    const known = this.awaited.has(transceiver);
+    const label = (known || streams.length > 0 || flows(transceiver, "recv")) && this.labels.received?.(transceiver);
     if (!label) {
-      this.awaited.delete(transceiver);
+      if (known) this.awaited.set(transceiver, 0);
       return undefined;
     }
     const waited = streams.length ? 0 : (this.awaited.get(transceiver) ?? 0) + 1;
@@ -166,7 +170,7 @@ export class Sampler {
       was_paused: (!paused && this.seen.paused.has(transceiver)) || undefined,
     };
     if (streams.length) return { ...track, ...this.counts(streams) };
-    if (waited <= GRACE_READINGS) return undefined;
+    if (waited <= GRACE_READINGS) return (track.paused ?? track.was_paused) && track;
     // A browser has no stream until the first packet. If one has no track, it may be this one's.
     if (strays.length) return track;
     return { ...track, packets: 0, ...(track.kind !== "audio" && { frames_received: 0, frames_decoded: 0 }) };

@@ -235,9 +235,11 @@ export class Session {
     return undefined;
   }
 
-  private bounded<T>(tracks: T[]): T[] | undefined {
-    if (tracks.length > MAX_TRACKS) this.mistake(`only the first ${MAX_TRACKS} tracks each way are reported`);
-    return tracks.length ? tracks.slice(0, MAX_TRACKS) : undefined;
+  private bounded<T extends { muted?: boolean; paused?: boolean }>(tracks: T[]): T[] | undefined {
+    if (tracks.length <= MAX_TRACKS) return tracks.length ? tracks : undefined;
+    this.mistake(`only ${MAX_TRACKS} tracks each way are reported, and first those that are switched on`);
+    const off = (track: T) => Number(track.muted ?? track.paused ?? false);
+    return tracks.sort((a, b) => off(a) - off(b)).slice(0, MAX_TRACKS);
   }
 
   private relay(): string | undefined {
