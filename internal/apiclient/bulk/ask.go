@@ -51,6 +51,13 @@ func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tall
 	if err := s.checkUnusedColumns(); err != nil {
 		return tally, err
 	}
+	zone, err := time.LoadLocation(opt.Zone)
+	if err != nil {
+		return tally, err
+	}
+	if err := s.checkTitle(zone, opt.Now); err != nil {
+		return tally, err
+	}
 	if opt.Dates == "" {
 		if opt.Dates, err = s.dateOrder(); err != nil {
 			return tally, err
@@ -116,17 +123,7 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		Text: strings.TrimSpace(head.String() + "\n" + field("text")), Zone: cmp.Or(field("tz"), opt.Zone), Participant: field("participant"), Room: field("room"),
 	}
 	if s.columns.has("at") {
-		zone, err := time.LoadLocation(opt.Zone) // the query service writes its times in one zone, whatever the customer's
-		if err != nil {
-			return t, err
-		}
-		if inUTC.MatchString(s.header[s.columns["at"]]) {
-			zone = time.UTC
-		}
-		at, err := parseTime(field("at"), opt.Dates, zone)
-		if named := inZone.FindStringSubmatch(s.header[s.columns["at"]]); err == nil && named != nil && !inUTC.MatchString(named[0]) && !shows(at, named[1]) {
-			err = fmt.Errorf("its heading says %s, and %s is not in that zone then: give its zone with --tz", named[1], opt.Zone)
-		}
+		at, err := s.writtenAt(field("at"), opt)
 		if err == nil && !opt.Now.IsZero() && at.After(opt.Now.Add(clockSlack)) {
 			err = fmt.Errorf("%q lies in the future: check the order of day and month (--dates) and the zone (--tz)", field("at"))
 		}
@@ -136,6 +133,30 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		t.At = at.UnixMilli()
 	}
 	return t, nil
+}
+
+// writtenAt reads a time of writing. A desk gives them all in one zone, whatever the customer's: that of the heading, or else of the options.
+func (s *Sheet) writtenAt(text string, opt Options) (time.Time, error) {
+	heading := s.header[s.columns["at"]]
+	name, said := opt.Zone, zoneIn(heading)
+	if abbreviated := inZone.FindStringSubmatch(heading); abbreviated != nil {
+		said = abbreviated[1]
+	}
+	switch {
+	case inUTC.MatchString(heading):
+		name, said = "UTC", ""
+	case regionalZone.MatchString(said):
+		name, said = said, ""
+	}
+	zone, err := time.LoadLocation(name)
+	if err != nil {
+		return time.Time{}, err
+	}
+	at, err := parseTime(text, opt.Dates, zone)
+	if err == nil && said != "" && !shows(at, said) {
+		err = fmt.Errorf("its heading says %s, and %s is not in that zone then: give its zone with --tz", said, opt.Zone)
+	}
+	return at, err
 }
 
 func insist(ctx context.Context, cluster Asker, t apiclient.Ticket) (*verdict.Verdict, error) {

@@ -119,6 +119,10 @@ func parseTime(text string, order DateOrder, zone *time.Location) (time.Time, er
 
 // shows reports whether a time's zone goes by a name such as CET or UTC+1.
 func shows(at time.Time, name string) bool {
+	// "Eastern Time" is EST or EDT.
+	if short := at.Format("MST"); strings.HasSuffix(name, " Time") {
+		return slices.Contains([]string{name[:1] + "ST", name[:1] + "DT"}, short)
+	}
 	_, seconds := at.Zone()
 	return slices.Contains([]string{at.Format("MST"), at.Format("UTC-07:00"), fmt.Sprintf("UTC%+g", float64(seconds)/3600)}, strings.Replace(name, "GMT", "UTC", 1))
 }

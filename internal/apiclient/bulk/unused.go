@@ -13,16 +13,26 @@ import (
 // sampledRows are enough to tell what a column holds.
 const sampledRows = 50
 
+const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
+
 var (
 	// afterwards are the headings of times that come after a ticket's writing.
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|time|creat|submit|receiv`)
 	anyOffset   = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
-	anyDate     = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
+	// namedZone is a zone in words, and regionalZone one that may be in the IANA database.
+	namedZone    = regexp.MustCompile(`\b(?:(?:UTC|GMT)(?:[+-][\d:]+)?|[ECMP][SD]T|[CEW]ES?T|[BIJK]ST|A[ECWK][SD]T|NZ[SD]T)\b|\b(?:Eastern|Central|Mountain|Pacific) Time\b`)
+	regionalZone = regexp.MustCompile(`\b[A-Z]\w+/[A-Z][\w/-]+`)
+	// anyDay is a day with no year.
+	anyDay  = regexp.MustCompile(`(?i)^(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\b|(?:\d\d?(?:\.|st|nd|rd|th)?[ -]` + monthName + `|` + monthName + ` \d\d?)\b|\d\d?\.\d\d?\.(?: |$))`)
+	noValue = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
+	// forWhom are the headings of the person for whom another raised the ticket.
+	forWhom = regexp.MustCompile(`(?:affected|impacted)(?:user|person|customer|contact|participant)|behalf|(?:requested|raised|reported|opened)for|enduser`)
+	anyDate = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
-// checkUnusedColumns refuses a sheet with a column that could change which time a ticket means, unless the user has said which counts.
+// checkUnusedColumns refuses a sheet with a column that could change which time or person a ticket means, unless the user has said which counts.
 func (s *Sheet) checkUnusedColumns() error {
 	used := slices.Collect(maps.Values(s.columns))
 	for i, heading := range s.header {
@@ -34,6 +44,8 @@ func (s *Sheet) checkUnusedColumns() error {
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
+		case forWhom.MatchString(plain(heading)) && s.differs(i, "name"):
+			field, holds = "name", "people, and may say who had the trouble"
 		default:
 			continue
 		}
@@ -48,11 +60,45 @@ func (s *Sheet) checkUnusedColumns() error {
 	return nil
 }
 
+// checkTitle refuses a sheet whose title rows name another zone than the one that its times would be read in.
+func (s *Sheet) checkTitle(zone *time.Location, now time.Time) error {
+	if _, chosen := s.named["tz"]; chosen {
+		return nil
+	}
+	for _, r := range s.title {
+		if named := zoneIn(strings.Join(r.cells, " ")); named != "" && named != zone.String() && !shows(now.In(zone), named) {
+			return fmt.Errorf(`line %d names the time zone %s, but times would be read in %s: give that zone with --tz, or pass over it with --column "tz="`, r.line, named, zone)
+		}
+	}
+	return nil
+}
+
+// zoneIn returns the zone that a heading or a title names, or "".
+func zoneIn(text string) string {
+	for _, name := range regionalZone.FindAllString(text, -1) {
+		if _, err := time.LoadLocation(name); err == nil {
+			return name
+		}
+	}
+	return namedZone.FindString(text)
+}
+
+// differs reports whether a column has, in some row, another value than a field's.
+func (s *Sheet) differs(column int, field string) bool {
+	return slices.ContainsFunc(s.rows, func(r row) bool {
+		if column >= len(r.cells) {
+			return false
+		}
+		value := strings.TrimSpace(r.cells[column])
+		return !noValue.MatchString(value) && !strings.EqualFold(value, s.columns.of(&r, field))
+	})
+}
+
 // mostly reports whether most of a column's first filled cells are of a kind.
 func (s *Sheet) mostly(column int, is func(string) bool) bool {
 	var filled, fitting int
 	for i := 0; i < len(s.rows) && filled < sampledRows; i++ {
-		if cells := s.rows[i].cells; column < len(cells) && strings.TrimSpace(cells[column]) != "" {
+		if cells := s.rows[i].cells; column < len(cells) && !noValue.MatchString(strings.TrimSpace(cells[column])) {
 			if filled++; is(strings.TrimSpace(cells[column])) {
 				fitting++
 			}
@@ -63,7 +109,7 @@ func (s *Sheet) mostly(column int, is func(string) bool) bool {
 
 // isDate passes over plain numbers of Unix seconds or days, as ids look the same.
 func isDate(cell string) bool {
-	return anyDate.MatchString(cell) || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
+	return anyDate.MatchString(cell) || anyDay.MatchString(cell) && len(cell) <= len("Wednesday 30 September 10:00 PM") || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
 }
 
 func isTime(cell string) bool {
@@ -73,5 +119,6 @@ func isTime(cell string) bool {
 
 func isZone(cell string) bool {
 	_, err := time.LoadLocation(cell)
-	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell)
+	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell) ||
+		(namedZone.MatchString(cell) || strings.HasSuffix(cell, " Standard Time")) && len(cell) <= len("Central European Standard Time")
 }
