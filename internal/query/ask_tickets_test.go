@@ -92,18 +92,23 @@ var retyped = map[string]func(string) string{
 }
 
 func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
-	expectNoMisreading(t, "testdata/tickets")
+	expectNoMisreading(t, "testdata/tickets", "*.jsonl")
 }
 
 // Everybody is in several rooms at one time and on several days, so that their stays settle little.
 func TestNoTicketIsMisreadWhereStaysOverlap(t *testing.T) {
-	expectNoMisreading(t, "testdata/tickets/overlapping")
+	expectNoMisreading(t, "testdata/tickets/overlapping", "*.jsonl")
 }
 
-// expectNoMisreading asks the tickets of a folder about its recording, in each way of retyping them.
-func expectNoMisreading(t *testing.T, dir string) {
+// Forms label other people too, and customers measure their trouble against another.
+func TestNoTicketIsMisreadInFormsAndComparisons(t *testing.T) {
+	expectNoMisreading(t, "testdata/tickets/overlapping", "forms/*.jsonl")
+}
+
+// expectNoMisreading asks some files of tickets about their folder's recording, in each way of retyping them.
+func expectNoMisreading(t *testing.T, dir, files string) {
 	const spare = 15 * 60_000
-	service, tickets := serviceOf(t, dir), labelledTickets(t, filepath.Join(dir, "*.jsonl"))
+	service, tickets := serviceOf(t, dir), labelledTickets(t, filepath.Join(dir, files))
 	for how, retype := range retyped {
 		var questions []string
 		for _, ticket := range tickets {

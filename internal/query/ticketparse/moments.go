@@ -37,6 +37,8 @@ type moment struct {
 	shifted int
 	// ofStart says that it counts from a start, as "20 minutes in" does, and not from the time last mentioned.
 	ofStart bool
+	// twofold marks a shift that may count from several times.
+	twofold bool
 	zones   []Zone
 }
 
@@ -367,6 +369,11 @@ func (m *message) anchorShifts() {
 			o.atJoin, o.doubt = o.ofStart, fmt.Sprintf("%q does not say from when", m.quote(o.extent))
 			continue
 		}
+		// It may count from either end of a range, and from any of the times that an earlier shift can mean.
+		if slices.ContainsFunc(anchors, func(a *moment) bool { return a.lasts > 0 && !o.ofStart || a.twofold }) {
+			o.doubt = fmt.Sprintf("%q does not say from when", m.quote(o.extent))
+		}
+		o.twofold = len(anchors) > 1
 		shift := o.shift * time.Duration(o.shifted)
 		for n, a := range anchors {
 			if n > 1 {

@@ -110,7 +110,7 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 		}
 		// "Will you" and "May I" ask.
 		return t.owns || capital(t.text) && (!follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
-			follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of, intro) || m.prev(i).key == "as")
+			follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of, intro, signOff) || m.prev(i).key == "as")
 	}
 	// "Anna Best" is not Anna Kowalska.
 	return goesOn && properCase(t.text) && !m.titled && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
@@ -225,11 +225,13 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return declared
 	case before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
 		return bystander
+	case m.labelsOther(first) && !t.signature && !follows.is(says, reports, loses):
+		return unplaced
 	case m.vocative(e), t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again)) && first < told), follows.is(here) && opens && (proper || e.end > e.first+1 && m.next(e.end+1).text == ""),
+	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again) || lead.is(writer) && e.end > e.first+1 && (follows.is(from) || follows.is(conjunction) && !m.nameLike(e.end+1, false))) && first < told), follows.is(here) && opens && (proper || e.end > e.first+1 && m.next(e.end+1).text == ""),
 		first < told && (lead.owns && lead.key == "it" && (closes || follows.is(again)) || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
 		return introduced
 	case t.signature && !before.signature && closes:
@@ -244,6 +246,9 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return bystander
 	case follows.is(reports) && !lead.is(determiner), follows.is(says) && (m.clauseHas(e.end, trouble) || !follows.is(loses) && m.clauseHas(e.end, media)) && !lead.is(determiner), lead.is(relation) && m.clauseHas(e.end, trouble) && proper:
 		return declared
+	// "Tom Lee: please look into this" and "Tom Lee to investigate" are no signatures.
+	case first >= end && !t.signature && (m.tokens[e.end-1].labels && m.token(e.end).pause == colon || follows.key == "to" && m.next(e.end+1).is(plea)):
+		return unplaced
 	case t.pause == newLine && t.opener == ':' && before.is(presenter), first >= end && t.pause >= stop && m.tokens[e.end-1].asks:
 		return bystander
 	case first >= end && closes && (t.pause >= stop || t.pause == dash || t.opener == '/' || t.opener == '~' || v.firstPerson && opens), t.signature && opens && closes:

@@ -172,6 +172,14 @@ func (m *message) otherRoom(o *option, unnamed bool) string {
 		if t.room && !t.is(roomLabel) && (lead.key == "not" || lead.is(roomLabel, in) && m.prev(i-1).key == "not") {
 			return "not " + t.text
 		}
+		// "Like the people in room 7731", and "everyone talks about room 7731"
+		if c := m.clauseAt(i); t.room && m.troubleIn(c) < 0 && c != m.clauseOf(o.extent) && m.hasKind(extent{c.first, i}, others, crowd) && !m.hasKind(c, writer, suffers) {
+			return m.quote(c)
+		}
+		// "Room 7731 froze. So did my room."
+		if !unnamed && t.is(roomLabel) && !t.used && lead.is(writer) && follows.text == "" && !m.token(i+1).room && m.hasRoom(m.clauseOf(o.extent)) && i > o.first {
+			return m.quote(extent{i - 1, i + 1})
+		}
 		if lead.is(determiner) {
 			lead = m.prev(i - 1)
 		}

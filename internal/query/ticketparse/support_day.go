@@ -206,7 +206,15 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 		slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool { return t.key == "this" }):
 		return false
 	}
-	return !m.corrects(d.first) && !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].is(event, postscript) })
+	// "I had the same on Sunday" and "mine was on Sunday" take the time over.
+	if m.corrects(d.first) || !m.hasKind(c, well) && slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool { return t.is(sameThing) }) {
+		return false
+	}
+	// "The stream was Sunday" and "I attended on Sunday" tell of nothing but the meeting.
+	return !every(c, func(i int) bool {
+		t := &m.tokens[i]
+		return m.frames(i) || t.is(event, postscript, media, suffers, attends) && !t.is(trouble, fails, joined) || t.unknown() && strings.HasSuffix(t.key, "ly")
+	})
 }
 
 // movesDay returns a word that counts from the day that the ticket names: "the previous Sunday", "Monday a week ago".

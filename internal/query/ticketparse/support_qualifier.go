@@ -22,6 +22,8 @@ func (m *message) movesTime(o *option) string {
 		case t.is(clockTalk), m.ofClock(i, o), t.is(position, later) && m.repositions(i, o, firm):
 		// "At 20:47, not the time of the freeze"
 		case t.is(trouble) && m.prev(i).key == "the" && i > o.end && t.sentence == m.tokens[o.first].sentence && m.negated(extent{m.clauseAt(i).first, i}):
+		// "The outage was at 20:14, but mine came after"
+		case t.key == "mine" && i >= o.end && t.clause != m.tokens[o.first].clause && !m.hasKind(m.clauseAt(i), well, too, trouble, denies, plea):
 		// "At 8, then it froze", and "kept freezing at 8"
 		case t.is(then) && !firm && i > o.first && o.quarter() && m.hasKind(m.clauseAt(i), trouble):
 		case t.is(repeated) && o.round() && o.lasts == 0 && (!firm || o.clock.minute == 0):

@@ -147,6 +147,8 @@ func (m *message) goesWithTrouble(i int, how telling, o *option) bool {
 	case i > told && i >= o.end, t.key == "since" && !o.round(), m.prev(i).is(halts) && strings.HasSuffix(t.key, "ing"):
 	// "It lagged like crazy at 20:14"
 	case how.finite && i > told && !o.round() && !t.is(grammar, position, aside, event) && (i < o.first-1 || t.meaning != nil):
+	// "It froze for him", which the rules for the person weigh.
+	case how.finite && i == told+1 && t.is(forOther) && strings.HasPrefix(t.key, "for "):
 	case t.is(denies), t.key == "never", t.is(grammar) && strings.HasSuffix(t.key, "nt") && !t.is(fails):
 		return false
 	// Whatever froze, and whoever met with a freeze.

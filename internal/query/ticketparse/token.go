@@ -28,10 +28,10 @@ type token struct {
 	chunk string
 	piece bool
 	pause pause
-	// opener is the last mark before the token, dotted says that a full stop follows it, asks that a question mark does, and owns that 's did.
-	opener             rune
-	dotted, asks, owns bool
-	meaning            meaning
+	// opener is the last mark before the token, dotted says that a full stop follows it, asks that a question mark does, labels that a colon does, and owns that 's did.
+	opener                     rune
+	dotted, asks, labels, owns bool
+	meaning                    meaning
 
 	sentence, clause int
 	// used says that it has been read as a room, a time, a day or a zone.
@@ -111,6 +111,7 @@ func tokenize(text string) (tokens []token) {
 		word = word[:max(size, len(strings.TrimRight(word, edges)))]
 		text = text[len(word):]
 		next.text, next.chunk, next.dotted, next.asks = word, word, strings.HasPrefix(text, "."), strings.HasPrefix(text, "?")
+		next.labels = strings.HasPrefix(text, ":")
 		if strings.ContainsAny(word, "'’") && possessive.MatchString(word) {
 			next.text, next.owns = possessive.ReplaceAllString(word, ""), true
 			next.chunk = next.text
@@ -227,6 +228,7 @@ func annotate(words []token, l lexicon) (tokens []token) {
 			}
 			if m != nil {
 				t.text, t.key, t.meaning, t.dotted, t.owns = text, key, m, words[j].dotted, words[j].owns
+				t.labels = words[j].labels
 			}
 		}
 		i += strings.Count(t.text, " ")

@@ -87,6 +87,7 @@ const (
 	then        kind = "then"
 	repeated    kind = "repeated" // kept, a few times
 	again       kind = "again"
+	sameThing   kind = "same" // stands for a trouble or a time that was told before: mine, the same time
 )
 
 // The closed lists that support a reading.
@@ -117,34 +118,37 @@ const (
 
 // Rooms and people.
 const (
-	roomLabel  kind = "room"
-	idLabel    kind = "id"        // room number
-	reference  kind = "reference" // its number is not a room: order, ticket
-	greeting   kind = "greeting"
-	signOff    kind = "signoff"
-	footer     kind = "footer" // sent from my phone
-	postscript kind = "postscript"
-	intro      kind = "intro" // my name is
-	here       kind = "here"
-	label      kind = "label"   // customer, on behalf of
-	contact    kind = "contact" // spoke with
-	forWord    kind = "for"
-	title      kind = "title"
-	relation   kind = "relation"  // my colleague
-	others     kind = "others"    // several viewers, she
-	presenter  kind = "presenter" // stands before someone who is not the complainant
-	perceives  kind = "perceives" // could not hear
-	presents   kind = "presents"  // was talking
-	reports    kind = "reports"   // follows the complainant
-	says       kind = "says"      // does so only if a trouble follows
-	loses      kind = "loses"     // follows someone who had trouble
-	too        kind = "too"
-	writer     kind = "writer"   // I, my
-	suffers    kind = "suffers"  // for me, my video
-	forOther   kind = "forother" // for her
-	alsoName   kind = "alsoname" // a name when it has a capital
-	grammar    kind = "grammar"
-	filler     kind = "word" // only tells prose from names
+	roomLabel     kind = "room"
+	idLabel       kind = "id"        // room number
+	reference     kind = "reference" // its number is not a room: order, ticket
+	greeting      kind = "greeting"
+	signOff       kind = "signoff"
+	footer        kind = "footer" // sent from my phone
+	postscript    kind = "postscript"
+	intro         kind = "intro" // my name is
+	here          kind = "here"
+	label         kind = "label"         // customer, on behalf of
+	contact       kind = "contact"       // spoke with
+	ofComplainant kind = "ofcomplainant" // may be in the label of a form's field for the complainant: full, your
+	whoWord       kind = "who"
+	forWord       kind = "for"
+	title         kind = "title"
+	relation      kind = "relation"  // my colleague
+	others        kind = "others"    // several viewers, she
+	crowd         kind = "crowd"     // everyone
+	presenter     kind = "presenter" // stands before someone who is not the complainant
+	perceives     kind = "perceives" // could not hear
+	presents      kind = "presents"  // was talking
+	reports       kind = "reports"   // follows the complainant
+	says          kind = "says"      // does so only if a trouble follows
+	loses         kind = "loses"     // follows someone who had trouble
+	too           kind = "too"
+	writer        kind = "writer"   // I, my
+	suffers       kind = "suffers"  // for me, my video
+	forOther      kind = "forother" // for her
+	alsoName      kind = "alsoname" // a name when it has a capital
+	grammar       kind = "grammar"
+	filler        kind = "word" // only tells prose from names
 )
 
 // meaning has a word's kinds, with their values.
