@@ -1,11 +1,14 @@
-# A backup that outlives its packs
+# A backup outlived its packs
 
-**How it shows.** A backup refers to the archive for most reports. The cluster that it was taken from goes on deleting packs as they pass the retention. Restored later, the backup lacks those reports.
+**How it showed.** A backup referred to the archive for most reports. The cluster that it was taken from went on deleting packs as they passed the retention. A cluster restored from it lacked those reports.
 
-**Why it stays.** The backup and the cluster share one copy of a report. Retention promises that the archive loses it at a certain time, and a backup would have to keep it past that time. Both cannot hold for the same bytes.
-Pinning packs for each backup would end retention in the archive for anyone who backs up daily, and the cluster is never told that a backup was thrown away. So a backup that must last needs bytes of its own, which is a copy of the archive.
-Only reports that are past the old cluster's retention are affected, never one that it would still have served.
+**Cause.** The backup and the cluster shared one copy of a report, which the retention must delete and the backup must keep.
 
-**What was done.** `backup` says this, and what to do, whenever its file refers to an archive. The restored cluster gives 503 and no part of such reports, counts the packs in `freezeframe_archive_missing_packs`, and goes on archiving.
+**Fix.** A backup copies the archived blocks, and checks each page. It keeps the records of their packs as spare, so after a hand-over the restored cluster still erases and deletes the old cluster's packs.
+`--thin` gives the small backup. The command refuses a thin one that it did not ask for, as a node of 2.0.0 sends.
 
-**Tests.** `TestABackupSaysIfItLastsOnlyAsLongAsTheRetention`, `TestABackupWhosePacksHaveExpiredGivesNoPartOfThem`.
+**Not chosen.** Pinning packs for each backup would end retention in the archive for anyone who backs up daily, and the cluster is never told that a backup was thrown away. A warning alone was tried, and kept nothing.
+
+**Tests.** `TestABackupNeedsNothingOfTheOldClustersArchive` in `internal/server/node`, `internal/storage/history/whole_test.go`, and `TestAThinBackupReplacesNoneUnlessItWasAskedFor`.
+
+**Cost.** A backup is as large as the history, needs the archive to be up, and restores to the disks first. Its snapshots have version 3, which 2.0.0 refuses. Backups that 2.0.0 took stay thin.

@@ -234,7 +234,7 @@ func (b *bench) away(ctx context.Context) error {
 func (b *bench) backup(ctx context.Context) error {
 	began := time.Now()
 	defer os.Remove(inDir("new.zip"))
-	out, err := exec.CommandContext(ctx, b.binary, "backup", inDir("new.zip"), "--data", b.cluster.Dir).CombinedOutput()
+	out, err := exec.CommandContext(ctx, b.binary, "backup", inDir("new.zip"), "--thin", "--data", b.cluster.Dir).CombinedOutput()
 	log.Printf("backup: %.1f s; %s", time.Since(began).Seconds(), bytes.TrimSpace(out[bytes.LastIndex(out, []byte("\nwrote"))+1:]))
 	return err
 }

@@ -20,7 +20,10 @@ import (
 
 func init() { commands = append(commands, newBackupCommand) }
 
-var errCutShort = errors.New("the backup was cut short")
+var (
+	errCutShort = errors.New("the backup was cut short")
+	errThin     = errors.New("the node runs an earlier release, which leaves the archived reports out of a backup: upgrade it, or give --thin")
+)
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -30,14 +33,15 @@ func newBackupCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	cluster := addTargetFlags(cmd)
+	thin := cmd.Flags().Bool("thin", false, "leave out the reports that the archive holds, which then last only until the cluster's retention deletes them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := cluster.client()
 		if err != nil {
 			return err
 		}
 		for tries := client.Tries(); ; tries-- {
-			err := backUp(cmd.Context(), client, args[0], cmd.ErrOrStderr())
-			if !errors.Is(err, errCutShort) || tries == 1 || cmd.Context().Err() != nil {
+			err := backUp(cmd.Context(), client, args[0], *thin, cmd.ErrOrStderr())
+			if !errors.Is(err, errCutShort) && !errors.Is(err, errThin) || tries == 1 || cmd.Context().Err() != nil {
 				return err
 			}
 			cmd.PrintErrf("%v; starting again at the next URL\n", err)
@@ -63,7 +67,7 @@ func checkReplaceable(path string) error {
 	return nil
 }
 
-func backUp(ctx context.Context, client *apiclient.Client, path string, progress io.Writer) error {
+func backUp(ctx context.Context, client *apiclient.Client, path string, thin bool, progress io.Writer) error {
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
@@ -72,7 +76,11 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	body, err := client.Backup(ctx)
+	open := client.Backup
+	if thin {
+		open = client.ThinBackup
+	}
+	body, err := open(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,12 +95,16 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 			told = time.Now()
 		}
 	}
+	var refers bool
+	var lost uint64
 	if errors.Is(err, io.EOF) {
 		// Behind a proxy that speaks HTTP/1.0 upstream, a body that breaks off looks whole.
-		err = backup.Check(file.Name())
+		refers, lost, err = inspect(file.Name())
 	}
 	if err != nil {
 		return fmt.Errorf("%w after %d bytes: %w", errCutShort, size, err)
+	} else if refers && !thin {
+		return errThin
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
@@ -101,20 +113,26 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, progress
 		return err
 	}
 	fmt.Fprintf(progress, "wrote %d bytes to %s\n", size, path)
-	return warnOfArchive(path, progress)
-}
-
-// warnOfArchive is given with each backup, as nothing can be done by the time that one is restored.
-func warnOfArchive(path string, out io.Writer) error {
-	written, err := backup.Open(path)
-	if err != nil {
-		return err
-	}
-	defer written.Close()
-	refers, err := written.RefersToArchive()
 	if refers {
-		fmt.Fprintln(out, "This backup leaves most reports to the archive, from which the cluster deletes them as they pass its retention.\n"+
+		fmt.Fprintln(progress, "This backup leaves most reports to the archive, from which the cluster deletes them as they pass its retention.\n"+
 			"To keep them for longer, or before you shorten the retention, copy the archive beside the backup now.")
 	}
-	return err
+	if lost > 0 {
+		return fmt.Errorf("%s has all but %d parts of rooms that the archive has lost; a cluster restored from it answers 503 for those", path, lost)
+	}
+	return nil
+}
+
+// inspect reads all of a backup.
+func inspect(path string) (refersToArchive bool, lost uint64, err error) {
+	written, err := backup.Open(path)
+	if err != nil {
+		return false, 0, err
+	}
+	defer written.Close()
+	if lost, err = written.Check(); err != nil {
+		return false, 0, err
+	}
+	refersToArchive, err = written.RefersToArchive()
+	return refersToArchive, lost, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,7 +16,7 @@ import (
 	"example.com/freezeframe/internal/storage/backup"
 )
 
-func TestABackupSaysIfItLastsOnlyAsLongAsTheRetention(t *testing.T) {
+func TestAThinBackupSaysIfItLastsOnlyAsLongAsTheRetention(t *testing.T) {
 	archived, err := os.ReadFile("../../internal/storage/history/testdata/archive/snapshot")
 	if err != nil {
 		t.Fatal(err)
@@ -25,9 +26,29 @@ func TestABackupSaysIfItLastsOnlyAsLongAsTheRetention(t *testing.T) {
 			_ = backup.Write(w, time.Now(), 1, []io.Reader{bytes.NewReader(snapshot)})
 		}))
 		var said strings.Builder
-		err := backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), filepath.Join(t.TempDir(), "backup.zip"), &said)
+		err := backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), filepath.Join(t.TempDir(), "backup.zip"), true, &said)
 		if node.Close(); err != nil || strings.Contains(said.String(), "retention") != needsArchive {
 			t.Errorf("got %v, and %q", err, said.String())
 		}
+	}
+}
+
+// A node of release 2.0.0 sends a thin backup whatever it is asked for.
+func TestAThinBackupReplacesNoneUnlessItWasAskedFor(t *testing.T) {
+	archived, err := os.ReadFile("../../internal/storage/history/testdata/archive/snapshot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = backup.Write(w, time.Now(), 1, []io.Reader{bytes.NewReader(archived)})
+	}))
+	defer node.Close()
+	path := filepath.Join(t.TempDir(), "backup.zip")
+	if err := os.WriteFile(path, []byte("PK earlier"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err = backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), path, false, io.Discard)
+	if left, _ := os.ReadFile(path); !errors.Is(err, errThin) || string(left) != "PK earlier" {
+		t.Errorf("got %v, and a file of %d bytes", err, len(left))
 	}
 }

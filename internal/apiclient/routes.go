@@ -186,3 +186,8 @@ func (c *Client) ErasePerson(ctx context.Context, participant string) error {
 func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 	return c.stream(ctx, request{method: http.MethodGet, path: "/v1/backup", key: c.config.OperatorKey})
 }
+
+// ThinBackup is Backup without the reports that the archive holds.
+func (c *Client) ThinBackup(ctx context.Context) (io.ReadCloser, error) {
+	return c.stream(ctx, request{method: http.MethodGet, path: "/v1/backup?thin=true", key: c.config.OperatorKey})
+}

@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	askMethod      = "ask.v1"
-	notesMethod    = "notes.v1"
-	exportMethod   = "export.v1"
-	snapshotMethod = "backup.v1"
+	askMethod    = "ask.v1"
+	notesMethod  = "notes.v1"
+	exportMethod = "export.v1"
+	// snapshotMethod leaves to the archive what that holds. Every node has wholeMethod from wholeVersion of the cluster.
+	snapshotMethod, wholeMethod = "backup.v1", "backup.v2"
+	wholeVersion                = 3
 )
 
 // AgentMethods are those that answer agents' requests, and so all that an edge needs.
@@ -82,7 +84,8 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(incidentsDuringMethod, answering(gate, replicas.incidentsDuring))
 	on.Handle(votesOfMethod, answering(gate, replicas.votesOf))
 	on.HandleStream(exportMethod, streaming(gate, replicas.export))
-	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot))
+	on.HandleStream(snapshotMethod, streaming(gate, replicas.snapshot(false)))
+	on.HandleStream(wholeMethod, streaming(gate, replicas.snapshot(true)))
 }
 
 func answering[Request, Reply any](gate Gate, handle func(context.Context, *Request) (Reply, error)) rpc.Handler {
@@ -129,22 +132,29 @@ func (replicas Replicas) export(ctx context.Context, request *exportRequest, w i
 	return err
 }
 
-func (replicas Replicas) snapshot(ctx context.Context, request *laneRef, w io.Writer) error {
-	replica, err := replicas(ctx, request.Shard, 0)
-	if err != nil {
+func (replicas Replicas) snapshot(whole bool) func(context.Context, *laneRef, io.Writer) error {
+	return func(ctx context.Context, request *laneRef, w io.Writer) error {
+		replica, err := replicas(ctx, request.Shard, 0)
+		if err != nil {
+			return err
+		}
+		if err := replica.Flush(ctx, replica.Begun()); err != nil {
+			return err
+		}
+		var snapshot io.ReadCloser
+		if whole {
+			_, snapshot, err = replica.WholeSnapshot(ctx)
+		} else {
+			_, snapshot, err = replica.Snapshot()
+		}
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		if _, err := io.WriteString(w, streamStarted); err != nil {
+			return err
+		}
+		_, err = io.Copy(w, snapshot)
 		return err
 	}
-	if err := replica.Flush(ctx, replica.Begun()); err != nil {
-		return err
-	}
-	_, snapshot, err := replica.Snapshot()
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	if _, err := io.WriteString(w, streamStarted); err != nil {
-		return err
-	}
-	_, err = io.Copy(w, snapshot)
-	return err
 }

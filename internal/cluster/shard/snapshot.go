@@ -1,9 +1,17 @@
 package shard
 
-import "io"
+import (
+	"context"
+	"io"
+)
 
 // Snapshot streams the shard as of its last checkpoint, for a backup or a peer.
 func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.sending(s.store.Snapshot()) }
+
+// WholeSnapshot is Snapshot with the blocks that the archive holds.
+func (s *Shard) WholeSnapshot(ctx context.Context) (uint64, io.ReadCloser, error) {
+	return s.sending(s.store.WholeSnapshot(ctx, s.LogTime().Now))
+}
 
 // Answer streams a part of that for a peer that is catching up.
 func (s *Shard) Answer(request []byte) (uint64, io.ReadCloser, error) {

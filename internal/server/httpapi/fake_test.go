@@ -146,6 +146,8 @@ func (f *fake) Vouch(_ context.Context, addr string) ([]uint32, error) {
 func (f *fake) Export(_ context.Context, _ string, _ clock.Span, w io.Writer) error {
 	return f.onExport(w)
 }
+func (f *fake) ThinBackup(_ context.Context, w io.Writer) error { return f.onExport(w) }
+
 func (f *fake) Backup(_ context.Context, w io.Writer) error { return f.onExport(w) }
 func (f *fake) ClockTrusted() bool                          { return !f.distrusted }
 func (f *fake) Nodes() []dispatch.Node {

@@ -20,8 +20,12 @@ func (s *Server) ready(w http.ResponseWriter, _ *call) error {
 }
 
 func (s *Server) backup(w http.ResponseWriter, c *call) error {
+	write := s.Rooms.Backup
+	if c.param("thin") == "true" {
+		write = s.Rooms.ThinBackup
+	}
 	return s.gates.upkeep.pass(c.Context(), "backup", func() error {
-		return stream(w, "application/octet-stream", func(out io.Writer) error { return s.Rooms.Backup(c.Context(), out) })
+		return stream(w, "application/octet-stream", func(out io.Writer) error { return write(c.Context(), out) })
 	})
 }
 

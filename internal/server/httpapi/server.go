@@ -42,6 +42,7 @@ type Rooms interface {
 	SignOut(ctx context.Context, id string, until time.Time) error
 	SignedOut(ctx context.Context, id string) (bool, error)
 	Backup(ctx context.Context, w io.Writer) error
+	ThinBackup(ctx context.Context, w io.Writer) error
 }
 
 // Reports saves sessions' reports.

@@ -79,7 +79,7 @@ func TestHistoryInADirectory(t *testing.T) {
 	same(c, "from the archive")
 
 	var backup bytes.Buffer
-	check(t, c.backUp(0, &backup))
+	check(t, c.backUpBy(c.nodes[0].Router.ThinBackup, &backup))
 	stored := nonZeroBytes(archive)
 	if backup.Len() > stored/2 {
 		t.Errorf("the backup has %d bytes, and the archive %d", backup.Len(), stored)

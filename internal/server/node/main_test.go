@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"flag"
 	"io"
 	"strings"
@@ -20,10 +21,15 @@ func TestMain(m *testing.M) {
 }
 
 // backUp tries again while the shards cannot be cut together in time, as the refusal asks. Nothing has been written by then.
-func (c *cluster) backUp(node int, w io.Writer) (err error) {
+func (c *cluster) backUp(node int, w io.Writer) error {
+	c.t.Helper()
+	return c.backUpBy(c.nodes[node].Router.Backup, w)
+}
+
+func (c *cluster) backUpBy(write func(context.Context, io.Writer) error, w io.Writer) (err error) {
 	c.t.Helper()
 	c.eventually("a backup begins", func() bool {
-		err = c.nodes[node].Router.Backup(c.ctx, w)
+		err = write(c.ctx, w)
 		return !apierr.Is(err, apierr.Unavailable) || !strings.Contains(err.Error(), "cut together")
 	})
 	return err

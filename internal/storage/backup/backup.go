@@ -32,7 +32,7 @@ func shardName(shard uint32) string { return fmt.Sprintf("shard-%d", shard) }
 // Write writes the backup of the shards' snapshots. One that was cut short does not open.
 func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Reader) error {
 	archive := zip.NewWriter(w)
-	// With an archive, a backup is mostly rosters. Blocks do not compress, and this passes over them quickly.
+	// A thin backup is mostly rosters. Blocks do not compress, and this passes over them quickly.
 	archive.RegisterCompressor(zip.Deflate, func(out io.Writer) (io.WriteCloser, error) { return flate.NewWriter(out, flate.BestSpeed) })
 	manifest, err := archive.Create(manifestName)
 	if err != nil {
@@ -74,24 +74,29 @@ func Open(path string) (*File, error) {
 	return a, nil
 }
 
-// Check reads all of the backup at path, and compares each part with its checksum.
-func Check(path string) error {
-	a, err := Open(path)
-	if err != nil {
-		return err
-	}
-	defer a.Close()
+// Check reads all of the backup, and compares each part with its checksum.
+// It returns how many parts of rooms it lacks because the archive had lost them.
+func (a *File) Check() (lost uint64, _ error) {
 	for shard := range uint32(a.Shards) {
-		snapshot, err := a.Snapshot(shard)
-		if err == nil {
-			_, err = io.Copy(io.Discard, snapshot)
-			_ = snapshot.Close()
-		}
+		parts, err := a.check(shard)
 		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
+			return 0, fmt.Errorf("shard %d: %w", shard, err)
 		}
+		lost += parts
 	}
-	return nil
+	return lost, nil
+}
+
+func (a *File) check(shard uint32) (lost uint64, err error) {
+	snapshot, err := a.Snapshot(shard)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	if lost, err = history.Lost(snapshot); err == nil {
+		_, err = io.Copy(io.Discard, snapshot)
+	}
+	return lost, err
 }
 
 func (a *File) readManifest() error {

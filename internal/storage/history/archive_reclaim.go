@@ -47,11 +47,8 @@ func (a *Archiver) expire(ctx context.Context, now int64) error {
 func (a *Archiver) expireIn(ctx context.Context, folder uint64, ids []uint64, all bool, now int64) (done []uint64, failed error) {
 	s := a.store
 	owns, err := a.owners.claim(ctx, folder, now)
-	if errors.Is(err, errNoOwner) && all && folder != a.cluster {
-		// The operator has removed the inherited folder, unless the whole archive is away.
-		if _, err = a.owners.claim(ctx, a.cluster, now); err == nil {
-			return ids, nil
-		}
+	if (all || s.packs.Load().byID[ids[0]].spare) && a.owners.removed(ctx, folder, now, err) {
+		return ids, nil
 	}
 	if err == nil && owns && all && folder != a.cluster {
 		err = s.deleteAfterBackup(ctx, folder, s.packKey(folder, ids[len(ids)-1]))
@@ -136,14 +133,13 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	for _, id := range slices.Sorted(maps.Keys(byPack)) {
 		failed := a.step(ctx, func(ctx context.Context) error {
 			p, extents := all.byID[id], byPack[id]
-			if owns, err := a.owners.claim(ctx, p.cluster, now); !owns {
-				return err
+			owns, err := a.owners.claim(ctx, p.cluster, now)
+			if owns {
+				if err = s.blank(ctx, id, extents); errors.Is(err, objectstore.ErrNotFound) {
+					err = s.confirmLost(ctx, p.cluster, id)
+				}
 			}
-			err := s.blank(ctx, id, extents)
-			if errors.Is(err, objectstore.ErrNotFound) {
-				err = s.confirmLost(ctx, p.cluster, id)
-			}
-			if err != nil {
+			if done := owns && err == nil || p.spare && a.owners.removed(ctx, p.cluster, now, err); !done {
 				return err
 			}
 			e := edit{}

@@ -239,7 +239,7 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 	s, all := a.store, a.store.packs.Load()
 	clusters, sizes := map[uint64]bool{}, map[string]int64{}
 	for _, p := range all.byID {
-		if p.due > s.expired.Load() {
+		if p.due > s.expired.Load() && !p.spare {
 			clusters[p.cluster] = true
 		}
 	}
@@ -257,7 +257,7 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 	}
 	var missing []string
 	for id, p := range all.byID {
-		if key := s.packKey(p.cluster, id); sizes[key] != p.size && p.due > s.expired.Load() {
+		if key := s.packKey(p.cluster, id); sizes[key] != p.size && p.due > s.expired.Load() && !p.spare {
 			missing = append(missing, key)
 		}
 	}

@@ -21,14 +21,19 @@ type pack struct {
 	lastCommit uint64
 	// linked is the log's time when this copy first checked it, and 0 once it holds none of its blocks.
 	linked int64
+	// spare says that its blocks came with a backup. It is known only to be erased and deleted, and may be gone.
+	spare bool
 }
 
 func (p pack) value() []byte {
 	value := binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(nil, p.cluster), uint64(p.size)), p.due), p.linked)
-	if p.lastCommit == 0 {
-		return value
+	switch {
+	case p.spare:
+		return append(binary.AppendUvarint(value, p.lastCommit), 1)
+	case p.lastCommit != 0:
+		return binary.AppendUvarint(value, p.lastCommit)
 	}
-	return binary.AppendUvarint(value, p.lastCommit)
+	return value
 }
 
 func parsePack(key, value []byte) (id uint64, p pack, err error) {
@@ -38,6 +43,7 @@ func parsePack(key, value []byte) (id uint64, p pack, err error) {
 	f := varint.NewReader(value)
 	if p = (pack{cluster: f.Uint(), size: f.UpTo(1 << 62), due: f.Int(), linked: f.Int()}); f.More() {
 		p.lastCommit = f.Uint()
+		p.spare = f.More() && f.Uint() == 1
 	}
 	return binary.BigEndian.Uint64(key[1:]), p, end(f)
 }

@@ -212,7 +212,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	s := open(t, disk)
 	stream := snapshot(t, s)
 	must(t, s.Close())
-	stream[bytes.IndexByte(stream, '\n')+1] = 3
+	stream[bytes.IndexByte(stream, '\n')+1] = 4
 	if err := options(disk).Restore(dir, bytes.NewReader(stream)); !errors.Is(err, history.ErrVersion) {
 		t.Errorf("Restore gave %v", err)
 	}

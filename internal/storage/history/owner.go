@@ -55,7 +55,8 @@ func ownerKey(folder uint64, shard uint32) string { return shardFolder(folder, s
 // renew keeps up the claims, and reports whether the archive is known to be the shard's. If not, a round must leave it alone.
 func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	clear(o.foreign)
-	all, inherited := o.store.packs.Load(), map[uint64]bool{}
+	// An inherited folder is needed unless all its packs are spare.
+	all, needed, inherits := o.store.packs.Load(), map[uint64]bool{}, false
 	home := archiveHome{o.cluster, xxhash.Sum64String(o.store.archive.Location) | 1}
 	if all.home == (archiveHome{cluster: o.cluster}) {
 		home.location = 0
@@ -64,11 +65,13 @@ func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 		if p.cluster == o.cluster {
 			home.location = 0
 		} else if p.due > o.store.expired.Load() {
-			inherited[p.cluster] = true
+			needed[p.cluster] = needed[p.cluster] || !p.spare
 		}
 	}
-	for folder := range inherited {
-		if _, err := o.claim(ctx, folder, now); err != nil {
+	for folder := range needed {
+		if _, err := o.claim(ctx, folder, now); err == nil {
+			inherits = true
+		} else if needed[folder] || !errors.Is(err, errNoOwner) {
 			return false, err
 		}
 	}
@@ -85,7 +88,7 @@ func (o *owners) renew(ctx context.Context, now int64) (sure bool, err error) {
 	o.unsureSince = cmp.Or(o.unsureSince, now)
 	overdue := now-o.unsureSince > gatherRounds*o.store.archive.RoundEvery().Milliseconds()
 	if sure && !started {
-		sure, err = o.start(ctx, now, overdue, len(inherited) > 0)
+		sure, err = o.start(ctx, now, overdue, inherits)
 	}
 	if sure && all.home != home {
 		err = o.store.change(func() error {
@@ -171,6 +174,15 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64) (owns bool
 			return err == nil, err
 		}
 	}
+}
+
+// removed reports whether the failure of a claim means that the operator has removed an inherited folder, and not that the whole archive is away.
+func (o *owners) removed(ctx context.Context, folder uint64, now int64, failure error) bool {
+	if !errors.Is(failure, errNoOwner) || folder == o.cluster {
+		return false
+	}
+	_, err := o.claim(ctx, o.cluster, now)
+	return err == nil
 }
 
 func (o *owners) write(ctx context.Context, folder uint64, version string, now int64) error {

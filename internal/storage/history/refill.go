@@ -17,7 +17,7 @@ func (a *Archiver) refill(ctx context.Context, now int64) (err error) {
 	var size int64
 	for _, id := range slices.Backward(all.ids()) {
 		p := all.byID[id]
-		if leaves := p.due + s.archive.keepLocal.Milliseconds(); p.linked == 0 && leaves > now && p.due > s.expired.Load() && size < packBytes {
+		if leaves := p.due + s.archive.keepLocal.Milliseconds(); p.linked == 0 && !p.spare && leaves > now && p.due > s.expired.Load() && size < packBytes {
 			size += p.size
 			err = errors.Join(err, a.step(ctx, func(ctx context.Context) error { return a.refillPack(ctx, id, p) }))
 		}

@@ -57,14 +57,10 @@ func (o Options) install(dir, staging string, old uint64) error {
 }
 
 func (s *Store) fill(r *frameReader) error {
-	magic, err := r.read(int64(len(snapshotMagic)) + 1)
-	switch {
-	case err != nil:
+	if version, err := r.version(); err != nil {
 		return err
-	case string(magic[:len(snapshotMagic)]) != snapshotMagic:
-		return fmt.Errorf("%w: this is not a snapshot", ErrDamaged)
-	case magic[len(snapshotMagic)] != formatVersion && magic[len(snapshotMagic)] != archiveVersion:
-		return fmt.Errorf("%w: the snapshot has version %d, and this release reads up to %d", ErrVersion, magic[len(snapshotMagic)], archiveVersion)
+	} else if version < formatVersion || version > wholeVersion {
+		return fmt.Errorf("%w: the snapshot has version %d, and this release reads up to %d", ErrVersion, version, wholeVersion)
 	}
 	f := filler{store: s, edit: edit{}, segment: 1}
 	for {
@@ -138,6 +134,8 @@ func (f *filler) item(items *varint.Reader) (err error) {
 			return errRecord
 		}
 		f.edit[string(key)], f.valueBytes = append([]byte{}, value...), f.valueBytes+len(key)+len(value)
+	case itemLost:
+		items.Bytes()
 	case itemSegment:
 		err = f.writeBlocks()
 		f.segment++

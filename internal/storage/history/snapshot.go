@@ -27,6 +27,7 @@ const (
 	itemSegment = 's' // the blocks that follow expire together
 	itemBlock   = 'b'
 	itemRecord  = 'r' // of the catalog, as portable gives it
+	itemLost    = 'm' // how many extents a whole snapshot lacks; it has the last frame to itself
 	itemSame    = '=' // runs of records that a copy which is catching up has already
 )
 
@@ -142,41 +143,45 @@ func (s *snapshotStream) Close() error {
 }
 
 func (v frozen) stream(w *frameWriter) error {
-	if _, err := w.out.Write(append([]byte(snapshotMagic), byte(v.version()))); err != nil {
+	if err := v.streamValues(w, v.version()); err != nil {
 		return err
 	}
-	if err := w.item(itemState, stateValue(v.Index(), v.expired.Load())); err != nil {
+	if err := v.streamArchiveRecords(w, portable); err != nil {
 		return err
 	}
-	if err := v.Scan(nil, func(key, value []byte) error { return w.item(itemValue, key, value) }); err != nil {
-		return err
-	}
-	if err := v.streamArchiveRecords(w); err != nil {
-		return err
-	}
-	err := v.eachSegment(func(id uint64, blocks []stored) error {
-		if err := w.item(itemSegment); err != nil {
-			return err
-		}
-		blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.pack != 0 })
-		return v.eachBlock(id, blocks, func(b stored, content []byte) error {
-			b.segment, b.offset = 0, 0
-			return w.item(itemBlock, b.key(), b.value(), content)
-		})
-	})
-	if err != nil {
+	if err := v.streamSegments(w, false); err != nil {
 		return err
 	}
 	return w.finish()
 }
 
-func (v frozen) streamArchiveRecords(w *frameWriter) (err error) {
+// streamValues starts a snapshot.
+func (v frozen) streamValues(w *frameWriter, version int) error {
+	if _, err := w.out.Write(append([]byte(snapshotMagic), byte(version))); err != nil {
+		return err
+	}
+	if err := w.item(itemState, stateValue(v.Index(), v.expired.Load())); err != nil {
+		return err
+	}
+	return v.Scan(nil, func(key, value []byte) error { return w.item(itemValue, key, value) })
+}
+
+func (v frozen) streamSegments(w *frameWriter, withArchived bool) error {
+	return v.eachSegment(func(id uint64, blocks []stored) error {
+		if err := w.item(itemSegment); err != nil {
+			return err
+		}
+		return v.eachBlock(id, slices.DeleteFunc(blocks, func(b stored) bool { return b.pack != 0 && !withArchived }), w.block)
+	})
+}
+
+func (v frozen) streamArchiveRecords(w *frameWriter, convert func(key, value []byte) ([]byte, error)) (err error) {
 	for _, prefix := range archivePrefixes {
 		if err != nil || v.version() < archiveVersion {
 			break
 		}
 		err = v.catalog.scan([]byte{prefix}, func(key, value []byte) error {
-			value, err := portable(key, value)
+			value, err := convert(key, value)
 			if err != nil {
 				return err
 			}
@@ -204,12 +209,22 @@ func (w *frameWriter) item(kind byte, parts ...[]byte) error {
 	return w.flush()
 }
 
+func (w *frameWriter) block(b stored, content []byte) error {
+	b.segment, b.offset, b.pack = 0, 0, 0
+	return w.item(itemBlock, b.key(), b.value(), content)
+}
+
 // finish writes what is left, and the empty frame.
 func (w *frameWriter) finish() error {
-	if len(w.frame) > 0 {
-		if err := w.flush(); err != nil {
-			return err
-		}
+	if err := w.flushIfAny(); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+func (w *frameWriter) flushIfAny() error {
+	if len(w.frame) == 0 {
+		return nil
 	}
 	return w.flush()
 }
@@ -242,6 +257,17 @@ func (r *frameReader) read(size int64) ([]byte, error) {
 	return r.buffer.Bytes(), err
 }
 
+// version reads the start of a snapshot.
+func (r *frameReader) version() (byte, error) {
+	magic, err := r.read(int64(len(snapshotMagic)) + 1)
+	if err != nil {
+		return 0, err
+	} else if string(magic[:len(snapshotMagic)]) != snapshotMagic {
+		return 0, fmt.Errorf("%w: this is not a snapshot", ErrDamaged)
+	}
+	return magic[len(snapshotMagic)], nil
+}
+
 func (r *frameReader) next() ([]byte, error) {
 	head, err := r.read(frameHead)
 	if err != nil {
@@ -261,7 +287,6 @@ func (r *frameReader) next() ([]byte, error) {
 
 // RefersToArchive reports whether the snapshot that a stream starts with leaves some blocks to an archive.
 func RefersToArchive(stream io.Reader) (bool, error) {
-	head := make([]byte, len(snapshotMagic)+1)
-	_, err := io.ReadFull(stream, head)
-	return head[len(snapshotMagic)] == archiveVersion, err
+	version, err := (&frameReader{in: stream}).version()
+	return version == archiveVersion, err
 }

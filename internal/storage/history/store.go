@@ -34,6 +34,8 @@ const (
 	formatVersion = 1
 	// archiveVersion is that of a directory or snapshot that refers to packs.
 	archiveVersion = 2
+	// wholeVersion is that of a snapshot that has the blocks of its packs.
+	wholeVersion = 3
 )
 
 var (
