@@ -213,7 +213,7 @@ func (e *erasure) eraseNames(ctx context.Context) (found bool, err error) {
 	if !e.first.Begin || begun.Room.Lanes == 0 {
 		return true, nil
 	}
-	return true, e.end(ctx, command.Erase{End: true, Now: begun.ErasedAt})
+	return true, e.end(ctx, command.Erase{End: true, Now: begun.ErasedAt, Unnamed: begun.Unnamed})
 }
 
 // eraseLanes applies the first command to the home lane, and then its like to every other.
@@ -231,15 +231,20 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 	if further.Now = max(further.Now, found.ErasedAt); !further.OfNames() {
 		further.Basis = nil // the room is hidden for good, so this cannot come too late
 	}
+	unnamed := make([][]uint64, found.Room.Lanes)
 	group, ctx := errgroup.WithContext(ctx)
 	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
 		c := further
 		c.Lane = laneName(e.room, found.Room, number)
 		group.Go(func() error {
-			return done(e.proposeThawed(ctx, e.laneShard(e.room, found.Room, number), command.KindErase, &c))
+			result, err := e.proposeThawed(ctx, e.laneShard(e.room, found.Room, number), command.KindErase, &c)
+			unnamed[number] = result.Unnamed
+			return done(result, err)
 		})
 	}
-	return found, group.Wait()
+	err = group.Wait()
+	found.Unnamed = slices.Concat(unnamed...)
+	return found, err
 }
 
 // end gives the home lane the erasure's last command.

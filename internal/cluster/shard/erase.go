@@ -43,6 +43,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
 	if c.OfNames() {
 		s.eraseNames(c, h, result.ErasedAt)
+		result.Unnamed = s.noteUnnamed(c, h, result.ErasedAt)
 	} else if h.head.Erasing = true; !c.Begin {
 		s.unindex(h, h.lane.Roster().ByID(), true)
 	}
@@ -96,11 +97,34 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	})
 	s.unindex(h, slots, false)
 	if h.lane.BlankNames(slots); s.ClusterVersion() >= 2 {
-		h.head.ErasedNames = withErasedName(h.head.ErasedNames, c.Participant, at, s.LogTime())
+		h.head.ErasedNames = withErased(h.head.ErasedNames, at, s.LogTime(), idHash(c.Participant))
 	}
 	if c.Begin {
-		h.head.Unended = withErasedName(h.head.Unended, c.Participant, at, s.LogTime())
+		h.head.Unended = withErased(h.head.Unended, at, s.LogTime(), idHash(c.Participant))
 	}
+}
+
+// mostUnnamed, of one person in one lane, is more devices than anybody has in a meeting. A lane's head is written at every seal.
+const mostUnnamed = 32
+
+// noteUnnamed has a home lane remember the latest sessions of an erased name that may yet be renewed. A further lane returns them, for the home.
+func (s *Shard) noteUnnamed(c *command.Erase, h *held, at int64) (hashes []uint64) {
+	if !s.guarding() || c.Participant == "" {
+		return nil
+	}
+	roster := h.lane.Roster()
+	for _, slot := range slices.Backward(slices.Sorted(slices.Values(roster.Of(c.Participant)))) {
+		if session := roster.Session(slot); session.Name == "" && !closing(session) && len(hashes) < mostUnnamed {
+			if hashes = append(hashes, sessionHash(&session, 0)); session.JoinedAt > at {
+				hashes = append(hashes, sessionHash(&session, session.JoinedAt))
+			}
+		}
+	}
+	if c.Lane.Number > 0 {
+		return hashes
+	}
+	h.head.ErasedNames = withErased(h.head.ErasedNames, at, s.LogTime(), hashes...)
+	return nil
 }
 
 // endErasure does nothing unless an erasure of the name has begun since the last one ended.
@@ -114,6 +138,7 @@ func (s *Shard) endErasure(c *command.Erase, home *held) error {
 		home.head.Unended = maps.Clone(home.head.Unended) // a checkpoint may share it
 		delete(home.head.Unended, name)
 	}
+	home.head.ErasedNames = withErased(home.head.ErasedNames, begun, s.LogTime(), c.Unnamed...)
 	home.mu.Unlock()
 	s.purgeSoon()
 	return s.removeQuotes(home)
@@ -136,7 +161,7 @@ const registeredAhead = 60 * 60 * 1000
 func (s *Shard) removeLane(c *command.Erase, h *held, at int64) (err error) {
 	if c.Lane.Number > 0 {
 		err = s.noteInLaneTombstone(c)
-	} else if h.head.LatestJoin > at && c.Repeats == 0 {
+	} else if err = s.bequeathNames(h, at); err == nil && h.head.LatestJoin > at && c.Repeats == 0 {
 		// Sessions were registered ahead of their joined_at, and the backend may still close them.
 		err = s.noteInLaneTombstone(&command.Erase{Lane: c.Lane, Only: command.ClosedEarlier, Now: min(h.head.LatestJoin, at+registeredAhead)})
 	}
@@ -167,6 +192,10 @@ func (s *Shard) eraseAbsent(c *command.Erase) (result command.Result, err error)
 		repeats = c.Repeats
 	}
 	erasedAt, err := s.raiseTombstone(tombstoneKey(c.Lane.Room), repeats)
+	if err == nil && erasedAt != 0 && c.OfNames() && c.Repeats == 0 {
+		// The room has gone first, and the backend may load it again.
+		err = s.noteInLaneTombstone(&command.Erase{Lane: c.Lane, Participant: c.Participant, Now: max(c.Now, erasedAt, s.LogTime().Now)})
+	}
 	return command.Result{Repeated: erasedAt != 0}, err
 }
 

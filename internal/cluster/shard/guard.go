@@ -109,7 +109,7 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 		latest = max(latest, at)
 		void = void && (erased.gone || closes(session, closed))
 		// A further lane cannot send a registration back, as the home has placed it before the erasure.
-		if session.Name != "" && (in.now < at || (home || s.guarding()) && predates(session, at) || closes(session, closed)) {
+		if session.Name != "" && (in.now < at || (home || s.guarding()) && predates(session, at) || closes(session, closed) || erased.renews(session)) {
 			session.Name, result.Nameless = "", append(result.Nameless, i)
 		}
 	}
@@ -163,6 +163,15 @@ func (e *erasures) name(session *report.Session, now int64) (at int64, err error
 		at = max(at, e.names[idHash(session.Participant)])
 	}
 	return at, err
+}
+
+// renews reports whether a registration is of a session whose name was erased.
+func (e *erasures) renews(session *report.Session) bool {
+	if len(e.names) == 0 || !e.shard.guarding() {
+		return false
+	}
+	at, found := e.names[sessionHash(session, session.JoinedAt)]
+	return found && !tombstoneExpired(at, e.shard.LogTime())
 }
 
 func closing(s report.Session) bool { return s.LeftAt != 0 }

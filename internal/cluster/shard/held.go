@@ -28,7 +28,7 @@ type head struct {
 	// Lingers says that a home lane waits for word of its further lanes before it expires.
 	Lingers bool `cbor:",omitempty"`
 	Erasing bool
-	// ErasedNames has when each was erased, by the hash of the participant's id.
+	// ErasedNames has when each was erased, by the hash of the participant's id. From GuardVersion a home lane also has each sessionHash.
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int

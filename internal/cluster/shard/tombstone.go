@@ -3,11 +3,13 @@ package shard
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
 )
 
 // A backend sends a whole session again, name included, to renew its token or to give its left_at, and it does not
@@ -98,12 +100,25 @@ func (s *Shard) inherit(people map[string]int64) error {
 	return nil
 }
 
-// withErasedName returns a new map, as a checkpoint may share the old one.
-func withErasedName(before map[uint64]int64, participant string, at int64, logTime watermark.LogTime) map[uint64]int64 {
-	names := map[uint64]int64{idHash(participant): at}
-	for hash, earlier := range before {
-		if !tombstoneExpired(earlier, logTime) {
-			names[hash] = max(earlier, names[hash])
+// sessionHash stands among a room's erased names for one session of such a name. A renewal whose joined_at
+// is absent, or after the erasure, shows in nothing else that it is one.
+func sessionHash(s *report.Session, joinedAt int64) uint64 {
+	return idHash(fmt.Sprint(s.Participant, "\xff", s.ID, "\xff", joinedAt))
+}
+
+// withErased returns a new map, as a checkpoint may share the old one.
+func withErased(before map[uint64]int64, at int64, logTime watermark.LogTime, hashes ...uint64) map[uint64]int64 {
+	names := map[uint64]int64{}
+	for _, hash := range hashes {
+		names[hash] = at
+	}
+	return addErased(names, before, logTime)
+}
+
+func addErased(names, more map[uint64]int64, logTime watermark.LogTime) map[uint64]int64 {
+	for hash, at := range more {
+		if !tombstoneExpired(at, logTime) {
+			names[hash] = max(at, names[hash])
 		}
 	}
 	return names

@@ -6,8 +6,8 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 )
 
-// A registration passes its room's home first, and can reach a further lane after an erasure that began later. And a restored
-// backup may lack the room of an erased name. If the lane is not there to remember an erasure, a tombstone of the lane does.
+// A registration passes its room's home first, and can reach a further lane after an erasure that began later. And the room of
+// an erased name may be erased too, or missing from a restored backup. If the lane is not there to remember an erasure, a tombstone of the lane does.
 
 // laneTombstonePrefix and a hash of a lane's name hold its laneTombstone.
 const laneTombstonePrefix = "X"
@@ -37,17 +37,33 @@ func (s *Shard) laneTombstone(name command.LaneName) (t laneTombstone, err error
 
 // noteInLaneTombstone records an erasure in a lane that does not exist, or no longer does.
 func (s *Shard) noteInLaneTombstone(c *command.Erase) error {
-	t, err := s.laneTombstone(c.Lane)
+	return s.editLaneTombstone(c.Lane, max(c.Now, c.Repeats), func(t *laneTombstone) {
+		if c.OfNames() {
+			t.Names = withErased(t.Names, cmp.Or(c.Repeats, c.Now), s.LogTime(), idHash(c.Participant))
+		} else {
+			t.Gone, t.Names = true, nil
+		}
+	})
+}
+
+// bequeathNames keeps the erased names of a home lane that goes, for the next room of its id.
+func (s *Shard) bequeathNames(home *held, at int64) error {
+	names := addErased(map[uint64]int64{}, home.head.ErasedNames, s.LogTime())
+	if len(names) == 0 {
+		return nil
+	}
+	return s.editLaneTombstone(home.head.Name, at, func(t *laneTombstone) { t.Names = addErased(names, t.Names, s.LogTime()) })
+}
+
+func (s *Shard) editLaneTombstone(name command.LaneName, at int64, edit func(*laneTombstone)) error {
+	t, err := s.laneTombstone(name)
 	if err != nil || !s.guarding() {
 		return err
 	}
-	if t.At = max(t.At, c.Now, c.Repeats, s.LogTime().Now); c.OfNames() {
-		t.Names = withErasedName(t.Names, c.Participant, cmp.Or(c.Repeats, c.Now), s.LogTime())
-	} else {
-		t.Gone, t.Names = true, nil
-	}
+	t.At = max(t.At, at, s.LogTime().Now)
+	edit(&t)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.table.put(laneTombstoneKey(c.Lane), t)
+	s.table.put(laneTombstoneKey(name), t)
 	return nil
 }

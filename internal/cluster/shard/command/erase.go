@@ -27,8 +27,9 @@ type Erase struct {
 	// Begin only hides a room, so that nobody is answered from what is left of it while its lanes go.
 	// With names it leaves the notes, which can quote a further lane until that has been reached.
 	Begin bool
-	// End removes those notes, and nothing else. Its Now is the ErasedAt of the Begin.
-	End bool `cbor:",omitempty"`
+	// End removes those notes. Its Now is the ErasedAt of the Begin, and Unnamed is that of the further lanes' results.
+	End     bool     `cbor:",omitempty"`
+	Unnamed []uint64 `cbor:",omitempty"`
 	// Now is the proposer's time, as the shard's own is behind by a tick or by an outage.
 	Now int64 `cbor:",omitempty"`
 	// Repeats is the time of an erasure that a restore has undone. What came after it stays. It needs cluster version 2.
