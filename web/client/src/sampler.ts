@@ -29,7 +29,7 @@ export class Sampler {
   private seen = new Seen();
   /** A sender that is switched off may vanish from the stats, and its viewers' silence still needs explaining. */
   private readonly sources = new WeakMap<RTCRtpTransceiver, Source>();
-  /** For how many readings in a row a track has had no stream. One that has ever flowed stays here, also while paused. */
+  /** For how many readings in a row a track that should play has had no stream. One that has ever flowed stays here. */
   private readonly awaited = new WeakMap<RTCRtpTransceiver, number>();
 
   constructor(
@@ -41,7 +41,7 @@ export class Sampler {
   /** Notes the states that may be over by the next reading. */
   glance(): void {
     const { seen, labels } = this;
-    seen.connection = worst([seen.connection, stateOf(this.connection)]);
+    seen.connection = this.state;
     this.each((transceiver) => {
       const source = this.sources.get(transceiver);
       if (!source) return;
@@ -58,22 +58,36 @@ export class Sampler {
     });
   }
 
-  /** What happened in the dur ms since the snapshot before. Without both snapshots nothing is known. */
+  /** What happened in the dur ms since the snapshot before. Without both snapshots nothing is counted. */
   sample(snapshot: Snapshot | undefined, dur: number): Part {
-    const primed = this.primed;
+    const uncounted = this.primed && snapshot ? undefined : this.uncounted();
     this.primed = !!snapshot;
     if (snapshot) this.counters.advance(snapshot);
     const part = snapshot ? this.read(dur) : {};
     // An interval begins in the state in which the one before ended.
     this.seen = new Seen();
-    if (snapshot) this.glance();
-    return primed ? part : {};
+    this.glance();
+    return uncounted ?? part;
+  }
+
+  /** The interval so far, with no counts. A report that lacked the tracks would say that they were not in use. */
+  uncounted(): Part {
+    if (!this.counters.now.size) return {};
+    return {
+      connection: this.state,
+      sent: this.each((transceiver) => this.sent(transceiver, [], 0)),
+      received: this.each((transceiver) => (this.awaited.has(transceiver) ? this.subscribed(transceiver) : undefined)),
+    };
+  }
+
+  private get state(): Connection | undefined {
+    return worst([this.seen.connection, stateOf(this.connection)]);
   }
 
   private read(dur: number): Part {
     const [outbound, inbound] = [this.streams("outbound-rtp"), this.streams("inbound-rtp")];
     const strays = inbound.get(undefined) ?? [];
-    const connection = worst([this.seen.connection, stateOf(this.connection)]);
+    const connection = this.state;
     const link = readLink(this.counters, dur);
     return {
       ...link,
@@ -152,25 +166,30 @@ export class Sampler {
     };
   }
 
-  private received(transceiver: RTCRtpTransceiver, streams: Stat[], strays: Stat[]): Received | undefined {
-    const known = this.awaited.has(transceiver);
-    const label = (known || streams.length > 0 || flows(transceiver, "recv")) && this.labels.received?.(transceiver);
-    if (!label) {
-      if (known) this.awaited.set(transceiver, 0);
-      return undefined;
-    }
-    const waited = streams.length ? 0 : (this.awaited.get(transceiver) ?? 0) + 1;
-    this.awaited.set(transceiver, waited);
+  private subscribed(transceiver: RTCRtpTransceiver): Received | undefined {
+    const label = this.labels.received?.(transceiver);
+    if (!label) return undefined;
     const paused = isPaused(transceiver, label);
-    const track = {
+    return {
       track: checkId("track", label.track),
       from: checkId("from", label.from),
       kind: kindOf(label, transceiver),
       paused: paused || undefined,
       was_paused: (!paused && this.seen.paused.has(transceiver)) || undefined,
     };
+  }
+
+  private received(transceiver: RTCRtpTransceiver, streams: Stat[], strays: Stat[]): Received | undefined {
+    const known = this.awaited.has(transceiver);
+    const track = (known || streams.length > 0 || flows(transceiver, "recv")) && this.subscribed(transceiver);
+    if (!track) {
+      if (known) this.awaited.set(transceiver, 0);
+      return undefined;
+    }
+    const waited = streams.length || track.paused ? 0 : (this.awaited.get(transceiver) ?? 0) + 1;
+    this.awaited.set(transceiver, waited);
     if (streams.length) return { ...track, ...this.counts(streams) };
-    if (waited <= GRACE_READINGS) return (track.paused ?? track.was_paused) && track;
+    if (waited <= GRACE_READINGS) return (track.paused ?? track.was_paused) ? track : undefined;
     // A browser has no stream until the first packet. If one has no track, it may be this one's.
     if (strays.length) return track;
     return { ...track, packets: 0, ...(track.kind !== "audio" && { frames_received: 0, frames_decoded: 0 }) };

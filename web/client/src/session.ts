@@ -1,8 +1,9 @@
-import { type Snapshot, max, sum, whole } from "./counters.js";
+import { max, sum, whole } from "./counters.js";
 import { Courier, type Route } from "./courier.js";
 import { type Labels, checkId } from "./labels.js";
 import { type Part, worst } from "./link.js";
 import { type Counts, Outbox } from "./outbox.js";
+import { Reader } from "./reader.js";
 import { INTERVAL_MS, MAX_TRACKS, type SeqRange, showsTrouble } from "./report.js";
 import { Sampler } from "./sampler.js";
 import { Stash, roomInStash } from "./stash.js";
@@ -12,8 +13,6 @@ import { Wakefulness } from "./wakefulness.js";
 
 /** Holds ten minutes of reports with 256 tracks each, and hours of usual ones. */
 const DEFAULT_MAX_BYTES = 8 << 20;
-/** A getStats() that hangs must not stop the reports. */
-const STATS_PATIENCE_MS = 3000;
 /** After a late reading, an interval of a few ms would show nothing but zeros. */
 const SHORTEST_INTERVAL_MS = 750;
 /** A shorter pause than this may go unseen. */
@@ -57,6 +56,7 @@ export interface Stats extends Counts {
 export class Session {
   private readonly time = new Timekeeper();
   private readonly wakefulness = new Wakefulness();
+  private readonly reader = new Reader((error) => this.mistake(error));
   private readonly outbox: Outbox;
   private readonly courier?: Courier;
   private readonly stash: Stash;
@@ -143,7 +143,7 @@ export class Session {
     };
     const onPageHide = ({ persisted }: PageTransitionEvent) => {
       // A page in the back-forward cache may come back, and then it has only slept.
-      if (!persisted) this.conclude(this.time.endInterval(this.wasHidden), this.wasHidden, [], true);
+      if (!persisted) this.concludeAtOnce();
       this.courier?.send(true);
       if (!persisted) void this.leave();
     };
@@ -165,41 +165,36 @@ export class Session {
 
   private glance(): void {
     this.glancing = setTimeout(() => this.glance(), GLANCE_MS);
-    for (const sampler of this.samplers.values()) {
-      try {
-        sampler.glance();
-      } catch (error) {
-        this.mistake(error);
-      }
-    }
+    for (const sampler of this.samplers.values()) this.guarded(() => sampler.glance());
   }
 
   private async sample(counted: boolean, last: boolean): Promise<void> {
     if (this.ended) return;
+    for (const connection of this.samplers.keys()) {
+      if (isClosed(connection)) this.samplers.delete(connection);
+    }
+    const samplers = [...this.samplers.values()];
+    const connections = samplers.map((sampler) => sampler.connection);
+    const { moment: interval, snapshots } = await this.reader.read(connections, () => this.time.soFar(this.wasHidden));
     const hidden = this.wasHidden;
     this.wasHidden = isHidden();
-    const interval = this.time.endInterval(hidden);
-    const parts = await Promise.all([...this.samplers.values()].map((sampler) => this.read(sampler, interval.dur)));
+    this.time.beginAfter(interval);
+    const parts = samplers.map((sampler, i) => this.guarded(() => sampler.sample(snapshots[i], interval.dur)) ?? {});
     if (counted) this.conclude(interval, hidden, parts, last);
+  }
+
+  /** A closing page cannot wait for getStats(). Its last second is let go, but a longer time must not pass for idle. */
+  private concludeAtOnce(): void {
+    const interval = this.time.soFar(this.wasHidden);
+    const samplers = interval.dur > 2 * INTERVAL_MS ? [...this.samplers.values()] : [];
+    const parts = samplers.map((sampler) => this.guarded(() => sampler.uncounted()) ?? {});
+    this.conclude(interval, this.wasHidden, parts, true);
   }
 
   /** Over a sleep, counters have changed in some other time than the interval's, so they are left out. */
   private conclude(interval: Interval, hidden: boolean, parts: Part[], last: boolean): void {
     const slept = this.wakefulness.slept(interval, parts);
     this.record(slept ? { ...interval, dur: 0 } : interval, hidden, slept ? [] : parts, last);
-  }
-
-  private async read(sampler: Sampler, dur: number): Promise<Part> {
-    const { connection } = sampler;
-    let snapshot: Snapshot | undefined;
-    try {
-      if (connection.signalingState === "closed") this.samplers.delete(connection);
-      else snapshot = await within(STATS_PATIENCE_MS, connection.getStats());
-      return sampler.sample(snapshot, dur);
-    } catch (error) {
-      this.mistake(error);
-      return sampler.sample(undefined, dur);
-    }
   }
 
   private record({ t, dur, clock }: Interval, hidden: boolean, parts: Part[], last: boolean): void {
@@ -243,10 +238,17 @@ export class Session {
   }
 
   private relay(): string | undefined {
-    try {
+    return this.guarded(() => {
       const { relay } = this.options;
       const id = typeof relay === "function" ? relay() : relay;
       return id ? checkId("relay", id) : undefined;
+    });
+  }
+
+  /** Runs what depends on the app's callbacks and objects. */
+  private guarded<T>(action: () => T): T | undefined {
+    try {
+      return action();
     } catch (error) {
       this.mistake(error);
       return undefined;
@@ -306,6 +308,8 @@ export class Session {
 }
 
 const isHidden = () => typeof document !== "undefined" && document.visibilityState === "hidden";
+/** An app without types may attach anything. */
+const isClosed = (connection?: RTCPeerConnection | null) => connection?.signalingState === "closed";
 const warn = (message: unknown) => console.warn("freezeframe:", message);
 
 /** A callback of the app's that throws must not break off the client's own work. */

@@ -23,6 +23,8 @@ export interface Interval {
   clock: Exchange[];
   /** The interval is so long that the device may have slept in it. */
   overlong: boolean;
+  /** Its end on the steady clock. */
+  end: number;
 }
 
 /** Stamps reports with their time, and with the best exchanges made on the same clock. */
@@ -34,14 +36,17 @@ export class Timekeeper {
   private questions: number[] = [];
   private exchanges: Exchange[] = [];
 
-  /** Ends the present interval, and begins the next. */
-  endInterval(hidden: boolean): Interval {
+  /** The present interval, if it were to end now. */
+  soFar(hidden: boolean): Interval {
     this.read();
     const dur = Math.round(this.steady - this.lastEnd);
     const overlong = dur > (hidden ? LONGEST_HIDDEN_MS : LONGEST_VISIBLE_MS);
     if (overlong) this.forget();
-    this.lastEnd = this.steady;
-    return { t: this.wall, dur, clock: this.exchanges, overlong };
+    return { t: this.wall, dur, clock: this.exchanges, overlong, end: this.steady };
+  }
+
+  beginAfter({ end }: Interval): void {
+    this.lastEnd = end;
   }
 
   /** Opens an exchange if one is due, and returns its number for answer(). */

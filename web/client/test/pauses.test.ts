@@ -97,3 +97,17 @@ test("tracks that are switched off do not crowd out those that play", async (t) 
   assert.deepEqual([sent.length, sent.filter((track) => !track.muted).length], [256, 10]);
   assert.deepEqual([received.length, received.filter((track) => !track.paused).length], [256, 10]);
 });
+
+test("after a long pause a stream has as long to begin as a new one", async (t) => {
+  const world = new World(t);
+  const { only, state } = cameras(world);
+  await world.pass(1500);
+  [only.currentDirection, state.streaming] = ["inactive", false];
+  await world.pass(4400);
+  only.currentDirection = "sendrecv";
+  await world.pass(2200);
+  assert.deepEqual(
+    world.reports.slice(5).map(({ received }) => received?.map((track) => [track.was_paused, track.packets])),
+    [[[true, undefined]], undefined, [[undefined, 0]]],
+  );
+});

@@ -68,8 +68,9 @@ test("the totals of a call that is under way are not one second's", () => {
   const at = (packetsReceived: number) => snapshot([inbound("a", { packetsReceived })]);
   assert.deepEqual(sampler.sample(at(9000), 1000), {});
   assert.equal(sampler.sample(at(9075), 1000).received?.[0]?.packets, 75);
-  assert.deepEqual(sampler.sample(undefined, 1000), {});
-  assert.deepEqual(sampler.sample(at(9225), 1000), {}, "two seconds' change is not one's either");
+  const uncounted = { sent: [], received: received({}) };
+  assert.deepEqual(plain(sampler.sample(undefined, 1000)), uncounted);
+  assert.deepEqual(plain(sampler.sample(at(9225), 1000)), uncounted, "two seconds' change is not one's either");
 });
 
 test("simulcast layers add up, but for frames", () => {

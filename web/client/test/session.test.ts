@@ -39,7 +39,7 @@ test("the tightest exchanges are kept, also on a link slower than the questions"
   const questions = [0, 1, 2, 3, 4].map(() => (clock.tick(1000), time.ask() ?? 0));
   for (const asked of questions) time.answer(asked, START);
   time.answer(START + 4999, START);
-  const trips = () => time.endInterval(true).clock.map((e) => e.received - e.sent);
+  const trips = () => time.soFar(true).clock.map((e) => e.received - e.sent);
   assert.deepEqual(trips(), [0, 1000, 2000, 3000]);
   assert.equal(time.ask(), undefined);
 });
