@@ -26,20 +26,36 @@ const (
 var errOutdated = apierr.New(apierr.Unavailable, "the room changed meanwhile; try again")
 
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room may stay hidden, and a repeat finishes the job.
-func (r *Router) EraseRoom(ctx context.Context, room string) error { return r.erase(ctx, room, "", 0) }
+func (r *Router) EraseRoom(ctx context.Context, room string) error {
+	return r.eraseAndSweep(ctx, room, "", 0)
+}
 
 // EraseName removes a participant's name from a room, and the room's notes that may quote it.
 func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	return r.erase(ctx, room, participant, 0)
+	return r.eraseAndSweep(ctx, room, participant, 0)
 }
 
 // EraseAgain repeats an erasure that was made at a time: of a participant's name, or else of the room.
 // It spares a room that was made since, and sessions that have joined since.
 func (r *Router) EraseAgain(ctx context.Context, room, participant string, at int64) error {
-	if r.cluster.ClusterVersion() < 2 {
-		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
+	return r.eraseAndSweep(ctx, room, participant, at)
+}
+
+// EraseBarredName is EraseName or, with a time, EraseAgain, for one of the many rooms of a name that BarName has swept the shards for.
+func (r *Router) EraseBarredName(ctx context.Context, room, participant string, repeats int64) error {
+	return r.erase(ctx, room, participant, repeats)
+}
+
+func (r *Router) eraseAndSweep(ctx context.Context, room, participant string, repeats int64) error {
+	err := r.erase(ctx, room, participant, repeats)
+	unknown := apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant)
+	if err != nil && !unknown && !apierr.Is(err, apierr.Conflict) {
+		return err
 	}
-	return r.erase(ctx, room, participant, at)
+	if found, failed := r.sweep(ctx, room, participant, repeats); failed != nil || found && unknown {
+		return failed
+	}
+	return err
 }
 
 // BarName keeps a participant's name out of what any room is yet to be told of their sessions up to a time, which is now if it is 0.
@@ -48,6 +64,7 @@ func (r *Router) BarName(ctx context.Context, participant string, at int64) (boo
 	if !r.guarded() {
 		return false, nil
 	}
+	repeats := at
 	if at == 0 {
 		if at = r.awaitClock(ctx); at == 0 {
 			return false, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
@@ -62,7 +79,11 @@ func (r *Router) BarName(ctx context.Context, participant string, at int64) (boo
 	if err == nil {
 		err = r.eraseInFurtherLanes(ctx, participant, at)
 	}
-	return quoted.Load(), err
+	if err != nil {
+		return false, err
+	}
+	swept, err := r.sweep(ctx, "", participant, repeats)
+	return quoted.Load() || swept, err
 }
 
 func (r *Router) guarded() bool { return r.cluster.ClusterVersion() >= shard.GuardVersion }
@@ -107,10 +128,17 @@ type erasure struct {
 	quotedFrom int64
 }
 
+func (r *Router) newErasure(room, participant string, repeats int64) *erasure {
+	return &erasure{Router: r, room: room, first: command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Repeats: repeats}}
+}
+
 // erase starts again for as long as the room changes under it, but never on another room of the same id.
 func (r *Router) erase(ctx context.Context, room, participant string, repeats int64) error {
+	if repeats != 0 && r.cluster.ClusterVersion() < 2 {
+		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
+	}
 	for meant := uint64(0); ; {
-		e := erasure{Router: r, room: room, first: command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Repeats: repeats}}
+		e := r.newErasure(room, participant, repeats)
 		standing, err := e.look(ctx)
 		if err != nil {
 			return err

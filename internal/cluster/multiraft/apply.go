@@ -24,6 +24,8 @@ type applying struct {
 	halt     halt
 	// agedAt is the tick up to which the copies that are set aside have been aged.
 	agedAt int
+	// clean is the last erasure that the machine had heard of at the last cut, or 0 if its disk was not rid of them all.
+	clean uint64
 	// release undoes the watch that interrupts the machine when the group stops.
 	release func() bool
 

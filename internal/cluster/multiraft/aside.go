@@ -26,8 +26,8 @@ const (
 
 // setAside moves the machine, and copies the log, of a group that has stopped.
 func (g *Group) setAside() error {
-	n, clean := g.node, g.apply.erasures.latest
-	if clean > g.state.Base {
+	n, clean := g.node, g.apply.clean
+	if g.apply.erasures.latest > g.state.Base {
 		clean = 0 // the log still has what it erased
 	}
 	disk := n.config.FS
@@ -81,10 +81,18 @@ func (n *Node) dropAside(group uint32, due func(dir string, clean uint64) bool) 
 	return failed
 }
 
-// tendAside deletes what has been set aside once the group has erased something else, the retention has passed, or the disk is short.
+// tendAside deletes what has been set aside once the group has heard of another erasure, the retention has passed, or the disk is short.
 func (g *Group) tendAside(erased uint64, short bool) {
 	retention := g.node.view.Load().layout.Settings.Retention
+	swept, purging := uint64(0), false
+	if sweeper, is := g.apply.machine.(Sweeper); is {
+		swept, purging = sweeper.Swept()
+	}
+	erased = max(erased, swept)
 	g.mu.Lock()
+	if g.apply.clean = erased; purging {
+		g.apply.clean = 0
+	}
 	passed := time.Duration(g.ticks-g.apply.agedAt) * tick
 	if passed < min(ageEvery, retention/ageSteps) {
 		passed = 0

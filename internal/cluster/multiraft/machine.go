@@ -27,6 +27,12 @@ type Interruptible interface {
 	Interrupt()
 }
 
+// Sweeper is a Machine that also hears of erasures that find nothing in it. A copy that was set aside may hold what they are meant for.
+type Sweeper interface {
+	// Swept returns the index of the last such command, or 0, and whether erased bytes may still be on its disk. It is called between commands.
+	Swept() (index uint64, purging bool)
+}
+
 // Machines opens and restores machines.
 type Machines interface {
 	// Open opens the machine in dir, which exists and may be empty.

@@ -43,7 +43,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
 	if c.OfNames() {
 		s.eraseNames(c, h, result.ErasedAt)
-		result.Unnamed = s.noteUnnamed(c, h, result.ErasedAt)
+		result.Unnamed, result.Quoted = s.noteUnnamed(c, h, result.ErasedAt), len(h.lane.Roster().Of(c.Participant)) > 0
 	} else if h.head.Erasing = true; !c.Begin {
 		s.unindex(h, h.lane.Roster().ByID(), true)
 	}

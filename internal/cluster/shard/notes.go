@@ -44,6 +44,9 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 	if !found {
 		s.table.put(owner+c.Key, c.Value)
 		date := max(s.counters.Timekeeper.LogTime.Now, home.head.Active)
+		if s.guarding() && !home.head.Salted {
+			date, c.Quotes = date+1, append(c.Quotes, anybody) // later than any note that lists nobody
+		}
 		if s.table.put(owner+datePrefix+c.Key, date); s.guarding() {
 			err = errors.Join(err, s.noteQuoted(c.Quotes, home.id, date))
 		}

@@ -25,6 +25,9 @@ type quoted struct {
 // noNote is the First once those notes have been erased. The key stays, so that a repeat of the erasure succeeds.
 const noNote = math.MaxInt64
 
+// anybody stands for a participant in a room from before GuardVersion. Its notes from the First of that on list whom they quote.
+const anybody = ""
+
 func quotedKey(participant string, home uint64) string {
 	return laneKey(hashedKey(quotedPrefix, participant), home)
 }

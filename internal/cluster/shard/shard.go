@@ -56,6 +56,8 @@ type counters struct {
 	PurgeAt int64
 	// Erased is the log index of the last erasure.
 	Erased uint64
+	// Swept is that of the last erasure on any shard.
+	Swept  uint64      `cbor:",omitempty"`
 	People peopleIndex `cbor:",omitzero"`
 }
 
@@ -185,6 +187,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.erase)
 	case command.KindErasePerson:
 		return control(body, s.erasePerson)
+	case command.KindSweep:
+		return control(body, s.sweepAfterErasure)
 	case command.KindKeepHome:
 		return control(body, s.keepHome)
 	case command.KindFreeze:

@@ -126,6 +126,13 @@ func (f *fake) EraseAgain(_ context.Context, room, _ string, _ int64) error {
 
 func (f *fake) BarName(context.Context, string, int64) (bool, error) { return false, nil }
 
+func (f *fake) EraseBarredName(ctx context.Context, room, participant string, at int64) error {
+	if at != 0 {
+		return f.EraseAgain(ctx, room, participant, at)
+	}
+	return f.EraseName(ctx, room, participant)
+}
+
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
 func (f *fake) EraseName(_ context.Context, room, participant string) error {
 	return f.note("erase " + room + " " + participant)

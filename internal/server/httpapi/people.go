@@ -108,7 +108,7 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 		group.SetLimit(roomsAtOnce)
 		for room := range rooms {
 			group.Go(func() error {
-				if err := s.erase(ctx, room, participant, repeats); !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.UnknownParticipant) {
+				if err := s.Rooms.EraseBarredName(ctx, room, participant, repeats); !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.UnknownParticipant) {
 					return err
 				}
 				return nil // it has expired or been erased meanwhile

@@ -35,6 +35,8 @@ type Rooms interface {
 	// BarName keeps a name out of what any room is yet to be told of a participant's sessions up to a time, which is now if it is 0.
 	// It removes the notes that had it by then, and reports whether any has had it.
 	BarName(ctx context.Context, participant string, at int64) (quoted bool, err error)
+	// EraseBarredName follows that in each of their rooms.
+	EraseBarredName(ctx context.Context, room, participant string, at int64) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)

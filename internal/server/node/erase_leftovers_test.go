@@ -52,9 +52,6 @@ func TestErasingAPersonReachesALaneThatNoRoomLists(t *testing.T) {
 
 func TestErasingARoomAgainRemovesALaneThatNoRoomLists(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the search still gives") {
-		return
-	}
 	c := withLeftoverLane(t)
 	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
 	if stays := c.staysOfAnna(); strings.Contains(stays, "7731") {
@@ -65,9 +62,6 @@ func TestErasingARoomAgainRemovesALaneThatNoRoomLists(t *testing.T) {
 // Such a note does not list whom it quotes, and the session that it names has expired.
 func TestErasingANameReachesANoteOfRelease2(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the note is still there") {
-		return
-	}
 	c := start(t, 1, node.Config{})
 	router := c.nodes[0].Router
 	must(router.Register(c.ctx, "7731", []report.Session{{ID: "staying", Participant: "u-2"}}))

@@ -80,7 +80,7 @@ type Result struct {
 	Nameless []int `cbor:",omitempty"`
 	// Later says that the command did nothing, as the room belongs on a shard that was added later.
 	Later bool `cbor:",omitempty"`
-	// Quoted says that a note on the shard has had the name of an ErasePerson.
+	// Quoted says that a note has had the name of an ErasePerson or a Sweep, or a lane that of an Erase.
 	Quoted bool `cbor:",omitempty"`
 	// Outdated says that it did nothing, as its Basis no longer holds.
 	Outdated bool `cbor:",omitempty"`

@@ -1,0 +1,69 @@
+package fanout
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
+
+const leftoversMethod = "leftovers.v1"
+
+// sweep ends an erasure with what no room's home leads to: the lanes that release 2.0.0 left of an erased room, the notes
+// that it stored, and the copies that a vouch has set aside. It reports whether it found a lane, or a note on the participant.
+func (r *Router) sweep(ctx context.Context, room, participant string, repeats int64) (bool, error) {
+	if !r.guarded() {
+		return false, nil
+	}
+	var found atomic.Bool
+	lanes := make([][]command.LaneName, r.cluster.Shards())
+	err := forEachShard(len(lanes), func(id uint32) error {
+		left, err := readShard[shard.Leftovers](ctx, r, id, leftoversMethod, shard.LeftoversQuestion{Room: room, Participant: participant})
+		if lanes[id] = left.Lanes; err != nil {
+			return err
+		}
+		c := &command.Sweep{}
+		if len(left.Homes) > 0 {
+			c = &command.Sweep{Homes: left.Homes, Participant: participant, By: repeats}
+		}
+		result, err := r.propose(ctx, id, command.KindSweep, c)
+		found.CompareAndSwap(false, result.Quoted)
+		return done(result, err)
+	})
+	if err != nil || room == "" {
+		return found.Load(), err
+	}
+	// The room is looked at after the lanes, so one that it does not list now is no lane of a room that has begun meanwhile.
+	e := r.newErasure(room, participant, repeats)
+	standing, err := e.look(ctx)
+	if err != nil {
+		return false, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for id, names := range lanes {
+		for _, lane := range names {
+			if lane.Home == standing.Room.Home && lane.Number > standing.Room.Retired {
+				continue
+			}
+			group.Go(func() error {
+				c := &command.Erase{Lane: lane, Participant: participant, Repeats: repeats, Now: standing.Now}
+				result, err := r.proposeThawed(ctx, uint32(id), command.KindErase, c)
+				found.CompareAndSwap(false, participant == "" || result.Quoted)
+				return done(result, err)
+			})
+		}
+	}
+	err = group.Wait()
+	return found.Load(), err
+}
+
+func (replicas Replicas) leftovers(ctx context.Context, request *shardRequest[shard.LeftoversQuestion]) (shard.Leftovers, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return shard.Leftovers{}, err
+	}
+	return replica.Leftovers(ctx, &request.Question)
+}

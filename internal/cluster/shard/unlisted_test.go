@@ -1,0 +1,61 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/report"
+)
+
+// The room stays in use, and the sessions that its notes of release 2.0.0 name have expired.
+func TestASweepRemovesTheUnlistedNotesThatMayHaveAName(t *testing.T) {
+	for _, room := range []string{largeRoom.Room, ""} {
+		d := newDirectory(t, vfs.NewMem(), "/shard")
+		d.upgrade()
+		d.keeps = 10 * oneDay
+		pass := func(days int64) {
+			d.now += days * oneDay
+			d.tick()
+			d.register(largeRoom.Room, report.Session{ID: "staying", Participant: "u-2"})
+		}
+		put := func(key, value string, quotes ...string) {
+			d.do(command.KindNote, &command.Note{Room: largeRoom.Room, Key: key, Value: []byte(value), Quotes: quotes})
+		}
+		link := func(name string, from int64) string {
+			return fmt.Sprintf(`{"name":%q,"asked":{"from":%d,"to":%d},"start":%[2]d}`, name, from, from+1)
+		}
+		pass(0)
+		pass(9)
+		put("issued/own", `{"verdict":{"reading":{"participant":"u-1","name":"Anna"}}}`)
+		put("issued/other", `{"verdict":{"reading":{"participant":"u-10","name":"u-1"}}}`)
+		put("final/2/1/2/u-1", `{"sentence":"Anna's downlink"}`)
+		put("final/2/1/2/u-3", `{"sentence":"Anna's uplink","culprit":"u-1"}`)
+		d.seal()
+		put("shared/outlived", link("Anna", start))
+		put("shared/nameless", link("", start))
+		put("shared/recent", link("Ben", d.now))
+		stored := d.now
+		d.do(command.KindSettings, &command.Settings{ClusterVersion: shard.GuardVersion})
+		put("shared/listed", link("Ben", start), "u-3")
+		pass(5)
+
+		sweep := func(by int64) bool {
+			homes := must(d.Leftovers(t.Context(), &shard.LeftoversQuestion{Room: room, Participant: "u-1"})).Homes
+			return d.result(command.KindSweep, &command.Sweep{Homes: homes, Participant: "u-1", By: by}).Quoted
+		}
+		if sweep(stored-1) || len(d.noteKeys()) != 8 {
+			t.Errorf("the repeat of an earlier erasure leaves only %q", d.noteKeys())
+		}
+		if found := sweep(0); !found || !slices.Equal(d.noteKeys(), []string{"issued/other", "shared/listed", "shared/nameless", "shared/recent"}) {
+			t.Errorf("in %q, that the name was found is %v, and the notes are %q", room, found, d.noteKeys())
+		}
+		if !d.result(command.KindErasePerson, &command.ErasePerson{Participant: "u-1", At: d.now}).Quoted || len(d.noteKeys()) != 4 {
+			t.Errorf("a repeat would fail, or it leaves only %q", d.noteKeys())
+		}
+	}
+}
