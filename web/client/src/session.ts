@@ -4,7 +4,8 @@ import { type Labels, checkId } from "./labels.js";
 import { type Part, worst } from "./link.js";
 import { type Counts, Outbox } from "./outbox.js";
 import { Reader } from "./reader.js";
-import { INTERVAL_MS, MAX_TRACKS, type SeqRange, showsTrouble } from "./report.js";
+import { INTERVAL_MS, type SeqRange, showsTrouble } from "./report.js";
+import { Roster } from "./roster.js";
 import { Sampler } from "./sampler.js";
 import { Stash, roomInStash } from "./stash.js";
 import { type Interval, Timekeeper } from "./timekeeper.js";
@@ -57,6 +58,8 @@ export class Session {
   private readonly time = new Timekeeper();
   private readonly wakefulness = new Wakefulness();
   private readonly reader = new Reader((error) => this.mistake(error));
+  private readonly sent = new Roster("muted", (error) => this.mistake(error));
+  private readonly received = new Roster("paused", (error) => this.mistake(error));
   private readonly outbox: Outbox;
   private readonly courier?: Courier;
   private readonly stash: Stash;
@@ -211,8 +214,8 @@ export class Session {
       connection: worst(parts.map((part) => part.connection)),
       responses: whole(sum(parts.map((part) => part.responses))),
       unheard_ms: this.unheard(parts, dur),
-      sent: this.bounded(parts.flatMap((part) => part.sent ?? [])),
-      received: this.bounded(parts.flatMap((part) => part.received ?? [])),
+      sent: this.sent.list(parts.flatMap((part) => part.sent ?? [])),
+      received: this.received.list(parts.flatMap((part) => part.received ?? [])),
     };
     this.outbox.add(report);
     this.ended ||= last;
@@ -228,13 +231,6 @@ export class Session {
     if (heard.length && !heard.includes(undefined)) return (this.unheardMs += dur);
     this.unheardMs = 0;
     return undefined;
-  }
-
-  private bounded<T extends { muted?: boolean; paused?: boolean }>(tracks: T[]): T[] | undefined {
-    if (tracks.length <= MAX_TRACKS) return tracks.length ? tracks : undefined;
-    this.mistake(`only ${MAX_TRACKS} tracks each way are reported, and first those that are switched on`);
-    const off = (track: T) => Number(track.muted ?? track.paused ?? false);
-    return tracks.sort((a, b) => off(a) - off(b)).slice(0, MAX_TRACKS);
   }
 
   private relay(): string | undefined {
