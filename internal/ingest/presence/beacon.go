@@ -42,6 +42,8 @@ type signal struct {
 	Edges     int     `cbor:"5,keyasint,omitempty"` // how many the sending node expects
 	URL       string  `cbor:"6,keyasint,omitempty"`
 	AskOthers bool    `cbor:"7,keyasint,omitempty"`
+	// Left has the edges that Edges leaves out, as they have just said goodbye.
+	Left []string `cbor:"8,keyasint,omitempty"`
 }
 
 // Caller reaches a node. It is the peer client.
@@ -117,7 +119,7 @@ func (b Beacon) Run(ctx context.Context) {
 func (b Beacon) tellAll(ctx context.Context, s signal) {
 	s.Gateway, s.URL, s.Stateless, s.Trouble = b.Gateway, b.URL, b.Watch == nil, b.Trouble()
 	if b.Watch != nil {
-		s.Edges = b.Watch.expectedEdges()
+		s.Edges, s.Left = b.Watch.expectedEdges()
 	}
 	body := cborenc.Marshal(s)
 	// A node that does not answer must not delay the next signal to the others.

@@ -49,8 +49,10 @@ type Watch struct {
 
 	mu       sync.Mutex
 	gateways map[string]*gateway
-	// edges is how many stateless edges should be serving: the most seen at once, less
-	// those that left. It is a count, not names, so that any edge can replace a dead one.
+	// places is the most stateless edges seen at once. It is a count, not names, so that any edge can replace a dead one.
+	// One that says goodbye keeps its place while it is remembered, so hearing of that twice, or of its return, adds nothing.
+	places int
+	// edges is how many should be serving: the places, less those that have left.
 	edges int
 	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
 	shortSince time.Time
@@ -63,6 +65,7 @@ type Watch struct {
 func NewWatch(path string, now func() time.Time) *Watch {
 	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}}
 	w.edges = w.memo.load()
+	w.places = w.edges
 	return w
 }
 
@@ -89,24 +92,17 @@ func (w *Watch) hear(s signal) {
 	f.noteAway(now)
 	w.gateways[s.Gateway] = f
 
-	edges := w.edges
 	switch {
 	case !s.Stateless && now.Sub(w.started) < reconnectTime:
-		edges = max(edges, s.Edges) // this node's disk may be new
-	case s.Stateless && s.Goodbye && before != nil && !before.Goodbye:
-		if edges = max(edges-1, 0); edges == 0 {
+		w.learnEdges(s, now)
+	case s.Stateless && (s.Goodbye || before == nil || !before.live(now)):
+		if w.recount(now); s.Goodbye && w.edges == 0 {
 			w.lastLeftAt = now
 		}
-	case s.Stateless && (before == nil || !before.live(now)):
-		if before != nil && before.Goodbye && !s.Goodbye {
-			edges++ // it has restarted, and replaces none that is missing
-		}
-		live := w.liveEdges(now)
-		if edges = max(edges, live); live == 1 {
+		if !s.Goodbye && w.liveEdges(now) == 1 {
 			w.shortSince = time.Time{} // the first one back from an outage: give the others their time
 		}
 	}
-	w.expect(edges)
 }
 
 func (f *gateway) noteAway(now time.Time) {
@@ -152,50 +148,6 @@ func (f *gateway) strands(shard uint32, now time.Time) bool {
 		return now.Sub(f.heard) < strandedTime
 	}
 	return lost && now.Sub(since) < shortfallMemory
-}
-
-func (w *Watch) liveEdges(now time.Time) (n int) {
-	for _, f := range w.gateways {
-		if f.Stateless && f.live(now) {
-			n++
-		}
-	}
-	return n
-}
-
-func (w *Watch) expect(edges int) {
-	if edges != w.edges {
-		w.edges = edges
-		w.memo.store(edges)
-	}
-}
-
-// expectedEdges also forgets what is long gone. The node's own Beacon calls it every second.
-func (w *Watch) expectedEdges() int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now := w.now()
-	for name, f := range w.gateways {
-		if now.Sub(f.heard) > strandedTime {
-			delete(w.gateways, name)
-		}
-	}
-	live, memory := w.liveEdges(now), outageMemory
-	for _, f := range w.gateways {
-		if f.takesClients(now) {
-			memory = shortfallMemory
-		}
-	}
-	switch {
-	case live >= w.edges:
-		w.shortSince = time.Time{}
-	case w.shortSince.IsZero(), live < w.lastLive:
-		w.shortSince = now
-	case now.Sub(w.shortSince) > memory:
-		w.expect(live)
-	}
-	w.lastLive = live
-	return w.edges
 }
 
 // Serving reports whether the shard's lateness allowance may run, and counts the tick if not.
