@@ -1,4 +1,4 @@
-import { type Outbox, isRange } from "./outbox.js";
+import { type Kept, type Outbox, isRange } from "./outbox.js";
 import { jsonSize, post } from "./post.js";
 import { Stream } from "./stream.js";
 import type { Timekeeper } from "./timekeeper.js";
@@ -89,14 +89,25 @@ export class Courier {
    * It gives up on those that do not fit, unless they are stashed.
    */
   async lastPost(stashed: boolean): Promise<void> {
-    const { outbox } = this;
-    const url = this.proven ?? this.url;
+    const reports = this.newestPostable();
+    if (!stashed) this.outbox.keepNewest(reports.length);
+    if (await this.postBeyondPage(reports)) this.outbox.settle(reports);
+  }
+
+  /** Posts the newest reports as well, for a page that may never run again. They stay in the outbox. */
+  postCopy(): void {
+    void this.postBeyondPage(this.newestPostable());
+  }
+
+  private newestPostable(): Kept[] {
     let bytes = 0;
     let count = 0;
-    const reports = outbox.newestThat((report) => (bytes += jsonSize(report)) <= POST_BYTES && ++count <= POST_ITEMS);
-    if (!stashed) outbox.keepNewest(reports.length);
-    const items = [...outbox.ranges, ...reports];
-    if (items.length && (await post(url, this.route.token, items, true)).saved) outbox.settle(reports);
+    return this.outbox.newestThat((report) => (bytes += jsonSize(report)) <= POST_BYTES && ++count <= POST_ITEMS);
+  }
+
+  private async postBeyondPage(reports: Kept[]): Promise<boolean> {
+    const items = [...this.outbox.ranges, ...reports];
+    return items.length > 0 && (await post(this.proven ?? this.url, this.route.token, items, true)).saved;
   }
 
   /** Uses the present address for as long as it works. There is no refusal if the courier was stopped meanwhile. */

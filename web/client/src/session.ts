@@ -152,6 +152,7 @@ export class Session {
     };
     document.addEventListener("visibilitychange", onVisibility, { signal });
     addEventListener("pagehide", onPageHide, { signal });
+    addEventListener("pagehide", ({ persisted }) => persisted && this.courier?.postCopy(), { signal });
     // As it closes a window, Firefox cuts one script off wherever it has got to. The second listener then finishes the first's work.
     addEventListener("pagehide", (event) => onPageHide(event), { signal });
   }
