@@ -10,7 +10,9 @@
 
 A provisional verdict can be overtaken by another ticket's final. Refusing it gave 503 with no fault, so it is first judged once more.
 
-**What remains.** If the write takes over 0.7 s, the final is given and the process goes on trying. Should it die before the shard takes writes, that final is lost: `TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored` is marked as a known bug.
-Answering `provisional` meanwhile would break the contract, as the watermark has passed. Refusing would stop all tickets on a shard whose disks are full, though all their evidence is in reach.
+**A final that cannot be stored is not given.** At first it was given after 0.7 s and stored later, and was lost if its process died meanwhile. No memory can mend that: if no disk takes a write and the power then fails, the cluster is the same whether the final was given or not.
+`provisional` would break the contract, as the watermark has passed. So the ticket waits for as long as its patience, which outlasts an election, and then gets 503.
+`TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored` and `TestAFinalWaitsOutTheLongestElection` show both.
 
-**Cost.** A final costs one more read. The first on a question also waits for a commit and reads once more, and during an election for up to 0.7 s.
+**Cost.** A final costs one more read. The first on a question also waits for a commit, or an election, and reads once more. While two of a shard's three disks take no writes, it gives no new final. Its stored finals, and its provisional and revised verdicts, are still given.
+The metric `freezeframe_finals_unrecorded_total` is gone.

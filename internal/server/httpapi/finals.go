@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -20,19 +20,15 @@ import (
 )
 
 const (
-	// storeWait is how long a ticket waits for its final to be stored. It outlasts an election.
-	storeWait = 700 * time.Millisecond
-	// finalsOwed may be waiting to be stored at one process: those of two minutes at the peak.
-	finalsOwed = 10_000
 	storeAgain = 100 * time.Millisecond
 
 	erasedSentence = "Its sentence went when a name in the room was erased."
 )
 
 var (
-	errFinalsOwed = apierr.New(apierr.Overloaded, "final verdicts cannot be stored as fast as they are asked for; try again, or at another node")
-	errFinalOwed  = apierr.New(apierr.Unavailable, "the final verdict that was given on this question is not stored yet; try again")
-	errWasFinal   = apierr.New(apierr.Unavailable, "this verdict has been final, and not all the evidence on it is in reach just now")
+	errNotStored = apierr.New(apierr.Unavailable, "a final verdict is stored before it is given, and the room's shard takes no writes just now; try again")
+	errOvertaken = apierr.New(apierr.Unavailable, "something in the room was erased while this ticket was judged; try again")
+	errWasFinal  = apierr.New(apierr.Unavailable, "this verdict has been final, and not all the evidence on it is in reach just now")
 )
 
 // finding is the gist of a final verdict.
@@ -51,49 +47,31 @@ type finding struct {
 // finals holds every answer to the first final verdict that was given on its question.
 //
 // A final is stored as two notes. The one without the sentence decides, as it outlasts the erasure of a name.
-// If a shard answers questions and takes no writes, its finals are given all the same, and stored once it does.
+// None is given before it is stored: were that process to die, nothing could tell later answers of it.
 type finals struct {
-	rooms   Rooms
-	closing context.Context
-	stop    context.CancelFunc
-	writers sync.WaitGroup
-
-	mu   sync.Mutex
-	owed map[question]*owedFinal
+	rooms Rooms
+	// closed ends the retries.
+	closed atomic.Bool
 }
 
 type question struct{ room, key string }
-
-type owedFinal struct {
-	digest string
-	done   chan struct{}
-}
 
 func questionOf(v *verdict.Verdict) question {
 	r := v.Reading
 	return question{r.Room, fmt.Sprintf("final/%d/%d/%d/%s", v.RulesVersion, r.From, r.To, r.Participant)}
 }
 
-func newFinals(rooms Rooms) *finals {
-	f := &finals{rooms: rooms, owed: map[question]*owedFinal{}}
-	f.closing, f.stop = context.WithCancel(context.Background())
-	return f
-}
+func newFinals(rooms Rooms) *finals { return &finals{rooms: rooms} }
 
-// close gives the finals that are owed a last chance.
-func (f *finals) close() {
-	defer f.stop()
-	defer time.AfterFunc(writeWait, f.stop).Stop()
-	f.writers.Wait()
-}
+func (f *finals) close() { f.closed.Store(true) }
 
-// judge hears a ticket, and settles its verdict. One that was provisional may have been overtaken by another ticket's final, and is heard once more.
+// judge hears a ticket, and settles its verdict. One that another ticket's final or an erasure has overtaken is heard once more.
 func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finding, err error) {
 	for range 2 {
 		if v, err = hear(ctx); err != nil {
 			return nil, nil, err
 		}
-		if earlier, err = f.settle(ctx, v, now()); !errors.Is(err, errWasFinal) {
+		if earlier, err = f.settle(ctx, v, now()); !errors.Is(err, errWasFinal) && !errors.Is(err, errOvertaken) {
 			break
 		}
 	}
@@ -107,9 +85,6 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 		return nil, nil // the room's own watermark shows that there has been no final
 	}
 	q := questionOf(v)
-	if owed := f.owedOn(q); owed != nil && owed.digest != v.Digest && !owed.await(ctx) {
-		return nil, errFinalOwed
-	}
 	given, err := f.read(ctx, q)
 	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && given.Sentence == erasedSentence) {
 		given, err = f.keep(ctx, q, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
@@ -163,66 +138,19 @@ func (f *finals) read(ctx context.Context, q question) (*finding, error) {
 
 // keep stores a final, and returns the one that stands: another process may have been first.
 func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
-	owed, err := f.owe(ctx, q, final)
-	if err != nil {
+	nameless := final
+	nameless.Sentence = ""
+	var both errgroup.Group
+	both.Go(func() error { return f.write(ctx, q.room, q.key, final) })
+	both.Go(func() error { return f.write(ctx, q.room, q.key+command.Nameless, nameless) })
+	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	brief, cancel := context.WithTimeout(ctx, storeWait)
-	defer cancel()
-	if !owed.await(brief) {
-		return nil, nil
+	given, err := f.read(ctx, q)
+	if given == nil && err == nil {
+		return nil, errOvertaken
 	}
-	return f.read(ctx, q)
-}
-
-func (o *owedFinal) await(ctx context.Context) bool {
-	select {
-	case <-o.done:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (f *finals) owedOn(q question) *owedFinal {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.owed[q]
-}
-
-// owe starts to store a final, unless that is under way.
-func (f *finals) owe(ctx context.Context, q question, final finding) (*owedFinal, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch owed := f.owed[q]; {
-	case owed != nil && owed.digest != final.Digest:
-		return nil, errFinalOwed
-	case owed != nil:
-		return owed, nil
-	case len(f.owed) >= finalsOwed:
-		return nil, errFinalsOwed
-	}
-	owed := &owedFinal{final.Digest, make(chan struct{})}
-	f.owed[q] = owed
-	f.writers.Go(func() {
-		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		defer cancel()
-		defer context.AfterFunc(f.closing, cancel)()
-		nameless := final
-		nameless.Sentence = ""
-		var both errgroup.Group
-		both.Go(func() error { return f.write(ctx, q.room, q.key, final) })
-		both.Go(func() error { return f.write(ctx, q.room, q.key+command.Nameless, nameless) })
-		if err := both.Wait(); err != nil {
-			finalsUnrecorded.Inc()
-			slog.Error("a final verdict was given and could not be stored", "room", q.room, "error", err)
-		}
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		delete(f.owed, q)
-		close(owed.done)
-	})
-	return owed, nil
+	return given, err
 }
 
 // write tries until a note is stored, or an erasure has made that needless.
@@ -232,13 +160,15 @@ func (f *finals) write(ctx context.Context, room, key string, final finding) err
 		return err
 	}
 	for {
-		attempt, cancel := context.WithTimeout(ctx, writeWait)
-		err := f.rooms.PutNote(attempt, room, key, text)
-		cancel()
-		if err == nil || errors.Is(err, fanout.ErrErasedSince) || apierr.Is(err, apierr.UnknownRoom) {
+		err := f.rooms.PutNote(ctx, room, key, text)
+		switch {
+		case err == nil || errors.Is(err, fanout.ErrErasedSince) || apierr.Is(err, apierr.UnknownRoom):
 			return nil
-		} else if !sleep.For(ctx, storeAgain) {
+		case !f.closed.Load() && sleep.For(ctx, storeAgain):
+		case apierr.Is(err, apierr.Overloaded):
 			return err
+		default:
+			return errNotStored
 		}
 	}
 }

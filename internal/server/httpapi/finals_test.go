@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -42,15 +43,27 @@ func TestASecondFinalWithAnotherDigestIsRevised(t *testing.T) {
 	})
 }
 
-func TestAFinalThatWasGivenDuringAnOutageIsShownWhenItIsOverturned(t *testing.T) {
+func TestAFinalWaitsOutTheLongestElection(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
+		time.AfterFunc(1500*time.Millisecond, func() { b.cluster.noWrites.Store(false) })
 		final := b.askTicket(http.StatusOK)
-		time.Sleep(time.Hour)
-		b.cluster.noWrites.Store(false)
+		b.cluster.noWrites.Store(true)
 		b.expectOverturned(final)
+	})
+}
+
+func TestAStoredFinalIsGivenWhileNothingCanBeStored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newRig(t)
+		b.fillRoom()
+		final := b.askTicket(http.StatusOK)
+		b.cluster.noWrites.Store(true)
+		if again := b.askTicket(http.StatusOK); again["status"] != "final" || again["digest"] != final["digest"] {
+			t.Errorf("after %v\ncomes %v", final, again)
+		}
 	})
 }
 
@@ -58,33 +71,14 @@ func TestAVerdictIsRefusedIfItsFinalCannotBeRead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
-		b.cluster.noWrites.Store(true)
-		b.askTicket(http.StatusOK)
-		b.fillSession("u-5", "Di")
-		b.askTicket(http.StatusServiceUnavailable)
-		b.cluster.noWrites.Store(false)
 		b.askTicket(http.StatusOK)
 		b.cluster.noNotes.Store(true)
 		b.askTicket(http.StatusServiceUnavailable)
 	})
 }
 
-func TestAProcessThatStopsStoresTheFinalsThatItOwes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		b := newRig(t)
-		b.fillRoom()
-		b.cluster.noWrites.Store(true)
-		final := b.askTicket(http.StatusOK)
-		time.AfterFunc(time.Second, func() { b.cluster.noWrites.Store(false) })
-		b.finals.close()
-		b.finals = newFinals(b.cluster)
-		b.expectOverturned(final)
-	})
-}
-
 func TestNoVerdictIsProvisionalAfterAFinal(t *testing.T) {
 	f := newFinals(newFake())
-	defer f.close()
 	settle := func(status verdict.Status) error {
 		v := &verdict.Verdict{Status: status, Watermark: 2, Waiting: &verdict.Waiting{Until: 1}, Reading: &verdict.Reading{Room: "7731"}}
 		_, err := f.settle(t.Context(), v, time.Now())
@@ -93,7 +87,6 @@ func TestNoVerdictIsProvisionalAfterAFinal(t *testing.T) {
 	if before, final := settle(verdict.Provisional), settle(verdict.Final); before != nil || final != nil {
 		t.Fatal(before, final)
 	}
-	f.writers.Wait()
 	if err := settle(verdict.Provisional); !apierr.Is(err, apierr.Unavailable) {
 		t.Errorf("got %v", err)
 	}
@@ -101,7 +94,6 @@ func TestNoVerdictIsProvisionalAfterAFinal(t *testing.T) {
 
 func TestAProvisionalVerdictThatAFinalOvertookIsHeardAgain(t *testing.T) {
 	f := newFinals(newFake())
-	defer f.close()
 	statuses := []verdict.Status{verdict.Final, verdict.Provisional, verdict.Final}
 	hear := func(context.Context) (v *verdict.Verdict, _ error) {
 		v, statuses = &verdict.Verdict{Status: statuses[0], Watermark: 2, Waiting: &verdict.Waiting{Until: 1}, Reading: &verdict.Reading{Room: "7731"}}, statuses[1:]
@@ -111,22 +103,50 @@ func TestAProvisionalVerdictThatAFinalOvertookIsHeardAgain(t *testing.T) {
 		if v, _, err := f.judge(t.Context(), hear, time.Now); err != nil || v.Status != verdict.Final {
 			t.Fatal(v, err)
 		}
-		f.writers.Wait()
 	}
 }
 
+// Whatever is given as final while nothing can be stored dies with the process, so nothing may be.
 func TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored(t *testing.T) {
-	if knownbug.Expect(t, "after map[") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		b := newRig(t)
 		b.fillRoom()
 		b.cluster.noWrites.Store(true)
-		final := b.askTicket(http.StatusOK)
-		b.finals.close()
+		began := time.Now()
+		if refusal := b.askTicket(http.StatusServiceUnavailable); !strings.Contains(fmt.Sprint(refusal), "takes no writes") || time.Since(began) >= 2*time.Second {
+			t.Errorf("after %v comes %v", time.Since(began), refusal)
+		}
 		b.cluster.noWrites.Store(false)
+		final := b.askTicket(http.StatusOK)
+		b.cluster.noWrites.Store(true)
 		b.finals = newFinals(b.cluster)
 		b.expectOverturned(final)
 	})
+}
+
+// erasing refuses the first final's notes, as a shard does whose room has changed since it was read.
+type erasing struct {
+	*fake
+	refusals atomic.Int32
+}
+
+func (e *erasing) PutNote(ctx context.Context, room, key string, value []byte) error {
+	if e.refusals.Add(1) <= 2 {
+		return fanout.ErrErasedSince
+	}
+	return e.fake.PutNote(ctx, room, key, value)
+}
+
+func TestAFinalThatAnErasureOvertookIsHeardAgain(t *testing.T) {
+	f, hearings := newFinals(&erasing{fake: newFake()}), 0
+	v, _, err := f.judge(t.Context(), func(context.Context) (*verdict.Verdict, error) {
+		hearings++
+		return &verdict.Verdict{Status: verdict.Final, Digest: fmt.Sprint(hearings), Reading: &verdict.Reading{Room: "7731"}}, nil
+	}, time.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stored, err := f.read(t.Context(), questionOf(v)); stored == nil || stored.Digest != v.Digest {
+		t.Errorf("%+v was given, and %+v is stored: %v", v, stored, err)
+	}
 }

@@ -23,8 +23,4 @@ var (
 		Name: "freezeframe_http_admitted",
 		Help: "Requests that are running or waiting for their turn.",
 	}, []string{"work"})
-	finalsUnrecorded = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "freezeframe_finals_unrecorded_total",
-		Help: "Final verdicts that were given but not kept, so that a revision could not show them.",
-	})
 )

@@ -119,7 +119,7 @@ func New(config Config) *Server {
 	return s
 }
 
-// Close ends the work that outlives requests. Call it after the last one.
+// Close refuses the tickets that still wait for a shard to take their finals.
 func (s *Server) Close() { s.finals.close() }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
