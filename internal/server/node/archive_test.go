@@ -41,7 +41,7 @@ func (c *cluster) segmentBytes() (size int64) {
 // archived waits until the blocks of all that has been saved are only in the archive.
 func (c *cluster) archived() {
 	c.t.Helper()
-	check(c.t, c.backUp(0, new(bytes.Buffer))) // which has it sealed
+	check(c.t, c.backUpBy(c.nodes[0].Router.ThinBackup, new(bytes.Buffer))) // which has it sealed
 	for range 2 {
 		time.Sleep(2 * c.configs[0].SealEvery) // as the other copies do a little later
 		c.eventually("the blocks have left the disks", func() bool { return c.segmentBytes() == 0 })

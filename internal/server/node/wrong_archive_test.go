@@ -39,7 +39,7 @@ func TestAMistypedArchiveOnOneNodeLosesNoRoom(t *testing.T) {
 		for _, send := range sends {
 			send(part)
 		}
-		check(t, c.backUp(0, io.Discard)) // which has it sealed
+		check(t, c.backUpBy(c.nodes[0].Router.ThinBackup, io.Discard)) // which has it sealed
 		c.eventually("the blocks have left the disks of the nodes that are right", func() bool { return right.segmentBytes() == 0 })
 	}
 	want := map[string][]string{}
