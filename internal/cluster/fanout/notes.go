@@ -108,6 +108,11 @@ func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) er
 	return err
 }
 
+// PutGist stores, beside a key's note, what it says without any name. That stays when a name is erased.
+func (r *Router) PutGist(ctx context.Context, room, key string, value []byte) error {
+	return r.PutNote(ctx, room, key+command.Nameless, value)
+}
+
 // Notes returns a room's notes whose keys start with prefix, in order of key.
 func (r *Router) Notes(ctx context.Context, room, prefix string) ([]Note, error) {
 	return atHome(ctx, r, room, func(home uint32) ([]Note, error) {

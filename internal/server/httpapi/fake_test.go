@@ -98,6 +98,10 @@ func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error 
 	return nil
 }
 
+func (f *fake) PutGist(ctx context.Context, room, key string, value []byte) error {
+	return f.PutNote(ctx, room, key+command.Nameless, value)
+}
+
 func (f *fake) Notes(_ context.Context, room, prefix string) (notes []fanout.Note, _ error) {
 	if f.noNotes.Load() {
 		return nil, apierr.New(apierr.Unavailable, "the shard is out of reach")

@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -20,7 +19,9 @@ import (
 )
 
 const (
-	storeAgain = 100 * time.Millisecond
+	// sentenceWait is how long a ticket waits for its sentence to be stored too. It is sent with the gist, so as a rule it has been.
+	sentenceWait = 200 * time.Millisecond
+	storeAgain   = 100 * time.Millisecond
 
 	erasedSentence = "Its sentence went when a name in the room was erased."
 )
@@ -46,12 +47,12 @@ type finding struct {
 
 // finals holds every answer to the first final verdict that was given on its question.
 //
-// A final is stored as two notes. The one without the sentence decides, as it outlasts the erasure of a name.
-// None is given before it is stored: were that process to die, nothing could tell later answers of it.
+// A final is stored as two notes. Its gist, which has no sentence, decides, as it outlasts the erasure of a name.
+// No final is given before its gist is stored: were the process to die, nothing could tell later answers of it.
 type finals struct {
 	rooms Rooms
-	// closed ends the retries.
-	closed atomic.Bool
+	// sentences are being stored, perhaps after their tickets have been answered.
+	sentences sync.WaitGroup
 }
 
 type question struct{ room, key string }
@@ -63,7 +64,7 @@ func questionOf(v *verdict.Verdict) question {
 
 func newFinals(rooms Rooms) *finals { return &finals{rooms: rooms} }
 
-func (f *finals) close() { f.closed.Store(true) }
+func (f *finals) close() { f.sentences.Wait() }
 
 // judge hears a ticket, and settles its verdict. One that another ticket's final or an erasure has overtaken is heard once more.
 func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finding, err error) {
@@ -85,8 +86,8 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 		return nil, nil // the room's own watermark shows that there has been no final
 	}
 	q := questionOf(v)
-	given, err := f.read(ctx, q)
-	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && given.Sentence == erasedSentence) {
+	given, whole, err := f.read(ctx, q)
+	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && !whole) {
 		given, err = f.keep(ctx, q, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
 	}
 	switch {
@@ -107,64 +108,72 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 	return given, nil
 }
 
-// read returns the final that is stored on a question, or nil.
-func (f *finals) read(ctx context.Context, q question) (*finding, error) {
+// read returns the final that is stored on a question, or nil, and whether both its notes are.
+func (f *finals) read(ctx context.Context, q question) (_ *finding, whole bool, _ error) {
 	notes, err := f.rooms.Notes(ctx, q.room, q.key)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var worded, nameless *finding
+	var worded, gist *finding
 	for _, note := range notes {
 		switch {
 		case note.Value == nil:
 		case note.Key == q.key:
 			err = errors.Join(err, json.Unmarshal(note.Value, &worded))
 		case note.Key == q.key+command.Nameless:
-			err = errors.Join(err, json.Unmarshal(note.Value, &nameless))
+			err = errors.Join(err, json.Unmarshal(note.Value, &gist))
 		}
 	}
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("the stored final verdict: %w", err)
-	case nameless == nil:
-		return worded, nil
-	case worded != nil && worded.Digest == nameless.Digest:
-		nameless.Sentence = worded.Sentence
+		return nil, false, fmt.Errorf("the stored final verdict: %w", err)
+	case gist == nil:
+		return worded, false, nil
+	case worded != nil && worded.Digest == gist.Digest:
+		gist.Sentence = worded.Sentence
 	default:
-		nameless.Sentence = erasedSentence
+		gist.Sentence = erasedSentence
 	}
-	return nameless, nil
+	return gist, worded != nil, nil
 }
 
 // keep stores a final, and returns the one that stands: another process may have been first.
 func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
-	nameless := final
-	nameless.Sentence = ""
-	var both errgroup.Group
-	both.Go(func() error { return f.write(ctx, q.room, q.key, final) })
-	both.Go(func() error { return f.write(ctx, q.room, q.key+command.Nameless, nameless) })
-	if err := both.Wait(); err != nil {
+	worded := make(chan struct{})
+	f.sentences.Go(func() {
+		defer close(worded)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeWait)
+		defer cancel()
+		_ = store(ctx, f.rooms.PutNote, q, final) // or else the next ticket on the question does
+	})
+	gist := final
+	gist.Sentence = ""
+	if err := store(ctx, f.rooms.PutGist, q, gist); err != nil {
 		return nil, err
 	}
-	given, err := f.read(ctx, q)
+	select {
+	case <-worded:
+	case <-time.After(sentenceWait):
+	case <-ctx.Done():
+	}
+	given, _, err := f.read(ctx, q)
 	if given == nil && err == nil {
 		return nil, errOvertaken
 	}
 	return given, err
 }
 
-// write tries until a note is stored, or an erasure has made that needless.
-func (f *finals) write(ctx context.Context, room, key string, final finding) error {
+// store tries until a note is stored, or an erasure has made that needless.
+func store(ctx context.Context, put func(ctx context.Context, room, key string, value []byte) error, q question, final finding) error {
 	text, err := json.Marshal(final, encoding)
 	if err != nil {
 		return err
 	}
 	for {
-		err := f.rooms.PutNote(ctx, room, key, text)
-		switch {
+		switch err := put(ctx, q.room, q.key, text); {
 		case err == nil || errors.Is(err, fanout.ErrErasedSince) || apierr.Is(err, apierr.UnknownRoom):
 			return nil
-		case !f.closed.Load() && sleep.For(ctx, storeAgain):
+		case sleep.For(ctx, storeAgain):
 		case apierr.Is(err, apierr.Overloaded):
 			return err
 		default:

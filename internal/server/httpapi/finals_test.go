@@ -116,6 +116,7 @@ func TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored(t *testing.T) {
 		if refusal := b.askTicket(http.StatusServiceUnavailable); !strings.Contains(fmt.Sprint(refusal), "takes no writes") || time.Since(began) >= 2*time.Second {
 			t.Errorf("after %v comes %v", time.Since(began), refusal)
 		}
+		b.finals.close()
 		b.cluster.noWrites.Store(false)
 		final := b.askTicket(http.StatusOK)
 		b.cluster.noWrites.Store(true)
@@ -130,11 +131,15 @@ type erasing struct {
 	refusals atomic.Int32
 }
 
-func (e *erasing) PutNote(ctx context.Context, room, key string, value []byte) error {
-	if e.refusals.Add(1) <= 2 {
+func (e *erasing) PutNote(context.Context, string, string, []byte) error {
+	return fanout.ErrErasedSince
+}
+
+func (e *erasing) PutGist(ctx context.Context, room, key string, value []byte) error {
+	if e.refusals.Add(1) == 1 {
 		return fanout.ErrErasedSince
 	}
-	return e.fake.PutNote(ctx, room, key, value)
+	return e.fake.PutGist(ctx, room, key, value)
 }
 
 func TestAFinalThatAnErasureOvertookIsHeardAgain(t *testing.T) {
@@ -146,7 +151,7 @@ func TestAFinalThatAnErasureOvertookIsHeardAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if stored, err := f.read(t.Context(), questionOf(v)); stored == nil || stored.Digest != v.Digest {
+	if stored, _, err := f.read(t.Context(), questionOf(v)); stored == nil || stored.Digest != v.Digest {
 		t.Errorf("%+v was given, and %+v is stored: %v", v, stored, err)
 	}
 }

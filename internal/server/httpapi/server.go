@@ -39,6 +39,7 @@ type Rooms interface {
 	EraseBarredName(ctx context.Context, room, participant string, at int64) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
+	PutGist(ctx context.Context, room, key string, value []byte) error
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)
 	// SignOut ends a sign-in to the console, whose cookie is good until then at most.
 	SignOut(ctx context.Context, id string, until time.Time) error
@@ -119,7 +120,7 @@ func New(config Config) *Server {
 	return s
 }
 
-// Close refuses the tickets that still wait for a shard to take their finals.
+// Close ends the work that outlives requests. Call it after the last one.
 func (s *Server) Close() { s.finals.close() }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
