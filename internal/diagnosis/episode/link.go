@@ -109,7 +109,7 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	return l
 }
 
-// timerRanLate reports whether most of the span lies in reports, at least two, that took much longer than usual.
+// timerRanLate reports whether most of the span lies in reports that took much longer than usual: at least two, or one hang.
 // It weighs them by time, since a timer on a fixed grid follows each long interval with a short one.
 func (p *phases) timerRanLate() bool {
 	usual := make([]int64, 0, usualReports)
@@ -125,8 +125,11 @@ func (p *phases) timerRanLate() bool {
 			late, lateMs = late+1, lateMs+length
 		}
 	}
-	return late > 1 && 2*lateMs > allMs
+	return (late > 1 || lateMs-stat.Median(usual) >= hangMs) && 2*lateMs > allMs
 }
+
+// hangMs late is a device that stood still, though it shows in one report only. A busy page's hiccups are shorter.
+const hangMs = 1000
 
 // leastRTT is a session's shortest round trip, or 0.
 func leastRTT(a *account.Account) (least int64) {

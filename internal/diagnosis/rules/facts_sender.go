@@ -198,7 +198,8 @@ func framesNeverMade(f *facts) bool {
 	// Witnesses who book no freeze say nothing of frames that the sender never made.
 	pictureOnly := (f.Uncounted || severalHit(f)) && !f.Speech && noNetworkReason
 	unmade := s.FramesCollapsed && (s.LimitedByCPU || pictureOnly) || s.LimitedByCPU && s.FramesFell && f.Uncounted
-	starved := s.FramesCollapsed && s.TimerLate && !f.Dark[report.Audio]
+	// A device that stands still sends no speech either.
+	starved := s.FramesCollapsed && s.TimerLate && (!f.Dark[report.Audio] || s.Dipped[report.Audio])
 	return !f.Lossy && (starved || unmade && !f.Lagging && !lostInTransit(f))
 }
 

@@ -1,0 +1,11 @@
+# A browser that stood still once was taken for the relay or the link
+
+**How it showed.** In real Chromium, a host's renderer was stopped for 2 to 7 s, and the verdicts blamed the relay. A viewer's, stopped for 4 to 12 s, was blamed on their downlink.
+
+**Cause.** A late timer needed two long reports, and one stall gives one. A sender's late timer also did not count if its speech stopped.
+
+**Fix.** One report that is a second late counts, if it holds most of the episode. Speech that stopped is no objection if the sender sent less of it.
+
+**Tests.** `testdata/cases/stalled-*`, and the live scenes `stalled-sender` and `stalled-viewer`.
+
+**Cost.** None seen. A sender that stands still for over 10 s reports a sleep, and is `inconclusive`.
