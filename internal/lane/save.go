@@ -66,6 +66,9 @@ func (l *Lane) Save(slot uint32, encoded []byte, row *report.Row) (Outcome, erro
 	} else if !plain || row.DecodeValues(values, s.form.layout.Columns) == nil {
 		l.voter.Count(&s.form.vote, s.form.layout, &stamp, row, votes.Reporter{Slot: slot, Seated: len(l.sessions)})
 	}
+	if s.form.vote.Sends() && (!plain || row.DecodeValues(values, s.form.layout.Columns) == nil) {
+		l.voter.NoteStrain(s.form.layout, &stamp, row, votes.Reporter{Slot: slot, Seated: len(l.sessions)})
+	}
 	switch inOrder := stamp.Anchored && stamp.Seq == s.ledger.Next(); {
 	case inOrder && s.steady && !stamp.Last:
 		s.ledger.Extend(stamp.Dur, saved.At)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -75,14 +76,21 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 	if q.votes, err = q.withOnsets(ctx, c.Relay, q.votes, c.Span().Widen(incident.LullMs, incident.LullMs), question); err != nil {
 		return nil, err
 	}
-	parts, status := incident.RelayParts(c, q.votes.table), verdict.Final
+	parts, partials, status := incident.RelayParts(c, q.votes.table), incident.Partials(c, q.votes.table), verdict.Final
 	switch first := q.votes.asFirstClosed; {
 	case q.votes.Watermark < question.Until:
 		status = verdict.Provisional
-	case q.votes.InPieces(), first != nil && !slices.Equal(parts, incident.RelayParts(c, first)):
+	case q.votes.InPieces(), first != nil && (!slices.Equal(parts, incident.RelayParts(c, first)) || !reflect.DeepEqual(partials, incident.Partials(c, first))):
 		status = verdict.Revised
 	}
 	q.rest(incident.Evidence{Subject: c.Subject, Span: clock.Span{From: q.votes.span.From, To: reads.To}}, status)
+	for _, p := range partials {
+		jury, err := q.episodesOf(ctx, p.Jury, c.Slice)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, p.Judged(jury))
+	}
 	for _, id := range incident.LoneRooms(c, q.votes.table) {
 		room, named := q.votes.Names[id]
 		if !named {
@@ -97,4 +105,20 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 		parts = append(parts, own...)
 	}
 	return parts, nil
+}
+
+// episodesOf returns the shared episodes of some of the relay's rooms in a slice. An export has only their counts, and so none.
+func (q *inquest) episodesOf(ctx context.Context, rooms []relayvote.RoomID, slice int64) (all [][]verdict.Shared, _ error) {
+	for _, id := range rooms {
+		room, named := q.votes.Names[id]
+		if !named {
+			continue
+		}
+		episodes, _, _, err := q.sharedIn(ctx, incident.Case{Subject: incident.Subject{Room: room}, Slice: slice})
+		if err != nil && !apierr.Is(err, apierr.UnknownRoom) {
+			return nil, err
+		}
+		all = append(all, episodes)
+	}
+	return all, nil
 }

@@ -52,33 +52,42 @@ func (q *inquest) restOn(h *hearing) {
 	}
 }
 
-// roomParts returns those of the faults in a room's slice that are wanted.
-func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(incident.Incident) bool) (incident.Parts, error) {
+// sharedIn returns the shared episodes in and around a room's slice, and the room and the span on which they were judged.
+func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shared, rules.Room, clock.Span, error) {
 	// The rules leave out an episode that only touches their span, as one does that starts at the slice's very end.
 	h, err := q.hearSlice(ctx, c.Room, c.Span().Widen(incident.LullMs+1000, incident.LullMs))
 	if err != nil {
-		return nil, err
+		return nil, nil, clock.Span{}, err
 	}
-	room := rounds(func(question *scan.Question) (*scan.Answer, error) {
+	room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) {
 		if c == q.of && question.Windows != nil {
 			return q.askNotingWitnesses(ctx, h, question)
 		}
 		return h.ask(ctx, question)
-	})
-	episodes, err := rules.SharedEpisodesAmong(h.others, heeding(ctx, room), h.span)
+	}))
+	episodes, err := rules.SharedEpisodesAmong(h.others, room, h.span)
 	if err := q.forgive(err); err != nil {
-		return nil, err
+		return nil, nil, clock.Span{}, err
 	}
 	if h.others.gap != nil {
-		return nil, h.others.gap
+		return nil, nil, clock.Span{}, h.others.gap
 	}
 	q.restOn(h)
+	return episodes, room, h.span, nil
+}
+
+// roomParts returns those of the faults in a room's slice that are wanted.
+func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(incident.Incident) bool) (incident.Parts, error) {
+	episodes, room, span, err := q.sharedIn(ctx, c)
+	if err != nil {
+		return nil, err
+	}
 	unwanted := func(i incident.Incident) bool { return !wanted(i) }
 	parts := slices.DeleteFunc(incident.RoomParts(c, episodes), unwanted)
 	if c == q.of && len(parts) == 0 {
 		return nil, nil // a sequel starts no incident
 	}
-	lost, err := rules.LostThrough(heeding(ctx, room), h.span, c.Span().From)
+	lost, err := rules.LostThrough(room, span, c.Span().From)
 	return append(parts, slices.DeleteFunc(incident.Sequels(c, lost, episodes), unwanted)...), q.forgive(err)
 }
 
@@ -111,7 +120,7 @@ func (q *inquest) noteHit(sender string, witnesses []verdict.Witness) {
 	}
 }
 
-// shownByWitnesses reports whether the witnesses of a sender's fault have the signs by which a shard finds its slice suspect.
+// shownByWitnesses reports whether the witnesses of a sender's fault, or else the sender, have the signs by which a shard finds its slice suspect.
 // A slice is judged for other reasons too, and must not have an incident that only those would bring to light.
 func (q *inquest) shownByWitnesses(ctx context.Context, i *incident.Incident) (bool, error) {
 	if i.Side != verdict.Sender {
@@ -130,24 +139,46 @@ func (q *inquest) shownByWitnesses(ctx context.Context, i *incident.Incident) (b
 		}
 		question.Sessions[w.Participant] = append(question.Sessions[w.Participant], w.Session)
 	}
-	answer, err := h.room.Ask(ctx, question)
-	if err != nil {
-		return false, err
+	showing := func(question *scan.Question, reach func(*report.Layout, *report.Row) int64) (int, error) {
+		answer, err := h.room.Ask(ctx, question)
+		if err != nil {
+			return 0, err
+		}
+		q.restOn(h)
+		return len(slices.DeleteFunc(answer.Accounts, func(a scan.Packed) bool {
+			return !slices.ContainsFunc(a.Rows, func(r account.Row) bool { return showsNear(q.of.Slice, r, reach) })
+		})), nil
 	}
-	q.restOn(h)
-	harmed := slices.DeleteFunc(answer.Accounts, func(a scan.Packed) bool {
-		return !slices.ContainsFunc(a.Rows, func(r account.Row) bool { return harmedNear(q.of.Slice, r) })
-	})
-	return len(harmed) >= incident.LeastHit, nil
+	if harmed, err := showing(question, harmSeconds); err != nil || harmed >= incident.LeastHit {
+		return err == nil, err
+	}
+	own := &scan.AccountsQuestion{Participants: []string{i.Culprit}, Ends: q.of.Span().Widen(incident.LullMs, bookedAfter)}
+	strained, err := showing(&scan.Question{Accounts: own}, strainSeconds)
+	return strained > 0, err
 }
 
-func harmedNear(slice int64, r account.Row) bool {
+func harmSeconds(layout *report.Layout, row *report.Row) int64 {
+	if !relaysign.Votes(layout) {
+		return 0
+	}
+	_, harm := relaysign.Of(layout, row)
+	return int64(harm.Seconds)
+}
+
+func strainSeconds(layout *report.Layout, row *report.Row) int64 {
+	if relaysign.Strained(layout, row) {
+		return 1
+	}
+	return 0
+}
+
+// showsNear reports whether a report has a sign, of as many seconds as reach says, for which a slice is noted.
+func showsNear(slice int64, r account.Row, reach func(*report.Layout, *report.Row) int64) bool {
 	var row report.Row
-	if !relaysign.Votes(r.Layout) || row.Decode(r.Bytes, r.Layout.Columns) != nil {
+	if row.Decode(r.Bytes, r.Layout.Columns) != nil {
 		return false
 	}
-	_, harm := relaysign.Of(r.Layout, &row)
-	second := relaysign.Second(new(clock.StampOf(&row.Head)))
-	first, last := incident.SlicesNear(second+1-int64(harm.Seconds), second)
-	return harm.Seconds > 0 && first <= slice && slice <= last
+	seconds, second := reach(r.Layout, &row), relaysign.Second(new(clock.StampOf(&row.Head)))
+	first, last := incident.SlicesNear(second+1-seconds, second)
+	return seconds > 0 && first <= slice && slice <= last
 }

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	pageKinds = flag.String("page-kinds", "shared,shared-masked,relay-blackout,relay-dies,stuck-producer,relay-overload,late-witnesses", "the kinds whose verdicts are held against the other pages")
+	pageKinds = flag.String("page-kinds", "shared,shared-masked,relay-blackout,relay-dies,stuck-producer,relay-overload,late-witnesses,even-encoder,slide-show", "the kinds whose verdicts are held against the other pages")
 	pageSeeds = flag.Uint64("page-seeds", 1, "how many seeds of each")
 )
 
@@ -138,7 +138,7 @@ func (p pages) checkRoom(room *scenario.Scenario, exact bool) {
 		hasIncident := incident.Behind(v, incidents) != ""
 		if v.Side == verdict.Relay {
 			p.checkRelaysPage(v, hasIncident, fail)
-		} else if exact && v.Cause == verdict.Uplink && !hasIncident {
+		} else if exact && !hasIncident {
 			fail("there is no incident")
 		}
 	}

@@ -35,6 +35,9 @@ func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool
 					return err
 				}
 			}
+			if room.seconds != nil {
+				room.seconds = room.seconds.Among(s.senders)
+			}
 			others := s.others(stretch)
 			found[i], err = rules.SharedEpisodesAmong(others, heeding(others.ctx, room), stretch)
 			gaps[i] = others.gap != nil || others.uncounted || apierr.Is(err, apierr.Expired)

@@ -61,22 +61,10 @@ func TestIncidentsDoNotDependOnHowTheReportsAreBatched(t *testing.T) {
 	}
 }
 
-// The camera's encoder stops, and no freeze is booked, so no report by itself shows harm. A late report has the slices judged all the same.
+// A very fast camera keeps a third of its frames, which are still so many that no report by itself shows a fault.
+// A late report has the slices judged all the same.
 func TestASliceThatIsJudgedByChanceHasNoIncidentThatDiagnoseLacks(t *testing.T) {
-	stalled := lecture{"stalled", "fra-3", sliceStart, 8, 120, lostDuring(0, 0, false)}.arrivals()
-	for _, a := range stalled {
-		if r := a.report; r != nil {
-			packets, frames, limited := report.N(100), report.N(30), report.LimitNone
-			if r.Seq >= 40 && r.Seq < 55 {
-				packets, frames, limited = report.N(0), report.N(0), report.LimitCPU
-			}
-			if r.Sent != nil {
-				r.Sent = append(r.Sent, report.Sent{Track: "cam", Kind: report.Video, Packets: packets, Lost: report.N(0), Frames: frames, Limited: limited})
-			} else {
-				r.Received = append(r.Received, report.Received{Track: "cam", From: "u-0", Kind: report.Video, Packets: packets, Lost: report.N(0), FramesDecoded: frames})
-			}
-		}
-	}
+	stalled := withCamera(90, report.Sent{Frames: report.N(30), Limited: report.LimitCPU})
 	afterTheFact(t, func(w *watched) {
 		first, rest := split(stalled, func(a arrival) bool { return a.session.ID == "s-7" && a.report.Seq == 45 })
 		w.play(first)

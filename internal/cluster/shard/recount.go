@@ -162,7 +162,9 @@ func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool) (
 				layout, cursor = saved.Layout, votes.CursorOf(saved.Layout)
 			}
 			stamp := clock.StampOf(&saved.Decode(&row).Head)
-			voter.Count(&cursor, layout, &stamp, &row, votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)})
+			who := votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)}
+			voter.Count(&cursor, layout, &stamp, &row, who)
+			voter.NoteStrain(layout, &stamp, &row, who)
 		}
 		book.Flush()
 		return nil

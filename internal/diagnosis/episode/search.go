@@ -161,7 +161,7 @@ func (q *Search) FindInAudience() error {
 		return err
 	}
 	if q.Person == "" {
-		var suspected []Loss
+		suspected := q.everyPicture(series)
 		for _, g := range q.spikesOf(&grid, series) {
 			suspected = append(suspected, g.Loss)
 		}
@@ -170,6 +170,9 @@ func (q *Search) FindInAudience() error {
 		}
 	}
 	spikes := q.spikesOf(&grid, series)
+	if q.Person == "" {
+		spikes = append(spikes, q.unmadeSpikes(series, spikes)...)
+	}
 	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
 		if err := q.Late(); err != nil {
 			return err

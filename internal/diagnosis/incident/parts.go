@@ -26,15 +26,20 @@ func RelayParts(c Case, votes *relayvote.Table) (parts Parts) {
 		if !c.Span().Overlaps(span) {
 			continue
 		}
-		t := votes.Turnout(failure, func(r relayvote.Result) bool { return r.Standing() == relayvote.Failed })
-		if t.RoomsHit*failure.Len() >= leastRoomSeconds {
-			parts = append(parts, Incident{
-				Blame: verdict.Blame{Side: verdict.Relay, Cause: verdict.RelayFault, Culprit: c.Relay},
-				Start: span.From, End: span.To, Rooms: t.RoomsHit, Affected: t.Affected, Compared: t.Compared,
-			})
+		if t := votes.Turnout(failure, failsWholly); t.RoomsHit*failure.Len() >= leastRoomSeconds {
+			parts = append(parts, relayPart(c, span, t.Result))
 		}
 	}
 	return parts.within(c)
+}
+
+func failsWholly(r relayvote.Result) bool { return r.Standing() == relayvote.Failed }
+
+func relayPart(c Case, span clock.Span, r relayvote.Result) Incident {
+	return Incident{
+		Blame: verdict.Blame{Side: verdict.Relay, Cause: verdict.RelayFault, Culprit: c.Relay},
+		Start: span.From, End: span.To, Rooms: r.RoomsHit, Affected: r.Affected, Compared: r.Compared,
+	}
 }
 
 // DarkBefore reports whether seconds before a table's could convict the relay in a span.
@@ -55,7 +60,8 @@ func DarkBefore(span clock.Span, votes *relayvote.Table) bool {
 		}
 	}
 	for second := near.First; second < near.Next; second++ {
-		if i := second - votes.Seconds.First; results[i].Standing() == relayvote.Failed && votes.Results[i].Standing() != relayvote.Failed {
+		could, is := results[second-votes.Seconds.First], votes.Results[second-votes.Seconds.First]
+		if !failsWholly(is) && (failsWholly(could) || failsInPart(could) && !failsInPart(is)) {
 			return true
 		}
 	}

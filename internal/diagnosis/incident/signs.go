@@ -4,7 +4,7 @@ import "slices"
 
 // Signs counts the reports near a slice that were harmed, broadly or not. Judging every slice of every room would cost more than saving them.
 //
-// A sender's fault is an incident only if its own witnesses make its slice Suspect. So whoever judges every suspect slice
+// A sender's fault is an incident only if its own witnesses, or the sender, make its slice Suspect. So whoever judges every suspect slice
 // finds the same incidents as one who judges more.
 type Signs struct {
 	_             struct{} `cbor:",toarray"`

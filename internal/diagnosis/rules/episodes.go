@@ -31,5 +31,10 @@ func AudienceGrid(span clock.Span) window.Grid { return episode.AudienceGrid(spa
 // MayHoldSurge reports whether a step of so many seconds may hold one in which a shared episode shows.
 func MayHoldSurge(c window.Cell, seconds int64) bool { return episode.MayHoldSpike(c, seconds) }
 
+// Starved returns when, by its sender's accounts, any picture was held to a fraction of its usual frames.
+func Starved(sender []account.Account) func(window.Stream) []clock.Span {
+	return episode.Starved(sender)
+}
+
 // Off returns when, by its sender's accounts, any stream was switched off or had nothing to send.
 func Off(sender []account.Account) func(window.Stream) []clock.Span { return episode.Off(sender) }

@@ -161,6 +161,9 @@ func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([
 		if f.Side == verdict.Sender {
 			audience := f.facts.count(f.facts.From, anywhere)
 			s.Affected, s.Compared = audience.hit, audience.hit+audience.spared
+			if f.pictureUnmade() {
+				s.Affected = s.Compared
+			}
 		}
 		if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {
 			s.AffectedThere, s.ComparedThere = there.Affected, there.Compared

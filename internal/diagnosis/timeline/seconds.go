@@ -14,11 +14,24 @@ import (
 type Seconds struct {
 	span   clock.Span
 	series []window.Series
+	// starved has the senders whose own reports show a fault.
+	starved []string
 }
 
 // NewSeconds keeps the series of a grid of one-second steps and of all senders.
 func NewSeconds(asked *window.Grid, series []window.Series) *Seconds {
-	return &Seconds{clock.Span{From: asked.Origin(), To: asked.Span.To}, series}
+	return &Seconds{span: clock.Span{From: asked.Origin(), To: asked.Span.To}, series: series}
+}
+
+// Among returns the seconds for a search that knows its senders' reports.
+func (s Seconds) Among(senders []Uplink) *Seconds {
+	s.starved = nil
+	for i := range senders {
+		if len(senders[i].Starved) > 0 {
+			s.starved = append(s.starved, senders[i].Participant)
+		}
+	}
+	return &s
 }
 
 // Surging answers a grid that lies within the seconds, with only the series in which a shared episode can show.
@@ -30,7 +43,7 @@ func (s *Seconds) Surging(g *window.Grid) (_ window.GridAnswer, known bool) {
 	var surging []window.Series
 	for _, series := range s.series {
 		cells := between(series.Cells, first, end)
-		if !slices.ContainsFunc(cells, func(c window.Cell) bool { return rules.MayHoldSurge(c, 1) }) {
+		if !slices.Contains(s.starved, series.From) && !slices.ContainsFunc(cells, func(c window.Cell) bool { return rules.MayHoldSurge(c, 1) }) {
 			continue
 		}
 		series.Cells = slices.Clone(cells)

@@ -34,6 +34,13 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 			}
 		}
 	}
+	for i := range senders {
+		for _, starved := range senders[i].Starved {
+			for step, end := c.grid.touching(starved); step < end; step++ {
+				troubled[step] = true
+			}
+		}
+	}
 	var stretches []clock.Span
 	for step := range troubled {
 		if !troubled[step] {

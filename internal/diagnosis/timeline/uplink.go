@@ -21,7 +21,8 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Off: map[string][]clock.Span{}}
 	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
 	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
-	off, allSent := rules.Off([]account.Account{{Session: *s, Reports: reports}}), 1
+	own := []account.Account{{Session: *s, Reports: reports}}
+	off, starved, allSent := rules.Off(own), rules.Starved(own), 1
 	for i := range reports {
 		allSent += len(reports[i].Sent)
 	}
@@ -41,7 +42,8 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 		var limited, muted bool
 		for _, sent := range r.Sent {
 			if _, seen := u.Off[sent.Track]; !seen && len(u.Off) < listed {
-				u.Off[sent.Track] = g.clip(off(window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}))
+				stream := window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}
+				u.Off[sent.Track], u.Starved = g.clip(off(stream)), append(u.Starved, g.clip(starved(stream))...)
 			}
 			fold(&u.Packets[step], sent.Packets, sum)
 			fold(&u.Lost[step], sent.Lost, sum)

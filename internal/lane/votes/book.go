@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
@@ -145,12 +146,25 @@ type Cursor struct {
 	// legible says that the layout's reports can show anything, and votes that they name their relay too.
 	legible, votes bool
 	late           bool // as the page is
+	sends          bool
 }
 
 // CursorOf returns a new cursor for a layout.
 func CursorOf(layout *report.Layout) Cursor {
 	legible := relaysign.Votes(layout)
-	return Cursor{legible: legible, votes: legible && layout.Shape.Relay != ""}
+	return Cursor{legible: legible, votes: legible && layout.Shape.Relay != "", sends: relaysign.Sends(layout)}
+}
+
+// Sends reports whether the layout's reports are also for NoteStrain.
+func (c *Cursor) Sends() bool { return c.sends }
+
+// NoteStrain notes a new report in which a sender's own count shows a fault.
+func (v Voter) NoteStrain(layout *report.Layout, stamp *clock.Stamp, row *report.Row, who Reporter) {
+	if v.book != nil && v.book.exact && relaysign.Strained(layout, row) {
+		// Broad harm adds no weight, and a call is too small for an incident unless it grows.
+		harm := relaysign.Harm{Seconds: 1, Broad: who.Seated <= incident.LeastHit}
+		v.book.noteTrouble(TroubleKey{Lane: v.lane}, relaysign.Second(stamp), harm, who, true)
+	}
 }
 
 // CountPlain counts a new report that has no symptom, as of the next Flush.

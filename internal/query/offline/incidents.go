@@ -62,8 +62,12 @@ func (rs *Rooms) casesOf(subject incident.Subject) (cases []incident.Case) {
 		rs.talliesOf(r) // which deduplicates
 		for number, s := range r.sessions {
 			for i := range s.reports {
-				if e := &s.reports[i]; e.harm.Seconds > 0 {
+				e := &s.reports[i]
+				if e.harm.Seconds > 0 {
 					note(e.second+1-int64(e.harm.Seconds), e.second, number, e.harm.Broad, false)
+				}
+				if e.strained {
+					note(e.second, e.second, number, false, true)
 				}
 			}
 		}

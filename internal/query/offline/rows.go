@@ -23,9 +23,10 @@ type entry struct {
 	late    bool
 	anchors bool
 	// told says that a line gave the placement.
-	told bool
-	sign relayvote.Sign
-	harm relaysign.Harm
+	told     bool
+	sign     relayvote.Sign
+	harm     relaysign.Harm
+	strained bool
 }
 
 const pageBytes = 1 << 20
@@ -143,8 +144,8 @@ func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 	}
 	if e.sign = relayvote.NoSign; layout.votes {
 		e.sign, e.harm = relaysign.Of(layout.Layout, &b.row)
-		e.second = relaysign.Second(&stamp)
 	}
+	e.second, e.strained = relaysign.Second(&stamp), relaysign.Strained(layout.Layout, &b.row)
 	return layout.Layout
 }
 
