@@ -29,7 +29,7 @@ type spike struct {
 
 // spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
 func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spike) {
-	var off, sparse spans
+	var off, sparse, cut spans
 	pictures := picturesIn(all)
 	for i := 0; i < len(all) && q.Late() == nil; i++ {
 		series := &all[i]
@@ -39,7 +39,7 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 			if series.Kind != report.Audio {
 				off = append(off, sparse...)
 			}
-			off = unite(off).widen(report.DefaultDur)
+			off, cut = unite(off).widen(report.DefaultDur), q.Senders[series.From].cutBack(series.Stream)
 		}
 		if q.Senders[series.From].disowns(series.Stream) && !slices.ContainsFunc(series.Cells, flowing) {
 			continue
@@ -64,11 +64,16 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 			if sparse.Overlap(second) > 0 {
 				c.LostMs, c.QuietMs = max(0, c.LostMs-c.QuietMs), 0
 			}
+			layerStopped := starving(c) && cut.Overlap(second) > 0
+			if layerStopped {
+				// What those few lost is not averaged away.
+				c.LostMs = max(c.LostMs, c.WatchedMs*SpikePercent/100)
+			}
 			switch {
 			case off.Overlap(second) > 0:
 				resuming = second.To + keyFrameMs
 				continue
-			case !spiking(c):
+			case !spiking(c) && !layerStopped:
 				if resuming = -1 << 62; len(run) > 0 && c.Step == run[len(run)-1].Step+1 && sparse.Overlap(second) == 0 {
 					flush()
 					spikes[len(spikes)-1].ended = true
@@ -115,6 +120,11 @@ func connected(cells []window.Cell) []window.Cell {
 
 func spiking(c window.Cell) bool {
 	return c.WatchedMs >= NoticeMs && stat.Percent(c.HitMs+c.QuietMs, c.WatchedMs) >= SpikePercent
+}
+
+// starving reports whether more viewers got nothing than have trouble of their own.
+func starving(c window.Cell) bool {
+	return c.QuietMs >= NoticeMs && stat.Percent(c.QuietMs, c.WatchedMs) >= layerPercent
 }
 
 func flowing(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) < c.WatchedMs }

@@ -22,7 +22,8 @@ type Damage struct {
 	Speech         bool
 	// Lagging says that frames arrived and were not decoded; FramesMissing, that whole frames did not arrive.
 	Lagging, FramesMissing bool
-	CountsLoss             bool
+	// CountsLoss and CountsShown say that the browser counts lost packets, and the frames that it showed.
+	CountsLoss, CountsShown bool
 	// Dropped says that clearly fewer frames were shown than arrived or, for want of that count, than usually are. Undecoded says that next to none was.
 	Dropped, Undecoded bool
 	// Uncounted says that no counter of lost picture or speech showed it, so witnesses' like browsers may not either.
@@ -108,6 +109,7 @@ func (n *Damage) add(kind report.Kind, samples []*sample, fault clock.Span) {
 	var lost, packets, lostMs, hurt, lagging, unfed, undecoded, shown, due int64
 	for _, b := range samples {
 		if b.Decoded.Known() {
+			n.CountsShown = true
 			shown, due = shown+max(0, count(b.Decoded)), due+b.framesDue()
 		}
 		n.CountsLoss = n.CountsLoss || b.Lost.Known() && b.Packets.Known()

@@ -151,14 +151,6 @@ func timesWhen(all []output, test func(*output) bool) spans {
 	return unite(times)
 }
 
-func spansOf(losses []Loss) spans {
-	all := make([]clock.Span, len(losses))
-	for i, l := range losses {
-		all[i] = l.Span
-	}
-	return unite(all)
-}
-
 // encoderSpikes puts a sender's own account of a starved picture or a dead device in the form of what their audience lost.
 func (s *Sender) encoderSpikes(series []window.Series) (spikes []spike) {
 	for i := range series {
@@ -224,4 +216,56 @@ func (s *Episode) UnmadeBy(from *Sender) Unmade {
 	}
 	percent := min(100, stat.Percent(unmadeMs, worst.Span.Length()))
 	return Unmade{Percent: percent, Explains: percent >= leastUnmadePercent && 3*unmadeMs >= 2*worst.LostMs}
+}
+
+// cutBack returns when a camera sent far less than before, as it does without its top layer. With no count of frames, few packets are enough.
+func (s *Sender) cutBack(stream window.Stream) spans {
+	if s == nil {
+		return nil
+	}
+	return s.timesOf(stream).cut
+}
+
+func (s *Sender) findCutBack(stream window.Stream) spans {
+	var cut []clock.Span
+	find := s.finder(stream)
+	for _, a := range s.accounts {
+		var usual []int64
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			t := find(r)
+			if t == nil || t.EverMuted() || !t.Packets.Known() && !t.Kbps.Known() {
+				continue
+			}
+			sent := max(0, count(t.Kbps))
+			if !t.Kbps.Known() {
+				sent = rate(t.Packets, r.Interval().Length())
+			}
+			few := !t.Frames.Known() && t.Packets.Known() && rate(t.Packets, r.Interval().Length()) < fullLayerPPS*1000
+			if few || len(usual) >= Several && stat.Percent(sent, stat.Median(usual)) <= backoffPercent {
+				cut = appendSpan(cut, blurred(r))
+			} else {
+				usual = append(slices.Delete(usual, 0, len(usual)/usualReports), sent)
+			}
+		}
+	}
+	return unite(cut)
+}
+
+func (s *Sender) countsNoFrames(stream window.Stream) bool {
+	return s != nil && s.timesOf(stream).framesUnknown
+}
+
+func (s *Sender) neverCountsFrames(stream window.Stream) bool {
+	find, listed := s.finder(stream), false
+	for _, a := range s.accounts {
+		for i := range a.Reports {
+			t := find(&a.Reports[i])
+			if t != nil && t.Frames.Known() {
+				return false
+			}
+			listed = listed || t != nil
+		}
+	}
+	return listed
 }

@@ -173,7 +173,7 @@ func cluster(viewings []*viewing, doubtful bool) (episodes []*Episode) {
 		}
 		s.add(l)
 	}
-	episodes = slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() })
+	episodes = slices.DeleteFunc(joinRecurring(episodes), func(s *Episode) bool { return !s.weigh() })
 	for _, s := range episodes {
 		// Loss that built up before the first freeze is when the fault began.
 		if run := lossy.at(s.Span.From); !run.Empty() && s.Span.From-run.From > gapMs && s.Span.From-run.From <= buildUpMs {

@@ -32,7 +32,12 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 			worstErr = max(worstErr, min(int64(b.report.At.Err), window.Blur))
 		}
 	}
-	excuses := v.withKeyFrames(unite(slices.Concat(off.widen(worstErr), v.away, v.starts(hints))))
+	off = off.widen(worstErr)
+	if opening := from.opening(v.Stream); len(opening) > 0 {
+		// Packets that were lost had been sent, however new their sender.
+		off = off.minus(opening.within(v.timesOfHeavyLoss()).widen(worstErr))
+	}
+	excuses := v.withKeyFrames(unite(slices.Concat(off, v.away, v.starts(hints))))
 	v.excuses = excuses
 	for i := range v.samples {
 		b := &v.samples[i]
@@ -40,7 +45,7 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		b.excused, b.lostMs, b.standing = 2*free > b.Dur, 0, false
 		// What is sent only now and then pauses without any fault. Only loss, or a long stall, counts there.
 		stray := b.Loss() == symptom.Fine || b.Kind == report.Screen && count(b.Lost) < leastExplainPackets
-		b.sparse = stray && sparse.Overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet)
+		b.sparse = stray && sparse.Overlap(b.span) > 0 && (b.Kind != report.Audio || b.sign == symptom.Quiet && !v.concealsOn(i))
 		if b.Kind == report.Audio && !b.sparse && !b.booksOldLoss() || b.Kind != report.Audio && b.blank() {
 			b.lostMs = max(0, b.booked-free)
 		}
@@ -72,6 +77,30 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 			}
 		}
 	})
+}
+
+// timesOfHeavyLoss is when the stream, or its sender's speech, lost many packets.
+func (v *viewing) timesOfHeavyLoss() spans {
+	var all []clock.Span
+	for i := range v.samples {
+		b := &v.samples[i]
+		if b.sign >= symptom.Lossy && slices.ContainsFunc(b.report.Received, func(t report.Received) bool {
+			s := symptom.Of(&t, b.Dur)
+			return t.From == v.From && s.Loss() == symptom.Lossy && count(t.Lost) >= leastExplainPackets
+		}) {
+			all = appendSpan(all, b.span)
+		}
+	}
+	return unite(all)
+}
+
+// concealsOn reports whether silent sample i goes on from lost speech, in a browser that does not count the silence that it invents.
+func (v *viewing) concealsOn(i int) bool {
+	if b := &v.samples[i]; b.Silent.Known() || !b.follows {
+		return false
+	}
+	before := &v.samples[i-1]
+	return before.lostMs > 0 && (before.Dark() || count(before.Concealed) > symptom.HiccupMs && before.Loss() == symptom.Fine)
 }
 
 // withKeyFrames stretches each excuse over the stall that follows it while the decoder waits for a key frame.
@@ -172,7 +201,7 @@ func (v *viewing) heldBack(i int) bool {
 		}
 	}
 	rtt := stat.Median(rtts)
-	full := rtt >= longRTTMs && lossy > 0 || 2*rtt >= longRTTMs && lossy >= Several || rtt == 0 && 2*lossy > len(rtts)
+	full := rtt >= longRTTMs && (lossy > 0 || !v.samples[i].Lost.Known()) || 2*rtt >= longRTTMs && lossy >= Several || rtt == 0 && 2*lossy > len(rtts)
 	return full || min(stat.Median(packets), v.samples[i].pps()) >= fullLayerPPS*1000
 }
 
@@ -184,7 +213,14 @@ func (v *viewing) onLowLayer(i int, from *Sender) bool {
 		return false
 	}
 	near := v.samples[max(0, i-usualReports):min(len(v.samples), i+nearReports+1)]
-	return !slices.ContainsFunc(near, func(b sample) bool {
+	fuller := 0
+	for j := range near {
+		// The same packets held far more frames just before.
+		if other := &near[j]; other.span.To <= b.span.From && other.fps() >= 3*max(b.fps(), symptom.SlideshowFPS*1000) && stat.Percent(b.pps(), other.pps()) > shortAudioPercent {
+			fuller++
+		}
+	}
+	return fuller < Several && !slices.ContainsFunc(near, func(b sample) bool {
 		way := Link{UsualRTT: b.usual.rtt, RTT: count(b.report.RTT)}
 		speech := speechSign(b.report, v.From)
 		return b.Stalled() || b.Loss() != symptom.Fine || speech == symptom.Light || speech == symptom.Lossy || way.Queued()

@@ -13,8 +13,13 @@ import (
 // drops those, or the browser books comfort noise as concealment, each pause looks like an outage to the viewer.
 // A stream "books pauses" if most of its sender's pauses do, and only then are they taken off what it lost.
 
-// pauses lists a microphone's reports that had a pause. LostMs is how long it was.
-type pauses []Loss
+// pause is a microphone's report that had one. LostMs is how long it was, and Span is wider than the report by what its clock may be off.
+type pause struct {
+	Loss
+	errMs int64
+}
+
+type pauses []pause
 
 // pausesOf returns the pauses in a stream of speech. A report with no packet at all is no pause, and nor is the one before it: the microphone may have died.
 func (s *Sender) pausesOf(stream window.Stream) pauses {
@@ -40,8 +45,8 @@ func (s *Sender) findPauses(stream window.Stream) (found pauses) {
 				continue
 			}
 			if ms := interval.Length() * (speaking - rate(t.Packets, interval.Length())) / speaking; ms*100 >= interval.Length()*leastPausePercent {
-				slack := switchMs/2 + min(int64(r.At.Err), window.Blur)
-				found = append(found, Loss{Stream: stream, Span: interval.Widen(slack, slack), LostMs: ms})
+				errMs := min(int64(r.At.Err), window.Blur)
+				found = append(found, pause{Loss{Stream: stream, Span: interval.Widen(switchMs/2+errMs, switchMs/2+errMs), LostMs: ms}, errMs})
 			}
 		}
 	}
@@ -62,9 +67,52 @@ func (p pauses) most(span clock.Span) (ms int64) {
 	return ms
 }
 
-// mostly returns the times in which the sender was silent for a good part of each report.
+func (p pauses) times() spans {
+	all := make([]clock.Span, len(p))
+	for i := range p {
+		all[i] = p[i].Span
+	}
+	return unite(all)
+}
+
+// vague reports whether the sender's clock is too far off to hold any one pause against a viewer's report.
+func (p pauses) vague() bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(p), func(l pause) bool { return l.errMs <= VagueErrMs })) > len(p)
+}
+
+// mostly returns the times in which the sender was silent for a good part of each report. On a vague clock, that is sure only of the middle of a long pause.
 func (p pauses) mostly() spans {
-	return spansOf(slices.DeleteFunc(slices.Clone(p), func(l Loss) bool { return 6*l.LostMs < l.Span.Length() })).widen(-switchMs / 2)
+	if !p.vague() {
+		return slices.DeleteFunc(slices.Clone(p), func(l pause) bool { return 6*l.LostMs < l.Span.Length() }).times().widen(-switchMs / 2)
+	}
+	var silent []clock.Span
+	for _, l := range p {
+		if interval := l.Span.Widen(-switchMs/2-l.errMs, -switchMs/2-l.errMs); 2*l.LostMs > interval.Length() {
+			silent = append(silent, interval)
+		}
+	}
+	return unite(silent).bridge(VagueErrMs).widen(-window.Blur)
+}
+
+// longest is the most time for which one report after another had a pause.
+func (p pauses) longest() (ms int64) {
+	var silent []clock.Span
+	for _, l := range p {
+		silent = append(silent, l.Span.Widen(-l.errMs, -l.errMs))
+	}
+	for _, run := range unite(silent) {
+		ms = max(ms, run.Length())
+	}
+	return ms
+}
+
+// darkFor reports whether nothing came for so long on end.
+func (v *viewing) darkFor(ms int64) bool {
+	var run int64
+	return v.has(func(b *sample) bool {
+		run = (run + b.Dur) * one(b.Dark() && !b.excused)
+		return run >= ms
+	})
 }
 
 // booksPauses reports whether the viewer booked most of the sender's pauses as lost.
@@ -93,12 +141,14 @@ func (v *viewing) excusePauses(from *Sender) {
 	paused := from.pausesOf(v.Stream)
 	books := v.booksPauses(paused)
 	v.booksPause = books
+	// Some packets come through a pause, unless the relay drops them all. A vague clock puts a pause near any outage.
+	mayDropAll := !paused.vague() || !v.darkFor(paused.longest()+LullMs)
 	for i := range v.samples {
 		b := &v.samples[i]
 		var pauseMs int64
 		switch {
 		// With the picture gone too it is an outage, and the silence dates it.
-		case b.lostMs == 0 && b.booked == 0, b.Dark() && b.picture == pictureDark:
+		case b.lostMs == 0 && b.booked == 0, b.Dark() && (b.picture == pictureDark || !mayDropAll):
 			continue
 		case books:
 			pauseMs = paused.most(b.span)
@@ -212,6 +262,6 @@ func withoutPauses(grid *window.Grid, voice *window.Series, pictures []*window.S
 		return voice.Cells, false
 	}
 	// Viewers' reports straddle the seconds, which smears each pause.
-	near := spansOf(paused).widen(report.DefaultDur - switchMs/2)
+	near := paused.times().widen(report.DefaultDur - switchMs/2)
 	return slices.DeleteFunc(slices.Clone(voice.Cells), func(c window.Cell) bool { return near.Overlap(secondOf(grid, c)) > 0 }), true
 }

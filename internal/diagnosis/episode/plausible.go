@@ -75,7 +75,7 @@ func dropFalseMutes(a *account.Account) {
 		r := &a.Reports[i]
 		r.Sent = slices.Clone(r.Sent)
 		for j := range r.Sent {
-			if t := &r.Sent[j]; count(t.Packets) > 0 {
+			if t := &r.Sent[j]; count(t.Packets) > 0 || !t.Packets.Known() && count(t.Kbps) > 0 {
 				t.Muted, t.WasMuted = 0, 0
 			}
 		}

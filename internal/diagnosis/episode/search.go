@@ -24,6 +24,8 @@ type Search struct {
 	Crowded bool
 	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
 	Unwitnessed bool
+	// Faint says that the person lost a little of one track again and again, which comes close to an episode.
+	Faint bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
 	ExcusedMs int64
 	Senders   map[string]*Sender
@@ -33,6 +35,10 @@ type Search struct {
 	pending    []*pendingGrid
 	// audience is how the person's streams fared, or everybody's, once that is asked for.
 	audience *pendingGrid
+	// unshown says that something was not taken for a loss only for want of a counter.
+	unshown bool
+	// watched is the person's cameras that had viewers.
+	watched []window.Stream
 	// suffering has the answers to the moments that were asked ahead of need.
 	suffering  []foreseenMoment
 	unreported *unreported
@@ -95,6 +101,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 		}
 	}
 	if !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
+		q.noteDoubts(sessions)
 		return nil
 	}
 	if audienceNext && q.maySend() {
@@ -117,6 +124,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 		q.Episodes = append(q.Episodes, episodesOf(viewings, q.Span)...)
 	}
 	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
+		q.noteDoubts(sessions)
 		for _, viewings := range sessions {
 			q.followHints(viewings)
 		}
@@ -189,6 +197,11 @@ func (q *Search) FindInAudience() error {
 		}
 	}
 	q.Episodes = append(q.Episodes, q.audienceEpisodes(&grid, series, spikes)...)
+	for i := range series {
+		if s := series[i].Stream; s.Kind == report.Video && q.Senders[q.Person].knows(s) && (i == 0 || s != series[i-1].Stream) {
+			q.watched = append(q.watched, s)
+		}
+	}
 	q.Unwitnessed = q.Senders[q.Person].lostUnwitnessed(&grid, series, q.Span)
 	return q.Late()
 }

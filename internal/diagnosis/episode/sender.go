@@ -91,12 +91,21 @@ func (s *Sender) streams(span clock.Span) (streams []window.Stream) {
 }
 
 func sentIn(r *account.Placed, track string) *report.Sent {
+	return firstLive(r, func(t *report.Sent) bool { return t.Track == track })
+}
+
+// firstLive returns a sent track that passes the test, and one that is on if there is any. A client that publishes a track anew may still list the old one, as muted.
+func firstLive(r *account.Placed, test func(*report.Sent) bool) (found *report.Sent) {
 	for i := range r.Sent {
-		if r.Sent[i].Track == track {
-			return &r.Sent[i]
+		switch t := &r.Sent[i]; {
+		case !test(t):
+		case !t.Muted.On():
+			return t
+		case found == nil:
+			found = t
 		}
 	}
-	return nil
+	return found
 }
 
 // Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
@@ -114,13 +123,22 @@ func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 		return nil, nil
 	}
 	found := s.timesOf(stream)
-	return slices.Clone(found.off), slices.Clone(found.sparse)
+	return unite(slices.Concat(found.off, found.opening)), slices.Clone(found.sparse)
 }
 
-func (s *Sender) findIdle(stream window.Stream, starved spans) (off, sparse spans) {
+// opening returns when the stream was off only in that its session had just begun.
+func (s *Sender) opening(stream window.Stream) spans {
+	if s == nil {
+		return nil
+	}
+	found := s.timesOf(stream)
+	return found.opening.minus(found.off)
+}
+
+func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sparse spans) {
 	find := s.finder(stream)
 	var senders []*account.Account
-	var offs, sparses, live, dead []clock.Span
+	var offs, openings, sparses, live, dead []clock.Span
 	for _, a := range s.accounts {
 		if len(s.reported) == 0 && len(a.Reports) > 0 {
 			// Reports that do not say what was sent still say when the sender came and went.
@@ -150,14 +168,14 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, sparse span
 			}
 			if r.Seq == 0 {
 				// Viewers may list a track some time before its first frame.
-				offs = append(offs, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
+				openings = append(openings, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
 			}
 			if len(s.accounts) > 1 { // only another session can end an absence
 				live = append(live, interval)
 			}
 		}
 	}
-	return unite(append(offs, s.absences(senders, unite(live))...)), unite(sparses).minus(unite(dead))
+	return unite(append(offs, s.absences(senders, unite(live))...)), unite(openings), unite(sparses).minus(unite(dead))
 }
 
 // deadTimes returns when, by the sender's own account, the device behind a stream gave nothing.
@@ -270,10 +288,7 @@ func (s *Sender) finder(stream window.Stream) finder {
 		return byID(stream)
 	}
 	return func(r *account.Placed) *report.Sent {
-		if i := slices.IndexFunc(r.Sent, func(t report.Sent) bool { return t.Kind == stream.Kind }); i >= 0 {
-			return &r.Sent[i]
-		}
-		return nil
+		return firstLive(r, func(t *report.Sent) bool { return t.Kind == stream.Kind })
 	}
 }
 

@@ -20,6 +20,8 @@ type SenderStats struct {
 	Reported, Complete bool
 	// SentUnknown says that its reports are here, and do not say what it sent.
 	SentUnknown bool
+	// Vague says that its clock is too far off to tell which of its reports are of the episode.
+	Vague bool
 	// RejoinedElsewhere says that a new session of theirs carried on through another relay.
 	RejoinedElsewhere bool
 
@@ -28,6 +30,8 @@ type SenderStats struct {
 	// LostUntil is the end of its last report with more than stray loss.
 	LostUntil int64
 	HasVoice  bool
+	// MayBeSilent says that its reports cannot show that it spoke: they count no packets of speech, or are vaguely placed and have a pause.
+	MayBeSilent bool
 
 	// reacts says that it tells its video's bitrate and is of a kind that backs off, and BackedOff that the bitrate fell.
 	reacts, BackedOff                bool
@@ -85,6 +89,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	p := phasesOf(a, span, older)
 	t := SenderStats{Link: p.link(a, span), Session: &a.Session, Reported: s.ReportedOn(span)}
 	t.SentUnknown = !sends(a) && unbroken(p.until, span.To)
+	t.Vague = len(p.during) > 0 && !slices.ContainsFunc(p.during, func(r *account.Placed) bool { return r.At.Err < 3*VagueErrMs })
 	shown := span.To + promptFeedbackMs
 	if outage {
 		p.until = append(p.until, lumpAfter(a, span)...)
@@ -117,7 +122,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	for _, r := range p.during {
 		for i := range r.Sent {
 			if sent := &r.Sent[i]; len(tracks) < mostSentTracks && !slices.Contains(tracks, sent.Track) {
-				tracks = append(tracks, sent.Track)
+				tracks, sent = append(tracks, sent.Track), sentIn(r, sent.Track)
 				t.readLoss(sent.Track, &p, span)
 				t.readOutput(sent, &p, span)
 				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || mostly(sent.Track, &p, span, sourceFailed)
@@ -259,6 +264,7 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 	usual, least, packets, known := series(func(s *report.Sent) report.Num { return s.Packets })
 	if track.Kind == report.Audio {
 		t.HasVoice = t.HasVoice || !track.Muted.On()
+		t.MayBeSilent = t.MayBeSilent || !known || t.Vague && stat.Percent(packets, symptom.OrdinaryAudioPPS*1000) <= shortAudioPercent
 		// Silence sends few packets too, so this counts only beside other signs.
 		t.Dipped[track.Kind] = known && stat.Percent(least, usual) <= shortAudioPercent
 		return

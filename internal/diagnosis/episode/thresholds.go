@@ -27,6 +27,12 @@ const (
 	// LullMs without loss does not end an episode; nor does lossyLullMs, while packets are still being lost.
 	LullMs      = 2500
 	lossyLullMs = 8000
+	// Several losses of stumbleMs, each within recurMs of the last, are noticed though none of them is.
+	stumbleMs = 250
+	recurMs   = 5000
+	// Slight losses of faintMs in all, within faintWithinMs, may be an episode: counters leave out some of each.
+	faintMs       = 700
+	faintWithinMs = 12_000
 	// buildUpMs is the longest run of light loss that is taken for an episode's beginning and not for the usual state.
 	buildUpMs = 8000
 	// switchMs is allowed on either side of a mute, for the trip through the relay and the player's buffer.
@@ -56,6 +62,12 @@ const (
 	decodedPercent     = 90
 	// stutterDips in stutterReports are more than a switch of layers, or a rough link, gives.
 	stutterDips, stutterReports = 4, 10
+	// An even camera's reports differ by less than unevenRate frames in 1000 s: one frame at either edge.
+	unevenRate = 2500
+	// Up to halvedPercent of the frames are half of them, give or take a report's edges.
+	halvedPercent = 55
+	// busyMs of invented speech in a report is the most that a busy but healthy browser books.
+	busyMs = 75
 	// No smallest layer takes fullLayerPPS packets a second.
 	fullLayerPPS = 30
 	// Within nearReports of lost speech, the hiccups of a lossy report count too.
@@ -124,6 +136,8 @@ const (
 	leastSharedMs = 1500
 	// SpikePercent of a relay's viewers hit in one second is worth a probe.
 	SpikePercent = 30
+	// So is layerPercent of them getting no picture while its sender cuts back, as those who take its top layer may be few.
+	layerPercent = 10
 )
 
 // What a session's own account shows.

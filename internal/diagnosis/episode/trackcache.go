@@ -17,11 +17,15 @@ type trackCache struct {
 }
 
 type trackTimes struct {
-	off, sparse, dead spans
+	off, opening, sparse, dead spans
 	// slides is when a camera made only a few frames a second.
 	slides spans
-	pauses pauses
-	output []output
+	// cut is when a camera sent far less than before.
+	cut spans
+	// framesUnknown says that the sender lists the picture, and never counts its frames.
+	framesUnknown bool
+	pauses        pauses
+	output        []output
 }
 
 func (s *Sender) trackIDs() map[string]bool {
@@ -59,7 +63,10 @@ func (s *Sender) timesOf(stream window.Stream) trackTimes {
 			times.output = s.findOutput(stream)
 			times.slides = timesWhen(times.output, func(o *output) bool { return o.frames <= symptom.SlideshowFPS*1000 })
 		}
-		times.off, times.sparse = s.findIdle(stream, timesWhen(times.output, (*output).starved))
+		if stream.Kind == report.Video {
+			times.cut, times.framesUnknown = s.findCutBack(stream), s.neverCountsFrames(stream)
+		}
+		times.off, times.opening, times.sparse = s.findIdle(stream, timesWhen(times.output, (*output).starved))
 		times.dead = s.findDead(stream)
 		s.tracks.times[key] = times
 	}

@@ -11,56 +11,111 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// FrozeUnbooked reports whether the person's browser, which books no freeze, showed somewhat fewer frames in fits,
-// or while others on their relay booked freezes. The missing frames may have been freezes too.
-func (q *Search) FrozeUnbooked() (bool, error) {
-	var dips []clock.Span
+// A freeze of under a second leaves no report empty. With no freeze counter, all that is left of it is a frame rate
+// that jumps about, or speech that came late. That is too little to measure an episode by, and too much to call health.
+
+// FrozeUnbooked reports whether the person's browser, which books no freeze, showed a camera that faltered.
+func (q *Search) FrozeUnbooked() bool {
 	for i := range q.Accounts {
-		found, fits := unbookedDips(&q.Accounts[i], q.Span)
-		if dips = append(dips, found...); fits {
-			return true, nil
+		for _, shown := range unbookedCameras(&q.Accounts[i]) {
+			if shown.falter(q.Span) {
+				return true
+			}
 		}
 	}
-	runs := slices.DeleteFunc(unite(dips).bridge(LullMs).within(spans{q.Span}), func(run clock.Span) bool { return run.Length() < LongMs })
-	q.lookInto(runs, NoticeMs)
-	return q.WorseUnreported(clock.Span{}, NoticeMs)
+	return false
 }
 
-// unbookedDips returns the reports in which a camera with no freeze counter showed clearly fewer frames than it does at best.
-// It leaves out half of them or fewer, which is a smaller layer or is measured as a loss. Fits says that many came close together, each
-// of another depth than the report before, as they do not when a camera settles on a lower rate.
-func unbookedDips(a *account.Account, span clock.Span) (dips []clock.Span, fits bool) {
-	type shown struct {
-		span clock.Span
-		fps  int64
-	}
-	cameras := map[window.Stream][]shown{}
+// SentFaltering reports whether the person's camera faltered while it had viewers, whose browsers may book no freeze.
+func (q *Search) SentFaltering() bool {
+	return slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
+		var made frameRates
+		for _, o := range q.Senders[q.Person].outputOf(stream) {
+			// An encoder that backs off drops its frames evenly.
+			if o.limited != report.LimitBandwidth {
+				made = append(made, frameRate{span: o.span, fps: o.frames})
+			}
+		}
+		return made.falter(q.Span)
+	})
+}
+
+// frameRate is a camera's frames per 1000 s in one report.
+type frameRate struct {
+	span clock.Span
+	fps  int64
+	// lateSpeech says that the same sender's speech had to be invented for a moment, with no packet lost.
+	lateSpeech bool
+}
+
+type frameRates []frameRate
+
+func unbookedCameras(a *account.Account) map[window.Stream]frameRates {
+	cameras := map[window.Stream]frameRates{}
 	for i := range a.Reports {
 		r := &a.Reports[i]
 		for j := range r.Received {
 			if t := &r.Received[j]; t.Kind == report.Video && !t.FreezeMs.Known() && t.FramesDecoded.Known() && symptom.Watched(t, r.Hidden.On()) {
 				stream := window.Stream{From: t.From, Track: t.Track}
-				cameras[stream] = append(cameras[stream], shown{r.Interval(), rate(t.FramesDecoded, r.Interval().Length())})
+				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), speechCameLate(r, j)})
 			}
 		}
 	}
-	for _, all := range cameras {
-		rates := make([]int64, len(all))
-		for i, s := range all {
-			rates[i] = s.fps
-		}
-		slices.Sort(rates)
-		best := rates[len(rates)*3/4]
-		var uneven []int
-		for i, s := range all {
-			if kept := stat.Percent(s.fps, best); kept <= MostPercent || kept > 100-lossyDeficitPercent || !s.span.Overlaps(span) {
-				continue
-			}
-			if dips = append(dips, s.span); i > 0 && stat.Percent(stat.Distance(s.fps, all[i-1].fps), best) >= leastUnmadePercent {
-				uneven = append(uneven, i)
-				fits = fits || len(uneven) >= stutterDips && i-uneven[len(uneven)-stutterDips] < stutterReports
-			}
+	return cameras
+}
+
+// speechCameLate looks at the tracks next to a report's camera, as a client lists a sender's together.
+func speechCameLate(r *account.Placed, camera int) bool {
+	from, dur := r.Received[camera].From, r.Interval().Length()
+	near := r.Received[max(0, camera-mostSentTracks):min(len(r.Received), camera+mostSentTracks)]
+	for i := range near {
+		if t := &near[i]; t.Kind == report.Audio && count(t.ConcealedMs)+count(t.SilentConcealedMs) > busyMs && t.From == from && count(t.Lost) <= 0 &&
+			dur <= vagueDurMs && stat.Percent(rate(t.Packets, dur), symptom.OrdinaryAudioPPS*1000) >= decodedPercent {
+			return true
 		}
 	}
-	return dips, fits
+	return false
+}
+
+// best is the rate that the camera keeps up when all is well.
+func (all frameRates) best() int64 {
+	rates := make([]int64, len(all))
+	var kept int64
+	for i := range all {
+		if rates[i] = all[i].fps; i >= stutterDips {
+			kept = max(kept, slices.Min(rates[i-stutterDips:i+1]))
+		}
+	}
+	slices.Sort(rates)
+	return max(kept, rates[len(rates)*3/4])
+}
+
+// falter reports whether a picture was held up again and again in a span, or had clearly fewer frames than at best in many reports close together.
+// That leaves out half of them or fewer, which is a smaller layer or is measured as a loss.
+func (all frameRates) falter(span clock.Span) bool {
+	if len(all) == 0 {
+		return false
+	}
+	best := all.best()
+	var low, held []int
+	for i, s := range all {
+		if !s.span.Overlaps(span) || best < 2*symptom.SlideshowFPS*1000 {
+			continue
+		}
+		note := func(reports []int) []int {
+			return append(slices.DeleteFunc(reports, func(j int) bool { return i-j >= stutterReports }), i)
+		}
+		if kept := stat.Percent(s.fps, best); kept > halvedPercent && kept <= 100-lossyDeficitPercent {
+			low = note(low)
+		}
+		// Frames that were held up come in the next report.
+		caughtUp := i > 0 && min(s.fps-best, best-all[i-1].fps) >= max(unevenRate, best*lossyDeficitPercent/100)
+		if caughtUp || s.lateSpeech {
+			held = note(held)
+		}
+		if len(low) >= stutterDips || len(held) >= Several || caughtUp && len(held) > 1 {
+			return true
+		}
+	}
+	return false
 }

@@ -107,8 +107,11 @@ func disconnected(r *account.Placed) bool {
 }
 
 // Uncounted reports whether, for a good part of the span, the person's picture or speech had no number that shows damage.
-// A count of packets alone shows an outage, but not loss.
+// A count of packets alone shows an outage, but not loss. It also does if their own camera was held back, by how many frames they do not say.
 func (q *Search) Uncounted() bool {
+	if q.unshown || slices.ContainsFunc(q.watched, q.heldBackUncounted) {
+		return true
+	}
 	var ms [2]int64
 	var watchedMs int64
 	for i := range q.Accounts {
@@ -133,7 +136,16 @@ func (q *Search) Uncounted() bool {
 	return max(ms[0], ms[1]) > min(2*connectMs, watchedMs/2)
 }
 
+func (q *Search) heldBackUncounted(camera window.Stream) bool {
+	own := q.Senders[q.Person]
+	limited := timesWhen(own.outputOf(camera), func(o *output) bool { return o.limited == report.LimitCPU || o.limited == report.LimitBandwidth })
+	return own.countsNoFrames(camera) && max(limited.Overlap(q.Span), own.cutBack(camera).Overlap(q.Span)) >= LongMs
+}
+
+// showsDamage reports whether a track's numbers would show it. Frames that arrive may not be shown, and no freeze is booked of a picture that stays away.
 func showsDamage(t *report.Received) bool {
-	return t.Packets.Known() && t.Lost.Known() || t.FramesDecoded.Known() || t.FramesReceived.Known() || t.FreezeMs.Known() ||
-		t.ConcealedMs.Known() || t.SilentConcealedMs.Known()
+	if t.Kind != report.Audio {
+		return t.FramesDecoded.Known()
+	}
+	return t.Packets.Known() && t.Lost.Known() || t.ConcealedMs.Known() || t.SilentConcealedMs.Known()
 }

@@ -138,7 +138,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
 	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
 	traceless := !t.Speech && (f.Side == verdict.Relay && f.rule != ruleRelayRooms && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t))
-	if traceless || !witnessed || f.Side != verdict.Sender && mayBePause(t) {
+	if traceless || !witnessed || f.Side != verdict.Sender && mayBePause(t) && !senderResent(t) {
 		return false
 	}
 	if q.Person == "" {
@@ -241,9 +241,9 @@ func (f *finding) bearsOut() bool {
 	t := f.facts
 	switch f.Side {
 	case verdict.Sender:
-		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU
+		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU || f.rule == ruleSource || t.joinedAFault()
 	case verdict.Inconclusive:
-		return t.Undecoded && t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs
+		return (t.Undecoded || t.SiblingIntact) && t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs || t.joinedAFault()
 	case verdict.Relay:
 		if f.rule == ruleRelayWithheld {
 			return t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs

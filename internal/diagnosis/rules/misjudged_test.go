@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 func expectRightOrInconclusive(t *testing.T, dir string) {
@@ -19,14 +18,10 @@ func expectRightOrInconclusive(t *testing.T, dir string) {
 
 // The room is cases/model-camera-stutters-call, without freezes and freeze_ms.
 func TestAnAbsentCounterShowsNoHealth(t *testing.T) {
-	if !knownbug.Expect(t, "got No episode") {
-		expectRightOrInconclusive(t, "testdata/misjudged/no-freezes")
-	}
+	expectRightOrInconclusive(t, "testdata/misjudged/no-freezes")
 }
 
 // The room is cases/sfu-clean-ignoredtx, with no time exchanges and each clock up to 1.5 s off.
 func TestAPauseInSpeechBlamesNoRelayInARoomWithoutExchanges(t *testing.T) {
-	if !knownbug.Expect(t, "got Relay") {
-		expectRightOrInconclusive(t, "testdata/misjudged/no-exchanges")
-	}
+	expectRightOrInconclusive(t, "testdata/misjudged/no-exchanges")
 }

@@ -54,19 +54,18 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleUnwitnessed, counselInconclusive
 	case q.Uncounted():
 		r, c = ruleIllegible, counselInconclusive
+	case q.FrozeUnbooked():
+		r, c = ruleFreezesUncounted, counselInconclusive
+	case q.Faint:
+		r, c = ruleFaint, counselInconclusive
+	case q.SentFaltering():
+		r, c = ruleSentFaltering, counselInconclusive
 	case q.lastReportUnread():
 		r, c = ruleUnread, counselInconclusive
 	case reportedMs == 0:
 		r = ruleAbsent
 	case q.ExcusedMs >= episode.NoticeMs:
 		r, c = ruleOff, counselOff
-	}
-	if r.missing == "" {
-		if frozen, err := q.FrozeUnbooked(); err != nil {
-			return verdict.WitnessSum{}, err
-		} else if frozen {
-			r, c = ruleFreezesUncounted, counselInconclusive
-		}
 	}
 	if r.missing != "" {
 		v.Side = verdict.Inconclusive

@@ -14,7 +14,7 @@ import (
 // Once a version has been released, its line must never change.
 var findingsOf = map[int]string{
 	2: "429f049a043bf3fa625af1c8",
-	3: "63d2bffd78b92df032e74f2b",
+	3: "a773fc08ab1e1bc7f1dd41da",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.

@@ -237,7 +237,7 @@ var (
 	}
 	ruleIllegible = rule{
 		name:     "no-counters",
-		sentence: "Inconclusive: {viewer}'s reports have no counts of loss, frames or freezes.",
+		sentence: "Inconclusive: {viewer}'s reports lack the counters that would show whether picture or speech was lost.",
 		missing:  "counters in this person's reports",
 	}
 

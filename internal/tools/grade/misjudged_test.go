@@ -36,11 +36,13 @@ func TestCoincidingFaultsBlameNobodyElse(t *testing.T) {
 }
 
 func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
-	if knownbug.Expect(t, "blame an innocent") {
+	if knownbug.Expect(t, "seed 9800007") {
 		return
 	}
-	if wrong := gradeFleet(t, Plan{FirstSeed: 9800001}).Total().Innocent; wrong.Count > 0 {
-		t.Errorf("%d of %d provisional verdicts blame an innocent", wrong.Count, wrong.Of)
+	for _, seed := range []uint64{9800001, 9800007} {
+		if wrong := gradeFleet(t, Plan{FirstSeed: seed}).Total().Innocent; wrong.Count > 0 {
+			t.Fatalf("seed %d: %d of %d provisional verdicts blame an innocent", seed, wrong.Count, wrong.Of)
+		}
 	}
 }
 

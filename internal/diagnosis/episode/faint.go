@@ -1,0 +1,75 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// joinRecurring makes one episode of several losses that are each too brief to be one, and come again and again.
+func joinRecurring(episodes []*Episode) (joined []*Episode) {
+	for len(episodes) > 0 {
+		n := 0
+		for n < len(episodes) && !episodes[n].weigh() && episodes[n].WorstMs >= stumbleMs && (n == 0 || episodes[n].Span.From-episodes[n-1].Span.To <= recurMs) {
+			n++
+		}
+		first := episodes[0]
+		if n < Several {
+			n = 1
+		}
+		for _, next := range episodes[1:n] {
+			for _, l := range next.Losses {
+				first.add(l)
+			}
+		}
+		joined, episodes = append(joined, first), episodes[n:]
+	}
+	return joined
+}
+
+// faintIn reports whether a measured stream's slight losses in a span come close to an episode.
+func (v *viewing) faintIn(span clock.Span) bool {
+	var recent []Loss
+	var sum int64
+	for i := range v.samples {
+		b := &v.samples[i]
+		ms := b.lostMs
+		if b.Kind == report.Audio && !b.excused && b.Loss() != symptom.Fine && !b.booksOldLoss() {
+			ms = max(ms, min(symptom.HiccupMs, count(b.Concealed)+count(b.Silent)))
+		}
+		if ms <= 0 || b.Dur > vagueDurMs || span.Cover(b.span) != span {
+			continue
+		}
+		recent, sum = append(recent, Loss{Span: b.span, LostMs: ms}), sum+ms
+		for recent[0].Span.From < b.span.To-faintWithinMs {
+			recent, sum = recent[1:], sum-recent[0].LostMs
+		}
+		if sum >= faintMs && len(recent) >= Several {
+			return true
+		}
+	}
+	return false
+}
+
+// unshownIn reports whether a measured stream was let off for long on a guess, for want of a counter: silence in which the browser
+// would not book what it invents, or a very low frame rate whose cause no count of frames made or of packets lost could show.
+func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
+	var ms int64
+	for i := range v.samples {
+		b := &v.samples[i]
+		silent := b.Kind == report.Audio && b.Dark() && !b.Silent.Known() && !b.Concealed.Known()
+		if b.lostMs == 0 && !b.excused && (silent || (b.slowed || b.Slideshow()) && (from.countsNoFrames(v.Stream) || !b.Lost.Known() && b.Slideshow())) {
+			ms += b.span.Intersect(span).Length()
+		}
+	}
+	return ms >= LongMs
+}
+
+// noteDoubts looks at what is left of the measured viewings of a person who has no episode.
+func (q *Search) noteDoubts(sessions [][]*viewing) {
+	for _, v := range slices.Concat(sessions...) {
+		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
+	}
+}

@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Facts about what the reports leave open.
+
+func fromOwnReports(f *facts) bool { return f.Viewer != nil }
+
+func senderMayBeSilent(f *facts) bool { return f.sender.MayBeSilent }
+
+func mostlySpeechLost(f *facts) bool {
+	return episode.Several*(f.lostOf(report.Video)+f.lostOf(report.Screen)) < f.lostOf(report.Audio)
+}
+
+func lostPackets(f *facts) bool { return f.Lossy }
+
+func lossUncounted(f *facts) bool { return !f.CountsLoss }
+
+func oneTrackIntact(f *facts) bool { return f.SiblingIntact }
+
+func senderCountsNoFrames(f *facts) bool {
+	return f.lostOf(report.Video) > 0 && f.sender.Reported && f.sender.UsualFPS == 0 && f.sender.FPS == 0 && !f.sender.FramesCollapsed
+}
+
+// atMostHalfGotItWhole: no more viewers got the sender well than had trouble.
+func atMostHalfGotItWhole(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	return fates[window.Clean] <= fates[window.Partly]+fates[window.Together]
+}
+
+func senderVague(f *facts) bool { return f.sender.Vague }
+
+func suspectsUnnamedRelay(f *facts) bool { return f.found.rule == ruleNoRelay }
+
+func someSpeechCame(f *facts) bool { return f.HarmPercent < wholePercent && !f.Dark[report.Audio] }
+
+func blamesDecoder(f *facts) bool { return f.found.rule == ruleDecoder }
+
+func senderCountsNoLoss(f *facts) bool { return !f.sender.CountsLoss }
+
+func framesShownUnknown(f *facts) bool { return !f.CountsShown }
+
+// cameAndWasNotPlayed: the usual packets came and no frame was shown, and no count says that any packet was missing.
+func cameAndWasNotPlayed(f *facts) bool {
+	return f.Undecoded && !f.CountsLoss && !f.Speech && !f.FramesMissing && !f.Short[report.Video]
+}
+
+// senderShowsNoQueue: its browser gives neither a round trip nor what limits it, so a full uplink would not show.
+func senderShowsNoQueue(f *facts) bool { return f.sender.RTT == 0 && !f.sender.SaysLimits }
+
+func senderRanLate(f *facts) bool { return f.sender.TimerLate }
+
+func viewerRanLate(f *facts) bool { return f.Link.TimerLate }
+
+func slideshow(f *facts) bool { return f.Slideshow }
+
+func pictureStopped(f *facts) bool { return f.Dark[report.Video] }
+
+func senderBackedOff(f *facts) bool { return f.sender.BackedOff }
+
+// senderHadTrouble: its reports show a full uplink, or lost packets and missing frames, if too few to account for the episode.
+// A relay may count only what it could not have sent again.
+func senderHadTrouble(f *facts) bool {
+	s := &f.sender
+	return s.Lost > 0 && (s.Strained || f.unmade.Percent >= episode.UnmistakablePercent || !f.Speech && !s.HasVoice)
+}
+
+// restsOnSendersAccount: all that puts the fault in a relay, and not before it, is that the sender's count of loss is low.
+func restsOnSendersAccount(f *facts) bool {
+	return restsOnSendersCount(f) || blamesRelay(f) && seenOnOneRelayOnly(f) && (f.found.rule == ruleRelay || blamesOneStream(f))
+}
+
+func restsOnOneLink(f *facts) bool { return f.found.rule == ruleRelayLink && !severalHit(f) }
+
+// lostMoreThanWitnesses: the viewer lost many packets, while the others who froze missed none.
+func lostMoreThanWitnesses(f *facts) bool {
+	return f.LossPercent >= episode.UnmistakablePercent && !f.witnessesStarved()
+}
+
+// joinedAFault reports whether several witnesses had lost the stream since before the viewer took it up.
+func (f *facts) joinedAFault() bool {
+	return f.forestalled() && f.fates(f.From, anywhere)[window.Already] >= episode.Several
+}

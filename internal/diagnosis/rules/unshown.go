@@ -1,0 +1,58 @@
+package rules
+
+import "slices"
+
+// unshownBlame is for a blame that was reached by clearing the other parts, where the reports do not clear one of them.
+var unshownBlame = slices.Concat(unclearedParts, absentFields)
+
+// unclearedParts is for a part with marks of a fault that are too slight for the first table to blame it.
+var unclearedParts = table{
+	{all{anyOf(blamesAnyDownlink, blamesRelay), not(restsOnOtherRooms), not(lostOtherSenders), not(viewersOwnWayFailed)}, []row{
+		{"top-layer-unheard", all{senderAwaited, onlyPictureFroze, fromOwnReports, anyOf(oneTrackStopped, slideshow)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"top-layer-or-later", all{onlyPictureFroze, pictureStopped, senderBackedOff, anyOf(oneTrackIntact, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
+		{"sender-not-quite-clean", all{senderHadTrouble, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(blamesDownlink, restsOnSendersAccount)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
+	}},
+	{all{blamesAnyDownlink, not(fromOwnReports), atMostHalfGotItWhole, not(senderLostOthers)}, []row{
+		{"audience-or-senders-relay", all{senderAtSameRelay, sendersRelayNamed, not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled)}, suspect(sendersRelay, blamed), ruleContested},
+		{"audience-or-uplink", all{anyOf(senderLostPackets, senderQueuedAlone)}, suspect(sendersUplink, viewersRelay), ruleSenderTroubled},
+	}},
+	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
+		{"screen-may-have-rested", all{screenStoodStill, onlyPictureFroze, not(lostForLong), not(blamesSender), not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleMaybeStill},
+		{"downlink-and-uplink", all{blamesDownlink, senderLostHeavily, nobodyGotItWhole, not(lostBlamelessSender)}, suspect(blamed, sendersUplink), ruleBothEnds},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"nobody-whole-anywhere", all{blamesOneStream, nobodyGotItWhole, hitOnSeveralRelays}, suspect(sendersUplink, blamed), ruleNoTrace},
+		{"sender-resent-some", all{restsOnSendersCount, senderResent, someSpeechCame}, suspect(sendersUplink, blamed), ruleDenied},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms), fromOwnReports}, []row{
+		{"own-link-meanwhile", all{anyOf(restsOnSendersCount, restsOnOneLink), senderOnOtherRelay, viewersOwnWayFailed}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
+		{"link-or-senders-relay", all{restsOnOneLink, outage, senderUnanswered}, suspect(sendersRelay, sendersUplink), ruleUplinkOrRelay},
+		{"own-loss-meanwhile", all{restsOnSendersCount, lostMoreThanWitnesses}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
+	}},
+}
+
+// absentFields is for a part whose fault would have shown only in a field that the reports lack.
+var absentFields = table{
+	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
+		{"maybe-silence", all{senderMayBeSilent, not(sourceFailed), mostlySpeechLost, not(lostPackets), not(senderLostPackets), not(viewerQueued)}, suspect(sendersDevice, blamed), ruleMaybeSilent},
+		{"undecodable-uncounted", all{not(blamesSender), not(blamesDecoder), cameAndWasNotPlayed}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
+		{"decoder-or-held-up", all{blamesDecoder, not(deviceFellBehind), framesShownUnknown}, suspect(blamed, viewersRelay), ruleLinkClean},
+		{"backed-off-for-relay", all{blamesUplink, senderCountsNoLoss, senderReported, sendersRelayFailedMeanwhile}, suspect(sendersRelay, blamed), ruleContested},
+		{"sender-uncounted-on-healthy-relay", all{blamesRelay, senderCountsNoLoss, everybodyHit, seenOnOneRelayOnly, not(viewersOwnWayFailed), not(lostBlamelessSender), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"uplink-or-encoder", all{blamesUplink, senderCountsNoLoss, senderCountsNoFrames, not(speechLost), not(senderQueuedAlone)}, suspect(blamed, sendersDevice), ruleDeviceOrUplink},
+		{"encoder-or-uplink", all{blamesEncoder, senderShowsNoQueue, not(senderShortOfCPU)}, suspect(blamed, sendersUplink), ruleDeviceOrUplink},
+		{"sender-stalled-uncounted", all{senderRanLate, senderCountsNoFrames, not(senderLostPackets), anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
+		{"viewer-stalled-uncounted", all{viewerRanLate, lossUncounted, blamesDownlink}, suspect(viewersDevice, blamed), ruleRanLate},
+		{"link-uncounted", all{blamesDownlink, lossUncounted, not(lostOtherSenders), anyOf(gotOtherSenders, oneTrackIntact), not(viewerQueued)}, suspect(viewersRelay, blamed), ruleLossUncounted},
+		{"frames-uncounted", all{senderCountsNoFrames, not(blamesSender), not(speechLost), not(lostOtherSenders), anyOf(senderSentLessPicture, allOf(blamesDecoder, not(deviceFellBehind), nobodyGotItWhole))}, suspect(sendersDevice, blamed), ruleSlowSender},
+		{"call-uncounted", all{blamesRelay, restsOnOneCall, lossUncounted, not(outage)}, suspect(sendersUplink, blamed, viewersDownlink), ruleHeldUp},
+	}},
+	{all{blamesUplink, not(capShows), not(sendersRelayServedOthers)}, []row{
+		{"uplink-or-unnamed-relay", all{not(sendersRelayNamed), senderReported, not(wayOutLostNothing)}, suspect(sendersUplink, sendersRelay), ruleTwinUplink},
+		{"uplink-or-relay-undated", all{senderVague, anyOf(vaguelyPlaced, not(fromOwnReports)), senderLostHeavily, not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleTwinUplink},
+	}},
+	{all{noRelayNamed}, []row{
+		{"audience-or-unnamed-relay", all{not(fromOwnReports), anyOf(suspectsUnnamedRelay, allOf(blamesAnyDownlink, oneTrackStopped, lostForLong, anyOf(everybodyHit, senderBackedOff)))}, suspect(sendersUplink, viewersRelay), ruleRelayUnnamed},
+		{"queue-or-unnamed-relay", all{blamesDownlink, nobodyGotItWhole, not(gotOtherSenders), not(senderUndelayed)}, suspect(viewersDownlink, viewersRelay), ruleNoRelay},
+	}},
+}

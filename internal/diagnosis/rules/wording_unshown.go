@@ -1,0 +1,60 @@
+package rules
+
+// The rules for what the reports leave open.
+var (
+	ruleSenderTroubled = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender}'s own reports show some trouble too, though less.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
+	ruleOwnLinkToo = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media}, and {viewer}'s own link shows a fault that the relay does not explain.",
+		missing:  "the relay's own record of what it sent to this viewer",
+	}
+	ruleMaybeSilent = rule{
+		name:     "maybe-switched-off",
+		sentence: "Inconclusive: {sender}'s speech either failed to reach {audience} or had a pause, and {sender}'s reports do not tell which.",
+		missing:  "time exchanges and a count of packets in the sender's reports",
+	}
+	ruleLossUncounted = rule{
+		name:     "link-clean",
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media} while their link carried the rest, and their reports do not count lost packets.",
+		missing:  "packets and lost in this person's reports",
+	}
+	ruleRelayUnnamed = rule{
+		name:     ruleNoRelay.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and the reports do not say which relay they were on.",
+		missing:  ruleNoRelay.missing,
+	}
+	ruleMaybeStill = rule{
+		name:     ruleMaybeOff.name,
+		sentence: "Inconclusive: {sender}'s screen either failed to reach {audience} for a moment or had nothing new to show.",
+		missing:  ruleSenderTroubled.missing,
+	}
+	ruleBothEnds = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {sender}'s {media} for longer than others did, while {sender}'s uplink lost many packets too.",
+		missing:  "the relay's own record of what it sent to this viewer",
+	}
+	ruleDeviceOrUplink = rule{
+		name:     ruleSlowSender.name,
+		sentence: "Inconclusive: either {sender}'s device or their uplink, because {audience} lost {sender}'s {media} while {sender} sent less, and their browser does not say why.",
+		missing:  "lost, frames, limited and rtt_ms in the sender's reports",
+	}
+	ruleRanLate = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media} while an app stalled, and its reports do not count what that cost.",
+		missing:  "lost and frames in the reports",
+	}
+	ruleFaint = rule{
+		name:     "brief-losses",
+		sentence: "Inconclusive: {viewer} lost picture or speech again and again, each time too briefly to compare with anybody else.",
+		missing:  "a longer loss",
+	}
+	ruleSentFaltering = rule{
+		name:     "brief-losses",
+		sentence: "Inconclusive: {viewer}'s camera made fewer frames for a while, and their audience's reports show no freeze, which not every browser counts.",
+		missing:  "freeze_ms in the audience's reports",
+	}
+)

@@ -1,0 +1,74 @@
+package grade
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+func holdRightOrInconclusive(t *testing.T, room *scenario.Scenario, plan *Plan) {
+	t.Helper()
+	var sheet Sheet
+	if err := sheet.room(t.Context(), room, plan); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range sheet.Misses {
+		if m.Flaw == WrongBlame || m.Flaw == Innocent || m.Flaw == NotRight && m.Verdict.Side != verdict.Inconclusive {
+			t.Error(m.String())
+		}
+	}
+}
+
+func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+	}{
+		{"a stutter in browsers with no freeze counter", "camera-stutters", 500022},
+		{"a viewer's own cap during a stutter that all saw", "camera-stutters", 500144},
+		{"a slow decoder just after a change of layer", "even-decoder", 500133},
+		{"a viewer who joins while a camera is dead", "hidden-camera", 500096},
+		{"a viewer who joins while the top layer is off", "top-layer-stops", 500086},
+		{"few viewers take the top layer", "top-layer-stops", 500052},
+		{"the top layer stops with a short queue", "top-layer-stops", 500108},
+		{"the top layer stops, and its sender has not reported", "top-layer-stops", 500076},
+		{"a slide show whose sender has not reported", "deep-cap", 500149},
+		{"freezes that are each too brief to count", "wifi-scan", 1005},
+		{"a call with one end's packets held up", "wifi-scan", 500072},
+		{"held packets that graze the viewers of another relay", "wifi-scan", 500014},
+		{"a sender who hides loss and sends it again", "hides-loss", 500097},
+		{"a brief cap of which the relay counts little", "short-shared", 500051},
+		{"the last of several brief caps", "flapping", 500017},
+		{"a cap that half the witnesses hardly notice", "fault-in-disguise", 500018},
+		{"mild loss that hurts speech a little in each second", "moderate-loss", 500035},
+		{"a sender's outage between two of the viewer's own faults", "audio-only", 500043},
+		{"a screen that rests between its sender's reports", "still-screen", 500043},
+		{"a call whose other end gets no answer from its relay", "sender-ticket", 500002},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			holdRightOrInconclusive(t, kindsOf(t, c.kind)[0].Build(c.seed, scenario.Options{}), &Plan{})
+		})
+	}
+}
+
+func TestRoomsOfBrowsersThatLackCounters(t *testing.T) {
+	lacks := []world.Fields{
+		world.FreezeCounters, world.Concealment | world.SilentConcealment, world.FreezeCounters | world.FramesReceived | world.Limited, world.SenderLost | world.Jitter,
+	}
+	for _, kind := range []string{"uplink-cap", "relay-loss", "downlink-loss", "slow-encoder", "slow-decoder", "dead-source", "camera-stutters", "wifi-scan", "clean"} {
+		for i, fields := range lacks {
+			t.Run(fmt.Sprint(kind, "-", i), func(t *testing.T) {
+				t.Parallel()
+				room := kindsOf(t, kind)[0].Build(uint64(i)+1, scenario.Options{}) //nolint:gosec // not negative
+				for _, p := range room.People {
+					p.Lacks |= fields
+				}
+				holdRightOrInconclusive(t, room, &Plan{FinalOnly: true})
+			})
+		}
+	}
+}

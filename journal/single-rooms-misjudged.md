@@ -1,0 +1,17 @@
+# Wrong blame and false "no episode" in single rooms
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| "No episode" for freezes of 400 ms every 3 s | Each was too brief, and too far from the next | Three that recur are one episode |
+| The same under mild loss | No second lost enough | `brief-losses`, which is `inconclusive` |
+| The same for a sender whose top layer stopped | Under 30% of a relay's viewers took it | 10% are enough while the sender has cut back |
+| The same for one who joined during a fault, or as the room opened | The wait for a key frame excused it, even with packets lost | Witnesses who were hit before bear it out. Lost packets were sent |
+| The same for a slow decoder on a small layer | Few packets looked like the smallest layer | Not if as many held three times the frames just before |
+| The same for a sender whose few viewers were hit unevenly | Their loss was put down to their downlinks | Not while the sender or their relay shows trouble |
+| A brief cap convicted the relay or a downlink | The relay counted few of the sender's lost packets, which cleared the sender | A strained sender is not cleared |
+| A viewer's own fault, during a sender's mild one, convicted the relay | All were "hit", and the sender lost nothing | A viewer's own queue, or loss that the others lack, takes that back |
+
+**Test.** `TestRoomsThatAreEasilyMisjudged` has a room for each. On 150 seeds of the masked kinds, wrong blame and false "no episode" fell from 43 to 4 of 12,163, and provisional blame of an innocent from 38 to none.
+Those are the seeds that the fixes were made on; docs/accuracy.md has fresh ones.
+
+**Left.** The 4 are about a second of fault at the edge of a stay, or spared nearly all the audience.
