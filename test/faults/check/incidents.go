@@ -65,12 +65,6 @@ func rejudged(rooms []*room, list *record.Event) bool {
 	return true
 }
 
-// deliveredLately reports whether an incident was long over when its room was registered, and that too soon before the list for it to be judged.
-func deliveredLately(r *room, i record.Incident, list *record.Event) bool {
-	registered := r.sessions["s-0"].sent
-	return i.Start < registered-(list.Start-list.Question.To) && registered >= list.Question.To
-}
-
 // incidents holds the closing list of incidents against diagnose on the clients' own reports, and against the webhook's posts. It follows digests.
 func (c *checker) incidents() error {
 	at := slices.IndexFunc(c.events, func(e *record.Event) bool { return e.Kind == record.Incidents })
@@ -104,7 +98,7 @@ func (c *checker) incidents() error {
 		}
 	}
 	for _, want := range offline {
-		if rooms := c.scope(want, list); rooms != nil && want.Start < list.Question.To && !deliveredLately(rooms[0], want, list) && (c.punctual(rooms) || len(rooms) > 1 || c.Timed && rejudged(rooms, list)) {
+		if rooms := c.scope(want, list); rooms != nil && want.Start < list.Question.To && (c.punctual(rooms) || len(rooms) > 1 || c.Timed && rejudged(rooms, list)) {
 			c.hold(Incidents, listed[want.ID], list, "diagnose gives %+v, and the cluster has no such incident", want)
 		}
 	}
@@ -133,7 +127,7 @@ func (c *checker) named(list *record.Event) {
 				c.hold(Incidents, same(i, lull), e, "%+v blames %s %q in %d..%d, and names %+v", e.Question, v.Side, v.Culprit, v.Start, v.End, i)
 				c.Counts["verdicts that name an incident"]++
 			}
-			if len(e.Incidents) > 0 && same(e.Incidents[0], 0) {
+			if len(e.Incidents) > 0 && (c.Timed || !e.Hurried) && same(e.Incidents[0], 0) {
 				c.hold(Incidents, v.Incident != "", e, "%+v does not name %+v", e.Question, e.Incidents[0])
 			}
 		}

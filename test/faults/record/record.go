@@ -112,6 +112,8 @@ type Event struct {
 	Culprit string `json:"culprit,omitzero"`
 	// Awaits says that a Ticket reads other rooms, all of which were registered before any of them reported.
 	Awaits bool `json:"awaits,omitzero"`
+	// Hurried says that only a timed check expects a Ticket to name its incident, as it is asked again.
+	Hurried bool `json:"hurried,omitzero"`
 	// Odd says that a delivery is of reports that no real client would send.
 	Odd bool `json:"odd,omitzero"`
 	// Named is for a Glimpse.
@@ -202,6 +204,8 @@ type Verdict struct {
 	} `json:"waiting,omitzero"`
 	// Gap says that the sentence owns up to other rooms that were out of reach, or not yet counted in an upgrade.
 	Gap bool `json:"gap,omitzero"`
+	// Uncounted says that it is the latter.
+	Uncounted bool `json:"uncounted,omitzero"`
 	// Changed says that the sentence owns up to a final with another digest, which nothing late or erased explains.
 	Changed bool `json:"changed,omitzero"`
 	// Strangers are the ids of the listed witnesses that are no sessions of the room.

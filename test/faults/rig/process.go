@@ -89,6 +89,8 @@ func (r *Rig) start(processes ...*Process) {
 		}
 		cmd, gone := exec.Command(binary, r.arguments(p)...), make(chan struct{})
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, slices.Concat(os.Environ(), r.Env, []string{hook.Env + "=" + r.conditionsPath(p)})
+		// A stopped process gets SIGHUP when its group is orphaned, as the caller's is if the shell that began it ends.
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		// If the power goes before it has begun its own journal, the last one's inodes may be other files by now.
 		r.must(os.WriteFile(r.conditionsPath(p)+hook.JournalSuffix, nil, 0o600))
 		p.doomed.Store(false)

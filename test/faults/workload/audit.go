@@ -43,7 +43,7 @@ func (w *Workload) Finish(ctx context.Context) (drained bool) {
 		}
 		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
-	if w.auditRaces(ctx); w.raced {
+	if w.auditRaces(ctx); w.raced || w.openedLate(ended) {
 		sleep(ctx, time.Until(drainedAt.Add(record.RejudgedWithin)))
 	}
 	w.auditIncidents(ctx, ended)

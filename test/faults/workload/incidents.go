@@ -24,6 +24,10 @@ const (
 	incidentsFinalAfter = 85_000
 	// hookPatience is how long the closing audit waits for posts that are being tried again.
 	hookPatience = 40 * time.Second
+	// mostRefusals of one event keep the sender's pause, which doubles from a second, within hookPatience.
+	mostRefusals = 5
+	// namingPatience is how long the closing audit asks again for verdicts that do not name their incident.
+	namingPatience = 30 * time.Second
 )
 
 // Receiver is the other end of --webhook. Until the closing audit, it fails one post in five and is slow with another.
@@ -34,13 +38,14 @@ type Receiver struct {
 	verifier *standardwebhooks.Webhook
 	healthy  bool
 	ended    map[string]bool
+	refusals map[string]int
 }
 
 // Trust sets the secret that posts must be signed with. Those that come before it fail.
 func (h *Receiver) Trust(secret string) (err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.ended = map[string]bool{}
+	h.ended, h.refusals = map[string]bool{}, map[string]int{}
 	h.verifier, err = standardwebhooks.NewWebhook(secret)
 	return err
 }
@@ -50,8 +55,10 @@ func (h *Receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	h.mu.Lock()
 	verifier, luck := h.verifier, rand.N(5)
-	if h.healthy {
+	if h.healthy || luck == 0 && h.refusals[e.Session] == mostRefusals {
 		luck = 4
+	} else if luck == 0 && verifier != nil {
+		h.refusals[e.Session]++
 	}
 	h.mu.Unlock()
 	if err != nil || verifier == nil || luck == 0 {
@@ -89,6 +96,13 @@ func (h *Receiver) await(ctx context.Context, incidents []record.Incident) {
 	}
 }
 
+// openedLate reports whether a room was registered so shortly before the end, and so long after it began, that its incidents are due before they can have been judged.
+func (w *Workload) openedLate(ended int64) bool {
+	return slices.ContainsFunc(w.replayed.all(), func(r *room) bool {
+		return r.registered >= ended-incidentsFinalAfter && r.start < r.registered-incidentsFinalAfter
+	})
+}
+
 // auditIncidents lists all incidents, once those that are old enough are no longer provisional.
 func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 	var e *record.Event
@@ -104,11 +118,12 @@ func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 		w.Receiver.await(ctx, e.Incidents)
 	}
 	w.Record.Add(e)
+	deadline := time.Now().Add(namingPatience)
 	w.eachRoom(func(r *room, turn int) error {
 		for _, i := range e.Incidents {
 			if i.Start < before && i.Status == "final" && i.Start >= r.start && r.life == 0 && r.erasedAt.Load() == 0 &&
 				(i.Room == r.id && i.Side == "sender" || r.fleet != nil && r == r.fleet.rooms[0] && i.Culprit == r.fleet.relay) {
-				w.askAbout(ctx, r, i, turn)
+				w.askAbout(ctx, r, i, turn, deadline)
 			}
 		}
 		return nil
@@ -116,12 +131,14 @@ func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 }
 
 // askAbout has a viewer complain of an incident. The cluster looks it up for only a moment, so the last of a few answers must name it.
-func (w *Workload) askAbout(ctx context.Context, r *room, i record.Incident, turn int) {
+// On a busy machine, the last before the deadline must.
+func (w *Workload) askAbout(ctx context.Context, r *room, i record.Incident, turn int, deadline time.Time) {
 	const tries = 8
-	for try := 1; try <= tries; try++ {
+	for try, last := 1, false; !last; try++ {
+		last = try >= tries && (!sleep(ctx, retryPause) || time.Now().After(deadline))
 		e := r.event(record.Ticket, w.node(turn+try))
-		if e.Question = r.question(1, (i.Start-r.start)/spanLength); try == tries {
-			e.Incidents = []record.Incident{i}
+		if e.Question = r.question(1, (i.Start-r.start)/spanLength); try == tries || last {
+			e.Incidents, e.Hurried = []record.Incident{i}, !last
 		}
 		if w.exactly(ctx, e).Verdict.Incident != "" {
 			return
