@@ -18,7 +18,6 @@ import (
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/test/faults/check"
 	"example.com/freezeframe/test/faults/overload"
-	"example.com/freezeframe/test/faults/record"
 	"example.com/freezeframe/test/faults/rig"
 	"example.com/freezeframe/test/faults/workload"
 )
@@ -26,7 +25,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := newRunCommand()
-	root.AddCommand(newDriveCommand(), newCheckCommand(), newMutantsCommand(), newOverloadCommand())
+	root.AddCommand(newDriveCommand(), newCheckCommand(), newMutantsCommand(), newOverloadCommand(), newDrillsCommand())
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
 		os.Exit(1)
@@ -36,7 +35,7 @@ func main() {
 const timedUsage = "also require tickets within 2 s while one process or the archive is away, and no refusal in a rolling restart"
 
 func newRunCommand() *cobra.Command {
-	r := run{progress: os.Stdout, leap: true, shapes: true}
+	r := run{progress: os.Stdout, leap: true, forensic: true, shapes: true}
 	var count int
 	var names []string
 	cmd := &cobra.Command{
@@ -88,20 +87,13 @@ func newDriveCommand() *cobra.Command {
 			config.URLs = func() []string { return urls }
 			config.BackendKey, config.AgentKey, config.OperatorKey = keys["backend"], keys["agent"], keys["operator"]
 			return inDir(cmd, func(dir string) error {
-				path := filepath.Join(dir, recordName)
-				if config.Record, err = record.Create(path, config.Seed, config.Lateness, config.Retention, 0); err != nil {
-					return err
-				}
-				load := workload.Start(cmd.Context(), config)
-				select {
-				case <-cmd.Context().Done():
-				case <-time.After(length):
-				}
-				load.Finish(cmd.Context())
-				if err := config.Record.Close(); err != nil {
-					return err
-				}
-				return judge(check.File(path, check.Options{Binary: binary, Dir: dir}))
+				return judge(recorded(cmd.Context(), binary, dir, config, workload.Start, func(*workload.Workload) error {
+					select {
+					case <-cmd.Context().Done():
+					case <-time.After(length):
+					}
+					return nil
+				}))
 			})
 		},
 	}

@@ -32,6 +32,9 @@ func patch(file, old, replacement string) rig.Patch {
 // flooded in place of a schedule runs the overload trial's flood of streams.
 const flooded = "flooded"
 
+// The schedule of a mutant may also be drilled and the name of a drill, or begin with thorough, which adds the races, an archive and what follows the audit.
+const drilled, thorough = "drilled", "thorough"
+
 // untilFleetsClose outlasts the first fleet, which has late rooms, and the second, which loses one to erasure.
 var untilFleetsClose = slices.Repeat([]string{rig.Calm}, 6)
 
@@ -209,6 +212,38 @@ var mutants = map[string]mutant{
 		patch("query/incidents.go", "case d.incidents == nil:", "case true:"),
 		untilIncidentsClose, check.Incidents,
 	},
+	"sign-out-forgotten": {
+		patch("server/httpapi/signin.go", "ended || err != nil {", "ended && false || err != nil {"),
+		[]string{"rotate-keys"}, check.Keys,
+	},
+	"any-peer-trusted": {
+		patch("cluster/rpc/tls.go", "theirs == nil || !slices", "theirs == nil && !slices"),
+		[]string{"rotate-cluster-key"}, check.Strangers,
+	},
+	"relay-never-shown-failed": {
+		patch("query/relay.go", "append(t.Failed, ", "append(t.Failed, false && "),
+		untilFleetsClose, check.Relays,
+	},
+	"link-outlives-its-time": {
+		patch("server/httpapi/shared.go", "ShareToken(a.Reading.Room, id, now, expires)", "ShareToken(a.Reading.Room, id, now, expires.Add(time.Minute))"),
+		append([]string{thorough}, slices.Repeat([]string{rig.Calm}, 5)...), check.Links,
+	},
+	"erased-bytes-kept": {
+		patch("cluster/shard/erase.go", "\ts.scrubLog()\n", ""),
+		[]string{thorough, rig.Calm}, check.OffDisk,
+	},
+	"inherited-packs-claimed": {
+		patch("storage/history/owner.go", "cmp.Or(owner, folder) != o.cluster", "false"),
+		[]string{thorough, rig.Calm, "backup"}, check.Inherited,
+	},
+	"erasures-not-repeated": {
+		rig.Patch{File: "cmd/freezeframe/erase_again.go", Old: `strings.HasPrefix(e.Action, "erase_")`, New: `strings.HasPrefix(e.Action, "erase_r")`},
+		[]string{thorough, rig.Calm, "backup", "backup", "backup", "backup", rig.Calm}, check.Erased,
+	},
+	"load-ignored": {
+		patch("cluster/placement/load.go", "return mean >= idleBytes &&", "return false &&"),
+		[]string{drilled, "lopsided"}, check.Balanced,
+	},
 	"backup-of-last-seal": {
 		patch("cluster/fanout/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
 		[]string{"backup"}, check.Restores,
@@ -255,8 +290,14 @@ func (m mutant) run(ctx context.Context, r run) (*check.Result, error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
+	r.schedule, r.patches, r.progress = m.schedule, []rig.Patch{m.patch}, io.Discard
+	switch m.schedule[0] {
+	case drilled:
+		return r.drill(ctx, m.schedule[1])
+	case thorough:
+		r.schedule, r.races, r.archive, r.forensic = r.schedule[1:], true, true, true
+	}
 	if m.schedule[0] != flooded {
-		r.schedule, r.patches, r.progress = m.schedule, []rig.Patch{m.patch}, io.Discard
 		if last := len(r.schedule) - 1; r.schedule[last] == rig.Leap {
 			r.schedule, r.leap = r.schedule[:last], true
 		}

@@ -46,6 +46,8 @@ type run struct {
 	timed     bool
 	// leap adds that fault after the closing audit, and repeats the audit.
 	leap bool
+	// forensic searches the disks for erased names after the closing audit, and follows each restore with the runbook's other steps.
+	forensic bool
 	// shapes adds the rooms that take the checker longest.
 	shapes bool
 	// races adds a second edge, and the load of Workload.AddRaces once any upgrade is over.
@@ -128,7 +130,10 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	time.Sleep(warmUp)
-	nemesis := &rig.Nemesis{Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, StrandClients: &load.Stranded, OpenSurge: load.OpenSurge, Bucket: archive}
+	nemesis := &rig.Nemesis{
+		Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, StrandClients: &load.Stranded, OpenSurge: load.OpenSurge, Bucket: archive,
+		ExportKeynote: load.ExportKeynote, TrustWebhook: receiver.Trust,
+	}
 	for i, name := range r.schedule {
 		if r.races && i == slices.Index(r.schedule, rig.Upgrade)+1 {
 			load.AddRaces(cluster.EdgeURL())
@@ -143,21 +148,27 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 			upgrading.Store(false)
 		}
 	}
-	if load.Finish(ctx) && r.leap {
+	drained := load.Finish(ctx)
+	if drained && r.forensic {
+		nemesis.SearchDisks(ctx, load.ErasedNames(), workload.NamesBegin)
+	}
+	if drained && r.leap {
 		if _, err := nemesis.Inflict(ctx, rig.Leap); err == nil {
 			load.AuditAgain(ctx)
 		}
 	}
 	err = cluster.Stop()
 	config.OldBinary, config.Webhook = "", ""
-	for _, backup := range nemesis.Backups {
-		err = errors.Join(err, restore(ctx, config, backup, load))
+	for i, backup := range nemesis.Backups {
+		err = errors.Join(err, r.restore(ctx, config, backup, load, archive, i == len(nemesis.Backups)-1))
 	}
 	return err
 }
 
 // restore founds a new cluster from a backup, and has the workload look at all that it holds.
-func restore(ctx context.Context, config rig.Config, backup *record.Event, load *workload.Workload) error {
+// Only the last is handed the archive, as the others need it as the old cluster left it.
+func (r run) restore(ctx context.Context, config rig.Config, backup *record.Event, load *workload.Workload, archive *bucket.Server, last bool) error {
+	inherited := archive.Objects()
 	config.Dir, config.NodeFlags = strings.TrimSuffix(backup.Text, ".zip"), append(slices.Clone(config.NodeFlags), "--restore="+backup.Text)
 	if err := os.Mkdir(config.Dir, 0o700); err != nil {
 		return err
@@ -167,5 +178,12 @@ func restore(ctx context.Context, config rig.Config, backup *record.Event, load 
 		return fmt.Errorf("restore %s: %w", backup.Text, err)
 	}
 	load.AuditRestored(ctx, backup, cluster.URLs, cluster.Keys["agent"])
+	if r.forensic {
+		load.Record.Look(record.Restores, "erase again", cluster.EraseAgain(ctx, backup.Text, r.dir))
+		if r.archive {
+			cluster.Inherit(ctx, load.Record, archive, inherited, last)
+		}
+		load.AuditErasedAgain(ctx, backup, cluster.URLs, cluster.Keys["agent"])
+	}
 	return cluster.Stop()
 }

@@ -87,6 +87,20 @@ func (s *Server) Vanish() (restore func()) {
 	}
 }
 
+// Objects returns all that the bucket holds, by key. The bytes must not be changed.
+func (s *Server) Objects() map[string][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.objects)
+}
+
+// Replace changes an object that exists.
+func (s *Server) Replace(key string, object []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.objects[key] = object
+}
+
 func (s *Server) is(c Condition) bool { return Condition(s.condition.Load()) == c }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -25,6 +25,13 @@ func (c *checker) calls() {
 			c.Counts["faults: "+e.Fault.Name]++
 			c.Checked[Recovers]++
 		case e.Kind == record.Library, e.Kind == record.Hook:
+		case e.Kind == record.Look:
+			c.hold(Promise(e.Promise), e.Error == "", e, "%s: %s", e.Text, e.Error)
+		case e.Kind == record.Quiet:
+			c.Counts["with no fault: ms"] += int(e.End - e.Start)
+			c.Counts["with no fault: nodes that stood for election"] += e.Count
+		case e.Kind == record.Link && (e.OK() || e.Status == http.StatusUnauthorized):
+			c.link(e)
 		case e.Kind == record.Stuck, e.Kind == record.Crash:
 			c.hold(Recovers, false, e, "%s", e.Error)
 		case e.Kind == record.Mistake && (e.OK() || e.Status != 0 && e.RetryAfter == ""):
@@ -120,7 +127,8 @@ func (c *checker) availability() {
 
 // answered reports whether a call got the answer that a healthy cluster would give.
 func (h *history) answered(e *record.Event) bool {
-	return e.OK() || h.isGone(e) || e.Kind == record.Mistake && refusalCode(e) == e.Text || e.Odd && refusalCode(e) == "rate_limited"
+	return e.OK() || h.isGone(e) || e.Kind == record.Mistake && refusalCode(e) == e.Text || e.Odd && refusalCode(e) == "rate_limited" ||
+		e.Kind == record.Link && e.Status == http.StatusUnauthorized
 }
 
 // brokenEarlier reports whether a call found its stream dead because a fault that is over had ended the process since the stream was last used.

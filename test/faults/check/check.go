@@ -35,8 +35,8 @@ const (
 	Clients       Promise = "clients"         // a client library delivers each report once, as it was measured, and what it counts as saved is there
 	Understood    Promise = "understood"      // a ticket in free text is about the person and span that it names, and a person is found among all rooms
 	Erased        Promise = "erased"          // an erased room or name is never served again
-	Expires       Promise = "expires"         // a span is refused once it has expired, and no sooner
-	Restores      Promise = "restores"        // a cluster restored from a backup keeps all these promises, as of the backup
+	Expires       Promise = record.Expires    // a span is refused once it has expired, and no sooner
+	Restores      Promise = record.Restores   // a cluster restored from a backup keeps all these promises, as of the backup
 	Monotonic     Promise = "monotonic"       // no watermark goes back
 	NotEarly      Promise = "not-early"       // no window closes within the allowance
 	RightTime     Promise = "right-time"      // a time that the service gives is right
@@ -46,11 +46,20 @@ const (
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
 	Overload      Promise = "overload"        // an overloaded cluster goes on saving, and service is normal within 10 s of the end
 	Archive       Promise = "archive"         // an archive that fails stops neither reports nor recent tickets
+	Keys          Promise = record.Keys       // a key that is removed opens nothing, and a sign-out holds at every process
+	Strangers     Promise = record.Strangers  // a process without a current cluster key learns nothing, and a node without its disk founds nothing
+	OffDisk       Promise = record.OffDisk    // an erased name leaves the disks, and no name is in a log or the archive
+	Inherited     Promise = record.Inherited  // a restored cluster changes nothing of the old one's archive until hand-over, and erases in it afterwards
+	Relays        Promise = record.Relays     // a relay's timeline shows just the fault that verdicts blame on it
+	Balanced      Promise = record.Balanced   // a busy node is relieved
+	Exports       Promise = record.Exports    // exports of a keynote side by side are whole or refused
+	Links         Promise = record.Links      // a customer's link and a reply name no other viewer, and the link ends when it says
 )
 
 var promises = []Promise{
 	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Outvoted, Clients, Understood, Erased, Expires, Restores,
 	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Overload, Archive,
+	Keys, Strangers, OffDisk, Inherited, Relays, Balanced, Exports, Links,
 }
 
 // All in ms.

@@ -107,6 +107,14 @@ func (c *checker) stillThere(e *record.Event) {
 	}
 }
 
+// link checks that a customer's link works until it expires and no longer, and gives nobody else away.
+func (c *checker) link(e *record.Event) {
+	c.hold(Links, !e.Named, e, "the link gives away another person or an id: %s", e.Text)
+	if expires := e.Question.To; c.clockShift(e.Question.From, e.End) == 0 {
+		c.hold(Links, e.OK() && e.Start < expires+clockSlack || !e.OK() && e.End > expires-clockSlack, e, "status %d, and the link expires at %d", e.Status, expires)
+	}
+}
+
 // glimpse checks that no route serves a name once its erasure, or its room's, is acknowledged, whatever raced with that.
 func (c *checker) glimpse(r *room, e *record.Event) {
 	if r.erasure.mustShow(e) || r.nameErasure(e).mustShow(e) {

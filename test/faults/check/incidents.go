@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -68,7 +69,7 @@ func rejudged(rooms []*room, list *record.Event) bool {
 // incidents holds the closing list of incidents against diagnose on the clients' own reports, and against the webhook's posts. It follows digests.
 func (c *checker) incidents() error {
 	at := slices.IndexFunc(c.events, func(e *record.Event) bool { return e.Kind == record.Incidents })
-	if at < 0 {
+	if at < 0 || !slices.ContainsFunc(slices.Collect(maps.Values(c.rooms)), func(r *room) bool { return r.audited }) { // a drill audits none
 		return nil
 	}
 	list := c.events[at]

@@ -46,6 +46,7 @@ const (
 	FloodCount       Kind = "flood-count"       // a Ticket on all of those, of which Ack.Saved were acknowledged and no others sent
 	Erase            Kind = "erase"             // the name of Question.Participant, or else the room
 	Glimpse          Kind = "glimpse"           // Text names a route, and Named says that its answer held the name of Question.Participant
+	Link             Kind = "link"              // a customer's link, made at Question.From to expire at Question.To. Named says that it gave away another person or an id
 	Mistake          Kind = "mistake"           // a request that must be refused with the code in Text
 	Issue            Kind = "issue"             // Text is the id of the verdict that was kept, and Hash sums up its bytes
 	Recall           Kind = "recall"            // the same, as it was given later
@@ -67,6 +68,8 @@ const (
 	Step    Kind = "step"    // Fault: one restart of a rolling restart
 	Stuck   Kind = "stuck"   // Error: what did not happen although all faults had ended
 	Crash   Kind = "crash"   // Node ended by itself
+	Look    Kind = "look"    // Text says what an operator looked at for a Promise, and Error what was wrong with it
+	Quiet   Kind = "quiet"   // Count is how often a node stood for election from Start to End, with no fault
 	Drained Kind = "drained" // all is acknowledged, and what follows is the closing audit
 )
 
@@ -116,8 +119,11 @@ type Event struct {
 	Hurried bool `json:"hurried,omitzero"`
 	// Odd says that a delivery is of reports that no real client would send.
 	Odd bool `json:"odd,omitzero"`
-	// Named is for a Glimpse.
+	// Named is for a Glimpse or a Link.
 	Named bool `json:"named,omitzero"`
+	// Promise is for a Look, and Count for a Quiet.
+	Promise string `json:"promise,omitzero"`
+	Count   int    `json:"count,omitzero"`
 	// Unowed says of a Made report that nothing has to wait for it: its seq was dropped, or its session had left.
 	Unowed bool `json:"unowed,omitzero"`
 }
@@ -310,6 +316,29 @@ func (w *Writer) Add(e *Event) {
 	_, _ = w.buffer.Write(append(line, '\n')) // Flush returns the first error
 	w.err = errors.Join(w.err, err)
 }
+
+// Look records what was wrong, if anything, with something that no client's call shows.
+func (w *Writer) Look(promise, what string, wrong error) {
+	e := &Event{Kind: Look, End: Now(), Promise: promise, Text: what}
+	if wrong != nil {
+		e.Error = wrong.Error()
+	}
+	w.Add(e)
+}
+
+// The promises that a Look can be for. The checker describes them.
+const (
+	Keys      = "keys"
+	Strangers = "strangers"
+	OffDisk   = "off-disk"
+	Inherited = "inherited"
+	Restores  = "restores"
+	Expires   = "expires"
+	Relays    = "relays"
+	Balanced  = "balanced"
+	Exports   = "exports"
+	Links     = "links"
+)
 
 // Close finishes the file.
 func (w *Writer) Close() error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -18,8 +17,8 @@ var advice = regexp.MustCompile(`(?m)^\s*freezeframe (member vouch(?: [\d.:]+)+)
 func (n *Nemesis) command(at *Process, arguments ...string) string {
 	ctx, cancel := context.WithTimeout(n.ctx, 2*askWithin)
 	defer cancel()
-	out, _ := exec.CommandContext(ctx, n.Binary, append(arguments, "--url", at.URL, "--keys", n.keysPath())...).CombinedOutput()
-	return string(out)
+	out, _ := n.run(ctx, append(arguments, "--url", at.URL, "--keys", n.keysPath())...)
+	return out
 }
 
 // heed runs status at each of some nodes, and then any vouch that it prints. Every node must have the disk that it stopped with.
@@ -39,7 +38,7 @@ func (n *Nemesis) adviceAfterCrash() error {
 	n.cutPower(back[:1+n.rng.IntN(len(back))]...)
 	n.start(back...)
 	n.hold(2*time.Second, 5*time.Second)
-	if err := eventually(n.ctx, func() (err error) {
+	if err := Eventually(n.ctx, func() (err error) {
 		n.heed(back...)
 		for _, p := range back {
 			err = errors.Join(err, n.ready(n.ctx, p), n.led(n.ctx, p))

@@ -128,7 +128,7 @@ func (n *Nemesis) grow() (*Process, error) {
 
 // emptied waits until the other nodes hold all the copies, and until they have forgotten the victim if that is asked for.
 func (n *Nemesis) emptied(forgotten bool) error {
-	return eventually(n.ctx, func() error {
+	return Eventually(n.ctx, func() error {
 		s, err := n.placed(n.ctx, n.others(n.victim))
 		if err == nil && forgotten && len(s.Nodes) == len(n.Nodes) {
 			return errors.New("the node is still a member")

@@ -68,7 +68,7 @@ func (n *Nemesis) growthCutOff() error {
 }
 
 func (n *Nemesis) shards() (count int, err error) {
-	err = eventually(n.ctx, func() error {
+	err = Eventually(n.ctx, func() error {
 		s, err := n.placed(n.ctx, n.Nodes)
 		count = len(s.Shards)
 		return err

@@ -88,6 +88,11 @@ var faults = map[string]fault{
 	"vouch-two-lost":       {1, (*Nemesis).vouchTwoLost},
 	"clocks-back":          {1, (*Nemesis).clocksBack},
 	Leap:                   {0, (*Nemesis).leap},
+	"rotate-keys":          {1, (*Nemesis).rotateKeys},
+	"rotate-cluster-key":   {1, (*Nemesis).rotateClusterKey},
+	"foreign-node":         {1, (*Nemesis).foreignNode},
+	"wipe-alone":           {1, (*Nemesis).wipeAlone},
+	"exports":              {1, (*Nemesis).exports},
 	"backup":               {2, (*Nemesis).backUp},
 }
 
@@ -139,6 +144,10 @@ type Nemesis struct {
 	StrandClients *atomic.Bool
 	// OpenSurge registers a flood of reports and a large live room, and returns what plays them for so long.
 	OpenSurge func(ctx context.Context, rng *rand.Rand, floodFor, crowdFor time.Duration) (play func())
+	// ExportKeynote has many agents export one at once, and returns why any export was neither whole nor refused.
+	ExportKeynote func(ctx context.Context) error
+	// TrustWebhook gives the webhook's receiver one more secret.
+	TrustWebhook func(secret string) error
 	// Bucket is the cluster's archive, if it has one.
 	Bucket *bucket.Server
 	// Backups are those that faults have taken.
@@ -160,7 +169,7 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 	n.count++
 	n.ctx, n.rng = ctx, rand.New(rand.NewPCG(n.Seed, n.count))
 	if name == Calm {
-		n.hold(2*n.Lateness, 2*n.Lateness)
+		n.calm()
 		return "", nil
 	}
 	n.victim = n.Nodes[n.rng.IntN(len(n.Nodes))]
@@ -190,6 +199,13 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 	}
 	n.hold(500*time.Millisecond, 1500*time.Millisecond)
 	return n.victim.Name, err
+}
+
+// calm counts elections in its last three quarters, by when the fault before it is over.
+func (n *Nemesis) calm() {
+	n.hold(n.Lateness/2, n.Lateness/2)
+	defer n.WatchElections(n.Record)()
+	n.hold(3*n.Lateness/2, 3*n.Lateness/2)
 }
 
 // hold lets a random time pass.

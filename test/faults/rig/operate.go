@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"os/exec"
 	"slices"
 	"time"
 )
@@ -25,6 +27,7 @@ type status struct {
 	Nodes []struct {
 		Addr   string
 		Copies int
+		Load   int `json:"load_percent"`
 	}
 	Shards []struct {
 		Shard    int
@@ -32,6 +35,7 @@ type status struct {
 		Replicas []string
 		Current  int
 		Moving   bool
+		Applied  int
 	}
 }
 
@@ -61,7 +65,24 @@ func (r *Rig) call(ctx context.Context, within time.Duration, method string, p *
 	return body, err
 }
 
-func eventually(ctx context.Context, attempt func() error) error {
+// run runs the command line, and returns what it prints.
+func (r *Rig) run(ctx context.Context, arguments ...string) (string, error) {
+	command := exec.CommandContext(ctx, r.Binary, arguments...)
+	command.Env = append(os.Environ(), r.Env...)
+	out, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s", arguments[0], err, out)
+	}
+	return string(out), err
+}
+
+// Eventually repeats an attempt until it succeeds, or for a time that only a cluster which never recovers outlasts.
+func Eventually(ctx context.Context, attempt func() error) error {
+	return within(ctx, patience, attempt)
+}
+
+// within repeats an attempt until it succeeds, or for so long.
+func within(ctx context.Context, patience time.Duration, attempt func() error) error {
 	for deadline := time.Now().Add(patience); ; time.Sleep(askEvery) {
 		if err := attempt(); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
@@ -118,7 +139,7 @@ func (r *Rig) ready(ctx context.Context, p *Process) error {
 
 // waitWhole waits until every process is ready, and the members are the rig's nodes and hold their shares.
 func (r *Rig) waitWhole(ctx context.Context) error {
-	return eventually(ctx, func() error {
+	return Eventually(ctx, func() error {
 		r.start(r.all()...) // also after a crash, which has been recorded
 		for _, p := range r.all() {
 			if err := r.ready(ctx, p); err != nil {
@@ -135,7 +156,7 @@ func (r *Rig) waitWhole(ctx context.Context) error {
 
 // member asks another node to drain, remove or replace one.
 func (r *Rig) member(ctx context.Context, p *Process, action string) error {
-	return eventually(ctx, func() error { return r.act(ctx, r.others(p)[0], p, action) })
+	return Eventually(ctx, func() error { return r.act(ctx, r.others(p)[0], p, action) })
 }
 
 // act gives one process an operator's command about a node.

@@ -105,7 +105,7 @@ func (n *Nemesis) backUp() error {
 	at, taken := n.anyOf(n.rest(n.victim)), make(chan error, 1)
 	e := &record.Event{Kind: record.Backup}
 	go func() {
-		taken <- eventually(n.ctx, func() error {
+		taken <- Eventually(n.ctx, func() error {
 			e.Start = record.Now()
 			archive, err := n.call(n.ctx, backupWithin, http.MethodGet, at, "/v1/backup")
 			if e.End = record.Now(); err != nil {

@@ -84,6 +84,24 @@ func overload(trouble func(*Nemesis)) func(*Nemesis) error {
 	}
 }
 
+// exports has many agents export a keynote at once. A node may fail meanwhile, and only then may an export break off.
+func (n *Nemesis) exports() error {
+	exported := make(chan error, 1)
+	go func() { exported <- n.ExportKeynote(n.ctx) }()
+	if n.coin() {
+		n.Record.Look(record.Exports, "exports of a keynote side by side", <-exported)
+		return nil
+	}
+	n.hold(0, 500*time.Millisecond)
+	n.harm(n.victim)
+	n.hold(time.Second, 3*time.Second)
+	for _, p := range n.all() {
+		n.relieve(p)
+	}
+	<-exported
+	return nil
+}
+
 // blink cuts the victim's power for some seconds.
 func (n *Nemesis) blink() {
 	n.cutPower(n.victim)

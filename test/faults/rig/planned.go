@@ -19,7 +19,7 @@ func (n *Nemesis) restart(p *Process, change func()) error {
 	end(syscall.SIGTERM, p)
 	change()
 	n.start(p)
-	return eventually(n.ctx, func() error { return n.ready(n.ctx, p) })
+	return Eventually(n.ctx, func() error { return n.ready(n.ctx, p) })
 }
 
 // roll is one restart of a rolling one, through which the other processes must fail no request.
@@ -60,7 +60,7 @@ func (n *Nemesis) upgrade() error {
 		n.hold(time.Second, 2*time.Second)
 	}
 	for _, p := range n.all() {
-		if err := eventually(n.ctx, func() error { return n.upgraded(p) }); err != nil {
+		if err := Eventually(n.ctx, func() error { return n.upgraded(p) }); err != nil {
 			return err
 		}
 	}
@@ -104,7 +104,7 @@ func (n *Nemesis) restartBesideDead() error {
 		if err := n.restart(p, func() {}); err != nil {
 			return fmt.Errorf("after a clean restart beside a dead node: %w", err)
 		}
-		if err := eventually(n.ctx, func() error { return n.led(n.ctx, p) }); err != nil {
+		if err := Eventually(n.ctx, func() error { return n.led(n.ctx, p) }); err != nil {
 			return fmt.Errorf("after a clean restart of %s beside a dead node: %w", p.Name, err)
 		}
 		n.hold(time.Second, 2*time.Second)
@@ -124,7 +124,7 @@ func (n *Nemesis) crashBesideDead() error {
 		n.must(os.RemoveAll(p.dir))
 	}
 	n.start(p)
-	if err := eventually(n.ctx, func() error { return errors.Join(n.ready(n.ctx, p), n.led(n.ctx, p)) }); err != nil {
+	if err := Eventually(n.ctx, func() error { return errors.Join(n.ready(n.ctx, p), n.led(n.ctx, p)) }); err != nil {
 		return fmt.Errorf("after a crash of %s beside a node that was long dead: %w", p.Name, err)
 	}
 	n.hold(time.Second, 2*time.Second)

@@ -26,8 +26,10 @@ type Process struct {
 	conditions hook.Conditions
 	// old says that it runs the rig's OldBinary.
 	old bool
-	// flags come after the rig's NodeFlags, and override them.
+	// flags come after the rig's, and override them.
 	flags []string
+	// alone says that it names no other node in its --peers.
+	alone bool
 
 	cmd    *exec.Cmd
 	gone   chan struct{}
@@ -60,11 +62,14 @@ func (r *Rig) arguments(p *Process) []string {
 			peers = append(peers, n.peer)
 		}
 	}
+	if p.alone {
+		peers = []string{p.peer}
+	}
 	shared := []string{
 		"--keys", r.keysPath(), "--listen", strings.TrimPrefix(p.URL, "http://"), "--peers", strings.Join(peers, ","), "--audit-log", filepath.Join(r.Dir, p.Name+".audit"),
 	}
 	if p.dir == "" {
-		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags)
+		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags, p.flags)
 	}
 	if !p.old || !r.FirstRelease {
 		if shared = append(shared, r.NewFlags...); r.Webhook != "" {

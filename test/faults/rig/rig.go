@@ -50,11 +50,13 @@ type Rig struct {
 	Keys         Keys
 	Nodes, edges []*Process
 
-	ports   net.Listener
-	made    int  // processes so far
-	changed bool // the members are no longer the founders
-	urls    atomic.Pointer[[]string]
-	err     error // the harness's own failures
+	ports net.Listener
+	made  int // processes so far
+	// clusterKey names the one that the processes present.
+	clusterKey string
+	changed    bool // the members are no longer the founders
+	urls       atomic.Pointer[[]string]
+	err        error // the harness's own failures
 }
 
 // Keys holds a secret of each role.
@@ -85,7 +87,7 @@ func IsFirstRelease(ctx context.Context, binary string) (bool, error) {
 
 // Start founds a cluster, and waits until it is whole. The caller must Stop it.
 func Start(ctx context.Context, config Config) (r *Rig, err error) {
-	r = &Rig{Config: config}
+	r = &Rig{Config: config, clusterKey: "first"}
 	if out, err := exec.CommandContext(ctx, cmp.Or(r.OldBinary, r.Binary), "keys", "init", "--keys", r.keysPath()).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("keys init: %w: %s", err, out)
 	}

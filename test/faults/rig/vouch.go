@@ -12,14 +12,14 @@ import (
 func (n *Nemesis) vouch(nodes ...*Process) error {
 	n.start(nodes...)
 	n.hold(2*time.Second, 5*time.Second)
-	err := eventually(n.ctx, func() (err error) {
+	err := Eventually(n.ctx, func() (err error) {
 		for _, p := range nodes {
 			err = errors.Join(err, n.act(n.ctx, nodes[0], p, "vouch"))
 		}
 		return err
 	})
 	for _, p := range nodes {
-		err = errors.Join(err, eventually(n.ctx, func() error { return errors.Join(n.ready(n.ctx, p), n.led(n.ctx, p)) }))
+		err = errors.Join(err, Eventually(n.ctx, func() error { return errors.Join(n.ready(n.ctx, p), n.led(n.ctx, p)) }))
 	}
 	if err != nil {
 		return fmt.Errorf("after a vouch: %w", err)

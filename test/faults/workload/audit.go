@@ -73,6 +73,27 @@ func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls
 	})
 }
 
+// AuditErasedAgain follows AuditRestored and erase again. It looks for the names that were erased since the backup, and exports the rooms that must have been spared.
+func (w *Workload) AuditErasedAgain(ctx context.Context, backup *record.Event, urls func() []string, agentKey string) {
+	defer w.http.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http}
+	for turn, x := range w.races.all() {
+		if again := (&race{Workload: restored, room: x.room, guest: x.guest}); x.room.registered < backup.Start && !again.audit(ctx, turn) {
+			w.Record.Look(record.Restores, x.room.id+" after erase again", errors.New("it gets no answer"))
+		}
+	}
+	restored.backup = backup
+	w.eachRoom(func(r *room, turn int) error {
+		spared := r.registered < backup.Start && r.censoredAt.Load() < backup.Start
+		if spared && !restored.insist(ctx, &turn, func(node string) bool { return settled(restored.export(ctx, node, r)) }) {
+			return fmt.Errorf("%s was not exported after erase again", r.id)
+		}
+		return nil
+	})
+}
+
 func (w *Workload) eachRoom(audit func(r *room, turn int) error) {
 	var audits errgroup.Group
 	audits.SetLimit(4)

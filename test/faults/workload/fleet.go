@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -184,6 +185,33 @@ func (w *Workload) auditFleet(ctx context.Context, r *room, turn int, ended int6
 	}) {
 		return fmt.Errorf("%s was not exported with its evidence", r.id)
 	}
+	return w.auditRelay(ctx, r, turn)
+}
+
+// auditRelay expects the timeline of a fleet's relay to show it failed in the span in which verdicts blame it, and in no other.
+func (w *Workload) auditRelay(ctx context.Context, r *room, turn int) error {
+	var timeline struct {
+		From, Step int64
+		Failed     []bool
+	}
+	if !w.insist(ctx, &turn, func(node string) bool {
+		e := &record.Event{Node: node}
+		w.call(ctx, e, ticketPatience, w.AgentKey, fmt.Sprintf("/v1/relays/%s/timeline?from=%d&to=%d", r.fleet.relay, r.start, r.end), nil, into(&timeline))
+		return e.OK()
+	}) {
+		return fmt.Errorf("%s has no timeline", r.fleet.relay)
+	}
+	var spans []int64
+	for step, failed := range timeline.Failed {
+		if failed {
+			spans = append(spans, (timeline.From+int64(step)*timeline.Step-r.start)/spanLength)
+		}
+	}
+	var wrong error
+	if spans = slices.Compact(spans); !slices.Equal(spans, []int64{relaySpan}) {
+		wrong = fmt.Errorf("it fails in the spans %v, and is blamed in %d", spans, relaySpan)
+	}
+	w.Record.Look(record.Relays, "the timeline of "+r.fleet.relay, wrong)
 	return nil
 }
 

@@ -30,22 +30,24 @@ func (w *Workload) openFlood(ctx context.Context, rng *rand.Rand, length time.Du
 		var acknowledged atomic.Int64
 		until := time.Now().Add(length)
 		for _, c := range clients {
-			sending.Go(func() { acknowledged.Add(c.flood(ctx, until)) })
+			sending.Go(func() { acknowledged.Add(c.flood(ctx, until, floodBatch, 0)) })
 		}
 		sending.Wait()
-		w.agents.Go(func() {
-			turn := 0
-			w.insist(ctx, &turn, func(node string) bool {
-				e := r.event(record.FloodCount, node)
-				e.Question, e.Ack.Saved = record.Question{Room: r.id, Participant: participant(1), From: r.start, To: r.end}, int(acknowledged.Load())
-				return w.exactly(ctx, e).OK()
-			})
-		})
+		w.agents.Go(func() { w.countFlood(ctx, r, acknowledged.Load()) })
 	}
 }
 
-// flood returns how many reports were acknowledged.
-func (c *client) flood(ctx context.Context, until time.Time) (seq int64) {
+func (w *Workload) countFlood(ctx context.Context, r *room, acknowledged int64) {
+	turn := 0
+	w.insist(ctx, &turn, func(node string) bool {
+		e := r.event(record.FloodCount, node)
+		e.Question, e.Ack.Saved = record.Question{Room: r.id, Participant: participant(1), From: r.start, To: r.end}, int(acknowledged)
+		return w.exactly(ctx, e).OK()
+	})
+}
+
+// flood sends batches of a size with a pause after each, and returns how many reports were acknowledged.
+func (c *client) flood(ctx context.Context, until time.Time, size int64, pause time.Duration) (seq int64) {
 	defer c.hangUp()
 	if c.habit = prompt; c.seat%8 > 0 { // JSON costs the harness more than it does the nodes
 		c.stream = &stream.Stream{}
@@ -54,14 +56,15 @@ func (c *client) flood(ctx context.Context, until time.Time) (seq int64) {
 	}
 	c.begin(c.room.start)
 	for seq < floodLength/1000 && time.Now().Before(until) {
-		b := batch{Reports: make([]report.Report, floodBatch)}
+		b := batch{Reports: make([]report.Report, size)}
 		for i := range b.Reports {
 			b.Reports[i] = c.stamped(seq+int64(i), false)
 		}
 		if !c.persist(ctx, func(node string) *record.Event { return c.exchange(ctx, c.room.event(record.Flood, node), b) }) {
 			break
 		}
-		seq += floodBatch
+		seq += size
+		time.Sleep(pause)
 	}
 	return seq
 }

@@ -71,7 +71,7 @@ func (w *Workload) erase(ctx context.Context, node string, r *room, participant 
 	if w.call(ctx, e, patience, w.OperatorKey, path, nil, func([]byte) error { return nil }); !e.OK() {
 		r.doubt(e)
 	}
-	if participant == "" {
+	if r.censoredAt.Store(e.End); participant == "" {
 		r.erasedAt.Store(e.End)
 	}
 	return w.note(e)

@@ -34,34 +34,39 @@ const (
 type Receiver struct {
 	Record *record.Writer
 
-	mu       sync.Mutex
-	verifier *standardwebhooks.Webhook
-	healthy  bool
-	ended    map[string]bool
-	refusals map[string]int
+	mu        sync.Mutex
+	verifiers []*standardwebhooks.Webhook
+	healthy   bool
+	ended     map[string]bool
+	refusals  map[string]int
 }
 
-// Trust sets the secret that posts must be signed with. Those that come before it fail.
-func (h *Receiver) Trust(secret string) (err error) {
+// Trust adds a secret that posts may be signed with. Those that come before the first fail.
+func (h *Receiver) Trust(secret string) error {
+	verifier, err := standardwebhooks.NewWebhook(secret)
+	if err != nil {
+		return err
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.ended, h.refusals = map[string]bool{}, map[string]int{}
-	h.verifier, err = standardwebhooks.NewWebhook(secret)
-	return err
+	if h.verifiers = append(h.verifiers, verifier); h.ended == nil {
+		h.ended, h.refusals = map[string]bool{}, map[string]int{}
+	}
+	return nil
 }
 
 func (h *Receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	e := &record.Event{Kind: record.Hook, Start: record.Now(), Session: r.Header.Get("Webhook-Id")}
 	body, err := io.ReadAll(r.Body)
 	h.mu.Lock()
-	verifier, luck := h.verifier, rand.N(5)
+	verifiers, luck := h.verifiers, rand.N(5)
 	if h.healthy || luck == 0 && h.refusals[e.Session] == mostRefusals {
 		luck = 4
-	} else if luck == 0 && verifier != nil {
+	} else if luck == 0 && verifiers != nil {
 		h.refusals[e.Session]++
 	}
 	h.mu.Unlock()
-	if err != nil || verifier == nil || luck == 0 {
+	if err != nil || verifiers == nil || luck == 0 {
 		w.WriteHeader(http.StatusInternalServerError)
 		return
 	}
@@ -69,7 +74,12 @@ func (h *Receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Type string
 		Data record.Incident
 	}
-	if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &post)); err != nil {
+	for _, verifier := range verifiers {
+		if err = verifier.Verify(body, r.Header); err == nil {
+			break
+		}
+	}
+	if err := errors.Join(err, json.Unmarshal(body, &post)); err != nil {
 		e.Error = err.Error()
 	}
 	e.Text, e.Incidents, e.End = post.Type, []record.Incident{post.Data}, record.Now()

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -141,6 +142,26 @@ func (w *Workload) replay(ctx context.Context, r *room, clients []*client, rng *
 		clients[seat].depart()
 	}
 	sleep(w.live, keynoteRest)
+}
+
+// ExportKeynote exports the latest large room twice at every process, all together, and returns why any export was neither whole nor refused.
+func (w *Workload) ExportKeynote(ctx context.Context) error {
+	for _, r := range slices.Backward(w.replayed.all()) {
+		if r.size < keynoteSize {
+			continue
+		}
+		var failures list[error]
+		export := func(node string) *record.Event {
+			e := w.export(ctx, node, r)
+			if e.Status == 0 {
+				failures.add(fmt.Errorf("%s at %s: %s", r.id, node, e.Error))
+			}
+			return e
+		}
+		w.askEverywhere(export, export)
+		return errors.Join(failures.all()...)
+	}
+	return nil
 }
 
 // openWide opens a room with large lanes.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,6 +36,7 @@ func (w *Workload) AddRaces(home string) {
 	w.keepPlaying(w.ctx, 11, w.oddRoom)
 	w.keepPlaying(w.ctx, 12, w.quietFleet)
 	w.keepPlaying(w.ctx, 13, func(ctx context.Context, rng *rand.Rand) { w.homeboundRoom(ctx, rng, home) })
+	w.keepPlaying(w.ctx, 14, w.sharedRoom)
 	w.raced = true
 }
 
@@ -141,10 +143,22 @@ func (x *race) glimpses(ctx context.Context) []asking {
 // auditRaces looks for the erased names once more, as a call that had failed may have stored one since.
 func (w *Workload) auditRaces(ctx context.Context) {
 	for turn, x := range w.races.all() {
-		for _, ask := range x.glimpses(ctx) {
-			w.insist(ctx, &turn, func(node string) bool { e := ask(node); return e.OK() || e.Status/100 == 4 && e.RetryAfter == "" })
-		}
+		x.audit(ctx, turn)
 	}
+}
+
+func (x *race) audit(ctx context.Context, turn int) (answered bool) {
+	return !slices.ContainsFunc(x.glimpses(ctx), func(ask asking) bool {
+		return !x.insist(ctx, &turn, func(node string) bool { e := ask(node); return e.OK() || e.Status/100 == 4 && e.RetryAfter == "" })
+	})
+}
+
+// ErasedNames returns what sets apart each name that was erased wherever it stood. It follows Finish.
+func (w *Workload) ErasedNames() (names []string) {
+	for _, x := range w.races.all() {
+		names = append(names, strings.TrimPrefix(x.guest.Name, NamesBegin))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // reusedRoom has one meeting follow another under one id. Each is erased at every process at once, so that any fault fails some of those calls.

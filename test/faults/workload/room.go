@@ -61,6 +61,8 @@ type room struct {
 	registered int64
 	// erasedAt is when its erasure was acknowledged, if it was.
 	erasedAt atomic.Int64
+	// censoredAt is when the last call to erase it, or a name in it, ended.
+	censoredAt atomic.Int64
 	// inDoubt says that a registration or an erasure failed, and so may yet take effect at any time.
 	inDoubt atomic.Bool
 	// unanswered says that such a call may not even have reached the cluster yet.
@@ -133,10 +135,21 @@ func (w *Workload) play(ctx context.Context, r *room, rng *rand.Rand) {
 
 func participant(seat int) string { return fmt.Sprint("u-", seat) }
 
+// NamesBegin is how every name does.
+const NamesBegin = "Anna Ko"
+
 // name is different for each of 4,096 seats, and has nothing that a ticket could take for a room or a time.
+// A guest's shares hardly any four letters with another, so that compression does not hide it from a search of the disks.
 func name(seat int) string {
+	if seat >= wandererSeat {
+		rng, letters := rand.New(rand.NewPCG(uint64(seat), 0)), make([]byte, 12)
+		for i := range letters {
+			letters[i] = byte('a' + rng.IntN(26))
+		}
+		return NamesBegin + string(letters)
+	}
 	letter := func(shift int) byte { return "bdfgklmnprstvzch"[seat>>shift&15] }
-	return fmt.Sprintf("Anna Ko%ca%ci%cska", letter(8), letter(4), letter(0))
+	return NamesBegin + fmt.Sprintf("%ca%ci%cska", letter(8), letter(4), letter(0))
 }
 
 func (r *room) session(seat int, joined int64) report.Session {

@@ -45,11 +45,13 @@ func (w *Workload) wanderer(ctx context.Context, rng *rand.Rand) {
 		for _, r := range rooms {
 			e := *call
 			e.Room = r.id
+			r.censoredAt.Store(e.End)
 			w.note(&e)
 		}
 		return settled(call)
 	})
 	for _, r := range rooms {
 		w.replayed.add(r)
+		w.races.add(&race{Workload: w, room: r, guest: r.session(seat, r.start)})
 	}
 }

@@ -80,7 +80,7 @@ type Workload struct {
 
 	// rooms are those that were played live, replayed those that were delivered afterwards and still exist, and erased those that are gone for good.
 	rooms, replayed, erased list[*room]
-	// raced says that AddRaces was called, and races are its rooms in which a name was erased.
+	// raced says that AddRaces was called, and races are the rooms whose guest's name was erased.
 	raced bool
 	races list[*race]
 	// departed are the clients that have delivered all.
@@ -115,13 +115,20 @@ func (l *list[T]) any(rng *rand.Rand) (item T) {
 	return item
 }
 
-// Start starts the load. The caller must call Finish.
-func Start(ctx context.Context, config Config) *Workload {
+// Idle returns a workload that plays only what it is told to. The caller must call Finish.
+func Idle(ctx context.Context, config Config) *Workload {
 	w := &Workload{Config: config, began: fmt.Sprint(record.Now() - 2*keynoteAge - marathonLength)}
 	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)
 	w.ctx, w.http = ctx, w.newHTTP(w.CutOff.Load)
+	return w
+}
+
+// Start starts the load. The caller must call Finish.
+func Start(ctx context.Context, config Config) *Workload {
+	w := Idle(ctx, config)
+	ctx = w.ctx
 	for slot := range roomSizes {
 		w.clients.Go(func() { w.openRooms(ctx, slot) })
 	}
