@@ -41,7 +41,7 @@ const (
 	NotEarly      Promise = "not-early"       // no window closes within the allowance
 	RightTime     Promise = "right-time"      // a time that the service gives is right
 	ClearRefusal  Promise = "clear-refusal"   // a valid request fails only with 429 or 503, a reason and Retry-After
-	Recovers      Promise = "recovers"        // no process crashes, and service resumes when the faults end
+	Recovers      Promise = record.Recovers   // no process crashes, and service resumes when the faults end
 	Prompt        Promise = "prompt"          // with one process away, tickets are answered within 2 s
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
 	Overload      Promise = "overload"        // an overloaded cluster goes on saving, and service is normal within 10 s of the end

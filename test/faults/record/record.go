@@ -333,6 +333,7 @@ const (
 	OffDisk   = "off-disk"
 	Inherited = "inherited"
 	Restores  = "restores"
+	Recovers  = "recovers"
 	Expires   = "expires"
 	Relays    = "relays"
 	Balanced  = "balanced"

@@ -201,11 +201,13 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 	return n.victim.Name, err
 }
 
-// calm counts elections in its last three quarters, by when the fault before it is over.
+// calm counts elections in its last three quarters, by when the fault before it is over. The allowance must then run again.
 func (n *Nemesis) calm() {
 	n.hold(n.Lateness/2, n.Lateness/2)
-	defer n.WatchElections(n.Record)()
+	stop := n.WatchElections(n.Record)
 	n.hold(3*n.Lateness/2, 3*n.Lateness/2)
+	stop()
+	n.Record.Look(record.Recovers, "the allowance, with every edge up", within(n.ctx, patience/4, n.missesNoEdge))
 }
 
 // hold lets a random time pass.
