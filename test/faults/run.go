@@ -160,13 +160,13 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 	err = cluster.Stop()
 	config.OldBinary, config.Webhook = "", ""
 	for i, backup := range nemesis.Backups {
-		err = errors.Join(err, r.restore(ctx, config, backup, load, archive, i == len(nemesis.Backups)-1))
+		err = errors.Join(err, r.restore(ctx, config, backup, load, archive, backup.Thin && i+2 >= len(nemesis.Backups)))
 	}
 	return err
 }
 
 // restore founds a new cluster from a backup, and has the workload look at all that it holds.
-// Only the last is handed the archive, as the others need it as the old cluster left it.
+// Only the last thin one is handed the archive, as the others need it as the old cluster left it.
 func (r run) restore(ctx context.Context, config rig.Config, backup *record.Event, load *workload.Workload, archive *bucket.Server, last bool) error {
 	inherited := archive.Objects()
 	config.Dir, config.NodeFlags = strings.TrimSuffix(backup.Text, ".zip"), append(slices.Clone(config.NodeFlags), "--restore="+backup.Text)

@@ -99,6 +99,11 @@ func roomKey(e *record.Event) string { return fmt.Sprint(e.Room, " ", e.Life) }
 func index(events []*record.Event) (*history, error) {
 	h := &history{events: events, lateness: events[0].Run.Lateness, retention: events[0].Run.Retention, rooms: map[string]*room{}, outages: findOutages(events), overloads: findOverloads(events)}
 	h.fleets, h.keepLocal = map[string][]*room{}, events[0].Run.KeepLocal
+	if at := slices.IndexFunc(events, func(e *record.Event) bool { return e.Kind == record.Fault && e.Fault.Name == "upgrade" }); at >= 0 {
+		if h.upgraded = events[at].End; events[at].Fault.Incidents {
+			h.ownIncidentsFrom = h.upgraded
+		}
+	}
 	drained, cuts := false, slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return !e.Fault.EdgeCut })
 	for _, e := range events {
 		r := h.rooms[roomKey(e)]
@@ -109,11 +114,7 @@ func index(events []*record.Event) (*history, error) {
 		case record.Drained:
 			drained = true
 		case record.Fault:
-			if h.faults = append(h.faults, e); e.Fault.Name == "upgrade" {
-				if h.upgraded = e.End; e.Fault.Incidents {
-					h.ownIncidentsFrom = e.End
-				}
-			}
+			h.faults = append(h.faults, e)
 		case record.Register:
 			h.register(e)
 		case record.Made:
@@ -192,13 +193,27 @@ func (h *history) register(e *record.Event) {
 		s := r.sessions[given.ID]
 		if s == nil {
 			s = &session{delivery: undelivered(), left: undelivered(), nameErasure: undelivered(), Session: given, founder: first, joined: given.JoinedAt}
-			r.sessions[given.ID] = s
+			r.sessions[given.ID], s.nameErasure = s, h.erasedBefore(e, given)
 		}
 		if s.note(e); given.LeftAt != 0 {
 			s.leftAt = given.LeftAt
 			s.left.note(e)
 		}
 	}
+}
+
+// erasedBefore returns the erasure of a session's name in the erased room that had the id before. It holds when that very session is loaded again.
+// One that was made in an upgrade may or may not.
+func (h *history) erasedBefore(e *record.Event, given report.Session) delivery {
+	before := h.rooms[roomKey(&record.Event{Room: e.Room, Life: e.Life - 1})]
+	if before == nil || before.sessions[given.ID] == nil || before.sessions[given.ID].Session != given {
+		return undelivered()
+	}
+	erasure := before.sessions[given.ID].nameErasure
+	if erasure.sent < h.upgraded {
+		erasure.acked = never
+	}
+	return erasure
 }
 
 // audit takes from the closing export the two things that only the cluster knows: what was late, and when "now" was.

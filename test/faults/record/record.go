@@ -117,6 +117,8 @@ type Event struct {
 	Awaits bool `json:"awaits,omitzero"`
 	// Hurried says that only a timed check expects a Ticket to name its incident, as it is asked again.
 	Hurried bool `json:"hurried,omitzero"`
+	// Thin says that a Backup leaves out what the archive holds.
+	Thin bool `json:"thin,omitzero"`
 	// Odd says that a delivery is of reports that no real client would send.
 	Odd bool `json:"odd,omitzero"`
 	// Named is for a Glimpse or a Link.

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -100,14 +101,14 @@ func (n *Nemesis) troubledDrain() error {
 	return n.retire("remove")
 }
 
-// backUp takes a backup at another process, just as the victim comes to harm. It tries until one is whole.
+// backUp takes a backup at another process, just as the victim comes to harm. It tries until one is whole. Every other one is thin.
 func (n *Nemesis) backUp() error {
 	at, taken := n.anyOf(n.rest(n.victim)), make(chan error, 1)
-	e := &record.Event{Kind: record.Backup}
+	e := &record.Event{Kind: record.Backup, Thin: len(n.Backups)%2 == 0}
 	go func() {
 		taken <- Eventually(n.ctx, func() error {
 			e.Start = record.Now()
-			archive, err := n.call(n.ctx, backupWithin, http.MethodGet, at, "/v1/backup")
+			archive, err := n.call(n.ctx, backupWithin, http.MethodGet, at, fmt.Sprint("/v1/backup?thin=", e.Thin))
 			if e.End = record.Now(); err != nil {
 				return err
 			}

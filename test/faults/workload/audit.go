@@ -65,8 +65,8 @@ func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls
 	defer cancel()
 	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http, backup: backup}
 	w.eachRoom(func(r *room, turn int) error {
-		// An erasure reaches the archive, on which the backup rests. Such a room is refused until the erasure has been repeated.
-		if r.registered >= backup.Start || w.Archived && r.erasedAt.Load() > backup.Start {
+		// An erasure reaches the archive, on which a thin backup rests. Such a room is refused until the erasure has been repeated.
+		if r.registered >= backup.Start || w.Archived && backup.Thin && r.erasedAt.Load() > backup.Start {
 			return nil
 		}
 		return restored.audit(ctx, r, turn, 1, backup.Start)
