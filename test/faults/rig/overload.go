@@ -86,19 +86,19 @@ func overload(trouble func(*Nemesis)) func(*Nemesis) error {
 
 // exports has many agents export a keynote at once. A node may fail meanwhile, and only then may an export break off.
 func (n *Nemesis) exports() error {
-	exported := make(chan error, 1)
-	go func() { exported <- n.ExportKeynote(n.ctx) }()
 	if n.coin() {
-		n.Record.Look(record.Exports, "exports of a keynote side by side", <-exported)
+		n.Record.Look(record.Exports, "exports of a keynote side by side", n.ExportKeynote(n.ctx))
 		return nil
 	}
+	var exporting sync.WaitGroup
+	exporting.Go(func() { _ = n.ExportKeynote(n.ctx) })
+	defer exporting.Wait()
 	n.hold(0, 500*time.Millisecond)
 	n.harm(n.victim)
 	n.hold(time.Second, 3*time.Second)
 	for _, p := range n.all() {
 		n.relieve(p)
 	}
-	<-exported
 	return nil
 }
 
