@@ -184,7 +184,7 @@ func (e *erasure) eraseRoom(ctx context.Context) error {
 	return e.end(ctx, command.Erase{Now: e.cluster.TrustedNow()})
 }
 
-// eraseRoomAgain erases only names in a room whose id has been used since, as a lane goes whole or not at all.
+// eraseRoomAgain spares the lanes of a meeting that has begun since, and takes only the earlier sessions' names out of them.
 func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) error {
 	at := e.first.Repeats
 	switch {
@@ -205,11 +205,17 @@ func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) 
 		return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure; repeat this once every node has been upgraded", e.room)
 	}
 	e.first.Only = command.AllEarlier
-	if found, err := e.eraseNames(ctx); !found || err != nil {
+	found, err := e.eraseNames(ctx)
+	if err == nil && standing.Restored.ErasedBy(at) {
+		e.first = command.Erase{Lane: e.first.Lane, Repeats: at, Restored: true, Basis: e.first.Basis.AnyNames()}
+		_, err = e.eraseLanes(ctx)
 		return err
 	}
-	return apierr.New(apierr.Conflict, "room %q has been used again since its erasure, so only the names of its earlier sessions were erased; "+
-		"their reports stay until they expire, or until the room is erased with its later meeting", e.room)
+	if !found || err != nil {
+		return err
+	}
+	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lanes as earlier ones, so only the earlier names were erased; "+
+		"their reports stay until they expire, or until the whole room is erased", e.room)
 }
 
 func (e *erasure) eraseName(ctx context.Context) error {
@@ -255,7 +261,7 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 		return found, shard.UnknownRoom(e.room)
 	}
 	further := e.first
-	further.Begin = false
+	further.Begin, further.Restored = false, false
 	if further.Now = max(further.Now, found.ErasedAt); !further.OfNames() {
 		further.Basis = nil // the room is hidden for good, so this cannot come too late
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
 )
@@ -32,6 +33,9 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	}
 	if large := c.Lane.Number > 0 || h.head.Overflow > 0; large && s.frozen() {
 		return refused(apierr.Overloaded, "a backup is starting; large rooms can be erased again in a moment")
+	}
+	if c.Restored {
+		return s.eraseRestored(c, h)
 	}
 	if c.Repeats != 0 && !c.OfNames() && !h.head.Erasing && h.head.LatestJoin > c.Repeats {
 		return command.Result{Outdated: true}, nil // a later meeting has begun
@@ -167,17 +171,27 @@ func (s *Shard) removeLane(c *command.Erase, h *held, at int64) (err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, key := range append(keysOf(h.id), nameKey(c.Lane)) {
-		s.table.delete(key)
-	}
+	s.table.delete(nameKey(c.Lane))
+	delete(s.ids, c.Lane)
 	if c.Lane.Number == 0 && s.ClusterVersion() >= 2 {
 		s.table.put(tombstoneKey(c.Lane.Room), at)
 	}
+	events := clock.Always.To
+	if c.Lane.Number > 0 && s.guarding() {
+		events = clock.Always.From // they are the home's, whose room may go on
+	}
+	return errors.Join(err, s.discard(h, events))
+}
+
+// discard removes a lane that no name leads to any more, and its room's events on incidents before a time. It runs under Shard.mu.
+func (s *Shard) discard(h *held, eventsBefore int64) error {
+	for _, key := range keysOf(h.id) {
+		s.table.delete(key)
+	}
 	delete(s.lanes, h.id)
-	delete(s.ids, c.Lane)
 	h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
 	s.markErased(h)
-	return errors.Join(err, s.removeNotes(h.id, false), s.eraseIncidents(h))
+	return errors.Join(s.removeNotes(h.id, false), s.eraseIncidents(h, eventsBefore))
 }
 
 // eraseAbsent leaves the tombstone of a repeated erasure even if the backup lacks the room, as the backend may still close its sessions.

@@ -44,6 +44,11 @@ type head struct {
 	// Unended has those of its ErasedNames that notes may still quote. NamesErased is as in command.Room.
 	Unended     map[uint64]int64 `cbor:",omitempty"`
 	NamesErased int64            `cbor:",omitempty"`
+	// Restores is the shard's count of them when a home lane last took a new session.
+	Restores int      `cbor:",omitempty"`
+	Restored Restored `cbor:",omitzero"`
+	// Home is the room's, if this lane has taken the place of a restored one.
+	Home uint64 `cbor:",omitempty"`
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {
@@ -148,16 +153,27 @@ func (s *Shard) create(name command.LaneName, floor, now int64) (*held, error) {
 	if err != nil {
 		return nil, err
 	}
+	h := s.newLane(name, floor, now)
+	h.head.ErasedNames = tombstone.Names
+	s.publish(h)
+	return h, nil
+}
+
+func (s *Shard) newLane(name command.LaneName, floor, now int64) *held {
 	s.counters.LastLane++
 	h := &held{id: s.counters.LastLane, lane: lane.New(floor, now), head: head{
-		Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now, ErasedNames: tombstone.Names, Salted: s.guarding(),
+		Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now, Salted: s.guarding(), Restores: s.counters.Settings.Restores,
 	}}
 	h.lane.Salt(h.head.salt())
+	return h
+}
+
+// publish gives a new lane its name.
+func (s *Shard) publish(h *held) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lanes[h.id], s.ids[name] = h, h.id
-	s.table.put(nameKey(name), h.id)
-	return h, nil
+	s.lanes[h.id], s.ids[h.head.Name] = h, h.id
+	s.table.put(nameKey(h.head.Name), h.id)
 }
 
 // evictIdle frees the lanes that history holds whole and that nobody has used of late. It runs under Shard.mu.

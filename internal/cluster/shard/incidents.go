@@ -210,8 +210,8 @@ func (s *Shard) expireIncidents() error {
 	return err
 }
 
-// eraseIncidents removes a room's, and its events. Those of relays are judged again without it. It runs under Shard.mu.
-func (s *Shard) eraseIncidents(home *held) error {
+// eraseIncidents removes a room's, and its events on those before a time. Those of relays are judged again without it. It runs under Shard.mu.
+func (s *Shard) eraseIncidents(home *held, eventsBefore int64) error {
 	if s.voting() {
 		s.votes.Erased()
 	}
@@ -229,7 +229,7 @@ func (s *Shard) eraseIncidents(home *held) error {
 		return err
 	}
 	err = eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		if e.Incident.Room == home.head.Name.Room {
+		if e.Incident.Room == home.head.Name.Room && e.Incident.Start < eventsBefore {
 			gone, undelivered = append(gone, key), append(undelivered, *e)
 		}
 		return true

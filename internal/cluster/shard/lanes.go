@@ -14,7 +14,7 @@ import (
 //
 // A room that has a later home gives its next sessions a new lane there. Its load follows as people come and go.
 
-// placedLane is a further lane that was opened after shards were added. Earlier ones are where command.Room says.
+// placedLane is a further lane that was opened after shards were added, or after a restore. Earlier ones are where command.Room says.
 type placedLane struct {
 	_      struct{} `cbor:",toarray"`
 	Number int
@@ -87,6 +87,9 @@ func (s *Shard) passesOn(room string) (bool, error) {
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
 	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.LogTime()), NamesErased: home.head.NamesErased}
+	if home.head.Home != 0 {
+		room.Successor = home.id
+	}
 	if home.head.Overflow > 0 {
 		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
 	}
@@ -103,6 +106,9 @@ func (s *Shard) wasAdded() bool {
 
 // homeID returns the Home of a home lane's room.
 func (s *Shard) homeID(home *held) uint64 {
+	if home.head.Home != 0 {
+		return home.head.Home
+	}
 	if s.wasAdded() {
 		// Lane ids are a shard's own, and a room of this name may have had its home on another.
 		return home.id | uint64(s.id)<<48
@@ -143,7 +149,7 @@ func (h *held) known(session string) (number int, known bool) {
 
 // homeTakes reports whether the home lane itself would take so many more sessions.
 func (s *Shard) homeTakes(home *held, sessions int) bool {
-	return home.head.Overflow == 0 && home.lane.Len()+sessions <= home.head.LaneSize && s.latestHome(home.head.Name.Room) == s.id
+	return home.head.Overflow == 0 && home.lane.Len()+sessions <= home.head.LaneSize && s.latestHome(home.head.Name.Room) == s.id && !s.allRestored(&home.head)
 }
 
 // number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
@@ -160,11 +166,12 @@ func (s *Shard) number(home *held, session string) int {
 	return home.head.laneAt(home.head.Overflow - 1)
 }
 
-// openLaneIfDue opens a lane for the next session if the last is full, or the room has a later home than it had then.
+// openLaneIfDue opens a lane for the next session if the last is full or was restored, or the room has a later home than it had then.
 func (s *Shard) openLaneIfDue(home *head) {
 	known := s.Settings()
 	shards := max(known.RoomShards, int(s.id)+1)
-	if known.RoomShards == 0 || shards == known.FoundingShards {
+	restored := s.allRestored(home)
+	if known.RoomShards == 0 || shards == known.FoundingShards && !restored && len(home.Placed) == 0 {
 		return
 	}
 	lanes, full, openedFor := 1, home.Overflow%home.LaneSize == 0, s.id
@@ -175,7 +182,9 @@ func (s *Shard) openLaneIfDue(home *head) {
 		full, openedFor = home.Overflow-home.Placed[n-1].First == home.LaneSize, home.Placed[n-1].Latest
 	}
 	latest := s.latestHome(home.Name.Room)
-	if !full && latest == openedFor {
+	if restored {
+		s.closeRestored(home, lanes)
+	} else if !full && latest == openedFor {
 		return
 	}
 	// It goes to the first shard, from that home on, that has the fewest of the room's lanes.

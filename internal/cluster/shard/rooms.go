@@ -51,10 +51,11 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		return command.Result{Refusal: why}, nil
 	}
 	for _, session := range c.Sessions {
-		if _, known := home.known(session.ID); !known && s.guarding() {
+		_, known := home.known(session.ID)
+		place := command.Place{Number: s.number(home, session.ID)}
+		if !known && s.guarding() {
 			home.head.LatestJoin = max(home.head.LatestJoin, cmp.Or(session.JoinedAt, now))
 		}
-		place := command.Place{Number: s.number(home, session.ID)}
 		if place.Number == 0 {
 			place.Address = s.admit(home, session, now)
 		} else if s.ClusterVersion() >= 2 {

@@ -12,6 +12,9 @@ type settings struct {
 	Cluster command.Settings
 	// LastLateness and LastRetention are what ticks gave at cluster version 1, or 0. They decide nothing in Apply.
 	LastLateness, LastRetention int64
+	// Restores counts the backups that the shard's data has been through, and RestoredAt is the log time of the last.
+	Restores   int   `cbor:",omitempty"`
+	RestoredAt int64 `cbor:",omitempty"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
@@ -48,6 +51,7 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 	switch have := &s.counters.Settings.Cluster; {
 	case c.MapVersion == 0:
 		have.MapVersion = 0
+		s.noteRestore()
 	case c.MapVersion <= have.MapVersion:
 	case c.RoomShards > have.RoomShards && have.RoomShards != 0 && s.frozen():
 		// A backup has counted the shards. The leader proposes this again.

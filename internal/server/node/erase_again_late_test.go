@@ -2,14 +2,22 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
 )
 
 func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
@@ -43,12 +51,117 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	if after := ofNext(); before == 0 || after != before {
 		t.Errorf("the repeat gave %v, and %d of the %d acknowledged sessions and reports of the later meeting are left", err, after, before)
 	}
-	if !apierr.Is(err, apierr.Conflict) {
-		t.Errorf("the earlier meeting's reports are still there, and the repeat gave %v", err)
-	}
+	check(t, err)
 	for _, line := range must(restored.export(old.room)) {
-		if strings.Contains(line, `"type":"session"`) && strings.Contains(line, `"name"`) != strings.Contains(line, `"session":"next-`) {
-			t.Errorf("the wrong names were erased: %s", line)
+		if !strings.Contains(line, `"session":"next-`) || strings.Contains(line, `"type":"session"`) && !strings.Contains(line, `"name"`) {
+			t.Errorf("the earlier meeting is still served, or the wrong name was erased: %s", line)
 		}
+	}
+}
+
+// The backup has a session that was registered ahead, and that has joined since. Only the operator can give its reports up.
+func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
+	t.Parallel()
+	source := start(t, 1, node.Config{})
+	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
+	source.hold(m)
+	erasedAt := time.Now().UnixMilli() + 1
+	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 1000}}))
+	c := start(t, 1, node.Config{Restore: source.backupFile()})
+	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
+	err := c.nodes[0].Router.EraseAgain(c.ctx, m.id, "", erasedAt)
+	if lines := strings.Join(must(c.export(m.id)), ""); !apierr.Is(err, apierr.Conflict) || strings.Contains(lines, "Guest") || !strings.Contains(lines, "Anew") {
+		t.Errorf("the repeat gives %v, and leaves %.400s", err, lines)
+	}
+}
+
+func TestALateRepeatRemovesTheEarlierMeeting(t *testing.T) {
+	t.Parallel()
+	for _, laneSize := range []int{2, 64} {
+		t.Run(fmt.Sprint("lanes of ", laneSize), func(t *testing.T) {
+			repeatLate(t, node.Config{LaneSize: laneSize, Lateness: time.Hour, SealEvery: 300 * time.Millisecond})
+		})
+	}
+}
+
+// The later meeting keeps its tokens, its final verdict and its incident.
+func repeatLate(t *testing.T, config node.Config) {
+	const oldID = "Qzvkxjwpf"
+	past := config
+	past.Now = func() time.Time { return time.Now().Add(-90 * time.Minute) }
+	source := start(t, 1, past)
+	old := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-2 * time.Hour).UnixMilli(), people: 5, hit: true, uplink: true}
+	// This session holds the watermark, or the later meeting, which is in the past too, would be late.
+	holder := []report.Session{{ID: oldID, Participant: oldID, JoinedAt: old.opened - 9000}}
+	must(source.nodes[0].Router.Register(source.ctx, old.id, holder))
+	source.hold(old)
+	config.Restore = source.backupFile()
+	source.down()
+	c, erasedAt := start(t, 3, config), old.opened+3_600_000
+
+	next := old
+	next.opened = erasedAt + 600_000
+	sessions := next.sessions()
+	var all []batch
+	for i := range sessions {
+		sessions[i].ID, all = "next-"+sessions[i].ID, append(all, batch{i, next.reports(i, 0, callSeconds)})
+	}
+	router := c.nodes[0].Router
+	addresses := must(router.Register(c.ctx, next.id, sessions))
+	c.post(addresses, all)
+	holder[0].LeftAt = holder[0].JoinedAt
+	must(router.Register(c.ctx, old.id, holder))
+	incidents := func() (ids []string) {
+		c.eventually("the incidents are listed", func() bool {
+			found, err := router.Incidents(c.ctx, &incident.Filter{Span: clock.Span{From: 1, To: time.Now().UnixMilli()}, Limit: 10})
+			for _, i := range found {
+				ids = append(ids, i.ID+" "+string(i.Status))
+			}
+			return err == nil
+		})
+		return ids
+	}
+	c.eventually("both meetings have a final incident", func() bool { return strings.Count(fmt.Sprint(incidents()), "final") == 2 })
+	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
+	finals := func() (keys []string) {
+		for _, note := range must(router.Notes(c.ctx, next.id, "final/")) {
+			if strings.HasSuffix(note.Key, command.Nameless) {
+				keys = append(keys, note.Key)
+			}
+		}
+		return keys
+	}
+	c.eventually("both have a stored final", func() bool {
+		for _, m := range []call{old, next} {
+			d.request(c.ctx, http.MethodGet, fmt.Sprintf("/v1/rooms/weekly/verdict?participant=u-1&from=%d&to=%d", m.span().From, m.span().To), d.keys.Secret(auth.Agent))
+		}
+		return len(finals()) == 2
+	})
+	wantLines := slices.DeleteFunc(must(c.export(next.id)), func(line string) bool { return !strings.Contains(line, `"session":"next-`) })
+	wantDigest, wantIncidents, wantFinals := c.finalOn(next).Digest, incidents()[:1], finals()[1:]
+	if !c.onDisk(oldID) {
+		t.Fatal("the search for the id on disk cannot find it")
+	}
+
+	for range 2 {
+		check(t, router.EraseAgain(c.ctx, old.id, "", erasedAt))
+		if lines := must(c.export(next.id)); !slices.Equal(lines, wantLines) {
+			t.Fatalf("the room has %d lines, and the later meeting had %d", len(lines), len(wantLines))
+		}
+		if !slices.Equal(must(router.Register(c.ctx, next.id, sessions)), addresses) || c.finalOn(next).Digest != wantDigest {
+			t.Error("the later meeting's tokens or verdict have changed")
+		}
+		if !slices.Equal(finals(), wantFinals) || len(incidents()) != 1 {
+			t.Errorf("the room has the finals %q and the incidents %q", finals(), incidents())
+		}
+		c.eventually("the later incident is final, as before", func() bool { return slices.Equal(incidents(), wantIncidents) })
+		c.eventually("the earlier meeting's ids have left the disks", func() bool { return !c.onDisk(oldID) })
+		c.down()
+		c.up()
+		router = c.nodes[0].Router
+	}
+	check(t, router.EraseRoom(c.ctx, old.id))
+	if stays := c.staysOfAnna(); stays != "[]" || len(incidents()) > 0 {
+		t.Errorf("erasing the later meeting leaves %s and %q", stays, incidents())
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -68,21 +67,6 @@ func TestErasingANameReachesANoteOfRelease2(t *testing.T) {
 	check(t, router.PutNote(c.ctx, "7731", "issued/1", []byte(`{"verdict":{"reading":{"participant":"u-1","name":"Anna Kowalska"}}}`)))
 	if err := router.EraseName(c.ctx, "7731", "u-1"); len(must(router.Notes(c.ctx, "7731", ""))) > 0 {
 		t.Errorf("the erasure gives %v, and the note is still there", err)
-	}
-}
-
-func TestALateRepeatRemovesTheEarlierMeeting(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, "the earlier meeting is still served") {
-		return
-	}
-	c := start(t, 1, node.Config{})
-	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
-	c.hold(m)
-	erasedAt := time.Now().UnixMilli() + 1
-	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", JoinedAt: erasedAt + 1000}}))
-	if err := c.nodes[0].Router.EraseAgain(c.ctx, m.id, "", erasedAt); len(must(c.export(m.id))) != 1 {
-		t.Errorf("the repeat gives %v, and the earlier meeting is still served", err)
 	}
 }
 

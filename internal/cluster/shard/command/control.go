@@ -62,6 +62,8 @@ type Room struct {
 	Shards []uint32 `cbor:",omitempty"`
 	// NamesErased counts the erasures of names that have ended.
 	NamesErased int64 `cbor:",omitempty"`
+	// Successor is the id of the home lane, if that has taken the place of one that was erased.
+	Successor uint64 `cbor:",omitempty"`
 }
 
 // Place is where a session is registered. Address is set once the lane has taken it.

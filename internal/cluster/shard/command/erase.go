@@ -35,8 +35,10 @@ type Erase struct {
 	// Repeats is the time of an erasure that a restore has undone. What came after it stays. It needs cluster version 2.
 	Repeats int64 `cbor:",omitempty"`
 	// Only is set if the erasure of a room is repeated on one that must stay.
-	Only  Names  `cbor:",omitempty"`
-	Basis *Basis `cbor:",omitempty"`
+	Only Names `cbor:",omitempty"`
+	// Restored, in a repeat on such a room, removes what a backup has brought back of it. It needs cluster version 3.
+	Restored bool   `cbor:",omitempty"`
+	Basis    *Basis `cbor:",omitempty"`
 }
 
 // OfNames reports whether the command leaves the lane, and takes names out of it.

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/votes"
+)
+
+// A restore brings back the rooms that were erased after the backup, and the next meeting may begin under such an id before
+// the erasure is repeated. History goes by the lane, so a restored room gives its new sessions new lanes. The repeat then
+// retires the restored further lanes, and puts an empty lane in the place of the home.
+
+// Restored is the part of a room that came from a backup. It is zero until the room has another.
+type Restored struct {
+	// Lanes counts them from 0. No session of theirs joined after LatestJoin.
+	Lanes      int
+	LatestJoin int64
+}
+
+// ErasedBy reports whether an erasure of that time has covered all of it.
+func (r Restored) ErasedBy(at int64) bool { return r.Lanes > 0 && r.LatestJoin <= at }
+
+// noteRestore is for the first entry of a log. A new shard has no lanes yet.
+func (s *Shard) noteRestore() {
+	if s.counters.Version < GuardVersion {
+		return
+	}
+	s.counters.Freezes = nil // that of the backup itself
+	if known := &s.counters.Settings; s.counters.LastLane > 0 {
+		known.Restores, known.RestoredAt = known.Restores+1, s.counters.Timekeeper.LogTime.Now
+	}
+}
+
+// allRestored reports whether a room has had no new session since a restore. A backup of release 1.0.0 does not say where a new lane could go.
+func (s *Shard) allRestored(home *head) bool {
+	known := s.settings.Load()
+	return home.Restores < known.Restores && known.Cluster.RoomShards != 0
+}
+
+// closeRestored notes that a room's lanes so far take no more sessions.
+func (s *Shard) closeRestored(home *head, lanes int) {
+	known := s.settings.Load()
+	if home.Restores, home.Restored = known.Restores, (Restored{lanes, home.LatestJoin}); !home.Salted {
+		// LatestJoin lacks the sessions that an earlier release registered.
+		home.Restored.LatestJoin = max(home.LatestJoin, known.RestoredAt)
+	}
+}
+
+// eraseRestored returns the room as far as it was restored, as the proposer must still erase those further lanes.
+func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Result, err error) {
+	if c.Lane.Number > 0 || old.head.Erasing || !old.head.Restored.ErasedBy(c.Repeats) {
+		return command.Result{Outdated: true}, nil
+	}
+	if err := s.loadOverflow(old); err != nil {
+		return result, err
+	}
+	if err := s.lockAndRecall(old); err != nil {
+		return result, err
+	}
+	s.change(old)
+	result.Room = s.room(old)
+	result.Room.Lanes = old.head.Restored.Lanes
+	s.unindex(old, old.lane.Roster().ByID(), true)
+	old.mu.Unlock()
+
+	next := s.successor(old, result.Room)
+	err = errors.Join(s.moveFinals(old.id, next.id, c.Repeats), s.moveCases(old.id, next.id, c.Repeats))
+	s.publish(next)
+	old.mu.Lock()
+	old.head.Erasing = true
+	old.mu.Unlock()
+	s.purgeSoon()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.table.put(tombstoneKey(c.Lane.Room), c.Repeats)
+	return result, errors.Join(err, s.discard(old, sliceAfter(c.Repeats)*incident.SliceMs))
+}
+
+// successor returns an empty home lane that lists only the room's lanes that were not restored.
+func (s *Shard) successor(old *held, room command.Room) *held {
+	next := s.newLane(old.head.Name, room.Watermark, old.head.Active)
+	made := next.head
+	next.head, next.overflow.places = old.head, old.overflow.places
+	next.head.Created, next.head.Salted, next.head.Restored = made.Created, made.Salted, Restored{}
+	next.head.Home = room.Home
+	next.head.NamesErased++ // which outdates the notes that are on their way
+	next.retire(max(room.Retired, room.Lanes-1))
+	s.change(next)
+	next.mu.Unlock()
+	return next
+}
+
+// moveFinals keeps the stored finals on what happened after a time.
+func (s *Shard) moveFinals(from, to uint64, after int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owner := laneKey(notePrefix, from)
+	notes, err := s.table.under(owner)
+	for stored, value := range notes {
+		key := stored[len(owner):]
+		if final, is := command.FinalOf(strings.TrimPrefix(key, datePrefix)); is && final.From > after && strings.HasSuffix(key, command.Nameless) {
+			s.table.set(laneKey(notePrefix, to)+key, value)
+		}
+	}
+	return err
+}
+
+// readBack, in ms, is how long before its span a judgement reads reports.
+const readBack = 120_000
+
+func sliceAfter(at int64) int64 { return at/incident.SliceMs + 1 }
+
+// moveCases keeps the incidents after a time. They are judged again, as is all that may have read the reports before it.
+func (s *Shard) moveCases(from, to uint64, after int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for slice := sliceAfter(after) - 1; slice <= sliceAfter(after+readBack); slice++ {
+		s.votes.Reopen(votes.TroubleKey{Lane: to, Slice: slice})
+	}
+	prefix, moved := casesOfLane(from), map[int64]*storedCase{}
+	err := eachFrom(&s.table, prefix, prefix, func(key string, c *storedCase) bool {
+		if slice := int64(^binary.BigEndian.Uint64([]byte(key[len(prefix):]))); slice >= sliceAfter(after) {
+			moved[slice] = c
+			s.votes.Reopen(votes.TroubleKey{Lane: to, Slice: slice})
+		}
+		return true
+	})
+	for slice, c := range moved {
+		key := newestFirst(casesOfLane(to), slice)
+		s.table.delete(newestFirst(prefix, slice))
+		s.table.put(key, c)
+		for _, r := range c.Records {
+			s.table.put(incidentKey(&r.Incident), listedIncident{[]byte(key), r.Incident})
+		}
+	}
+	return err
+}
