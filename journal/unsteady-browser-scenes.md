@@ -1,8 +1,14 @@
-# Two live scenes on mediasoup fail now and then (open)
+# Two live scenes on mediasoup failed now and then
 
-Both passed in one run of `.ci/run` and failed in the next, on the same product code.
-
-| scene | how it shows | cause | fix, not made yet |
+| scene | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| `sfu-stopped` | `inconclusive`, where it wants the relay | Each scene has its own SFU process, but all call it `sfu`. The other scenes' rooms then show that relay as healthy. The room's recording alone gives the relay | The test is wrong: give each scene's SFU its own id |
-| `sfu-scroll` | None of Ben's reports has `was_paused` | All four of his pauses spanned a reading. His camera is absent from those reports, and the next ones lack the flag. By reading, `Sampler.received` forgets a transceiver that does not flow, and its pause with it | The client should keep such a track, as paused |
+| `sfu-stopped` | `inconclusive`, where it wants the relay | The test was wrong. Each scene has its own SFU, but all called it `sfu`, so the other rooms cleared the stopped one. The Pion scenes shared `r1` and `r2` alike | Each scene's relays have ids of their own |
+| `sfu-scroll` | None of Ben's reports had `was_paused` | Chromium 150 drops a stream from the stats while it is negotiated off, and 156 keeps it. The client then forgot the track, and with it any pause that spanned a reading: three of four in one recording | A track that has flowed stays listed, with its flags, while it has a label |
+
+The same loss of a flag came from a label that was withdrawn for a moment, and from a pause in a track's first second. Both are fixed.
+
+The test also gave Chromium only 5 s to close a window and 20 s to start, which were its driver's defaults. It now waits as long as for anything else.
+
+**Tests.** `web/client/test/pauses.test.ts`, and the scenes.
+
+**Cost.** Reports list a paused track that they left out before. No scene now has another room on its relay.

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/systeminfo"
+	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
 )
 
@@ -29,6 +30,7 @@ func startChromium(t *testing.T) chromium {
 		chromedp.Flag("disable-features", "WebRtcHideLocalIpsWithMdns,MediaRouter"),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
 		chromedp.WindowSize(400, 300),
+		chromedp.WSURLReadTimeout(patience),
 	}
 	for _, name := range []string{
 		"headless", "disable-gpu", "disable-quic", "disable-dev-shm-usage", "no-first-run", "mute-audio",
@@ -63,7 +65,13 @@ func (w chromiumWindow) evaluate(script string) (string, error) {
 	return chromedp.Run(ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
 }
 
-func (w chromiumWindow) close() error { return chromedp.Cancel(w.ctx) }
+// close does not leave it to chromedp.Cancel, which gives the browser only a few seconds.
+func (w chromiumWindow) close() error {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	_, err := chromedp.CallBrowser(ctx, target.CloseTarget, target.CloseTargetParams{TargetID: chromedp.FromContext(ctx).Target.TargetID})
+	return err
+}
 
 func (w chromiumWindow) reload() error { return chromedp.Do(w.ctx, chromedp.Reload()) }
 
@@ -75,22 +83,37 @@ func (w chromiumWindow) minimize(on bool) {
 	check(w.t, err)
 }
 
-// starve lets all pages of the window's browser, with their encoders and decoders, run for only
-// a small part of the time. The browser's network process runs on, as a kernel would.
+// starve lets the pages of the window's browser run for only a small part of the time.
 func (w chromiumWindow) starve(length time.Duration) {
 	const stopped, running = 700 * time.Millisecond, 30 * time.Millisecond
+	renderers := w.renderers()
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(running) {
+		renderers.stall(stopped)
+	}
+}
+
+// renderers are the processes of a browser's pages, with their encoders and decoders.
+type renderers []int
+
+func (w chromiumWindow) renderers() (pids renderers) {
 	info, err := chromedp.CallBrowser(w.ctx, systeminfo.GetProcessInfo, cdp.Empty{})
 	check(w.t, err)
-	signal := func(s syscall.Signal) {
-		for _, process := range info.ProcessInfo {
-			if process.Type == "renderer" && process.ID > 0 {
-				_ = syscall.Kill(int(process.ID), s) // a spare renderer may have ended
-			}
+	for _, process := range info.ProcessInfo {
+		if process.Type == "renderer" && process.ID > 0 {
+			pids = append(pids, int(process.ID))
 		}
 	}
-	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(running) {
-		signal(syscall.SIGSTOP)
-		time.Sleep(stopped)
-		signal(syscall.SIGCONT)
+	return pids
+}
+
+// stall stops them. The browser's network process runs on, as a kernel would.
+func (pids renderers) stall(length time.Duration) {
+	signal := func(s syscall.Signal) {
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, s) // a spare renderer may have ended
+		}
 	}
+	signal(syscall.SIGSTOP)
+	time.Sleep(length)
+	signal(syscall.SIGCONT)
 }

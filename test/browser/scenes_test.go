@@ -138,6 +138,20 @@ var moreScenes = []scene{
 		tickets:       map[string]blame{"anna": {"viewer", "device", "anna"}, "ben": nobody},
 	},
 	{
+		name:          "stalled-sender",
+		alone:         "host",
+		needsChromium: true,
+		fault:         func(r room) { r["host"].inChromium().renderers().stall(4 * time.Second) },
+		tickets:       map[string]blame{"anna": hostsDevice, "dev": hostsDevice, "host": hostsDevice},
+	},
+	{
+		name:          "stalled-viewer",
+		alone:         "anna",
+		needsChromium: true,
+		fault:         func(r room) { r["anna"].inChromium().renderers().stall(faultLength) },
+		tickets:       map[string]blame{"anna": {"viewer", "device", "anna"}, "ben": nobody},
+	},
+	{
 		name:    "muted",
 		fault:   func(r room) { toggle(r["host"], "disableTracks") },
 		tickets: map[string]blame{"anna": nobody, "host": nobody},
