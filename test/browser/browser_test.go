@@ -27,6 +27,8 @@ const (
 	calm        = 12 * time.Second
 	margin      = 3 * time.Second
 	faultLength = 10 * time.Second
+	// roomsPerChromium keeps a browser within the 16 microphones that it can have open.
+	roomsPerChromium = 8
 )
 
 var (
@@ -47,8 +49,8 @@ func TestMoreScenes(t *testing.T) {
 // stage is what all rooms share.
 type stage struct {
 	*cluster
-	origin            string
-	chromium, firefox program
+	origin  string
+	firefox program
 	// joined holds every room back until all are set up, since opening windows makes a small machine stutter.
 	joined sync.WaitGroup
 	// played does the same for closing them.
@@ -61,7 +63,7 @@ type connector func(t *testing.T, sc scene, cast []*participant)
 
 func play(t *testing.T, scenes []scene, connect connector) {
 	s := &stage{origin: serveApp(t)}
-	s.cluster, s.chromium = startCluster(t, s.origin), startChromium(t)
+	s.cluster = startCluster(t, s.origin)
 	if *inFirefox != "" {
 		s.firefox = startFirefox(t)
 	}
@@ -70,7 +72,11 @@ func play(t *testing.T, scenes []scene, connect connector) {
 	s.played.Add(len(scenes))
 	// t.Parallel would run only as many rooms at once as there are cores.
 	var rooms sync.WaitGroup
-	for _, sc := range scenes {
+	var browsers []program
+	for range slices.Chunk(scenes, roomsPerChromium) {
+		browsers = append(browsers, startChromium(t))
+	}
+	for i, sc := range scenes {
 		rooms.Go(func() {
 			joined, played := sync.OnceFunc(s.joined.Done), sync.OnceFunc(s.played.Done)
 			defer joined()
@@ -79,7 +85,7 @@ func play(t *testing.T, scenes []scene, connect connector) {
 				if sc.needsChromium && *inFirefox != "" {
 					t.Skip("the scene uses what only Chromium has")
 				}
-				r := s.join(t, sc, connect)
+				r := s.join(t, sc, browsers[i/roomsPerChromium], connect)
 				joined()
 				s.joined.Wait()
 				time.Sleep(calm)
@@ -117,7 +123,7 @@ type participant struct {
 
 type room map[string]*participant
 
-func (s *stage) join(t *testing.T, sc scene, connect connector) room {
+func (s *stage) join(t *testing.T, sc scene, shared program, connect connector) room {
 	members := sc.cast
 	if members == nil {
 		members = webinar
@@ -125,7 +131,8 @@ func (s *stage) join(t *testing.T, sc scene, connect connector) room {
 	r := room{}
 	var cast []*participant
 	for _, m := range members {
-		browser := s.chromium
+		m.relay = sc.relayID(m.relay)
+		browser := shared
 		switch {
 		case m.id == sc.alone:
 			browser = startChromium(t)
@@ -149,14 +156,10 @@ func (s *stage) join(t *testing.T, sc scene, connect connector) room {
 
 func (p *participant) start(session string) {
 	p.call("start", map[string]any{
-		"urls": p.stage.urls(), "token": p.stage.register(p, session), "relay": relayID(p.room, p.relay),
+		"urls": p.stage.urls(), "token": p.stage.register(p, session), "relay": p.relay,
 		"skewMs": p.skew.Milliseconds(), "noSocket": p.noSocket, "staleToken": p.staleToken,
 	})
 }
-
-// relayID is what reports and verdicts call one of a scene's relays. One id is one server in every room,
-// and no two scenes share a server.
-func relayID(scene, relay string) string { return relay + "-of-" + scene }
 
 // leave has the viewers just close their windows, and then the senders leave in good order.
 func (r room) leave(t *testing.T) {
@@ -179,7 +182,7 @@ func (s *stage) judge(t *testing.T, sc scene, r room, began, ended time.Time) {
 	for _, id := range slices.Sorted(maps.Keys(sc.tickets)) {
 		want := sc.tickets[id]
 		if want.Side == "relay" {
-			want.Culprit = relayID(sc.name, want.Culprit)
+			want.Culprit = sc.relayID(want.Culprit)
 		}
 		line, err := json.Marshal(struct {
 			blame

@@ -116,7 +116,7 @@ func (c *cluster) finalVerdict(t *testing.T, room, participant string, from, to 
 
 func (c *cluster) recording(t *testing.T, room string) (lines []byte) {
 	eventually(t, func() (err error) {
-		lines, err = call(http.MethodGet, c.Nodes[0].URL+"/v1/rooms/"+room+"/recording", c.AgentKey, nil)
+		lines, err = call(http.MethodGet, c.Nodes[0].URL+"/v1/rooms/"+room+"/recording?evidence=relays", c.AgentKey, nil)
 		return err
 	})
 	return lines

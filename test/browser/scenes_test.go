@@ -1,6 +1,7 @@
 package browser_test
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/freezeframe/test/browser/relay"
@@ -13,6 +14,8 @@ type scene struct {
 	why string
 	// cast defaults to webinar.
 	cast []member
+	// beside names another scene, whose relays this room is on.
+	beside string
 	// shares makes the senders' video a shared screen.
 	shares bool
 	// ignoreDTX has mediasoup forward no silence.
@@ -26,6 +29,10 @@ type scene struct {
 	// shows is, by session, a pattern that one of its reports must match in the room's export.
 	shows map[string]string
 }
+
+// relayID is what reports and verdicts call one of the scene's relays.
+// One id is one server in every room, and each scene has servers of its own.
+func (sc scene) relayID(relay string) string { return relay + "-of-" + cmp.Or(sc.beside, sc.name) }
 
 // member is a part in a cast. All are on one forwarding unit, and a relay is a label on some of its links.
 type member struct {
@@ -90,6 +97,13 @@ var moreScenes = []scene{
 		name:    "sender-blip",
 		fault:   func(r room) { spoil(blackout, 1500*time.Millisecond, r["host"].Up, r["host"].Down) },
 		tickets: map[string]blame{"anna": hostsUplink, "dev": hostsUplink, "host": hostsUplink},
+	},
+	// A blip may fall between its viewers' checks. Only another room then shows that the relay ran.
+	{
+		name:    "sender-blip-neighbour",
+		beside:  "sender-blip",
+		fault:   func(room) { time.Sleep(faultLength) },
+		tickets: map[string]blame{"anna": nobody, "host": nobody},
 	},
 	{
 		name:    "sender-loss",
