@@ -138,7 +138,7 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 // writtenAt reads a time of writing. A desk gives them all in one zone, whatever the customer's: that of the heading, or else of the options.
 func (s *Sheet) writtenAt(text string, opt Options) (time.Time, error) {
 	heading := s.header[s.columns["at"]]
-	name, said := opt.Zone, zoneIn(heading)
+	name, said := opt.Zone, cmp.Or(zonesIn(heading)...)
 	if abbreviated := inZone.FindStringSubmatch(heading); abbreviated != nil {
 		said = abbreviated[1]
 	}

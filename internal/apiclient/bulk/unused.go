@@ -22,13 +22,16 @@ var (
 	timeHeading = regexp.MustCompile(`date|datum|fecha|time|creat|submit|receiv`)
 	anyOffset   = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
 	// namedZone is a zone in words, and regionalZone one that may be in the IANA database.
-	namedZone    = regexp.MustCompile(`\b(?:(?:UTC|GMT)(?:[+-][\d:]+)?|[ECMP][SD]T|[CEW]ES?T|[BIJK]ST|A[ECWK][SD]T|NZ[SD]T)\b|\b(?:Eastern|Central|Mountain|Pacific) Time\b`)
+	namedZone    = regexp.MustCompile(`\b(?:(?:UTC|GMT)(?:[+-][\d:]+)?|[ECMP][SD]T|[CEW]ES?T|[BIJK]ST|A[ECWK][SD]T|NZ[SD]T|SGT|HKT|MSK|BRT|SAST)\b|\b(?:Eastern|Central|Mountain|Pacific) (?:Standard |Daylight )?Time\b`)
+	zoneTalk     = regexp.MustCompile(`(?i)time ?zone|zeitzone|fuseau|zona horaria|(?:^|\ball |[;,.(] ?)times\b|times (?:are|shown)`)
 	regionalZone = regexp.MustCompile(`\b[A-Z]\w+/[A-Z][\w/-]+`)
 	// anyDay is a day with no year.
-	anyDay  = regexp.MustCompile(`(?i)^(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\b|(?:\d\d?(?:\.|st|nd|rd|th)?[ -]` + monthName + `|` + monthName + ` \d\d?)\b|\d\d?\.\d\d?\.(?: |$))`)
-	noValue = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
+	anyDay     = regexp.MustCompile(`(?i)^(?:(?:last )?(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|yesterday|today)(?:$|,? \d)|(?:\d\d?(?:\.|st|nd|rd|th)?[ -]` + monthName + `|` + monthName + ` \d\d?)\b|\d\d?\.\d\d?\.(?: |$))`)
+	dayHeading = regexp.MustCompile(`^(?:day|weekday|when|tag|wochentag|wann|jour|día|dia)$`)
+	looseDay   = regexp.MustCompile(`(?i)^\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
+	noValue    = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
 	// forWhom are the headings of the person for whom another raised the ticket.
-	forWhom = regexp.MustCompile(`(?:affected|impacted)(?:user|person|customer|contact|participant)|behalf|(?:requested|raised|reported|opened)for|enduser`)
+	forWhom = regexp.MustCompile(`^(?:user|person|customer)?(?:affected|impacted)(?:user|person|customer|contact|participant|$)|^(?:attendee|viewer|betroffener?)$|behalf|(?:requested|raised|reported|opened)for|enduser`)
 	anyDate = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
@@ -40,7 +43,7 @@ func (s *Sheet) checkUnusedColumns() error {
 		switch {
 		case slices.Contains(used, i):
 			continue
-		case (s.mostly(i, isDate) || timeHeading.MatchString(plain(heading)) && s.mostly(i, isTime)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
+		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || timeHeading.MatchString(plain(heading)) && s.mostly(i, isTime)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
@@ -60,27 +63,33 @@ func (s *Sheet) checkUnusedColumns() error {
 	return nil
 }
 
-// checkTitle refuses a sheet whose title rows name another zone than the one that its times would be read in.
+// checkTitle refuses a sheet whose title or footer speaks of a zone that may not be the one that its times would be read in.
 func (s *Sheet) checkTitle(zone *time.Location, now time.Time) error {
 	if _, chosen := s.named["tz"]; chosen {
 		return nil
 	}
-	for _, r := range s.title {
-		if named := zoneIn(strings.Join(r.cells, " ")); named != "" && named != zone.String() && !shows(now.In(zone), named) {
-			return fmt.Errorf(`line %d names the time zone %s, but times would be read in %s: give that zone with --tz, or pass over it with --column "tz="`, r.line, named, zone)
+	footer := len(s.rows)
+	for footer > 0 && len(s.header) > 1 && len(s.rows[footer-1].cells) <= 1 {
+		footer--
+	}
+	for _, r := range slices.Concat(s.title, s.rows[footer:]) {
+		text := strings.Join(r.cells, " ")
+		named := zonesIn(text)
+		other := slices.ContainsFunc(named, func(name string) bool { return name != zone.String() && !shows(now.In(zone), name) })
+		if other || len(named) == 0 && zoneTalk.MatchString(text) {
+			return fmt.Errorf(`line %d says %q, and times would be read in %s: give the sheet's zone with --tz, and confirm it with --column "tz="`, r.line, strings.TrimSpace(text), zone)
 		}
 	}
 	return nil
 }
 
-// zoneIn returns the zone that a heading or a title names, or "".
-func zoneIn(text string) string {
-	for _, name := range regionalZone.FindAllString(text, -1) {
-		if _, err := time.LoadLocation(name); err == nil {
-			return name
-		}
-	}
-	return namedZone.FindString(text)
+// zonesIn returns the zones that a heading or a title names.
+func zonesIn(text string) []string {
+	regional := slices.DeleteFunc(regionalZone.FindAllString(text, -1), func(name string) bool {
+		_, err := time.LoadLocation(name)
+		return err != nil
+	})
+	return append(regional, namedZone.FindAllString(text, -1)...)
 }
 
 // differs reports whether a column has, in some row, another value than a field's.
@@ -111,6 +120,9 @@ func (s *Sheet) mostly(column int, is func(string) bool) bool {
 func isDate(cell string) bool {
 	return anyDate.MatchString(cell) || anyDay.MatchString(cell) && len(cell) <= len("Wednesday 30 September 10:00 PM") || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
 }
+
+// mayBeDay is for a column whose heading says so. "Tag" is also an English one.
+func mayBeDay(cell string) bool { return looseDay.MatchString(cell) }
 
 func isTime(cell string) bool {
 	_, err := parseTime(cell, DayFirst, time.UTC)

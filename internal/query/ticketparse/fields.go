@@ -5,21 +5,26 @@ import "slices"
 // fieldLabel returns the words that the name at token i answers, as in a form: "Teacher: NAME", "Witness - NAME", "Who saw it? NAME".
 // It is empty if there are none.
 func (m *message) fieldLabel(i int) extent {
+	// "Also present: 1. NAME"
+	if mark := m.token(i - 1); len(mark.text) == 1 && isNumber(mark.text) && m.token(i-2).labels {
+		i--
+	}
 	t := &m.tokens[i]
 	words := extent{i, i}
-	for words.first > 0 && words.first > i-longestClause && (words.first == i || m.tokens[words.first].pause <= space) {
+	for words.first > 0 && words.first > i-longestClause && (words.first == i || m.tokens[words.first].pause <= space || m.tokens[words.first].opener == '(') {
 		words.first--
 	}
 	if words.first == i {
 		return extent{}
 	}
 	head, last := &m.tokens[words.first], &m.tokens[i-1]
+	parted := t.pause == dash || t.pause == newLine && t.opener != ',' || t.opener == '|' || t.opener == ')'
 	switch {
 	case t.pause == colon, last.labels:
 	case t.pause >= stop && last.asks && head.is(whoWord) && !m.hasKind(words, writer):
-	// Without a colon, the words may as well be a sign-off in any language.
-	case (t.pause == dash || t.pause == newLine) && head.pause >= stop && !last.dotted && !last.asks && t.opener != ',' &&
-		words.end-words.first <= 3 && m.hasKind(words, relation, presenter) && !m.hasKind(words, writer, signOff, trouble, retracts):
+	// Without a colon, the words may as well be a last remark, or a sign-off in any language.
+	case parted && head.pause >= stop && !last.dotted && !last.asks && words.end-words.first <= longestNounPhrase &&
+		(head.is(whoWord) || m.hasKind(words, relation, presenter, office)) && !m.hasKind(words, writer, signOff, trouble, retracts):
 	default:
 		return extent{}
 	}
@@ -29,6 +34,10 @@ func (m *message) fieldLabel(i int) extent {
 // labelsOther reports whether the name at token i is the value of a field that is not known to hold the complainant.
 // A form can ask for anybody's name, so it is the labels of the complainant that are listed.
 func (m *message) labelsOther(i int) bool {
+	// "Witness: Lee, Tom"
+	if m.tokens[i].opener == ',' && m.tokens[i].pause == comma && m.token(i-1).unknown() && m.token(i-1).pause == colon {
+		i--
+	}
 	words := m.fieldLabel(i)
 	if words.first == words.end {
 		return false
@@ -38,6 +47,10 @@ func (m *message) labelsOther(i int) bool {
 	numbered := slices.ContainsFunc(m.tokens[words.first:words.end], func(t token) bool { return t.used || hasDigit(t.text) })
 	if (numbered || m.troubleIn(words) >= 0) && !m.negated(words) && !head.is(whoWord) {
 		return head.is(relation, presenter) || last.is(relation, presenter) || last.unknown() && !everyday(last.key) || len(last.text) == 1 && words.end == words.first+2
+	}
+	// "Contact" alone is the complainant, and "Account contact" need not be.
+	if words.end > words.first+1 && last.is(office) {
+		return true
 	}
 	return !every(words, func(j int) bool {
 		t := &m.tokens[j]

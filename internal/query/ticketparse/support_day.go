@@ -210,6 +210,10 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 	if m.corrects(d.first) || !m.hasKind(c, well) && slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool { return t.is(sameThing) }) {
 		return false
 	}
+	// So does "I got it on Saturday".
+	if m.token(d.first-1).is(on) && m.prev(d.first-1).key == "it" && m.hasKind(c, writer) && m.hasKind(c, loses, says) && !m.hasKind(c, errand, aside, too, again) {
+		return false
+	}
 	// "The stream was Sunday" and "I attended on Sunday" tell of nothing but the meeting.
 	return !every(c, func(i int) bool {
 		t := &m.tokens[i]

@@ -130,6 +130,7 @@ const (
 	label         kind = "label"         // customer, on behalf of
 	contact       kind = "contact"       // spoke with
 	ofComplainant kind = "ofcomplainant" // may be in the label of a form's field for the complainant: full, your
+	office        kind = "office"        // a part that somebody else may have: contact, lead
 	whoWord       kind = "who"
 	forWord       kind = "for"
 	title         kind = "title"
