@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	idBytes = 16
 	// interimMark, which is not in base 32, starts the id of a sign-in that was made during an upgrade.
 	interimMark = "1"
+	// clusterMark, likewise, starts one that goes on with a part of its cluster's id.
+	clusterMark = "0"
 )
 
 // Console keeps agents signed in by a signed cookie, which every process honours. The cluster remembers which ones have signed out.
@@ -32,6 +35,8 @@ type Console struct {
 	// Upgrading, if set, reports whether release 1.0.0 may still run in the cluster, which then cannot remember a sign-out.
 	// So a sign-in that is made meanwhile ends with the upgrade.
 	Upgrading func() bool
+	// Cluster is the cluster's id. A restored one has another, and has forgotten the sign-outs since its backup, so it ends all sign-ins.
+	Cluster uint64
 
 	keys   *Keys
 	secure bool
@@ -79,12 +84,19 @@ func (c *Console) SignIn(w http.ResponseWriter, r *http.Request, who Caller, now
 	if c.byProvider(who) {
 		life = ProviderLife
 	}
-	id := rand.Text()
+	id := c.idPrefix() + rand.Text()
 	if c.upgrading() {
-		id = interimMark + id
+		id = interimMark + rand.Text()
 	}
 	value := c.keys.seal(consoleCookie, slices.Concat(who.key[:], []byte(id[:idBytes]), []byte(who.Name)), now, now.Add(life))
 	c.setCookie(w, r, cookieName, value, life, http.SameSiteStrictMode)
+}
+
+func (c *Console) idPrefix() string { return fmt.Sprintf("%s%05x", clusterMark, c.Cluster&0xfffff) }
+
+// foreign is false for a sign-in that release 2.0.0 made, which does not say.
+func (c *Console) foreign(s SignIn) bool {
+	return strings.HasPrefix(s.ID, clusterMark) && !strings.HasPrefix(s.ID, c.idPrefix())
 }
 
 func (c *Console) upgrading() bool { return c.Upgrading != nil && c.Upgrading() }
@@ -116,7 +128,7 @@ func (c *Console) Caller(r *http.Request, now time.Time) (SignIn, bool) {
 	payload = payload[copy(who.key[:], payload):]
 	who.Name = string(payload[idBytes:])
 	signIn := SignIn{who, string(payload[:idBytes])}
-	return signIn, (c.byProvider(who) || c.keys.holds(who)) && (!signIn.Interim() || c.upgrading()) && !c.Owes(signIn)
+	return signIn, (c.byProvider(who) || c.keys.holds(who)) && (!signIn.Interim() || c.upgrading()) && !c.foreign(signIn) && !c.Owes(signIn)
 }
 
 // Owe has this process refuse a sign-in from now on, until SettleOwed has had the cluster record its end.

@@ -122,12 +122,13 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	batcher := ingest.New(member.Route, ingest.Options{})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
-	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Router, batcher, member.Route, state.ready
+	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, member.Route, state.ready
 	clock := clusterClock{f.Now, member.Route}
 	f.api.Patient, f.api.Now = listener.Rested, clock.now
 	f.api.Session = func(token string) (command.Address, time.Time, error) { return clock.session(f.api.Keys, token) }
 	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
 	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
+	f.api.SignIn.Cluster = member.Route.Cluster()
 	routes := httpapi.New(f.api)
 	defer routes.Close()
 	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces

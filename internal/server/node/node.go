@@ -98,6 +98,7 @@ type Node struct {
 	running sync.WaitGroup
 
 	warnings warnings
+	signOuts owedSignOuts
 }
 
 // Connect returns an edge's link, once it has reached a node or ctx ends.
@@ -133,6 +134,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
 	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
+	n.running.Go(func() { n.settleSignOuts(background) })
 	n.running.Go(func() { n.recountVotes(background, host) })
 	n.running.Go(func() { watchDisk(background, config.Dir) })
 	monitoring, err := n.monitoring(config)
@@ -163,6 +165,10 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
+	if err := n.signOuts.open(filepath.Join(config.Dir, "sign-outs")); err != nil {
+		return err
+	}
+	server.Handle(methodOweSignOut, rpc.Answer(n.signOuts.keep))
 	blocks := shipper{n}
 	server.Handle(methodBlocks, blocks.ship)
 	fanout.Serve(server, n.admit, n.replica, n.known)
