@@ -11,14 +11,15 @@ a lane looks for sessions with three intervals at one instant, and takes their s
 
 **Tests.** `TestOverlappingReportsDoNotOutvoteAnAudience` in `internal/query/offline`; `TestOverlappingReportsCountAlikeHoweverTheyAreSealed` in `internal/cluster/shard`.
 
-**Cost.** Each grid also reads its blocks' intervals of watching, 8 bytes for each session and block. No format changes. A viewer can still count four times.
+**Cost.** Each grid also reads its blocks' intervals of watching, 8 bytes for each session and block. A viewer can still count four times.
 
-## Still open: lanes and windows of earlier releases
+## Lanes and windows of earlier releases
 
-Overlapping reports still count many times in two places, so a host's ticket can be "No episode" there.
+**Stored windows.** Those of 2.0.0 have joined the overlaps within each block. To rebuild them all would have a ticket on an old keynote decode tens of millions of reports.
+A joined overlap still shows, as a shape's time watched is more than its intervals cover, so only such a set is rebuilt. New sets carry a mark that 2.0.0 passes over, and are never checked.
+A surplus of under a second, and 20 ms for each session of that shape, goes unnoticed in a block.
 
-- During an upgrade, at a lane of an earlier release. That answers only if no upgraded copy does in time.
-- In the windows that an earlier release stored for a large lane or a gallery, until they expire. Those have joined the overlaps within each block.
+**A lane of 2.0.0 in mid-upgrade.** To refuse all its grids would refuse all senders' tickets. Its probes count each session once, so the asker probes the 16 most troubled streams, and gives 503 if the grid has half as many viewers again and four more.
+That costs a round for each such grid.
 
-Neither answer shows the asker who overlapped. To refuse every grid from an old lane would refuse all senders' tickets in every upgrade of more than three nodes.
-To rebuild all old windows from the reports would have each ticket on an old keynote decode tens of millions. `TestOverlappingReportsHideNoOutageAtLanesOfReleaseTwo` in `internal/query/offline` is expected to fail.
+**Tests.** `TestOverlappingReportsHideNoOutageInWindowsOfReleaseTwo`, on a shard that 2.0.0 wrote, and `TestOverlappingReportsHideNoOutageAtLanesOfReleaseTwo`.

@@ -121,6 +121,8 @@ type sight struct {
 	// span is the grid's, and extent the room's.
 	span, extent clock.Span
 	watermark    int64
+	// flooded says that the crowd leaves out a session, whose reports are too dear to read.
+	flooded bool
 	// room is for a search for shared episodes.
 	room   foreseen
 	others func(clock.Span) *others
@@ -147,7 +149,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
 	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
-	if answer.Census != nil {
+	if s.flooded = answer.Flooded; answer.Census != nil {
 		s.census = *answer.Census
 	}
 	if !q.Accounts.Empty() {

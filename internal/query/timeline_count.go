@@ -17,7 +17,7 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcou
 		m.Estimated = false
 		return m, timeline.NewHeadcount(v.grid), nil
 	}
-	if !s.Countable() {
+	if s.flooded || !s.Countable() {
 		return m, nil, nil
 	}
 	answer, err := v.ask(&scan.Question{Everyone: true, Reported: true})

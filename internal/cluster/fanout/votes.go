@@ -89,7 +89,8 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 	}
 	patience := time.NewTimer(provisionalWait)
 	defer patience.Stop()
-	running, uncounted := shards, make([]bool, len(q.Wants))
+	running, uncounted := shards, uncounted{cluster: &r.countedFrom, founding: r.cluster.FoundingShards()}
+	upgrading := r.cluster.ClusterVersion() < uncountedVersion
 	replies := scatter[shard.Votes](ctx, r, shards, votesMethod, shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards()})
 	for awaited, waited := shards, false; awaited > 0; {
 		select {
@@ -104,9 +105,7 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 			for i := range all.Evidence {
 				all.Evidence[i].Merge(&got.reply.Evidence[i])
 			}
-			for i, want := range q.Wants {
-				uncounted[i] = uncounted[i] || want.Seconds.First < got.reply.Uncounted
-			}
+			uncounted.note(got.shard, got.reply, upgrading)
 			if all.Expired = max(all.Expired, got.reply.Expired); len(got.reply.Unstarted) > 0 {
 				unstarted[got.shard] = got.reply.Unstarted
 			}
@@ -118,7 +117,7 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 		}
 	}
 	for i := range all.Evidence {
-		if uncounted[i] {
+		if q.Wants[i].Seconds.First < uncounted.until() {
 			all.Evidence[i], all.Uncounted = relayvote.Evidence{}, true
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -48,7 +46,7 @@ func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place fun
 		},
 	} {
 		before := allocatedSoFar()
-		if err := ask(); err != nil && !apierr.Is(err, apierr.TooLarge) {
+		if err := ask(); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		if took := allocatedSoFar() - before; took > mostBytes {
@@ -127,9 +125,6 @@ func (r *rig) flood(odd command.Address, opened int64, floodReports int, place f
 
 // It takes the bursts of five gateways to get so many new tracks in.
 func TestAFloodOfNewTracksLeavesItsRoomATimeline(t *testing.T) {
-	if knownbug.Expect(t, "far more tracks or relays than a room has") {
-		return
-	}
 	r, odd, opened := roomWithAnOddViewer(t, "7731")
 	r.flood(odd, opened, 700, withNewTracks)
 	if _, err := r.service().Timeline(t.Context(), "7731", query.View{Span: clock.Span{From: opened, To: opened + 70_000}}); err != nil {

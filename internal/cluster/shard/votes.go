@@ -157,6 +157,9 @@ type Votes struct {
 	Expired   int64
 	// Uncounted is the second before which reports from before an upgrade may still lack their votes.
 	Uncounted int64 `cbor:",omitempty"`
+	// CountedFrom is the second from which the cluster has counted votes as the reports came, or 0 if it always has.
+	// Only a founding shard knows, and a copy of release 2.0.0 says neither this nor Uncounted.
+	CountedFrom *int64 `cbor:",omitempty"`
 	// Shards is how many run, as far as this one knows.
 	Shards int
 }
@@ -174,6 +177,9 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if int(s.id) < q.FoundingShards {
+		all.CountedFrom = s.countedFrom()
 	}
 	for _, want := range q.Wants {
 		reading := s.votes.Read(want)
@@ -199,6 +205,17 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	// This is read last: watermarks that leave a shard out must be from before this one knew of it.
 	all.Shards = s.Settings().Shards
 	return all, nil
+}
+
+// countedFrom is nil until the shard has begun to count.
+func (s *Shard) countedFrom() *int64 {
+	switch began := s.votes.Began(); {
+	case s.ClusterVersion() >= VotesVersion && !s.ranUncounted():
+		return new(int64)
+	case began != 0:
+		return new(awaitedSeconds(began))
+	}
+	return nil
 }
 
 func (s *Shard) readVoteBlocks(reading *votes.Reading, want relayvote.Want) error {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
@@ -9,34 +10,65 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// cells answers a grid from a lane's counts. A session that reports on the same seconds again and again gets no more say for that.
-func cells(q *Question, grid *window.Grid, lane Lane, counts []*summary.Counts) (window.GridAnswer, error) {
-	answer, fits := grid.AskWithin(counts, mostGridLines)
-	if !fits {
-		return answer, ErrManyNames
-	} else if q.FromRelease2 {
-		return answer, nil
+// cells answers a grid from a lane's counts. A session that reports on the same seconds again and again gets no more say for that,
+// and one that floods the grid with names gets none.
+func (a *Answer) cells(q *Question, grid *window.Grid, lane Lane, counts []*summary.Counts) (none window.GridAnswer, _ error) {
+	if q.FromRelease2 {
+		return within(grid, counts, nil)
 	}
 	sets, err := lane.Windows(grid.WatchingNeed())
 	if err != nil {
-		return answer, err
+		return none, err
 	}
-	slots := grid.Overlapping(sets, lane.Roster().Len())
+	flooding := grid.Flooding(sets, lane.Roster().Len())
+	a.Flooded = a.Flooded || len(flooding) > 0
+	answer, err := withoutLinesOf(flooding, grid, sets, counts)
+	if err != nil {
+		return none, err
+	}
+	slots := slices.Concat(flooding, grid.Overlapping(sets, lane.Roster().Len()))
 	if len(slots) == 0 {
 		return answer, nil
 	}
+	slices.Sort(slots)
 	pruning := grid.Prune(&answer)
-	for _, slot := range slots {
+	for _, slot := range slices.Compact(slots) {
 		if !pruning.Concerns(sets, slot, grid.Reads()) {
 			continue
 		}
 		own, err := countsOf(lane, slot, grid.Reads(), pruning)
 		if err = cmp.Or(err, givenUp(lane)()); err != nil {
-			return answer, err
+			return none, err
 		}
-		pruning.Remove(own)
+		if slices.Contains(flooding, slot) {
+			pruning.RemoveAll(own)
+		} else {
+			pruning.Remove(own)
+		}
 	}
 	return pruning.Rest(), nil
+}
+
+// withoutLinesOf answers a grid without the lines that only some sessions have. A flood at another time of the same blocks is left out too.
+func withoutLinesOf(flooding []uint32, grid *window.Grid, sets []*summary.Set, counts []*summary.Counts) (window.GridAnswer, error) {
+	if len(flooding) == 0 {
+		if answer, err := within(grid, counts, nil); err == nil {
+			return answer, nil
+		}
+	}
+	only := grid.LinesWithout(sets, flooding, mostGridLines)
+	if only == nil {
+		return window.GridAnswer{}, ErrManyNames
+	}
+	return within(grid, counts, only)
+}
+
+func within(grid *window.Grid, counts []*summary.Counts, only summary.Lines) (window.GridAnswer, error) {
+	answer, fits := grid.AskWithin(counts, only, mostGridLines)
+	if !fits {
+		return answer, ErrManyNames
+	}
+	return answer, nil
 }
 
 // SessionCounter is a Lane that can count one session's reports without holding them, so that a flood fails nobody's question.

@@ -102,6 +102,10 @@ type Answer struct {
 	Crowd    *Crowd            `cbor:"20,keyasint,omitempty"`
 	// PassedOver says that FindSince may have left somebody out.
 	PassedOver bool `cbor:"21,keyasint,omitempty"`
+	// Pruning counts the lanes whose grids allow for overlapping reports. Those of releases up to 2.0.0 do not.
+	Pruning int `cbor:"40,keyasint,omitempty"`
+	// Flooded says that a grid has left out a session for the names that it invents.
+	Flooded bool `cbor:"41,keyasint,omitempty"`
 	// Idle is for IdleLanes. Only one lane's own answer has it.
 	Idle bool `cbor:"-"`
 
@@ -118,6 +122,9 @@ type Young interface {
 // Draft is as much of Ask as needs the lane. Finish does the rest.
 func Draft(q *Question, lane Lane) (*Answer, error) {
 	a := &Answer{Lanes: 1, Watermark: lane.Watermark(), Expired: lane.Expired()}
+	if !q.FromRelease2 {
+		a.Pruning = 1
+	}
 	if young, is := lane.(Young); is && young.LostNothing() {
 		a.Expired = 0
 	}
@@ -163,7 +170,7 @@ func (a *Answer) windows(q *Question, lane Lane) error {
 		if err != nil {
 			return err
 		}
-		answer, err := cells(q, grid, lane, counts)
+		answer, err := a.cells(q, grid, lane, counts)
 		if err != nil {
 			return err
 		}
@@ -188,7 +195,8 @@ func (a *Answer) Merge(b *Answer) {
 	if b.Lanes == 0 {
 		return
 	}
-	a.Lanes += b.Lanes
+	a.Lanes, a.Pruning = a.Lanes+b.Lanes, a.Pruning+b.Pruning
+	a.Flooded = a.Flooded || b.Flooded
 	a.Watermark, a.Expired = min(a.Watermark, b.Watermark), max(a.Expired, b.Expired)
 	a.Found, a.UnlistedRank = merged(a.Found, b.Found, bySession), max(a.UnlistedRank, b.UnlistedRank)
 	a.Suggested = foremost(append(a.Suggested, b.Suggested...))

@@ -47,7 +47,7 @@ func (s *Set) AppendBinary(dst []byte) ([]byte, error) {
 	dst = appendSpan(append(dst, make([]byte, contentsSizeBytes)...), s.Covers)
 	var parts [][]byte
 	for _, list := range s.lists() {
-		dst, parts = list.append(dst, parts)
+		dst, parts = list.append(dst, parts, list == &s.Watching && s.sealed == nil)
 	}
 	var seconds, ends []byte
 	if s.sealed != nil {

@@ -24,7 +24,7 @@ func Fold(all []*Counts) *Counts {
 	lastTen := Tens.position(secondOf(folded.Ends.To))
 	g := Grid{Span: clock.Span{From: firstLeaf << leafShift * step * 1000, To: (lastTen + 1) * step * 1000}, StepSeconds: step}
 
-	b := g.gather(all, math.MaxInt)
+	b := g.gather(all, nil, math.MaxInt)
 	folded.Streams, folded.Relays = b.streams, b.relays
 	tens := &folded.byDetail[Tens]
 	var column []byte

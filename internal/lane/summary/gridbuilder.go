@@ -14,6 +14,8 @@ type gridBuilder struct {
 	*Grid
 	scale
 	most int
+	// only, if set, has all the lines to take in.
+	only Lines
 
 	// These are the lane's own numbering, as each set has another.
 	streamID map[Stream]uint32
@@ -52,16 +54,16 @@ const unwanted = ^uint32(0)
 
 // Ask answers from the counts of one lane, which must hold every report that ends in g.Reads().
 func (g *Grid) Ask(sets []*Counts) GridAnswer {
-	a, _ := g.AskWithin(sets, math.MaxInt)
+	a, _ := g.AskWithin(sets, nil, math.MaxInt)
 	return a
 }
 
-// AskWithin is Ask, unless the answer would have more than so many streams, or troubled streams on relays.
-func (g *Grid) AskWithin(sets []*Counts, most int) (_ GridAnswer, fits bool) {
+// AskWithin is Ask, unless the answer would have more than so many streams, or troubled streams on relays. Given lines, it has no others.
+func (g *Grid) AskWithin(sets []*Counts, only Lines, most int) (_ GridAnswer, fits bool) {
 	if len(sets) == 0 {
 		return GridAnswer{}, true
 	}
-	b := g.gather(sets, most)
+	b := g.gather(sets, only, most)
 	if b.full() {
 		return GridAnswer{}, false
 	}
@@ -81,14 +83,14 @@ func (g *Grid) AskWithin(sets []*Counts, most int) (_ GridAnswer, fits bool) {
 }
 
 // gather groups the sets' tallies, and stops once it is full. Otherwise the caller must add them up.
-func (g *Grid) gather(sets []*Counts, most int) *gridBuilder {
+func (g *Grid) gather(sets []*Counts, only Lines, most int) *gridBuilder {
 	b := &gridBuilder{
-		Grid: g, most: most, scratch: spareScratch.Get().(*scratch),
+		Grid: g, most: most, only: only, scratch: spareScratch.Get().(*scratch),
 		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, groupOf: map[line]uint32{},
 	}
 	b.scale, b.tallies = g.scale(), b.tallies[:0]
 	sets = slices.DeleteFunc(slices.Clone(sets), func(s *Counts) bool { return !s.Ends.Overlaps(g.Reads()) })
-	flood := g.flood(sets)
+	flood := g.flood(sets, only)
 	for i := 0; i < len(sets) && !b.full(); i++ {
 		b.addSet(sets[i], flood)
 	}
@@ -102,7 +104,7 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 	streams, relays := make([]uint32, len(s.Streams)), make([]uint32, len(s.Relays))
 	for i := range s.Streams {
 		stream := &s.Streams[i]
-		if streams[i] = unwanted; b.wants(stream) && (flood == nil || !b.isStray(stream) || flood[*stream]) {
+		if streams[i] = unwanted; b.wants(stream) && b.only.hasAny(stream) && (flood == nil || !b.isStray(stream) || flood[*stream]) {
 			streams[i] = intern(b.streamID, &b.streams, *stream)
 		}
 		if b.full() {
@@ -126,9 +128,13 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 		}
 		own = Shape{Relay: relays[s.Shapes[i].Relay], Streams: own.Streams[:0]}
 		for _, stream := range s.Shapes[i].Streams {
-			if streams[stream] != unwanted {
+			if streams[stream] != unwanted && b.only.has(&s.Streams[stream], s.Relays[s.Shapes[i].Relay]) {
 				own.Streams = append(own.Streams, streams[stream])
 			}
+		}
+		if len(own.Streams) == 0 {
+			r.Bytes()
+			continue
 		}
 		slices.Sort(own.Streams)
 		key = own.append(key[:0])
@@ -141,7 +147,7 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 	}
 	for r = b.read(parts.trouble, steps); r.More() && !b.full(); {
 		stream, relay := r.Below(len(streams)), r.Below(len(relays))
-		if r.Err() != nil || streams[stream] == unwanted || relays[relay] == unwanted {
+		if r.Err() != nil || streams[stream] == unwanted || relays[relay] == unwanted || !b.only.has(&s.Streams[stream], s.Relays[relay]) {
 			r.Bytes()
 			continue
 		}

@@ -86,7 +86,12 @@ func (p *Pruning) needs(tracks []report.Received, i int) bool {
 
 // Remove takes its own sets of one session's reports, and removes the seconds on which those are too many.
 // One ms of each cell is left over, so that which series have cells does not depend on the lanes.
-func (p *Pruning) Remove(own []*Counts) {
+func (p *Pruning) Remove(own []*Counts) { p.remove(own, mostTimesOver*1000, 1) }
+
+// RemoveAll takes its own sets of one session's reports, and removes them all.
+func (p *Pruning) RemoveAll(own []*Counts) { p.remove(own, 0, 0) }
+
+func (p *Pruning) remove(own []*Counts, aboveMs, leftMs int64) {
 	watched := map[int64]int64{}
 	for _, c := range own {
 		for _, t := range c.open.watched {
@@ -100,12 +105,12 @@ func (p *Pruning) Remove(own []*Counts) {
 		}
 		t.eachSecond(func(second int64, a *amounts) {
 			cell := p.cellAt(cells, second)
-			if cell == nil || watched[second] <= mostTimesOver*1000 || *a == (amounts{}) {
+			if cell == nil || watched[second] <= aboveMs || *a == (amounts{}) {
 				return
 			}
 			// Steps of over a second have no amount lost.
 			if *cell = cell.Plus(Cell{0, -a[watchedMs], -a[hitMs], -a[quietMs], -min(a[lostMs], cell.LostMs)}); !touched[cell] {
-				touched[cell], cell.WatchedMs = true, cell.WatchedMs+1
+				touched[cell], cell.WatchedMs = true, cell.WatchedMs+leftMs
 			}
 		})
 	}
@@ -133,7 +138,11 @@ func (p *Pruning) cellAt(cells []Cell, second int64) *Cell {
 }
 
 // Rest returns the answer without all that has been removed.
-func (p *Pruning) Rest() GridAnswer { return NewGridAnswer(p.series) }
+func (p *Pruning) Rest() GridAnswer {
+	return NewGridAnswer(slices.DeleteFunc(p.series, func(s Series) bool {
+		return !slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.WatchedMs != 0 })
+	}))
+}
 
 func (t *tally) eachSecond(visit func(second int64, a *amounts)) {
 	for number, page := range t.pages {

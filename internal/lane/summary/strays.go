@@ -35,7 +35,7 @@ func (g *Grid) WithoutFlood(series []Series) []Series {
 }
 
 // flood returns more than MaxStrays strays that were watched in the grid's time, or nil if the sets have no more.
-func (g *Grid) flood(sets []*Counts) map[Stream]bool {
+func (g *Grid) flood(sets []*Counts, only Lines) map[Stream]bool {
 	atMost := 0
 	for _, s := range sets {
 		for i := 0; i < len(s.Streams) && atMost <= MaxStrays && len(g.Tracks) > 0; i++ {
@@ -57,7 +57,7 @@ func (g *Grid) flood(sets []*Counts) map[Stream]bool {
 				continue
 			}
 			for _, id := range shape.Streams {
-				if stream := &s.Streams[id]; g.isStray(stream) {
+				if stream := &s.Streams[id]; g.isStray(stream) && only.has(stream, s.Relays[shape.Relay]) {
 					strays[*stream] = true
 				}
 			}

@@ -1,0 +1,32 @@
+package shard_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/storage/history"
+)
+
+// Release 2.0.0 wrote the shard. In its room, 139 viewers lose u-0 for eight seconds, and one more sends 2,000 healthy reports on them.
+func TestOverlappingReportsHideNoOutageInWindowsOfReleaseTwo(t *testing.T) {
+	snapshot := must(os.Open("testdata/overlapped-2.0.0.snapshot"))
+	defer snapshot.Close()
+	r := &rig{now: start + 70_000, cache: shard.NewWindowCache(64 << 20), shards: []*rigShard{{disk: vfs.NewMem()}}}
+	must(0, history.Options{FS: r.shards[0].disk}.Restore("/shard", snapshot))
+	r.open(r.shards[0])
+	defer r.close()
+	recorded := offline.New(offline.Options{})
+	r.exportTo(t, recorded, "7731")
+	span := clock.Span{From: start + 30_000, To: start + 60_000}
+	got := must(r.service().Verdict(t.Context(), "7731", "u-0", span, query.Options{}))
+	if want := must(recorded.Service().Verdict(t.Context(), "7731", "u-0", span, query.Options{})); got.Side == verdict.None || got.Digest != want.Digest {
+		t.Errorf("the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
+	}
+}
