@@ -4,8 +4,8 @@
 
 **Cause.** A late timer needed two long reports, and one stall gives one. A sender's late timer also did not count if its speech stopped.
 
-**Fix.** One report that is a second late counts, if it holds most of the episode. Speech that stopped is no objection if the sender sent less of it.
+**Fix.** One report that is a second late counts, if it holds most of the episode and no track played on through it. Speech that stopped is no objection if the sender sent less of it.
 
-**Tests.** `testdata/cases/stalled-*`, and the live scenes `stalled-sender` and `stalled-viewer`.
+**Tests.** In `testdata/cases`, `stalled-*`, `sfu-viewer-stalls` and `edited-script-hangs`, and the live scenes `stalled-sender` and `stalled-viewer`.
 
 **Cost.** None seen. A sender that stands still for over 10 s reports a sleep, and is `inconclusive`.

@@ -118,14 +118,33 @@ func (p *phases) timerRanLate() bool {
 	}
 	late, limit := 0, stat.Median(usual)*lateTimerPercent/100
 	var lateMs, allMs int64
+	var hung bool
 	for _, r := range p.during {
 		length := r.Interval().Length()
 		allMs += length
 		if limit > 0 && !r.Hidden.On() && length >= limit {
 			late, lateMs = late+1, lateMs+length
+			hung = length-stat.Median(usual) >= hangMs && !p.playedThrough(r)
 		}
 	}
-	return (late > 1 || lateMs-stat.Median(usual) >= hangMs) && 2*lateMs > allMs
+	return (late > 1 || hung) && 2*lateMs > allMs
+}
+
+// playedThrough reports whether some picture or speech went on as usual in a long report. Only the app's script hung then, and not its device.
+func (p *phases) playedThrough(r *account.Placed) bool {
+	before := p.usual[len(p.usual)-1]
+	return slices.ContainsFunc(r.Received, func(t report.Received) bool {
+		if t.Kind == report.Audio {
+			talked := rate(t.Packets, r.Interval().Length()) > pausePackets*1000
+			return talked && t.ConcealedMs.Known() && count(t.ConcealedMs)+count(t.SilentConcealedMs) == 0
+		}
+		i := slices.IndexFunc(before.Received, func(u report.Received) bool { return u.Track == t.Track && u.From == t.From })
+		if i < 0 || count(t.FreezeMs) > 0 {
+			return false
+		}
+		usual := rate(before.Received[i].FramesDecoded, before.Interval().Length())
+		return usual > 0 && stat.Percent(rate(t.FramesDecoded, r.Interval().Length()), usual) > 100-deficitPercent
+	})
 }
 
 // hangMs late is a device that stood still, though it shows in one report only. A busy page's hiccups are shorter.
