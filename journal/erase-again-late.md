@@ -1,16 +1,17 @@
-# A late `erase again` removed a later meeting
+# A late `erase again` removed a later meeting, or left the earlier one
 
-**How it showed.** After a restore, an erased room's id was used again before the operator repeated the erasures. The repeat removed the new meeting too.
+**How it showed.** After a restore, an erased room's id was used again before the operator repeated the erasures. The repeat removed the new meeting too. Once it spared that, the earlier meeting's ids and reports stayed.
 
-**Cause.** It spared only a room that was made after the erasure. The restored room was older, and the new sessions had joined it.
+**Cause.** The new sessions had joined the restored room's lanes, and history and the archive erase by the lane.
 
-**Fix.** A home lane keeps its latest `joined_at`, and the repeat of a room's erasure does not begin if that is after the erasure. The earlier sessions then lose their names, the notes go, and the caller gets 409 with the room's id. `erase again` makes the other erasures before it fails.
-A room that was made after the erasure, by the backend's `left_at`, used to be spared whole. Its earlier sessions that have a `left_at` now lose their names.
+**Fix.** A shard counts its restores, and a room's first new session after one opens a lane. The repeat retires the restored further lanes, and puts an empty lane with a new id in the place of the home.
+That takes over the room's directory, and the finals and incidents from after the erasure. The room keeps its `Home`, so the later lanes and their tokens stay.
+A restored shard also drops the backup's own freeze, which would have kept such a room from opening a lane for up to 30 s.
 
-**Test.** `TestALateRepeatOfAnErasureSparesTheNextMeeting`, `TestARepeatedErasureDoesNotBeginOnceALaterMeetingHas`, `TestARepeatedErasureHoldsForARoomThatWasMadeAfterTheBackup`.
+**Test.** `TestALateRepeatRemovesTheEarlierMeeting`, `TestALateRepeatOfAnErasureSparesTheNextMeeting`, `TestAFinalThatTheRepeatOfAnErasureOvertookIsNotStored`, `TestNothingErasedComesBack`.
 
-**What remains.** The earlier meeting's ids and reports stay until they expire. History and the archive erase by the lane, and both meetings share one. Emptying the sessions' slots would hide them from some routes and leave their reports in the windows and on disk, which would only look like an erasure.
-`TestALateRepeatRemovesTheEarlierMeeting` is marked as a known bug.
-Giving a restored room's new sessions lanes of their own would mend it, at the price of a second lane for every such room.
+**Not chosen.** Emptying single sessions' slots would leave their reports in the windows and on disk, which would only look like an erasure.
 
-**Cost.** The repeat lists the room's sessions once.
+**What remains.** A backup can hold a session that was registered ahead, and joins after the erasure. It shares a lane with the earlier ones, so the repeat takes only their names and gives 409: `TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane`.
+
+**Cost.** Each room that is joined after a restore has one more lane, as a rule on another shard. It needs cluster version 3.

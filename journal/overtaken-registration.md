@@ -12,7 +12,7 @@
 
 Until then the old races remain, and no release can close them: copies of 2.0.0 apply the same log, and must reach the same state.
 
-**What remains.** A lane that 2.0.0 left of an erased room stays until it expires. `erase person` now goes straight to the lanes that its search finds, and so takes names out of it (`TestErasingAPersonReachesALaneThatNoRoomLists`), but erasing the room again does not: `TestErasingARoomAgainRemovesALaneThatNoRoomLists` is marked as a known bug.
-Removing every lane whose home is not found was rejected. 2.0.0 could also leave a room's tombstone on the wrong shard, and a live room's lanes would then go.
+**What 2.0.0 left.** A lane of an erased room, which no home lists. Every erasure now ends with a [sweep](../docs/erasure.md#the-sweep), which finds the further lanes of the room's id on all shards: `TestErasingARoomAgainRemovesALaneThatNoRoomLists`, `TestALaneThatNoRoomListsGoesWithoutTheNextMeeting`.
+Removing such lanes unasked was rejected. 2.0.0 could also leave a room's tombstone on the wrong shard, and a live room's lanes would then go.
 
-**Cost.** One more key is read for each registration, and one for each session that is older than the last erasure of a person.
+**Cost.** One more key is read for each registration, and one for each session that is older than the last erasure of a person. The sweep is a read and a command on every shard, so an erasure needs them all.

@@ -8,4 +8,15 @@
 
 **Test.** `TestSignOutEndsTheBrowsersSignInWhateverTheClusterDoes`.
 
-**Left.** What is owed is in memory. If that process ends first, a copy of the cookie works until it expires. That cannot be closed: with no quorum, any record is on one machine, which the others cannot read and which may be lost. The only other safe course is to refuse all sign-ins after every outage. So the agent is told.
+## An owed sign-out died with its process
+
+**Fix.** Before it answers, the process hands the sign-out to every node in reach, itself included. Each keeps it in a file and tries ten times a second. `TestAnOwedSignOutIsRecordedAfterTheOutage` also covers an edge that alone knows of it.
+
+**What no fix can do.** Let the process reach nobody, and never return with its disk. The others have then seen exactly what they would have without the sign-out, so they must treat the cookie alike.
+They could only end every sign-in whenever any process vanishes. So the agent is still told that the revocation is owed.
+
+**Cost.** Such an answer takes up to 1 s more.
+
+## A restore undid a sign-out
+
+The keys outlive the cluster, and the backup lacked the sign-outs since. A sign-in's id now has a part of its cluster's id, which a restore changes: `TestARestoreDoesNotUndoASignOut`. All agents sign in again after a restore.

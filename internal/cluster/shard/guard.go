@@ -81,7 +81,7 @@ func (s *Shard) outdated(in *intent, h *held) bool {
 	case h == nil:
 		return b.Home != 0
 	default:
-		return b.Home != s.homeID(h) || h.head.NamesErased > b.NamesErased
+		return b.Home != s.homeID(h) || h.head.NamesErased > b.NamesErased || in.quotes && b.Successor != h.successor()
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Resul
 	s.unindex(old, old.lane.Roster().ByID(), true)
 	old.mu.Unlock()
 
-	next := s.successor(old, result.Room)
+	next := s.succeed(old, result.Room)
 	err = errors.Join(s.moveFinals(old.id, next.id, c.Repeats), s.moveCases(old.id, next.id, c.Repeats))
 	s.publish(next)
 	old.mu.Lock()
@@ -80,14 +80,22 @@ func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Resul
 	return result, errors.Join(err, s.discard(old, sliceAfter(c.Repeats)*incident.SliceMs))
 }
 
-// successor returns an empty home lane that lists only the room's lanes that were not restored.
-func (s *Shard) successor(old *held, room command.Room) *held {
+// successor is as in command.Room.
+func (h *held) successor() uint64 {
+	if h.head.Home == 0 {
+		return 0
+	}
+	return h.id
+}
+
+// succeed returns an empty home lane that lists only the room's lanes that were not restored.
+func (s *Shard) succeed(old *held, room command.Room) *held {
 	next := s.newLane(old.head.Name, room.Watermark, old.head.Active)
 	made := next.head
 	next.head, next.overflow.places = old.head, old.overflow.places
 	next.head.Created, next.head.Salted, next.head.Restored = made.Created, made.Salted, Restored{}
 	next.head.Home = room.Home
-	next.head.NamesErased++ // which outdates the notes that are on their way
+	next.head.NamesErased++ // so that a ticket which has guessed the lanes asks again
 	next.retire(max(room.Retired, room.Lanes-1))
 	s.change(next)
 	next.mu.Unlock()

@@ -8,15 +8,21 @@ type Basis struct {
 	// Home and NamesErased are those of the Room, or 0 if there was none. In a further lane they are not looked at.
 	Home        uint64 `cbor:",omitempty"`
 	NamesErased int64  `cbor:",omitempty"`
+	// Successor is that of the Room, and counts only for a note.
+	Successor uint64 `cbor:",omitempty"`
 	// Until, if set, is the log time at which the proposer gives up.
 	Until int64 `cbor:",omitempty"`
 }
 
 // Basis returns that of a command that depends on the room's names as they are.
-func (r *Room) Basis() Basis { return Basis{Home: r.Home, NamesErased: r.NamesErased} }
+func (r *Room) Basis() Basis {
+	return Basis{Home: r.Home, NamesErased: r.NamesErased, Successor: r.Successor}
+}
 
 // AnyNames returns the basis of a command that is meant for the same room, whatever names have been erased from it since.
-func (b Basis) AnyNames() *Basis { return &Basis{Home: b.Home, NamesErased: math.MaxInt64} }
+func (b Basis) AnyNames() *Basis {
+	return &Basis{Home: b.Home, NamesErased: math.MaxInt64, Successor: b.Successor}
+}
 
 // Erase removes names from a lane or, unless it is OfNames, the lane.
 //
