@@ -15,5 +15,5 @@
 
 **Tests.** `TestOldLanesCountASlideShowAlike` in `internal/diagnosis/rules`, `TestAProbeOfReleaseTwoCountsASlideShow` and `TestLanesAnswerReleaseTwoAsItsOwnDo` in `internal/cluster/shard`, and the fault harness's upgrades.
 
-**Cost.** Until the version rises, an upgraded process sends its questions to the upgraded nodes. If a shard has no such copy, or that is slow, an old one answers rather than none. A viewer's overlapping reports can then [still hide an outage](one-viewer-hides-outage.md#lanes-and-windows-of-earlier-releases).
+**Cost.** Until the version rises, an upgraded process sends its questions to the upgraded nodes. If a shard has no such copy, or that is slow, an old one answers rather than none. A room in which a viewer's reports overlap then [gets 503](one-viewer-hides-outage.md#lanes-and-windows-of-earlier-releases).
 And if every shard's answer on a relay comes from an old copy, none says that [votes of 1.0.0's rooms are missing](upgraded-rooms-have-no-votes.md), so a verdict on those times is final as under 2.0.0, and is revised later.

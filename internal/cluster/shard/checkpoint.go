@@ -72,7 +72,7 @@ func (s *Shard) cut(index uint64) *checkpoint {
 		if h.erased {
 			continue
 		}
-		h.mu.Lock()
+		h.mu.lockInApply()
 		h.lane.Forget(c.counters.Timekeeper.LogTime.Expired - expiryMargin)
 		if h.sealing = h.lane.Seal(); h.unasked.Add(1) > unaskedSeals {
 			h.lane.Shed()

@@ -40,11 +40,13 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*he
 		if err := s.readWhole(h); err != nil {
 			return err
 		}
-		if c = s.inMemory(h, ends); atOnce != nil {
-			atOnce(h)
-		}
 		sealed := h.sealed
-		h.mu.RUnlock()
+		func() {
+			defer h.mu.RUnlock()
+			if c = s.inMemory(h, ends); atOnce != nil {
+				atOnce(h)
+			}
+		}()
 		if c.blocks, err = s.store.AllBlocks(c.lane, ends); err != nil {
 			return err
 		}

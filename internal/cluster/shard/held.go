@@ -3,12 +3,12 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/storage/history"
 )
 
@@ -72,7 +72,7 @@ type held struct {
 
 	touched, dirty bool // only Apply uses these
 
-	mu   sync.RWMutex
+	mu   laneLock
 	lane *lane.Lane
 	head head
 	// sealing is on its way to history. Blocks up to the log index sealed are what lies behind it.
@@ -123,7 +123,8 @@ func (s *Shard) byName(name command.LaneName) (h *held, err error) {
 	return h, nil
 }
 
-func (s *Shard) load(id uint64) (*held, error) {
+func (s *Shard) load(id uint64) (_ *held, err error) {
+	defer panics.Bug("loading a lane", &err) // or Shard.mu would stay locked
 	h := &held{id: id, sealed: s.store.Index()}
 	if found, err := s.table.get(laneKey(headPrefix, id), &h.head); !found {
 		return nil, err

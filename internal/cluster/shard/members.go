@@ -59,11 +59,12 @@ func (s *Shard) readWhole(h *held) error {
 		if h.unasked.Load() != 0 {
 			h.unasked.Store(0)
 		}
-		if h.mu.RLock(); !h.lane.Lean() {
+		if h.mu.RLock(); !s.halted.Load() && !h.lane.Lean() {
 			return nil
 		}
-		h.mu.RUnlock()
-		if err := s.lockAndRecall(h); err != nil {
+		if h.mu.RUnlock(); s.halted.Load() {
+			return errClosed
+		} else if err := s.lockAndRecall(h); err != nil {
 			return err
 		}
 	}

@@ -136,7 +136,7 @@ func (s *Shard) advance(logTime watermark.LogTime) {
 			}
 		}
 		for _, h := range group {
-			h.mu.Lock()
+			h.mu.lockInApply()
 			h.lane.Advance(logTime)
 			s.holdRelays(h, logTime)
 			h.mu.Unlock()

@@ -71,6 +71,8 @@ type Shard struct {
 	begun   atomic.Uint64
 	// indexed says that the people index has every session.
 	indexed atomic.Bool
+	// halted says that Apply has panicked, and may have left a lane half changed.
+	halted atomic.Bool
 
 	settings atomic.Pointer[settings]
 	series   *seriesCache
@@ -155,6 +157,7 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return refuse(apierr.New(apierr.Internal, "the command has an unknown version"))
 	}
 	body := entry[2:]
+	defer s.unlockAfterPanic()
 	defer s.savePostings()
 	switch command.Kind(entry[1]) {
 	case command.KindReports:
@@ -232,7 +235,7 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 // change locks a lane for a command that changes it. The caller unlocks it.
 func (s *Shard) change(h *held) {
 	logTime := s.counters.Timekeeper.LogTime
-	h.mu.Lock()
+	h.mu.lockInApply()
 	if h.touched {
 		return
 	}
