@@ -142,8 +142,12 @@ func (p *phases) playedThrough(r *account.Placed) bool {
 		if i < 0 || count(t.FreezeMs) > 0 {
 			return false
 		}
-		usual := rate(before.Received[i].FramesDecoded, before.Interval().Length())
-		return usual > 0 && stat.Percent(rate(t.FramesDecoded, r.Interval().Length()), usual) > 100-deficitPercent
+		was, is := before.Received[i].FramesDecoded, t.FramesDecoded
+		if !is.Known() {
+			was, is = before.Received[i].Packets, t.Packets
+		}
+		usual := rate(was, before.Interval().Length())
+		return usual > 0 && stat.Percent(rate(is, r.Interval().Length()), usual) > 100-deficitPercent
 	})
 }
 
