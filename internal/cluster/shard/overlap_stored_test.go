@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/storage/history"
@@ -28,5 +31,14 @@ func TestOverlappingReportsHideNoOutageInWindowsOfReleaseTwo(t *testing.T) {
 	got := must(r.service().Verdict(t.Context(), "7731", "u-0", span, query.Options{}))
 	if want := must(recorded.Service().Verdict(t.Context(), "7731", "u-0", span, query.Options{})); got.Side == verdict.None || got.Digest != want.Digest {
 		t.Errorf("the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
+	}
+	for _, step := range []int64{1, 10} {
+		q := &scan.Question{Windows: &window.Query{Grids: []window.Grid{{Span: span, StepSeconds: step}}}}
+		seriesIn := func(rooms query.Rooms) []window.Series {
+			return must(must(rooms.Open(t.Context(), "7731")).Ask(t.Context(), q)).Windows.Grids[0].Series()
+		}
+		if diff := cmp.Diff(seriesIn(recorded), seriesIn(r)); diff != "" {
+			t.Errorf("in steps of %d s:\n%s", step, diff)
+		}
 	}
 }
