@@ -2,7 +2,10 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"io"
+
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // Snapshot streams the shard as of its last checkpoint, for a backup or a peer.
@@ -10,7 +13,11 @@ func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.sending(s.s
 
 // WholeSnapshot is Snapshot with the blocks that the archive holds.
 func (s *Shard) WholeSnapshot(ctx context.Context) (uint64, io.ReadCloser, error) {
-	return s.sending(s.store.WholeSnapshot(ctx, s.LogTime().Now))
+	index, stream, err := s.sending(s.store.WholeSnapshot(ctx, s.LogTime().Now))
+	if errors.Is(err, errArchive) {
+		err = apierr.New(apierr.Unavailable, "the archive does not answer, so its reports cannot be copied; a thin backup (--thin) leaves them out")
+	}
+	return index, stream, err
 }
 
 // Answer streams a part of that for a peer that is catching up.
