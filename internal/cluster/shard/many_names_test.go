@@ -39,6 +39,9 @@ func TestASessionThatFloodsItsRoomWithNamesCountsForNothing(t *testing.T) {
 			r.flood(odd, opened, 700, func(seq int) (int, int) { return -600 + seq%70, seq * report.MaxTracks })
 		},
 	} {
+		if testing.Short() && name != "fewer relays" {
+			continue // they take over a minute under the race detector
+		}
 		t.Run(name, func(t *testing.T) {
 			r, odd, opened := roomWithAnOddViewer(t, room)
 			span := clock.Span{From: opened + 30_000, To: opened + 60_000}
