@@ -1,9 +1,12 @@
-# A tiny room's list can lack a brief shared fault (open)
+# A brief shared fault was missing from a tiny room's episodes
 
-**How it shows.** All three viewers of a room get the verdict "relay", and the room's list of shared episodes has none then. Two rooms of the simulator's fleets show it in six seeds. The verdicts and the relay's incident are right.
+**How it showed.** Tickets said that all three viewers had lost the host to the relay, and the room listed no shared episode. The host's own ticket could miss it too.
 
-**Cause.** One viewer of three is a third of the audience, which is enough for an episode of the audience's. That viewer's own long trouble and the relay's brief fault become one episode, which is judged as that viewer's, and so is not listed.
+**Cause.** One viewer of three is enough for a spike, so their long trouble and the shared fault within it were one episode, which was judged as that viewer's.
+In another room, a second of lost speech was dropped as a possible pause, though other rooms had convicted the relay.
 
-**Fix.** None yet. An audience's episode would have to be split where the share of those hit rises, as a viewer's is. That changes senders' verdicts too.
+**Fix.** `episode/peaks.go` makes an episode of the stretch in which several were hit, if the rest is 2.5 s or more. A pause does not outweigh other rooms.
 
-**Test.** `TestABriefSharedFaultIsListedThoughOneViewersOwnSurroundsIt` is expected to fail.
+**Tests.** `TestABriefSharedFaultIsListedThoughOneViewersOwnSurroundsIt`, and the script `shared_lists`.
+
+**Cost.** One more probe in such a room, in the same round.

@@ -1,9 +1,13 @@
-# A witness who joins or leaves during an episode can be marked as affected with no loss in their row (open)
+# A witness who joined or left during an episode was affected, with no loss in their row
 
-**How it shows.** 32 of 4,992 affected witnesses in simulated keynotes have a timeline row with no loss. All joined or left during the episode.
+**How it showed.** 32 of 4,992 affected witnesses had a timeline row with no loss. Each was there for about a second of the episode.
 
-**Cause.** A lane judges each report by itself, and counts such a witness as hit by the few that it has. A person's row is read as their own ticket is, which excuses the wait for a first key frame and leaves out too small a loss.
+**Cause.** The verdict was right: their reports book the loss. The row showed only losses that are part of an episode of that person's, and theirs was too brief, or excused as a stream's start.
 
-**Fix.** None yet. The lanes' answers would have to change, and nodes of an earlier release give the old ones during an upgrade.
+**Fix.** `episode/edges.go` adds what a session lost in its first or last two reports to its row and to the headcount. It lists no episode for it. The lanes' answers are unchanged.
 
-**Test.** `TestAWitnessWhoJoinsOrLeavesDuringAnEpisodeIsAffectedOnlyIfTheirRowShowsALoss` is expected to fail. `TestAVerdictAgreesWithItsWitnessesRowsAndSeats` keeps it to those witnesses, and under 1%.
+**Test.** `TestAWitnessWhoJoinsOrLeavesDuringAnEpisodeIsAffectedOnlyIfTheirRowShowsALoss`. `TestAVerdictAgreesWithItsWitnessesRowsAndSeats` now allows none, where it allowed 1%.
+
+**Left.** In 80 rooms, one witness joined 240 ms after the verdict's `end`, while the picture was still out. Their row has the loss in the next second.
+
+**Cost.** Somebody with no episode can have a slight loss in their row as they join or leave.

@@ -10,6 +10,9 @@
 | The same for a sender whose few viewers were hit unevenly | Their loss was put down to their downlinks | Not while the sender or their relay shows trouble |
 | A brief cap convicted the relay or a downlink | The relay counted few of the sender's lost packets, which cleared the sender | A strained sender is not cleared |
 | A viewer's own fault, during a sender's mild one, convicted the relay | All were "hit", and the sender lost nothing | A viewer's own queue, or loss that the others lack, takes that back |
+| Held packets convicted a relay with one or two viewers, or a downlink | Browsers that book little seemed spared | Delay with no loss or queue blames nobody on so few |
+| The viewers' relay was blamed for a lone sender's | The link between them is put down to the viewers' end | The sender's end, which is right for both |
+| "No episode" for an outage in which the clock stepped ahead | The step was taken for a sleep, and the outage placed beyond what is read | That time counts as missing |
 
 **Test.** `TestRoomsThatAreEasilyMisjudged` has a room for each. On 150 seeds of the masked kinds, wrong blame and false "no episode" fell from 43 to 4 of 12,163, and provisional blame of an innocent from 38 to none.
 Those are the seeds that the fixes were made on; docs/accuracy.md has fresh ones.

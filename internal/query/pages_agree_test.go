@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -79,15 +78,13 @@ func TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages(t *testing.T) {
 
 // One of a room's three viewers has long trouble of their own, and all three share a relay's brief fault within it.
 func TestABriefSharedFaultIsListedThoughOneViewersOwnSurroundsIt(t *testing.T) {
-	if knownbug.Expect(t, "the room's episodes then are []") {
-		return
-	}
-	sc := orPanic(scenario.Select("shared-mixed"))[0].Build(3, scenario.Options{})
-	p := pagesOf(t, sc)
-	for _, room := range sc.Rooms() {
-		if room.Room.ID == "shared-mixed-3-81" {
-			p.checkRoom(room, true)
-		}
+	for _, c := range []struct {
+		kind string
+		seed uint64
+		room int
+	}{{"shared-mixed", 3, 81}, {"shared-mixed", 4, 30}, {"shared-loss", 7, 3}} {
+		sc := orPanic(scenario.Select(c.kind))[0].Build(c.seed, scenario.Options{})
+		pagesOf(t, sc).checkRoom(sc.Rooms()[c.room], true)
 	}
 }
 

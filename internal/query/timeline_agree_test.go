@@ -8,7 +8,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
@@ -94,24 +93,20 @@ func TestRowsPanelAndTotalsAgreeOnWhoWasHit(t *testing.T) {
 }
 
 func TestAVerdictAgreesWithItsWitnessesRowsAndSeats(t *testing.T) {
-	if witnesses, contradicted := checkWitnessesRows(t); witnesses < 1000 || contradicted*100 > witnesses {
-		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
+	if witnesses := checkWitnessesRows(t, 0, 1, 2, 3); witnesses < 1000 {
+		t.Errorf("only %d witnesses were affected", witnesses)
 	}
 }
 
+// In each room, somebody was there for about a second of an episode.
 func TestAWitnessWhoJoinsOrLeavesDuringAnEpisodeIsAffectedOnlyIfTheirRowShowsALoss(t *testing.T) {
-	if knownbug.Expect(t, "have a row that shows no loss") {
-		return
-	}
-	if witnesses, contradicted := checkWitnessesRows(t); contradicted > 0 {
-		t.Errorf("%d of %d affected witnesses have a row that shows no loss", contradicted, witnesses)
-	}
+	checkWitnessesRows(t, 10, 11, 26, 30, 55, 68)
 }
 
-// checkWitnessesRows counts the affected witnesses of many verdicts, and those of them whose rows show no loss.
-func checkWitnessesRows(t *testing.T) (witnesses, contradicted int) {
+// checkWitnessesRows counts the affected witnesses of many verdicts, and fails for each whose row shows no loss.
+func checkWitnessesRows(t *testing.T, seeds ...uint64) (witnesses int) {
 	t.Helper()
-	for seed := range uint64(4) {
+	for _, seed := range seeds {
 		service, room, span := simulated(t, seed, 40)
 		rows := rowsOf(t, service, room, span)
 		during := func(participant string, from, to int64) bool {
@@ -133,27 +128,13 @@ func checkWitnessesRows(t *testing.T) (witnesses, contradicted int) {
 			for _, w := range v.Witnesses {
 				if w.Affected {
 					if witnesses++; !during(w.Participant, v.Start, v.End) {
-						contradicted++
-						checkPassedThrough(t, service, v, w.Participant)
+						t.Errorf("seed %d: %s is affected, and their row shows no loss: %s", seed, w.Participant, v.Sentence)
 					}
 				}
 			}
 		}
 	}
-	return witnesses, contradicted
-}
-
-// checkPassedThrough fails unless a person joined or left during a verdict's episode. Only such a witness can be affected with no loss in their row.
-func checkPassedThrough(t *testing.T, service *query.Service, v *verdict.Verdict, participant string) {
-	t.Helper()
-	episode := clock.Span{From: v.Start, To: v.End}.Widen(1000, 1000)
-	person, err := service.Person(t.Context(), v.Reading.Room, query.View{Span: episode, Participant: participant})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !slices.ContainsFunc(person.Stays, func(s timeline.Stay) bool { return episode.Contains(s.Joined) || episode.Contains(s.Left) }) {
-		t.Errorf("%s was there throughout, and has no loss: %s", participant, v.Sentence)
-	}
+	return witnesses
 }
 
 // checkSeats counts a verdict's witnesses by relay, as a reader of witnesses.csv would.

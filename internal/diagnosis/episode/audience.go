@@ -25,6 +25,8 @@ type spike struct {
 	slideshow bool
 	// lone says that it was the only viewer's on the relay.
 	lone bool
+	// peak says that it is the part of a longer one in which several of a relay's few viewers were hit.
+	peak bool
 }
 
 // spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
@@ -50,7 +52,7 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 				g := newSpike(series, run, grid)
 				// It ran into a pause, and the viewers went on reporting.
 				g.ended = q.bookPauses[series.Stream] && series.Cells[len(series.Cells)-1].Step > run[len(run)-1].Step+keyFrameMs/1000
-				spikes = append(spikes, g)
+				spikes = append(append(spikes, peaksIn(series, run, grid)...), g)
 			}
 			run = nil
 		}
@@ -160,15 +162,19 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 	type key struct {
 		from, relay string
 		doubtful    bool
+		peak        bool
 	}
 	var episodes []*Episode
 	latest := map[key]*Episode{}
 	for _, g := range spikes {
 		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
-		k := key{g.From, g.relay, g.quiet && !q.Senders[g.From].ReportedOn(opening)}
+		k := key{g.From, g.relay, g.quiet && !q.Senders[g.From].ReportedOn(opening), g.peak}
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
 			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true, lone: true}
+			if g.peak {
+				s.part = sharedPart
+			}
 			latest[k] = s
 			episodes = append(episodes, s)
 		}
@@ -192,6 +198,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 		}
 	}
 	episodes = costliest(slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() }), q.Span)
+	episodes = withoutSamePeaks(episodes)
 	for _, s := range episodes {
 		for i := 0; i < len(all) && !s.SiblingIntact; i++ {
 			s.SiblingIntact = s.sparedSibling(grid, &all[i])

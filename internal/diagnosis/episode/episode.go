@@ -35,6 +35,8 @@ type Episode struct {
 	Slideshow bool
 	Damage
 	part part
+	// Surrounds says that the part of an audience's episode in which several were hit is an episode of its own too.
+	Surrounds bool
 	// lone says that an audience's episode is that of a relay's only viewer.
 	lone bool
 

@@ -3,8 +3,11 @@ package episode
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -72,4 +75,25 @@ func (q *Search) noteDoubts(sessions [][]*viewing) {
 	for _, v := range slices.Concat(sessions...) {
 		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
 	}
+}
+
+// SentLossy reports whether the person's uplink lost so much of their speech, which is not sent again, that their audience may have noticed.
+func (q *Search) SentLossy() bool {
+	own := q.Senders[q.Person]
+	return own != nil && slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
+		return stream.Kind == report.Audio && slices.ContainsFunc(own.accounts, func(a *account.Account) bool { return lostSpeechIn(a, stream.Track, q.Span) })
+	})
+}
+
+func lostSpeechIn(a *account.Account, track string, span clock.Span) bool {
+	var lossy []int64
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		if t := sentIn(r, track); t != nil && !t.EverMuted() && span.Contains(r.At.End) && count(t.Lost) >= leastExplainPackets && stat.Percent(count(t.Lost), count(t.Packets)) >= faintPercent {
+			if lossy = append(lossy, r.At.End); len(lossy) >= stutterDips && r.At.End-lossy[len(lossy)-stutterDips] <= faintWithinMs {
+				return true
+			}
+		}
+	}
+	return false
 }

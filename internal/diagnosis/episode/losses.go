@@ -16,7 +16,7 @@ func NewLossReader(room Room, senders []string, span clock.Span) (*LossReader, e
 	return &LossReader{q}, q.read(senders, q.Reads)
 }
 
-// Each visits each of a person's sessions, with the losses that are part of an episode in the span.
+// Each visits each of a person's sessions, with the losses that are part of an episode in the span, or at an edge of the session.
 func (r *LossReader) Each(participant string, visit func(*account.Account, []Loss)) error {
 	accounts, _, err := r.search.fetch(participant)
 	for i := range accounts {
@@ -32,7 +32,8 @@ func (r *LossReader) Each(participant string, visit func(*account.Account, []Los
 		for _, s := range episodesOf(viewings, r.search.Span) {
 			losses = append(losses, s.Losses...)
 		}
-		visit(&accounts[i], slices.DeleteFunc(losses, func(l Loss) bool { return !l.Span.Overlaps(r.search.Span) }))
+		losses = slices.DeleteFunc(losses, func(l Loss) bool { return !l.Span.Overlaps(r.search.Span) })
+		visit(&accounts[i], withEdges(losses, edgeLosses(viewings, r.search.Span)))
 	}
 	return err
 }

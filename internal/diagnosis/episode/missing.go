@@ -32,9 +32,16 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 		if first := &a.Reports[0]; first.Seq > 0 {
 			gaps = append(gaps, clock.Span{From: a.Session.JoinedAt, To: first.Interval().From - int64(first.At.Err)})
 		}
+		// A step of the clock that was taken for a sleep puts some reports too late, and the rest of those beyond what is read.
+		awake := clock.Always.To
 		for j := 1; j < len(a.Reports); j++ {
-			if before, r := &a.Reports[j-1], &a.Reports[j]; r.Seq != before.Seq+1 {
+			switch before, r := &a.Reports[j-1], &a.Reports[j]; {
+			case r.Seq != before.Seq+1 && before.At.End > r.At.End:
+				gaps = append(gaps, clock.Span{From: awake, To: r.Interval().From})
+			case r.Seq != before.Seq+1:
 				gaps = append(gaps, clock.Span{From: before.At.End, To: r.Interval().From})
+			case !isNext(before, r):
+				awake = before.At.End
 			}
 		}
 		last := &a.Reports[len(a.Reports)-1]

@@ -37,7 +37,9 @@ type Search struct {
 	audience *pendingGrid
 	// unshown says that something was not taken for a loss only for want of a counter.
 	unshown bool
-	// watched is the person's cameras that had viewers.
+	// edges is what the person lost as their sessions began or ended.
+	edges []Loss
+	// watched is the person's cameras and microphones that had viewers.
 	watched []window.Stream
 	// suffering has the answers to the moments that were asked ahead of need.
 	suffering  []foreseenMoment
@@ -99,6 +101,9 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 			v.measure(nil, true, true)
 			suspected = append(suspected, v.lossesOf(false)...)
 		}
+		if !audienceNext {
+			suspected = append(suspected, edgeLosses(sessions[i], q.Span)...)
+		}
 	}
 	if !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
 		q.noteDoubts(sessions)
@@ -121,7 +126,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 				q.bookPauses[v.Stream] = true
 			}
 		}
-		q.Episodes = append(q.Episodes, episodesOf(viewings, q.Span)...)
+		q.Episodes, q.edges = append(q.Episodes, episodesOf(viewings, q.Span)...), append(q.edges, edgeLosses(viewings, q.Span)...)
 	}
 	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
 		q.noteDoubts(sessions)
@@ -198,7 +203,7 @@ func (q *Search) FindInAudience() error {
 	}
 	q.Episodes = append(q.Episodes, q.audienceEpisodes(&grid, series, spikes)...)
 	for i := range series {
-		if s := series[i].Stream; s.Kind == report.Video && q.Senders[q.Person].knows(s) && (i == 0 || s != series[i-1].Stream) {
+		if s := series[i].Stream; s.Kind != report.Screen && q.Senders[q.Person].knows(s) && (i == 0 || s != series[i-1].Stream) {
 			q.watched = append(q.watched, s)
 		}
 	}
@@ -221,6 +226,8 @@ type Loss struct {
 	window.Stream
 	Span   clock.Span
 	LostMs int64
+	// AtEdge says that it is part of no episode, as its session began or ended then.
+	AtEdge bool
 }
 
 // Reads returns the report ends that a judgement of the span may read.

@@ -33,6 +33,8 @@ const (
 	// Slight losses of faintMs in all, within faintWithinMs, may be an episode: counters leave out some of each.
 	faintMs       = 700
 	faintWithinMs = 12_000
+	// faintPercent of speech lost is about all that error correction hides.
+	faintPercent = 10
 	// buildUpMs is the longest run of light loss that is taken for an episode's beginning and not for the usual state.
 	buildUpMs = 8000
 	// switchMs is allowed on either side of a mute, for the trip through the relay and the player's buffer.

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -56,17 +57,45 @@ func senderRanLate(f *facts) bool { return f.sender.TimerLate }
 
 func viewerRanLate(f *facts) bool { return f.Link.TimerLate }
 
+// senderMadeSlideshow: the frames that the sender never made are most of what was lost, whatever else the viewer's link did.
+func senderMadeSlideshow(f *facts) bool {
+	return f.unmade.Explains && f.unmade.Percent >= starvedPercent && f.sender.FramesCollapsed
+}
+
+func mostOthersHit(f *facts) bool { return f.count(f.From, anywhere).most() }
+
+// fewHitOnRelay: so few were hit on the viewer's relay that browsers which book little may be all that sets them apart.
+func fewHitOnRelay(f *facts) bool { return f.onRelay().hit < episode.Several }
+
+// rivalLink is the link that held the stream up, if no relay did.
+func rivalLink(f *facts) verdict.Blame {
+	if lostOtherSenders(f) || !severalHit(f) {
+		return viewersDownlink(f)
+	}
+	return sendersUplink(f)
+}
+
+func blamesStoppedRelay(f *facts) bool { return f.found.rule == ruleRelayStopped }
+
+func senderAnsweredAsUsual(f *facts) bool { return answeredAsUsual(f.sender.Answers) }
+
+func blamesLink(f *facts) bool { return f.found.rule == ruleRelayLink }
+
+func lostUnderASecond(f *facts) bool { return f.WorstMs < firstMomentMs }
+
 func slideshow(f *facts) bool { return f.Slideshow }
 
 func pictureStopped(f *facts) bool { return f.Dark[report.Video] }
 
 func senderBackedOff(f *facts) bool { return f.sender.BackedOff }
 
-// senderHadTrouble: its reports show a full uplink, or lost packets and missing frames, if too few to account for the episode.
+// senderHadTrouble: its reports show a full uplink, lost packets or missing frames, if too few to account for the episode.
 // A relay may count only what it could not have sent again.
 func senderHadTrouble(f *facts) bool {
 	s := &f.sender
-	return s.Lost > 0 && (s.Strained || f.unmade.Percent >= episode.UnmistakablePercent || !f.Speech && !s.HasVoice)
+	// Trouble further on takes seconds to slow a sender down, unless it stops nearly all feedback.
+	slowedAtOnce := !f.Outage && f.HarmPercent < episode.MostPercent && f.Speech && f.unmade.Percent >= episode.SeverePercent && f.CoreSpan().Length() < episode.LongMs
+	return slowedAtOnce || s.Lost > 0 && (s.Strained || f.unmade.Percent >= episode.UnmistakablePercent || !f.Speech && !s.HasVoice)
 }
 
 // restsOnSendersAccount: all that puts the fault in a relay, and not before it, is that the sender's count of loss is low.

@@ -138,7 +138,11 @@ func (q *evaluation) concerns(f *finding) bool {
 	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
 	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
 	traceless := !t.Speech && (f.Side == verdict.Relay && f.rule != ruleRelayRooms && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t))
-	if traceless || !witnessed || f.Side != verdict.Sender && mayBePause(t) && !senderResent(t) {
+	// The sender's trouble is judged in the part that several shared, and the rest is one viewer's.
+	if t.Surrounds && blamesAnyDownlink(t) {
+		return false
+	}
+	if traceless || !witnessed || f.Side != verdict.Sender && f.rule != ruleRelayRooms && mayBePause(t) && !senderResent(t) {
 		return false
 	}
 	if q.Person == "" {

@@ -126,6 +126,7 @@ func Episodes(room Room, participant string, span clock.Span) (episodes []verdic
 			losses = append(losses, s.Losses...)
 		}
 	}
+	losses = q.WithEdges(losses)
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	return inOrder(episodes), losses, nil
 }

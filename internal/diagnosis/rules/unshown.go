@@ -12,9 +12,13 @@ var unclearedParts = table{
 		{"top-layer-or-later", all{onlyPictureFroze, pictureStopped, senderBackedOff, anyOf(oneTrackIntact, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
 		{"sender-not-quite-clean", all{senderHadTrouble, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(blamesDownlink, restsOnSendersAccount)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
 	}},
+	{all{blamesDownlink, not(lostOtherSenders)}, []row{
+		{"downlink-and-encoder", all{senderMadeSlideshow}, suspect(sendersDevice, blamed), ruleSlowSender},
+		{"held-up-for-most", all{heldNotLost, not(viewersOwnWayFailed), mostOthersHit}, suspect(sendersUplink, blamed), ruleNoTrace},
+	}},
 	{all{blamesAnyDownlink, not(fromOwnReports), atMostHalfGotItWhole, not(senderLostOthers)}, []row{
 		{"audience-or-senders-relay", all{senderAtSameRelay, sendersRelayNamed, not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled)}, suspect(sendersRelay, blamed), ruleContested},
-		{"audience-or-uplink", all{anyOf(senderLostPackets, senderQueuedAlone)}, suspect(sendersUplink, viewersRelay), ruleSenderTroubled},
+		{"audience-or-uplink", all{anyOf(senderLostPackets, senderQueuedAlone, senderResent)}, suspect(sendersUplink, viewersRelay), ruleSenderTroubled},
 	}},
 	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
 		{"screen-may-have-rested", all{screenStoodStill, onlyPictureFroze, not(lostForLong), not(blamesSender), not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleMaybeStill},
@@ -22,6 +26,10 @@ var unclearedParts = table{
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"nobody-whole-anywhere", all{blamesOneStream, nobodyGotItWhole, hitOnSeveralRelays}, suspect(sendersUplink, blamed), ruleNoTrace},
+		{"nobody-whole-sender-unheard", all{senderAwaited, nobodyGotItWhole, hitOnSeveralRelays, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"few-held-up", all{fromOwnReports, heldNotLost, speechLost, anyOf(not(outage), lostUnderASecond), not(restsOnDelays), not(viewerQueued), fewHitOnRelay}, suspect(blamed, rivalLink), ruleFewHeldUp},
+		{"sender-was-answered", all{blamesStoppedRelay, senderAnsweredAsUsual}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
+		{"lone-senders-relay", all{blamesLink, senderLostOthers, viewersRelayServedOthers, nobodyWatchesOnSendersRelay, not(sendersRelayServedOthers)}, blame(sendersRelay), ruleRelayOrItsLink},
 		{"sender-resent-some", all{restsOnSendersCount, senderResent, someSpeechCame}, suspect(sendersUplink, blamed), ruleDenied},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms), fromOwnReports}, []row{

@@ -47,6 +47,17 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media} while an app stalled, and its reports do not count what that cost.",
 		missing:  "lost and frames in the reports",
 	}
+	ruleFewHeldUp = rule{
+		name:     ruleNoTrace.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} got {whose} {media} late, with no packet lost to show where.",
+		missing:  ruleNoTrace.missing,
+	}
+	ruleRelayOrItsLink = rule{name: ruleRelayLink.name, sentence: "Relay {home}, or its link to {here}: {on relay} lost {whose} {media}{elsewhere}."}
+	ruleSentLossy      = rule{
+		name:     ruleFaint.name,
+		sentence: "Inconclusive: {viewer}'s uplink lost a tenth of their speech for a while, and their audience's reports show too little harm to compare.",
+		missing:  ruleFaint.missing,
+	}
 	ruleFaint = rule{
 		name:     "brief-losses",
 		sentence: "Inconclusive: {viewer} lost picture or speech again and again, each time too briefly to compare with anybody else.",

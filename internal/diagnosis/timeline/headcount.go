@@ -131,6 +131,9 @@ func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
 func (h *Headcount) addEpisodes(s *report.Session, losses []rules.Loss) {
 	first := len(h.episodes)
 	for _, l := range slices.SortedFunc(slices.Values(losses), func(a, b rules.Loss) int { return cmp.Compare(a.Span.From, b.Span.From) }) {
+		if l.AtEdge {
+			continue
+		}
 		if len(h.episodes) == first || l.Span.From > h.episodes[len(h.episodes)-1].End+episode.LullMs {
 			h.episodes = append(h.episodes, ViewerEpisode{s.Participant, s.Name, verdict.Episode{Start: l.Span.From}})
 		}

@@ -47,6 +47,15 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"a sender's outage between two of the viewer's own faults", "audio-only", 500043},
 		{"a screen that rests between its sender's reports", "still-screen", 500043},
 		{"a call whose other end gets no answer from its relay", "sender-ticket", 500002},
+		{"a relay that fails its only client and all that it sends on", "sender-ticket", 600002},
+		{"a brief cap of which the relay counts nothing", "short-shared", 600032},
+		{"a deep cap whose sender is answered all along", "uplink-throughout", 600037},
+		{"a viewer's own cap within a sender's slide show", "even-encoder", 600091},
+		{"held packets that the viewer's neighbours hardly book", "wifi-scan", 600004},
+		{"held packets in a room of three", "wifi-scan", 600022},
+		{"a deep cap, before its sender reports", "deep-cap", 600083},
+		{"a sender who loses a tenth of their speech", "audio-only", 600003},
+		{"a clock that steps a minute ahead in an outage", "clock-step", 600045},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
