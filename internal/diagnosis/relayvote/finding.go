@@ -59,6 +59,8 @@ type Finding struct {
 	// Alike counts the rooms whose trouble began with the episode and lasted for most of it.
 	// They show a fault that hit only some of a relay's rooms. A few of very many are alike by chance.
 	Alike int
+	// Dark counts the rooms that were hit and, in some second of the episode or of the Failure before it, got nothing at all. It tells an outage from partial loss.
+	Dark int
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
@@ -89,12 +91,19 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 		if alike(table.Votes[r], first, episode.Len()) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len()) {
 			f.Alike, vote = f.Alike+1, WasHit
 		}
+		if vote == WasHit && wentDark(table.Rooms[r].Within(Seconds{First: min(judged.First, episode.First), Next: episode.Next}).Counts) {
+			f.Dark++
+		}
 		id := WitnessPrefix + table.Rooms[r].Room.String()
 		hash := sha256.Sum256([]byte(id))
 		f.Witnesses = append(f.Witnesses, verdict.Witness{Session: id, Participant: id, Affected: vote == WasHit})
 		f.Sum.Add([2]uint64{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, vote == WasHit)
 	}
 	return f
+}
+
+func wentDark(counts []Counts) bool {
+	return slices.ContainsFunc(counts, func(c Counts) bool { return c[Dark] > c[Hit] })
 }
 
 // minorityVotes are a room's votes if a quarter of its sessions were enough, as when a relay fails only some of its clients.

@@ -43,6 +43,19 @@ func (f *finding) cost(span clock.Span) int64 {
 	return max(own, audience)
 }
 
+// costliestEpisode is the most that it cost of any one sender.
+func (f *finding) costliestEpisode(span clock.Span) (ms int64) {
+	for _, s := range f.episodes {
+		ms = max(ms, s.Cost(span))
+	}
+	return ms
+}
+
+// hasMarksOfTwo reports whether it is undecided because two faults may have run into each other.
+func (f *finding) hasMarksOfTwo() bool {
+	return f.rule == ruleContested || f.rule.name == ruleOtherMarks.name
+}
+
 func (f *finding) senders() []string {
 	var senders []string
 	for _, s := range f.episodes {
@@ -100,7 +113,23 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	stat.SortByWeight(findings, func(f *finding) int64 {
 		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
 	})
+	if q.Person != "" && len(findings) > 0 {
+		findings[0].heedRivals(findings[1:], q.Span)
+	}
 	return findings, nil
+}
+
+// heedRivals takes the blame back if a relay and another culprit cost about as much in the same seconds.
+// What two faults lost together is put down to one of them, so that a small lead is not to be trusted.
+// A relay that failed the viewer on every sender is not in doubt for one sender's own fault.
+func (f *finding) heedRivals(lesser []*finding, span clock.Span) {
+	for _, o := range lesser {
+		together := o.span.Widen(0, firstMomentMs).Overlaps(f.span) || o.span.Widen(firstMomentMs, 0).Overlaps(f.span)
+		rivals := o.Side == verdict.Relay || f.Side == verdict.Relay && o.Side == verdict.Viewer
+		if rivals && f.Culprit != "" && o.Culprit != f.Culprit && together && 3*o.cost(span) >= 2*f.cost(span) {
+			f.result = result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "two-at-once", rule: ruleTwoAtOnce, suspects: []verdict.Blame{f.Blame, o.Blame}}
+		}
+	}
 }
 
 // decide applies the tables, and notes what shows that a blamed sender's relay worked.
@@ -121,7 +150,7 @@ func (q *evaluation) overshadowed(f *finding, all []*finding) (ms int64) {
 			return o.Side == verdict.Relay && o.Culprit == s.Link.Relay && slices.Contains(o.episodes, s)
 		})
 		if s.Viewer == f.facts.Viewer && !s.Doubtful && !nearer && !slices.Contains(f.senders(), s.From) {
-			ms += s.Cost(f.span.Intersect(q.Span))
+			ms += min(s.Cost(f.span.Intersect(q.Span)), f.costliestEpisode(q.Span))
 		}
 	}
 	return ms
@@ -230,9 +259,11 @@ func (f *finding) covers(other *finding) bool {
 		return f.Culprit == other.Culprit && (f.Side == verdict.Relay) == (other.Side == verdict.Relay)
 	case f.Side == verdict.Inconclusive:
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
-		return f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
-	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.rule == ruleContested && other.span.Length() > f.span.Length()+lingersMs:
-		// A blip does not settle a long episode beside it, nor any fault a longer one that has the marks of two.
+		sameDoubt := f.facts.found.Side == verdict.Relay && f.facts.found.Blame == other.facts.found.Blame
+		return sameDoubt || f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
+	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.hasMarksOfTwo() &&
+		(other.span.Length() > f.span.Length()+lingersMs || 2*other.cost(clock.Always) > 3*f.costliestEpisode(clock.Always)):
+		// A blip does not settle a long episode beside it, nor any fault a longer or worse one that has the marks of two.
 		return false
 	}
 	return slices.ContainsFunc(other.suspects, func(b verdict.Blame) bool { return b.Culprit == f.Culprit }) ||

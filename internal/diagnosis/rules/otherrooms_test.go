@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +25,18 @@ type otherRooms struct {
 	batches [][]string
 	// voteless is a relay with no other rooms.
 	voteless string
+	// stopped has the relays that let nothing through, so that their rooms are dark.
+	stopped map[string]bool
+}
+
+var relayOutage = regexp.MustCompile(`(?m)^\S+ (?:whole-)?relay (\w+)$`)
+
+func stoppedIn(script string) map[string]bool {
+	stopped := map[string]bool{}
+	for _, event := range relayOutage.FindAllStringSubmatch(script, -1) {
+		stopped[event[1]] = true
+	}
+	return stopped
 }
 
 func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.Finding, _ error) {
@@ -31,12 +44,16 @@ func (o *otherRooms) Ask(questions ...relayvote.Question) (findings []relayvote.
 	for _, q := range questions {
 		relays = append(relays, q.Relay)
 		failure := cmp.Or(o.seconds[q.Relay], [2]int{20, 30})
+		sign := relayvote.Hit
+		if o.stopped[q.Relay] {
+			sign = relayvote.Dark
+		}
 		var tallies []relayvote.Tally
 		for room := range cmp.Or(o.rooms, 10) {
 			tally := relayvote.Tally{Room: relayvote.IDOf(q.Relay, fmt.Sprint(room)), First: epoch / 1000, Counts: make([]relayvote.Counts, sceneMs/1000)}
 			for second := range tally.Counts {
 				if room < o.hit[q.Relay] && second >= failure[0] && second < failure[1] {
-					tally.Counts[second][relayvote.Hit] = 3
+					tally.Counts[second][sign] = 3
 				} else {
 					tally.Counts[second][relayvote.Fine] = 3
 				}
@@ -92,7 +109,7 @@ func TestOtherRooms(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			room, others := newRoom(t, parseScene(t, c.script).play(), nil), &otherRooms{hit: c.hit}
+			room, others := newRoom(t, parseScene(t, c.script).play(), nil), &otherRooms{hit: c.hit, stopped: stoppedIn(c.script)}
 			v := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Others: others}))(t)
 			if asked := strings.Join(slices.Concat(others.batches...), ""); blame(v.Blame) != c.want || asked != c.asked || len(others.batches) > 1 {
 				t.Errorf("[%s] %s It asked about %q; want %s, and %q", v.Branch, v.Sentence, others.batches, c.want, c.asked)
@@ -121,7 +138,7 @@ func TestALostHostConvictsNoHealthyRelay(t *testing.T) {
 		} {
 			room := newRoom(t, parseScene(t, "host relay=a sends=mic,cam lies=fine\n"+audience+"\n"+c.script).play(), nil)
 			for _, person := range []string{"v1", "host"} {
-				v := must(rules.Judge(room, person, wholeSpan, rules.Options{Others: &otherRooms{hit: map[string]int{"a": c.hit}}}))(t)
+				v := must(rules.Judge(room, person, wholeSpan, rules.Options{Others: &otherRooms{hit: map[string]int{"a": c.hit}, stopped: stoppedIn(c.script)}}))(t)
 				if blame(v.Blame) != c.want {
 					t.Errorf("%q, %q, %s: [%s] %s; want %s", audience, c.script, person, v.Branch, v.Sentence, c.want)
 				}

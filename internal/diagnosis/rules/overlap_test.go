@@ -39,7 +39,7 @@ func TestTwoFaultsAtOnce(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			room, others := newRoom(t, parseScene(t, c.script).play(), nil), &otherRooms{rooms: 20, hit: c.hit, seconds: c.seconds}
+			room, others := newRoom(t, parseScene(t, c.script).play(), nil), &otherRooms{rooms: 20, hit: c.hit, seconds: c.seconds, stopped: stoppedIn(c.script)}
 			v := must(rules.Judge(room, c.asks, wholeSpan, rules.Options{Others: others}))(t)
 			if blame(v.Blame) != c.want || len(others.batches) > 1 {
 				t.Errorf("[%s] %s It asked about %q; want %s", v.Branch, v.Sentence, others.batches, c.want)

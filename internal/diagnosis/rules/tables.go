@@ -4,11 +4,14 @@ import "slices"
 
 // The rows that a challenge tells apart, though they lead to one rule.
 const (
-	branchSendersLost = "senders-relay-failed-senders"
-	branchAbandoned   = "senders-relay-abandoned"
-	branchViewerMoved = "viewer-moved"
-	branchKeptIt      = "senders-relay-kept-it"
-	branchGotIt       = "senders-relay-got-it"
+	branchSendersLost   = "senders-relay-failed-senders"
+	branchAbandoned     = "senders-relay-abandoned"
+	branchViewerMoved   = "viewer-moved"
+	branchKeptIt        = "senders-relay-kept-it"
+	branchItsViewers    = "senders-relay-failed-viewers"
+	branchLinkBothWays  = "link-both-ways"
+	branchBystandersHit = "bystanders-hit"
+	branchGotIt         = "senders-relay-got-it"
 )
 
 // viewerTable judges an episode that a person's own reports show. It walks from the sender down to the viewer,
@@ -47,11 +50,11 @@ var viewerTable = slices.Concat(
 			{"peers-spared", nil, blame(viewersDownlink), ruleAlone},
 		}},
 		{nil, []row{
-			{"bystanders-hit", all{bystandersHit}, blame(viewersRelay), ruleRelay},
+			{branchBystandersHit, all{bystandersHit}, blame(viewersRelay), ruleRelay},
 			{"bystanders-spared", all{hasBystanders}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"queue", all{viewerQueued, anyOf(otherRoomsClearViewersRelay, allOf(senderOnSameRelay, not(mayShareQueue)))}, blame(viewersDownlink), ruleQueue},
 			{"both-ways", all{senderOnSameRelay, viewerLostOwnPackets, not(senderUnanswered)}, blame(viewersDownlink), ruleBothWays},
-			{"link-both-ways", all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
+			{branchLinkBothWays, all{viewersOwnStreamLostBeyondRelay}, blame(viewersRelay), ruleRelayLink},
 			{branchViewerMoved, all{viewerMoved, outage, not(otherRoomsClearViewersRelay)}, blame(viewersRelay), ruleRelayDied},
 			{"link-viewer-answered", all{outage, senderOnOtherRelay, senderClean, viewerAnswered}, blame(viewersRelay), ruleRelayLink},
 			// Few rooms cross a link between relays, and the rows for it need the sender's word on the whole episode.
@@ -102,7 +105,7 @@ var upstream = table{
 		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut)}, []row{
-		{"senders-relay-failed-viewers", all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
+		{branchItsViewers, all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
 	// If other rooms date a failure of the relay and it was not convicted above, these are the marks of that lesser fault.
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut), not(sendersRelayFailedMeanwhile)}, []row{

@@ -139,7 +139,7 @@ func (f *finding) otherRooms() *relayvote.Finding {
 		relay = f.Culprit
 	case f.rule == ruleContested:
 		relay = f.worstSuspect()
-	case f.rule == ruleUnbooked:
+	case f.rule == ruleUnbooked, f.rule == ruleOtherMarks, f.rule == ruleFewOnHealthyRelay:
 		relay = t.found.Culprit
 	case f.rule == ruleRoomsServed, f.rule == ruleLinkOrDownlink, f.rule == ruleOneLine, f.rule == ruleQueue && otherRoomsClearViewersRelay(t):
 		relay = t.Link.Relay

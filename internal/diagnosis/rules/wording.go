@@ -205,6 +205,61 @@ var (
 		sentence: "Inconclusive: either a network that they share or part of relay {here}, because only {on relay} were hit, while its other rooms were fine.",
 		missing:  rulePartOfRelay.missing,
 	}
+	ruleWaited = rule{
+		name:     "uplink-or-relay",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while some of {sender}'s round trips were long, with no packet lost or bitrate cut to show a full uplink.",
+		missing:  "the relay's own record of whether it paused",
+	}
+	ruleLostMore = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {sender} lost packets, but far fewer than went missing on the way to {audience}.",
+		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleOtherMarks = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media}, and the relay's other rooms did not suffer in the same way or for the same seconds.",
+		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleSenderApart = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while relay {home} failed its own viewers, but {sender}'s trouble was not like theirs.",
+		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleFewOnHealthyRelay = rule{
+		name:     "few-on-healthy-relay",
+		sentence: "Inconclusive: either {suspects}, because only {audience} lost {whose} {media}, while {rooms spared} on that relay were fine.",
+		missing:  ruleOneCall.missing,
+	}
+	ruleSlowedUnanswered = rule{
+		name:     "slow-sender",
+		sentence: "Inconclusive: either {suspects}, because {sender} made fewer frames just as they lost the others, and a browser that hears nothing from its relay does that too.",
+		missing:  "why the sender made fewer frames",
+	}
+	ruleFewerFrames = rule{
+		name:     "slow-sender",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender} made fewer frames, and more was lost on the way.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
+	ruleOthersTouched = rule{
+		name:     "others-touched",
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media}, and most other viewers had lighter trouble with it at the same time.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
+	ruleStrained = rule{
+		name:     "sender-denies",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender} counted few lost packets, but their uplink was strained.",
+		missing:  "the relay's own record of what it got from the sender",
+	}
+	ruleTwoAtOnce = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because both failed in the same seconds, and the reports do not show which cost {viewer} more.",
+		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleHeldUnwitnessed = rule{
+		name:     "no-trace",
+		sentence: "Inconclusive: either {suspects}, because {whose} {media} reached {viewer} late, and too few others show where it waited.",
+		missing:  "more viewers on the same relay, or the relay's own record of whether it paused",
+	}
 	ruleUnreported = rule{
 		name:     "reports-missing",
 		sentence: "Inconclusive: {viewer}'s reports for {missing} of this span are missing, and no saved report of theirs shows an episode.",

@@ -3,7 +3,6 @@ package grade
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -27,18 +26,12 @@ func gradeFleet(t *testing.T, plan Plan) *Sheet {
 }
 
 func TestCoincidingFaultsBlameNobodyElse(t *testing.T) {
-	if knownbug.Expect(t, "blame the wrong party") {
-		return
-	}
 	if wrong := gradeFleet(t, Plan{FirstSeed: 9800007, FinalOnly: true}).Total().WrongBlame; wrong.Count > 0 {
 		t.Errorf("%d of %d final verdicts blame the wrong party", wrong.Count, wrong.Of)
 	}
 }
 
 func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
-	if knownbug.Expect(t, "seed 9800007") {
-		return
-	}
 	for _, seed := range []uint64{9800001, 9800007} {
 		if wrong := gradeFleet(t, Plan{FirstSeed: seed}).Total().Innocent; wrong.Count > 0 {
 			t.Fatalf("seed %d: %d of %d provisional verdicts blame an innocent", seed, wrong.Count, wrong.Of)
@@ -47,7 +40,5 @@ func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
 }
 
 func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
-	if !knownbug.Expect(t, "a sender who is blamed has the same episode") {
-		holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
-	}
+	holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
 }

@@ -1,0 +1,289 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// Facts about marks that the blamed part does not account for.
+
+// senderOnlyWaited: the sender's round trip rose now and then, and it neither lost packets nor sent less.
+// A relay that pauses does that to whichever checks fall in a pause. A full uplink delays them all.
+func senderOnlyWaited(f *facts) bool {
+	s := &f.sender
+	unmoved := !senderLostPackets(f) && !s.BackedOff && !s.Throttled && !senderStarved(f)
+	return s.Queued() && unmoved && (senderClean(f) && f.Outage || heldNotLost(f)) && (f.Outage || !f.sendersQueueStood())
+}
+
+// sendersQueueStood reports whether nearly all of the sender's round trips were long, for longer than one check can stay on show.
+func (f *facts) sendersQueueStood() bool {
+	span := f.CoreSpan().Widen(-longestCheckGapMs/2, 0)
+	queued := f.sendersShare(span, func(r *account.Placed) bool {
+		way := episode.Link{UsualRTT: f.sender.UsualRTT, RTT: r.RTT.Int()}
+		return way.Queued()
+	})
+	return span.Length() >= longestCheckGapMs && queued >= wholePercent
+}
+
+// sendersShare is the percentage of the sender's reports that end in a span and pass the test.
+func (f *facts) sendersShare(span clock.Span, test func(*account.Placed) bool) int {
+	var passed, all int
+	reports := f.search.Senders[f.From].SessionAt(f.CoreSpan()).Reports
+	for i := range reports {
+		if r := &reports[i]; span.Contains(r.At.End) {
+			if all++; test(r) {
+				passed++
+			}
+		}
+	}
+	return stat.Percent(passed, all)
+}
+
+// sendersWaysFailedApart: what the sender took in was losing packets well before or after what it sent did. One fault hits both ways at once.
+func sendersWaysFailedApart(f *facts) bool {
+	core, apart := f.CoreSpan(), lingersMs+f.ErrMs
+	before, after := clock.Span{From: core.From - apart, To: core.From - sameStartMs - f.ErrMs}, clock.Span{From: core.To + sameEndMs + f.ErrMs, To: core.To + apart + sameStartMs}
+	return f.sendersShare(before, lostWhatItTookIn) == 100 || f.sendersShare(after, lostWhatItTookIn) == 100
+}
+
+func lostWhatItTookIn(r *account.Placed) bool {
+	var lossy int
+	for i := range r.Received {
+		if sample := symptom.Of(&r.Received[i], r.Interval().Length()); sample.Loss() == symptom.Lossy {
+			lossy++
+		}
+	}
+	return lossy > 0 && 2*lossy >= len(r.Received)
+}
+
+// senderHeardNothing: it got nothing of the others in half of the episode. A browser then halves its frames, whatever its device can do.
+func senderHeardNothing(f *facts) bool {
+	return senderLostOthers(f) || senderReported(f) && f.sendersShare(f.CoreSpan(), func(r *account.Placed) bool {
+		return len(r.Received) > 0 && !slices.ContainsFunc(r.Received, func(t report.Received) bool { return !t.Packets.Known() || t.Packets.Int() > 0 })
+	}) >= episode.MostPercent
+}
+
+func speechStopped(f *facts) bool { return f.Viewer != nil && f.Dark[report.Audio] }
+
+func lostThriceTheSender(f *facts) bool {
+	return senderLostPackets(f) && f.HarmPercent >= strayShare*f.sender.LossPercent
+}
+
+// senderLostSome: more than stray packets, whether or not that is put down to its relay.
+func senderLostSome(f *facts) bool { return f.sender.LossPercent >= strayLossPercent }
+
+func nearlyAllLost(f *facts) bool { return f.Outage && f.HarmPercent >= crowdPercent }
+
+func fewPeersSpared(f *facts) bool { return f.peers().spared < episode.Several }
+
+// largePartHit: more were hit than share a home, and they are nearly half of those on the relay.
+func largePartHit(f *facts) bool {
+	all := f.onRelay()
+	return all.hit >= crowd && all.atLeast(spilloverPercent)
+}
+
+func restsOnLostChecks(f *facts) bool { return f.found.rule == ruleRelayLossy }
+
+func senderQueued(f *facts) bool { return f.sender.Queued() }
+
+func senderFramesFell(f *facts) bool { return f.sender.FramesFell }
+
+// senderShowsStrain: its count of lost packets is too low to explain the episode, and yet its uplink was in trouble just then.
+func senderShowsStrain(f *facts) bool {
+	s := &f.sender
+	return s.Strained || s.Throttled || s.Delayed() || s.LostUntil > f.Span.From
+}
+
+// lostTwiceTheSender: the sender lost packets, and its viewers twice that share or more.
+func lostTwiceTheSender(f *facts) bool {
+	return senderLostPackets(f) && f.HarmPercent >= 2*f.sender.LossPercent
+}
+
+func senderLostUnderHalf(f *facts) bool {
+	return senderLostPackets(f) && f.sender.Complete && f.sender.LossPercent < episode.MostPercent
+}
+
+// senderRecoveredEarly: it lost its last packets well before the episode ended, though loss is booked late.
+func senderRecoveredEarly(f *facts) bool {
+	s := &f.sender
+	if f.Viewer == nil && f.Outage {
+		return false // an audience's counts do not leave out the wait for a key frame
+	}
+	return s.Complete && !f.Coarse && s.LostUntil != 0 && s.LostUntil+stoppedWithinMs+f.ErrMs < f.CoreSpan().To && f.search.Senders[f.From].ReportedOn(f.Span) && !unfinished(f)
+}
+
+// blackout: the viewer got nothing for most of an episode so long that anybody behind the same fault has an empty report.
+func blackout(f *facts) bool {
+	return f.Viewer != nil && !f.Coarse && f.Dark[report.Audio] && f.HarmPercent >= wholePercent && f.CoreSpan().Length() >= lingersMs
+}
+
+// wouldVoteDark: the same fault would leave other rooms dark. It would not if the browsers booked an outage's packets as lost while it lasts.
+func wouldVoteDark(f *facts) bool {
+	if f.Viewer == nil {
+		return f.sendersShare(f.CoreSpan(), toldOfNoLoss) >= episode.SpikePercent
+	}
+	return slices.ContainsFunc(f.Viewer.Reports, func(r account.Placed) bool {
+		return f.CoreSpan().Contains(r.At.End) && r.Connection < report.Disconnected && slices.ContainsFunc(r.Received, func(t report.Received) bool {
+			sample := symptom.Of(&t, r.Interval().Length())
+			return t.From == f.From && t.Kind == report.Audio && sample.Dark() && sample.Lost.Int() <= 0
+		})
+	})
+}
+
+func toldOfNoLoss(r *account.Placed) bool {
+	return !slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return t.Lost.Int() > 0 })
+}
+
+// longOutageAtSender: the same of the sender's way to its relay, for over half of the episode.
+func longOutageAtSender(f *facts) bool {
+	return f.Outage && senderLostHeavily(f) && f.sender.LossPercent > episode.MostPercent && f.HarmPercent >= doubtPercent && f.CoreSpan().Length() >= episode.LongMs
+}
+
+func packetsLost(f *facts) bool { return f.Lossy }
+
+// littleLostOnTheWay: nearly all that was sent reached the viewer.
+func littleLostOnTheWay(f *facts) bool { return f.CountsLoss && f.HarmPercent < strayLossPercent }
+
+func hitElsewhere(f *facts) bool {
+	return f.elsewhere().most() || f.elsewhere().atLeast(episode.SpikePercent) && f.elsewhere().hit > 1
+}
+
+// fewHit: no more on the relay were hit than share a home, or an office if they waited in a queue.
+func fewHit(f *facts) bool {
+	hit := f.onRelay().hit
+	return hit <= episode.Several || hit < crowd && (viewerQueued(f) || senderQueued(f))
+}
+
+// mostWitnessesTouched: most had light or brief trouble with the sender, which counts as spared beside a severe episode.
+func mostWitnessesTouched(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	if senderAwaited(f) {
+		return fates[window.Partly]+fates[window.Grazed] > fates[window.Clean]
+	}
+	return fates[window.Clean] == 0 && fates[window.Grazed] > fates[window.Partly]
+}
+
+func witnessesGotThePackets(f *facts) bool { return !f.witnessesStarved() }
+
+func blamesOffice(f *facts) bool { return f.found.rule == ruleOffice }
+
+func blamesWithheld(f *facts) bool { return f.found.rule == ruleRelayWithheld }
+
+// restsOnOwnStream: what accuses the relay is that the viewer's own stream was lost too.
+func restsOnOwnStream(f *facts) bool {
+	return f.found.branch == branchLinkBothWays || f.found.branch == branchBystandersHit
+}
+
+// restsOnItsViewers: what accuses the sender's relay is that it failed its own viewers, which does not show that it lost the sender's packets.
+func restsOnItsViewers(f *facts) bool { return f.found.branch == branchItsViewers }
+
+// Facts from the other rooms.
+
+func viewersRelaySeenFailing(f *facts) bool { return f.seenFailing(f.Link.Relay) }
+
+// severalRoomsOn is otherRoomsOn, and the zero value if they are too few to go by.
+func (f *facts) severalRoomsOn(relay string) *relayvote.Finding {
+	if rooms := f.otherRoomsOn(relay); rooms != nil && rooms.Rooms >= episode.Several {
+		return rooms
+	}
+	return new(relayvote.Finding)
+}
+
+func (f *facts) blamedRooms() *relayvote.Finding { return f.severalRoomsOn(f.found.Culprit) }
+
+func halfHit(rooms *relayvote.Finding) bool {
+	return rooms.RoomsHit >= episode.Several && hitShare(rooms) > episode.MostPercent
+}
+
+func sendersRelayHalfHit(f *facts) bool { return halfHit(f.severalRoomsOn(f.sender.Relay)) }
+
+// viewersRelayHalfHit: over half of its other rooms were hit, and not only in a brief failure, which does not explain the episode.
+func viewersRelayHalfHit(f *facts) bool {
+	rooms := f.severalRoomsOn(f.Link.Relay)
+	return halfHit(rooms) && (rooms.Standing != relayvote.Failed || 2*rooms.FailedMs >= f.CoreSpan().Length())
+}
+
+// sendersRelayIsWorse: other rooms show it failing, and not the viewer's, whose few rooms may only have lost its senders.
+func sendersRelayIsWorse(f *facts) bool {
+	failing := func(rooms *relayvote.Finding) bool { return rooms.FailedMs > 0 || halfHit(rooms) }
+	here := f.blamedRooms()
+	return here.Rooms > 0 && !failing(here) && f.fates(f.From, on(f.sender.Relay))[window.Clean] < 2 && failing(f.severalRoomsOn(f.sender.Relay))
+}
+
+// otherRoomsKeptSome: the blamed relay's rooms were hit, and few had a second with nothing at all.
+func otherRoomsKeptSome(f *facts) bool {
+	rooms := f.blamedRooms()
+	return (restsOnOtherRooms(f) || rooms.FailedMs > 0) && 4*rooms.Dark < rooms.RoomsHit
+}
+
+// otherRoomsWentDark: most of those that were hit got nothing, in an episode so long that it would have shown that too.
+func otherRoomsWentDark(f *facts) bool {
+	rooms := f.blamedRooms()
+	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && f.CoreSpan().Length() >= lingersMs && f.HarmPercent < wholePercent && (f.Lossy || f.Speech)
+}
+
+// outlastsFailure: the episode went on after the blamed relay's other rooms were back.
+func outlastsFailure(f *facts) bool {
+	rooms := f.blamedRooms()
+	return !rooms.Failure.Empty() && !vaguelyPlaced(f) && !f.sender.Queued() && rooms.Failure.To+stoppedWithinMs < min(f.CoreSpan().To, f.sender.LostUntil-firstMomentMs)
+}
+
+// failureWentOn: the episode was seen to end while the blamed relay's other rooms were still hit.
+func failureWentOn(f *facts) bool {
+	over := !f.Cut && !f.Link.Moved && !f.sender.Moved && !unfinished(f) && !vaguelyPlaced(f)
+	return over && f.blamedRooms().Failure.To > f.CoreSpan().To+sameEndMs
+}
+
+// unlikeOtherRooms: few of the rooms that were hit were so for the same seconds as this one.
+func unlikeOtherRooms(f *facts) bool {
+	rooms := f.blamedRooms()
+	return episode.Several*rooms.Alike < rooms.RoomsHit && !vaguelyPlaced(f) && !f.Midway && !unfinished(f) && f.CoreSpan().Length() >= lingersMs && !f.Outage && !viewerQueued(f)
+}
+
+func blamedRelayMostlyFine(f *facts) bool {
+	rooms := f.blamedRooms()
+	return rooms.Rooms > 0 && rooms.FailedMs == 0 && episode.Several*rooms.RoomsHit < rooms.Rooms
+}
+
+func otherRoomsDoNotConvict(f *facts) bool {
+	return f.blamedRooms().Rooms > 0 && !f.convicts(f.found.Culprit)
+}
+
+func sendersRelaySeenFailing(f *facts) bool { return f.seenFailing(f.sender.Relay) }
+
+func blamedRelayFailedMeanwhile(f *facts) bool { return f.blamedRooms().FailedMs > 0 }
+
+// failedBriefly: the blamed relay's rooms were hit in under two thirds of the episode, and few of them for the same seconds as this one.
+func failedBriefly(f *facts) bool {
+	rooms := f.blamedRooms()
+	return rooms.Standing == relayvote.Failed && 3*rooms.FailedMs < 2*f.CoreSpan().Length() && episode.Several*rooms.Alike < rooms.RoomsHit && !vaguelyPlaced(f)
+}
+
+// outageOutlastsFailure: an outage is dated sharply, and this one was well longer than that of the blamed relay's other rooms.
+func outageOutlastsFailure(f *facts) bool {
+	rooms, core := f.blamedRooms(), f.CoreSpan()
+	endedLater := rooms.Failure.To+sameStartMs < core.To && 2*rooms.Alike < rooms.RoomsHit
+	return rooms.Standing == relayvote.Failed && !vaguelyPlaced(f) && (endedLater || stat.Percent(rooms.FailedMs, core.Length()) < doubtPercent)
+}
+
+// fewestRoomsConvict: the blamed relay did not fail as a whole, and no more of its rooms were hit than the least that can convict it.
+func fewestRoomsConvict(f *facts) bool {
+	rooms := f.blamedRooms()
+	return rooms.Standing != relayvote.Failed && max(rooms.RoomsHit, rooms.Alike) <= episode.Several
+}
+
+func blamedRelayLooksHealthy(f *facts) bool { return f.blamedRooms().Standing == relayvote.Healthy }
+
+// someRoomsAlike: over a fifth of the other rooms on the viewer's relay, and two or more, suffered for the same seconds.
+func someRoomsAlike(f *facts) bool {
+	rooms := f.severalRoomsOn(f.Link.Relay)
+	return rooms.Alike > 1 && alikeShare(rooms) > 2*alikePercent
+}

@@ -1,0 +1,67 @@
+package rules
+
+// misfits is for a blame whose culprit does not account for all the marks. Two faults in the same seconds leave the marks of both,
+// and the first table stops at the first part that has some, which need not be the one that cost more.
+var misfits = table{
+	{all{blamesUplink}, []row{
+		{"queue-without-a-cap", all{senderOnlyWaited}, suspect(sendersUplink, sendersRelay), ruleWaited},
+		{"more-lost-further-on", all{lostTwiceTheSender, senderOnOtherRelay, anyOf(viewerQueued, viewersRelaySeenFailing)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},
+		{"viewers-queue-beside-the-loss", all{lostTwiceTheSender, viewerQueued, not(senderQueued)}, suspect(viewersDownlink, blamed), ruleLostMore},
+		{"outage-beside-the-loss", all{speechStopped, lostThriceTheSender, anyOf(senderRecoveredEarly, not(capShows)), not(lostOtherSenders)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},
+		{"nothing-lost-yet", all{not(senderClean), not(senderLostPackets), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"outage-beyond-the-loss", all{blackout, senderLostUnderHalf, not(lostOtherSenders)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},
+		{"outlasts-senders-loss", all{lostTwiceTheSender, senderRecoveredEarly, not(capShows)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},
+		{"half-of-senders-relay", all{senderLostPackets, not(sendersRelayFailedMeanwhile), sendersRelayHalfHit}, suspect(sendersUplink, sendersRelay), ruleContested},
+		{"both-relays-failed", all{senderOnOtherRelay, sendersRelayFailedMeanwhile, viewersRelaySeenFailing}, suspect(sendersUplink, sendersRelay, viewersRelay), ruleContested},
+	}},
+	{all{blamesEncoder, not(senderShortOfCPU)}, []row{
+		{"slowed-by-silence", all{not(senderStarved), senderHeardNothing}, suspect(sendersDevice, sendersRelay), ruleSlowedUnanswered},
+	}},
+	{all{blamesDownlink, not(viewersOwnWayFailed)}, []row{
+		{"senders-relay-failed-too", all{senderOnOtherRelay, sendersRelaySeenFailing, not(lostOtherRelaysSenders)}, suspect(sendersRelay, blamed), ruleContested},
+		{"held-elsewhere-too", all{heldNotLost, hitElsewhere}, suspect(sendersRelay, blamed), ruleNoTrace},
+		{"witnesses-touched", all{not(lostOtherSenders), mostWitnessesTouched}, suspect(blamed, sharedRelay, sendersUplink), ruleOthersTouched},
+		{"unheard-and-unscathed", all{senderAwaited, not(lostOtherSenders), littleLostOnTheWay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+	}},
+	{all{blamesDownlink}, []row{
+		{"fewer-frames-made", all{senderFramesFell, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(senderClean, not(viewersOwnWayFailed))}, suspect(sendersDevice, blamed), ruleFewerFrames},
+		{"held-with-few-spared", all{heldNotLost, speechLost, fewPeersSpared, sendersRelayNamed}, suspect(blamed, sharedRelay, sendersUplink), ruleHeldUnwitnessed},
+		{"large-part-of-relay", all{blamesOffice, largePartHit}, suspect(blamed, viewersRelay), rulePartOfRelay},
+		{"lone-among-alike-rooms", all{not(hasPeers), not(hasBystanders), someRoomsAlike}, suspect(blamed, viewersRelay), ruleContested},
+		{"half-of-viewers-relay", all{viewersRelayHalfHit}, suspect(blamed, viewersRelay), ruleContested},
+		{"neighbours-in-other-rooms", all{blamesOffice, viewersRelayTroubledAlike}, suspect(blamed, viewersRelay), ruleContested},
+		{"queue-shared-with-sender", all{not(hasPeers), not(senderClean), senderAtSameRelay, viewerQueued, not(lostOtherSenders), anyOf(senderAwaited, unfinished)}, suspect(blamed, sendersUplink), ruleSenderUnheard},
+	}},
+	{all{blamesRelay}, []row{
+		{"picture-never-made", all{senderStarved, not(senderStrained)}, suspect(sendersDevice, blamed), ruleFewerFrames},
+		{"earlier-relay-is-worse", all{not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), sendersRelayIsWorse}, suspect(sendersRelay, blamed), ruleContested},
+		{"outage-is-not-the-relays", all{anyOf(blackout, longOutageAtSender), wouldVoteDark, otherRoomsKeptSome}, suspect(rival, blamed), ruleOtherMarks},
+		{"relays-outage-is-not-this", all{not(outage), otherRoomsWentDark}, suspect(rival, blamed), ruleOtherMarks},
+	}},
+	{all{blamesRelay, restsOnOtherRooms}, []row{
+		{"few-rooms-or-own-way", all{not(severalHit), viewersOwnWayFailed, fewRoomsConvict}, suspect(viewersDownlink, blamed), ruleContested},
+		{"sender-lost-for-longer", all{blamesSendersRelay, senderLostHeavily, outlastsFailure}, suspect(sendersUplink, blamed), ruleOtherMarks},
+		{"failure-too-brief", all{not(heldNotLost), failedBriefly}, suspect(rival, blamed), ruleOtherMarks},
+		{"outage-outlasts-failure", all{blackout, outageOutlastsFailure}, suspect(rival, blamed), ruleOtherMarks},
+		{"queue-is-the-viewers", all{viewerQueued, anyOf(blamedRelayLooksHealthy, allOf(blamesSendersRelay, senderLostPackets, senderUndelayed, fewHit),
+			allOf(blamesSendersRelay, senderOnOtherRelay, not(viewersRelayFailedMeanwhile)))}, suspect(viewersDownlink, blamed), ruleOtherMarks},
+		{"three-rooms-by-chance", all{fewestRoomsConvict, anyOf(allOf(not(severalHit), fewRoomsConvict), senderLostPackets, viewerLostOwnPackets)}, suspect(rival, blamed), ruleContested},
+		{"one-of-the-audience", all{not(fromOwnReports), not(severalHit), senderClean, blamedRelayFailedInPart}, suspect(blamed, viewersDownlink), ruleContested},
+		{"either-relay", all{not(blamedRelayFitsClosely), bothRelaysTroubled}, suspect(sendersRelay, viewersRelay), ruleContested},
+		{"failure-went-on", all{packetsLost, failureWentOn}, suspect(rival, blamed), ruleOtherMarks},
+		{"lone-and-unlike", all{not(severalHit), packetsLost, unlikeOtherRooms}, suspect(rival, blamed), ruleOtherMarks},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"link-does-not-queue", all{restsOnOwnStream, viewerQueued}, suspect(viewersDownlink, blamed), ruleQueueOrRelay},
+		{"own-stream-held", all{restsOnOwnStream, anyOf(heldNotLost, allOf(senderOnOtherRelay, sendersRelaySeenFailing))}, suspect(viewersDownlink, blamed, sendersRelay), ruleHeldUnwitnessed},
+		{"checks-in-an-outage", all{restsOnLostChecks, nearlyAllLost, peersAnswered}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
+		{"sender-strained", all{restsOnSendersCount, not(outage), senderShowsStrain}, suspect(sendersUplink, blamed), ruleStrained},
+		{"witnesses-got-the-packets", all{restsOnSendersCount, viewerQueued, witnessesGotThePackets}, suspect(sendersDevice, blamed, viewersDownlink), ruleNoTrace},
+		{"layer-of-unheard-sender", all{senderAwaited, onlyPictureFroze, hitElsewhere, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"queue-of-sender-alone", all{restsOnItsViewers, not(outage), onlySendersQueued}, suspect(sendersUplink, blamed), ruleSenderApart},
+		{"ways-failed-apart", all{restsOnItsViewers, senderLostPackets, sendersWaysFailedApart}, suspect(sendersUplink, blamed), ruleSenderApart},
+		{"few-on-healthy-relay", all{fewHit, anyOf(viewerQueued, senderQueued, allOf(blamesSendersRelay, not(oneTrackStopped), not(blamesWithheld))), blamedRelayMostlyFine}, suspect(rival, blamed), ruleFewOnHealthyRelay},
+		{"senders-lost-in-this-room-only", all{anyOf(restsOnSendersLost, allOf(restsOnItsViewers, senderLostPackets)), otherRoomsDoNotConvict}, suspect(sendersUplink, blamed), ruleOtherMarks},
+		{"lossier-than-the-failure", all{anyOf(packetsLost, senderLostSome), blamedRelayFailedMeanwhile, otherRoomsDoNotConvict}, suspect(rival, blamed), ruleOtherMarks},
+	}},
+}
