@@ -34,6 +34,8 @@ const (
 	attemptLife     = 10 * time.Minute
 	providerTimeout = 10 * time.Second
 	maxNextBytes    = 2048
+	// maxAttemptsBytes keeps their cookie, once sealed, within a browser's 4 KiB.
+	maxAttemptsBytes = 2560
 )
 
 // OIDCConfig names an OpenID Connect provider, and who among its users is an agent.
@@ -98,7 +100,42 @@ func (o *OIDC) discover(ctx context.Context) (*oidc.Provider, *oauth2.Config, er
 }
 
 // attempt ties the provider's answer to the browser that asked. It travels in a cookie, so any process can finish it.
-type attempt struct{ State, Nonce, Verifier, Next string }
+type attempt struct {
+	State, Nonce, Verifier, Next string
+	// Earlier are those that the browser's other tabs have begun, newest first. Each has the time, in Unix ms, at which it lapses.
+	Earlier []attempt `json:",omitempty"`
+	Lapses  int64     `json:",omitzero"`
+}
+
+// attempts returns those of a browser, newest first.
+func (o *OIDC) attempts(r *http.Request, now time.Time) []attempt {
+	var newest attempt
+	if payload, ok := o.console.readCookie(r, attemptCookie, signInState, now); !ok || json.Unmarshal(payload, &newest) != nil {
+		return nil
+	}
+	earlier := newest.Earlier
+	newest.Earlier, newest.Lapses = nil, cmp.Or(newest.Lapses, now.Add(attemptLife).UnixMilli())
+	return slices.DeleteFunc(slices.Insert(earlier, 0, newest), func(a attempt) bool { return a.Lapses <= now.UnixMilli() })
+}
+
+// keep puts as many of the attempts in the browser's cookie as fit.
+func (o *OIDC) keep(w http.ResponseWriter, r *http.Request, attempts []attempt, now time.Time) error {
+	value, life := "", -time.Second
+	for ; value == "" && len(attempts) > 0; attempts = attempts[:len(attempts)-1] {
+		newest := attempts[0]
+		newest.Earlier = attempts[1:]
+		payload, err := json.Marshal(newest)
+		if err != nil {
+			return apierr.New(apierr.Invalid, "next is not UTF-8")
+		}
+		if len(payload) <= maxAttemptsBytes || len(attempts) == 1 {
+			value, life = o.console.keys.seal(signInState, payload, now, now.Add(attemptLife)), attemptLife
+		}
+	}
+	// Lax, because the browser comes back from the provider's site.
+	o.console.setCookie(w, r, attemptCookie, value, life, http.SameSiteLaxMode)
+	return nil
+}
 
 // Begin returns the provider's page to send the browser to. next is the console's path to come back to.
 func (o *OIDC) Begin(w http.ResponseWriter, r *http.Request, next string, now time.Time) (string, error) {
@@ -106,13 +143,10 @@ func (o *OIDC) Begin(w http.ResponseWriter, r *http.Request, next string, now ti
 	if err != nil {
 		return "", err
 	}
-	a := attempt{State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(), Next: localPath(next)}
-	payload, err := json.Marshal(a)
-	if err != nil {
-		return "", apierr.New(apierr.Invalid, "next is not UTF-8")
+	a := attempt{State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(), Next: localPath(next), Lapses: now.Add(attemptLife).UnixMilli()}
+	if err := o.keep(w, r, slices.Insert(o.attempts(r, now), 0, a), now); err != nil {
+		return "", err
 	}
-	// Lax, because the browser comes back from the provider's site.
-	o.console.setCookie(w, r, attemptCookie, o.console.keys.seal(signInState, payload, now, now.Add(attemptLife)), attemptLife, http.SameSiteLaxMode)
 	return flow.AuthCodeURL(a.State, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier)), nil
 }
 
@@ -127,13 +161,16 @@ func localPath(next string) string {
 
 // Finish checks the provider's answer. It returns the agent, and the path to send the browser to.
 func (o *OIDC) Finish(w http.ResponseWriter, r *http.Request, now time.Time) (who Caller, next string, err error) {
-	var a attempt
 	answer := r.URL.Query() // and never the body, which anyone can make endless
-	payload, ok := o.console.readCookie(r, attemptCookie, signInState, now)
-	if !ok || json.Unmarshal(payload, &a) != nil || a.State != answer.Get("state") {
+	attempts := o.attempts(r, now)
+	i := slices.IndexFunc(attempts, func(a attempt) bool { return a.State == answer.Get("state") })
+	if i < 0 {
 		return who, "", apierr.New(apierr.Unauthorized, "this sign-in was not begun in this browser, or took too long; try again")
 	}
-	o.console.setCookie(w, r, attemptCookie, "", -time.Second, http.SameSiteLaxMode)
+	a := attempts[i]
+	if err := o.keep(w, r, slices.Delete(attempts, i, i+1), now); err != nil {
+		return who, "", err
+	}
 	ctx := oidc.ClientContext(r.Context(), o.client)
 	provider, flow, err := o.discover(ctx)
 	if err != nil {

@@ -6,7 +6,7 @@ import { useLoad } from "./api/useLoad";
 import { Desk } from "./Desk";
 import { CustomerPage } from "./pages/CustomerPage";
 import { Refused } from "./parts/Refused";
-import { forgetLink, SignIn, sessionURL } from "./SignIn";
+import { forgetLink, fromProvider, SignIn, sessionURL } from "./SignIn";
 
 const customerToken = () => new URLSearchParams(location.hash.slice(1)).get("view");
 
@@ -58,6 +58,9 @@ function Console() {
     otherTabs.addEventListener("message", follow);
     return () => otherTabs.removeEventListener("message", follow);
   }, [adopt]);
+  useEffect(() => {
+    if (fromProvider && first.data?.signed_in) otherTabs.postMessage(first.data);
+  }, [first.data]);
 
   const signedIn = state?.signed_in && !expired;
   return (

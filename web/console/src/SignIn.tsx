@@ -22,9 +22,27 @@ function takeFromURL(name: string): string | undefined {
 // These are taken before the first render, as a link may also be opened by someone who is signed in.
 const arrival = { code: takeFromURL("code"), refused: takeFromURL("refused") };
 
+// The agent's place may hold a whole mail. So it waits in the tab while they are at the provider, and reaches no proxy's log.
+const placeKey = `freezeframe place ${location.pathname}`;
+function takePlace(): string | null {
+  try {
+    const kept = sessionStorage.getItem(placeKey);
+    sessionStorage.removeItem(placeKey);
+    return kept;
+  } catch {
+    return null; // A customer's browser may forbid storage, and needs none.
+  }
+}
+const place = takePlace();
+if (place && !location.hash) history.replaceState(null, "", location.pathname + place);
+
+/** Whether this page is the way back from the provider. */
+export const fromProvider = place !== null;
+
 /** forgetLink drops a code that was not needed, as the agent was signed in already. It would undo a sign-out. */
 export function forgetLink() {
   arrival.code = arrival.refused = undefined;
+  takePlace();
 }
 
 // Pasting a sign-in link into an open tab only changes the fragment.
@@ -65,7 +83,11 @@ export function SignIn({ oidc, expired, onChange }: Props) {
         </p>
       )}
       {oidc && (
-        <a class="button primary" href={`auth/login?${query({ next: location.pathname + location.hash })}`}>
+        <a
+          class="button primary"
+          href={`auth/login?${query({ next: location.pathname })}`}
+          onClick={() => sessionStorage.setItem(placeKey, location.hash)}
+        >
           Sign in with your work account
         </a>
       )}

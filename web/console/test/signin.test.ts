@@ -4,7 +4,7 @@ import { readFile } from "node:fs/promises";
 import * as http from "node:http";
 import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { OAuth2Server, type MutableToken } from "oauth2-mock-server";
 import { Agent, office, shows } from "./rig/agent";
 import { eventually } from "./rig/cluster";
@@ -136,19 +136,27 @@ test("the console works under a path prefix behind a proxy", async (t) => {
   assert.deepEqual(strays, []);
 });
 
-test("OpenID Connect lets in an agent, brings them back to their link, and names them in the audit log", async (t) => {
-  await new Room(cluster, { id: "2", people: [{ name: "Hal" }, { name: "Anna" }, ...crowd(2)] }).play();
+/** withProvider starts an edge whose agents sign in at a provider, as the address that email gives. */
+async function withProvider(t: TestContext, email: () => string) {
   const provider = new OAuth2Server();
   await provider.issuer.keys.generate("RS256");
-  await provider.start(0, "127.0.0.1");
-  t.after(() => provider.stop());
-  provider.issuer.url = `http://127.0.0.1:${provider.address().port}`;
-  let email = "eve@elsewhere.example";
+  // Its login page makes the way back begin at another site, as a real provider's does.
+  const front = http.createServer((from, to) => {
+    const { url = "" } = from;
+    if (!url.startsWith("/authorize") || url.endsWith("&known")) provider.service.requestHandler(from, to);
+    else
+      to.writeHead(200, { "Content-Type": "text/html" }).end(
+        `<link rel="icon" href="data:,"><a href="${url}&known">Log in</a>`,
+      );
+  });
+  await once(front.listen(0, "127.0.0.1"), "listening");
+  t.after(() => front.close().closeAllConnections());
+  provider.issuer.url = `http://localhost:${(front.address() as AddressInfo).port}`;
   provider.service.on("beforeTokenSigning", (token: MutableToken) =>
-    Object.assign(token.payload, { email, email_verified: true }),
+    Object.assign(token.payload, { email: email(), email_verified: true }),
   );
 
-  const [address, audit] = [await freeAddress(), join(cluster.dir, "audit.jsonl")];
+  const [address, audit] = [await freeAddress(), join(cluster.dir, `audit-${crypto.randomUUID()}.jsonl`)];
   const flags = {
     listen: address,
     "public-url": `http://${address}`,
@@ -162,22 +170,60 @@ test("OpenID Connect lets in an agent, brings them back to their link, and names
   };
   cluster.run("edge", ...Object.entries(flags).map(([name, value]) => `--${name}=${value}`));
   await eventually(async () => assert((await fetch(`http://${address}/readyz`)).ok));
+  return { address, audit };
+}
 
+const toProvider = (agent: Agent) => agent.page.getByRole("link", { name: "work account" }).click();
+const logIn = (agent: Agent) => agent.page.getByRole("link", { name: "Log in" }).click();
+
+test("OpenID Connect lets in an agent, brings them back to their link, and names them in the audit log", async (t) => {
+  await new Room(cluster, { id: "2", people: [{ name: "Hal" }, { name: "Anna" }, ...crowd(2)] }).play();
+  let email = "eve@elsewhere.example";
+  const { address, audit } = await withProvider(t, () => email);
   const link = `http://${address}/#q=Anna+room+2+${around}`;
   const stranger = await visitor(t, link);
-  await stranger.page.getByRole("link", { name: "work account" }).click();
+  await toProvider(stranger);
+  await logIn(stranger);
   await shows(stranger.page.getByRole("alert"), "not on the list of support agents");
   await stranger.review("oidc");
 
   email = "kim@brightwell.example";
   const kim = await visitor(t, link);
-  await kim.page.getByRole("link", { name: "work account" }).click();
+  await toProvider(kim);
+  await logIn(kim);
   await shows(kim.headline(), "No episode: Anna");
   await shows(kim.page.getByRole("banner"), email);
   assert.match(
     await readFile(audit, "utf8"),
     /"who":"oidc:kim@brightwell.example".*"action":"ask_in_body","room":"2","participant":"u-1"/,
   );
+});
+
+test("tabs sign in by OpenID Connect side by side, and no request's address holds their tickets", async (t) => {
+  await new Room(cluster, { id: "5", people: [{ name: "Hal" }, { name: "Anna" }, { name: "Berit" }] }).play();
+  const { address } = await withProvider(t, () => "kim@brightwell.example");
+  const home = `http://${address}/`;
+  const mail = `Hello,\nmy video in room 5 froze at ${around}.\n${"Please help. ".repeat(900)}\n\nThanks,\nAnna`;
+  const link = (q: string) => `${home}#q=${encodeURIComponent(q)}`;
+  const first = await visitor(t, link(mail));
+  const tab = async () => {
+    const agent = new Agent(await first.page.context().newPage(), home);
+    await agent.page.goto(link(`Berit, room 5, around ${around}`));
+    await shows(agent.headline(), "Sign in");
+    return agent;
+  };
+  const [second, waiting] = [await tab(), await tab()];
+  const asked: string[] = [];
+  first.page.context().on("request", (request) => asked.push(request.url()));
+
+  await toProvider(first);
+  await toProvider(second);
+  await logIn(first);
+  await shows(first.headline(), "No episode: Anna");
+  await shows(waiting.headline(), "No episode: Berit");
+  await logIn(second);
+  await shows(second.headline(), "No episode: Berit");
+  assert.doesNotMatch(asked.join(), /Anna|Berit/);
 });
 
 test("the demo's link opens signed in, once, with tickets to try", async (t) => {
