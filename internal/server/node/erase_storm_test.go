@@ -24,6 +24,8 @@ import (
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/httpapi"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/internal/storage/objectstore"
 	"example.com/freezeframe/report"
 )
 
@@ -33,7 +35,7 @@ const (
 	stormRooms, stormPeople = 15, 5
 	// A backend or an agent makes so many calls at most, and an operator so many hasty ones. That bounds the work on a slow machine.
 	stormCalls, hastyCalls = 40, 6
-	// So many of the rooms are in the backup.
+	// So many of the rooms are in the backup, and so is one more of each fate, which is erased last.
 	earlyRooms = 9
 	// In each room, the name of the listener with this number is erased, unless the room is.
 	forgotten = 3
@@ -83,11 +85,15 @@ func newFatedRoom(rng *rand.Rand, number int) *fatedRoom {
 	return r
 }
 
+// erasedNames has the track's name too if the reports must go.
 func (r *fatedRoom) erasedNames() (names []string) {
 	for i, s := range r.people {
 		if i == forgotten || r.fate == roomErased {
 			names = append(names, s.Name)
 		}
+	}
+	if r.fate == roomErased {
+		names = append(names, r.track)
 	}
 	return names
 }
@@ -371,7 +377,7 @@ func inPacks(archive, text string) bool {
 	})
 }
 
-// Erasures run beside registrations, notes, links, growth, a backup and each other. Then they are repeated on that backup, beside the same.
+// Erasures run beside registrations, notes, links, growth, a backup, a node that is away and each other. Then they are repeated on that backup, beside the same.
 func TestNothingErasedComesBack(t *testing.T) {
 	t.Parallel()
 	for seed := range *erasureSeeds {
@@ -384,10 +390,10 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	config := node.Config{LaneSize: 3, Lateness: time.Second, SealEvery: 500 * time.Millisecond, DeadAfter: 5 * time.Second, Archive: "file://" + archive, KeepLocal: time.Second}
 	s := start(t, 3, config).storm(rng, keys)
 	var rooms []*fatedRoom
-	for number := range stormRooms {
+	for number := range stormRooms + fates {
 		rooms = append(rooms, newFatedRoom(rng, number))
 	}
-	early := rooms[:earlyRooms]
+	early := slices.Concat(rooms[:earlyRooms], rooms[stormRooms:])
 	for _, r := range early {
 		s.open(r)
 	}
@@ -398,13 +404,16 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	var backup bytes.Buffer
 	var backupBegan time.Time
 	var all sync.WaitGroup
-	backedUp := make(chan struct{})
+	backedUp, away := make(chan struct{}), make(chan struct{})
 	for i, r := range rooms {
 		rng := fork(rng)
 		all.Go(func() {
-			if i >= earlyRooms {
+			if i >= earlyRooms && i < stormRooms {
 				<-backedUp
 				s.open(r)
+			}
+			if i >= stormRooms {
+				<-away
 			}
 			s.erase(rng, r, "", http.StatusOK)
 		})
@@ -418,11 +427,17 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	close(backedUp)
 	s.join(config)
 	s.grow(4, 6)
+	// The rooms that are left are erased while a node is away, with their names on its disk.
+	check(t, s.nodes[2].Close())
+	s.nodes[2] = nil
+	close(away)
 	all.Wait()
+	s.nodes[2] = must(node.Start(s.ctx, s.configs[2]))
 	s.expectGone(rooms, true)
 	for _, r := range early {
 		s.eventually("the archive has the reports of the rooms that were not erased, and no others", func() bool { return inPacks(archive, r.track) == (r.fate != roomErased) })
 	}
+	folder := s.steady.Route.Cluster()
 	s.down()
 
 	config.Restore = filepath.Join(t.TempDir(), "backup.zip")
@@ -431,7 +446,7 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	for i, r := range rooms {
 		rng, repeats := fork(rng), fmt.Sprint("?repeats=", r.erasedAt.UnixMilli())
 		all.Go(func() {
-			if i >= stormRooms-fates {
+			if i >= stormRooms-fates && i < stormRooms {
 				// The repeat finds nothing, and the backend comes after it.
 				s.eventually("the erasure is repeated", func() bool {
 					status, _ := s.steady.request(s.ctx, http.MethodDelete, r.erasurePath()+repeats, keys.Secret(auth.Operator))
@@ -458,4 +473,8 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	}
 	all.Wait()
 	s.expectGone(rooms, false)
+	must(history.HandOver(s.ctx, must(objectstore.Open(config.Archive, os.Getenv)), folder, s.steady.Route.Cluster(), 6, time.Now().Add(time.Hour)))
+	for _, r := range rooms {
+		s.eventually("no pack of either cluster has an erased room's reports", func() bool { return r.fate != roomErased || !inPacks(archive, r.track) })
+	}
 }
