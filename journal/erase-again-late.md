@@ -4,7 +4,7 @@
 
 **Cause.** The new sessions had joined the restored room's lanes, and history and the archive erase by the lane.
 
-**Fix.** A shard counts its restores, and a room's first new session after one opens a lane. The repeat retires the restored further lanes, and puts an empty lane with a new id in the place of the home.
+**Fix.** A shard counts its restores, and a room's first new session after one opens a lane. If that had joined on the lost cluster, the first to join later opens another. The repeat retires the restored further lanes, and puts an empty lane with a new id in the place of the home.
 That takes over the room's directory, and the finals and incidents from after the erasure. The room keeps its `Home`, so the later lanes and their tokens stay.
 A restored shard also drops the backup's own freeze, which would have kept such a room from opening a lane for up to 30 s.
 
@@ -12,6 +12,7 @@ A restored shard also drops the backup's own freeze, which would have kept such 
 
 **Not chosen.** Emptying single sessions' slots would leave their reports in the windows and on disk, which would only look like an erasure.
 
-**What remains.** A backup can hold a session that was registered ahead, and joins after the erasure. It shares a lane with the earlier ones, so the repeat takes only their names and gives 409: `TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane`.
+**What remains.** A backup can hold a session that was registered ahead, and joins after the erasure. Or it lacks one of the earlier meeting, which is renewed among the later one's and then reports. When either is registered, nothing says where the erasure will fall.
+Both meetings then share a lane, so the repeat takes only the earlier names from it, and gives 409: `TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane`, `TestALateRepeatLeavesNoEarlierReportInSilence`.
 
-**Cost.** Each room that is joined after a restore has one more lane, as a rule on another shard. It needs cluster version 3.
+**Cost.** Each room that is joined after a restore has one or two more lanes, as a rule on another shard. It needs cluster version 3.

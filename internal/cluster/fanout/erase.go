@@ -126,6 +126,8 @@ type erasure struct {
 	first command.Erase
 	// quotedFrom is as in shard.Standing.
 	quotedFrom int64
+	// lastReported is the last further lane in which names were erased of sessions that have reports.
+	lastReported int
 }
 
 func (r *Router) newErasure(room, participant string, repeats int64) *erasure {
@@ -206,15 +208,15 @@ func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) 
 	}
 	e.first.Only = command.AllEarlier
 	found, err := e.eraseNames(ctx)
-	if err == nil && standing.Restored.ErasedBy(at) {
+	if lanes := shard.ErasedBy(standing.Restored, at); err == nil && lanes > 0 {
+		found = e.lastReported >= lanes
 		e.first = command.Erase{Lane: e.first.Lane, Repeats: at, Restored: true, Basis: e.first.Basis.AnyNames()}
 		_, err = e.eraseLanes(ctx)
-		return err
 	}
 	if !found || err != nil {
 		return err
 	}
-	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lanes as earlier ones, so only the earlier names were erased; "+
+	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lanes as earlier ones, so those have lost only their names; "+
 		"their reports stay until they expire, or until the whole room is erased", e.room)
 }
 
@@ -265,19 +267,23 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 	if further.Now = max(further.Now, found.ErasedAt); !further.OfNames() {
 		further.Basis = nil // the room is hidden for good, so this cannot come too late
 	}
-	unnamed := make([][]uint64, found.Room.Lanes)
+	results := make([]command.Result, found.Room.Lanes)
 	group, ctx := errgroup.WithContext(ctx)
 	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
 		c := further
 		c.Lane = laneName(e.room, found.Room, number)
 		group.Go(func() error {
 			result, err := e.proposeThawed(ctx, e.laneShard(e.room, found.Room, number), command.KindErase, &c)
-			unnamed[number] = result.Unnamed
+			results[number] = result
 			return done(result, err)
 		})
 	}
 	err = group.Wait()
-	found.Unnamed = slices.Concat(unnamed...)
+	for number, result := range results {
+		if found.Unnamed = append(found.Unnamed, result.Unnamed...); result.Reported {
+			e.lastReported = number
+		}
+	}
 	return found, err
 }
 

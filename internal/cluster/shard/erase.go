@@ -46,7 +46,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	s.change(h)
 	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
 	if c.OfNames() {
-		s.eraseNames(c, h, result.ErasedAt)
+		result.Reported = s.eraseNames(c, h, result.ErasedAt)
 		result.Unnamed, result.Quoted = s.noteUnnamed(c, h, result.ErasedAt), len(h.lane.Roster().Of(c.Participant)) > 0
 	} else if h.head.Erasing = true; !c.Begin {
 		s.unindex(h, h.lane.Roster().ByID(), true)
@@ -85,10 +85,10 @@ func (s *Shard) erasureTime(c *command.Erase, h *held) int64 {
 	return now
 }
 
-// eraseNames runs under the lock of a lane that is whole.
-func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
+// eraseNames runs under the lock of a lane that is whole. It reports whether any of the sessions has reports.
+func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) bool {
 	if s.guarding() && c.Lane.Number > 0 && c.Repeats == 0 && at != 0 && h.head.ErasedNames[idHash(c.Participant)] == at {
-		return // a second copy of the command must spare the sessions that have come since the first
+		return false // a second copy of the command must spare the sessions that have come since the first
 	}
 	roster := h.lane.Roster()
 	slots := roster.Of(c.Participant)
@@ -106,6 +106,7 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	if c.Begin {
 		h.head.Unended = withErased(h.head.Unended, at, s.LogTime(), idHash(c.Participant))
 	}
+	return slices.ContainsFunc(slots, func(slot uint32) bool { return !roster.Vacant(slot) && h.lane.Ledger(slot).Next() > 0 })
 }
 
 // mostUnnamed, of one person in one lane, is more devices than anybody has in a meeting. A lane's head is written at every seal.
@@ -222,7 +223,7 @@ func (s *Shard) alreadyRepeated(c *command.Erase, home *held) (bool, error) {
 		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats, nil
 	}
 	erasedAt, err := s.roomErasedAt(c.Lane.Room)
-	return max(erasedAt, home.head.Created) >= c.Repeats, err
+	return max(erasedAt, home.head.began()) >= c.Repeats, err
 }
 
 func keysOf(id uint64) []string {

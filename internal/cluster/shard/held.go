@@ -45,8 +45,10 @@ type head struct {
 	Unended     map[uint64]int64 `cbor:",omitempty"`
 	NamesErased int64            `cbor:",omitempty"`
 	// Restores is the shard's count of them when a home lane last took a new session.
-	Restores int      `cbor:",omitempty"`
-	Restored Restored `cbor:",omitzero"`
+	Restores int        `cbor:",omitempty"`
+	Restored []Restored `cbor:",omitempty"`
+	// Rejoining says that all its sessions since the last restore had joined before that.
+	Rejoining bool `cbor:",omitempty"`
 	// Home is the room's, if this lane has taken the place of a restored one.
 	Home uint64 `cbor:",omitempty"`
 }

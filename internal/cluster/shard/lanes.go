@@ -146,28 +146,29 @@ func (h *held) known(session string) (number int, known bool) {
 
 // homeTakes reports whether the home lane itself would take so many more sessions.
 func (s *Shard) homeTakes(home *held, sessions int) bool {
-	return home.head.Overflow == 0 && home.lane.Len()+sessions <= home.head.LaneSize && s.latestHome(home.head.Name.Room) == s.id && !s.allRestored(&home.head)
+	return home.head.Overflow == 0 && home.lane.Len()+sessions <= home.head.LaneSize && s.latestHome(home.head.Name.Room) == s.id &&
+		!s.partsFromRestored(&home.head, 0)
 }
 
 // number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
-func (s *Shard) number(home *held, session string) int {
+func (s *Shard) number(home *held, session string, joinedAt int64) int {
 	if number, known := home.known(session); known {
 		return number
 	}
 	if s.homeTakes(home, 1) {
 		return 0
 	}
-	s.openLaneIfDue(&home.head)
+	s.openLaneIfDue(&home.head, joinedAt)
 	home.overflow.add(idHash(session), home.head.Overflow)
 	home.head.Overflow++
 	return home.head.laneAt(home.head.Overflow - 1)
 }
 
 // openLaneIfDue opens a lane for the next session if the last is full or was restored, or the room has a later home than it had then.
-func (s *Shard) openLaneIfDue(home *head) {
+func (s *Shard) openLaneIfDue(home *head, joinedAt int64) {
 	known := s.Settings()
 	shards := max(known.RoomShards, int(s.id)+1)
-	restored := s.allRestored(home)
+	restored := s.partsFromRestored(home, joinedAt)
 	if known.RoomShards == 0 || shards == known.FoundingShards && !restored && len(home.Placed) == 0 {
 		return
 	}
@@ -180,7 +181,7 @@ func (s *Shard) openLaneIfDue(home *head) {
 	}
 	latest := s.latestHome(home.Name.Room)
 	if restored {
-		s.closeRestored(home, lanes)
+		s.closeRestored(home, lanes, joinedAt)
 	} else if !full && latest == openedFor {
 		return
 	}

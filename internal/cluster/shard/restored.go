@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -14,15 +15,25 @@ import (
 // the erasure is repeated. History goes by the lane, so a restored room gives its new sessions new lanes. The repeat then
 // retires the restored further lanes, and puts an empty lane in the place of the home.
 
-// Restored is the part of a room that came from a backup. It is zero until the room has another.
+// Restored is a room's lanes below a number, which take no more sessions. None of theirs joined after LatestJoin.
 type Restored struct {
-	// Lanes counts them from 0. No session of theirs joined after LatestJoin.
+	_          struct{} `cbor:",toarray"`
 	Lanes      int
 	LatestJoin int64
 }
 
-// ErasedBy reports whether an erasure of that time has covered all of it.
-func (r Restored) ErasedBy(at int64) bool { return r.Lanes > 0 && r.LatestJoin <= at }
+// mostRestored is the parts of a room after two restores.
+const mostRestored = 4
+
+// ErasedBy returns how many of a room's lanes an erasure of that time has covered whole.
+func ErasedBy(parts []Restored, at int64) (lanes int) {
+	for _, part := range parts {
+		if part.LatestJoin <= at {
+			lanes = part.Lanes
+		}
+	}
+	return lanes
+}
 
 // noteRestore is for the first entry of a log. A new shard has no lanes yet.
 func (s *Shard) noteRestore() {
@@ -31,28 +42,51 @@ func (s *Shard) noteRestore() {
 	}
 	s.counters.Freezes = nil // that of the backup itself
 	if known := &s.counters.Settings; s.counters.LastLane > 0 {
-		known.Restores, known.RestoredAt = known.Restores+1, s.counters.Timekeeper.LogTime.Now
+		known.Restores, known.RestoredAt, known.ResumedAt = known.Restores+1, s.counters.Timekeeper.LogTime.Now, 0
 	}
 }
 
-// allRestored reports whether a room has had no new session since a restore. A backup of release 1.0.0 does not say where a new lane could go.
-func (s *Shard) allRestored(home *head) bool {
-	known := s.settings.Load()
-	return home.Restores < known.Restores && known.Cluster.RoomShards != 0
+// noteResumed is for each registration.
+func (s *Shard) noteResumed(now int64) {
+	if known := &s.counters.Settings; known.Restores > 0 && known.ResumedAt == 0 && now > known.RestoredAt {
+		known.ResumedAt = now
+	}
 }
 
-// closeRestored notes that a room's lanes so far take no more sessions.
-func (s *Shard) closeRestored(home *head, lanes int) {
-	known := s.settings.Load()
-	if home.Restores, home.Restored = known.Restores, (Restored{lanes, home.LatestJoin}); !home.Salted {
+// partsFromRestored reports whether a new session must stay out of a room's lanes so far. That holds for the first after a restore.
+// If that one had joined while the lost cluster ran, it may have been erased there, so it also holds for the first that joins later.
+func (s *Shard) partsFromRestored(home *head, joinedAt int64) bool {
+	known := &s.counters.Settings
+	if known.Cluster.RoomShards == 0 {
+		return false // a backup of release 1.0.0 does not say where a lane could go
+	}
+	return home.Restores < known.Restores || home.Rejoining && joinedAt >= known.ResumedAt
+}
+
+// closeRestored notes that a room's lanes so far take no more sessions, from one that joins at a time.
+func (s *Shard) closeRestored(home *head, lanes int, joinedAt int64) {
+	known, part := &s.counters.Settings, Restored{Lanes: lanes, LatestJoin: home.LatestJoin}
+	if !home.Salted {
 		// LatestJoin lacks the sessions that an earlier release registered.
-		home.Restored.LatestJoin = max(home.LatestJoin, known.RestoredAt)
+		part.LatestJoin = max(part.LatestJoin, known.RestoredAt)
 	}
+	earlier := home.Restored[max(0, len(home.Restored)+1-mostRestored):]
+	home.Restored = append(slices.Clip(earlier), part) // a checkpoint may share the list
+	home.Restores, home.Rejoining = known.Restores, joinedAt < known.ResumedAt
+}
+
+// began returns when a room was made, or 0 if it is older than its home lane.
+func (h *head) began() int64 {
+	if h.Home != 0 {
+		return 0
+	}
+	return h.Created
 }
 
 // eraseRestored returns the room as far as it was restored, as the proposer must still erase those further lanes.
 func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Result, err error) {
-	if c.Lane.Number > 0 || old.head.Erasing || !old.head.Restored.ErasedBy(c.Repeats) {
+	lanes := ErasedBy(old.head.Restored, c.Repeats)
+	if lanes == 0 || old.head.Erasing {
 		return command.Result{Outdated: true}, nil
 	}
 	if err := s.loadOverflow(old); err != nil {
@@ -63,7 +97,7 @@ func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Resul
 	}
 	s.change(old)
 	result.Room = s.room(old)
-	result.Room.Lanes = old.head.Restored.Lanes
+	result.Room.Lanes = lanes
 	s.unindex(old, old.lane.Roster().ByID(), true)
 	old.mu.Unlock()
 
@@ -93,7 +127,8 @@ func (s *Shard) succeed(old *held, room command.Room) *held {
 	next := s.newLane(old.head.Name, room.Watermark, old.head.Active)
 	made := next.head
 	next.head, next.overflow.places = old.head, old.overflow.places
-	next.head.Created, next.head.Salted, next.head.Restored = made.Created, made.Salted, Restored{}
+	next.head.Created, next.head.Salted = made.Created, made.Salted
+	next.head.Restored = slices.DeleteFunc(slices.Clone(old.head.Restored), func(part Restored) bool { return part.Lanes <= room.Lanes })
 	next.head.Home = room.Home
 	next.head.NamesErased++ // so that a ticket which has guessed the lanes asks again
 	next.retire(max(room.Retired, room.Lanes-1))

@@ -50,9 +50,10 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
+	s.noteResumed(now)
 	for _, session := range c.Sessions {
 		_, known := home.known(session.ID)
-		place := command.Place{Number: s.number(home, session.ID)}
+		place := command.Place{Number: s.number(home, session.ID, cmp.Or(session.JoinedAt, now))}
 		if !known && s.guarding() {
 			home.head.LatestJoin = max(home.head.LatestJoin, cmp.Or(session.JoinedAt, now))
 		}

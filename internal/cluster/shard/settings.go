@@ -13,8 +13,9 @@ type settings struct {
 	// LastLateness and LastRetention are what ticks gave at cluster version 1, or 0. They decide nothing in Apply.
 	LastLateness, LastRetention int64
 	// Restores counts the backups that the shard's data has been through, and RestoredAt is the log time of the last.
-	Restores   int   `cbor:",omitempty"`
-	RestoredAt int64 `cbor:",omitempty"`
+	// ResumedAt is the time of the first registration since, or 0.
+	Restores              int   `cbor:",omitempty"`
+	RestoredAt, ResumedAt int64 `cbor:",omitempty"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.

@@ -12,7 +12,7 @@ type Standing struct {
 	Room                command.Room
 	Erasing             bool
 	Created, LatestJoin int64
-	Restored            Restored
+	Restored            []Restored
 	// QuotedFrom is the date of the room's first note that may have the participant's name, or 0 if it has had none.
 	QuotedFrom int64
 }
@@ -30,10 +30,8 @@ func (s *Shard) Standing(q *StandingQuestion) (found Standing, err error) {
 		}
 		if home != nil {
 			home.mu.RLock()
-			found.Room, found.Erasing, found.Created, found.LatestJoin = s.room(home), home.head.Erasing, home.head.Created, home.head.LatestJoin
-			if !s.allRestored(&home.head) { // or it is that of a restore before the last
-				found.Restored = home.head.Restored
-			}
+			found.Room, found.Erasing, found.Created, found.LatestJoin = s.room(home), home.head.Erasing, home.head.began(), home.head.LatestJoin
+			found.Restored = home.head.Restored
 			home.mu.RUnlock()
 		}
 		if found.ErasedAt, err = s.roomErasedAt(q.Room); home == nil || err != nil {

@@ -75,6 +75,44 @@ func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
 	}
 }
 
+// A session has joined between the backup and the erasure. After the restore its backend renews it, and its client sends what it holds.
+func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
+	t.Parallel()
+	source := start(t, 1, node.Config{})
+	m := call{relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
+	orders := [][]string{{"straggler", "later"}, {"later", "straggler"}, {"straggler", "second", "later"}}
+	for _, order := range orders {
+		m.id = fmt.Sprint(order)
+		source.hold(m)
+	}
+	backup := source.backupFile()
+	erasedAt := time.Now().UnixMilli()
+	c := start(t, 1, node.Config{Restore: backup})
+	router := c.nodes[0].Router
+	for _, order := range orders {
+		room := fmt.Sprint(order)
+		for _, id := range order {
+			joinedAt := map[string]int64{"straggler": m.opened, "second": erasedAt + 1}[id]
+			at := must(router.Register(c.ctx, room, []report.Session{{ID: id, Participant: id, JoinedAt: joinedAt}}))
+			c.post(at, []batch{{0, m.reports(1, 0, 5)}})
+		}
+		err := router.EraseAgain(c.ctx, room, "", erasedAt)
+		lines := strings.Join(must(c.export(room)), "")
+		if parted := slices.Equal(order, orders[0]); parted && (err != nil || strings.Contains(lines, `"session":"straggler"`)) || !parted && !apierr.Is(err, apierr.Conflict) {
+			t.Errorf("with %s the repeat gives %v, and leaves %.300s", room, err, lines)
+		}
+		if strings.Contains(lines, `"s-0"`) || strings.Count(lines, `"session":"later"`) != 6 {
+			t.Errorf("with %s the backup's sessions are left, or the later meeting is not: %.300s", room, lines)
+		}
+	}
+	// The second meeting was erased too, before the cluster was lost.
+	room := fmt.Sprint(orders[2])
+	check(t, router.EraseAgain(c.ctx, room, "", erasedAt+1))
+	if lines := must(c.export(room)); len(lines) != 6 {
+		t.Errorf("the repeat of the second erasure leaves %q", lines)
+	}
+}
+
 func TestALateRepeatRemovesTheEarlierMeeting(t *testing.T) {
 	t.Parallel()
 	for _, laneSize := range []int{2, 64} {
