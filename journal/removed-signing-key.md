@@ -7,3 +7,5 @@
 **Test.** `TestRemovingTheSigningKeyEndsTheStreamsThatItOpened`.
 
 **Cost.** Each open session keeps its token, about 90 bytes.
+
+A sign-in code outlived the agent key that made it. Its cookie opened nothing, but the answer said "signed in" and gave the example tickets: `TestASignInCodeEndsWithItsKey`.

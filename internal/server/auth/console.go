@@ -166,5 +166,5 @@ func (c *Console) NewCode(who Caller, now time.Time) string {
 // Redeem uses a code up, and returns whom it signs in.
 func (c *Console) Redeem(text string, now time.Time) (Caller, bool) {
 	found, ok := c.codes.Peek(text)
-	return found.who, ok && c.codes.Remove(text) && now.Before(found.expires)
+	return found.who, ok && c.codes.Remove(text) && now.Before(found.expires) && c.keys.holds(found.who)
 }
