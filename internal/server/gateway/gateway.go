@@ -122,7 +122,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	batcher := ingest.New(member.Route, ingest.Options{})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
-	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, member.Route, state.ready
+	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, operated{member.Route, member}, state.ready
 	clock := clusterClock{f.Now, member.Route}
 	f.api.Patient, f.api.Now = listener.Rested, clock.now
 	f.api.Session = func(token string) (command.Address, time.Time, error) { return clock.session(f.api.Keys, token) }

@@ -5,11 +5,14 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // firstCommand starts every new shard's log, so that it never applies anything as version 1.
@@ -22,17 +25,40 @@ func (c *Config) settings() placement.Settings {
 	return placement.Settings{Lateness: c.Lateness, Retention: c.Retention, LaneSize: c.LaneSize}
 }
 
-// settingsFor returns what a map has to tell a shard, and whether the shard lacks any of it.
-func settingsFor(replica *shard.Shard, m *placement.Map) (wanted command.Settings, behind bool) {
-	have := replica.Settings()
-	wanted = command.Settings{
-		ClusterVersion: m.ClusterVersion(), MapVersion: have.MapVersion,
+// Change makes an operator's change. New settings are in every shard's log by the time it succeeds.
+func (n *Node) Change(ctx context.Context, change placement.Change) error {
+	if err := n.Route.Change(ctx, change); err != nil || change.Action != placement.Configure {
+		return err
+	}
+	m, _ := n.Route.Map()
+	wanted := settingsOf(m)
+	var proposals errgroup.Group
+	for id := range uint32(m.RunningShards()) {
+		proposals.Go(func() error {
+			if _, err := n.Route.Propose(ctx, id, command.Encode(command.KindSettings, &wanted)); err != nil {
+				return apierr.New(apierr.Unavailable, "the settings are changed, but shard %d has yet to take them: %v", id, err)
+			}
+			return nil
+		})
+	}
+	return proposals.Wait()
+}
+
+// settingsOf returns what a map has to tell a shard.
+func settingsOf(m *placement.Map) command.Settings {
+	return command.Settings{
+		ClusterVersion: m.ClusterVersion(), MapVersion: m.Version,
 		Lateness: m.Settings.Lateness.Milliseconds(), Retention: m.Settings.Retention.Milliseconds(), LaneSize: m.Settings.LaneSize,
 		FoundingShards: m.FoundingShards(), Shards: m.RunningShards(), RoomShards: m.RoomShards(),
 	}
-	behind = m.Settings != placement.Settings{} && m.Version > have.MapVersion && wanted != have
-	wanted.MapVersion = m.Version
-	return wanted, behind
+}
+
+// settingsFor also says whether the shard lacks any of it.
+func settingsFor(replica *shard.Shard, m *placement.Map) (wanted command.Settings, behind bool) {
+	have, wanted := replica.Settings(), settingsOf(m)
+	older := have.MapVersion < wanted.MapVersion
+	have.MapVersion = wanted.MapVersion
+	return wanted, m.Settings != placement.Settings{} && older && wanted != have
 }
 
 func keptUnder(replica *shard.Shard) placement.Settings {
