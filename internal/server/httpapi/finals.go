@@ -86,9 +86,9 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 		return nil, nil // the room's own watermark shows that there has been no final
 	}
 	q := questionOf(v)
-	given, whole, err := f.read(ctx, q)
-	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && !whole) {
-		given, err = f.keep(ctx, q, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
+	given, has, err := f.read(ctx, q)
+	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && has != parts{true, true}) {
+		given, err = f.keep(ctx, q, has, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
 	}
 	switch {
 	case given == nil || err != nil:
@@ -108,11 +108,14 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 	return given, nil
 }
 
-// read returns the final that is stored on a question, or nil, and whether both its notes are.
-func (f *finals) read(ctx context.Context, q question) (_ *finding, whole bool, _ error) {
+// parts says which notes of a final are stored.
+type parts struct{ gist, sentence bool }
+
+// read returns the final that is stored on a question, or nil.
+func (f *finals) read(ctx context.Context, q question) (_ *finding, has parts, _ error) {
 	notes, err := f.rooms.Notes(ctx, q.room, q.key)
 	if err != nil {
-		return nil, false, err
+		return nil, has, err
 	}
 	var worded, gist *finding
 	for _, note := range notes {
@@ -124,21 +127,21 @@ func (f *finals) read(ctx context.Context, q question) (_ *finding, whole bool, 
 			err = errors.Join(err, json.Unmarshal(note.Value, &gist))
 		}
 	}
-	switch {
+	switch has = (parts{gist != nil, worded != nil}); {
 	case err != nil:
-		return nil, false, fmt.Errorf("the stored final verdict: %w", err)
+		return nil, has, fmt.Errorf("the stored final verdict: %w", err)
 	case gist == nil:
-		return worded, false, nil
+		return worded, has, nil
 	case worded != nil && worded.Digest == gist.Digest:
 		gist.Sentence = worded.Sentence
 	default:
 		gist.Sentence = erasedSentence
 	}
-	return gist, worded != nil, nil
+	return gist, has, nil
 }
 
 // keep stores a final, and returns the one that stands: another process may have been first.
-func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
+func (f *finals) keep(ctx context.Context, q question, has parts, final finding) (*finding, error) {
 	worded := make(chan struct{})
 	f.sentences.Go(func() {
 		defer close(worded)
@@ -146,10 +149,11 @@ func (f *finals) keep(ctx context.Context, q question, final finding) (*finding,
 		defer cancel()
 		_ = store(ctx, f.rooms.PutNote, q, final) // or else the next ticket on the question does
 	})
-	gist := final
-	gist.Sentence = ""
-	if err := store(ctx, f.rooms.PutGist, q, gist); err != nil {
-		return nil, err
+	if gist := final; !has.gist {
+		gist.Sentence = ""
+		if err := store(ctx, f.rooms.PutGist, q, gist); err != nil {
+			return nil, err
+		}
 	}
 	select {
 	case <-worded:

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
@@ -154,4 +156,17 @@ func TestAFinalThatAnErasureOvertookIsHeardAgain(t *testing.T) {
 	if stored, _, err := f.read(t.Context(), questionOf(v)); stored == nil || stored.Digest != v.Digest {
 		t.Errorf("%+v was given, and %+v is stored: %v", v, stored, err)
 	}
+}
+
+func TestAFinalThatHasLostItsSentenceIsGivenWhileNothingCanBeStored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newRig(t)
+		b.fillRoom()
+		final := b.askTicket(http.StatusOK)
+		maps.DeleteFunc(b.cluster.notes, func(q question, _ []byte) bool { return !strings.HasSuffix(q.key, command.Nameless) })
+		b.cluster.noWrites.Store(true)
+		if again := b.askTicket(http.StatusOK); again["status"] != "final" || again["digest"] != final["digest"] {
+			t.Errorf("after %v\ncomes %v", final, again)
+		}
+	})
 }
