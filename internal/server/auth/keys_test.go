@@ -195,7 +195,9 @@ func TestSignInHoldsOnEveryProcessUntilItsKeyGoes(t *testing.T) {
 }
 
 func TestCodeWorksOnceAndNotForLong(t *testing.T) {
-	console, who := NewConsole(NewKeys(NewFile(noon)), false), Caller{Role: Agent, Name: "key:first"}
+	file := NewFile(noon)
+	console := NewConsole(NewKeys(file), false)
+	who, _ := console.keys.Identify(file.Secret(Agent))
 	code := console.NewCode(who, noon)
 	if got, ok := console.Redeem(code, noon); !ok || got != who {
 		t.Errorf("first use: %+v, %v", got, ok)
