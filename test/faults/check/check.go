@@ -80,7 +80,7 @@ type Options struct {
 	// OldBinary is the oracle for the verdicts of an earlier release, in a run that began with it.
 	OldBinary string
 	// Timed makes Prompt, Seamless, Overload and Archive promises. Otherwise the first two are only figures.
-	// It also expects every incident to have been judged again within record.RejudgedWithin, and every final to be stored in time.
+	// It also expects every incident to have been judged again within record.RejudgedWithin, and a verdict to name its incident within a few tries.
 	Timed bool
 }
 

@@ -107,7 +107,7 @@ func (c *checker) order(r *room) {
 		undone := r.fleet != "" && v.Status == "final"
 		c.hold(FinalStands, undone || slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
 		c.hold(FinalStands, !v.Changed, e, "%+v would be final with the digest %s, and had been with %s", q, v.Digest, v.Earlier.Digest)
-		if given := firstFinal[q]; c.Timed && v.Status == "revised" && given != nil && given.Verdict.Digest != v.Digest && c.stored(given, e) {
+		if given := firstFinal[q]; v.Status == "revised" && given != nil && given.Verdict.Digest != v.Digest && given.Start > c.upgraded {
 			c.hold(FinalStands, v.Earlier.Digest == given.Verdict.Digest, e, "%+v shows %q as earlier, and was final with %s at %d", q, v.Earlier.Digest, given.Verdict.Digest, given.End)
 		}
 		if v.Status == "final" {
@@ -115,15 +115,6 @@ func (c *checker) order(r *room) {
 			c.hold(FinalStands, v.Digest == final[q], e, "%+v is final with the digest %s, and had been with %s", q, v.Digest, final[q])
 		}
 	}
-}
-
-// stored reports whether a final must have been stored before a later call. One that is given during a fault
-// may wait for its end in the process that gave it, and so be lost with that process.
-func (h *history) stored(final, later *record.Event) bool {
-	const within = 5000 // ms
-	return final.Start > h.upgraded && !slices.ContainsFunc(h.faults, func(f *record.Event) bool {
-		return f.Start <= final.End && final.Start <= f.End && (later.Start < f.End+within || slices.Contains(f.Fault.Restarted, final.Node))
-	})
 }
 
 // versioned is a question under one version of the rules.
