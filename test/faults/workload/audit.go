@@ -12,7 +12,8 @@ import (
 	"example.com/freezeframe/test/faults/record"
 )
 
-// drainPatience only keeps a cluster that never recovers from hanging the run.
+// drainPatience only keeps a cluster that never recovers from hanging the run. Within it all is delivered, and every watermark reaches the end.
+// Each room's audit has as long again, as a long run has thousands.
 const drainPatience = 3 * time.Minute
 
 // Finish has every client deliver all that it holds. It then exports every room from every process, and asks every question once more.
@@ -20,26 +21,29 @@ const drainPatience = 3 * time.Minute
 func (w *Workload) Finish(ctx context.Context) (drained bool) {
 	defer w.http.CloseIdleConnections()
 	defer w.abort()
-	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	draining, cancel := context.WithTimeout(ctx, drainPatience)
 	defer cancel()
-	context.AfterFunc(ctx, w.abort)
+	spare := context.AfterFunc(draining, w.abort)
 	w.finish()
 	ended := record.Now()
 	w.ended = ended
 	w.clients.Wait()
 	w.agents.Wait()
-	if ctx.Err() != nil {
+	if !spare() {
 		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "clients could not deliver all their reports"})
 		return false
 	}
 	drainedAt := time.Now()
 	w.Record.Add(&record.Event{Kind: record.Drained, Start: drainedAt.UnixMilli()})
-	w.eachRoom(func(r *room, turn int) error {
+	w.eachRoom(draining, func(ctx context.Context, r *room, turn int) error {
+		if !slices.Contains(w.erased.all(), r) && !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, r, r.question(0, 0)).Verdict.Watermark >= ended }) {
+			return fmt.Errorf("the watermark of %s did not reach the end of the run", r.id)
+		}
+		return nil
+	})
+	w.eachRoom(ctx, func(ctx context.Context, r *room, turn int) error {
 		if slices.Contains(w.erased.all(), r) {
 			return w.audit(ctx, r, turn, len(w.URLs()), ended)
-		}
-		if !w.insist(ctx, &turn, func(node string) bool { return w.ticket(ctx, node, r, r.question(0, 0)).Verdict.Watermark >= ended }) {
-			return fmt.Errorf("the watermark of %s did not reach the end of the run", r.id)
 		}
 		return errors.Join(w.audit(ctx, r, turn, len(w.URLs()), ended), w.auditFleet(ctx, r, turn, ended))
 	})
@@ -53,18 +57,14 @@ func (w *Workload) Finish(ctx context.Context) (drained bool) {
 // AuditAgain exports and asks about every room once more. It follows Finish.
 func (w *Workload) AuditAgain(ctx context.Context) {
 	defer w.http.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, drainPatience)
-	defer cancel()
-	w.eachRoom(func(r *room, turn int) error { return w.audit(ctx, r, turn, 1, w.ended) })
+	w.eachRoom(ctx, func(ctx context.Context, r *room, turn int) error { return w.audit(ctx, r, turn, 1, w.ended) })
 }
 
 // AuditRestored exports and asks about every room that was registered before a backup, at a cluster restored from it. It follows Finish.
 func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls func() []string, agentKey string) {
 	defer w.http.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, drainPatience)
-	defer cancel()
 	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http, backup: backup}
-	w.eachRoom(func(r *room, turn int) error {
+	w.eachRoom(ctx, func(ctx context.Context, r *room, turn int) error {
 		// An erasure reaches the archive, on which a thin backup rests. Such a room is refused until the erasure has been repeated.
 		if r.registered >= backup.Start || w.Archived && backup.Thin && r.erasedAt.Load() > backup.Start {
 			return nil
@@ -76,16 +76,15 @@ func (w *Workload) AuditRestored(ctx context.Context, backup *record.Event, urls
 // AuditErasedAgain follows AuditRestored and erase again. It looks for the names that were erased since the backup, and exports the rooms that must have been spared.
 func (w *Workload) AuditErasedAgain(ctx context.Context, backup *record.Event, urls func() []string, agentKey string) {
 	defer w.http.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, drainPatience)
-	defer cancel()
 	restored := &Workload{Config: Config{URLs: urls, AgentKey: agentKey, Record: w.Record}, http: w.http}
 	for turn, x := range w.races.all() {
 		if again := (&race{Workload: restored, room: x.room, guest: x.guest}); x.room.registered < backup.Start && !again.audit(ctx, turn) {
 			w.Record.Look(record.Restores, x.room.id+" after erase again", errors.New("it gets no answer"))
+			break
 		}
 	}
 	restored.backup = backup
-	w.eachRoom(func(r *room, turn int) error {
+	w.eachRoom(ctx, func(ctx context.Context, r *room, turn int) error {
 		spared := r.registered < backup.Start && r.censoredAt.Load() < backup.Start
 		if spared && !restored.insist(ctx, &turn, func(node string) bool { return settled(restored.export(ctx, node, r)) }) {
 			return fmt.Errorf("%s was not exported after erase again", r.id)
@@ -94,11 +93,19 @@ func (w *Workload) AuditErasedAgain(ctx context.Context, backup *record.Event, u
 	})
 }
 
-func (w *Workload) eachRoom(audit func(r *room, turn int) error) {
-	var audits errgroup.Group
+// eachRoom ends at the first room that fails.
+func (w *Workload) eachRoom(ctx context.Context, audit func(ctx context.Context, r *room, turn int) error) {
+	audits, ctx := errgroup.WithContext(ctx)
 	audits.SetLimit(4)
 	for i, r := range slices.Concat(w.rooms.all(), w.replayed.all(), w.erased.all()) {
-		audits.Go(func() error { return audit(r, i) })
+		audits.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, drainPatience)
+			defer cancel()
+			if ctx.Err() != nil {
+				return fmt.Errorf("no time was left for %s", r.id)
+			}
+			return audit(ctx, r, i)
+		})
 	}
 	if err := audits.Wait(); err != nil {
 		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: err.Error()})

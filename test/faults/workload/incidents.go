@@ -117,8 +117,10 @@ func (w *Workload) openedLate(ended int64) bool {
 func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 	var e *record.Event
 	turn, before := 0, ended-incidentsFinalAfter
-	if !w.insist(ctx, &turn, func(node string) bool {
-		e = w.incidents(ctx, node)
+	listing, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	if !w.insist(listing, &turn, func(node string) bool {
+		e = w.incidents(listing, node)
 		return e.OK() && !slices.ContainsFunc(e.Incidents, func(i record.Incident) bool { return i.Start < before && i.Status == "provisional" })
 	}) {
 		w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: "the incidents did not turn final " + e.Error})
@@ -129,7 +131,7 @@ func (w *Workload) auditIncidents(ctx context.Context, ended int64) {
 	}
 	w.Record.Add(e)
 	deadline := time.Now().Add(namingPatience)
-	w.eachRoom(func(r *room, turn int) error {
+	w.eachRoom(ctx, func(ctx context.Context, r *room, turn int) error {
 		for _, i := range e.Incidents {
 			if i.Start < before && i.Status == "final" && i.Start >= r.start && r.life == 0 && r.erasedAt.Load() == 0 &&
 				(i.Room == r.id && i.Side == "sender" || r.fleet != nil && r == r.fleet.rooms[0] && i.Culprit == r.fleet.relay) {

@@ -143,11 +143,16 @@ func (x *race) glimpses(ctx context.Context) []asking {
 // auditRaces looks for the erased names once more, as a call that had failed may have stored one since.
 func (w *Workload) auditRaces(ctx context.Context) {
 	for turn, x := range w.races.all() {
-		x.audit(ctx, turn)
+		if !x.audit(ctx, turn) {
+			w.Record.Add(&record.Event{Kind: record.Stuck, End: record.Now(), Error: x.room.id + " was not answered"})
+			return
+		}
 	}
 }
 
 func (x *race) audit(ctx context.Context, turn int) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
 	return !slices.ContainsFunc(x.glimpses(ctx), func(ask asking) bool {
 		return !x.insist(ctx, &turn, func(node string) bool { e := ask(node); return e.OK() || e.Status/100 == 4 && e.RetryAfter == "" })
 	})
