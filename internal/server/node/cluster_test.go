@@ -18,6 +18,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/internal/tools/launch"
@@ -113,10 +114,32 @@ func (c *cluster) eventually(what string, done func() bool) {
 
 func (c *cluster) service(i int) *query.Service { return query.New(c.nodes[i].Router, time.Now) }
 
+// inTurn repeats what finds the queue of questions full. All the nodes of this process share one, so the tests beside this one can fill it.
+func (c *cluster) inTurn(do func() error) (err error) {
+	for err = do(); apierr.Is(err, apierr.Overloaded) && c.ctx.Err() == nil; err = do() {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return err
+}
+
+// erase erases a name, or else the room. With a time it is a repeat.
+func (c *cluster) erase(room, participant string, repeats int64) error {
+	return c.inTurn(func() error {
+		switch router := c.nodes[0].Router; {
+		case repeats != 0:
+			return router.EraseAgain(c.ctx, room, participant, repeats)
+		case participant != "":
+			return router.EraseName(c.ctx, room, participant)
+		default:
+			return router.EraseRoom(c.ctx, room)
+		}
+	})
+}
+
 // export returns a room's recording as sorted lines.
 func (c *cluster) export(room string) ([]string, error) {
 	var recording bytes.Buffer
-	err := c.nodes[0].Router.Export(c.ctx, room, clock.Always, &recording)
+	err := c.inTurn(func() error { return c.nodes[0].Router.Export(c.ctx, room, clock.Always, &recording) })
 	return slices.Sorted(strings.Lines(recording.String())), err
 }
 

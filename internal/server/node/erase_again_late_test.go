@@ -47,7 +47,7 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 		return strings.Count(strings.Join(lines, ""), `"session":"next-`)
 	}
 	before := ofNext()
-	err := restored.nodes[0].Router.EraseAgain(restored.ctx, old.room, "", erasedAt)
+	err := restored.erase(old.room, "", erasedAt)
 	if after := ofNext(); before == 0 || after != before {
 		t.Errorf("the repeat gave %v, and %d of the %d acknowledged sessions and reports of the later meeting are left", err, after, before)
 	}
@@ -69,7 +69,7 @@ func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
 	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 1000}}))
 	c := start(t, 1, node.Config{Restore: source.backupFile()})
 	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
-	err := c.nodes[0].Router.EraseAgain(c.ctx, m.id, "", erasedAt)
+	err := c.erase(m.id, "", erasedAt)
 	if lines := strings.Join(must(c.export(m.id)), ""); !apierr.Is(err, apierr.Conflict) || strings.Contains(lines, "Guest") || !strings.Contains(lines, "Anew") {
 		t.Errorf("the repeat gives %v, and leaves %.400s", err, lines)
 	}
@@ -96,7 +96,7 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 			at := must(router.Register(c.ctx, room, []report.Session{{ID: id, Participant: id, JoinedAt: joinedAt}}))
 			c.post(at, []batch{{0, m.reports(1, 0, 5)}})
 		}
-		err := router.EraseAgain(c.ctx, room, "", erasedAt)
+		err := c.erase(room, "", erasedAt)
 		lines := strings.Join(must(c.export(room)), "")
 		if parted := slices.Equal(order, orders[0]); parted && (err != nil || strings.Contains(lines, `"session":"straggler"`)) || !parted && !apierr.Is(err, apierr.Conflict) {
 			t.Errorf("with %s the repeat gives %v, and leaves %.300s", room, err, lines)
@@ -107,7 +107,7 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 	}
 	// The second meeting was erased too, before the cluster was lost.
 	room := fmt.Sprint(orders[2])
-	check(t, router.EraseAgain(c.ctx, room, "", erasedAt+1))
+	check(t, c.erase(room, "", erasedAt+1))
 	if lines := must(c.export(room)); len(lines) != 6 {
 		t.Errorf("the repeat of the second erasure leaves %q", lines)
 	}
@@ -182,7 +182,7 @@ func repeatLate(t *testing.T, config node.Config) {
 	}
 
 	for range 2 {
-		check(t, router.EraseAgain(c.ctx, old.id, "", erasedAt))
+		check(t, c.erase(old.id, "", erasedAt))
 		if lines := must(c.export(next.id)); !slices.Equal(lines, wantLines) {
 			t.Fatalf("the room has %d lines, and the later meeting had %d", len(lines), len(wantLines))
 		}

@@ -65,7 +65,7 @@ func TestErasingANameReachesANoteOfRelease2(t *testing.T) {
 	router := c.nodes[0].Router
 	must(router.Register(c.ctx, "7731", []report.Session{{ID: "staying", Participant: "u-2"}}))
 	check(t, router.PutNote(c.ctx, "7731", "issued/1", []byte(`{"verdict":{"reading":{"participant":"u-1","name":"Anna Kowalska"}}}`)))
-	if err := router.EraseName(c.ctx, "7731", "u-1"); len(must(router.Notes(c.ctx, "7731", ""))) > 0 {
+	if err := c.erase("7731", "u-1", 0); len(must(router.Notes(c.ctx, "7731", ""))) > 0 {
 		t.Errorf("the erasure gives %v, and the note is still there", err)
 	}
 }

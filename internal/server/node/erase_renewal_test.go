@@ -32,7 +32,7 @@ func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 			must(router.Register(c.ctx, room, sessions))
 			for _, participant := range one.erasures {
 				if participant != "" {
-					check(t, router.EraseName(c.ctx, room, participant))
+					check(t, c.erase(room, participant, 0))
 				} else {
 					check(t, router.EraseRoom(c.ctx, room))
 					if len(one.erasures) > 2 { // so that the next erasure has a room to remove

@@ -45,11 +45,11 @@ func TestALaneThatNoRoomListsGoesWithoutTheNextMeeting(t *testing.T) {
 	register := &command.Register{Lane: command.LaneName{Room: "7731", Home: 99, Number: 1}, Sessions: []report.Session{old}, Now: time.Now().UnixMilli()}
 	must(c.nodes[0].Route.Propose(c.ctx, 1, command.Encode(command.KindRegister, register)))
 
-	check(t, router.EraseAgain(c.ctx, "7731", "u-1", erasedAt))
+	check(t, c.erase("7731", "u-1", erasedAt))
 	if stays := c.staysOfAnna(); strings.Contains(stays, "Kowalska") || !strings.Contains(stays, "Anew") {
 		t.Errorf("after the name's erasure the search gives %s", stays)
 	}
-	check(t, router.EraseAgain(c.ctx, "7731", "", erasedAt))
+	check(t, c.erase("7731", "", erasedAt))
 	if stays := c.staysOfAnna(); strings.Count(stays, "7731") != 1 || len(must(c.export("7731"))) != 2 {
 		t.Errorf("after the room's erasure the search gives %s", stays)
 	}
