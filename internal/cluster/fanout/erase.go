@@ -126,7 +126,7 @@ type erasure struct {
 	first command.Erase
 	// quotedFrom is as in shard.Standing.
 	quotedFrom int64
-	// lastReported is the last further lane in which names were erased of sessions that have reports.
+	// lastReported is the last further lane in which names were erased of sessions that have reports, or may yet.
 	lastReported int
 }
 
@@ -190,6 +190,13 @@ func (e *erasure) eraseRoom(ctx context.Context) error {
 func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) error {
 	at := e.first.Repeats
 	switch {
+	case standing.ErasedAt == at && standing.Room.Successor != 0 && !standing.Erasing:
+		// An earlier repeat has removed the restored lanes, and its caller may not have heard what that left.
+		e.first.Only = command.AllEarlier
+		if _, err := e.eraseNames(ctx); err != nil || e.lastReported == 0 {
+			return err
+		}
+		return sharesLanes(e.room)
 	case standing.Erasing, standing.ErasedAt >= at:
 		return e.eraseRoom(ctx)
 	case standing.Created >= at:
@@ -216,8 +223,12 @@ func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) 
 	if !found || err != nil {
 		return err
 	}
+	return sharesLanes(e.room)
+}
+
+func sharesLanes(room string) error {
 	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lanes as earlier ones, so those have lost only their names; "+
-		"their reports stay until they expire, or until the whole room is erased", e.room)
+		"their reports stay until they expire, or until the whole room is erased", room)
 }
 
 func (e *erasure) eraseName(ctx context.Context) error {

@@ -85,7 +85,7 @@ func (s *Shard) erasureTime(c *command.Erase, h *held) int64 {
 	return now
 }
 
-// eraseNames runs under the lock of a lane that is whole. It reports whether any of the sessions has reports.
+// eraseNames runs under the lock of a lane that is whole. It reports whether any of the sessions has reports, or may yet.
 func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) bool {
 	if s.guarding() && c.Lane.Number > 0 && c.Repeats == 0 && at != 0 && h.head.ErasedNames[idHash(c.Participant)] == at {
 		return false // a second copy of the command must spare the sessions that have come since the first
@@ -106,7 +106,9 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) bool {
 	if c.Begin {
 		h.head.Unended = withErased(h.head.Unended, at, s.LogTime(), idHash(c.Participant))
 	}
-	return slices.ContainsFunc(slots, func(slot uint32) bool { return !roster.Vacant(slot) && h.lane.Ledger(slot).Next() > 0 })
+	return slices.ContainsFunc(slots, func(slot uint32) bool {
+		return !roster.Vacant(slot) && (h.lane.Ledger(slot).Next() > 0 || !closing(*roster.Stay(slot)))
+	})
 }
 
 // mostUnnamed, of one person in one lane, is more devices than anybody has in a meeting. A lane's head is written at every seal.

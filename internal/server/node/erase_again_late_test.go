@@ -80,7 +80,7 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 	t.Parallel()
 	source := start(t, 1, node.Config{})
 	m := call{relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
-	orders := [][]string{{"straggler", "later"}, {"later", "straggler"}, {"straggler", "second", "later"}}
+	orders := [][]string{{"straggler", "later"}, {"later", "straggler"}, {"straggler", "second", "later"}, {"later", "silent"}}
 	for _, order := range orders {
 		m.id = fmt.Sprint(order)
 		source.hold(m)
@@ -92,11 +92,16 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 	for _, order := range orders {
 		room := fmt.Sprint(order)
 		for _, id := range order {
-			joinedAt := map[string]int64{"straggler": m.opened, "second": erasedAt + 1}[id]
+			joinedAt := map[string]int64{"straggler": m.opened, "silent": m.opened, "second": erasedAt + 1}[id]
 			at := must(router.Register(c.ctx, room, []report.Session{{ID: id, Participant: id, JoinedAt: joinedAt}}))
-			c.post(at, []batch{{0, m.reports(1, 0, 5)}})
+			if id != "silent" { // whose token still works
+				c.post(at, []batch{{0, m.reports(1, 0, 5)}})
+			}
 		}
 		err := c.erase(room, "", erasedAt)
+		if again := c.erase(room, "", erasedAt); (again == nil) != (err == nil) {
+			t.Errorf("with %s the repeat gives %v, and then %v", room, err, again)
+		}
 		lines := strings.Join(must(c.export(room)), "")
 		if parted := slices.Equal(order, orders[0]); parted && (err != nil || strings.Contains(lines, `"session":"straggler"`)) || !parted && !apierr.Is(err, apierr.Conflict) {
 			t.Errorf("with %s the repeat gives %v, and leaves %.300s", room, err, lines)

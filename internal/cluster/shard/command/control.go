@@ -95,7 +95,7 @@ type Result struct {
 	// ErasedAt says that an Assign did nothing, as its Now is before this erasure. A proposer that still waits can give a later one.
 	// For the Erase of a name in a home lane, it is the time that the further lanes must keep.
 	ErasedAt int64 `cbor:",omitempty"`
-	// Reported says that an Erase of names has met a session that has reports.
+	// Reported says that an Erase of names has met a session that has reports, or may yet.
 	Reported bool `cbor:",omitempty"`
 	// Unnamed has, for the Erase of a name in a further lane, hashes of the sessions that may yet be renewed.
 	Unnamed []uint64 `cbor:",omitempty"`
