@@ -6,6 +6,8 @@
 
 **Fix.** The call proposes the settings to every shard, and succeeds once all have them.
 
-**Test.** `TestSettingsHoldOnceTheyAreAcknowledged`.
+A first try missed that a shard puts settings off in silence while it grows during a backup's cut. It now refuses them, and the call waits.
+
+**Tests.** `TestSettingsHoldOnceTheyAreAcknowledged` and `TestSettingsThatABackupPutsOffAreRefused`.
 
 **Cost.** While a shard is down the call gets 503. The change is stored all the same, as the error says, and is safe to repeat.

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // settings is what a shard knows of its cluster.
@@ -55,7 +56,9 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 		s.noteRestore()
 	case c.MapVersion <= have.MapVersion:
 	case c.RoomShards > have.RoomShards && have.RoomShards != 0 && s.frozen():
-		// A backup has counted the shards. The leader proposes this again.
+		// The backup has counted the shards. The leader proposes this again.
+		s.publishSettings()
+		return refused(apierr.Overloaded, "a backup is starting")
 	default:
 		if have.Retention == 0 {
 			s.counters.Timekeeper.StartRetention(c.Retention)

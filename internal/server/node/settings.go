@@ -5,14 +5,11 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // firstCommand starts every new shard's log, so that it never applies anything as version 1.
@@ -31,17 +28,7 @@ func (n *Node) Change(ctx context.Context, change placement.Change) error {
 		return err
 	}
 	m, _ := n.Route.Map()
-	wanted := settingsOf(m)
-	var proposals errgroup.Group
-	for id := range uint32(m.RunningShards()) {
-		proposals.Go(func() error {
-			if _, err := n.Route.Propose(ctx, id, command.Encode(command.KindSettings, &wanted)); err != nil {
-				return apierr.New(apierr.Unavailable, "the settings are changed, but shard %d has yet to take them: %v", id, err)
-			}
-			return nil
-		})
-	}
-	return proposals.Wait()
+	return n.Router.Configure(ctx, settingsOf(m))
 }
 
 // settingsOf returns what a map has to tell a shard.
