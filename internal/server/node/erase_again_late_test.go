@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -59,9 +60,8 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	}
 }
 
-// The backup has a session that was registered ahead, and that has joined since. Only the operator can give its reports up.
-func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
-	t.Parallel()
+// repeatOnASharedLane has a backup with a session that was registered ahead, and that has joined since. It returns what the repeat leaves.
+func repeatOnASharedLane(t *testing.T) (lines string, _ error) {
 	source := start(t, 1, node.Config{})
 	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
 	source.hold(m)
@@ -70,8 +70,23 @@ func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
 	c := start(t, 1, node.Config{Restore: source.backupFile()})
 	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
 	err := c.erase(m.id, "", erasedAt)
-	if lines := strings.Join(must(c.export(m.id)), ""); !apierr.Is(err, apierr.Conflict) || strings.Contains(lines, "Guest") || !strings.Contains(lines, "Anew") {
+	return strings.Join(must(c.export(m.id)), ""), err
+}
+
+func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
+	t.Parallel()
+	if lines, err := repeatOnASharedLane(t); !apierr.Is(err, apierr.Conflict) || strings.Contains(lines, "Guest") || !strings.Contains(lines, "Anew") {
 		t.Errorf("the repeat gives %v, and leaves %.400s", err, lines)
+	}
+}
+
+func TestALateRepeatPartsTwoMeetingsInOneLane(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the earlier meeting is still served") {
+		return
+	}
+	if lines, err := repeatOnASharedLane(t); strings.Contains(lines, `"s-0"`) {
+		t.Errorf("the repeat gives %v, and the earlier meeting is still served", err)
 	}
 }
 
