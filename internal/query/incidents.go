@@ -109,7 +109,10 @@ func (q *inquest) follow(ctx context.Context) (incidents []incident.Incident, er
 	const mostSlices = incident.LongestMs / incident.SliceMs
 	if add(q.of); err == nil && parts.Touch(q.of.Span().From) {
 		first := q.of.Step(-1)
-		for add(first); err == nil && first != q.of.Step(-mostSlices) && parts.HaveSequelAt(first.Span().From, incidents); add(first) {
+		mayBeRenewed := func() bool {
+			return q.of.MayRenew() && q.found.Continued && first.Slice > q.of.Slice-incident.RenewalSlices && parts.Blamed().Touch(first.Span().From)
+		}
+		for add(first); err == nil && first != q.of.Step(-mostSlices) && (parts.HaveSequelAt(first.Span().From, incidents) || mayBeRenewed()); add(first) {
 			first = first.Step(-1)
 		}
 	}

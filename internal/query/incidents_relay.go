@@ -59,12 +59,13 @@ func (d *Service) withOnsets(ctx context.Context, relay string, v *relayVotes, s
 func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incident.Parts, err error) {
 	reads := c.Span().Widen(relayBaseline, relayAfter)
 	question := VotesQuestion{Until: reads.To + relayvote.GuardMs, Passive: !q.mayClose}
-	if q.votes == nil || q.votes.span.To < reads.To {
+	if q.votes == nil || q.votes.span.To < reads.To || q.votes.span.From > c.Span().From-relayBaseline/2 {
 		// Each reading goes twice as far as the last, so a long failure takes few.
 		ahead := min(c.Span().From-q.of.Span().From, q.of.Span().From+incident.LongestMs-c.Span().To)
-		span := reads.Widen(0, ahead)
+		span := reads.Widen(0, max(0, ahead))
 		if q.votes != nil {
-			span = span.Cover(q.votes.span)
+			back := min(q.of.Span().From-c.Span().To, reads.From-q.votes.expired)
+			span = span.Widen(max(0, back), 0).Cover(q.votes.span)
 		}
 		if q.votes, err = q.readVotes(ctx, c.Relay, span, question); err != nil {
 			return nil, err

@@ -73,3 +73,17 @@ func TestAFaultOfHalfOfARelaysRoomsIsAnIncident(t *testing.T) {
 		w.expect("with six of twelve rooms hit", "fra-3")
 	})
 }
+
+func TestAFaultThatIsRenewedHasTheIncidentsOfDiagnose(t *testing.T) {
+	const seconds = 7800
+	watch(t, 1, 8192, sliceStart+(seconds+300)*1000, 3000, 1, func(w *watched) {
+		var all []arrival
+		for _, room := range []string{"a", "b", "c"} {
+			all = append(all, lecture{room, "fra-3", sliceStart, 2, seconds, lostDuring(40, seconds-20, true)}.arrivals()...)
+		}
+		w.play(all)
+		if culprits := w.settle(); len(culprits) < 2 {
+			w.t.Errorf("the incidents blame %q", culprits)
+		}
+	})
+}

@@ -292,7 +292,8 @@ func (w *watched) settle() (culprits []string) {
 			got[at].Status = verdict.Final
 		}
 		twin := func(o incident.Incident) bool {
-			return o.Culprit == i.Culprit && o.Room == i.Room && o.Span().Widen(incident.LullMs, incident.LullMs).Overlaps(i.Span())
+			renewed := o.Start == i.End && i.End-i.Start > (incident.RenewalSlices-1)*incident.SliceMs
+			return !renewed && o.Culprit == i.Culprit && o.Room == i.Room && o.Span().Widen(incident.LullMs, incident.LullMs).Overlaps(i.Span())
 		}
 		if culprits = append(culprits, i.Culprit); slices.ContainsFunc(got[:at], twin) {
 			w.t.Errorf("one fault has two incidents: %+v", got)

@@ -22,7 +22,7 @@ const (
 	// LullMs without trouble ends an incident. So no two of one culprit start in the same 5 s, which their ids name.
 	LullMs = 5000
 	// LongestMs is where an incident is cut off.
-	LongestMs = 128 * SliceMs
+	LongestMs = 256 * SliceMs
 )
 
 // LeastHit sessions of a room make its fault an incident.

@@ -198,7 +198,7 @@ func (parts Parts) Touch(line int64) bool {
 // Incidents returns those that start in a case's slice, and whether one that started earlier reaches into it.
 // They are whole once the parts include those of every slice that they Touch.
 func (parts Parts) Incidents(c Case) (incidents []Incident, continued bool) {
-	for _, i := range parts.joined() {
+	for _, i := range parts.betweenRenewals(c).joined() {
 		if c.Span().Contains(i.Start) {
 			i.describe()
 			incidents = append(incidents, i)
