@@ -33,11 +33,15 @@ function takePlace(): string | null {
     return null; // A customer's browser may forbid storage, and needs none.
   }
 }
-const place = takePlace();
-if (place && !location.hash) history.replaceState(null, "", location.pathname + place);
-
 /** Whether this page is the way back from the provider. */
-export const fromProvider = place !== null;
+export const fromProvider = takeFromURL("back") !== undefined;
+const place = fromProvider || arrival.refused ? takePlace() : null;
+if (place) history.replaceState(null, "", location.pathname + place);
+
+function toProvider() {
+  sessionStorage.setItem(placeKey, location.hash);
+  location.assign(`auth/login?${query({ next: `${location.pathname}#back` })}`);
+}
 
 /** forgetLink drops a code that was not needed, as the agent was signed in already. It would undo a sign-out. */
 export function forgetLink() {
@@ -83,13 +87,9 @@ export function SignIn({ oidc, expired, onChange }: Props) {
         </p>
       )}
       {oidc && (
-        <a
-          class="button primary"
-          href={`auth/login?${query({ next: location.pathname })}`}
-          onClick={() => sessionStorage.setItem(placeKey, location.hash)}
-        >
+        <button class="primary" onClick={toProvider}>
           Sign in with your work account
-        </a>
+        </button>
       )}
       <form
         onSubmit={(event) => {

@@ -173,7 +173,7 @@ async function withProvider(t: TestContext, email: () => string) {
   return { address, audit };
 }
 
-const toProvider = (agent: Agent) => agent.page.getByRole("link", { name: "work account" }).click();
+const toProvider = (agent: Agent) => agent.page.getByRole("button", { name: "work account" }).click();
 const logIn = (agent: Agent) => agent.page.getByRole("link", { name: "Log in" }).click();
 
 test("OpenID Connect lets in an agent, brings them back to their link, and names them in the audit log", async (t) => {
@@ -218,6 +218,9 @@ test("tabs sign in by OpenID Connect side by side, and no request's address hold
 
   await toProvider(first);
   await toProvider(second);
+  await second.page.getByRole("link", { name: "Log in" }).waitFor();
+  await second.page.goBack();
+  await second.page.goForward();
   await logIn(first);
   await shows(first.headline(), "No episode: Anna");
   await shows(waiting.headline(), "No episode: Berit");
