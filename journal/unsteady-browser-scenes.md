@@ -8,6 +8,7 @@
 The same loss of a flag came from a label that was withdrawn for a moment, and from a pause in a track's first second. Both are fixed.
 
 With relays of its own, `sender-blip` depended on a viewer's check falling within its 1.5 s. Without one a relay's blip gives the same reports, so the scene now has a healthy room beside it.
+So has `sender-loss`, whose 12 s of calm and two other viewers give too few checks to tell it from a lossy relay.
 
 The test also gave Chromium only 5 s to close a window and 20 s to start, which were its driver's defaults. It now waits as long as for anything else.
 

@@ -10,6 +10,13 @@ const SLACK_MS = 250;
 /** A page that is starved of time may never get a prompt answer. */
 const TRIES = 3;
 
+/**
+ * A process that stood still for so long has yet to take in the packets that waited. Without them it would seem cut off,
+ * or asleep. Chromium takes in ten seconds of them within CATCH_UP_MS.
+ */
+const STALL_MS = 1000;
+const CATCH_UP_MS = 1000;
+
 export interface Reading<Moment> {
   moment: Moment;
   /** One for each connection, unless it did not answer. */
@@ -21,14 +28,18 @@ export class Reader {
 
   constructor(private readonly onError: (error: unknown) => void) {}
 
-  /** Reads all connections at one moment, which now() describes. If the page hangs meanwhile, it reads them again. */
-  async read<Moment>(connections: RTCPeerConnection[], now: () => Moment): Promise<Reading<Moment>> {
+  /**
+   * Reads all connections at one moment, which now() describes. If the page hangs meanwhile, it reads them again.
+   * lateMs is for how long the page has just kept this reading waiting.
+   */
+  async read<Moment>(connections: RTCPeerConnection[], lateMs: number, now: () => Moment): Promise<Reading<Moment>> {
     const limit = 2 * this.usualMs + SLACK_MS;
     this.usualMs = PATIENCE_MS;
-    for (let tries = 1; ; tries++) {
+    for (let tries = 1, delay = lateMs; ; tries++) {
+      if (delay > STALL_MS) await new Promise((resolve) => setTimeout(resolve, CATCH_UP_MS));
       const moment = now();
       const answers = await Promise.all(connections.map((connection) => this.ask(connection)));
-      const delay = Math.max(0, ...answers.map((answer) => answer.delay));
+      delay = Math.max(0, ...answers.map((answer) => answer.delay));
       this.usualMs = Math.min(this.usualMs, delay);
       if (delay <= limit || tries === TRIES) return { moment, snapshots: answers.map((answer) => answer.snapshot) };
     }

@@ -66,6 +66,7 @@ export class Session {
   private readonly samplers = new Map<RTCPeerConnection, Sampler>();
   private readonly listeners = new AbortController();
   private timer?: ReturnType<typeof setTimeout>;
+  private due = 0;
   private glancing?: ReturnType<typeof setTimeout>;
   private unheardMs = 0;
   private sampling: Promise<void> = Promise.resolve();
@@ -160,6 +161,7 @@ export class Session {
   // Readings are due on a grid. A hidden tab's timers fire only on whole seconds,
   // and one that is set a full second ahead would miss every other.
   private schedule(due: number, counted: boolean): void {
+    this.due = due;
     this.timer = setTimeout(() => {
       this.sampling = this.sample(counted, false).then(() => {
         if (!this.ended) this.schedule(Math.max(due + INTERVAL_MS, performance.now() + SHORTEST_INTERVAL_MS), true);
@@ -179,7 +181,10 @@ export class Session {
     }
     const samplers = [...this.samplers.values()];
     const connections = samplers.map((sampler) => sampler.connection);
-    const { moment: interval, snapshots } = await this.reader.read(connections, () => this.time.soFar(this.wasHidden));
+    // A hidden tab's timers are late by design.
+    const lateMs = this.wasHidden ? 0 : performance.now() - this.due;
+    const soFar = () => this.time.soFar(this.wasHidden);
+    const { moment: interval, snapshots } = await this.reader.read(connections, lateMs, soFar);
     const hidden = this.wasHidden;
     this.wasHidden = isHidden();
     this.time.beginAfter(interval);

@@ -124,3 +124,18 @@ test("a page that is closed as it hangs does not say that nothing was playing", 
   const { dur, last, received } = world.reports.at(-1) ?? {};
   assert.deepEqual([dur, last, received], [3500, true, [{ ...UNCOUNTED, from: "u-1" }]]);
 });
+
+// A process that was stopped answers getStats() before it has taken in the packets that waited for it.
+for (const ms of [4000, 12_000]) {
+  test(`the packets that waited out a stop of ${ms} ms are counted in it`, async (t) => {
+    const world = new World(t);
+    const behind = (now: number) => now > 3500 && now < 3500 + ms + 300;
+    const packets = () => Math.floor((behind(performance.now()) ? 3500 : performance.now()) / 20);
+    const stats = () => [{ id: "in", type: "inbound-rtp", mid: "0", packetsReceived: packets() }];
+    world.start().attach(connection([transceiver("0", "audio", "recvonly")], stats), labels);
+    await world.pass(3500);
+    world.clock.jump(ms);
+    await world.pass(4000);
+    assertTrue(world);
+  });
+}

@@ -62,7 +62,7 @@ test("a page that hangs while packets arrive keeps the interval and its counts",
   world.clock.jump(11_500);
   await world.pass(3000);
   const { dur, received } = world.reports[3] ?? {};
-  assert.deepEqual([dur, received?.[0]?.packets], [12_000, 600]);
+  assert.deepEqual([dur, received?.[0]?.packets], [13_000, 650]);
 });
 
 test("a burst of packets does not make a later hang pass for a sleep", async (t) => {
@@ -73,7 +73,7 @@ test("a burst of packets does not make a later hang pass for a sleep", async (t)
   await world.pass(5500);
   world.clock.jump(11_500);
   await world.pass(3000);
-  assert.equal(world.reports[5]?.dur, 12_000);
+  assert.equal(world.reports[5]?.dur, 13_000);
 });
 
 test("a short sleep, in which no packet arrives, is not taken for a hang", async (t) => {
