@@ -98,13 +98,9 @@ var moreScenes = []scene{
 		fault:   func(r room) { spoil(blackout, 1500*time.Millisecond, r["host"].Up, r["host"].Down) },
 		tickets: map[string]blame{"anna": hostsUplink, "dev": hostsUplink, "host": hostsUplink},
 	},
-	// A blip may fall between its viewers' checks. Only another room then shows that the relay ran.
-	{
-		name:    "sender-blip-neighbour",
-		beside:  "sender-blip",
-		fault:   func(room) { time.Sleep(faultLength) },
-		tickets: map[string]blame{"anna": nobody, "host": nobody},
-	},
+	// A blip may fall between its viewers' checks, and a call this young has too few to show that the relay lost none.
+	neighbourOf("sender-blip"),
+	neighbourOf("sender-loss"),
 	{
 		name:    "sender-loss",
 		fault:   func(r room) { spoil(heavyLoss, faultLength, r["host"].Up) },
@@ -200,6 +196,17 @@ var moreScenes = []scene{
 		},
 		tickets: map[string]blame{"anna": nobody, "ben": nobody},
 	},
+}
+
+// neighbourOf is a healthy room on a scene's first relay, which shows that the relay worked.
+func neighbourOf(name string) scene {
+	return scene{
+		name:    name + "-neighbour",
+		beside:  name,
+		cast:    webinar[:3],
+		fault:   func(room) { time.Sleep(faultLength) },
+		tickets: map[string]blame{"anna": nobody, "host": nobody},
+	}
 }
 
 func spoil(fault relay.Fault, length time.Duration, paths ...*relay.Path) {
