@@ -87,3 +87,21 @@ func TestAFaultThatIsRenewedHasTheIncidentsOfDiagnose(t *testing.T) {
 		}
 	})
 }
+
+// The speaker's uplink holds packets up, and loses none.
+func TestSpeechThatOnlyComesLateIsAnIncident(t *testing.T) {
+	all := withCamera(30, report.Sent{Frames: report.N(30), Limited: report.LimitNone})
+	for _, a := range all {
+		switch r := a.report; {
+		case r == nil || r.Seq < 40 || r.Seq >= 55:
+		case r.Sent != nil:
+			r.RTT = report.N(600 + 10*r.Seq)
+		default:
+			r.Received[0].ConcealedMs, r.Received[0].Jitter = report.N(500), report.N(200)
+		}
+	}
+	afterTheFact(t, func(w *watched) {
+		w.play(all)
+		w.expect("on time", "u-0")
+	})
+}

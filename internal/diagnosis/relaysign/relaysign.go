@@ -17,6 +17,8 @@ const (
 	joiningReports = symptom.KeyFrameMs / report.DefaultDur
 	// mostLost packets fit in one. More is a counter that has wrapped.
 	mostLost = 50_000
+	// speechPackets a second, of the usual 50, leave no room for a pause that would be noticed.
+	speechPackets = 45
 )
 
 // Votes reports whether reports of this layout can show anything. One that has no symptom is then Fine.
@@ -38,6 +40,8 @@ type Harm struct {
 	Seconds uint8
 	// Broad says that most tracks were, of several senders. That is seldom one sender's doing.
 	Broad bool
+	// Delayed says that nothing was lost, and speech only came too late to be played.
+	Delayed bool
 }
 
 // Of reads one report of a layout that Votes.
@@ -53,13 +57,15 @@ func Of(layout *report.Layout, row *report.Row) (relayvote.Sign, Harm) {
 	}
 	switch {
 	case r.hit > 0 && r.hit >= r.fine:
-		return relayvote.Hit, Harm{r.seconds, r.severalSenders}
+		return relayvote.Hit, Harm{Seconds: r.seconds, Broad: r.severalSenders}
+	case r.fine > 0 && r.seconds == 0 && r.delayed:
+		return relayvote.Fine, Harm{Seconds: 1, Delayed: true}
 	case r.fine > 0:
 		return relayvote.Fine, Harm{Seconds: r.seconds}
 	case r.quiet > 0 && layout.Shape.Connection >= report.Disconnected:
-		return relayvote.Hit, Harm{max(1, r.seconds), true}
+		return relayvote.Hit, Harm{Seconds: max(1, r.seconds), Broad: true}
 	case r.quiet > 0:
-		return relayvote.Dark, Harm{max(1, r.seconds), r.severalSenders}
+		return relayvote.Dark, Harm{Seconds: max(1, r.seconds), Broad: r.severalSenders}
 	}
 	return relayvote.NoSign, Harm{}
 }
@@ -71,6 +77,7 @@ type reading struct {
 	// sender is one whose track was hurt.
 	sender         string
 	severalSenders bool
+	delayed        bool
 }
 
 func (r *reading) add(t *report.Received, row *report.Row) {
@@ -97,6 +104,7 @@ func (r *reading) add(t *report.Received, row *report.Row) {
 		return
 	case silence, sample.Lost.Int() <= 0 && sample.Dark():
 		r.quiet++
+		r.delayed = r.delayed || silence && 1000*sample.Packets.Int() >= speechPackets*sample.Dur
 	case sign == symptom.Hurt || sample.Loss() != symptom.Fine:
 		r.hit++
 	}

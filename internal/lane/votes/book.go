@@ -186,7 +186,7 @@ func (v Voter) Count(c *Cursor, layout *report.Layout, stamp *clock.Stamp, row *
 	}
 	sign, harm := relaysign.Of(layout, row)
 	second := relaysign.Second(stamp)
-	if harm.Seconds > 0 {
+	if harm.Seconds > 0 && (v.book.exact || !harm.Delayed) {
 		v.book.noteTrouble(TroubleKey{Lane: v.lane}, second, harm, who, v.partOfRoom)
 	}
 	if sign == relayvote.NoSign || !c.votes {
