@@ -172,6 +172,11 @@ func (m *message) otherRoom(o *option, unnamed bool) string {
 		if t.room && !t.is(roomLabel) && (lead.key == "not" || lead.is(roomLabel, in) && m.prev(i-1).key == "not") {
 			return "not " + t.text
 		}
+		// "It says room 7731, which is wrong"
+		if after := m.clauseAt(i + 1); t.room && !m.token(i+1).room && m.token(i+1).sentence == t.sentence && m.troubleIn(after) < 0 &&
+			m.hasKind(extent{i + 1, after.end}, mistaken) {
+			return m.quote(after)
+		}
 		// "Like the people in room 7731", and "everyone talks about room 7731"
 		if c := m.clauseAt(i); t.room && m.troubleIn(c) < 0 && c != m.clauseOf(o.extent) && m.hasKind(extent{c.first, i}, others, crowd) && !m.hasKind(c, writer, suffers) {
 			return m.quote(c)

@@ -87,7 +87,8 @@ const (
 	then        kind = "then"
 	repeated    kind = "repeated" // kept, a few times
 	again       kind = "again"
-	sameThing   kind = "same" // stands for a trouble or a time that was told before: mine, the same time
+	mistaken    kind = "mistaken" // is wrong
+	sameThing   kind = "same"     // stands for a trouble or a time that was told before: mine, the same time
 )
 
 // The closed lists that support a reading.
