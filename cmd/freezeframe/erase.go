@@ -1,8 +1,29 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"time"
+
 	"github.com/spf13/cobra"
+
+	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/lib/sleep"
 )
+
+// erasePatience outlasts an election, a backup's cut or a burst of load.
+const erasePatience = 2 * time.Minute
+
+// insist repeats an erasure for as long as the cluster asks for that. One that broke off may have left a room half erased.
+func insist(ctx context.Context, erase func() error) error {
+	for began := time.Now(); ; {
+		err := erase()
+		refused, answered := errors.AsType[*apiclient.Error](err)
+		if !answered || refused.RetryAfter <= 0 || time.Since(began)+refused.RetryAfter > erasePatience || !sleep.For(ctx, refused.RetryAfter) {
+			return err
+		}
+	}
+}
 
 func init() { commands = append(commands, newEraseCommand) }
 
@@ -10,7 +31,7 @@ func newEraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "erase",
 		Short: "Erase a room, or a participant's name",
-		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.",
+		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.\nIf the cluster is busy or partly away, it goes on trying for two minutes.",
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: person, room, name or again") },
 	}
@@ -24,7 +45,7 @@ func newEraseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return client.EraseRoom(cmd.Context(), args[0])
+			return insist(cmd.Context(), func() error { return client.EraseRoom(cmd.Context(), args[0]) })
 		},
 	}, &cobra.Command{
 		Use:   "person PARTICIPANT",
@@ -35,7 +56,7 @@ func newEraseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return client.ErasePerson(cmd.Context(), args[0])
+			return insist(cmd.Context(), func() error { return client.ErasePerson(cmd.Context(), args[0]) })
 		},
 	}, &cobra.Command{
 		Use:   "name ROOM PARTICIPANT",
@@ -46,7 +67,7 @@ func newEraseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return client.EraseName(cmd.Context(), args[0], args[1])
+			return insist(cmd.Context(), func() error { return client.EraseName(cmd.Context(), args[0], args[1]) })
 		},
 	}, newEraseAgainCommand(cluster))
 	return cmd

@@ -118,7 +118,8 @@ func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.
 	var refused []error
 	for _, e := range erasures {
 		// An entry that was itself a repeat has the first one's time in From.
-		switch err := client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli())); {
+		at := cmp.Or(e.From, e.Time.UnixMilli())
+		switch err := insist(ctx, func() error { return client.EraseAgain(ctx, e.Room, e.Participant, at) }); {
 		case apierr.Is(err, apierr.UnknownRoom), apierr.Is(err, apierr.UnknownParticipant):
 			absent++
 		case apierr.Is(err, apierr.Conflict):

@@ -1,0 +1,9 @@
+# `erase again` gave up at the first 429
+
+**How it showed.** On an overloaded machine it exited 1 in the middle of its list.
+
+**Fix.** All `erase` commands heed `Retry-After`, for two minutes an erasure.
+
+**Test.** `TestAnErasureIsRepeatedWhileTheClusterAsksForThat`, `TestAnErasureIsGivenUpInTheEnd`.
+
+**Cost.** In an outage the command takes that long to fail. A meeting that begins under the id between two tries of `erase room` goes too, as it would if the operator repeated it.
