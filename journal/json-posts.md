@@ -91,7 +91,7 @@ From a connection's second post in a row, the listener now takes it over. It rea
 | **the loop, with a reader of plain heads** (`714fd7b`) | 57 and 61 µs | 350 lines. A fuzz test holds that `net/http` reads whatever it takes in the same way |
 
 That is `freezeframe bench --json-reports --participants 12000`. I expected half, and got a fifth. In a flood it saves only 5 µs of 48, as the rest is the kernel and cache misses.
-A post whose client has left is now saved all the same, since nothing watches the connection meanwhile. Its wait is bounded by 5 s.
+Only a slow post is [watched for its client's leaving](post-outlives-client.md).
 
 ## What is left
 

@@ -18,6 +18,9 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Rested", fmt.Sprint(Rested(r.Context())))
 	w.Header().Set("Dozing", fmt.Sprint(socketOf(r.Context()).Conn.(*batchConn).awake() == nil))
 	body, _ := io.ReadAll(r.Body)
+	if string(body) == "wait" {
+		<-r.Context().Done()
+	}
 	_, _ = w.Write(body)
 }
 
@@ -93,6 +96,12 @@ func TestABatchedConnectionIsAnyOther(t *testing.T) {
 			c.eventually("it is closed", func() bool { return c.batchPollers() == 0 })
 		},
 		"its client leaves during a request": func(c *client) {
+			time.Sleep(restedAfter + 50*time.Millisecond)
+			c.raw(postOf("wait"))
+			c.check(c.tcp.Close())
+			c.eventually("it is closed", func() bool { return c.batchPollers() == 0 })
+		},
+		"its client leaves during an upload": func(c *client) {
 			time.Sleep(restedAfter + 50*time.Millisecond)
 			post := postOf("cut short")
 			c.raw(post[:len(post)-2])

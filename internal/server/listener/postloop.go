@@ -16,7 +16,7 @@ import (
 
 // postLoop serves a connection for as long as it sends plain posts, with the same handler as net/http.
 //
-// It has no second goroutine that watches for the client's leaving, since a post is worth saving even then, and it reuses its
+// Only a slow post gets a second goroutine that watches for the client's leaving, and the loop reuses its
 // request. That halves the cost around the handler, which is all of a refusal's. Any other request returns the connection to net/http.
 type postLoop struct {
 	server *Server
@@ -27,6 +27,7 @@ type postLoop struct {
 	request *http.Request
 	body    postBody
 	answer  postAnswer
+	watch   postWatch
 }
 
 // servePosts takes over the connection of a plain post, which it serves first.
@@ -37,7 +38,10 @@ func (s *Server) servePosts(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	l := &postLoop{server: s, conn: conn, in: buffer.Reader, request: r.WithContext(withSocket(context.Background(), conn))}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	l := &postLoop{server: s, conn: conn, in: buffer.Reader, request: r.WithContext(withSocket(ctx, conn))}
+	l.watch = postWatch{conn: conn, in: l.in, cancel: cancel}
 	l.request.Body, l.answer.Conn, l.answer.header = &l.body, conn, http.Header{}
 	defer context.AfterFunc(s.draining, l.interruptIfIdle)()
 	from := socketUnder(conn)
@@ -65,8 +69,9 @@ func (s *Server) servePosts(w http.ResponseWriter, r *http.Request) {
 
 // serve answers the request whose head has been read, and reports whether the connection may take another.
 func (l *postLoop) serve() bool {
-	l.body = postBody{io.LimitedReader{R: l.in, N: l.request.ContentLength}}
+	l.body = postBody{io.LimitedReader{R: l.in, N: l.request.ContentLength}, &l.watch}
 	l.server.servePost(&l.answer, l.request)
+	l.watch.stop()
 	// The rest of a body that was refused unread may be slow to come, and the answer need not wait for it.
 	last := l.server.draining.Err() != nil
 	if l.answer.send(last) != nil || last {
@@ -126,12 +131,16 @@ func (l *postLoop) interruptIfIdle() {
 
 var longAgo = time.Unix(1, 0)
 
-type postBody struct{ io.LimitedReader }
+type postBody struct {
+	io.LimitedReader
+	watch *postWatch
+}
 
 func (b *postBody) Read(p []byte) (int, error) {
 	n, err := b.LimitedReader.Read(p)
 	switch {
 	case b.N == 0:
+		b.watch.start()
 		err = io.EOF
 	case errors.Is(err, io.EOF):
 		err = io.ErrUnexpectedEOF
