@@ -42,6 +42,8 @@ type allowance struct {
 	// fullAt is when the burst will be whole again, as a time.Duration since the Batcher's start.
 	fullAt  atomic.Int64
 	streams atomic.Int32 // changed under the lock of sessions
+	// parsed is the last layout of its streams, if that is small.
+	parsed atomic.Pointer[Layout]
 
 	// The lock of its queue guards the rest.
 	// refusedAt is the Batcher's second of its first refusal since its last turn, for want of room or of a shard, or 0.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -28,6 +29,19 @@ func ParseLayout(b []byte) (*Layout, error) {
 		return nil, err
 	}
 	return &Layout{Columns: l.Columns, Extended: l.Shape.Extended(), sends: len(l.Shape.Sent) > 0, encoded: []byte(l.Encoded), hash: l.Hash, names: namesOf(&l.Shape), rowCost: max(itemCost, trackCost*(len(l.Shape.Sent)+len(l.Shape.Received)))}, nil
+}
+
+// ParseLayout is the function of that name, for a layout of this stream. In an overload a client is refused, and sends its layout again, every few seconds.
+func (s *Stream) ParseLayout(b []byte) (*Layout, error) {
+	const mostKeptBytes = 4 << 10
+	if last := s.allowance.parsed.Load(); last != nil && bytes.Equal(last.encoded, b) {
+		return last, nil
+	}
+	l, err := ParseLayout(b)
+	if err == nil && len(b) <= mostKeptBytes {
+		s.allowance.parsed.Store(l)
+	}
+	return l, err
 }
 
 // Run is valid items of one session: rows of one layout, and dropped ranges.

@@ -19,6 +19,9 @@ func (l *Lane) Lean() bool { return l.marks != nil }
 // Seated reports whether a lean lane can take a slot's reports. It reads nothing that Recall changes.
 func (l *Lane) Seated(slot uint32) bool { return int(slot) >= len(l.seats) || l.seats[slot] < unseated }
 
+// SeatedSessions counts the sessions whose state each checkpoint stores.
+func (l *Lane) SeatedSessions() int { return len(l.sessions) }
+
 // MayHaveShed reports whether a session could be one of those that the lane has shed.
 func (l *Lane) MayHaveShed(session string) bool {
 	if !l.Lean() {

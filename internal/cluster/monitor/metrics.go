@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,24 +21,6 @@ const (
 )
 
 var (
-	relayRooms = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_relay_rooms", Help: "Rooms whose viewers reported on the relay in a recent second.",
-	}, []string{"relay"})
-	relayRoomsHit = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_relay_rooms_hit", Help: "Those in which half of them or more lost media, or got none.",
-	}, []string{"relay"})
-	relaySessions = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_relay_sessions", Help: "Viewers who reported on the relay in that second.",
-	}, []string{"relay"})
-	relaySessionsHit = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_relay_sessions_hit", Help: "Those who lost half of their tracks or more.",
-	}, []string{"relay"})
-	relayOpen = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "freezeframe_relay_incident_open", Help: "1 while an incident blames the relay.",
-	}, []string{"relay"})
-	relayIncidents = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "freezeframe_relay_incidents_total", Help: "Incidents that blame the relay, found by this node.",
-	}, []string{"relay"})
 	judgements = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "freezeframe_incident_judgements_total", Help: "Searches of half a minute of a room or a relay for incidents.",
 	}, []string{"outcome"})
@@ -49,70 +30,65 @@ var (
 	eventsWaiting = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "freezeframe_webhook_events_waiting", Help: "Events that the webhook has not taken yet, as far as they have been listed.",
 	})
-
-	byRelay = []*prometheus.MetricVec{
-		relayRooms.MetricVec, relayRoomsHit.MetricVec, relaySessions.MetricVec, relaySessionsHit.MetricVec, relayOpen.MetricVec, relayIncidents.MetricVec,
-	}
 )
 
-// series is the relays that have series, and when each was last in use. Only the node on duty has any.
-type series struct{ used map[string]time.Time }
+// series is the relays that have series. Only the node on duty has any.
+type series struct{ relays map[string]*relaySeries }
+
+type relaySeries struct {
+	used time.Time
+	relayValues
+}
 
 func newSeries() *series {
 	for _, outcome := range []string{"delivered", "failed", "given_up"} {
 		posts.WithLabelValues(outcome)
 	}
 	judgements.WithLabelValues("given_up")
-	return &series{used: map[string]time.Time{}}
+	return &series{relays: map[string]*relaySeries{}}
 }
 
 func (s *series) show(relays map[string][]relayvote.Result, open map[string]bool) {
-	worst, now := map[string]relayvote.Result{}, time.Now()
+	worst, now := make(map[string]relayvote.Result, len(relays)), time.Now()
+	var fresh []string
 	for name, results := range relays {
-		worst[name] = relayvote.Worst(results)
-	}
-	for _, name := range slices.SortedFunc(maps.Keys(worst), func(a, b string) int { return worst[b].Rooms - worst[a].Rooms }) {
-		// One client alone cannot make a series.
-		if _, known := s.used[name]; known || worst[name].Compared >= incident.LeastHit && len(s.used) < mostSeries {
-			s.used[name] = now
+		r := relayvote.Worst(results)
+		if worst[name] = r; s.relays[name] != nil {
+			s.relays[name].used = now
+		} else if r.Compared >= incident.LeastHit && len(s.relays) < mostSeries { // one client alone cannot make a series
+			fresh = append(fresh, name)
 		}
 	}
-	for name, used := range s.used {
-		if now.Sub(used) > seriesLife && !open[name] {
-			s.drop(name)
+	slices.SortFunc(fresh, func(a, b string) int { return worst[b].Rooms - worst[a].Rooms })
+	for _, name := range fresh[:min(len(fresh), mostSeries-len(s.relays))] {
+		s.relays[name] = &relaySeries{used: now, relayValues: relayValues{label: labelOf(name)}}
+	}
+	values := make([]relayValues, 0, len(s.relays))
+	for name, relay := range s.relays {
+		if now.Sub(relay.used) > seriesLife && !open[name] {
+			delete(s.relays, name)
 			continue
 		}
-		r, lasts := worst[name], 0
-		if open[name] {
-			lasts = 1
+		if relay.worst, relay.open = worst[name], 0; open[name] {
+			relay.open = 1
 		}
-		for gauge, value := range map[*prometheus.GaugeVec]int{relayRooms: r.Rooms, relayRoomsHit: r.RoomsHit, relaySessions: r.Compared, relaySessionsHit: r.Affected, relayOpen: lasts} {
-			gauge.WithLabelValues(name).Set(float64(value))
-		}
-		relayIncidents.WithLabelValues(name) // at 0, so that the first incident is an increase
+		values = append(values, relay.relayValues)
 	}
+	slices.SortFunc(values, func(a, b relayValues) int { return cmp.Compare(a.label, b.label) })
+	shownRelays.Store(&values)
 }
 
 // count counts the incidents that a case did not have before.
 func (s *series) count(before, now *result) {
 	for _, i := range now.Incidents {
 		known := slices.ContainsFunc(cmp.Or(before, new(result)).Incidents, func(old incident.Incident) bool { return old.ID == i.ID })
-		if _, shown := s.used[i.Culprit]; shown && !known && i.Side == verdict.Relay {
-			relayIncidents.WithLabelValues(i.Culprit).Inc()
+		if relay := s.relays[i.Culprit]; relay != nil && !known && i.Side == verdict.Relay {
+			relay.incidents++
 		}
 	}
 }
 
-func (s *series) drop(name string) {
-	for _, vector := range byRelay {
-		vector.DeleteLabelValues(name)
-	}
-	delete(s.used, name)
-}
-
 func (s *series) close() {
-	for name := range s.used {
-		s.drop(name)
-	}
+	shownRelays.Store(nil)
 	eventsWaiting.Set(0)
 }

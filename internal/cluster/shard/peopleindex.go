@@ -41,13 +41,16 @@ func dayKey(prefix string, day uint16) []byte {
 	return binary.BigEndian.AppendUint16([]byte(prefix), day)
 }
 
-func termKey(day uint16, term string) []byte {
-	key := dayKey(postingPrefix, day)
+func termKey(day uint16, term string) []byte { return appendTermKey(nil, day, term) }
+
+func appendTermKey(key []byte, day uint16, term string) []byte {
+	key = binary.BigEndian.AppendUint16(append(key, postingPrefix...), day)
 	return binary.BigEndian.AppendUint64(key, xxhash.Sum64String(term))[:len(key)+termHashBytes]
 }
 
 func postingKey(day uint16, term string, lane uint64, slot uint32) string {
-	return string(binary.AppendUvarint(binary.AppendUvarint(termKey(day, term), lane), uint64(slot)))
+	key := appendTermKey(make([]byte, 0, 32), day, term)
+	return string(binary.AppendUvarint(binary.AppendUvarint(key, lane), uint64(slot)))
 }
 
 // idTerm is no part of any name.
@@ -55,15 +58,17 @@ func idTerm(participant string) string { return " " + participant }
 
 // postings are changes to the index that wait for their command's end, as the table is not locked under a lane.
 type postings struct {
-	edits edits
+	edits []posting // of two with one key, the later one stands
 	days  []uint16
 }
 
+type posting struct {
+	key   string
+	value []byte
+}
+
 func (p *postings) set(day uint16, term string, lane uint64, slot uint32, value []byte) {
-	if p.edits == nil {
-		p.edits = edits{}
-	}
-	if p.edits[postingKey(day, term, lane, slot)] = value; value != nil && !slices.Contains(p.days, day) {
+	if p.edits = append(p.edits, posting{postingKey(day, term, lane, slot), value}); value != nil && !slices.Contains(p.days, day) {
 		p.days = append(p.days, day)
 	}
 }
@@ -121,8 +126,8 @@ func (s *Shard) savePostings() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key, value := range s.postings.edits {
-		s.table.set(key, value)
+	for _, p := range s.postings.edits {
+		s.table.set(p.key, p.value)
 	}
 	for _, day := range s.postings.days {
 		s.table.set(string(dayKey(indexedDayPrefix, day)), []byte{0})

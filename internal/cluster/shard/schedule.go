@@ -20,8 +20,6 @@ const (
 	// catchUpWithin is how long a Cut waits for the checkpoint before it. A replica whose disk takes longer cuts later, and codes its own blocks.
 	catchUpWithin = 10 * time.Second
 	proposeWithin = 5 * time.Second
-	// mostSkipped is the most periods in a row that pass without a seal. See skipsAfter.
-	mostSkipped = 2
 )
 
 // sealer paces checkpoints. One is written at a time, beside Apply.
@@ -29,11 +27,10 @@ type sealer struct {
 	lastCut, sweepDue time.Time
 	cutAt             uint64  // the index of the last checkpoint, written or not
 	reportBytes       float64 // in the last shipment; only the seal under way uses it
-	highestRate       float64 // see shortfall
 	shipments         shipments
 	wanted, proposing atomic.Bool
 	busy              atomic.Bool
-	skips             int // set before busy is cleared
+	skipping          skipping // the seal under way has it while busy is set
 	// failing says that the checkpoint under way has met a write error, and is trying again.
 	failing atomic.Bool
 	running sync.WaitGroup
@@ -125,10 +122,8 @@ func (s *Shard) checkpointIfDue(index uint64) error {
 		return nil
 	}
 	// The log's time stands still while no clock is trusted.
-	s.changed.due = s.changed.due || time.Since(sealer.lastCut) > 2*time.Duration(1+sealer.skips)*s.opt.SealEvery
-	if s.changed.due && sealer.skips > 0 {
-		s.changed.due, sealer.skips = false, sealer.skips-1
-	}
+	s.changed.due = s.changed.due || time.Since(sealer.lastCut) > 2*time.Duration(1+sealer.skipping.skipped)*s.opt.SealEvery
+	s.changed.due = sealer.skipping.due(s.changed.bytes, s.changed.due)
 	due := s.changed.due || s.changed.bytes > sealBytes || s.changed.purge || sealer.wanted.Load()
 	switch {
 	case s.changed.order != nil, full, due && !s.cutsInLog():
@@ -144,7 +139,11 @@ func (s *Shard) checkpoint(index uint64) {
 	sealer.wanted.Store(false)
 	sealer.busy.Store(true)
 	began := time.Now()
-	shortfall := sealer.shortfall(float64(s.changed.bytes) / max(began.Sub(sealer.lastCut), s.opt.SealEvery, 1).Seconds())
+	sessions := 0
+	for _, h := range s.changed.lanes {
+		sessions += h.lane.SeatedSessions()
+	}
+	sealer.skipping.cut(s.changed.bytes, sessions, began.Sub(sealer.lastCut), s.opt.SealEvery)
 	sealer.lastCut, sealer.cutAt = began, index
 	c := s.cut(index)
 	cutSeconds.Observe(time.Since(began).Seconds())
@@ -155,7 +154,7 @@ func (s *Shard) checkpoint(index uint64) {
 			sealer.failing.Store(true)
 			return
 		}
-		sealer.skips = skipsAfter(time.Since(began), s.opt.SealEvery, shortfall)
+		sealer.skipping.sealed(time.Since(began), s.opt.SealEvery)
 		sealer.failing.Store(false)
 		sealer.busy.Store(false)
 	})
@@ -168,18 +167,3 @@ func (s *Shard) seal(c *checkpoint) (err error) {
 
 // Interrupt ends the work that Apply or Close could wait for without end, such as a seal on a full disk. Only Close may follow.
 func (s *Shard) Interrupt() { s.close() }
-
-// shortfall notes the log's bytes a second since the last checkpoint, and returns the highest recent rate as a multiple of that.
-func (s *sealer) shortfall(rate float64) float64 {
-	const kept = 0.95 // from one seal to the next
-	s.highestRate = max(rate, kept*s.highestRate)
-	return s.highestRate / max(rate, 1)
-}
-
-// skipsAfter is how many periods to let pass after a seal: one for each half period that it took.
-//
-// Much of a seal's cost is by session and not by report, so a starved node would otherwise do little else, and its followers would
-// still be sealing at the next cut. It skips only as far as the log has slowed, so a stretch takes no more memory than it did before.
-func skipsAfter(took, period time.Duration, shortfall float64) int {
-	return max(0, min(int(2*took/max(1, period)), int(min(shortfall, mostSkipped+1))-1))
-}

@@ -44,6 +44,8 @@ type layer map[byte]edits
 type table struct {
 	store          *history.Store
 	fresh, sealing layer
+	// latestErasure, once known, is the value of personTombstonePrefix, which each registration reads. A sweep may have removed it since, but only if it has expired.
+	latestErasure *[]byte
 }
 
 func (t *table) put(key string, v any) { t.set(key, cborenc.Marshal(v)) }
@@ -57,7 +59,9 @@ func (t *table) set(key string, value []byte) {
 	if t.fresh[key[0]] == nil {
 		t.fresh[key[0]] = edits{}
 	}
-	t.fresh[key[0]][key] = value
+	if t.fresh[key[0]][key] = value; key == personTombstonePrefix {
+		t.latestErasure = nil
+	}
 }
 
 func (t *table) get(key string, into any) (found bool, err error) {
@@ -66,7 +70,7 @@ func (t *table) get(key string, into any) (found bool, err error) {
 		value, edited = t.sealing[key[0]][key]
 	}
 	if !edited {
-		value, err = t.store.Get([]byte(key))
+		value, err = t.stored(key)
 	}
 	if err != nil || value == nil {
 		return false, err
@@ -75,6 +79,21 @@ func (t *table) get(key string, into any) (found bool, err error) {
 		return false, fmt.Errorf("%w: key %q: %w", history.ErrDamaged, key, err)
 	}
 	return true, nil
+}
+
+// stored is for a key that has no unsealed edit.
+func (t *table) stored(key string) ([]byte, error) {
+	if key != personTombstonePrefix {
+		return t.store.Get([]byte(key))
+	}
+	if t.latestErasure == nil {
+		value, err := t.store.Get([]byte(key))
+		if err != nil {
+			return nil, err
+		}
+		t.latestErasure = &value
+	}
+	return *t.latestErasure, nil
 }
 
 // unsealed yields the edits whose keys start with prefix. Of two with one key, the later one stands.

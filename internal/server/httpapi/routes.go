@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/rs/cors"
 
 	"example.com/freezeframe/internal/lib/apierr"
@@ -66,7 +65,7 @@ func (s *Server) endpoints() []endpoint {
 		{method: get, path: auth.CallbackPath, name: "oidc_sign_in", who: anyone, handle: s.finishOIDC, audited: true, visited: true},
 		{method: post, path: "/v1/sign-in-codes", name: "sign_in_code", who: agentKeys, handle: s.newSignInCode, audited: true},
 
-		{method: get, path: "/metrics", name: "metrics", who: monitors, handle: plain(promhttp.Handler())},
+		{method: get, path: "/metrics", name: "metrics", who: monitors, handle: plain(metricsHandler())},
 		{method: get, path: "/v1/status", name: "status", who: monitors, handle: s.status},
 		{method: get, path: "/v1/backup", name: "backup", who: operators, handle: s.backup, audited: true},
 		{method: remove, path: room, name: "erase_room", who: operators, handle: s.eraseRoom, audited: true},

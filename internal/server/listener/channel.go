@@ -106,7 +106,7 @@ func (c *channel) handle(w *workspace, f *wire.Frame) {
 	case f.Kind == wire.Flush:
 		c.flush(w)
 	case f.Kind == wire.Layout:
-		if c.layout, err = ingest.ParseLayout(f.Bytes); err != nil {
+		if c.layout, err = c.stream.ParseLayout(f.Bytes); err != nil {
 			c.end(w, apierr.New(apierr.Invalid, "the layout before item %d: %v", c.added, err))
 		} else if c.layout.Extended && c.link.server.config.layouts() < report.LayoutVersion {
 			c.end(w, apierr.New(apierr.Invalid, "the layout before item %d is of version 2, which Welcome did not offer", c.added))

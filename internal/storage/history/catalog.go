@@ -20,6 +20,12 @@ import (
 // edit maps keys to their new values. A nil value deletes the key.
 type edit map[string][]byte
 
+// change is one key of an edit.
+type change struct {
+	key   string
+	value []byte
+}
+
 // catalog is a Pebble database whose failures are errors that can be retried.
 //
 // An edit is written as a table and ingested. That needs no write-ahead log,
@@ -209,10 +215,6 @@ func (c *catalog) stage(e *engine, changes edit) error {
 		return err
 	}
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.tableOptions)
-	type change struct {
-		key   string
-		value []byte
-	}
 	sorted := make([]change, 0, len(changes))
 	for key, value := range changes {
 		sorted = append(sorted, change{key, value})

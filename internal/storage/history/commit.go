@@ -13,17 +13,17 @@ var errCommitOver = errors.New("the commit was already finished or aborted")
 
 // Commit gathers changes in memory, and Finish stores them as one. It is for one goroutine.
 type Commit struct {
-	store   *Store
+	store   *Store // nil once the commit is over
 	index   uint64
 	batch   batch
-	values  edit // nil once the commit is over
+	values  []change // in the order in which they were made
 	dropped map[uint64]bool
 }
 
 // NewCommit starts the commit of the state at a log index. The index must be
 // above that of the last commit, or equal to it if no blocks are added.
 func (s *Store) NewCommit(index uint64) *Commit {
-	return &Commit{store: s, index: index, values: edit{}, dropped: map[uint64]bool{}}
+	return &Commit{store: s, index: index, dropped: map[uint64]bool{}}
 }
 
 // AddBlock adds a lane's block of so many reports, whose corrected ends lie in ends. Lanes must ascend. It copies the block.
@@ -44,10 +44,12 @@ func (c *Commit) AddBlock(lane uint64, ends clock.Span, reports int, block Coded
 }
 
 // Put sets a key. It copies both arguments. The last Put or Delete of a key stands.
-func (c *Commit) Put(key, value []byte) { c.values[string(valueKey(key))] = append([]byte{}, value...) }
+func (c *Commit) Put(key, value []byte) {
+	c.values = append(c.values, change{string(valueKey(key)), append([]byte{}, value...)})
+}
 
 // Delete removes a key.
-func (c *Commit) Delete(key []byte) { c.values[string(valueKey(key))] = nil }
+func (c *Commit) Delete(key []byte) { c.values = append(c.values, change{key: string(valueKey(key))}) }
 
 // DropLane removes the lane's blocks of all earlier commits. Their bytes stay on the disk until Purge.
 func (c *Commit) DropLane(lane uint64) { c.dropped[lane] = true }
@@ -58,7 +60,7 @@ func (c *Commit) Abort() { *c = Commit{} }
 // Finish makes the commit durable and visible. If it fails, nothing has changed,
 // and it may be called again or the commit aborted.
 func (c *Commit) Finish() error {
-	if c.values == nil {
+	if c.store == nil {
 		return errCommitOver
 	}
 	s := c.store
@@ -76,7 +78,10 @@ func (c *Commit) Finish() error {
 }
 
 func (c *Commit) write() error {
-	s, e, changed := c.store, maps.Clone(c.values), map[uint64]segment{}
+	s, e, changed := c.store, make(edit, len(c.values)+len(c.batch.blocks)), map[uint64]segment{}
+	for _, v := range c.values {
+		e[v.key] = v.value
+	}
 	if len(c.batch.blocks) > 0 {
 		if seg, ok := s.segments[s.active]; !ok || seg.size >= segmentBytes || s.appends >= segmentAppends {
 			s.active, s.appends = s.nextSegment, 0
