@@ -13,6 +13,8 @@
 | Held packets convicted a relay with one or two viewers, or a downlink | Browsers that book little seemed spared | Delay with no loss or queue blames nobody on so few |
 | The viewers' relay was blamed for a lone sender's | The link between them is put down to the viewers' end | The sender's end, which is right for both |
 | "No episode" for an outage in which the clock stepped ahead | The step was taken for a sleep, and the outage placed beyond what is read | That time counts as missing |
+| A viewer's own worse fault was put down to a relay's that began within it | Witnesses who were hit later count as hit | A long lead, or a queue that the others lack, is `inconclusive` |
+| A cap convicted the relay by its viewers' round trips | Only those who froze are sampled, and in a slide show those are the stragglers | Not while most on that relay were fine |
 
 **Test.** `TestRoomsThatAreEasilyMisjudged` has a room for each. On 150 seeds of the masked kinds, wrong blame and false "no episode" fell from 43 to 4 of 12,163, and provisional blame of an innocent from 38 to none.
 Those are the seeds that the fixes were made on; docs/accuracy.md has fresh ones.

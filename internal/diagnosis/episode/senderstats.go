@@ -45,7 +45,8 @@ type SenderStats struct {
 	// Loss alone takes seconds to bring either about.
 	ThrottledAtOnce, CutAtOnce bool
 	// Strained says that its uplink was full, in the episode or since the bandwidth began to limit it.
-	Strained bool
+	// StrainedLately says that it was in the seconds before, after which a sender's baseline is of little use.
+	Strained, StrainedLately bool
 	// Resent says that it sent clearly more packets for the same picture, as when it is asked for them again.
 	Resent bool
 	// Dipped says, by kind, that it sent far fewer packets than usual, and Stopped that it sent next to none.
@@ -117,7 +118,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 				slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > pausePackets })
 		})
 	}
-	t.Strained = strainedDuring(a, span)
+	t.Strained, t.StrainedLately = strainedDuring(a, span), strainedDuring(a, clock.Span{From: span.From - leadMs, To: span.From - promptFeedbackMs})
 	tracks := make([]string, 0, mostSentTracks)
 	for _, r := range p.during {
 		for i := range r.Sent {

@@ -44,6 +44,8 @@ func (q *Search) SentFaltering() bool {
 type frameRate struct {
 	span clock.Span
 	fps  int64
+	// jitter is in ms, and 0 if it is unknown.
+	jitter int64
 	// lateSpeech says that the same sender's speech had to be invented for a moment, with no packet lost.
 	lateSpeech bool
 }
@@ -57,7 +59,7 @@ func unbookedCameras(a *account.Account) map[window.Stream]frameRates {
 		for j := range r.Received {
 			if t := &r.Received[j]; t.Kind == report.Video && !t.FreezeMs.Known() && t.FramesDecoded.Known() && symptom.Watched(t, r.Hidden.On()) {
 				stream := window.Stream{From: t.From, Track: t.Track}
-				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), speechCameLate(r, j)})
+				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechCameLate(r, j)})
 			}
 		}
 	}
@@ -96,7 +98,11 @@ func (all frameRates) falter(span clock.Span) bool {
 	if len(all) == 0 {
 		return false
 	}
-	best := all.best()
+	best, jitters := all.best(), make([]int64, len(all))
+	for i := range all {
+		jitters[i] = all[i].jitter
+	}
+	usualJitter := stat.Median(jitters)
 	var low, held []int
 	for i, s := range all {
 		if !s.span.Overlaps(span) || best < 2*symptom.SlideshowFPS*1000 {
@@ -108,12 +114,12 @@ func (all frameRates) falter(span clock.Span) bool {
 		if kept := stat.Percent(s.fps, best); kept > halvedPercent && kept <= 100-lossyDeficitPercent {
 			low = note(low)
 		}
-		// Frames that were held up come in the next report.
+		// Frames that were held up come in the next report, or unevenly as jitter rises.
 		caughtUp := i > 0 && min(s.fps-best, best-all[i-1].fps) >= max(unevenRate, best*lossyDeficitPercent/100)
-		if caughtUp || s.lateSpeech {
+		if caughtUp || s.lateSpeech || s.jitter >= usualJitter+jitterMs && stat.Percent(stat.Distance(s.fps, best), best) >= leastUnmadePercent {
 			held = note(held)
 		}
-		if len(low) >= stutterDips || len(held) >= Several || caughtUp && len(held) > 1 {
+		if len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || 2*all[i-1].fps < best) {
 			return true
 		}
 	}

@@ -1,7 +1,10 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -65,7 +68,9 @@ func senderMadeSlideshow(f *facts) bool {
 func mostOthersHit(f *facts) bool { return f.count(f.From, anywhere).most() }
 
 // fewHitOnRelay: so few were hit on the viewer's relay that browsers which book little may be all that sets them apart.
-func fewHitOnRelay(f *facts) bool { return f.onRelay().hit < episode.Several }
+func fewHitOnRelay(f *facts) bool {
+	return f.onRelay().hit < episode.Several || f.onRelay().hit < crowd && f.elsewhere().hit > 0
+}
 
 // rivalLink is the link that held the stream up, if no relay did.
 func rivalLink(f *facts) verdict.Blame {
@@ -83,6 +88,50 @@ func blamesLink(f *facts) bool { return f.found.rule == ruleRelayLink }
 
 func lostUnderASecond(f *facts) bool { return f.WorstMs < firstMomentMs }
 
+// ownTroubleCameWellBefore: the viewer was losing much for a good part of the episode before the witnesses were hit. That fault may have gone on throughout.
+func ownTroubleCameWellBefore(f *facts) bool {
+	onset, known := f.group.Onset()
+	aheadMs := onset - f.Span.From - f.ErrMs
+	here := f.fates(f.From, on(f.Link.Relay))
+	later := f.overtaken() || here[window.Later] >= episode.Several && here[window.Later] > here[window.Together]+here[window.Already]+here[window.Clean]
+	return f.Viewer != nil && known && later && f.HarmPercent >= episode.MostPercent && !f.Coarse && aheadMs >= withheldMs && crowd*aheadMs >= f.Span.Length()
+}
+
+func brief(f *facts) bool { return f.CoreSpan().Length() < episode.LongMs }
+
+// oneOfSeveralSpeaksForRelay: of several on the sender's relay, just one was seen to get another sender well. A blip spares one by luck.
+func oneOfSeveralSpeaksForRelay(f *facts) bool {
+	return sendersRelayNamed(f) && f.servedOn(f.sender.Relay) == 1 && f.count(f.From, on(f.sender.Relay)).hit > 1
+}
+
+// sampledPeersAllQueued: two or more others on the sender's relay were sampled, and each waited in a queue too.
+func sampledPeersAllQueued(f *facts) bool {
+	peers := f.peerLinks(f.sender.Relay)
+	return len(peers) > 1 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return !p.Queued() })
+}
+
+func senderMadeSomeFewerFrames(f *facts) bool {
+	return f.sender.UsualFPS > 0 && stat.Percent(f.sender.FPS, f.sender.UsualFPS) <= 100-episode.UnmistakablePercent
+}
+
+// personHasOwnEpisode: the sender who asks lost somebody in the same seconds, and is told of that.
+func personHasOwnEpisode(f *facts) bool {
+	return slices.ContainsFunc(f.search.Episodes, func(e *episode.Episode) bool { return e.Viewer != nil && !e.Hint && e.Span.Overlaps(f.Span) })
+}
+
+func senderMoved(f *facts) bool { return f.sender.Moved }
+
+// viewersPeersUndelayed: the round trips of several others on the viewer's relay stayed as they were, so the viewer's queue is their own.
+func viewersPeersUndelayed(f *facts) bool {
+	delays := f.delaysOn(f.Link.Relay)
+	return delays.spared >= episode.Several && episode.Several*delays.hit <= delays.spared
+}
+
+// restsOnItsOwnViewers: all that accuses a relay is that its viewers were hit, and those of other relays seem not to have been.
+func restsOnItsOwnViewers(f *facts) bool {
+	return (f.found.rule == ruleRelay || f.found.rule == ruleRelayStream) && !everybodyHit(f)
+}
+
 func slideshow(f *facts) bool { return f.Slideshow }
 
 func pictureStopped(f *facts) bool { return f.Dark[report.Video] }
@@ -95,7 +144,7 @@ func senderHadTrouble(f *facts) bool {
 	s := &f.sender
 	// Trouble further on takes seconds to slow a sender down, unless it stops nearly all feedback.
 	slowedAtOnce := !f.Outage && f.HarmPercent < episode.MostPercent && f.Speech && f.unmade.Percent >= episode.SeverePercent && f.CoreSpan().Length() < episode.LongMs
-	return slowedAtOnce || s.Lost > 0 && (s.Strained || f.unmade.Percent >= episode.UnmistakablePercent || !f.Speech && !s.HasVoice)
+	return slowedAtOnce || s.Lost > 0 && (s.Strained || s.StrainedLately || f.unmade.Percent >= episode.UnmistakablePercent || !f.Speech && !s.HasVoice)
 }
 
 // restsOnSendersAccount: all that puts the fault in a relay, and not before it, is that the sender's count of loss is low.

@@ -166,7 +166,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	audience := t.count(t.From, anywhere)
 	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
 	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
-	traceless := !t.Speech && (f.Side == verdict.Relay && f.rule != ruleRelayRooms && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t))
+	traceless := !t.Speech && (f.Side == verdict.Relay && f.rule != ruleRelayRooms && !lostInTransit(t) || f.rule == ruleNoTrace && !lostForLong(t) && t.Span.Length() < 2*episode.LongMs && !pictureStopped(t))
 	// The sender's trouble is judged in the part that several shared, and the rest is one viewer's.
 	if t.Surrounds && blamesAnyDownlink(t) {
 		return false
@@ -274,6 +274,9 @@ func (f *finding) covers(other *finding) bool {
 // People who join together are slow to start together, so being hit alike is not enough.
 func (f *finding) bearsOut() bool {
 	t := f.facts
+	if t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs && crowdHit(t) {
+		return true
+	}
 	switch f.Side {
 	case verdict.Sender:
 		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU || f.rule == ruleSource || t.joinedAFault()

@@ -13,28 +13,40 @@ var unclearedParts = table{
 		{"sender-not-quite-clean", all{senderHadTrouble, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(blamesDownlink, restsOnSendersAccount)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
 	}},
 	{all{blamesDownlink, not(lostOtherSenders)}, []row{
+		{"moment-of-unheard-sender", all{maybeSwitchedOff, senderAwaited, not(lostForLong)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"downlink-and-encoder", all{senderMadeSlideshow}, suspect(sendersDevice, blamed), ruleSlowSender},
 		{"held-up-for-most", all{heldNotLost, not(viewersOwnWayFailed), mostOthersHit}, suspect(sendersUplink, blamed), ruleNoTrace},
 	}},
-	{all{blamesAnyDownlink, not(fromOwnReports), atMostHalfGotItWhole, not(senderLostOthers)}, []row{
-		{"audience-or-senders-relay", all{senderAtSameRelay, sendersRelayNamed, not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled)}, suspect(sendersRelay, blamed), ruleContested},
+	{all{blamesAnyDownlink, not(fromOwnReports), atMostHalfGotItWhole, not(personHasOwnEpisode)}, []row{
+		{"audience-or-senders-relay", all{senderAtSameRelay, sendersRelayNamed, anyOf(sendersRelayFailedThroughout, sendersRelayHalfHit, allOf(not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled)))}, suspect(sendersRelay, blamed), ruleContested},
 		{"audience-or-uplink", all{anyOf(senderLostPackets, senderQueuedAlone, senderResent)}, suspect(sendersUplink, viewersRelay), ruleSenderTroubled},
 	}},
 	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
 		{"screen-may-have-rested", all{screenStoodStill, onlyPictureFroze, not(lostForLong), not(blamesSender), not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleMaybeStill},
+		{"own-fault-came-first", all{not(blamesViewer), ownTroubleCameWellBefore}, suspect(viewersDownlink, blamed), ruleOwnLinkFirst},
+		{"brief-and-one-spared", all{blamesUplink, not(capShows), brief, senderLostHeavily, oneOfSeveralSpeaksForRelay, not(sendersRelayLetOthersOut), not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleTwinUplink},
+		{"few-peers-all-delayed", all{blamesUplink, senderQueued, not(senderStarved), not(sendersRelayServedOthers), not(sparedOnSendersRelay), sampledPeersAllQueued}, suspect(sendersRelay, blamed), ruleTwinUplink},
+		{"encoder-on-the-move", all{blamesEncoder, not(senderShortOfCPU), senderMoved}, suspect(sendersRelay, blamed), ruleSlowSender},
 		{"downlink-and-uplink", all{blamesDownlink, senderLostHeavily, nobodyGotItWhole, not(lostBlamelessSender)}, suspect(blamed, sendersUplink), ruleBothEnds},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"nobody-whole-anywhere", all{blamesOneStream, nobodyGotItWhole, hitOnSeveralRelays}, suspect(sendersUplink, blamed), ruleNoTrace},
+		{"nobody-whole-beyond-it", all{not(blamesSendersRelay), senderOnOtherRelay, nobodyGotItWhole, hitOnSeveralRelays, not(lostOtherRelaysSenders), not(viewersOwnWayFailed)}, suspect(sendersRelay, blamed), ruleNobodyWhole},
+		{"picture-of-unheard-sender", all{senderAwaited, onlyPictureFroze, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleSenderUnheard},
+		{"picture-of-faltering-sender", all{onlyPictureFroze, fromOwnReports, heldNotLost, senderMadeSomeFewerFrames, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleSlowSender},
+		{"unheard-beyond-one-relay", all{senderAwaited, not(senderAtSameRelay), seenOnOneRelayOnly, not(viewersOwnWayFailed), not(lostBlamelessSender)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"only-stragglers-delayed", all{restsOnDelays, senderStarved, senderStrained, sparedOnSendersRelay}, blame(sendersUplink), ruleUplink},
 		{"nobody-whole-sender-unheard", all{senderAwaited, nobodyGotItWhole, hitOnSeveralRelays, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"few-held-up", all{fromOwnReports, heldNotLost, speechLost, anyOf(not(outage), lostUnderASecond), not(restsOnDelays), not(viewerQueued), fewHitOnRelay}, suspect(blamed, rivalLink), ruleFewHeldUp},
 		{"sender-was-answered", all{blamesStoppedRelay, senderAnsweredAsUsual}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
 		{"lone-senders-relay", all{blamesLink, senderLostOthers, viewersRelayServedOthers, nobodyWatchesOnSendersRelay, not(sendersRelayServedOthers)}, blame(sendersRelay), ruleRelayOrItsLink},
+		{"brief-loss-at-sender", all{restsOnItsOwnViewers, brief, senderLostHeavily, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
 		{"sender-resent-some", all{restsOnSendersCount, senderResent, someSpeechCame}, suspect(sendersUplink, blamed), ruleDenied},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms), fromOwnReports}, []row{
 		{"own-link-meanwhile", all{anyOf(restsOnSendersCount, restsOnOneLink), senderOnOtherRelay, viewersOwnWayFailed}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
 		{"link-or-senders-relay", all{restsOnOneLink, outage, senderUnanswered}, suspect(sendersRelay, sendersUplink), ruleUplinkOrRelay},
+		{"own-queue-meanwhile", all{viewerQueued, not(outage), viewersPeersUndelayed}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
 		{"own-loss-meanwhile", all{restsOnSendersCount, lostMoreThanWitnesses}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
 	}},
 }

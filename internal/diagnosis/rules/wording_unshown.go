@@ -4,7 +4,7 @@ package rules
 var (
 	ruleSenderTroubled = rule{
 		name:     "two-causes",
-		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender}'s own reports show some trouble too, though less.",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender}'s own reports show trouble too.",
 		missing:  "the relay's own record of what it got from the sender",
 	}
 	ruleOwnLinkToo = rule{
@@ -57,6 +57,16 @@ var (
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: {viewer}'s uplink lost a tenth of their speech for a while, and their audience's reports show too little harm to compare.",
 		missing:  ruleFaint.missing,
+	}
+	ruleOwnLinkFirst = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {viewer} was losing {whose} {media} well before the others did, and that fault may have gone on.",
+		missing:  ruleOwnLinkToo.missing,
+	}
+	ruleNobodyWhole = rule{
+		name:     "between-relays",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and nobody on any relay got all of it.",
+		missing:  ruleBetweenRelays.missing,
 	}
 	ruleFaint = rule{
 		name:     "brief-losses",

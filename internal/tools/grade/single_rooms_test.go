@@ -56,6 +56,15 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"a deep cap, before its sender reports", "deep-cap", 600083},
 		{"a sender who loses a tenth of their speech", "audio-only", 600003},
 		{"a clock that steps a minute ahead in an outage", "clock-step", 600045},
+		{"brief caps, one soon after another", "flapping", 700087},
+		{"a cap whose only frozen viewers have queues of their own", "deep-cap", 700090},
+		{"a viewer's blackout that a relay's mild loss overtakes", "relay-link", 700073},
+		{"a viewer's cap around a relay's brief loss", "two-faults", 700007},
+		{"a relay's blip that spares one viewer one sender", "relay-blip", 700034},
+		{"an overloaded relay of which two viewers are sampled", "own-relay-overload", 700044},
+		{"an outage that leaves no report empty, with no freeze counter", "false-alignment", 700052},
+		{"a tab that comes back as a track gets stuck", "stuck-producer", 700014},
+		{"the first second of a cap, before its sender reports", "tiny-room", 700038},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
