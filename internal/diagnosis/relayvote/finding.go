@@ -37,6 +37,8 @@ type Others interface {
 type Question struct {
 	Relay   string
 	Episode clock.Span
+	// Cut says that the episode was not seen to end, so that other rooms need not have recovered with it.
+	Cut bool
 }
 
 // Reads returns the seconds that the question needs, of the time that its verdict may read.
@@ -88,7 +90,7 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 			continue
 		}
 		first := int(episode.First - reads.First)
-		if alike(table.Votes[r], first, episode.Len()) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len()) {
+		if alike(table.Votes[r], first, episode.Len(), q.Cut) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len(), q.Cut) {
 			f.Alike, vote = f.Alike+1, WasHit
 		}
 		if vote == WasHit && wentDark(table.Rooms[r].Within(Seconds{First: min(judged.First, episode.First), Next: episode.Next}).Counts) {
@@ -120,7 +122,7 @@ func minorityVotes(counts []Counts) []Vote {
 }
 
 // alike reports whether a room was fine until an episode's first second, give or take one, and hit in most of those in which it then voted.
-func alike(votes []Vote, first, seconds int) bool {
+func alike(votes []Vote, first, seconds int, cut bool) bool {
 	if first < 0 || seconds == 0 {
 		return false
 	}
@@ -129,7 +131,7 @@ func alike(votes []Vote, first, seconds int) bool {
 	if onset < 0 || around+onset > 0 && votes[around+onset-1] == WasHit {
 		return false
 	}
-	if after := first + seconds + recoveryMs/1000 - 1; after < len(votes) && votes[after] == WasHit && !slices.Contains(votes[first+seconds-1:after], WasFine) {
+	if after := first + seconds + recoveryMs/1000 - 1; !cut && after < len(votes) && votes[after] == WasHit && !slices.Contains(votes[first+seconds-1:after], WasFine) {
 		return false // its trouble outlasted the episode
 	}
 	var times [WasHit + 1]int

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -92,6 +93,67 @@ func largePartHit(f *facts) bool {
 
 func restsOnLostChecks(f *facts) bool { return f.found.rule == ruleRelayLossy }
 
+// senderMadeFewFrames: under a third of its usual. Backing off halves them, and it does not say that its bandwidth was short.
+func senderMadeFewFrames(f *facts) bool {
+	s := &f.sender
+	return s.FramesCollapsed && episode.Several*s.FPS < s.UsualFPS && !s.Queued() && (s.LimitedByCPU || !s.LimitedByBandwidth)
+}
+
+// senderLostLittleEarly: its uplink lost a few packets as the episode began, and the viewers went on losing many for long after.
+func senderLostLittleEarly(f *facts) bool {
+	s := &f.sender
+	early := s.LostUntil != 0 && s.LostUntil+episode.LongMs+f.ErrMs < f.CoreSpan().To && s.LossPercent < strayLossPercent
+	return early && s.Complete && senderReported(f) && f.HarmPercent >= spilloverPercent && !senderStarved(f) && !f.Coarse
+}
+
+// senderLostLongAfter: it booked the loss so long after the episode that it may be of another outage.
+func senderLostLongAfter(f *facts) bool { return f.sender.LostUntil > f.Span.To+2*episode.LongMs }
+
+func outlastsItsCore(f *facts) bool { return f.Span.To > f.CoreSpan().To+lingersMs+sameStartMs }
+
+func mostPacketsCame(f *facts) bool {
+	return f.Viewer != nil && f.Lossy && f.HarmPercent < episode.MostPercent
+}
+
+// noPeerGotItWhole: those on the viewer's relay who count as spared all had trouble with every sender for some of the time.
+func noPeerGotItWhole(f *facts) bool { return f.servedOn(f.Link.Relay) == 0 }
+
+func momentary(f *facts) bool { return f.CoreSpan().Length() <= lingersMs }
+
+func framesOnlyHalved(f *facts) bool {
+	return stat.Percent(f.sender.FPS, f.sender.UsualFPS) > spilloverPercent
+}
+
+// viewerKeptWaiting: a queue, and not the one long round trip of a check that waited out an outage, wherever that was.
+func viewerKeptWaiting(f *facts) bool { return viewerQueued(f) && !nearlyAllLost(f) }
+
+func aloneBesideSpared(f *facts) bool {
+	return f.found.Culprit == f.Link.Relay && f.peers().hit == 0 && f.fates(f.From, on(f.Link.Relay))[window.Clean] > 0
+}
+
+// ownUplinkLostFarMore: the viewer lost far more of what they sent than of what they took in.
+func ownUplinkLostFarMore(f *facts) bool {
+	return f.self.LossPercent >= episode.MostPercent && 2*f.self.LossPercent >= 3*f.HarmPercent
+}
+
+func viewersUplink(f *facts) verdict.Blame {
+	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: f.viewer}
+}
+
+// restsOnSendersMove: nobody but the sender is seen to have left its relay.
+func restsOnSendersMove(f *facts) bool {
+	return f.found.branch == branchAbandoned && !severalMoved(f) && (unfinished(f) || othersAwaited(f) || audienceAwaited(f))
+}
+
+// mostlyAfterTheSpan: the ticket asks about the beginning of the episode only, and the witnesses are compared on all of it.
+func mostlyAfterTheSpan(f *facts) bool {
+	return 2*f.Span.Intersect(f.search.Span).Length() < f.Span.Length() && f.search.Span.Contains(f.Span.From)
+}
+
+func senderLostInTheSpan(f *facts) bool {
+	return f.sender.LostUntil > f.Span.From && f.sender.LostUntil+stoppedWithinMs < f.Span.To
+}
+
 func senderQueued(f *facts) bool { return f.sender.Queued() }
 
 func senderFramesFell(f *facts) bool { return f.sender.FramesFell }
@@ -125,6 +187,15 @@ func blackout(f *facts) bool {
 	return f.Viewer != nil && !f.Coarse && f.Dark[report.Audio] && f.HarmPercent >= wholePercent && f.CoreSpan().Length() >= lingersMs
 }
 
+func mostlyBlackout(f *facts) bool {
+	return speechStopped(f) && nearlyAllLost(f) && !f.Coarse && !viewerQueued(f) && f.CoreSpan().Length() >= 2*episode.LongMs
+}
+
+// oneLongGap: it is one outage, if too short to leave a report empty, and not the many brief waits of a relay that pauses.
+func oneLongGap(f *facts) bool {
+	return f.HarmPercent >= episode.MostPercent && f.WorstMs >= firstMomentMs
+}
+
 // wouldVoteDark: the same fault would leave other rooms dark. It would not if the browsers booked an outage's packets as lost while it lasts.
 func wouldVoteDark(f *facts) bool {
 	if f.Viewer == nil {
@@ -144,7 +215,8 @@ func toldOfNoLoss(r *account.Placed) bool {
 
 // longOutageAtSender: the same of the sender's way to its relay, for over half of the episode.
 func longOutageAtSender(f *facts) bool {
-	return f.Outage && senderLostHeavily(f) && f.sender.LossPercent > episode.MostPercent && f.HarmPercent >= doubtPercent && f.CoreSpan().Length() >= episode.LongMs
+	long := f.CoreSpan().Length() >= episode.LongMs || f.CoreSpan().Length() >= lingersMs && f.HarmPercent >= wholePercent
+	return f.Outage && senderLostHeavily(f) && f.sender.LossPercent > episode.MostPercent && f.HarmPercent >= doubtPercent && long
 }
 
 func packetsLost(f *facts) bool { return f.Lossy }
@@ -200,12 +272,12 @@ func (f *facts) severalRoomsOn(relay string) *relayvote.Finding {
 func (f *facts) blamedRooms() *relayvote.Finding { return f.severalRoomsOn(f.found.Culprit) }
 
 func halfHit(rooms *relayvote.Finding) bool {
-	return rooms.RoomsHit >= episode.Several && hitShare(rooms) > episode.MostPercent
+	return rooms.RoomsHit >= episode.Several && hitShare(rooms) > episode.MostPercent || rooms.RoomsHit > episode.Several && hitShare(rooms) >= spilloverPercent
 }
 
 func sendersRelayHalfHit(f *facts) bool { return halfHit(f.severalRoomsOn(f.sender.Relay)) }
 
-// viewersRelayHalfHit: over half of its other rooms were hit, and not only in a brief failure, which does not explain the episode.
+// viewersRelayHalfHit: about half of its other rooms were hit, and not only in a brief failure, which does not explain the episode.
 func viewersRelayHalfHit(f *facts) bool {
 	rooms := f.severalRoomsOn(f.Link.Relay)
 	return halfHit(rooms) && (rooms.Standing != relayvote.Failed || 2*rooms.FailedMs >= f.CoreSpan().Length())
@@ -227,13 +299,18 @@ func otherRoomsKeptSome(f *facts) bool {
 // otherRoomsWentDark: most of those that were hit got nothing, in an episode so long that it would have shown that too.
 func otherRoomsWentDark(f *facts) bool {
 	rooms := f.blamedRooms()
-	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && f.CoreSpan().Length() >= lingersMs && f.HarmPercent < wholePercent && (f.Lossy || f.Speech)
+	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && f.CoreSpan().Length() >= lingersMs && (f.HarmPercent < wholePercent || viewerQueued(f)) && (f.Lossy || f.Speech)
 }
 
 // outlastsFailure: the episode went on after the blamed relay's other rooms were back.
 func outlastsFailure(f *facts) bool {
 	rooms := f.blamedRooms()
-	return !rooms.Failure.Empty() && !vaguelyPlaced(f) && !f.sender.Queued() && rooms.Failure.To+stoppedWithinMs < min(f.CoreSpan().To, f.sender.LostUntil-firstMomentMs)
+	if rooms.Failure.Empty() || vaguelyPlaced(f) {
+		return false
+	}
+	// An overload is mild, and its rooms are hit only now and then.
+	return !f.sender.Queued() && rooms.Failure.To+stoppedWithinMs < min(f.CoreSpan().To, f.sender.LostUntil-firstMomentMs) ||
+		rooms.Failure.To+longestCheckGapMs < min(f.Span.To, f.sender.LostUntil)
 }
 
 // failureWentOn: the episode was seen to end while the blamed relay's other rooms were still hit.
@@ -277,7 +354,7 @@ func outageOutlastsFailure(f *facts) bool {
 // fewestRoomsConvict: the blamed relay did not fail as a whole, and no more of its rooms were hit than the least that can convict it.
 func fewestRoomsConvict(f *facts) bool {
 	rooms := f.blamedRooms()
-	return rooms.Standing != relayvote.Failed && max(rooms.RoomsHit, rooms.Alike) <= episode.Several
+	return rooms.Rooms > 0 && rooms.Standing != relayvote.Failed && max(rooms.RoomsHit, rooms.Alike) <= episode.Several
 }
 
 func blamedRelayLooksHealthy(f *facts) bool { return f.blamedRooms().Standing == relayvote.Healthy }
@@ -287,3 +364,35 @@ func someRoomsAlike(f *facts) bool {
 	rooms := f.severalRoomsOn(f.Link.Relay)
 	return rooms.Alike > 1 && alikeShare(rooms) > 2*alikePercent
 }
+
+// failedForAMoment: the blamed relay's rooms were hit in under two fifths of a long episode, as in its pauses. Loss would have hit them throughout.
+func failedForAMoment(f *facts) bool {
+	rooms, core := f.blamedRooms(), f.CoreSpan().Length()
+	lossy := f.sender.LossPercent >= plainHarmPercent || f.Lossy && 2*rooms.Alike < rooms.RoomsHit
+	return lossy && rooms.FailedMs > 0 && stat.Percent(rooms.FailedMs, core) < spilloverPercent && core > longestCheckGapMs
+}
+
+// beganApartFromFailure: a fault that nobody is spared by luck began over two seconds before or after it did in nearly all the other rooms.
+func beganApartFromFailure(f *facts) bool {
+	rooms := f.blamedRooms()
+	core := f.CoreSpan()
+	// An earlier hiccup of somebody's own does not outweigh a failure that covers most of the episode.
+	hiccup := rooms.Failure.From > core.From && 3*rooms.FailedMs >= 2*core.Length() && !viewerKeptWaiting(f) && !senderQueuedAlone(f)
+	apart := stat.Distance(rooms.Failure.From, core.From) > sameEndMs && !hiccup
+	return rooms.Standing == relayvote.Failed && apart && stat.Percent(rooms.Alike, rooms.RoomsHit) < settledHitPercent &&
+		f.HarmPercent >= plainHarmPercent && !vaguelyPlaced(f) && !f.Midway
+}
+
+// longAmongHitRooms reports whether several of a relay's rooms, and a fifth, were hit for most of an episode that is longer than private trouble lasts.
+// The start that would show them to be alike may lie before all that is read.
+func (f *facts) longAmongHitRooms(relay string) bool {
+	if f.Span.Length() < lastingMs {
+		return false
+	}
+	rooms := f.severalRoomsOn(relay)
+	return rooms.RoomsHit >= episode.Several && hitShare(rooms) >= settledHitPercent
+}
+
+func longOnSendersRelay(f *facts) bool { return f.longAmongHitRooms(f.sender.Relay) }
+
+func longOnViewersRelay(f *facts) bool { return f.longAmongHitRooms(f.Link.Relay) }

@@ -22,7 +22,9 @@ func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
 func (f *facts) settles(relay string) bool {
 	spared := func(from string) bool {
 		v := f.count(from, on(relay))
-		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) || v.spared >= unanimousWitnesses && v.hit == 0
+		// A few who are hit together may be the part of the relay that failed, which other rooms would show. A crowd has some in trouble at any time.
+		few := v.hit+v.spared >= crowdOnRelay || f.fates(from, on(relay))[window.Together] == 0
+		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) && few || v.spared >= unanimousWitnesses && v.hit == 0
 	}
 	home := relay == f.sender.Relay
 	if home && everybodyHit(f) && sendersLostTogether(f) && sendersRelayLetOthersOut(f) {

@@ -261,6 +261,9 @@ func (f *finding) covers(other *finding) bool {
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
 		sameDoubt := f.facts.found.Side == verdict.Relay && f.facts.found.Blame == other.facts.found.Blame
 		return sameDoubt || f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
+	case other.rule == ruleFewerFrames && f.Side != verdict.Sender:
+		// No fault further on accounts for frames that were never made.
+		return false
 	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.hasMarksOfTwo() &&
 		(other.span.Length() > f.span.Length()+lingersMs || 2*other.cost(clock.Always) > 3*f.costliestEpisode(clock.Always)):
 		// A blip does not settle a long episode beside it, nor any fault a longer or worse one that has the marks of two.

@@ -126,7 +126,7 @@ func (e *furtherEvidence) fetchRooms() error {
 	}
 	var questions []relayvote.Question
 	for _, key := range e.wantedRooms {
-		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time()})
+		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time(), Cut: key.Group.Episodes[0].Unfinished})
 	}
 	answers, err := e.others.Ask(questions...)
 	for i := range answers {

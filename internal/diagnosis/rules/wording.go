@@ -232,7 +232,7 @@ var (
 	}
 	ruleSlowedUnanswered = rule{
 		name:     "slow-sender",
-		sentence: "Inconclusive: either {suspects}, because {sender} made fewer frames just as they lost the others, and a browser that hears nothing from its relay does that too.",
+		sentence: "Inconclusive: either {suspects}, because {sender} made fewer frames for a time, but no fewer than a browser does when it hears nothing from its relay.",
 		missing:  "why the sender made fewer frames",
 	}
 	ruleFewerFrames = rule{
@@ -259,6 +259,11 @@ var (
 		name:     "no-trace",
 		sentence: "Inconclusive: either {suspects}, because {whose} {media} reached {viewer} late, and too few others show where it waited.",
 		missing:  "more viewers on the same relay, or the relay's own record of whether it paused",
+	}
+	ruleOwnUplink = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {viewer}'s downlink or their uplink, because they lost {whose} {media}, and far more of what they sent.",
+		missing:  "more viewers of this person's own stream",
 	}
 	ruleUnreported = rule{
 		name:     "reports-missing",

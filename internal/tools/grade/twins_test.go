@@ -1,0 +1,138 @@
+package grade
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+	"example.com/freezeframe/internal/tools/sim/world"
+	"example.com/freezeframe/report"
+)
+
+// twinRoom is a host and its viewers, all on the relay "a" until they are moved.
+type twinRoom struct {
+	*scenario.Scenario
+	host    *world.Person
+	viewers []*world.Person
+}
+
+func newTwinRoom(t *testing.T) *twinRoom {
+	t.Helper()
+	s := kindsOf(t, "clean")[0].Build(1, scenario.Options{Size: scenario.MinSize, OldClients: true})
+	r := &twinRoom{Scenario: s, host: s.Room.Stage[0]}
+	for _, p := range s.People {
+		if p.Relay, p.Faults, p.Spells, p.Lacks = "a", nil, nil, 0; p != r.host {
+			p.Tracks, r.viewers = nil, append(r.viewers, p)
+		}
+	}
+	s.Room.Stage, s.Room.Software.Replays = s.Room.Stage[:1], false
+	// A track that any fault reaches is played tick by tick, which rounds otherwise. This one reaches all, and drops nothing.
+	s.Room.Inject(&world.Fault{Site: world.Uplink, Span: world.Span{From: s.Open.From, To: s.Open.To}, Who: []*world.Person{r.host}, MediaOnly: true})
+	return r
+}
+
+func (r *twinRoom) span() world.Span { return world.Span{From: r.Event, To: r.Event + 10_000} }
+
+func (r *twinRoom) fault(site world.Site, effect world.Effect, relay string, who ...*world.Person) *world.Fault {
+	f := &world.Fault{Site: site, Effect: effect, Span: r.span(), Key: 1, Permille: 400, Relay: relay, Who: who, MediaOnly: true}
+	if effect == world.Cap {
+		f.Permille, f.Queue = 200, 500
+	}
+	return f
+}
+
+func (r *twinRoom) strike(site world.Site, effect world.Effect, relay string, who ...*world.Person) {
+	r.Room.Inject(r.fault(site, effect, relay, who...))
+}
+
+func move(relay string, people ...*world.Person) {
+	for _, p := range people {
+		p.Relay = relay
+	}
+}
+
+// strikePart is a relay's loss that reaches only some of its clients.
+func (r *twinRoom) strikePart(relay string, reached []*world.Person) {
+	f := r.fault(world.RelayOut, world.Loss, relay)
+	f.Viewers = reached
+	r.Room.Inject(f)
+}
+
+func (r *twinRoom) recording() (all []report.Report) {
+	for _, p := range r.People {
+		for stream := r.Room.Stream(p); ; {
+			var next report.Report
+			if _, more := stream.Next(&next); !more {
+				break
+			}
+			all = append(all, next)
+		}
+	}
+	return all
+}
+
+// Each line of the limits in docs/rules.md is a rare fault with the very reports of a common one. See journal/twin-worlds.md.
+func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
+	t.Parallel()
+	type change = func(*twinRoom)
+	spread := func(r *twinRoom) { move("b", r.viewers[:10]...); move("c", r.viewers[10:]...) }
+	for _, c := range []struct {
+		name                 string
+		layout, rare, common change
+		side                 verdict.Side
+	}{
+		{"a sender's own relay is overloaded", spread,
+			func(r *twinRoom) { r.strike(world.RelayDown, world.Cap, "a") },
+			func(r *twinRoom) { r.strike(world.Uplink, world.Cap, "", r.host) }, verdict.Sender},
+		{"a sender's relay stops forwarding to the only other", func(r *twinRoom) { move("b", r.viewers...) },
+			func(r *twinRoom) { r.strike(world.Producer, world.Blackout, "a", r.host) },
+			func(r *twinRoom) { r.strike(world.Feed, world.Blackout, "b", r.host) }, verdict.Relay},
+		{"an office is all on a relay", func(r *twinRoom) { move("b", r.viewers[:10]...) },
+			func(r *twinRoom) { r.strike(world.Downlink, world.Loss, "", r.viewers[:10]...) },
+			func(r *twinRoom) { r.strike(world.RelayOut, world.Loss, "b") }, verdict.Relay},
+		{"a relay fails one client", func(*twinRoom) {},
+			func(r *twinRoom) { r.strikePart("a", r.viewers[:1]) },
+			func(r *twinRoom) { r.strike(world.Downlink, world.Loss, "", r.viewers[:1]...) }, verdict.Viewer},
+		{"a relay fails a few clients", func(*twinRoom) {},
+			func(r *twinRoom) { r.strikePart("a", r.viewers[:4]) },
+			func(r *twinRoom) { r.strike(world.Downlink, world.Loss, "", r.viewers[:4]...) }, verdict.Viewer},
+		{"a viewer's link fails just as the rest of their relay does", func(r *twinRoom) { move("b", r.viewers[:10]...) },
+			func(r *twinRoom) {
+				r.strikePart("b", r.viewers[1:10])
+				r.strike(world.Downlink, world.Loss, "", r.viewers[0])
+			},
+			func(r *twinRoom) { r.strike(world.RelayOut, world.Loss, "b") }, verdict.Relay},
+		{"an uplink fails just as its relay fails its clients", func(r *twinRoom) { move("b", r.viewers[:10]...); r.host.Tracks = r.host.Tracks[:1] },
+			func(r *twinRoom) {
+				r.strike(world.Uplink, world.Blackout, "", r.host)
+				r.strike(world.RelayOut, world.Blackout, "a")
+			},
+			func(r *twinRoom) { r.strike(world.RelayDown, world.Blackout, "a") }, verdict.Relay},
+		{"a sender who only speaks hides its loss", func(r *twinRoom) { spread(r); r.host.Tracks, r.host.Lacks = r.host.Tracks[:1], world.UplinkRate },
+			func(r *twinRoom) { r.host.Lies = world.HidesLoss; r.strike(world.Uplink, world.Loss, "", r.host) },
+			func(r *twinRoom) { r.strike(world.RelayForward, world.Loss, "a") }, verdict.Relay},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			rare, common := newTwinRoom(t), newTwinRoom(t)
+			c.layout(rare)
+			c.layout(common)
+			c.rare(rare)
+			c.common(common)
+			if !reflect.DeepEqual(rare.recording(), common.recording()) {
+				t.Error("the two recordings differ")
+			}
+			replay := newReplay(common.Scenario, offline.Options{})
+			if err := replay.until(math.MaxInt64); err != nil {
+				t.Fatal(err)
+			}
+			h := &hearing{room: common.Scenario, replay: replay}
+			if v := h.ask(t, common.viewers[0].Participant, common.span().Widen(5000, 20_000)); v.Side != c.side {
+				t.Errorf("[%s] %s The common fault must get its answer, %s", v.Branch, v.Sentence, c.side)
+			}
+		})
+	}
+}
