@@ -228,8 +228,9 @@ var mutants = map[string]mutant{
 		patch("server/httpapi/shared.go", "ShareToken(a.Reading.Room, id, now, expires)", "ShareToken(a.Reading.Room, id, now, expires.Add(time.Minute))"),
 		append([]string{thorough}, slices.Repeat([]string{rig.Calm}, 5)...), check.Links,
 	},
+	// Skipping only the purge, or the log's scrub, shows nothing: under load, compactions and seals do their work in time.
 	"erased-bytes-kept": {
-		patch("cluster/shard/erase.go", "\ts.scrubLog()\n", ""),
+		patch("lane/names.go", `{ s.Name = "" })`, "{})"),
 		[]string{thorough, rig.Calm}, check.OffDisk,
 	},
 	"inherited-packs-claimed": {
