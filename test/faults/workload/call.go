@@ -23,6 +23,9 @@ const (
 
 // call makes one request, and notes in e when and how it went. The caller records e.
 func (w *Workload) call(ctx context.Context, e *record.Event, patience time.Duration, key, path string, body any, read func([]byte) error) {
+	if key == w.OperatorKey && e.Node == w.BareEdge {
+		e.Node = w.node(0)
+	}
 	call(ctx, w.http, e, patience, key, path, body, read)
 }
 
