@@ -11,10 +11,13 @@ import (
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/sorted"
+	"example.com/freezeframe/report"
 )
 
 // setsTelling returns the sets that may tell of a time, by reports that end in a span.
 func setsTelling(sets []*summary.Set, ends, during clock.Span) []*summary.Set {
+	// Covers leaves out the report by which an outage is dated back.
+	during = during.Widen(0, report.DefaultDur)
 	return slices.DeleteFunc(summary.Within(sets, ends), func(s *summary.Set) bool { return !s.Covers.Overlaps(during) })
 }
 
@@ -25,7 +28,7 @@ func (p *Probe) scan(r *roster.Roster, sets []*summary.Set) ProbeAnswer {
 	}
 	l, limit, mappings := newLegend(sets), p.limitTracks(sets, r.Len()), make([]mapping, len(sets))
 	for i, s := range sets {
-		l.extend(&mappings[i], s, limit.streamsOf(i, s))
+		l.extend(&mappings[i], s, limit.streamsOf(s))
 	}
 	in := newLoader(l, p.Ruler, readBy(p.reads()))
 	defer in.release()

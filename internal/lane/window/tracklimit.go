@@ -14,8 +14,9 @@ const MaxWitnessTracks = 1024
 type trackLimit struct {
 	// over has the slots of the sessions that are over it, in order.
 	over []uint32
-	// shapes says, by set, which shapes the other sessions had during the ruler's time.
-	shapes [][]bool
+	// watched has the streams that the other sessions took in during the ruler's time. It is of all
+	// sets together, as a freeze is dated back into a time that only another set's reports tell of.
+	watched map[Stream]bool
 }
 
 func (p *Probe) limitTracks(sets []*summary.Set, slots int) (l trackLimit) {
@@ -54,12 +55,17 @@ func (p *Probe) limitTracks(sets []*summary.Set, slots int) (l trackLimit) {
 		}
 	}
 	slices.Sort(l.over)
-	for _, s := range sets {
-		l.shapes = append(l.shapes, make([]bool, len(s.Shapes)))
+	seen := make([][]bool, len(sets))
+	for i, s := range sets {
+		seen[i] = make([]bool, len(s.Shapes))
 	}
+	l.watched = map[Stream]bool{}
 	for _, w := range all {
-		if !l.excludes(w.slot) {
-			l.shapes[w.set][w.shape] = true
+		if s := sets[w.set]; !l.excludes(w.slot) && !seen[w.set][w.shape] {
+			seen[w.set][w.shape] = true
+			for _, id := range s.Shapes[w.shape].Streams {
+				l.watched[s.Streams[id]] = true
+			}
 		}
 	}
 	return l
@@ -70,19 +76,14 @@ func (l *trackLimit) excludes(slot uint32) bool {
 	return over
 }
 
-// streamsOf says, by stream of the nth set, whether a session may be judged on it. It is nil if all may.
-func (l *trackLimit) streamsOf(n int, s *summary.Set) (listed []bool) {
-	if l.shapes == nil {
+// streamsOf says, by stream of a set, whether a session may be judged on it. It is nil if all may.
+func (l *trackLimit) streamsOf(s *summary.Set) (listed []bool) {
+	if l.watched == nil {
 		return nil
 	}
 	listed = make([]bool, len(s.Streams))
-	for shape, had := range l.shapes[n] {
-		if !had {
-			continue
-		}
-		for _, id := range s.Shapes[shape].Streams {
-			listed[id] = true
-		}
+	for id, stream := range s.Streams {
+		listed[id] = l.watched[stream]
 	}
 	return listed
 }
