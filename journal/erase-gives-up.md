@@ -6,4 +6,4 @@
 
 **Test.** `TestAnErasureIsRepeatedWhileTheClusterAsksForThat`, `TestAnErasureIsGivenUpInTheEnd`.
 
-**Cost.** In an outage the command takes that long to fail. A meeting that begins under the id between two tries of `erase room` goes too, as it would if the operator repeated it.
+**Cost.** In an outage the command takes that long to fail.

@@ -25,6 +25,15 @@ func insist(ctx context.Context, erase func() error) error {
 	}
 }
 
+// eraseRoom dates its tries, as one that fails may have freed the room's id for the next meeting.
+func eraseRoom(ctx context.Context, client *apiclient.Client, room string) error {
+	since, _ := client.Time(ctx)
+	if since == 0 {
+		return client.EraseRoom(ctx, room) // which cannot be repeated safely
+	}
+	return insist(ctx, func() error { return client.EraseRoomSince(ctx, room, since) })
+}
+
 func init() { commands = append(commands, newEraseCommand) }
 
 func newEraseCommand() *cobra.Command {
@@ -45,7 +54,7 @@ func newEraseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return insist(cmd.Context(), func() error { return client.EraseRoom(cmd.Context(), args[0]) })
+			return eraseRoom(cmd.Context(), client, args[0])
 		},
 	}, &cobra.Command{
 		Use:   "person PARTICIPANT",

@@ -18,3 +18,9 @@ func (c *Client) EraseAgain(ctx context.Context, room, participant string, at in
 	_, err := c.Operate(ctx, http.MethodDelete, path+"?repeats="+strconv.FormatInt(at, 10), nil)
 	return err
 }
+
+// EraseRoomSince is EraseRoom for a caller that may try more than once. It spares a room that has begun since a time of the cluster's.
+func (c *Client) EraseRoomSince(ctx context.Context, room string, since int64) error {
+	_, err := c.Operate(ctx, http.MethodDelete, RoomPath(room)+"?since="+strconv.FormatInt(since, 10), nil)
+	return err
+}

@@ -27,27 +27,47 @@ var errOutdated = apierr.New(apierr.Unavailable, "the room changed meanwhile; tr
 
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room may stay hidden, and a repeat finishes the job.
 func (r *Router) EraseRoom(ctx context.Context, room string) error {
-	return r.eraseAndSweep(ctx, room, "", 0)
+	return r.eraseAndSweep(ctx, room, "", 0, nil)
+}
+
+// EraseRoomSince is EraseRoom for a caller that has been trying since a time. It spares a room that has begun under the id meanwhile.
+// If an earlier try has erased the room, it returns when.
+func (r *Router) EraseRoomSince(ctx context.Context, room string, since int64) (erasedAt int64, err error) {
+	err = r.eraseAndSweep(ctx, room, "", 0, func(standing *shard.Standing) (bool, error) {
+		switch {
+		case standing.Erasing:
+		case standing.ErasedAt >= since:
+			erasedAt = standing.ErasedAt
+			return true, nil
+		case standing.Created > since:
+			return true, apierr.New(apierr.Conflict, "room %q began after its erasure was first tried, so it was left alone; erase it again if it must go too", room)
+		}
+		return false, nil
+	})
+	return erasedAt, err
 }
 
 // EraseName removes a participant's name from a room, and the room's notes that may quote it.
 func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	return r.eraseAndSweep(ctx, room, participant, 0)
+	return r.eraseAndSweep(ctx, room, participant, 0, nil)
 }
 
 // EraseAgain repeats an erasure that was made at a time: of a participant's name, or else of the room.
 // It spares a room that was made since, and sessions that have joined since.
 func (r *Router) EraseAgain(ctx context.Context, room, participant string, at int64) error {
-	return r.eraseAndSweep(ctx, room, participant, at)
+	return r.eraseAndSweep(ctx, room, participant, at, nil)
 }
 
 // EraseBarredName is EraseName or, with a time, EraseAgain, for one of the many rooms of a name that BarName has swept the shards for.
 func (r *Router) EraseBarredName(ctx context.Context, room, participant string, repeats int64) error {
-	return r.erase(ctx, room, participant, repeats)
+	return r.erase(ctx, room, participant, repeats, nil)
 }
 
-func (r *Router) eraseAndSweep(ctx context.Context, room, participant string, repeats int64) error {
-	err := r.erase(ctx, room, participant, repeats)
+// sparing reports whether an erasure must leave a room as it stands, and what its outcome is then.
+type sparing func(*shard.Standing) (bool, error)
+
+func (r *Router) eraseAndSweep(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
+	err := r.erase(ctx, room, participant, repeats, spares)
 	unknown := apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant)
 	if err != nil && !unknown && !apierr.Is(err, apierr.Conflict) {
 		return err
@@ -135,7 +155,7 @@ func (r *Router) newErasure(room, participant string, repeats int64) *erasure {
 }
 
 // erase starts again for as long as the room changes under it, but never on another room of the same id.
-func (r *Router) erase(ctx context.Context, room, participant string, repeats int64) error {
+func (r *Router) erase(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
 	if repeats != 0 && r.cluster.ClusterVersion() < 2 {
 		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
 	}
@@ -144,6 +164,11 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 		standing, err := e.look(ctx)
 		if err != nil {
 			return err
+		}
+		if spares != nil {
+			if spared, outcome := spares(&standing); spared {
+				return outcome
+			}
 		}
 		if meant != 0 && standing.Room.Home != meant {
 			return nil // another erasure has removed it

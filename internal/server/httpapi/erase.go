@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -23,21 +24,24 @@ func (c *call) repeats() (int64, error) {
 	return at, nil
 }
 
+// eraseIn erases a participant's name, or else the room.
 func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant string) error {
-	repeats, err := c.repeats()
-	if err != nil {
+	repeats, badRepeats := c.repeats()
+	since, badSince := c.millis("since", new(int64))
+	if err := cmp.Or(badRepeats, badSince); err != nil {
 		return err
 	}
-	return s.change(w, c, func(ctx context.Context) error { return s.erase(ctx, room, participant, repeats) })
-}
-
-// erase erases a participant's name, or else the room.
-func (s *Server) erase(ctx context.Context, room, participant string, repeats int64) error {
-	switch {
-	case repeats != 0:
-		return s.Rooms.EraseAgain(ctx, room, participant, repeats)
-	case participant != "":
-		return s.Rooms.EraseName(ctx, room, participant)
-	}
-	return s.Rooms.EraseRoom(ctx, room)
+	return s.change(w, c, func(ctx context.Context) (err error) {
+		switch {
+		case repeats != 0:
+			return s.Rooms.EraseAgain(ctx, room, participant, repeats)
+		case participant != "":
+			return s.Rooms.EraseName(ctx, room, participant)
+		case since != 0:
+			// A repeat after a restore must spare the next meeting too.
+			c.subject.From, err = s.Rooms.EraseRoomSince(ctx, room, since)
+			return err
+		}
+		return s.Rooms.EraseRoom(ctx, room)
+	})
 }

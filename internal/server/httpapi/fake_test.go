@@ -138,6 +138,10 @@ func (f *fake) EraseBarredName(ctx context.Context, room, participant string, at
 }
 
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
+func (f *fake) EraseRoomSince(ctx context.Context, room string, _ int64) (int64, error) {
+	return 0, f.EraseRoom(ctx, room)
+}
+
 func (f *fake) EraseName(_ context.Context, room, participant string) error {
 	return f.note("erase " + room + " " + participant)
 }

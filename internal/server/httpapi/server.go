@@ -29,6 +29,8 @@ type Rooms interface {
 	Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error)
 	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
 	EraseRoom(ctx context.Context, room string) error
+	// EraseRoomSince spares a room that has begun since a time. If the room was erased since then, it returns when.
+	EraseRoomSince(ctx context.Context, room string, since int64) (erasedAt int64, err error)
 	EraseName(ctx context.Context, room, participant string) error
 	// EraseAgain repeats an erasure of that time, of a name or else of the room, and spares what came after it.
 	EraseAgain(ctx context.Context, room, participant string, at int64) error

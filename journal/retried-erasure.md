@@ -1,0 +1,13 @@
+# A retried `erase room` erased the next meeting
+
+**How it showed.** Two of five nodes were down. The first try erased the room and got 503 from the sweep. The next meeting began under the id, and the command's retry erased its acknowledged reports.
+
+**Cause.** The retry was the same request, which means whichever room has the id.
+
+**Fix.** The command reads the cluster's time first, and every try carries it as `since`. A room that was erased since then is only swept for. The audit entry has that erasure's time, so `erase again` spares the meeting too. A room that began since then, with no erasure before it, gets 409.
+
+**Test.** `TestARetriedErasureSparesTheNextMeeting`.
+
+**Not taken.** Retrying with `repeats`: if the first try did nothing, that leaves a room whose sessions are registered ahead, and succeeds.
+
+**Cost.** One more request. Without the time, the command is not repeated. Before cluster version 3 `since` does nothing, and there is no sweep to fail. A room that is younger than the nodes' clock skew can get the 409, and the same skew, or a tick, blurs which meeting came first.
