@@ -9,3 +9,6 @@
 **Tests.** In `testdata/cases`, `stalled-*`, `sfu-viewer-stalls` and `edited-script-hangs`, and the live scenes `stalled-sender` and `stalled-viewer`.
 
 **Cost.** None seen. A sender that stands still for over 10 s reports a sleep, and is `inconclusive`.
+
+A starved host's own ticket also blamed the uplink in one live run: its long reports held just under half of the episode. The short report that catches up after each now counts with it.
+A late sender's long round trip with no loss is no longer enough to blame the uplink. The case is `starved-sender-catches-up`.

@@ -110,21 +110,25 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 }
 
 // timerRanLate reports whether most of the span lies in reports that took much longer than usual: at least two, or one hang.
-// It weighs them by time, since a timer on a fixed grid follows each long interval with a short one.
+// A timer on a fixed grid follows each long interval with a short one, whose time counts with it.
 func (p *phases) timerRanLate() bool {
 	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
 		usual = append(usual, r.Interval().Length())
 	}
-	late, limit := 0, stat.Median(usual)*lateTimerPercent/100
+	usualMs := stat.Median(usual)
+	late, limit := 0, usualMs*lateTimerPercent/100
 	var lateMs, allMs int64
-	var hung bool
+	var hung, behind bool
 	for _, r := range p.during {
 		length := r.Interval().Length()
 		allMs += length
-		if limit > 0 && !r.Hidden.On() && length >= limit {
+		if behind && length < usualMs*catchUpPercent/100 {
+			lateMs += length
+		}
+		if behind = limit > 0 && !r.Hidden.On() && length >= limit; behind {
 			late, lateMs = late+1, lateMs+length
-			hung = length-stat.Median(usual) >= hangMs && !p.playedThrough(r)
+			hung = length-usualMs >= hangMs && !p.playedThrough(r)
 		}
 	}
 	return (late > 1 || hung) && 2*lateMs > allMs
@@ -153,6 +157,9 @@ func (p *phases) playedThrough(r *account.Placed) bool {
 
 // hangMs late is a device that stood still, though it shows in one report only. A busy page's hiccups are shorter.
 const hangMs = 1000
+
+// catchUpPercent of the usual interval is shorter than a healthy timer's.
+const catchUpPercent = 90
 
 // leastRTT is a session's shortest round trip, or 0.
 func leastRTT(a *account.Account) (least int64) {

@@ -61,7 +61,7 @@ var absentFields = table{
 		{"sender-uncounted-on-healthy-relay", all{blamesRelay, senderCountsNoLoss, everybodyHit, seenOnOneRelayOnly, not(viewersOwnWayFailed), not(lostBlamelessSender), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"uplink-or-encoder", all{blamesUplink, senderCountsNoLoss, senderCountsNoFrames, not(speechLost), not(senderQueuedAlone)}, suspect(blamed, sendersDevice), ruleDeviceOrUplink},
 		{"encoder-or-uplink", all{blamesEncoder, senderShowsNoQueue, not(senderShortOfCPU)}, suspect(blamed, sendersUplink), ruleDeviceOrUplink},
-		{"sender-stalled-uncounted", all{senderRanLate, senderCountsNoFrames, not(senderLostPackets), anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
+		{"sender-stalled-uncounted", all{senderRanLate, anyOf(senderCountsNoFrames, allOf(blamesUplink, senderQueuedAlone)), not(senderLostPackets), anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
 		{"viewer-stalled-uncounted", all{viewerRanLate, lossUncounted, blamesDownlink}, suspect(viewersDevice, blamed), ruleRanLate},
 		{"link-uncounted", all{blamesDownlink, lossUncounted, not(lostOtherSenders), anyOf(gotOtherSenders, oneTrackIntact), not(viewerQueued)}, suspect(viewersRelay, blamed), ruleLossUncounted},
 		{"frames-uncounted", all{senderCountsNoFrames, not(blamesSender), not(speechLost), not(lostOtherSenders), anyOf(senderSentLessPicture, allOf(blamesDecoder, not(deviceFellBehind), nobodyGotItWhole))}, suspect(sendersDevice, blamed), ruleSlowSender},
