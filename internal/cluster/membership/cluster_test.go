@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,8 +28,8 @@ const (
 	patience = time.Minute
 	// aWhile is how long a test watches for something that must not happen: several elections' time.
 	aWhile = 2 * time.Second
-	// leastParallel is how many clusters run at once on any machine.
-	leastParallel = 6
+	// clustersAtOnce is the same on any machine. The tests mostly wait, so fewer would take many minutes, and more starve each other on a busy one.
+	clustersAtOnce = 8
 )
 
 var (
@@ -44,8 +43,8 @@ func TestMain(m *testing.M) {
 	} else {
 		slog.SetLogLoggerLevel(slog.LevelDebug)
 	}
-	// The tests mostly wait, so with few cores they would take many minutes. A -parallel that is given still counts, as it is parsed later.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(leastParallel, runtime.GOMAXPROCS(0)))); err != nil {
+	// A -parallel that is given still counts, as it is parsed later.
+	if err := flag.Set("test.parallel", fmt.Sprint(clustersAtOnce)); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
