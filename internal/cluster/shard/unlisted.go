@@ -69,15 +69,16 @@ func (n *noteSearch) suspects(key string, stored []byte) suspicion {
 		return hasID
 	}
 	var link struct {
-		Name  string     `json:"name"`
-		Asked clock.Span `json:"asked"`
-		Start int64      `json:"start"`
+		Name     string     `json:"name"`
+		Asked    clock.Span `json:"asked"`
+		Start    int64      `json:"start"`
+		Compared int        `json:"compared"`
 	}
 	if n.young || !strings.HasPrefix(key, "shared/") || json.Unmarshal(text, &link) != nil || link.Name == "" {
 		return innocent
 	}
-	// Only an episode shows that the session was there at the time.
-	if link.Asked.From < n.expired || link.Start == 0 && n.created < n.expired {
+	// Only an episode, or else a session of theirs that was compared, shows that they were there at the time.
+	if link.Asked.From < n.expired || link.Start == 0 && link.Compared == 0 && n.created < n.expired {
 		return nameWithoutID
 	}
 	return innocent
