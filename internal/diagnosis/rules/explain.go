@@ -67,6 +67,14 @@ func (q *evaluation) name() string {
 	return latest.Name
 }
 
+// senderName is what a sender goes by, other than the one whose stream is judged.
+func (q *evaluation) senderName(participant string, at clock.Span) string {
+	if s := q.Senders[participant]; s != nil {
+		return cmp.Or(s.SessionAt(at).Session.Name, participant)
+	}
+	return participant
+}
+
 // viewers words a count, with thousands set apart.
 func viewers(part, whole int) string {
 	if whole == 1 && part == 1 {
@@ -116,6 +124,8 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 	var suspects []string
 	for _, s := range f.suspects {
 		switch {
+		case s.Side == verdict.Sender && s.Culprit != t.From:
+			suspects = append(suspects, q.senderName(s.Culprit, f.span)+"'s side")
 		case s.Side == verdict.Sender:
 			suspects = append(suspects, sender+"'s side")
 		case s.Side == verdict.Viewer && t.Viewer == nil:

@@ -91,12 +91,14 @@ func largePartHit(f *facts) bool {
 	return all.hit >= crowd && all.atLeast(spilloverPercent)
 }
 
+func restsOnSilence(f *facts) bool { return f.found.rule == ruleRelayStopped }
+
 func restsOnLostChecks(f *facts) bool { return f.found.rule == ruleRelayLossy }
 
 // senderMadeFewFrames: under a third of its usual. Backing off halves them, and it does not say that its bandwidth was short.
 func senderMadeFewFrames(f *facts) bool {
 	s := &f.sender
-	return s.FramesCollapsed && episode.Several*s.FPS < s.UsualFPS && !s.Queued() && (s.LimitedByCPU || !s.LimitedByBandwidth)
+	return s.FramesCollapsed && episode.Several*s.FPS < s.UsualFPS && (s.LimitedByCPU || !s.LimitedByBandwidth && (!s.Queued() || senderClean(f)))
 }
 
 // senderLostLittleEarly: its uplink lost a few packets as the episode began, and the viewers went on losing many for long after.
@@ -138,6 +140,11 @@ func ownUplinkLostFarMore(f *facts) bool {
 
 func viewersUplink(f *facts) verdict.Blame {
 	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: f.viewer}
+}
+
+// twoMayNotCoincide: two viewers were hit, and the clocks are so unsure that their trouble need not have overlapped at all.
+func twoMayNotCoincide(f *facts) bool {
+	return f.Viewer != nil && f.ErrMs > episode.VagueErrMs && f.CoreSpan().Length() <= 2*f.ErrMs && f.onRelay().hit == 2 && !hitElsewhere(f) && !senderLostPackets(f)
 }
 
 // restsOnSendersMove: nobody but the sender is seen to have left its relay.
@@ -299,7 +306,7 @@ func otherRoomsKeptSome(f *facts) bool {
 // otherRoomsWentDark: most of those that were hit got nothing, in an episode so long that it would have shown that too.
 func otherRoomsWentDark(f *facts) bool {
 	rooms := f.blamedRooms()
-	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && f.CoreSpan().Length() >= lingersMs && (f.HarmPercent < wholePercent || viewerQueued(f)) && (f.Lossy || f.Speech)
+	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && (f.CoreSpan().Length() >= lingersMs || mostPacketsCame(f) && f.CoreSpan().Length() > unseenOutageMs) && (f.HarmPercent < wholePercent || viewerQueued(f)) && (f.Lossy || f.Speech)
 }
 
 // outlastsFailure: the episode went on after the blamed relay's other rooms were back.
@@ -310,7 +317,8 @@ func outlastsFailure(f *facts) bool {
 	}
 	// An overload is mild, and its rooms are hit only now and then.
 	return !f.sender.Queued() && rooms.Failure.To+stoppedWithinMs < min(f.CoreSpan().To, f.sender.LostUntil-firstMomentMs) ||
-		rooms.Failure.To+longestCheckGapMs < min(f.Span.To, f.sender.LostUntil)
+		rooms.Failure.To+longestCheckGapMs < min(f.Span.To, f.sender.LostUntil) ||
+		rooms.Failure.To+lingersMs < min(f.Span.To, f.sender.LostUntil) && stat.Percent(rooms.Alike, rooms.RoomsHit) < settledHitPercent
 }
 
 // failureWentOn: the episode was seen to end while the blamed relay's other rooms were still hit.
@@ -360,8 +368,24 @@ func fewestRoomsConvict(f *facts) bool {
 func blamedRelayLooksHealthy(f *facts) bool { return f.blamedRooms().Standing == relayvote.Healthy }
 
 // someRoomsAlike: over a fifth of the other rooms on the viewer's relay, and two or more, suffered for the same seconds.
-func someRoomsAlike(f *facts) bool {
+func someRoomsAlike(f *facts) bool { return f.fifthAlike(f.Link.Relay) }
+
+func someOfSendersRoomsAlike(f *facts) bool { return f.fifthAlike(f.sender.Relay) }
+
+// severalWentDarkAlike: the same outage is in other rooms on the viewer's relay, however few of them.
+func severalWentDarkAlike(f *facts) bool {
 	rooms := f.severalRoomsOn(f.Link.Relay)
+	return min(rooms.Alike, rooms.Dark) >= episode.Several
+}
+
+// elsewhereHitInPart: most on the other relays had trouble with the sender too, but only for some of the time.
+func elsewhereHitInPart(f *facts) bool {
+	fates := f.fates(f.From, beside(f.Link.Relay))
+	return fates[window.Partly] > 1 && fates[window.Partly] > fates[window.Clean]+fates[window.Together]
+}
+
+func (f *facts) fifthAlike(relay string) bool {
+	rooms := f.severalRoomsOn(relay)
 	return rooms.Alike > 1 && alikeShare(rooms) > 2*alikePercent
 }
 

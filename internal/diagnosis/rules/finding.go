@@ -121,11 +121,11 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 
 // heedRivals takes the blame back if a relay and another culprit cost about as much in the same seconds.
 // What two faults lost together is put down to one of them, so that a small lead is not to be trusted.
-// A relay that failed the viewer on every sender is not in doubt for one sender's own fault.
+// A relay that failed the viewer on every sender is in doubt for one sender's own fault only if that cost more, and was far longer.
 func (f *finding) heedRivals(lesser []*finding, span clock.Span) {
 	for _, o := range lesser {
 		together := o.span.Widen(0, firstMomentMs).Overlaps(f.span) || o.span.Widen(firstMomentMs, 0).Overlaps(f.span)
-		rivals := o.Side == verdict.Relay || f.Side == verdict.Relay && o.Side == verdict.Viewer
+		rivals := o.Side == verdict.Relay || f.Side == verdict.Relay && (o.Side == verdict.Viewer || o.cost(span) > f.cost(span) && o.span.Length() > 2*f.span.Length())
 		if rivals && f.Culprit != "" && o.Culprit != f.Culprit && together && 3*o.cost(span) >= 2*f.cost(span) {
 			f.result = result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "two-at-once", rule: ruleTwoAtOnce, suspects: []verdict.Blame{f.Blame, o.Blame}}
 		}

@@ -265,6 +265,11 @@ var (
 		sentence: "Inconclusive: either {viewer}'s downlink or their uplink, because they lost {whose} {media}, and far more of what they sent.",
 		missing:  "more viewers of this person's own stream",
 	}
+	ruleUnaligned = rule{
+		name:     "clocks-unsure",
+		sentence: "Inconclusive: either {suspects}, because only {on relay} lost {whose} {media}, and the clocks do not show whether that was at the same time.",
+		missing:  "time exchanges in their reports",
+	}
 	ruleUnreported = rule{
 		name:     "reports-missing",
 		sentence: "Inconclusive: {viewer}'s reports for {missing} of this span are missing, and no saved report of theirs shows an episode.",

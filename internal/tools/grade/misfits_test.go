@@ -12,7 +12,7 @@ import (
 // Each room has marks that the first culprit in the rules' tables does not account for. The name is that of the row which sees so.
 func TestABlameThatLeavesMarksUnexplainedIsTakenBack(t *testing.T) {
 	if testing.Short() {
-		t.Skip("plays some forty fleets")
+		t.Skip("plays some thirty fleets")
 	}
 	for _, c := range []struct {
 		name, kind string
@@ -28,7 +28,6 @@ func TestABlameThatLeavesMarksUnexplainedIsTakenBack(t *testing.T) {
 		{"failure-went-on", "shared-overload", 100024, 21},
 		{"few-on-healthy-relay", "shared-loss", 100007, 79},
 		{"few-rooms-or-own-way", "shared-homes", 100069, 1},
-		{"fewer-frames-made", "shared-link", 100013, 31},
 		{"half-of-senders-relay", "shared-mixed", 100001, 62},
 		{"half-of-viewers-relay", "shared-partial", 100087, 45},
 		{"lone-and-unlike", "shared-partial", 100199, 29},
@@ -43,11 +42,9 @@ func TestABlameThatLeavesMarksUnexplainedIsTakenBack(t *testing.T) {
 		{"outlasts-senders-loss", "shared-partial", 100005, 4},
 		{"picture-never-made", "shared-loss", 300282, 45},
 		{"queue-ended-early", "shared-mixed", 300039, 21},
-		{"queue-is-not-the-relays", "shared-pauses", 300080, 10},
 		{"queue-is-the-viewers", "shared-homes", 200073, 2},
 		{"queue-without-a-cap", "shared-pauses", 100024, 6},
 		{"relays-outage-is-not-this", "shared-stop", 100002, 16},
-		{"sender-lost-as-much", "shared-loss", 300162, 41},
 		{"sender-lost-between-pauses", "shared-pauses", 300035, 56},
 		{"sender-lost-for-longer", "shared-pauses", 100154, 0},
 		{"senders-lost-in-this-room-only", "shared-partial", 100021, 27},

@@ -3,6 +3,7 @@ package grade
 import (
 	"testing"
 
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -41,4 +42,23 @@ func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
 
 func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
 	holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
+}
+
+// The senders of the other rooms lost nothing, which would tell. Their votes hold only what was received.
+func TestAnUplinkThatFailsJustAsItsRelayFailsItsViewers(t *testing.T) {
+	if knownbug.Expect(t, "blame the wrong party") {
+		return
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "shared-loss"), FirstSeed: 300031, Seeds: 1, FinalOnly: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if wrong := sheet.Total().WrongBlame; wrong.Count > 0 {
+		t.Errorf("%d of %d final verdicts blame the wrong party", wrong.Count, wrong.Of)
+	}
+}
+
+func TestASenderAndTheirViewerAgreeWhenPartOfTheirRelayFails(t *testing.T) {
+	holdRoomsToProperties(t, kindsOf(t, "shared-partial")[0], 5)
+	holdRoomsToProperties(t, kindsOf(t, "shared-partial")[0], 11)
 }

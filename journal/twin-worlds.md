@@ -1,0 +1,26 @@
+# Rare faults with the reports of common ones
+
+A verdict is a function of the reports. If two worlds give the same ones, they get the same verdict. The common world of each pair
+must get its answer, so `inconclusive` is not open, and no rule can be right in the rare one.
+
+`TestRareFaultsHaveTheReportsOfCommonOnes` plays both worlds in the simulator, finds every report equal, and checks the common one's verdict.
+
+| rare world | common world | why that must be answered |
+| --- | --- | --- |
+| The relay of a sender who is alone on it is overloaded | The sender's uplink is capped | the brief's scene |
+| A relay drops one client's packets | That viewer's downlink does | the brief's scene |
+| A relay drops those of four clients in thirty | Their office's link does | the contract names the viewer, also when neighbours share the link |
+| An office is all of a relay's viewers | The relay loses packets | the brief's scene |
+| A viewer's link fails just as the relay fails all its others | The relay fails them all | the brief's scene |
+| An uplink is out just as its relay stops sending, and no other room has a sender there | The relay stops | the brief's scene |
+| A sender's relay stops forwarding, and all the viewers are on one other | That other drops the sender's feed | a relay's loss; the side is right in both |
+| A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
+
+Three more need no second recording.
+
+- **A room's only relay loses packets only on their way in, from its only sender.** Nothing observes the way between a sender and the relay's input, so this is the uplink's loss under another name.
+  The rules give the uplink only if the viewers on that relay lost no more than the sender, since a relay that drops packets nearly always drops them both ways.
+- **The reports name no relay, and a relay with one viewer fails.** With the field `relay` taken out, these are the reports of the second pair above.
+- [All the witnesses claim health](twin-witness-claims-health.md).
+
+**No longer a limit.** Two viewers' own outages on clocks with no time exchanges could pass for one fault of their relay. That is now `clocks-unsure`.
