@@ -4,10 +4,10 @@
 
 **Cause.** The retry was the same request, which means whichever room has the id.
 
-**Fix.** The command reads the cluster's time first, and every try carries it as `since`. A room that was erased since then is only swept for. The audit entry has that erasure's time, so `erase again` spares the meeting too. A room that began since then, with no erasure before it, gets 409.
+**Fix.** The command reads the cluster's time first, and every try carries it as `since`. A room that was erased since then is only swept for. The audit entry has that erasure's time, so `erase again` spares the meeting too. A room that began since then, with no erasure before it, gets 409. The first try adds half a second for the clocks' skew, without which a room that was just made got that 409.
 
-**Test.** `TestARetriedErasureSparesTheNextMeeting`.
+**Test.** `TestARetriedErasureSparesTheNextMeeting`, `TestARoomThatWasJustMadeIsErasedThoughClocksDiffer`.
 
 **Not taken.** Retrying with `repeats`: if the first try did nothing, that leaves a room whose sessions are registered ahead, and succeeds.
 
-**Cost.** One more request. Without the time, the command is not repeated. Before cluster version 3 `since` does nothing, and there is no sweep to fail. A room that is younger than the nodes' clock skew can get the 409, and the same skew, or a tick, blurs which meeting came first.
+**Cost.** One more request. Without the time, the command is not repeated. Before cluster version 3 `since` does nothing, and there is no sweep to fail. Skew blurs which meeting came first: a retry can give the 409 for a room that was made just before the command, and a first try that also goes to a second node can erase one that began in its first second.

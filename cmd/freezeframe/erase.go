@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/lib/sleep"
 )
 
@@ -31,7 +32,13 @@ func eraseRoom(ctx context.Context, client *apiclient.Client, room string) error
 	if since == 0 {
 		return client.EraseRoom(ctx, room) // which cannot be repeated safely
 	}
-	return insist(ctx, func() error { return client.EraseRoomSince(ctx, room, since) })
+	// The first try must not take a room that was just made, by a faster clock, for a later one.
+	leeway := 2 * skew.Tolerance.Milliseconds()
+	return insist(ctx, func() error {
+		err := client.EraseRoomSince(ctx, room, since+leeway)
+		leeway = 0
+		return err
+	})
 }
 
 func init() { commands = append(commands, newEraseCommand) }

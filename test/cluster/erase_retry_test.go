@@ -11,9 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/audit"
@@ -21,11 +23,15 @@ import (
 	"example.com/freezeframe/report"
 )
 
+func (c *cluster) firstNode() http.Handler {
+	target, err := url.Parse(c.Nodes[0].URL)
+	check(c.t, err)
+	return httputil.NewSingleHostReverseProxy(target)
+}
+
 // eraseWithA503 runs `erase room`, whose first try gets 503. That one reaches the cluster or not, and then somebody joins.
 func (c *cluster) eraseWithA503(t *testing.T, room string, reaches bool, joins report.Session) (stderr string, code int) {
-	target, err := url.Parse(c.Nodes[0].URL)
-	check(t, err)
-	node := httputil.NewSingleHostReverseProxy(target)
+	node := c.firstNode()
 	var failed atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodDelete || failed.Swap(true) {
@@ -89,4 +95,28 @@ func TestARetriedErasureSparesTheNextMeeting(t *testing.T) {
 	if text := r.recording(); !strings.Contains(text, "Kowalska") {
 		t.Errorf("the room has %q", text)
 	}
+}
+
+// The node that gives the time is as far behind the room's leader as one that is trusted can be.
+func TestARoomThatWasJustMadeIsErasedThoughClocksDiffer(t *testing.T) {
+	c := start(t, launch.Config{Nodes: 1})
+	const room = "7731"
+	node := c.firstNode()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/time" {
+			node.ServeHTTP(w, r)
+			return
+		}
+		if err := c.patiently(func() error {
+			return errorOf(c.Register(t.Context(), room, []report.Session{{ID: "s", Participant: "u"}}))
+		}); err != nil {
+			t.Error(err)
+		}
+		fmt.Fprintf(w, `{"server": %d}`, time.Now().Add(-2*skew.Tolerance).UnixMilli())
+	}))
+	defer proxy.Close()
+	if _, stderr, code := run(t, []string{"FREEZEFRAME_KEY=" + c.OperatorKey}, "erase", "room", room, "--url", proxy.URL); code != 0 {
+		t.Errorf("exit %d: %s", code, stderr)
+	}
+	check(t, refusedAs(apierr.UnknownRoom, c.patiently(func() error { return errorOf(c.Export(t.Context(), room, clock.Always)) })))
 }

@@ -640,7 +640,13 @@ paths:
       operationId: erase_room
       summary: Erase a room's sessions, reports and issued verdicts
       security: [{operatorKey: []}]
-      parameters: [{$ref: "#/components/parameters/room"}, {$ref: "#/components/parameters/repeats"}]
+      parameters:
+        - {$ref: "#/components/parameters/room"}
+        - {$ref: "#/components/parameters/repeats"}
+        - name: since
+          in: query
+          description: For a retry, the time in ms that /v1/time gave before the first try. A room that has begun under the id since then stays, with 409 if no try has erased an earlier one.
+          schema: {type: integer}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
