@@ -15,8 +15,12 @@
 | "No episode" for an outage in which the clock stepped ahead | The step was taken for a sleep, and the outage placed beyond what is read | That time counts as missing |
 | A viewer's own worse fault was put down to a relay's that began within it | Witnesses who were hit later count as hit | A long lead, or a queue that the others lack, is `inconclusive` |
 | A cap convicted the relay by its viewers' round trips | Only those who froze are sampled, and in a slide show those are the stragglers | Not while most on that relay were fine |
+| An encoder was blamed when its relay stopped answering | A sender then halves its frames | Not if it was cut off, or only its own relay's viewers were hit |
 
-**Test.** `TestRoomsThatAreEasilyMisjudged` has a room for each. On 150 seeds of the masked kinds, wrong blame and false "no episode" fell from 43 to 4 of 12,163, and provisional blame of an innocent from 38 to none.
-Those are the seeds that the fixes were made on; docs/accuracy.md has fresh ones.
+**Tests.** `TestRoomsThatAreEasilyMisjudged` and `TestRoomsThatAreEasilyMisjudgedUnderABacklog` have a room for each. docs/accuracy.md has the scores on fresh seeds.
 
-**Left.** The 4 are about a second of fault at the edge of a stay, or spared nearly all the audience.
+**Tried.** Doubting every relay after a sender made fewer frames cost 1.2% of the tickets on a relay's fault, so it is kept to brief and partial loss.
+
+**Left.** Each new set of seeds shows a few more, of no common cause: two faults in the same seconds, about a second of fault at the edge of a stay,
+a sender's own ticket when one viewer was hit, and a dead microphone that looks like one which sends nothing in a pause.
+In the masked kinds most of the rest are errors of the simulator's truth, which has a hidden tab harmed by `undecodable`, and no episode for a sender whose sampled viewer was not watching.

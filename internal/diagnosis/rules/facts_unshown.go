@@ -132,6 +132,18 @@ func restsOnItsOwnViewers(f *facts) bool {
 	return (f.found.rule == ruleRelay || f.found.rule == ruleRelayStream) && !everybodyHit(f)
 }
 
+// onlySendersRelayHit: all of several on the sender's relay lost the stream, and most on the others did not. Frames that were never made reach nobody.
+func onlySendersRelayHit(f *facts) bool {
+	there, elsewhere := f.fates(f.From, on(f.sender.Relay)), f.fates(f.From, beside(f.sender.Relay))
+	return there[window.Together]+there[window.Already] >= crowd && there[window.Clean] == 0 && elsewhere[window.Clean] >= episode.Several &&
+		elsewhere[window.Together]+elsewhere[window.Already] == 0
+}
+
+// onlyHeardItsRelay: all that shows the relay working is that the sender heard from it, as it would from an overloaded one.
+func onlyHeardItsRelay(f *facts) bool { return f.signOfWork() == heardBySender }
+
+func blamesAbandonedRelay(f *facts) bool { return f.found.branch == branchAbandoned }
+
 func slideshow(f *facts) bool { return f.Slideshow }
 
 func pictureStopped(f *facts) bool { return f.Dark[report.Video] }

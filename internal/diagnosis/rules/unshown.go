@@ -26,7 +26,8 @@ var unclearedParts = table{
 		{"own-fault-came-first", all{not(blamesViewer), ownTroubleCameWellBefore}, suspect(viewersDownlink, blamed), ruleOwnLinkFirst},
 		{"brief-and-one-spared", all{blamesUplink, not(capShows), brief, senderLostHeavily, oneOfSeveralSpeaksForRelay, not(sendersRelayLetOthersOut), not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleTwinUplink},
 		{"few-peers-all-delayed", all{blamesUplink, senderQueued, not(senderStarved), not(sendersRelayServedOthers), not(sparedOnSendersRelay), sampledPeersAllQueued}, suspect(sendersRelay, blamed), ruleTwinUplink},
-		{"encoder-on-the-move", all{blamesEncoder, not(senderShortOfCPU), senderMoved}, suspect(sendersRelay, blamed), ruleSlowSender},
+		{"encoder-or-its-relay", all{blamesEncoder, not(senderShortOfCPU), anyOf(senderMoved, senderCutOff, onlySendersRelayHit)}, suspect(sendersRelay, blamed), ruleSlowedForRelay},
+		{"heard-through-a-queue", all{blamesUplink, senderQueued, onlyHeardItsRelay, audienceAwaited}, suspect(sendersUplink, sendersRelay), ruleRelayUnheard},
 		{"downlink-and-uplink", all{blamesDownlink, senderLostHeavily, nobodyGotItWhole, not(lostBlamelessSender)}, suspect(blamed, sendersUplink), ruleBothEnds},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
@@ -41,6 +42,7 @@ var unclearedParts = table{
 		{"sender-was-answered", all{blamesStoppedRelay, senderAnsweredAsUsual}, suspect(sendersUplink, blamed), ruleUplinkOrRelay},
 		{"lone-senders-relay", all{blamesLink, senderLostOthers, viewersRelayServedOthers, nobodyWatchesOnSendersRelay, not(sendersRelayServedOthers)}, blame(sendersRelay), ruleRelayOrItsLink},
 		{"brief-loss-at-sender", all{restsOnItsOwnViewers, brief, senderLostHeavily, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
+		{"one-moved-so-far", all{blamesAbandonedRelay, not(severalMoved), anyOf(unfinished, peersAnswered)}, suspect(sendersUplink, blamed), ruleOneMoved},
 		{"sender-resent-some", all{restsOnSendersCount, senderResent, someSpeechCame}, suspect(sendersUplink, blamed), ruleDenied},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms), fromOwnReports}, []row{

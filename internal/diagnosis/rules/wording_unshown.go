@@ -68,6 +68,11 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and nobody on any relay got all of it.",
 		missing:  ruleBetweenRelays.missing,
 	}
+	ruleSlowedForRelay = rule{
+		name:     ruleSlowSender.name,
+		sentence: "Inconclusive: either {suspects}, because {sender} made fewer frames just as their relay seems to have failed, which slows a sender too.",
+		missing:  ruleSlowSender.missing,
+	}
 	ruleFaint = rule{
 		name:     "brief-losses",
 		sentence: "Inconclusive: {viewer} lost picture or speech again and again, each time too briefly to compare with anybody else.",

@@ -65,6 +65,8 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"an outage that leaves no report empty, with no freeze counter", "false-alignment", 700052},
 		{"a tab that comes back as a track gets stuck", "stuck-producer", 700014},
 		{"the first second of a cap, before its sender reports", "tiny-room", 700038},
+		{"a sender who halves its frames as its relay stops answering", "sparse-fields", 800058},
+		{"the same, seen from another relay", "unforwarded-silence", 800085},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
@@ -88,5 +90,15 @@ func TestRoomsOfBrowsersThatLackCounters(t *testing.T) {
 				holdRightOrInconclusive(t, room, &Plan{FinalOnly: true})
 			})
 		}
+	}
+}
+
+func TestRoomsThatAreEasilyMisjudgedUnderABacklog(t *testing.T) {
+	for kind, seed := range map[string]uint64{"own-relay-overload": 810001, "changes-network": 810007, "camera-stutters": 710003, "own-relay": 710005, "sender-ticket": 710014} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			options := scenario.Options{Backlog: true}
+			holdRightOrInconclusive(t, kindsOf(t, kind)[0].Build(seed, options), &Plan{Options: options})
+		})
 	}
 }
