@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
 )
@@ -100,5 +101,17 @@ func TestRoomsThatAreEasilyMisjudgedUnderABacklog(t *testing.T) {
 			options := scenario.Options{Backlog: true}
 			holdRightOrInconclusive(t, kindsOf(t, kind)[0].Build(seed, options), &Plan{Options: options})
 		})
+	}
+}
+
+func TestAFaultThatEndsJustAfterAJoinIsNoHealth(t *testing.T) {
+	if !knownbug.Expect(t, "said none") {
+		holdRightOrInconclusive(t, kindsOf(t, "deep-cap")[0].Build(500002, scenario.Options{}), &Plan{FinalOnly: true})
+	}
+}
+
+func TestASenderIsNotToldOfHealthWhenTheirRelayFailsItsOnlyViewer(t *testing.T) {
+	if !knownbug.Expect(t, "said none") {
+		holdRightOrInconclusive(t, kindsOf(t, "moderate-loss")[0].Build(500006, scenario.Options{}), &Plan{FinalOnly: true})
 	}
 }
