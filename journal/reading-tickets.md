@@ -257,8 +257,7 @@ The cost is in new needless questions, on the 640 ordinary tickets of sets 1 to 
 
 The earlier guess, that phone numbers would cost more than they save, was wrong for these sets. But only 6 of the 640 have an international number, so real mail will pay more.
 The third option passes on these figures too, but it has no second reading to compare, and the words that it asked about were "Buyer", "Payroll", "Acme" and the like, never a town.
-It would ask about most signatures that name a firm, if the meeting is over an hour long. So a town that is not listed is still read in the desk's zone.
-A code that also covers the desk's zone raises no question, or a desk in New York would be asked about nearly every signed mail.
+It would ask about most signatures that name a firm, if the meeting is over an hour long. [A narrower rule](said-in-passing.md) asks about lone words, and area codes tell the zones of +1 apart.
 
 ## Needless questions
 

@@ -11,6 +11,7 @@ import (
 	_ "time/tzdata" // a node's machine need not have the zones
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query/ticketparse"
 	"example.com/freezeframe/report"
@@ -119,6 +120,7 @@ type inquiry struct {
 // outcome is what a ticket comes to in one room: a subject, or the refusal that rules the room out or asks back.
 type outcome struct {
 	subject *subject
+	reading *ticketparse.Reading
 	choices []apierr.Choice
 	refused *apierr.Error
 }
@@ -195,7 +197,34 @@ func (d *Service) unrivalled(ctx context.Context, q *inquiry, s *subject, outcom
 			return oneOf(append(outcomes, o), true)
 		}
 	}
-	return s, nil
+	return s, d.checkOtherRooms(ctx, q, outcomes[slices.IndexFunc(outcomes, func(o outcome) bool { return o.subject == s })])
+}
+
+// checkOtherRooms asks back if the ticket does not tie its room to the trouble, and the person was in another one then too.
+func (d *Service) checkOtherRooms(ctx context.Context, q *inquiry, o outcome) error {
+	s, aside := o.subject, q.ticket.Beside(o.reading)
+	if _, searchable := d.rooms.(People); !searchable || !aside.Matters() {
+		return nil
+	}
+	stays, err := d.Stays(ctx, scan.StaysQuestion{Participant: s.participant, Span: s.span})
+	if err != nil {
+		return err
+	}
+	var word string
+	choices := o.choices
+	for _, p := range addStays(nil, stays.List) {
+		for _, c := range q.ticket.Anywhere.Choices(q.times, &p, ticketparse.Span{Span: s.span, Zone: s.zone}) {
+			if why := aside.Favours(c.Room); why != "" && c.Room != s.id {
+				word, choices = why, append(choices, c)
+			}
+		}
+	}
+	if word == "" {
+		return nil
+	}
+	refused := apierr.New(apierr.Invalid, "The ticket may be about another room than %s, because of %q. Choose one.", s.id, word)
+	refused.Choices = choices
+	return refused
 }
 
 // oneOf returns the subject of the one room that fits. If the ticket names them all as rooms, another that does not fit is still a doubt.

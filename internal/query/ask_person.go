@@ -41,7 +41,7 @@ func (d *Service) identify(ctx context.Context, q *inquiry, r *ticketparse.Readi
 		var span ticketparse.Span
 		if person, span, err = r.Choose(people, q.times); err == nil {
 			s.participant, s.span, s.zone = person.Participant, span.Span, span.Zone
-			return outcome{subject: s, choices: r.Choices(q.times, &person, span)}, nil
+			return outcome{subject: s, reading: r, choices: r.Choices(q.times, &person, span)}, nil
 		}
 	}
 	if refused := apierr.From(err); slices.Contains(ticketFaults, refused.Code) {

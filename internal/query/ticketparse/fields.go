@@ -24,7 +24,7 @@ func (m *message) fieldLabel(i int) extent {
 	case t.pause >= stop && last.asks && head.is(whoWord) && !m.hasKind(words, writer):
 	// Without a colon, the words may as well be a last remark, or a sign-off in any language.
 	case parted && head.pause >= stop && !last.dotted && !last.asks && words.end-words.first <= longestNounPhrase &&
-		(head.is(whoWord) || m.hasKind(words, relation, presenter, office)) && !m.hasKind(words, writer, signOff, trouble, retracts):
+		(head.is(whoWord) || last.key == "by" || m.hasKind(words, relation, presenter, office)) && !m.hasKind(words, writer, signOff, trouble, retracts):
 	default:
 		return extent{}
 	}

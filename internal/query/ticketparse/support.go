@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -31,26 +30,13 @@ func (r *Reading) unsupported(p *Person, t *Times, stays []clock.Span, read Span
 			return fmt.Sprintf("%q may not be the time of the trouble, because of %q", t.options[i].typed, word), offers
 		}
 	}
-	elsewhere := func(other *option) []Span {
-		spans, _ := t.spans(other, stays, false)
-		return slices.DeleteFunc(spans, func(s Span) bool { return s.Overlaps(read.Span) })
-	}
 	for i := range t.asides {
-		if other := &t.asides[i]; !m.explains(other.moment, o) && len(elsewhere(other)) > 0 {
+		if other := &t.asides[i]; !m.explains(other.moment, o) && len(t.elsewhere(other, stays, read)) > 0 {
 			return fmt.Sprintf("The ticket gives two times, %q and %q", o.typed, other.typed), t.offers(stays, false)
 		}
 	}
-	for _, place := range t.places {
-		there := *o
-		there.ownZone, there.zones = false, place.zones
-		// A number in the agent's own country does not point to another of its zones.
-		if slices.ContainsFunc(place.zones, func(z Zone) bool { return sameClock(t.zones[z], read) }) {
-			continue
-		}
-		word := &m.tokens[place.first]
-		if other := elsewhere(&there); len(other) > 0 && (hasDigit(word.text) || !word.name && !word.room) {
-			return fmt.Sprintf("The time may be that of %s", m.quote(place.extent)), append([]Span{read}, other...)
-		}
+	if why, offers := t.otherZone(m, p, stays, read); why != "" {
+		return why, offers
 	}
 	if meeting := t.source.find(event); meeting != nil && o.round() && o.lasts == 0 && o.shift == 0 && slices.ContainsFunc(merge(stays), func(s clock.Span) bool {
 		return read.Overlaps(clock.Span{From: s.From - punctual, To: s.From + punctual})
@@ -72,12 +58,10 @@ func (r *Reading) unsupported(p *Person, t *Times, stays []clock.Span, read Span
 	return "", nil
 }
 
-// sameClock reports whether a zone's clocks show the time as it was read.
-func sameClock(zone *time.Location, read Span) bool {
-	at := time.UnixMilli(read.From)
-	_, there := at.In(zone).Zone()
-	_, here := at.In(read.Zone).Zone()
-	return there == here
+// elsewhere returns what an option can mean, other than the time that was read.
+func (t *Times) elsewhere(o *option, stays []clock.Span, read Span) []Span {
+	spans, _ := t.spans(o, stays, false)
+	return slices.DeleteFunc(spans, func(s Span) bool { return s.Overlaps(read.Span) })
 }
 
 // names returns the words that are known to be somebody's name or id.

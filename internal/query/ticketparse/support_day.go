@@ -48,6 +48,10 @@ func (m *message) compares(d *day, o *option) string {
 		return ""
 	}
 	for i := d.first - 1; i >= d.first-3 && m.token(i).clause == m.tokens[d.first].clause; i-- {
+		// "At like 7:55 last night"
+		if i == o.first-1 && m.prev(i).key == "at" {
+			break
+		}
 		if key := m.tokens[i].key; key == "as" || key == "like" || key == "than" || strings.HasSuffix(key, " as") || strings.HasSuffix(key, " like") {
 			return m.tokens[i].text
 		}
@@ -73,11 +77,36 @@ func (m *message) strayWithNoDay() string {
 		}
 	}
 	for i := range m.tokens {
-		if !m.tokens[i].used && !m.harmless(i) {
+		if m.sinceDays(i) || !m.tokens[i].used && !m.harmless(i) {
 			return m.tokens[i].text
 		}
 	}
 	return ""
+}
+
+// sinceDays reports whether the token at i says that days may have passed: "sorry for the delay", "I was ill for two days".
+func (m *message) sinceDays(i int) bool {
+	t, c := &m.tokens[i], m.clauseAt(i)
+	// "Nobody has replied", and "waiting a week"
+	if !t.signature && (t.is(answer) && m.hasKind(c, denies, fails) || t.key == "waiting" && m.hasKind(c, period)) {
+		return true
+	}
+	if t.signature || t.name || !t.is(overdue) && (t.meaning[unit] != 86400 || len(t.text) == 1 || !m.prev(i).is(count, few, article)) {
+		return false
+	}
+	switch follows := m.next(i + 1); t.key {
+	case "delay":
+		return !m.hasKind(c, media, trouble) || m.hasKind(c, errand, retracts)
+	case "only":
+		return follows.is(present, errand, just)
+	case "following", "follow":
+		return follows.key == "up"
+	case "update":
+		return m.prev(i).key == "any" || t.asks
+	case "still":
+		return !m.hasKind(c, media) && (follows.is(denies, fails) || follows.key == "waiting")
+	}
+	return true
 }
 
 // harmless reports whether the token at i cannot point to an occasion.
@@ -98,7 +127,7 @@ func (m *message) harmless(i int) bool {
 	case t.is(weekday): // "I sat"
 		return lead.is(writer, just, third)
 	}
-	return !t.is(count, month, occasion) && !m.ofCalendar(i)
+	return !t.is(count, month, occasion, outdated) && !m.ofCalendar(i)
 }
 
 // mayPick reports whether an unknown word stands where it could pick out an occasion. A verb cannot, and nor can its subject or its object.
@@ -195,6 +224,9 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 		c.end = m.clauseAt(c.end).end
 	}
 	switch {
+	// "It was the day before, actually"
+	case m.token(c.end).is(correction) && m.token(c.end+1).pause >= stop && m.token(c.end).pause < stop:
+		return false
 	// A correction comes after what it corrects.
 	case m.prev(d.first).is(denies), m.prev(d.first - 1).is(denies), d.first < stated.first && m.tokens[stated.first].sentence == sentence:
 		return true

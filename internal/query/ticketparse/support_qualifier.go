@@ -159,9 +159,12 @@ func (m *message) mayBePlace(i int, o *option) bool {
 
 // places returns the known places that the message names or gives a phone number in, if its time may have been read off a clock there.
 func (m *message) places(o *option) (found []typedZone) {
-	for i := 0; i < len(m.tokens) && len(found) < maxMentions && o.ownZone && !o.relative && o.instant == 0; i++ {
+	for i := 0; i < len(m.tokens) && len(found) < maxMentions && o.offAnyClock(); i++ {
 		if number := m.phoneAt(i); number != nil {
 			found = append(found, *number)
+		}
+		if zones := zonesOfAddress(m.tokens[i].text); zones != nil {
+			found = append(found, typedZone{extent: extent{i, i + 1}, zones: zones})
 		}
 		zone, end := m.placeFrom(i)
 		if zone == "" || m.tokens[i].used {

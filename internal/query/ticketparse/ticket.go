@@ -41,6 +41,9 @@ type Ticket struct {
 	// Anywhere is the reading in which no word is a room.
 	Anywhere Reading
 	When     When
+
+	// roomGiven says that the room does not come from the text.
+	roomGiven bool
 }
 
 // Reading is one way to divide a ticket into a room and names.
@@ -52,6 +55,8 @@ type Reading struct {
 	Mention Mention
 
 	cast
+	// named is where the text has the room.
+	named roomGuess
 }
 
 // Parse reads a ticket. It fails only for one that is too long.
@@ -131,7 +136,7 @@ func (t *Ticket) reading(g roomGuess, thread []*message, source int) Reading {
 		r.cast = castOf(thread, source)
 		r.Mention = r.mention()
 	}
-	r.Room, r.Rank = g.id, g.rank
+	r.Room, r.Rank, r.named = g.id, g.rank, g
 	return r
 }
 
@@ -147,7 +152,7 @@ func (t *Ticket) InRoom(room string) *Ticket {
 		r = t.Readings[i]
 	}
 	r.Room, r.Rank = room, Named
-	return &Ticket{Readings: []Reading{r}, Anywhere: t.Anywhere, When: t.When}
+	return &Ticket{Readings: []Reading{r}, Anywhere: t.Anywhere, When: t.When, roomGiven: true}
 }
 
 // NoRoom returns the refusal for a ticket in which no word is a room.

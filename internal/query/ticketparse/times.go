@@ -95,7 +95,11 @@ func (t *Times) zonesOf(o *option) (zones []*time.Location) {
 		zones = append(zones, t.written.Location())
 	}
 	for _, z := range o.zones {
-		zones = append(zones, t.zones[z])
+		zone := t.zones[z]
+		if zone == nil { // one of everyZone
+			zone = time.FixedZone(z.Name, z.Offset)
+		}
+		zones = append(zones, zone)
 	}
 	return zones
 }

@@ -49,31 +49,35 @@ const (
 
 // Days and zones.
 const (
-	daysAgo  kind = "daysago" // yesterday (1)
-	weekday  kind = "weekday" // Sunday (0)
-	month    kind = "month"
-	nth      kind = "nth"     // the "rd" of 3rd
-	ordinal  kind = "ordinal" // third (3)
-	holiday  kind = "holiday" // Christmas Day (1225)
-	weekend  kind = "weekend"
-	period   kind = "period"  // year
-	someDay  kind = "someday" // a day that cannot be worked out: the other day
-	on       kind = "on"      // what stands before a date
-	of       kind = "of"
-	timeWord kind = "time"     // Berlin time
-	timeOf   kind = "timeof"   // heure de Paris
-	zoneTalk kind = "zonetalk" // says that a zone matters, and not which
-	livesIn  kind = "livesin"
-	in       kind = "in" // in London
+	daysAgo      kind = "daysago" // yesterday (1)
+	weekday      kind = "weekday" // Sunday (0)
+	month        kind = "month"
+	nth          kind = "nth"     // the "rd" of 3rd
+	ordinal      kind = "ordinal" // third (3)
+	holiday      kind = "holiday" // Christmas Day (1225)
+	weekend      kind = "weekend"
+	period       kind = "period"  // year
+	someDay      kind = "someday" // a day that cannot be worked out: the other day
+	on           kind = "on"      // what stands before a date
+	of           kind = "of"
+	timeWord     kind = "time"     // Berlin time
+	timeOf       kind = "timeof"   // heure de Paris
+	zoneTalk     kind = "zonetalk" // says that a zone matters, and not which
+	livesIn      kind = "livesin"
+	addressLabel kind = "addresslabel" // Town:
+	in           kind = "in"           // in London
 )
 
 // What a time or a day is said of.
 const (
 	trouble     kind = "trouble"
-	media       kind = "media"  // what a trouble befalls: picture, sound
-	shown       kind = "shown"  // what somebody shows to others: slides, talk
-	aside       kind = "aside"  // joined, left, was fine: holds for its whole clause
-	errand      kind = "errand" // wrote, paid: holds for the next few words
+	overdue     kind = "overdue"  // the ticket may be days older than its trouble: delay, still
+	answer      kind = "answer"   // replied
+	outdated    kind = "outdated" // may take a room back: old
+	media       kind = "media"    // what a trouble befalls: picture, sound
+	shown       kind = "shown"    // what somebody shows to others: slides, talk
+	aside       kind = "aside"    // joined, left, was fine: holds for its whole clause
+	errand      kind = "errand"   // wrote, paid: holds for the next few words
 	joined      kind = "joined"
 	figure      kind = "figure" // marks a number as a price, a version or a measure
 	starts      kind = "starts"
@@ -159,7 +163,7 @@ type meaning map[kind]int
 // language is one file of the vocabulary, by key. A key that only begins a longer phrase has a nil meaning.
 type language map[string]meaning
 
-//go:embed vocabulary/*.txt places.txt callingcodes.txt everyday.txt
+//go:embed vocabulary/*.txt places.txt callingcodes.txt domains.txt everyday.txt
 var wordFiles embed.FS
 
 // languages has English first.
