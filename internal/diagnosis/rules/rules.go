@@ -160,10 +160,18 @@ func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([
 			s.Affected, s.Compared = s.Affected+turnout.Affected, s.Compared+turnout.Compared
 		}
 		if f.Side == verdict.Sender {
-			audience := f.facts.count(f.facts.From, anywhere)
+			audience, compared := f.facts.count(f.facts.From, anywhere), s.Compared
 			s.Affected, s.Compared = audience.hit, audience.hit+audience.spared
 			if f.pictureUnmade() {
 				s.Affected = s.Compared
+			}
+			// Those who abstain took in the picture too, and a ticket counts them.
+			if f.pictureUnmade() && s.Compared < compared {
+				var counted verdict.Verdict
+				if _, err := q.callWitnesses(&counted, f, 0); err != nil {
+					return nil, err
+				}
+				s.Affected, s.Compared = counted.Affected, counted.Compared
 			}
 		}
 		if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {

@@ -1,0 +1,27 @@
+package query_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+func checkOneRoom(t *testing.T, kind string, seed uint64, room int) {
+	sc := orPanic(scenario.Select(kind))[0].Build(seed, scenario.Options{})
+	pagesOf(t, sc).checkRoom(sc.Rooms()[room], true)
+}
+
+// An encoder stalls before four viewers, of whom only two show it clearly.
+func TestAStalledEncodersEpisodeCountsAllWhomItsVerdictsCount(t *testing.T) {
+	checkOneRoom(t, "shared-mixed", 3, 70)
+}
+
+// A sender's uplink fails in the fourth second of their relay's overload, and outlasts it by 11 s.
+func TestASendersFaultThatBeginsInARelaysHasAnIncident(t *testing.T) {
+	const symptom = "there is no incident"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	checkOneRoom(t, "shared-overload", 2, 75)
+}
