@@ -48,7 +48,7 @@ type Tally struct{ Rows, Answered, Unanswered int }
 
 // Ask gives each row its verdict, or the reason why it has none. After an error that ends the work, the sheet can still be written.
 func (s *Sheet) Ask(ctx context.Context, cluster Asker, opt Options) (tally Tally, err error) {
-	if err := s.checkUnusedColumns(); err != nil {
+	if err := cmp.Or(s.checkUnusedColumns(), s.checkTitlesDate()); err != nil {
 		return tally, err
 	}
 	zone, err := time.LoadLocation(opt.Zone)

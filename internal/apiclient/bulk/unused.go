@@ -23,6 +23,7 @@ var (
 	anyOffset   = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
 	// namedZone is a zone in words, and regionalZone one that may be in the IANA database.
 	namedZone    = regexp.MustCompile(`\b(?:(?:UTC|GMT)(?:[+-][\d:]+)?|[ECMP][SD]T|[CEW]ES?T|[BIJK]ST|A[ECWK][SD]T|NZ[SD]T|SGT|HKT|MSK|BRT|SAST)\b|\b(?:Eastern|Central|Mountain|Pacific) (?:Standard |Daylight )?Time\b`)
+	bareZone     = regexp.MustCompile(`(?:^|\()(Eastern|Central|Mountain|Pacific)(?:$|\))`)
 	zoneTalk     = regexp.MustCompile(`(?i)time ?zone|zeitzone|fuseau|zona horaria|(?:^|\ball |[;,.(] ?)times\b|times (?:are|shown)`)
 	regionalZone = regexp.MustCompile(`\b[A-Z]\w+/[A-Z][\w/-]+`)
 	// anyDay is a day with no year.
@@ -31,7 +32,7 @@ var (
 	looseDay   = regexp.MustCompile(`(?i)^\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
 	noValue    = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
 	// forWhom are the headings of the person for whom another raised the ticket.
-	forWhom = regexp.MustCompile(`^(?:user|person|customer)?(?:affected|impacted)(?:user|person|customer|contact|participant|$)|^(?:attendee|viewer|betroffener?)$|behalf|(?:requested|raised|reported|opened)for|enduser`)
+	forWhom = regexp.MustCompile(`^(?:user|person|customer)?(?:affected|impacted)(?:user|person|customer|contact|participant|$)|^(?:attendee|viewer|student|learner|betroffener?)$|behalf|(?:requested|raised|reported|opened)for|enduser`)
 	anyDate = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
@@ -60,6 +61,10 @@ func (s *Sheet) checkUnusedColumns() error {
 			return fmt.Errorf("the column %q holds %s: use it with --column %q, or pass over it with --column %q", heading, holds, field+"="+heading, field+"="+other)
 		}
 	}
+	if _, chosen := s.named["participant"]; !chosen && s.columns.has("participant") && forWhom.MatchString(plain(s.named["name"])) {
+		ids := s.header[s.columns["participant"]]
+		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
+	}
 	return nil
 }
 
@@ -69,7 +74,7 @@ func (s *Sheet) checkTitle(zone *time.Location, now time.Time) error {
 		return nil
 	}
 	footer := len(s.rows)
-	for footer > 0 && len(s.header) > 1 && len(s.rows[footer-1].cells) <= 1 {
+	for footer > 0 && len(s.header) > 1 && isRemark(s.rows[footer-1].cells) {
 		footer--
 	}
 	for _, r := range slices.Concat(s.title, s.rows[footer:]) {
@@ -83,12 +88,37 @@ func (s *Sheet) checkTitle(zone *time.Location, now time.Time) error {
 	return nil
 }
 
+// isRemark reports whether a row is a line of text, or a zone under its label. A spreadsheet pads it to the table's width.
+func isRemark(cells []string) bool {
+	filled := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return strings.TrimSpace(cell) == "" })
+	return len(filled) <= 1 || len(filled) == 2 && len(filled[0]) <= len("Report time zone:") && zoneTalk.MatchString(filled[0])
+}
+
+// checkTitlesDate refuses a sheet whose only date is in its title, as its tickets' days would count from now.
+func (s *Sheet) checkTitlesDate() error {
+	if _, chosen := s.named["at"]; chosen || s.columns.has("at") {
+		return nil
+	}
+	for _, r := range s.title {
+		words := strings.Fields(strings.Join(r.cells, " "))
+		for i := range words {
+			if anyDate.MatchString(strings.Join(words[i:min(i+5, len(words))], " ")) {
+				return fmt.Errorf(`line %d has a date, and "yesterday" would count from now: add a column "created", or confirm that with --column "at="`, r.line)
+			}
+		}
+	}
+	return nil
+}
+
 // zonesIn returns the zones that a heading or a title names.
 func zonesIn(text string) []string {
 	regional := slices.DeleteFunc(regionalZone.FindAllString(text, -1), func(name string) bool {
 		_, err := time.LoadLocation(name)
 		return err != nil
 	})
+	if bare := bareZone.FindStringSubmatch(text); bare != nil {
+		regional = append(regional, bare[1]+" Time")
+	}
 	return append(regional, namedZone.FindAllString(text, -1)...)
 }
 
@@ -131,6 +161,6 @@ func isTime(cell string) bool {
 
 func isZone(cell string) bool {
 	_, err := time.LoadLocation(cell)
-	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell) ||
+	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell) || bareZone.FindString(cell) == cell ||
 		(namedZone.MatchString(cell) || strings.HasSuffix(cell, " Standard Time")) && len(cell) <= len("Central European Standard Time")
 }
