@@ -130,8 +130,10 @@ func framesOnlyHalved(f *facts) bool {
 func viewerKeptWaiting(f *facts) bool { return viewerQueued(f) && !nearlyAllLost(f) }
 
 func aloneBesideSpared(f *facts) bool {
-	return f.found.Culprit == f.Link.Relay && f.peers().hit == 0 && f.fates(f.From, on(f.Link.Relay))[window.Clean] > 0
+	return f.found.Culprit == f.Link.Relay && f.peers().hit == 0 && somePeerGotItWhole(f)
 }
+
+func somePeerGotItWhole(f *facts) bool { return f.fates(f.From, on(f.Link.Relay))[window.Clean] > 0 }
 
 // ownUplinkLostFarMore: the viewer lost far more of what they sent than of what they took in.
 func ownUplinkLostFarMore(f *facts) bool {
