@@ -10,7 +10,10 @@
 - A lane refuses a grid of over 150,000 streams before it builds it, and stops reading history for a question at 384 MiB.
 - Judgements of incidents borrow their memory, as [tickets](gallery-hour-memory.md) do.
 
-The same flood now gets 300 reports in, and the nodes peaked at 373 MiB. With the later work on incidents and overlapping reports they peak at 1,515 MiB, under `GOMEMLIMIT=3686MiB`.
+The same flood now gets 300 reports in, and the nodes peak at 310 MiB, under `GOMEMLIMIT=3686MiB`.
+
+For a while they peaked at 1,515 to 1,879 MiB. The flooder's reports overlap, so each grid was pruned of them. Pruning unpacks a lane's whole answer, here 76,800 streams,
+and the monitor asked several at once. That was two thirds of the heap. It ended when a flooding session's streams were left out before the grid is built.
 
 **Not chosen.** Leaving such a session out of the windows. Whether its tracks are new depends on its other reports, and so on how they fell into blocks. Verdicts would differ between copies.
 
