@@ -16,6 +16,8 @@ import (
 	"example.com/freezeframe/wire"
 )
 
+// Saves writing vectors by hand. Off, as the test then compares nothing; turn it on to add a vector.
+// No gain was measured, and the journal has no entry.
 var rewrite = flag.Bool("rewrite", false, "write the hex of each test vector")
 
 const vectorsPath = "../testdata/wire/vectors.json"

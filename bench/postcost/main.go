@@ -23,10 +23,12 @@ import (
 )
 
 var (
-	binary   = flag.String("binary", "./freezeframe", "the program to measure")
-	clients  = flag.Int("clients", 16, "connections, each with one request at a time")
-	batch    = flag.Int("batch", 1, "reports or sessions in each request")
-	every    = flag.Duration("every", 0, "the time between a client's requests; with 0 the next follows the answer")
+	binary  = flag.String("binary", "./freezeframe", "the program to measure")
+	clients = flag.Int("clients", 16, "connections, each with one request at a time")
+	batch   = flag.Int("batch", 1, "reports or sessions in each request")
+	every   = flag.Duration("every", 0, "the time between a client's requests; with 0 the next follows the answer")
+	// Times registration; it has no gain to measure. Off, as posts are the commoner request.
+	// Turn it on after a change to registration. See journal/json-posts.md.
 	register = flag.Bool("register", false, "register sessions, in place of posting reports")
 	length   = flag.Duration("for", 10*time.Second, "how long to measure")
 	secure   = flag.Bool("tls", true, "use TLS")

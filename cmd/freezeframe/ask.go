@@ -36,6 +36,7 @@ func newAskCommand() *cobra.Command {
 	}
 	cluster, f := addTargetFlags(cmd), cmd.Flags()
 	zone := f.String("tz", "", "the ticket's time `zone`, such as Europe/Berlin (default: this machine's)")
+	// Gives every field. Off, as people read the sentence; turn it on in scripts. No gain was measured, and the journal has no entry.
 	asJSON := f.Bool("json", false, "print the API's whole answer")
 	witnesses := f.String("witnesses", "", "`all` lists every witness in the JSON, not just the first 100")
 	f.StringVar(&opt.Participant, "participant", "", "the `id` of the person meant, if the name fits several")

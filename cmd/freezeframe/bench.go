@@ -73,6 +73,8 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	l := &b.plan.Load
 	flags.IntVar(&l.Participants, "participants", 10_000, "participants connected at a time, each with a report a second")
 	flags.IntVar(&l.Keynote, "keynote", 0, "how many of them are in the keynote (default: half, up to 60000)")
+	// Loads the nodes as galleries and failing relays do; it has no gain to measure. Off, so that runs compare with the standard mix's.
+	// Turn it on to size a cluster for such rooms. See journal/other-rooms.md.
 	flags.BoolVar(&l.Wide, "wide", false, "use the wide mix: shared relays that fail, galleries, reused room ids, more tickets on small rooms")
 	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
@@ -85,8 +87,14 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&l.Drain, "drain", 30*time.Second, "the longest wait for the last acks")
 	flags.DurationVar(&l.Backfill, "backfill", 0, "give the keynote this much past, which is sent during the ramp")
 	flags.DurationVar(&l.JoinBurst, "join-burst", 0, "open the keynote in the measured time, and have all join within this long")
+	// At 1, batching is off, as it is at a default server. With 0 and --pace 5 the servers' CPU fell by 43% on one machine.
+	// Use that to size a cluster that has a pace. See journal/pace.md.
 	flags.IntVar(&l.PerMessage, "per-message", 1, "reports in a message; with 0 the server sets the pace and trouble goes at once")
+	// At 1, packing is off. It lets few machines offer a large load; that gain was not measured. Off, as it hides much of the edges' cost.
+	// Raise it to measure the nodes alone. See journal/runs-of-1.0.0.md.
 	flags.IntVar(&l.Pack, "pack", 1, "sessions on one connection, to find the limits behind the edge")
+	// Measures the clients' fallback, and gains nothing: a report costs the servers 80 to 85 µs. Off, as clients prefer the WebSocket.
+	// Turn it on to size a cluster behind a proxy that passes none. See journal/json-posts.md.
 	flags.BoolVar(&l.JSON, "json-reports", false, "post reports as JSON over HTTP")
 	flags.IntVar(&l.CheckReports, "check-reports", 8_000_000, "the most reports of one room to judge again offline; 0 judges none")
 }
@@ -103,6 +111,8 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&own.Env, "server-env", nil, "own cluster: a `NAME=value` for each node and edge")
 	flags.StringVar((*string)(&own.Fault), "fault", string(load.NoFault), fmt.Sprintf("own cluster: a fault a third of the way through, one of %s", load.Faults))
 	flags.DurationVar(&own.FaultFor, "fault-for", 10*time.Second, "own cluster: how long the fault lasts")
+	// Times an operator's work on real data; it has no gain to measure. Off, as it lengthens the run and wipes a node.
+	// Turn it on after a change to storage or recovery. See journal/runs-of-1.0.0.md.
 	flags.BoolVar(&own.Chores, "chores", false, "own cluster: afterwards time a restart, a rebuild, an export and registration")
 
 	flags.StringVar(&b.cluster, "cluster", "", "use the running cluster that up started in this `directory`")
@@ -111,6 +121,8 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&target.Nearby, "report-url", nil, "send this part's reports only to these `URLs`, such as the edges on its own machine")
 	flags.StringVar(&b.keys, "keys", "", "its keys `file`")
 	flags.StringVar(&target.CAFile, "ca", "", "a PEM `file` of certificates to trust, in place of the system's")
+	// Gives a baseline: a server that only acknowledges took 25 to 27 µs a report, against 18 to 24 for 1.0.0.
+	// Off, as it checks no verdict. Turn it on only against such a server. See journal/runs-of-1.0.0.md.
 	flags.BoolVar(&b.plan.AckOnly, "ack-only", false, "the --edge-url servers only acknowledge: register and ask nothing")
 	flags.StringVar(&b.part, "part", "0/1", "this machine's share of the load, as `i/n` with i from 0")
 	flags.Int64Var(&b.start, "start", 0, "when the ramp begins, in Unix `seconds`; the same for all parts (default: now)")

@@ -26,6 +26,7 @@ prints each verdict beside the true cause. It then stays up for your own questio
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&config.Cluster.Port, "port", 0, "the first `PORT` (default: any free ones)")
+	// Ends by itself. Off, so that the console can be tried; turn it on in scripts. No gain was measured, and the journal has no entry.
 	flags.BoolVar(&config.Once, "once", false, "stop after the first verdicts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster.Dir, err = os.MkdirTemp("", "freezeframe-demo-"); err != nil {

@@ -54,6 +54,8 @@ A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
 	}
 	cmd.Flags().StringVar(&tickets, "tickets", "", "the `file` of tickets")
 	cmd.Flags().StringVar(&witnesses, "witnesses", "", "list `all` witnesses, not only the first 100")
+	// Finds faults that nobody asked about; no gain was measured. Off, as it takes the place of the tickets.
+	// Turn it on to survey a recording, or to check a cluster's list. See journal/incidents.md.
 	cmd.Flags().BoolVar(&incidents, "incidents", false, "list the incidents, and judge no tickets")
 	return cmd
 }

@@ -40,9 +40,16 @@ right verdicts with clock correction off and with late reports left out. "prov."
 	flags.StringVar(&truth, "truth", "", "the true answer to each ticket, on the same line number")
 	flags.StringSliceVar(&misses, "misses", nil, fmt.Sprintf("list the verdicts that fell short; --misses=A,B picks from %v", grade.Flaws))
 	flags.Lookup("misses").NoOptDefVal = "all"
+	// Scores galleries and shared relays together; it has no gain to measure. Off, as the kinds show better which rule failed.
+	// Turn it on after a change to the rules. See journal/other-rooms.md.
 	flags.BoolVar(&wide, "wide", false, "score the benchmark's wide mix, once for each seed, in place of the kinds")
+	// Saves judging each ticket early as well; no timing is on record. Off, as provisional verdicts then go unscored.
+	// Turn it on for large fleets or a quick comparison. The journal has no entry of its own; journal/polls.md uses it.
 	flags.BoolVar(&finalOnly, "final-only", false, "score only verdicts on all reports, which is several times faster")
+	// Puts a missed target in the exit status. Off, as a few seeds can miss one by chance; turn it on to gate a large run.
+	// No gain was measured, and the journal has no entry.
 	flags.BoolVar(&strict, "strict", false, "fail if a target is missed")
+	// Gives the raw counts. Off, as people read the table; turn it on in scripts. No gain was measured, and the journal has no entry.
 	flags.BoolVar(&asJSON, "json", false, "print the counts as JSON")
 	cmd.MarkFlagsMutuallyExclusive("json", "misses")
 	for _, other := range []string{"kinds", "size", "rooms", "old-clients", "tickets"} {

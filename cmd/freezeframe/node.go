@@ -52,6 +52,8 @@ To add a node, give it the peer addresses of some members. With no --peers, the 
 	f.StringVar(&config.Address, "peer-address", "127.0.0.1:7700", "the `host:port` at which other processes reach this node, which is also its name")
 	f.StringVar(&config.Listen, "peer-listen", "", "the `host:port` to bind for them (default: the peer address)")
 	f.StringSliceVar(&config.Peers, "peers", nil, "the peer `addresses` of the founders, or of some members to join")
+	// Keeps a shard's copies from failing together; no gain was measured. Off, as a node cannot know its rack or zone.
+	// Set it on every node where they span several. The journal has no entry of its own; journal/growth.md touches on it.
 	f.StringVar(&config.Zone, "zone", "", "the `name` of this node's failure domain; a shard's copies spread over zones")
 	f.AddFlagSet(storageFlags(&config))
 	shared.addFlags(f)
@@ -69,10 +71,14 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	f.DurationVar(&c.DeadAfter, "dead-after", node.DefaultDeadAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
 	f.IntVar(&c.Shards, "shards", 0, "the number of shards to found a cluster with (default: by the number of founders)")
 	f.Var((*absolutePath)(&c.Restore), "restore", "found the cluster from this backup, which every founder needs a copy of")
+	// Keeps old history once, not three times: 14 TB in place of 43 for 30 days at the peak, worked out and not measured.
+	// Off, as it needs a store, and old tickets then depend on that. Set it when the retention outgrows the disks. See journal/archive.md.
 	f.StringVar(&c.Archive, "archive", "", "keep sealed history at this `URL`: s3://bucket/prefix, with the AWS_* variables, or file:///dir")
 	c.KeepLocal = node.DefaultKeepLocal
 	f.Var((*days)(&c.KeepLocal), "keep-local", "how long history that the archive holds also stays on the nodes' disks")
 	f.IntVar(&c.CopyMiB, "copy-rate", multiraft.DefaultCopyRate>>20, "the `MiB` a second that a node may send to copies that are catching up")
+	// Tells of an incident before anyone asks; that gain was not measured. Off, as there is no default receiver.
+	// Set it when a pager or a desk should hear of incidents. See journal/incidents.md and journal/webhook-retries.md.
 	f.StringVar(&c.Webhook, "webhook", "", "post each incident to this `URL` as it opens and ends; give every node the same")
 	f.IntVar(&c.WebhookLeastRoom, "webhook-min-viewers", webhook.DefaultLeastRoom, "post a sender's incident only from a room with this many `viewers`")
 	addLaneSizeFlag(f, c)

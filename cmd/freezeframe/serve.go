@@ -42,9 +42,13 @@ type serving struct {
 // tuningFlags are those that up passes on to every process.
 func (s *serving) tuningFlags() *pflag.FlagSet {
 	f, c := pflag.NewFlagSet("", pflag.ContinueOnError), &s.gateway
+	// Lets web pages on other origins send reports. Off, as only the operator knows which pages are theirs.
+	// Set it when the app and the gateway have different origins. No gain was measured, and the journal has no entry.
 	f.StringSliceVar(&c.Origins, "origins", nil, "the `origins` of web pages that may send reports, such as https://app.example.com, or *")
 	f.DurationVar(&c.TokenLife, "token-life", auth.DefaultTokenLife, "how long a session's token lasts")
 	f.DurationVar(&c.TicketWait, "ticket-wait", httpapi.DefaultTicketWait, "how long a ticket may take before it is refused")
+	// At 1, batching is off. At 5 the servers' CPU at the peak fell from 15.9 to 11.1 µs a report, but twice as many
+	// live tickets were undecided, and a client that crashes loses more. Raise it when edges are short of CPU. See journal/pace.md.
 	f.IntVar(&c.Pace, "pace", 1, "the `seconds` of healthy reports that a client may send in one message")
 	f.IntVar(&c.MaxConnections, "max-connections", 0, "the most report streams to hold (default: by the limit on open files)")
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -56,11 +60,19 @@ func (s *serving) addFlags(f *pflag.FlagSet) {
 	c := &s.gateway
 	f.StringVar(&c.Listen, "listen", "127.0.0.1:7400", "the `host:port` of the API, the console and the report stream")
 	f.StringVar(&c.KeysFile, "keys", "", "the cluster's keys `file` (required)")
+	// Encrypts the public port. Off, as there is no default certificate, and the default address is loopback.
+	// Set it to listen on any other, unless a proxy ends TLS. Its cost alone was not measured, and the journal has no entry.
 	f.StringVar(&c.CertFile, "tls-cert", "", "a PEM `file` with the certificate chain; a renewed one is used within a minute")
 	f.StringVar(&c.KeyFile, "tls-key", "", "a PEM `file` with the certificate's key")
+	// Saves ending TLS twice; that gain was not measured. Off, as keys and tokens would cross the network in the clear.
+	// Turn it on only where a proxy ends TLS and the way from it is private. The journal has no entry.
 	f.BoolVar(&c.BehindProxy, "behind-proxy", false, "a proxy ends TLS, so plain HTTP is allowed off loopback")
 	f.StringVar(&c.AuditLog, "audit-log", "-", "the `file` that records who looked up whom, or - for standard output")
+	// Lets a load balancer stop sending before the port closes; that gain was not measured. Off, as it slows every stop.
+	// Behind a balancer, set it above the time that its check takes to fail. The journal has no entry.
 	f.DurationVar(&c.ShutdownDelay, "shutdown-delay", 0, "how long /readyz fails before the port closes, for a load balancer to notice")
+	// Gives each agent a sign-in of their own, in place of a shared key; no gain was measured. Off, as it needs a provider
+	// and a list of who may enter. Set it, with the flags below, where agents have accounts. See journal/oidc-userinfo.md.
 	f.StringVar(&c.OIDC.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider that signs agents in")
 	f.StringVar(&c.OIDC.ClientID, "oidc-client-id", "", "the console's client `id` at the provider")
 	f.StringVar(&c.OIDCSecretFile, "oidc-client-secret-file", "", "a `file` with the client's secret")
@@ -69,6 +81,8 @@ func (s *serving) addFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&c.OIDC.Emails, "oidc-emails", nil, "let in these verified `addresses`")
 	f.StringSliceVar(&c.OIDC.Domains, "oidc-domains", nil, "let in verified addresses at these `domains`")
 	f.Var((*groupNames)(&c.OIDC.Groups), "oidc-groups", "let in the members of these `groups`")
+	// Gives a newcomer tickets to click; no gain was measured. Off, as examples fit only the rooms they were written for.
+	// Set it for a demo or for training. The journal has no entry.
 	f.StringVar(&c.ExamplesFile, "examples", "", "a `file` with a JSON array of tickets that the console offers to try")
 	f.AddFlagSet(s.tuningFlags())
 }

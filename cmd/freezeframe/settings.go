@@ -34,6 +34,8 @@ a node's flags count only when it is founded. A change needs an operator key, an
 	f.DurationVar(&wanted.Lateness, "set-lateness", 0, "how long a session that owes reports holds its room's watermark")
 	f.IntVar(&wanted.LaneSize, "set-lane-size", 0, "the `sessions` in each lane of a new room")
 	f.Lookup("set-retention").DefValue = ""
+	// Allows a shorter retention, which frees disk; no gain was measured. Off, so that a slip deletes no history.
+	// Turn it on once the older reports are meant to go. See journal/cluster-settings.md.
 	deleteOlder := f.Bool("delete-older", false, "confirm a shorter retention, which deletes what is older for good")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		query := url.Values{}

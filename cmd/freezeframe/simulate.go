@@ -28,7 +28,11 @@ func (f *roomFlags) add(cmd *cobra.Command, seeds int) {
 	flags.Uint64Var(&f.seed, "seed", 1, "the first seed")
 	flags.IntVar(&f.seeds, "seeds", seeds, "how many rooms of each kind")
 	flags.IntVar(&f.options.Size, "size", 0, "make each room a keynote of so many people")
+	// Shows how the rules do without the newer fields; it has no gain to measure. Off, as today's clients send them.
+	// Turn it on after a change to the rules, or to judge an app that is not updated. See journal/report-fields.md.
 	flags.BoolVar(&f.options.OldClients, "old-clients", false, "keep clients to the report fields of release 1.0.0")
+	// Tests provisional verdicts on reports that lag; it has no gain to measure. Off, as a calm service has no backlog.
+	// Turn it on after a change to how missing reports count. See journal/late-reports.md.
 	flags.BoolVar(&f.options.Backlog, "backlog", false, "save any share of the sessions' reports up to two minutes late, as an overloaded service does")
 	flags.IntVar(&f.options.Rooms, "rooms", 0, "how many rooms share relays in each kind of the group \"shared\" (default 18 to 99)")
 }
@@ -80,8 +84,11 @@ It writes them to files, or plays them to a cluster with a backend key and grade
 	rooms.add(cmd, 1)
 	cluster, flags := addTargetFlags(cmd), cmd.Flags()
 	flags.StringVar(&dir, "out", "", "write a recording, tickets and truth to this `directory`")
+	// Tests the whole way of a report; it has no gain to measure. Off, as it needs a cluster and leaves rooms in it.
+	// Turn it on to try a test cluster or its console. See journal/simulator.md.
 	flags.BoolVar(&live, "live", false, "play the rooms to a cluster, and grade its verdicts")
 	flags.StringVar(&show, "show", "", "print the faults, and this `participant`'s reports around them")
+	// Names what --kinds takes. Off, as it simulates nothing; turn it on to choose. No gain was measured, and the journal has no entry.
 	flags.BoolVar(&list, "list", false, "list the kinds and their groups")
 	flags.Int64Var(&until, "until", 0, "with --out or --show: only what was delivered by this time, in Unix ms")
 	flags.DurationVar(&ago, "ago", 0, "with --live: open the rooms so long ago, and send their past at once")

@@ -29,6 +29,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	cluster := addTargetFlags(cmd)
+	// Gives every field. Off, as people read the table; turn it on in scripts. No gain was measured, and the journal has no entry.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer, with every shard")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := cluster.client()

@@ -48,9 +48,13 @@ and the nodes keep the peer ports of the first run, whatever --port is now.`,
 	}
 	f := cmd.Flags()
 	f.IntVar(&config.Nodes, "nodes", 3, "the number of nodes")
+	// Edges hold connections for the nodes; their gain on one machine was not measured. Off, as nodes serve every route too.
+	// Add some to try a deployment's shape, or for more connections than the nodes may hold. See journal/edge-event-loop.md.
 	f.IntVar(&config.Edges, "edges", 0, "the number of edges, which serve from PORT+600")
 	f.StringVar(&config.Dir, "data", "freezeframe-data", "the `DIR` for keys, logs and data")
 	f.IntVar(&config.Port, "port", 7400, "the first `PORT`, or 0 for any free ones")
+	// Serves as a deployment does; no gain was measured. Off, as every client must be told to trust the certificate.
+	// Turn it on to try clients over TLS. The journal has no entry.
 	f.BoolVar(&config.TLS, "tls", false, "serve HTTPS, with a self-signed certificate that cluster.json names")
 	f.AddFlagSet(storing)
 	f.AddFlagSet(tuning)

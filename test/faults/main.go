@@ -60,6 +60,8 @@ func newRunCommand() *cobra.Command {
 	cmd.PersistentFlags().Int("port", rig.DefaultPort, "the first of the 1000 ports on which local clusters may listen")
 	cmd.Flags().StringVar(&r.oldBinary, "upgrade-from", "", "found the cluster with this `binary` of an earlier release, and upgrade it under load before the faults")
 	cmd.Flags().StringSliceVar(&r.checkouts, "clients-from", nil, "also report through the Go and browser clients of these `checkouts`, which needs Node")
+	// Adds the archive's faults; it has no gain to measure. Off, as a default cluster has no archive.
+	// Turn it on after a change to history, and before a release. See journal/fault-harness.md.
 	cmd.Flags().BoolVar(&r.archive, "archive", false, fmt.Sprintf("move history to an archive after %s, and add its faults", rig.KeepLocal))
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
 	cmd.Flags().IntVar(&count, "faults", 0, "how many faults to inflict (default: one round of all)")
@@ -104,6 +106,8 @@ func newDriveCommand() *cobra.Command {
 	f.StringVar(&binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose")
 	f.DurationVar(&config.Lateness, "lateness", 0, "the cluster's allowance, best about 8s")
 	f.DurationVar(&config.Retention, "retention", 0, "the cluster's retention, best under 20h; with it, some rooms expire")
+	// Checks rooms of several lanes; it has no gain to measure. Off, as it changes a setting of the cluster that it drives.
+	// Turn it on against a cluster that is kept for tests. See journal/fault-harness.md.
 	f.BoolVar(&config.Keynotes, "keynotes", false, fmt.Sprintf("add keynotes, which change the cluster's lane size and leave it at %d", workload.NarrowLane))
 	f.DurationVar(&length, "for", 2*time.Minute, "how long to keep up the load; all faults must end within 2 minutes after it")
 	f.Uint64Var(&config.Seed, "seed", 1, "fixes the clients' habits")

@@ -10,6 +10,8 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 )
 
+// Spends every run on vouching; that gain was not measured. Off, so that recovery without an operator is tested too.
+// Turn it on after a change to vouching. See journal/wide-simulation.md.
 var onlyVouching = flag.Bool("vouch", false, "have every run of the wide simulation vouch, and not just every other")
 
 // wide adds to the usual faults: five hosts, snapshots, damage, full disks, power cuts, several drains at once, and truthful vouches.

@@ -20,6 +20,8 @@ import (
 
 const captures = "../../../testdata/captures/recording.jsonl.gz"
 
+// Saves writing test data by hand. Off, as the test then compares nothing; turn it on to add a case.
+// No gain was measured, and the journal has no entry.
 var rewrite = flag.Bool("rewrite", false, "rewrite testdata")
 
 type failer interface{ Fatalf(string, ...any) }

@@ -11,6 +11,8 @@ import (
 	"example.com/freezeframe/internal/storage/column/columntest"
 )
 
+// Fits the coder to newer reports; what that would gain was not measured. Off, as stored blocks need the old priors.
+// Turn it on only for a new format version. See journal/column-coding.md.
 var relearn = flag.Bool("relearn", false, "learn priors.bin from the captures and priors2.bin from the cases, which changes the format")
 
 func learn(t *testing.T, blocks []*columntest.Block) []byte {

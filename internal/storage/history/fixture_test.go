@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+// Makes the fixture. Off, as the old one is what shows that stored data still opens; turn it on for a new format version.
+// No gain was measured, and the journal has no entry.
 var writeFixture = flag.Bool("write-fixture", false, "write testdata/archive anew, which only a new format version calls for")
 
 // The fixture is a snapshot of version 2, and the archive with the pack of version 1 that it refers to.
