@@ -2,6 +2,7 @@ import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/ho
 import { serverNow } from "./api/request";
 import { Clock } from "./clock";
 import type { Ticket } from "./route";
+import { bringsTicket, isPasted, mends } from "./sameTicket";
 
 const zoneKey = "freezeframe.zone";
 
@@ -23,26 +24,17 @@ interface Props {
   onAsk: (text: string, zone: string, at?: number) => void;
 }
 
-/** A ticket longer than this was pasted, and may have been written some time ago. */
-const typedLength = 80;
-const isPasted = (text: string) => text.length > typedLength || text.includes("\n");
-
-/** mends reports whether an edit has left most of a text as it was. */
-function mends(before: string, after: string): boolean {
-  const shorter = Math.min(before.length, after.length);
-  let [start, end] = [0, 0];
-  while (start < shorter && before[start] === after[start]) start++;
-  while (start + end < shorter && before.at(-1 - end) === after.at(-1 - end)) end++;
-  return 2 * (start + end) > before.length;
-}
-
 export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, onAsk }: Props) {
   const box = useRef<HTMLTextAreaElement>(null);
   const [pasted, setPasted] = useState(false);
   // The time at which the text in the box was written, if that need not be now.
   const [written, setWritten] = useState<number>();
-  // The text that it is the time of. Mending that text keeps the time, and replacing it does not.
-  const dated = useRef(text);
+  // The text that was last given a time. Edits are held against it, so that small ones add up and can be undone.
+  const dated = useRef<{ text: string; at?: number | undefined }>({ text });
+  const date = (when?: number) => {
+    dated.current = { text: box.current?.value ?? "", at: when };
+    setWritten(when);
+  };
   const clock = useMemo(() => new Clock(zone), [zone]);
   const measure = () => setPasted(isPasted(box.current?.value ?? ""));
   const zones = useMemo(() => [...new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), zone])], [zone]);
@@ -51,9 +43,8 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
     // An answer that arrives must not wipe out the next ticket, which the agent has begun to type.
     if (box.current && (text !== shown.current || document.activeElement !== box.current)) box.current.value = text;
     if (box.current?.value.trim() === text) {
-      dated.current = text;
       // Only the field gives whole minutes. A short ticket without it is about now, whenever it is asked.
-      setWritten(isPasted(text) || (at ?? 1) % 60_000 === 0 ? at : undefined);
+      date(isPasted(text) || (at ?? 1) % 60_000 === 0 ? at : undefined);
     }
     shown.current = text;
     measure();
@@ -86,10 +77,11 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
       <textarea
         ref={box}
         rows={pasted ? 4 : 1}
-        onInput={({ currentTarget: { value } }) => {
+        onInput={(event) => {
+          const { value } = event.currentTarget;
           measure();
-          if (!mends(dated.current, value)) setWritten(undefined);
-          dated.current = value;
+          if (value === "" || bringsTicket(event, value)) date(undefined);
+          else setWritten(mends(dated.current.text, value) ? dated.current.at : undefined);
         }}
         onKeyDown={(event) => {
           if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -123,7 +115,7 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
             <input
               type="datetime-local"
               value={clock.field(written ?? serverNow())}
-              onInput={({ currentTarget: { value } }) => value && setWritten(clock.fromField(value))}
+              onInput={({ currentTarget: { value } }) => value && date(clock.fromField(value))}
             />
           </label>
         )}

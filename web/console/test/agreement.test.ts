@@ -94,6 +94,54 @@ test("Written stays with its ticket", async (t) => {
   await eventually(async () => assert.notEqual(await written.inputValue(), minute(300)));
 });
 
+test("the next ticket from the same form does not get the time of the one before", async (t) => {
+  await play({ id: "5155", people: [host, { name: "Ines Duarte", outage: [30, 36] }, ...crowd(4)] });
+  const agent = await signedIn(t);
+  const { page } = agent;
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  const [box, written] = [page.getByLabel("Ticket", { exact: true }), page.getByLabel("Written")];
+  const form = (name: string) =>
+    `New request\nName: ${name}\nRoom: 5155\nMessage: My video froze 5 minutes ago.\n\nThis message came through the help form, and is meant only for the support team.`;
+  const askAboutInes = async () => {
+    await box.fill(form("Ines Duarte"));
+    await written.fill(minute(300));
+    await agent.button("Get verdict").click();
+    await shows(agent.headline(), "Ines Duarte's downlink");
+  };
+  const select = (part: string) =>
+    box.evaluate((area: HTMLTextAreaElement, part) => {
+      area.focus();
+      area.setSelectionRange(area.value.indexOf(part), area.value.indexOf(part) + part.length);
+    }, part);
+  const paste = async (text: string) => {
+    await page.evaluate((text) => navigator.clipboard.writeText(text), text);
+    await page.keyboard.press("ControlOrMeta+V");
+    await eventually(async () => assert.ok((await box.inputValue()).includes(text)));
+  };
+  const isKept = () => eventually(async () => assert.equal(await written.inputValue(), minute(300)));
+  const isDropped = () => eventually(async () => assert.notEqual(await written.inputValue(), minute(300)));
+
+  await askAboutInes();
+  await select(form("Ines Duarte"));
+  await paste(form("Ines Lund"));
+  await isDropped();
+
+  await askAboutInes();
+  await select("Ines Duarte");
+  await page.keyboard.type("Hana Lund");
+  await isDropped();
+
+  // A pasted id and a few respelt words leave it the same ticket.
+  await askAboutInes();
+  await select("5155");
+  await paste("8842");
+  await select("Duarte");
+  await page.keyboard.type("Duartes");
+  await select("video");
+  await page.keyboard.type("videos");
+  await isKept();
+});
+
 test("a room's page follows a change of zone", async (t) => {
   await play({ id: "5154", people: [host, ...crowd(4)], uplink: [30, 38] });
   const agent = await signedIn(t);
