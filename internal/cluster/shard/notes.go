@@ -36,6 +36,10 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 	if stop || err != nil {
 		return result, err
 	}
+	if strings.HasPrefix(c.Key, command.IssuedPrefix) && s.guarding() {
+		s.change(home)
+		home.mu.Unlock()
+	}
 	s.changed.bytes += len(c.Value)
 	owner := laneKey(notePrefix, home.id)
 	s.mu.Lock()

@@ -9,14 +9,13 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 )
 
 // noteVersion is the v of the JSON that this package keeps in a room's notes.
 const noteVersion = 1
-
-const issuedPrefix = "issued/"
 
 // issued is a verdict that was kept for a permanent link.
 type issued struct {
@@ -37,7 +36,7 @@ func (s *Server) issue(w http.ResponseWriter, c *call) error {
 		}
 		ctx, cancel := context.WithTimeout(c.Context(), writeWait)
 		defer cancel()
-		if err := s.Rooms.PutNote(ctx, a.Reading.Room, issuedPrefix+id, text); err != nil {
+		if err := s.Rooms.PutNote(ctx, a.Reading.Room, command.IssuedPrefix+id, text); err != nil {
 			return err
 		}
 		return writeJSON(w, jsontext.Value(text))
@@ -53,7 +52,7 @@ func (s *Server) issued(w http.ResponseWriter, c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), s.TicketWait)
 	defer cancel()
 	return s.gates.tickets.pass(ctx, room, func() error {
-		text, err := readNote(ctx, s.Rooms, room, issuedPrefix+id)
+		text, err := readNote(ctx, s.Rooms, room, command.IssuedPrefix+id)
 		if err != nil {
 			return err
 		}

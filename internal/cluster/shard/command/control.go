@@ -41,6 +41,9 @@ type Note struct {
 	Quotes []string `cbor:",omitempty"`
 }
 
+// IssuedPrefix starts the key of an issued verdict. From cluster version 3 it keeps its room for as long as it lasts.
+const IssuedPrefix = "issued/"
+
 // Nameless ends the key of a note that quotes no name, and so stays when one is erased. No id has this byte, which is not UTF-8.
 const Nameless = "\xff"
 
