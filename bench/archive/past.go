@@ -192,5 +192,5 @@ func writeBackup(path string, replicas []*replica) error {
 			return fmt.Errorf("shard %d: %w", r.id, err)
 		}
 	}
-	return backup.Write(file, time.Now(), shards, snapshots)
+	return backup.Write(file, backup.Manifest{Taken: time.Now(), FoundingShards: shards}, snapshots)
 }

@@ -23,7 +23,7 @@ func TestAThinBackupSaysIfItLastsOnlyAsLongAsTheRetention(t *testing.T) {
 	}
 	for needsArchive, snapshot := range map[bool][]byte{true: archived, false: []byte("freezeframe history\n\x01")} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = backup.Write(w, time.Now(), 1, []io.Reader{bytes.NewReader(snapshot)})
+			_ = backup.Write(w, backup.Manifest{Taken: time.Now(), FoundingShards: 1}, []io.Reader{bytes.NewReader(snapshot)})
 		}))
 		var said strings.Builder
 		err := backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), filepath.Join(t.TempDir(), "backup.zip"), true, &said)
@@ -40,7 +40,7 @@ func TestAThinBackupReplacesNoneUnlessItWasAskedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = backup.Write(w, time.Now(), 1, []io.Reader{bytes.NewReader(archived)})
+		_ = backup.Write(w, backup.Manifest{Taken: time.Now(), FoundingShards: 1}, []io.Reader{bytes.NewReader(archived)})
 	}))
 	defer node.Close()
 	path := filepath.Join(t.TempDir(), "backup.zip")

@@ -95,7 +95,11 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	if err != nil {
 		return err
 	}
-	return backup.Write(w, began, r.cluster.FoundingShards(), snapshots)
+	manifest := backup.Manifest{Taken: began, FoundingShards: r.cluster.FoundingShards()}
+	if r.Edges != nil {
+		manifest.Edges = r.Edges()
+	}
+	return backup.Write(w, manifest, snapshots)
 }
 
 func (r *Router) freeze(ctx context.Context, shards int, id uint64, until int64) error {

@@ -29,6 +29,9 @@ const urgentBytes = 32 << 10
 
 // Router is safe for concurrent use.
 type Router struct {
+	// Edges, if set before the first use, tells a backup how many edges the cluster expects.
+	Edges func() int
+
 	cluster  *dispatch.Client
 	peers    *rpc.Client
 	laneSize int

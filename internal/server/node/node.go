@@ -131,7 +131,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	host := n.host.Load()
 	n.Route = host.Route()
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
-	serving := func(shard uint32) bool { return n.Watch.Serving(shard, len(earlier) == 0) }
+	n.Router.Edges = n.Watch.Edges
+	// A restored cluster has clients on their way back, as a restarted one has.
+	firstRun := len(earlier) == 0 && (config.Restore == "" || n.Watch.Edges() == 0)
+	serving := func(shard uint32) bool { return n.Watch.Serving(shard, firstRun) }
 	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
 	n.running.Go(func() { n.settleSignOuts(background) })
@@ -182,7 +185,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}
-	defer config.offerBackup(&hosting)()
+	defer config.offerBackup(&hosting, n.Watch)()
 	lone, err := newLoneFounder(&config)
 	if lone != nil && err == nil {
 		hosting.BeforeJoin = lone.beforeJoin

@@ -2,15 +2,17 @@ package node
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/ingest/presence"
 	"example.com/freezeframe/internal/storage/backup"
 )
 
 // offerBackup has the cluster start from the backup, if it is founded now. A node keeps its command line
 // long after that, so a backup that is gone or unfit stops nothing else. Call done once the node has joined.
-func (c *Config) offerBackup(hosting *membership.Config) (done func()) {
+func (c *Config) offerBackup(hosting *membership.Config, watch *presence.Watch) (done func()) {
 	if c.Restore == "" {
 		return func() {}
 	}
@@ -20,7 +22,11 @@ func (c *Config) offerBackup(hosting *membership.Config) (done func()) {
 		hosting.CannotFound = err
 		return func() {}
 	}
-	hosting.Shards, hosting.FoundingShards, hosting.Seed = from.Shards, from.FoundingShards, from.Snapshot
+	hosting.Shards, hosting.FoundingShards = from.Shards, from.FoundingShards
+	hosting.Seed = func(shard uint32) (io.ReadCloser, error) {
+		watch.Expect(from.Edges) // so no window closes before they have been restarted
+		return from.Snapshot(shard)
+	}
 	return func() { _ = from.Close() }
 }
 

@@ -25,12 +25,15 @@ type Manifest struct {
 	Taken   time.Time `json:"taken"`
 	// FoundingShards is 0 in a backup of release 1.0.0, which added none.
 	FoundingShards int `json:"founding_shards"`
+	// Edges is how many the cluster expected. Releases up to 2.0.0 do not say.
+	Edges int `json:"edges,omitzero"`
 }
 
 func shardName(shard uint32) string { return fmt.Sprintf("shard-%d", shard) }
 
-// Write writes the backup of the shards' snapshots. One that was cut short does not open.
-func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Reader) error {
+// Write writes the backup of the shards' snapshots, and fills in the manifest's Version and Shards. One that was cut short does not open.
+func Write(w io.Writer, m Manifest, snapshots []io.Reader) error {
+	m.Version, m.Shards, m.Taken = version, len(snapshots), m.Taken.UTC()
 	archive := zip.NewWriter(w)
 	// A thin backup is mostly rosters. Blocks do not compress, and this passes over them quickly.
 	archive.RegisterCompressor(zip.Deflate, func(out io.Writer) (io.WriteCloser, error) { return flate.NewWriter(out, flate.BestSpeed) })
@@ -38,11 +41,11 @@ func Write(w io.Writer, taken time.Time, foundingShards int, snapshots []io.Read
 	if err != nil {
 		return err
 	}
-	if err := json.MarshalWrite(manifest, Manifest{Version: version, Shards: len(snapshots), FoundingShards: foundingShards, Taken: taken.UTC()}); err != nil {
+	if err := json.MarshalWrite(manifest, m); err != nil {
 		return err
 	}
 	for shard, snapshot := range snapshots {
-		file, err := archive.CreateHeader(&zip.FileHeader{Name: shardName(uint32(shard)), Method: zip.Deflate, Modified: taken})
+		file, err := archive.CreateHeader(&zip.FileHeader{Name: shardName(uint32(shard)), Method: zip.Deflate, Modified: m.Taken})
 		if err != nil {
 			return err
 		}
