@@ -23,11 +23,15 @@ type pack struct {
 	linked int64
 	// spare says that its blocks came with a backup. It is known only to be erased and deleted, and may be gone.
 	spare bool
+	// lost says that the blocks which that backup lacks were damaged or missing, and not just erased or expired while it ran.
+	lost bool
 }
 
 func (p pack) value() []byte {
 	value := binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(nil, p.cluster), uint64(p.size)), p.due), p.linked)
 	switch {
+	case p.lost:
+		return append(binary.AppendUvarint(value, p.lastCommit), 2)
 	case p.spare:
 		return append(binary.AppendUvarint(value, p.lastCommit), 1)
 	case p.lastCommit != 0:
@@ -43,7 +47,10 @@ func parsePack(key, value []byte) (id uint64, p pack, err error) {
 	f := varint.NewReader(value)
 	if p = (pack{cluster: f.Uint(), size: f.UpTo(1 << 62), due: f.Int(), linked: f.Int()}); f.More() {
 		p.lastCommit = f.Uint()
-		p.spare = f.More() && f.Uint() == 1
+	}
+	if f.More() {
+		mark := f.UpTo(2)
+		p.spare, p.lost = mark > 0, mark == 2
 	}
 	return binary.BigEndian.Uint64(key[1:]), p, end(f)
 }

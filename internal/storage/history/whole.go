@@ -30,7 +30,7 @@ func (s *Store) WholeSnapshot(ctx context.Context, now int64) (index uint64, str
 	if err != nil {
 		return 0, nil, fmt.Errorf("snapshot history: %w", err)
 	}
-	c := &carrier{frozen: v, live: s, now: now, partly: map[uint64]map[uint64]bool{}}
+	c := &carrier{frozen: v, live: s, now: now, partly: map[uint64]map[uint64]bool{}, lost: map[uint64]int{}}
 	return v.Index(), streamOf(func(w *frameWriter) error { return errors.Join(c.stream(ctx, w), v.discard()) }), nil
 }
 
@@ -59,8 +59,8 @@ type carrier struct {
 	now  int64
 	// partly has the lanes that were copied, of each pack that did not give them all.
 	partly map[uint64]map[uint64]bool
-	// lost counts the extents that are lacking for damage, and not for an erasure or the retention.
-	lost uint64
+	// lost counts, by pack, the extents that are lacking for damage, and not for an erasure or the retention.
+	lost map[uint64]int
 }
 
 func (c *carrier) stream(ctx context.Context, w *frameWriter) error {
@@ -95,7 +95,11 @@ func (c *carrier) stream(ctx context.Context, w *frameWriter) error {
 	if err := w.flushIfAny(); err != nil {
 		return err
 	}
-	if err := w.item(itemLost, binary.AppendUvarint(nil, c.lost)); err != nil {
+	var lost uint64
+	for _, extents := range c.lost {
+		lost += uint64(extents)
+	}
+	if err := w.item(itemLost, binary.AppendUvarint(nil, lost)); err != nil {
 		return err
 	}
 	return w.finish()
@@ -110,7 +114,9 @@ func (c *carrier) wants(x *extent) bool {
 func (c *carrier) copyPack(ctx context.Context, w *frameWriter, id uint64, wanted int) error {
 	p, copied := c.packs.Load().byID[id], map[uint64]bool{}
 	if c.partly[id] = copied; p.spare {
-		c.lost += uint64(wanted) // an earlier backup has not found them
+		if p.lost { // an earlier backup has not found them
+			c.lost[id] = wanted
+		}
 		return nil
 	}
 	if _, err := c.live.openPack(id); errors.Is(err, ErrArchive) {
@@ -148,7 +154,7 @@ func (c *carrier) copyPack(ctx context.Context, w *frameWriter, id uint64, wante
 	case p.cluster == c.packs.Load().home.cluster && c.now < p.due+c.live.archive.keepLocal.Milliseconds():
 		return fmt.Errorf("%w: %s is damaged, and another copy may yet mend it", ErrArchive, c.live.packKey(p.cluster, id))
 	default:
-		c.lost += uint64(lacking)
+		c.lost[id] = lacking
 	}
 	return nil
 }
@@ -178,8 +184,8 @@ func (c *carrier) copyExtent(w *frameWriter, f *found) error {
 func (c *carrier) spare(key, value []byte) ([]byte, error) {
 	switch key[0] {
 	case packPrefix:
-		_, p, err := parsePack(key, value)
-		p.linked, p.spare = 0, true
+		id, p, err := parsePack(key, value)
+		p.linked, p.spare, p.lost = 0, true, c.lost[id] > 0
 		return p.value(), err
 	case extentPrefix:
 		x, err := parseExtent(key, value)

@@ -149,6 +149,12 @@ func TestABackupGivesNoPartOfWhatTheArchiveLacks(t *testing.T) {
 				t.Errorf("%d parts are lost, and reading gives %v", lost, err)
 			}
 			must(t, archive.pass(8, heir))
+			// Each later backup says the same, also one of a cluster that was restored twice.
+			for range 2 {
+				if heir, lost = archive.restoreWhole(heir, nil); lost > 0 != test.lost {
+					t.Errorf("the restored cluster's backup has lost %d parts", lost)
+				}
+			}
 		})
 	}
 }
