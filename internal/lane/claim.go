@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -27,6 +29,21 @@ func (l *Lane) Claim(logTime watermark.LogTime) votes.Claim {
 		}
 	}
 	return c
+}
+
+// Ahead returns, in order, the times within a span from which sessions owe their first report, if they were registered before then.
+func (l *Lane) Ahead(within clock.Span) (joins []int64) {
+	for seat, irregular := range l.irregular {
+		if !irregular || !within.Contains(l.frontiers[seat]) {
+			continue
+		}
+		s, from := &l.sessions[seat], l.frontiers[seat]
+		if from > s.registered && l.unheard(s) && from <= l.roster.Stay(l.numberOf(uint32(seat))).JoinedAt {
+			joins = append(joins, from)
+		}
+	}
+	slices.Sort(joins)
+	return slices.Clone(slices.Compact(joins))
 }
 
 // unheard reports whether a session has yet to say where it began. One that sends its newest reports first may have moved since.

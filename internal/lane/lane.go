@@ -30,6 +30,8 @@ type Lane struct {
 	irregular []bool
 	open      *Stretch
 	voter     votes.Voter
+	// release2 is set by SettleAsInRelease2.
+	release2 bool
 
 	overdue   int64 // LogTime.Overdue, as of the latest Advance
 	watermark int64
@@ -163,8 +165,15 @@ func (l *Lane) hold(seat uint32) {
 	registered := l.roster.Stay(l.numberOf(seat))
 	s.leftAt = registered.LeftAt
 	s.steady = s.isSteady()
-	l.setFrontier(seat, s.ledger.Frontier(registered))
+	if l.release2 {
+		l.setFrontier(seat, s.ledger.FrontierAsInRelease2(registered))
+	} else {
+		l.setFrontier(seat, s.ledger.Frontier(registered))
+	}
 }
+
+// SettleAsInRelease2 says whether the next changes must end a session's hold where that release would.
+func (l *Lane) SettleAsInRelease2(must bool) { l.release2 = must }
 
 // setFrontier must follow every change of a seat but a steady session's next report.
 func (l *Lane) setFrontier(seat uint32, frontier int64) {

@@ -21,8 +21,9 @@ const (
 	votesKey = "w"
 	// VotesVersion is the cluster version from which reports are counted for their relays.
 	VotesVersion = 2
-	// holdsVersion is the one from which every report holds its relay, an added shard's watermarks
-	// begin once it takes rooms, and an erasure notes whether a lane was all of its room.
+	// holdsVersion is the one from which every report holds its relay, a session that is registered ahead holds them all,
+	// one that has left is awaited for its last report, an added shard's watermarks begin once it takes rooms,
+	// and an erasure notes whether a lane was all of its room.
 	holdsVersion = 3
 	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
 	// shard without a beginning may read the others so much later.
@@ -80,7 +81,12 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 	case h.erased:
 		s.votes.Release(h.id)
 	case s.voting():
-		s.votes.Hold(h.id, h.lane.Claim(logTime), logTime)
+		claim := h.lane.Claim(logTime)
+		if s.counters.Version >= holdsVersion {
+			// For a session to join any later, the lane must change again or it will have expired.
+			claim.Ahead = h.lane.Ahead(clock.Span{From: logTime.Overdue + 1, To: 2*logTime.Now - logTime.Expired + tokenLife})
+		}
+		s.votes.Hold(h.id, claim, logTime)
 	}
 }
 

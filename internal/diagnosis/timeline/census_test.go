@@ -25,7 +25,7 @@ func TestEachStepExpectsWhatItsLedgerOwes(t *testing.T) {
 			t.Fatal(err)
 		}
 		c := NewCensus(grid)
-		c.AddOwed(grid, l.Unbroken(), func(ends clock.Span) int { return l.Owed(s, ends, now) })
+		c.AddOwed(grid, l.Paced(s), func(ends clock.Span) int { return l.Owed(s, ends, now) })
 		for step, got := range c.Expected {
 			if want := l.Owed(s, grid.Between(step, step+1), now); got != want {
 				t.Fatalf("seed %d: step %d expects %d reports, want %d", seed, step, got, want)

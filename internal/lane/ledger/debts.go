@@ -21,7 +21,12 @@ func (d *Debts) Before() int64 { return min(max(d.Ends.To, d.Open.To), d.Now) }
 
 // Add counts a session.
 func (d *Debts) Add(slot uint32, l *Ledger, s *report.Session) {
-	d.add(slot, l.Owed(s, d.Ends, d.Now), !d.Open.Empty() && l.Owed(s, d.Open, d.Now) > 0)
+	d.add(slot, l.Owed(s, d.Ends, d.Now), !d.Open.Empty() && (l.Owed(s, d.Open, d.Now) > 0 || d.awaitsLast(l, s)))
+}
+
+// awaitsLast reports whether a session that left within Open may owe a report, even one that is too unsure to count as Owed.
+func (d *Debts) awaitsLast(l *Ledger, s *report.Session) bool {
+	return s.LeftAt != 0 && s.LeftAt < d.Now && d.Open.Contains(s.LeftAt) && l.Frontier(s) < s.LeftAt
 }
 
 // AddSteady is Add for a session that has not ended or left, and has some reports saved with none missing between them.

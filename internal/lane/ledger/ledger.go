@@ -2,7 +2,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -151,41 +150,6 @@ func (l *Ledger) run(i int) *Run {
 	return &l.Tip
 }
 
-// Settled is the frontier of a session that owes nothing.
-const Settled = math.MaxInt64
-
-// Frontier is the corrected time up to which the session has delivered, or given up on, every report.
-func (l *Ledger) Frontier(s *report.Session) int64 {
-	next, reach, end := int64(0), s.JoinedAt, s.JoinedAt
-	dropped := l.Dropped
-	var run *Run
-	for i := 0; ; i++ {
-		for ; len(dropped) > 0 && dropped[0].First() <= next; dropped = dropped[1:] {
-			next = max(next, dropped[0].Last()+1)
-		}
-		if i > len(l.Earlier) || l.Tip.Next == 0 || l.run(i).First > next {
-			break
-		}
-		run = l.run(i)
-		next, reach, end = max(next, run.Next), run.Reach, run.End
-		if run.Next == 1 {
-			reach = reachAfter(s.JoinedAt, run.End-run.Start, reach)
-		}
-	}
-	if run != nil && next > run.Next {
-		// No later report dates these dropped seqs, so the run's own pace does, with a tenth to spare.
-		gone := (next - run.Next) * min(max(0, run.End-run.Start)/(run.Next-run.First), report.DefaultDur)
-		reach, end = reach+gone-gone/10, end+gone
-	}
-	if l.Total > 0 && next >= l.Total || s.LeftAt != 0 && next >= l.Tip.Next && s.LeftAt < end+leftSlack {
-		return Settled
-	}
-	return reach
-}
-
-// leftSlack is the time, in ms, between a session's newest report and its left_at that is too short to owe another.
-const leftSlack = 900
-
 // Owed estimates how many of the session's reports that end in span, and before now, are not saved.
 func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
 	var owed int64
@@ -202,14 +166,22 @@ func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
 		next, end = run.Next, run.End
 	}
 	if l.Total == 0 {
+		step := max(l.Dur, report.DefaultDur)
 		span.To = min(span.To, now)
 		if s.LeftAt != 0 {
 			span.To = min(span.To, s.LeftAt+1)
+			// What is left after the whole intervals is a short last report, unless the clocks' error explains it.
+			if (s.LeftAt-end)%step > leftDoubt && span.Contains(s.LeftAt) {
+				owed++
+			}
 		}
-		owed += countSteps(end, max(l.Dur, report.DefaultDur), span)
+		owed += countSteps(end, step, span)
 	}
 	return int(owed)
 }
+
+// Paced reports whether the reports that Owed counts end a second or more apart.
+func (l *Ledger) Paced(s *report.Session) bool { return l.Unbroken() && s.LeftAt == 0 }
 
 // countSteps counts the times origin+step, origin+2*step, ... that lie in span.
 func countSteps(origin, step int64, span clock.Span) int64 {

@@ -72,8 +72,8 @@ func TestWhenASessionOwesNothing(t *testing.T) {
 
 	l = ledger.Ledger{}
 	add(&l, 0, false)
-	if session.LeftAt = end(0) + 400; l.Frontier(&session) != ledger.Settled {
-		t.Error("a session that left just after its newest report still owes")
+	if session.LeftAt = end(0); l.Frontier(&session) != ledger.Settled {
+		t.Error("a session that left as its newest report ended still owes")
 	}
 	if session.LeftAt = end(5); l.Frontier(&session) != end(0) || l.Owed(&session, clock.Always, end(99)) != 5 {
 		t.Error("a session owes its reports up to left_at")
@@ -100,5 +100,48 @@ func TestOneWildTimestampDoesNotMoveTheFrontierFar(t *testing.T) {
 	l.Add(clock.Stamp{Seq: 1, Dur: 1000}, clock.Placement{End: end(3600)})
 	if got := l.Frontier(&report.Session{JoinedAt: joined}); got > end(4) {
 		t.Errorf("frontier %+d", got-joined)
+	}
+}
+
+// Ten reports are saved, the last of which really ends at end(9).
+func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
+	for name, c := range map[string]struct {
+		// ahead is how much too late the reports are placed, from the seq stepsAt on, and left is left_at less end(9).
+		ahead, stepsAt, left int64
+		err                  int32
+		settled, asRelease2  bool
+		owed                 int
+	}{
+		"left as the report ended":                  {err: 20, settled: true, asRelease2: true},
+		"the same, placed a little early":           {ahead: -2, err: 20, settled: true, asRelease2: true},
+		"the same, with no exchanges":               {err: 3000, settled: true, asRelease2: true},
+		"the same, on a fast clock":                 {ahead: 3000, err: 3000, settled: true, asRelease2: true},
+		"left before it ended":                      {left: -500, err: 20, settled: true, asRelease2: true},
+		"a last report of 30 ms":                    {left: 30, err: 20, asRelease2: true},
+		"one of 850 ms":                             {left: 850, err: 20, asRelease2: true, owed: 1},
+		"a whole one, and one of 850 ms":            {left: 1850, err: 20, owed: 2},
+		"one of 100 ms, behind a fast clock":        {ahead: 3000, left: 100, err: 3000, asRelease2: true},
+		"one of 850 ms, behind a step of the clock": {ahead: 2000, stepsAt: 5, left: 850, err: 3000, asRelease2: true},
+		"one of 300 ms, behind a lopsided exchange": {ahead: 600, left: 300, err: 700, asRelease2: true},
+	} {
+		var l ledger.Ledger
+		for seq := range int64(10) {
+			at := clock.Placement{End: end(seq), Err: c.err}
+			if seq >= c.stepsAt {
+				at.End += c.ahead
+			}
+			l.Add(clock.Stamp{Seq: seq, Dur: 1000}, at)
+		}
+		s := &report.Session{JoinedAt: joined, LeftAt: end(9) + c.left}
+		if got := l.Frontier(s); (got == ledger.Settled) != c.settled || !c.settled && got > end(9) {
+			t.Errorf("%s: frontier %+d", name, got-joined)
+		}
+		if got := l.FrontierAsInRelease2(s); (got == ledger.Settled) != c.asRelease2 {
+			t.Errorf("%s: frontier %+d as in release 2", name, got-joined)
+		}
+		debts := ledger.Debts{Ends: clock.Always, Open: clock.Always, Now: end(99)}
+		if debts.Add(0, &l, s); debts.Owed != c.owed || (len(debts.Awaited) == 0) != c.settled {
+			t.Errorf("%s: owes %d reports, and %d sessions are awaited", name, debts.Owed, len(debts.Awaited))
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*summary.Cou
 	now := lane.Now()
 	for slot := range lane.MayOwe(min(grid.To, now)) {
 		s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
-		a.Census.AddOwed(grid, l.Unbroken(), func(ends clock.Span) int { return l.Owed(s, ends, now) })
+		a.Census.AddOwed(grid, l.Paced(s), func(ends clock.Span) int { return l.Owed(s, ends, now) })
 	}
 	a.Census.Finish()
 }

@@ -19,6 +19,8 @@ type State struct {
 	Serial                                 uint64           `cbor:",omitempty"`
 	Recount                                Recount          `cbor:",omitzero"`
 	Erased                                 map[uint64]int64 `cbor:",omitempty"`
+	// Ahead has that of each lane's Claim.
+	Ahead map[uint64][]int64 `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -64,7 +66,11 @@ func (b *Book) Seal() *Sealed {
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
 	s.State.Erased, s.State.Exact = maps.Clone(b.erased), b.exact
 	b.mu.Unlock()
+	s.State.Ahead = map[uint64][]int64{}
 	for lane, h := range b.lanes {
+		if len(h.Ahead) > 0 {
+			s.State.Ahead[lane] = h.Ahead
+		}
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
 		for r, until := range h.relays {
 			state.Relays = append(state.Relays, numbers[r], until)
@@ -103,6 +109,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	for _, lane := range s.Lanes {
 		h := b.holdOf(lane.Lane)
 		h.Claim, h.changed = lane.Claim, lane.Changed
+		h.Ahead = s.Ahead[lane.Lane]
 		for pair := range slices.Chunk(lane.Relays, 2) {
 			if len(pair) < 2 || uint64(pair[0]) >= uint64(len(s.Relays)) {
 				return nil, errBlock

@@ -2,6 +2,7 @@ package votes
 
 import (
 	"maps"
+	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -41,6 +42,17 @@ type Claim struct {
 	Unheard int64
 	// Registered is when the latest session was.
 	Registered int64
+	// Ahead has, in order, when the unheard sessions join that were registered before that. Each holds all relays
+	// for the allowance from then, however long its lane has been idle. It is stored apart, as release 2.0.0 has none.
+	Ahead []int64 `cbor:"-"`
+}
+
+// nextJoin returns the earliest of Ahead whose allowance has not run out.
+func (c *Claim) nextJoin(logTime watermark.LogTime) (at int64, found bool) {
+	if i, _ := slices.BinarySearch(c.Ahead, logTime.Overdue+1); i < len(c.Ahead) {
+		return c.Ahead[i], true
+	}
+	return 0, false
 }
 
 // laneHold is a recently used lane's claim on the watermarks. The book keeps it, as the lane itself may not be in memory.
@@ -146,6 +158,9 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < logTime.Now-startAllAfter
 	}
 	for _, h := range b.lanes {
+		if at, found := h.nextJoin(logTime); found {
+			all = min(all, at)
+		}
 		if h.changed <= logTime.Overdue {
 			continue
 		}
@@ -195,7 +210,9 @@ func (b *Book) prune(logTime watermark.LogTime) {
 	b.pruned, b.epoch = logTime.Now, b.epoch+1
 	maps.DeleteFunc(b.lanes, func(_ uint64, h *laneHold) bool {
 		if h.changed <= logTime.Overdue {
-			return true
+			clear(h.relays)
+			_, awaited := h.nextJoin(logTime)
+			return !awaited
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
 			r.held = r.held || h.owes(until)

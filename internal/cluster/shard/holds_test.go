@@ -1,0 +1,91 @@
+package shard_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/report"
+)
+
+func (r *rig) sealAndRestart(s *rigShard) {
+	s.WantSeal()
+	r.runTo(r.now + 500)
+	r.restart(s)
+}
+
+// Copies of release 2.0.0 wait for no short report, so at version 2 none may.
+func TestLeftAtLeavesTheLastReportItsAllowance(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, version int) {
+		r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(version)
+		defer r.close()
+		opened, rooms := r.now, []string{"delivers", "crashed"}
+		left, at := opened+5300, map[string]command.Address{}
+		anna := report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}
+		for _, room := range rooms {
+			at[room] = r.register(room, anna)
+		}
+		r.runTo(opened + 6000)
+		anna.LeftAt = left
+		for _, room := range rooms {
+			for seq := range 5 {
+				r.send(at[room], spoken(opened, seq, false, 0))
+			}
+			r.register(room, anna)
+		}
+		expect := func(when, room string, held bool) {
+			t.Helper()
+			if got := must(r.shards[0].Ask(command.LaneName{Room: room}, new(scan.Question))).Watermark; (got < left) != held || !held && got < r.now-2000 {
+				t.Errorf("%s, the watermark of %q is %d ms after left_at", when, room, got-left)
+			}
+		}
+		r.sealAndRestart(r.shards[0])
+		r.runTo(opened + 124_000)
+		for _, room := range rooms {
+			expect("within the allowance", room, version >= 3)
+		}
+		last := spoken(opened, 5, false, 0)
+		last.T, last.Dur, last.Last = left, report.N(300), report.FlagIf(true)
+		r.send(at["delivers"], last)
+		r.runTo(r.now + 500)
+		expect("after the last report", "delivers", false)
+		r.runTo(opened + 126_000)
+		expect("after the allowance", "crashed", false)
+	})
+}
+
+// The lane is idle throughout, so its one claim must do for all its meetings.
+func TestASessionThatIsRegisteredAheadHoldsEveryRelayFromItsJoining(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, version int) {
+		r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(version)
+		defer r.close()
+		s := r.shards[0]
+		s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"fra-3"}})
+		joins := map[string]int64{"soon": r.now + 15_000, "later": r.now + 100_000, "last": r.now + 200_000}
+		at := map[string]command.Address{}
+		for id, joined := range joins {
+			at[id] = r.register("scheduled", report.Session{ID: id, Participant: "u-1", JoinedAt: joined})
+		}
+		expect := func(when string, now, heldAt int64) {
+			t.Helper()
+			r.runTo(now - 1000)
+			r.sealAndRestart(s)
+			r.runTo(now)
+			if heldAt == 0 || version < 3 {
+				heldAt = now - 1500
+			}
+			if got := evidence(s.Shard, "fra-3").Watermark; got != heldAt {
+				t.Errorf("%s, the relay's watermark is %d ms behind, want %d", when, now-got, now-heldAt)
+			}
+		}
+		expect("while the first is awaited", joins["soon"]+19_000, joins["soon"])
+		expect("after its allowance", joins["soon"]+21_000, 0)
+		expect("while the second is awaited", joins["later"]+19_000, joins["later"])
+		expect("after its allowance", joins["later"]+21_000, 0)
+		expect("while the third is awaited", joins["last"]+10_000, joins["last"])
+		elsewhere := spoken(joins["last"], 0, false, 0)
+		elsewhere.Relay = "ams-1"
+		r.send(at["last"], elsewhere)
+		expect("once it has named another relay", joins["last"]+12_000, 0)
+	})
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"math"
+
+	"example.com/freezeframe/report"
+)
+
+// Settled is the frontier of a session that owes nothing.
+const Settled = math.MaxInt64
+
+// All in ms.
+const (
+	// leftRounding is by how much left_at and the end of a report may differ, and still be one moment on two clocks.
+	leftRounding = 5
+	// leftDoubt is the most error with which a report's end is taken as it is placed. The servers' own clocks may be as far apart.
+	leftDoubt = 250
+	// release2Slack is the time between a session's newest report and its left_at in which releases up to 2.0.0 await no other.
+	release2Slack = 900
+)
+
+// Frontier is the corrected time up to which the session has delivered, or given up on, every report.
+// A last report may be of any length, so one that has left owes it until its others go all the way to left_at.
+func (l *Ledger) Frontier(s *report.Session) int64 {
+	p := l.prefix(s)
+	return l.frontier(s, p, s.LeftAt <= p.earliest+leftRounding)
+}
+
+// FrontierAsInRelease2 is Frontier while copies of that release may apply the log.
+func (l *Ledger) FrontierAsInRelease2(s *report.Session) int64 {
+	p := l.prefix(s)
+	return l.frontier(s, p, s.LeftAt < p.end+release2Slack)
+}
+
+func (l *Ledger) frontier(s *report.Session, p prefix, reachesLeft bool) int64 {
+	if l.Total > 0 && p.next >= l.Total || s.LeftAt != 0 && p.next >= l.Tip.Next && reachesLeft {
+		return Settled
+	}
+	return p.reach
+}
+
+// prefix is the seqs before next, which are all saved or dropped.
+type prefix struct {
+	next int64
+	// reach is as in a Run, and end is where the last of them is placed.
+	reach, end int64
+	// earliest is how soon they can really have ended, if the dropped ones kept the pace.
+	earliest int64
+}
+
+func (l *Ledger) prefix(s *report.Session) prefix {
+	p := prefix{reach: s.JoinedAt, end: s.JoinedAt, earliest: s.JoinedAt}
+	dropped := l.Dropped
+	var run *Run
+	for i := 0; ; i++ {
+		for ; len(dropped) > 0 && dropped[0].First() <= p.next; dropped = dropped[1:] {
+			p.next = max(p.next, dropped[0].Last()+1)
+		}
+		if i > len(l.Earlier) || l.Tip.Next == 0 || l.run(i).First > p.next {
+			break
+		}
+		run = l.run(i)
+		p.next, p.reach, p.end = max(p.next, run.Next), run.Reach, run.End
+		if run.Next == 1 {
+			p.reach = reachAfter(s.JoinedAt, run.End-run.Start, p.reach)
+		}
+	}
+	if run == nil {
+		return p
+	}
+	if p.earliest = p.end; p.end-p.reach > leftDoubt {
+		// However wrong the client's clock is, its reports began no sooner than joined_at. Their number bounds a step of that clock.
+		lasted := min(run.End-run.Start, (run.Next-run.First)*report.DefaultDur)
+		p.earliest = min(p.end, max(p.reach, s.JoinedAt+lasted))
+	}
+	if p.next > run.Next {
+		// No later report dates these dropped seqs, so the run's own pace does, with a tenth to spare.
+		gone := (p.next - run.Next) * min(max(0, run.End-run.Start)/(run.Next-run.First), report.DefaultDur)
+		p.reach, p.end, p.earliest = p.reach+gone-gone/10, p.end+gone, p.earliest+gone
+	}
+	return p
+}
