@@ -75,6 +75,7 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	s.tend(h)
 	h.head.LastExpiry = logTime.Now
 	removed, remaining := h.lane.ExpireSessions(logTime, tokenLife)
+	s.renewJoinedBefore(h, logTime.Expired)
 	if result.Empty = remaining == 0; c.Lane.Number == 0 {
 		if retire > h.head.Retired && s.room(h).Home == c.Home {
 			h.retire(retire)

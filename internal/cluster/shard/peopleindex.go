@@ -16,6 +16,7 @@ import (
 // The people index leads from a participant's id, or a part of a name, to the slots of this shard's own lanes.
 // So it changes in the same command as the roster, and no write crosses shards.
 // A posting is only a hint: the roster confirms each one, so one too many does no harm.
+// One too few hides a name from its erasure, so a session's id has a posting for as long as the session is kept.
 const (
 	postingPrefix    = "P" // a day, a term's hash, a lane's id and a slot: joined_at, less the day's start
 	indexedDayPrefix = "Q" // a day that has postings: how many 256ths of them have been removed
@@ -23,6 +24,8 @@ const (
 	termHashBytes = 6
 	// peopleIndexVersion changes with the terms or the keys. A shard at a lower one indexes its rosters again.
 	peopleIndexVersion = 1
+	// longStaysVersion is the cluster version from which a session that outlives the postings of its day gets later ones.
+	longStaysVersion = 3
 	// indexStep is how many sessions a tick indexes meanwhile, and removeStep how many expired postings a checkpoint removes, roughly.
 	indexStep  = 2000
 	removeStep = 20_000
@@ -33,6 +36,9 @@ type peopleIndex struct {
 	Version int
 	// Unindexed is the highest id of the lanes whose earlier sessions are not in it yet.
 	Unindexed uint64
+	// LongStays says that the shard has reached longStaysVersion. Unrenewed is the highest id of the lanes from before that are still to be searched for them.
+	LongStays bool   `cbor:",omitempty"`
+	Unrenewed uint64 `cbor:",omitempty"`
 }
 
 func dayOf(at int64) uint16 { return uint16(max(0, at) / day) }
@@ -73,20 +79,37 @@ func (p *postings) set(day uint16, term string, lane uint64, slot uint32, value 
 	}
 }
 
-func (p *postings) add(s *report.Session, lane uint64, slot uint32, now int64) {
+func (p *postings) add(s *report.Session, lane uint64, slot uint32) {
 	joined := binary.AppendUvarint(nil, uint64(max(0, s.JoinedAt)%day))
 	for _, term := range append(name.Parts(s.Name), idTerm(s.Participant)) {
 		p.set(dayOf(s.JoinedAt), term, lane, slot, joined)
 	}
-	if dayOf(now) != dayOf(s.JoinedAt) {
-		p.renew(s, lane, slot, now)
-	}
 }
 
 // renew keeps a long stay within the look-back of a search for its id. Such a posting has no joined_at.
-func (p *postings) renew(s *report.Session, lane uint64, slot uint32, now int64) {
-	if s.LeftAt == 0 {
-		p.set(dayOf(now), idTerm(s.Participant), lane, slot, []byte{})
+func (p *postings) renew(participant string, lane uint64, slot uint32, now int64) {
+	p.set(dayOf(now), idTerm(participant), lane, slot, []byte{})
+}
+
+// index adds the postings of a session that was last heard of at now.
+func (s *Shard) index(session *report.Session, lane uint64, slot uint32, now int64) {
+	s.postings.add(session, lane, slot)
+	if dayOf(now) != dayOf(session.JoinedAt) && (!closing(*session) || s.ClusterVersion() >= longStaysVersion) {
+		s.postings.renew(session.Participant, lane, slot, now)
+	}
+}
+
+// renewJoinedBefore renews the sessions that began before a time, under the lock of a lane that is whole.
+// A lane gets an Expire each day from when its first registration's day has expired, which is two days before that day's postings go.
+func (s *Shard) renewJoinedBefore(h *held, before int64) {
+	if s.ClusterVersion() < longStaysVersion {
+		return
+	}
+	roster, now := h.lane.Roster(), s.counters.Timekeeper.LogTime.Now
+	for slot := range uint32(roster.Len()) {
+		if joined := roster.Stay(slot).JoinedAt; joined < before && dayOf(joined) != dayOf(now) && !roster.Vacant(slot) {
+			s.postings.renew(roster.Participant(slot), h.id, slot, now)
+		}
 	}
 }
 
@@ -96,9 +119,9 @@ func (s *Shard) indexAdmitted(h *held, session *report.Session, slot uint32, add
 	case s.ClusterVersion() < 2:
 	case added:
 		session.JoinedAt = roster.Stay(uint32(roster.Len() - 1)).JoinedAt
-		s.postings.add(session, h.id, slot, now)
-	default:
-		s.postings.renew(session, h.id, slot, now)
+		s.index(session, h.id, slot, now)
+	case !closing(*session):
+		s.postings.renew(session.Participant, h.id, slot, now)
 	}
 }
 
@@ -136,13 +159,21 @@ func (s *Shard) savePostings() {
 }
 
 // indexEarlier indexes, at each tick, some of the rosters that were stored before the index had this version.
+// It then looks for their long stays, while searches are answered.
 func (s *Shard) indexEarlier() error {
 	state := &s.counters.People
 	if state.Version < peopleIndexVersion && s.ClusterVersion() >= 2 {
 		*state = peopleIndex{Version: peopleIndexVersion, Unindexed: s.counters.LastLane}
 	}
-	for done := 0; state.Unindexed > 0 && done < indexStep; state.Unindexed-- {
-		sessions, err := s.indexLane(state.Unindexed)
+	if !state.LongStays && s.ClusterVersion() >= longStaysVersion {
+		state.LongStays, state.Unrenewed = true, s.counters.LastLane
+	}
+	next, visit := &state.Unindexed, s.indexLane
+	if state.Unindexed == 0 {
+		next, visit = &state.Unrenewed, func(h *held) { s.renewJoinedBefore(h, h.head.Created-day) }
+	}
+	for done := 0; *next > 0 && done < indexStep; *next-- {
+		sessions, err := s.visitWhole(*next, visit)
 		if err != nil {
 			return err
 		}
@@ -153,7 +184,8 @@ func (s *Shard) indexEarlier() error {
 	return nil
 }
 
-func (s *Shard) indexLane(id uint64) (sessions int, err error) {
+// visitWhole visits a lane under its lock, if it is still there, and returns how many sessions it has.
+func (s *Shard) visitWhole(id uint64, visit func(*held)) (sessions int, err error) {
 	s.mu.Lock()
 	_, resident := s.lanes[id]
 	h, err := s.hold(id)
@@ -171,13 +203,17 @@ func (s *Shard) indexLane(id uint64) (sessions int, err error) {
 	} else if err != nil {
 		return 0, err
 	}
+	visit(h)
+	return h.lane.Len(), nil
+}
+
+func (s *Shard) indexLane(h *held) {
 	roster := h.lane.Roster()
 	for slot := range uint32(roster.Len()) {
 		if session := roster.Session(slot); !roster.Vacant(slot) {
-			s.postings.add(&session, id, slot, max(session.JoinedAt, h.lane.Ledger(slot).Ending().To))
+			s.index(&session, h.id, slot, max(session.JoinedAt, h.lane.Ledger(slot).Ending().To))
 		}
 	}
-	return roster.Len(), nil
 }
 
 // removeExpiredPostings removes a part of the oldest day that no search reaches any more.
