@@ -52,6 +52,10 @@ func (l *Lane) wake() (ok bool) {
 			saved := Saved{Layout: d.forms[w.Layout].layout, Row: w.Row, At: w.At, Late: w.Late, Loose: true}
 			r.loose.Waiting = append(r.loose.Waiting, waiting{w.Seq, d.forms[w.Layout], saved})
 		}
+		if len(r.waiting) > 0 {
+			r.loose.Fixed = r.ledger.Ends
+			r.ledger.Ends = r.loose.ends()
+		}
 		r.form = d.forms[r.layout]
 		l.sessions[seat], l.waiting = r.session, l.waiting+len(r.waiting)
 	}

@@ -30,7 +30,7 @@ type Lane struct {
 	irregular []bool
 	open      *Stretch
 	voter     votes.Voter
-	// release2 is set by SettleAsInRelease2.
+	// release2 is set by AsInRelease2.
 	release2 bool
 
 	overdue   int64 // LogTime.Overdue, as of the latest Advance
@@ -172,8 +172,8 @@ func (l *Lane) hold(seat uint32) {
 	}
 }
 
-// SettleAsInRelease2 says whether the next changes must end a session's hold where that release would.
-func (l *Lane) SettleAsInRelease2(must bool) { l.release2 = must }
+// AsInRelease2 says whether the next changes must leave the sessions' ledgers and holds as that release would.
+func (l *Lane) AsInRelease2(must bool) { l.release2 = must }
 
 // setFrontier must follow every change of a seat but a steady session's next report.
 func (l *Lane) setFrontier(seat uint32, frontier int64) {

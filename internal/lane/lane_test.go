@@ -5,8 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
@@ -87,9 +91,49 @@ func TestPlacementIgnoresArrivalOrder(t *testing.T) {
 		}
 		l.Open().Each(0, collect)
 		l.Waiting(0, collect)
+		var placed ledger.Ledger
 		for i, s := range stamps {
-			if want, _ := clock.Place(stamps, i); !slices.Equal(got[s.Seq], []clock.Placement{want}) {
+			want, _ := clock.Place(stamps, i)
+			if placed.Add(s, want); !slices.Equal(got[s.Seq], []clock.Placement{want}) {
 				t.Fatalf("seed %d: seq %d is at %v, want once at %v", seed, s.Seq, got[s.Seq], want)
+			}
+		}
+		// A reach need only be no later than the report allows.
+		if diff := cmp.Diff(&placed, l.Ledger(0), cmpopts.EquateEmpty(), cmpopts.IgnoreFields(ledger.Run{}, "Reach")); diff != "" {
+			t.Fatalf("seed %d: the ledger differs: %s", seed, diff)
+		}
+	}
+}
+
+// The device's clock is two days fast, which only an exchange shows.
+func TestAReportThatMovesLeavesItsFirstPlace(t *testing.T) {
+	const fast = 2 * 24 * 3_600_000
+	for name, c := range map[string]struct {
+		seqs     []int64 // in order of arrival
+		anchored int64
+	}{
+		"the first has no exchange":  {[]int64{0, 1, 2}, 1},
+		"the newest two come before": {[]int64{1, 2, 0}, 0},
+	} {
+		for _, release2 := range []bool{false, true} {
+			l := lane.New(0, start)
+			l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+			var d disk
+			for _, seq := range c.seqs {
+				r := &report.Report{Seq: seq, T: start + (seq+1)*1000 + fast}
+				if seq == c.anchored {
+					r.Clock = []report.Exchange{{Sent: r.T - 20, Server: r.T - fast - 10, Received: r.T}}
+				}
+				l.AsInRelease2(release2)
+				save(t, l, 0, r)
+				d.seal(l)
+				l = d.restart(t)
+			}
+			if got := l.Ledger(0).Ending().To - start; (got == 3001) == release2 {
+				t.Errorf("%s, as in release 2: %v: the session ends at %+d", name, release2, got)
+			}
+			if got := l.Watermark(watermark.LogTime{Now: start + 90_000, Overdue: start - 30_000}) - start; got > 3000 && !release2 {
+				t.Errorf("%s: the watermark is at %+d", name, got)
 			}
 		}
 	}

@@ -24,6 +24,17 @@ type loose struct {
 	Stamps []clock.Stamp
 	// Waiting holds, by seq, the reports that a missing neighbour could move.
 	Waiting []waiting
+	// Fixed is the ledger's Ends without the waiting reports. It is stored in place of those Ends.
+	Fixed clock.Span
+}
+
+// ends covers the ends of all the session's reports, as they are placed now.
+func (o *loose) ends() clock.Span {
+	ends := o.Fixed
+	for i := range o.Waiting {
+		ends = ends.Cover(clock.Instant(o.Waiting[i].At.End))
+	}
+	return ends
 }
 
 type waiting struct {
@@ -104,19 +115,27 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 		}
 	}
 	o := s.loose
+	if len(o.Waiting) == 0 {
+		o.Fixed = s.ledger.Ends
+	}
 	at := o.stampIndex(stamp.Seq)
 	o.Stamps = slices.Insert(o.Stamps, at, stamp)
 	var settled bool
 	saved.At, settled = clock.Place(o.Stamps, at)
 	s.ledger.Add(stamp, saved.At)
 	l.admit(saved)
-	l.placeAgain(seat, stamp.Seq)
+	moved := l.placeAgain(seat, stamp.Seq)
 	if settled {
-		l.open.add(s.slot, seat, s.form, saved)
+		l.fix(seat, s.form, saved)
 	} else {
 		saved.Row = bytes.Clone(saved.Row)
 		l.waiting++
 		o.Waiting = slices.Insert(o.Waiting, o.waitingIndex(stamp.Seq), waiting{stamp.Seq, s.form, *saved})
+	}
+	if l.release2 {
+		o.Fixed = s.ledger.Ends // that release keeps every place that a report has had
+	} else if moved {
+		s.ledger.Ends = o.ends()
 	}
 	o.prune(at, &s.ledger)
 	if len(o.Waiting) == 0 && len(o.Stamps) == 1 && o.Stamps[0].Anchored && s.ledger.Unbroken() {
@@ -125,8 +144,15 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 	}
 }
 
-// placeAgain places the waiting reports near a new one, and settles those that can no longer move.
-func (l *Lane) placeAgain(seat uint32, near int64) {
+// fix takes a report that can no longer move.
+func (l *Lane) fix(seat uint32, of *form, saved *Saved) {
+	s := &l.sessions[seat]
+	s.loose.Fixed = s.loose.Fixed.Cover(clock.Instant(saved.At.End))
+	l.open.add(s.slot, seat, of, saved)
+}
+
+// placeAgain places the waiting reports near a new one, and settles those that can no longer move. It reports whether any has moved.
+func (l *Lane) placeAgain(seat uint32, near int64) (moved bool) {
 	s := &l.sessions[seat]
 	o := s.loose
 	from, to := o.waitingIndex(near-clock.MaxNeighbours), o.waitingIndex(near+clock.MaxNeighbours+1)
@@ -136,10 +162,13 @@ func (l *Lane) placeAgain(seat uint32, near int64) {
 		if at != w.At {
 			l.noteMove(w.At.End, at.End)
 			s.ledger.Ends = s.ledger.Ends.Cover(clock.Instant(at.End))
-			w.At = at
+			if !l.release2 {
+				s.ledger.Move(w.Seq, w.At, at)
+			}
+			w.At, moved = at, true
 		}
 		if settled {
-			l.open.add(s.slot, seat, w.form, &w.Saved)
+			l.fix(seat, w.form, &w.Saved)
 			l.waiting--
 			continue
 		}
@@ -147,6 +176,7 @@ func (l *Lane) placeAgain(seat uint32, near int64) {
 		kept++
 	}
 	o.Waiting = slices.Delete(o.Waiting, kept, to)
+	return moved
 }
 
 // place places a waiting report. In a state of release 2.0.0 or before, those that wait only for the seq after the highest

@@ -72,7 +72,7 @@ func (l *Lane) Snapshot() *Snapshot {
 			s.ledger = s.ledger.Clone()
 		}
 		if s.loose != nil {
-			s.loose = &loose{Stamps: slices.Clone(s.loose.Stamps), Waiting: slices.Clone(s.loose.Waiting)}
+			s.loose = &loose{Stamps: slices.Clone(s.loose.Stamps), Waiting: slices.Clone(s.loose.Waiting), Fixed: s.loose.Fixed}
 		}
 	}
 	return c
@@ -96,6 +96,9 @@ func (c *Snapshot) State() *State {
 		r := record{session: c.sessions[seat], frontier: c.frontiers[seat]}
 		if r.form != nil {
 			r.layout = number(r.form.layout)
+		}
+		if r.loose.waiting() > 0 {
+			r.ledger.Ends = r.loose.Fixed
 		}
 		for i := range r.loose.waiting() {
 			w := &r.loose.Waiting[i]

@@ -245,6 +245,6 @@ func (s *Shard) change(h *held) {
 	}
 	h.lane.Advance(logTime)
 	h.lane.VoteAs(s.voterOf(h))
-	h.lane.SettleAsInRelease2(s.counters.Version < holdsVersion)
+	h.lane.AsInRelease2(s.counters.Version < holdsVersion)
 	h.head.Active = max(h.head.Active, logTime.Now)
 }

@@ -23,7 +23,7 @@ const (
 	VotesVersion = 2
 	// holdsVersion is the one from which every report holds its relay, a session that is registered ahead holds them all,
 	// one that has left is awaited for its last report, an added shard's watermarks begin once it takes rooms,
-	// and an erasure notes whether a lane was all of its room.
+	// a report that moves leaves no trace in its ledger, and an erasure notes whether a lane was all of its room.
 	holdsVersion = 3
 	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
 	// shard without a beginning may read the others so much later.

@@ -132,6 +132,21 @@ func join(low, high Run) Run {
 	return high
 }
 
+// Move places a saved report anew in its run. Ends is for the caller to work out, who knows the other reports.
+func (l *Ledger) Move(seq int64, from, to clock.Placement) {
+	run := &l.Tip
+	if seq < run.First {
+		run = &l.Earlier[l.after(seq)-1]
+	}
+	if seq == run.First {
+		run.Start += to.End - from.End
+	}
+	if seq == run.Next-1 {
+		// The report before may have bounded the reach, so it does not grow.
+		run.End, run.Reach = to.End, min(run.Reach, to.End-int64(to.Err))
+	}
+}
+
 // Drop records seqs that the client has given up on.
 func (l *Ledger) Drop(gone report.SeqRange) {
 	from := sort.Search(len(l.Dropped), func(i int) bool { return l.Dropped[i].Last()+1 >= gone.First() })

@@ -1,0 +1,11 @@
+# A report's first placement stayed in its session's end
+
+**How it showed.** A tester gave a device a clock two days fast, and no exchange in its first report. The second report put the first in its place, but the session still ended two days on. A ticket in free text was read for the wrong day, unlike in `diagnose`, and the name outlived the retention.
+
+**Cause.** The ledger's span of ends only ever grew, and its runs kept the times at which their reports had first been placed.
+
+**Fix.** From cluster version 3 a session with waiting reports keeps the span of its others apart, and works out the whole anew when one moves. That span is stored in place of the whole, so the format is as it was. A move also corrects its run's start, end and reach, which had let a fast clock carry the frontier up to the present.
+
+**Tests.** `TestAReportThatMovesLeavesItsFirstPlace` in `internal/lane`. `TestPlacementIgnoresArrivalOrder` now compares the ledgers too.
+
+**Cost.** A pass over a session's waiting reports when one moves. A span that was widened before version 3 stays so, as only its reports, which may be in the archive, could tell.
