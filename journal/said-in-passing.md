@@ -13,7 +13,7 @@ and so may an unlisted calling code. North American numbers count without +1, an
 
 **Test.** `TestNoTicketIsMisreadForWhatItSaysInPassing`.
 
-**Left.** An unlisted town of several words, with no postcode, looks like a firm, and is read in `tz`.
+**Left.** An unlisted town of several words, with no postcode, looks like a firm. [It is asked about now](ticket-margins.md).
 
 **Cost.** A firm of one word below the name gets a question. A ticket with an untied room costs a search of the person's stays, and fails if that does.
 The 2,502 older tickets have 154 needless questions where they had 155, as "at like 7:55 last night" now needs none.

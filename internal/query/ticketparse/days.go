@@ -259,7 +259,7 @@ func (m *message) dayOfMonthAt(i int) *day {
 		lead = m.prev(i - 1)
 	}
 	introduced := lead.is(on, weekday) || lead.is(of) && marked
-	if !ok || n < 1 || n > 31 || follows.is(timeWord, unit, figure, event) && !lead.is(weekday) || !introduced && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
+	if !ok || n < 1 || n > 31 || (follows.is(timeWord, unit, figure, event) || follows.key == "one") && !lead.is(weekday) || !introduced && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
 		return nil
 	}
 	found := dated(extent{i, end}, date{0, 0, n})

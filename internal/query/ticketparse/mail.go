@@ -11,6 +11,8 @@ import (
 type message struct {
 	// sender and sent are the values of its From and Date headers, or of the line that quotes it.
 	sender, sent string
+	// locations are the values of its LocationHeader, and the flags in it in the same form.
+	locations []string
 	// quoted says that it stands below another, and forwarded that the other passes it on.
 	quoted, forwarded bool
 	foreign           bool
@@ -101,6 +103,8 @@ func splitThread(text string) []*message {
 				switch {
 				case h[1] != "":
 					m.sender = h[4]
+				case isLocation(h) && len(m.locations) < maxMentions:
+					m.locations = append(m.locations, h[4])
 				case h[2] != "" && anyClock.MatchString(h[4]):
 					m.sent = h[4]
 				case h[2] != "", h[3] != "":
@@ -188,7 +192,12 @@ func headerBlock(lines []string) (block [][]string, ofMail bool) {
 		}
 		block, sender, subject = append(block, h), sender || h[1] != "", subject || h[3] != ""
 	}
-	return block, sender || subject && len(block) > 1
+	return block, sender || subject && len(block) > 1 || len(block) > 0 && isLocation(block[0])
+}
+
+func isLocation(header []string) bool {
+	name, _, _ := strings.Cut(header[0], ":")
+	return strings.EqualFold(name, LocationHeader)
 }
 
 // signatureMark is the line of dashes above a signature.
@@ -199,6 +208,7 @@ func (m *message) setText(text string) {
 	if mark := signatureMark.FindStringIndex(text); mark != nil {
 		body, signature = text[:mark[0]], text[mark[1]:]
 	}
+	m.locations = append(m.locations, flagsIn(text)...)
 	words := tokenize(body)
 	for _, t := range tokenize(signature) {
 		t.signature = true
@@ -218,6 +228,7 @@ func (m *message) setText(text string) {
 // markSignature marks the lines below a sign-off, but for a postscript and any that speak of trouble.
 func (m *message) markSignature() {
 	var told, below, resumed bool
+	opens := true // no line of the signature has come yet
 	for first := 0; first < len(m.tokens); {
 		end := first + 1
 		for end < len(m.tokens) && m.tokens[end].pause != newLine {
@@ -225,9 +236,8 @@ func (m *message) markSignature() {
 		}
 		line := m.tokens[first:end]
 		troubled := slices.ContainsFunc(line, func(t token) bool { return t.is(trouble) })
-		// "Sorry, Monday" and "*Monday" below the name take the day back.
-		amends := has(line, weekday, daysAgo) && (has(line, correction) || line[0].is(retracts) || len(line) == 1 && !line[0].is(alsoName))
-		resumed = resumed || line[0].is(postscript) || amends
+		resumed = resumed || line[0].is(postscript) || (below || line[0].signature) && afterthought(line, opens)
+		opens = opens && !below && !line[0].signature
 		for i := range line {
 			line[i].signature = (line[i].signature || below) && !troubled && !resumed
 		}
@@ -235,6 +245,34 @@ func (m *message) markSignature() {
 		told = told || troubled || slices.ContainsFunc(line, func(t token) bool { return hasDigit(t.text) })
 		first = end
 	}
+}
+
+// longestRemark is the most tokens of a line that is taken for a remark as it stands. A longer one may be a disclaimer.
+const longestRemark = 10
+
+// afterthought reports whether a line below the sign-off adds to the ticket or takes some of it back: "Sorry, Monday", "*19:14", "for my husband".
+// Any short one with a word for a time or for somebody else does, but for office hours, a footer and the name, which comes first.
+func afterthought(line []token, first bool) bool {
+	var clocks, weekdays int
+	var times, was bool
+	for _, t := range line {
+		clocks += len(anyClock.FindAllString(t.text, 2))
+		if t.is(weekday) {
+			weekdays++
+		}
+		times, was = times || t.key == "times", was || t.key == "was"
+	}
+	timed := clocks > 0 || times || has(line, weekday, daysAgo, someDay, fraction, later, clockTalk) || has(line, article, count) && has(line, unit)
+	switch {
+	case !timed && !has(line, roomLabel):
+		return len(line) <= longestRemark && (has(line, forOther) && has(line, writer) || has(line, forWord) && has(line, writer) && has(line, relation))
+	case line[0].is(retracts), has(line, correction, mistaken, outdated), was && !has(line, errand):
+		return true
+	case len(line) == 1:
+		return timed && !line[0].is(alsoName)
+	}
+	schedule := clocks > 1 || weekdays > 1 || has(line, aside, footer, errand, to, starts, event, lasts) && !has(line, denies)
+	return timed && !first && !schedule && len(line) <= longestRemark
 }
 
 // noToken is never written to.

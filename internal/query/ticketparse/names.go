@@ -48,6 +48,8 @@ type phrase struct {
 	denied bool
 	// cleared says that the text shows them not to be the complainant, and acts that it stands where only a person would.
 	cleared, acts bool
+	// below says that it stands below the writer's name, where a title or a firm would.
+	below bool
 }
 
 func (p *phrase) String() string { return p.words.String() }
@@ -108,6 +110,10 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 		if goesOn {
 			return t.owns || properCase(t.text) && !m.titled
 		}
+		// "may here", and "may" as the last line
+		if t.pause >= stop && follows.is(here) || i > 0 && t.pause == newLine && i == len(m.tokens)-1 {
+			return true
+		}
 		// "Will you" and "May I" ask.
 		return t.owns || capital(t.text) && (!follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
 			follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of, intro, signOff) || m.prev(i).key == "as")
@@ -147,6 +153,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.cleared = scene.clears(e) && (p.standing > alone || p.standing == declared && !m.prev(i).is(label)) || p.denied
 		// What stands below the writer's name is a title or a firm.
 		p.cleared = p.cleared || i >= end && p.standing > trailing && signs
+		p.below = i >= end && signs && !m.token(i-1).is(greeting, footer, signOff) && (m.tokens[e.end-1].owns || !ofWork(m.token(e.end-1)) && !ofWork(m.next(e.end)))
 		p.acts = m.acts(e)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
@@ -225,13 +232,16 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return declared
 	case before.is(greeting) && t.pause <= colon, lead.is(presenter, perceives, footer), before.is(presenter) && t.pause == comma && !before.is(grammar), m.token(first - 2).is(footer), lead.is(to) && t.pause == colon:
 		return bystander
+	// "Customer Success", below the name
+	case t.signature && lead.is(label) && t.pause == space && ofWork(t):
+		return bystander
 	case m.labelsOther(first) && !t.signature && !follows.is(says, reports, loses):
 		return unplaced
 	case m.vocative(e), t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again) || lead.is(writer) && e.end > e.first+1 && (follows.is(from) || follows.is(conjunction) && !m.nameLike(e.end+1, false))) && first < told), follows.is(here) && opens && (proper || e.end > e.first+1 && m.next(e.end+1).text == ""),
+	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again) || lead.is(writer) && e.end > e.first+1 && (follows.is(from) || follows.is(conjunction) && !m.nameLike(e.end+1, false))) && first < told), follows.is(here) && opens && (proper || (e.end > e.first+1 || t.is(alsoName)) && m.next(e.end+1).text == ""),
 		first < told && (lead.owns && lead.key == "it" && (closes || follows.is(again)) || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
 		return introduced
 	case t.signature && !before.signature && closes:
@@ -323,7 +333,7 @@ func castOf(thread []*message, source int) (c cast) {
 			switch {
 			// An answer that only gives the time is about whoever the mails below it are.
 			case i > source || p.standing > trailing:
-				p.standing, p.cleared = bystander, p.cleared || p.standing <= trailing || c.suffered
+				p.standing, p.cleared, p.below = bystander, p.cleared || p.standing <= trailing || c.suffered, false
 			case !unsigned || m.forwarded:
 				p.standing = relayer
 			}

@@ -19,6 +19,10 @@ func (m *message) otherOccasion(o *option) string {
 		return m.strayWithNoDay()
 	}
 	for _, d := range m.days {
+		// "On Monday. Hang on, not Monday"
+		if m.prev(d.first).key == "not" && d.first > stated[0].first && d.sameAs(stated[0]) {
+			return m.quote(extent{d.first - 1, d.end})
+		}
 		if !slices.Contains(stated, d) && !m.tokens[d.first].signature && !d.orName && !d.sameAs(stated[0]) && !m.explainsDay(d, stated[0], o) {
 			return m.quote(d.extent)
 		}
@@ -77,7 +81,50 @@ func (m *message) strayWithNoDay() string {
 		}
 	}
 	for i := range m.tokens {
-		if m.sinceDays(i) || !m.tokens[i].used && !m.harmless(i) {
+		if m.sinceDays(i) || m.resends(i) || m.numbersMeeting(i) || stamp.MatchString(m.tokens[i].text) || !m.tokens[i].used && !m.harmless(i) {
+			return m.tokens[i].text
+		}
+	}
+	return ""
+}
+
+// stamp is a date within a word, as a camera puts it in a file's name.
+var stamp = regexp.MustCompile(`[\pL_-]20\d\d-?[01]\d-?[0-3]\d(?:[_T -]\d|\.\pL)`)
+
+// numbersMeeting reports whether the token at i tells one of a series from another: "lesson 2".
+func (m *message) numbersMeeting(i int) bool {
+	t := &m.tokens[i]
+	digits := strings.TrimPrefix(t.text, "#")
+	return m.prev(i).is(event) && t.pause == space && isNumber(digits) && len(digits) <= 2 && !t.room && !t.signature && !m.token(i+1).piece &&
+		!slices.ContainsFunc(m.moments, func(o *moment) bool { return o.first <= i && i < o.end })
+}
+
+// resends reports whether the token at i says that the text was first sent earlier: "resending", "copy of my last message", "second request".
+func (m *message) resends(i int) bool {
+	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
+	switch {
+	case t.signature:
+		return false
+	case slices.Contains([]string{"resend", "resending", "resent", "re sending", "reposting", "resubmitting", "bounced", "reminder", "pasting"}, t.key):
+		return true
+	// "What I wrote", and "I sent you this already"
+	case t.key == "wrote", t.key == "sent":
+		return lead.key == "originally" || lead.is(writer) && (m.prev(i-1).key == "what" || follows.key == "this" || m.next(i+2).key == "this")
+	case t.key == "sending":
+		return follows.is(again) || m.next(i+2).is(again)
+	case slices.Contains([]string{"message", "mail", "email", "e mail", "request", "ticket"}, t.key):
+		return lead.is(ordinal) && lead.key != "first" || (lead.is(previous, ordinal, recent) || lead.key == "original") && m.token(i+1).pause >= colon && t.labels
+	}
+	return false
+}
+
+// resent returns a word by which "yesterday" or "an hour ago" may count from an earlier day than the ticket's.
+func (m *message) resent(o *option) string {
+	if !o.relative && (len(o.days) == 0 || slices.ContainsFunc(o.days, func(d *day) bool { return len(d.back) == 0 })) {
+		return ""
+	}
+	for i := range m.tokens {
+		if m.resends(i) {
 			return m.tokens[i].text
 		}
 	}
@@ -228,7 +275,7 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 	case m.token(c.end).is(correction) && m.token(c.end+1).pause >= stop && m.token(c.end).pause < stop:
 		return false
 	// A correction comes after what it corrects.
-	case m.prev(d.first).is(denies), m.prev(d.first - 1).is(denies), d.first < stated.first && m.tokens[stated.first].sentence == sentence:
+	case m.prev(d.first).is(denies), m.prev(d.first-1).is(denies) && m.tokens[d.first].pause <= colon, d.first < stated.first && m.tokens[stated.first].sentence == sentence:
 		return true
 	// "Two days before I wrote"
 	case d.vague() && d.end > d.first+1 && m.tokens[d.first].sentence == sentence:

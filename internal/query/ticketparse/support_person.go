@@ -147,6 +147,8 @@ func (s *scene) noteThirdParties(v *voice) {
 		// "On behalf of", "her account", and "mine was fine"
 		case t.is(forOther), t.is(identity) && (lead.owns || lead.is(third)), t.is(suffers) && s.unharmed(i) && !s.struck:
 			v.pronoun, behalf = t.text, behalf || t.is(forOther)
+		case s.hearsay(i):
+			v.pronoun = t.text
 		// Whoever it stands for is judged where they are named, so it matters only if it has the trouble.
 		case t.is(third):
 			if (s.clauseHas(i, trouble, halts, loses, media, perceives) || lead.is(forWord, label, on) || s.next(i+1).is(label)) && !s.clears(e) {
@@ -157,6 +159,31 @@ func (s *scene) noteThirdParties(v *voice) {
 		}
 	}
 	v.forOther = behalf && theirs
+}
+
+// hearsay reports whether the token at i shows that the writer may only be passing a trouble on.
+func (s *scene) hearsay(i int) bool {
+	t, lead := &s.tokens[i], s.prev(i)
+	came := func(t *token) bool {
+		return slices.ContainsFunc(strings.Fields(t.key), func(word string) bool {
+			return slices.Contains([]string{"got", "received", "had", "getting", "was", "were", "been"}, word)
+		})
+	}
+	switch {
+	// "There was a complaint", and "we have had complaints"
+	case t.key == "complaint", t.key == "complaints", t.key == "feedback", (t.key == "report" || t.key == "reports") && s.next(i+1).is(of, embeds):
+		return !s.struck && (came(lead) || lead.is(article, few, count) && came(s.prev(i-1)))
+	// "Got this by text: ..."
+	case t.key == "this":
+		return came(lead) && !lead.is(copula) && lead.key != "had" && !slices.ContainsFunc(s.tokens[max(0, i-longestClause):i], plainTrouble) &&
+			s.hasColon(i, min(i+longestNounPhrase, len(s.tokens)-1)) && !s.next(i+1).is(reference, label, frame)
+	// "Apparently it froze", "I hear that it froze", and "the chat said so"
+	case t.key == "apparently", t.key == "reportedly", (t.key == "hear" || t.key == "heard") && lead.is(writer) && s.next(i+1).key == "that", t.is(says) && lead.key == "chat":
+		return !s.struck && s.clauseHas(i, trouble)
+	}
+	// The trouble is told in quotation marks, after words that lead up to them.
+	return !s.struck && i > 0 && t.opener != '\'' && t.opener != '‘' && quotes(t.opener) && s.token(i-1).labels && !s.token(i-1).is(roomLabel, event, label, frame) &&
+		s.clauseHas(i, trouble) && !slices.ContainsFunc(s.tokens[max(0, i-longestClause):i], plainTrouble)
 }
 
 // somebody reports whether the token at i is a noun that may stand for a person who is neither the writer nor named.
@@ -218,6 +245,12 @@ func (r *Reading) rivals(people, accounted []Person) (found []Person) {
 			if (asSubject || p.Role != "host") && !namesake && !includes(found, &p) {
 				found = append(found, p)
 			}
+		}
+	}
+	// "Assistant to May Chen" and "pp May Chen" are no firms.
+	for _, p := range r.match(people, func(p *phrase) bool { return p.below && !r.suffered }).people {
+		if p.Fit.Full() && p.Role != "host" && !includes(accounted, &p) && !includes(found, &p) {
+			found = append(found, p)
 		}
 	}
 	// In a large room a first name fits many, who must not crowd the complainant out of the question.

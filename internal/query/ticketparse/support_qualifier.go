@@ -61,6 +61,9 @@ func (m *message) repositions(i int, o *option, firm bool) bool {
 	// "At the end, 20:56"
 	case sameSentence && earlier && o.exact():
 		return false
+	// "12:15 before the end" is a length.
+	case i == o.end+2 && m.next(o.end).is(before) && !m.prev(o.first).is(at) && !here.is(at):
+		return true
 	// "At 19:20 in the recording"
 	case t.clause == here.clause && !t.is(later, manner) && !m.prev(i-1).is(before, to, at, in):
 		return true
@@ -155,26 +158,4 @@ func (m *message) mayBePlace(i int, o *option) bool {
 	}
 	locates := lead.is(in) && !lead.is(label) || m.cased && (lead.key == "to" || lead.key == "at") && !m.prev(i-1).is(errand, reports)
 	return lead.is(livesIn) || locates && proper && !t.owns && !m.foreign && !m.next(i+1).is(event)
-}
-
-// places returns the known places that the message names or gives a phone number in, if its time may have been read off a clock there.
-func (m *message) places(o *option) (found []typedZone) {
-	for i := 0; i < len(m.tokens) && len(found) < maxMentions && o.offAnyClock(); i++ {
-		if number := m.phoneAt(i); number != nil {
-			found = append(found, *number)
-		}
-		if zones := zonesOfAddress(m.tokens[i].text); zones != nil {
-			found = append(found, typedZone{extent: extent{i, i + 1}, zones: zones})
-		}
-		zone, end := m.placeFrom(i)
-		if zone == "" || m.tokens[i].used {
-			continue
-		}
-		// "French class" and "Sofia Rossi" locate nobody.
-		follows := m.next(end)
-		if (!m.cased || !small(m.tokens[i].text)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text)) || m.prev(i).is(in) {
-			found = append(found, typedZone{extent: extent{i, end}, zones: []Zone{{Name: zone}}})
-		}
-	}
-	return found
 }

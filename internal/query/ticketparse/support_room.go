@@ -33,7 +33,7 @@ func (t *Ticket) Beside(r *Reading) (a Aside) {
 	m := r.named.in.knowing(nil, strings.Fields(keyOf(r.Room)))
 	c := m.clauseOf(r.named.extent)
 	troubled := m.troubleIn(c) >= 0
-	if troubled && !m.hasKind(c, denies) && !slices.ContainsFunc(m.tokens[c.end:], plainTrouble) {
+	if a.told = m.leadsOn(r.named.extent); troubled && !m.hasKind(c, denies) && !slices.ContainsFunc(m.tokens[c.end:], plainTrouble) {
 		return a
 	}
 	for i := range m.tokens {
@@ -51,11 +51,46 @@ func (t *Ticket) Beside(r *Reading) (a Aside) {
 			// "Room 7731, that's a mistake"
 			w.is(mistaken, correction, outdated) && i >= c.first && w.sentence == m.tokens[c.first].sentence,
 			// "The other call", and "I went to the keynote"
-			!within && w.is(event) && (lead.is(ordinal) || lead.key == "other" || lead.key == "another" || lead.key == "the" && m.prev(i-1).key == "to"):
+			!within && w.is(event) && (lead.is(ordinal) || lead.key == "other" || lead.key == "another" || lead.key == "the" && m.prev(i-1).key == "to"),
+			!within && !troubled && m.furtherMeeting(i, c):
 			a.told = w.text
 		}
 	}
 	return a
+}
+
+// leadsOn returns a word by which the room is only the way to the one with the trouble, or runs beside it, wherever the trouble is told.
+func (m *message) leadsOn(room extent) string {
+	first := m.phraseStart(room.first, func(t *token) bool { return t.is(roomLabel, determiner) })
+	// "The call next to room 7731", and "the meeting that I joined from room 7731"
+	if lead, before := m.prev(first), m.prev(first-1); lead.key == "to" && before.key == "next" || lead.key == "from" && before.is(joined) {
+		return before.text + " " + lead.text
+	}
+	for i := range m.tokens {
+		t := &m.tokens[i]
+		if !t.used && slices.Contains([]string{"breakout", "breakouts", "latter", "parallel", "simultaneously"}, t.key) || t.key == "one" && m.prev(i).is(ordinal, previous) && m.next(i+1).is(freezes) {
+			return t.text
+		}
+	}
+	return ""
+}
+
+// furtherMeeting reports whether the token at i, outside the room's clause, speaks of a meeting that may not be the room's.
+// "The call" takes up the room again, but "the staff call" and "a call" bring in a new one.
+func (m *message) furtherMeeting(i int, room extent) bool {
+	t := &m.tokens[i]
+	// "Then I joined the update", and "I followed a link"
+	if i >= room.end && (t.is(joined) && m.next(i+1).is(determiner, article) && !m.next(i+2).is(roomLabel, event) || t.key == "link" && m.prev(i).is(article)) {
+		return true
+	}
+	if !t.is(event) || i < room.first || m.bare(room) && !m.hasKind(room, writer, while) {
+		return false
+	}
+	first := m.phraseStart(i, func(t *token) bool {
+		return !t.used && (t.meaning == nil || t.is(filler, frame, others, manner) && !t.is(grammar))
+	})
+	lead := m.prev(first)
+	return lead.is(article) && !m.prev(first-1).is(copula) || first < i && (lead.is(determiner) || lead.key == "own")
 }
 
 // onlyThere reports whether the token at i may stand in a clause that tells of no more than being in a room.

@@ -2,9 +2,7 @@ package ticketparse
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -18,28 +16,32 @@ func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) 
 		return t.elsewhere(&there, stays, read)
 	}
 	local := func(z Zone) bool { return sameClock(t.zones[z], read) }
-	places := slices.DeleteFunc(slices.Clone(t.places), func(place typedZone) bool {
-		word := &m.tokens[place.first]
-		return !strings.ContainsAny(word.text, "@0123456789") && (word.name || word.room)
+	signs := slices.DeleteFunc(slices.Clone(t.signs), func(s sign) bool {
+		return m.token(s.word).name || m.token(s.word).room
 	})
 	// "New York" says which of the zones of +1 is the writer's.
-	located := slices.ContainsFunc(places, func(place typedZone) bool { return len(place.zones) == 1 && local(place.zones[0]) })
-	for _, place := range places {
-		if other := in(place.zones); len(other) > 0 && (!located || !slices.ContainsFunc(place.zones, local)) {
-			return fmt.Sprintf("The time may be that of %s", m.quote(place.extent)), append([]Span{read}, other...)
+	located := slices.ContainsFunc(signs, func(s sign) bool { return len(s.zones) == 1 && local(s.zones[0]) })
+	for _, s := range signs {
+		if other := in(s.zones); len(other) > 0 && (!located || !slices.ContainsFunc(s.zones, local)) {
+			return fmt.Sprintf("The time may be that of %s", s.typed), append([]Span{read}, other...)
 		}
 	}
-	if o := &t.options[0]; len(places)+len(m.hints) > 0 || !o.offAnyClock() {
+	if len(m.hints) > 0 || !t.options[0].offAnyClock() || slices.ContainsFunc(signs, func(s sign) bool { return !s.loose && (s.zones != nil || slices.ContainsFunc(s.usual, local)) }) {
 		return "", nil
 	}
-	if town := t.source.unknownTown(m, p, &t.options[0]); town != "" {
-		if other := in(everyZone); len(other) > 0 {
-			distance := func(s Span) int64 { return max(s.From-read.From, read.From-s.From) }
-			slices.SortStableFunc(other, func(a, b Span) int { return int(distance(a) - distance(b)) })
-			return fmt.Sprintf("%q may be a place in another time zone", town), append([]Span{read}, other...)
-		}
+	var anywhere string
+	if i := slices.IndexFunc(signs, func(s sign) bool { return s.zones == nil && !slices.ContainsFunc(s.usual, local) }); i >= 0 {
+		anywhere = signs[i].typed
+	} else if anywhere = t.source.unknownTown(m, p, &t.options[0], signs); anywhere == "" {
+		return "", nil
 	}
-	return "", nil
+	other := in(everyZone)
+	if len(other) == 0 {
+		return "", nil
+	}
+	distance := func(s Span) int64 { return max(s.From-read.From, read.From-s.From) }
+	slices.SortStableFunc(other, func(a, b Span) int { return int(distance(a) - distance(b)) })
+	return fmt.Sprintf("%q may be in another time zone", anywhere), append([]Span{read}, other...)
 }
 
 // offAnyClock reports whether a time depends on a zone that the text does not give.
@@ -60,36 +62,4 @@ func sameClock(zone *time.Location, read Span) bool {
 	_, there := at.In(zone).Zone()
 	_, here := at.In(read.Zone).Zone()
 	return there == here
-}
-
-// postcode is one of those that cannot be taken for another number: the American, the British and the Canadian.
-var postcode = regexp.MustCompile(`(?i)^(?:[A-Z]{2} \d{5}(?:-\d{4})?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z][A-Z\d])$`)
-
-// unknownTown returns a word that stands where an address has its town: below the person's name, as a field of its own or before a postcode.
-// No list holds every town, so a firm's name of one word is taken for one too. known is the message once its names and room are marked.
-func (m *message) unknownTown(known *message, p *Person, o *option) string {
-	own, signed := strings.Fields(keyOf(p.Name)), false
-	oneLine := !slices.ContainsFunc(m.tokens[1:], func(t token) bool { return t.pause == newLine })
-	for i := range m.tokens {
-		t, follows := &m.tokens[i], m.next(i+1)
-		if slices.Contains(own, t.key) {
-			signed = i >= o.end
-			continue
-		}
-		// The first line of a signature is a name, in whatever form.
-		signed = signed || t.signature && t.pause == newLine && m.token(i-1).signature
-		signed = signed && !t.is(trouble, postscript)
-		if signed && (!m.cased || !small(t.text)) && postcode.MatchString(t.text+" "+follows.text) {
-			return t.text + " " + follows.text
-		}
-		if !t.unknown() || everyday(t.key) || known.tokens[i].room || m.cased && small(t.text) || len(t.key) < 3 || strings.ContainsAny(t.text, "./") || t.labels {
-			continue
-		}
-		compass := slices.Contains([]string{"north", "south", "east", "west"}, m.prev(i).key)
-		field := (t.pause > space && t.pause != colon || compass || oneLine && i == len(m.tokens)-1) && (follows.text == "" || hasDigit(follows.text) && !isNumber(follows.text))
-		if signed && field || follows.key == "office" || t.pause == colon && m.prev(i).is(addressLabel) {
-			return t.text
-		}
-	}
-	return ""
 }

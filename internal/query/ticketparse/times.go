@@ -52,8 +52,8 @@ func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error
 	for _, o := range all {
 		named = append(named, o.zones...)
 	}
-	for _, place := range w.places {
-		named = append(named, place.zones...)
+	for _, s := range w.signs {
+		named = append(append(named, s.zones...), s.usual...)
 	}
 	for _, z := range named {
 		zone, err := load(z)

@@ -49,23 +49,22 @@ const (
 
 // Days and zones.
 const (
-	daysAgo      kind = "daysago" // yesterday (1)
-	weekday      kind = "weekday" // Sunday (0)
-	month        kind = "month"
-	nth          kind = "nth"     // the "rd" of 3rd
-	ordinal      kind = "ordinal" // third (3)
-	holiday      kind = "holiday" // Christmas Day (1225)
-	weekend      kind = "weekend"
-	period       kind = "period"  // year
-	someDay      kind = "someday" // a day that cannot be worked out: the other day
-	on           kind = "on"      // what stands before a date
-	of           kind = "of"
-	timeWord     kind = "time"     // Berlin time
-	timeOf       kind = "timeof"   // heure de Paris
-	zoneTalk     kind = "zonetalk" // says that a zone matters, and not which
-	livesIn      kind = "livesin"
-	addressLabel kind = "addresslabel" // Town:
-	in           kind = "in"           // in London
+	daysAgo  kind = "daysago" // yesterday (1)
+	weekday  kind = "weekday" // Sunday (0)
+	month    kind = "month"
+	nth      kind = "nth"     // the "rd" of 3rd
+	ordinal  kind = "ordinal" // third (3)
+	holiday  kind = "holiday" // Christmas Day (1225)
+	weekend  kind = "weekend"
+	period   kind = "period"  // year
+	someDay  kind = "someday" // a day that cannot be worked out: the other day
+	on       kind = "on"      // what stands before a date
+	of       kind = "of"
+	timeWord kind = "time"     // Berlin time
+	timeOf   kind = "timeof"   // heure de Paris
+	zoneTalk kind = "zonetalk" // says that a zone matters, and not which
+	livesIn  kind = "livesin"
+	in       kind = "in" // in London
 )
 
 // What a time or a day is said of.
@@ -163,7 +162,7 @@ type meaning map[kind]int
 // language is one file of the vocabulary, by key. A key that only begins a longer phrase has a nil meaning.
 type language map[string]meaning
 
-//go:embed vocabulary/*.txt places.txt callingcodes.txt domains.txt everyday.txt
+//go:embed vocabulary/*.txt places.txt callingcodes.txt countries.txt domains.txt everyday.txt work.txt
 var wordFiles embed.FS
 
 // languages has English first.
@@ -187,13 +186,17 @@ var languages = sync.OnceValue(func() (all []language) {
 	return all
 })
 
-var everydayWords = sync.OnceValue(func() map[string]bool {
-	all := map[string]bool{}
-	for _, word := range entries("everyday.txt") {
-		all[word] = true
-	}
-	return all
-})
+var everydayWords, workWords = wordSet("everyday.txt"), wordSet("work.txt")
+
+func wordSet(file string) func() map[string]bool {
+	return sync.OnceValue(func() map[string]bool {
+		all := map[string]bool{}
+		for _, word := range entries(file) {
+			all[word] = true
+		}
+		return all
+	})
+}
 
 // everyday reports whether a word, with or without an ending, is one of those that point to no day, no place and no person.
 func everyday(key string) bool {

@@ -16,9 +16,9 @@ type When struct {
 
 	// timeDoubt and dayDoubt say why the agent has to be asked.
 	timeDoubt, dayDoubt string
-	// source is the message that gives the time, and places are those that it names.
+	// source is the message that gives the time, and signs show where its writer is.
 	source *message
-	places []typedZone
+	signs  []sign
 	// sent is the time in the mail's header, which its days count from.
 	sent *option
 }
@@ -86,7 +86,9 @@ func readWhen(thread []*message) (w When, source int) {
 	}
 	w.dayDoubt = cmp.Or(m.dayDoubt(&w), threadDoubt(thread, source, &w))
 	if len(w.options) > 0 {
-		w.source, w.places = m, m.places(&w.options[0])
+		if w.source = m; w.options[0].offAnyClock() {
+			w.signs = whereabouts(thread, source)
+		}
 	}
 	return w, source
 }

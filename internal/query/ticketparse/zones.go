@@ -43,37 +43,12 @@ var places = sync.OnceValue(func() map[string]string {
 	return all
 })
 
-var callingCodes = sync.OnceValue(func() map[string][]Zone {
-	all := map[string][]Zone{}
-	for zone, code := range entries("callingcodes.txt") {
-		all[code] = append(all[code], Zone{Name: zone})
-	}
-	return all
-})
-
-var domains = sync.OnceValue(func() map[string][]Zone {
-	all := map[string][]Zone{}
-	for code, domain := range entries("domains.txt") {
-		all[domain] = callingCodes()[code]
-	}
-	return all
-})
-
-// zonesOfAddress returns the zones of a mail address's country, if the word is an address that has one.
-func zonesOfAddress(word string) []Zone {
-	if !strings.Contains(word, "@") {
-		return nil
-	}
-	return domains()[strings.ToLower(word[strings.LastIndex(word, ".")+1:])]
-}
-
 var (
-	phone = regexp.MustCompile(`^(?:\+|00)(\d{8,})`)
-	// northAmerican is a number as it is written there, with no calling code.
-	northAmerican = regexp.MustCompile(`^(?:1[.-])?([2-9]\d\d)(?:\)? |[.-])[2-9]\d\d[.-]\d{4}$`)
-	ianaZone      = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
-	zoneOffset    = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
-	westOffset    = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
+	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
+	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
+	// shiftedZone is one such as CET+1, which people use both ways round.
+	shiftedZone = regexp.MustCompile(`(?i)^([a-z]{2,4})[+−-]\d\d?$`)
+	westOffset  = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
 )
 
 // typedZone is a zone in a message. It has no zones if it is none that we know.
@@ -100,6 +75,9 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 	}
 	if g := zoneOffset.FindStringSubmatch(typed); g != nil && (g[1] != "" || afterTime) {
 		found.zones = fixedZone(g[2] == "+", number(g[3]), number(g[4]))
+		return found
+	}
+	if g := shiftedZone.FindStringSubmatch(typed); g != nil && afterTime && abbreviations[strings.ToLower(g[1])] != nil {
 		return found
 	}
 	if ianaZone.MatchString(typed) {
@@ -148,40 +126,6 @@ func (m *message) placeFrom(i int) (zone string, end int) {
 	}
 	return zone, end
 }
-
-// phoneAt reads an international or North American phone number, with the zones of its country.
-func (m *message) phoneAt(i int) *typedZone {
-	t, end := &m.tokens[i], i+1
-	for last := i; last < min(i+4, len(m.tokens)) && !t.piece && !t.used && hasDigit(t.text) && !m.prev(i).is(idLabel, roomLabel) && !hasDigit(m.prev(i).text); last++ {
-		if number := northAmerican.FindStringSubmatch(m.quote(extent{i, last + 1})); number != nil && !m.token(last+1).piece {
-			return &typedZone{extent: extent{i, last + 1}, zones: zonesOfNumber("1" + number[1])}
-		}
-	}
-	if t.piece || !strings.HasPrefix(t.text, "+") && !strings.HasPrefix(t.text, "00") {
-		return nil
-	}
-	for end < i+8 && m.token(end).pause <= comma && strings.Trim(m.token(end).text, "0123456789-./") == "" {
-		end++
-	}
-	number := phone.FindStringSubmatch(phoneMarks.Replace(m.quote(extent{i, end})))
-	// An order's number may begin with 00 too.
-	if number == nil || t.text[0] == '0' && len(zonesOfNumber(number[1])) == len(everyZone) {
-		return nil
-	}
-	return &typedZone{extent: extent{i, end}, zones: zonesOfNumber(number[1])}
-}
-
-// zonesOfNumber returns the zones of the longest calling code that a number begins with. One that is not listed may be anywhere.
-func zonesOfNumber(number string) []Zone {
-	for digits := 4; digits > 0; digits-- {
-		if zones := callingCodes()[number[:digits]]; zones != nil {
-			return zones
-		}
-	}
-	return everyZone
-}
-
-var phoneMarks = strings.NewReplacer(" ", "", "-", "", ".", "", "/", "")
 
 // placeAt reads "Berlin time", "2pm Eastern" and "in London".
 func (m *message) placeAt(i int, afterTime bool) *typedZone {
