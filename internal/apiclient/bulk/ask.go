@@ -119,6 +119,7 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 			fmt.Fprintf(&head, "%s: %s\n", header[0], strings.Join(strings.Fields(value), " "))
 		}
 	}
+	head.WriteString(s.locationHeaders(r))
 	t = apiclient.Ticket{
 		Text: strings.TrimSpace(head.String() + "\n" + field("text")), Zone: cmp.Or(field("tz"), opt.Zone), Participant: field("participant"), Room: field("room"),
 	}

@@ -17,6 +17,7 @@ var headings = map[string][]string{
 	"name":        {"requester", "requestername", "customer", "customername", "contactname", "reporter", "fullname", "name"},
 	"room":        {"room", "roomid"},
 	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "requested", "requestedat", "datetimeopened", "timestamp", "date"},
+	"place":       {}, // found by findPlaces, as there may be several
 	"tz":          {"tz", "timezone", "requestertimezone", "usertimezone", "customertimezone"},
 }
 
@@ -87,8 +88,8 @@ func (c columns) usable(named map[string]string) bool {
 }
 
 func (c columns) of(r *row, field string) string {
-	if i, ok := c[field]; ok && i < len(r.cells) {
-		return strings.TrimSpace(r.cells[i])
+	if i, ok := c[field]; ok {
+		return r.value(i)
 	}
 	return ""
 }
@@ -97,9 +98,12 @@ func (c columns) of(r *row, field string) string {
 func (s *Sheet) Reading() string {
 	var parts []string
 	for _, field := range Fields() {
-		if i, ok := s.columns[field]; ok {
+		if i, ok := s.columns[field]; ok && field != "place" {
 			parts = append(parts, fmt.Sprintf("%s=%q", field, s.header[i]))
 		}
+	}
+	for _, c := range s.places {
+		parts = append(parts, fmt.Sprintf("place=%q", s.header[c.index]))
 	}
 	return strings.Join(parts, " ")
 }

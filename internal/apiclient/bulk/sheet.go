@@ -31,6 +31,7 @@ type Sheet struct {
 	header  []string
 	rows    []row
 	columns columns
+	places  []placeColumn
 	// named has the fields whose columns the user chose, or left out.
 	named map[string]string
 
@@ -44,6 +45,14 @@ type row struct {
 	cells  []string
 	broken error
 	answer []string // under answerColumns
+}
+
+// value returns what a cell says, which is the same in a sheet and in its answered copy.
+func (r *row) value(column int) string {
+	if column >= len(r.cells) {
+		return ""
+	}
+	return strings.TrimSpace(cell.Plain(r.cells[column]))
 }
 
 func (r *row) blank() bool { return strings.TrimSpace(strings.Join(r.cells, "")) == "" }
@@ -74,6 +83,7 @@ func Read(in io.Reader, charset encoding.Encoding, named map[string]string) (*Sh
 	if err := s.findHeader(text, named); err != nil {
 		return nil, err
 	}
+	s.places = s.findPlaces()
 	return s, nil
 }
 

@@ -125,10 +125,7 @@ func zonesIn(text string) []string {
 // differs reports whether a column has, in some row, another value than a field's.
 func (s *Sheet) differs(column int, field string) bool {
 	return slices.ContainsFunc(s.rows, func(r row) bool {
-		if column >= len(r.cells) {
-			return false
-		}
-		value := strings.TrimSpace(r.cells[column])
+		value := r.value(column)
 		return !noValue.MatchString(value) && !strings.EqualFold(value, s.columns.of(&r, field))
 	})
 }
@@ -137,8 +134,8 @@ func (s *Sheet) differs(column int, field string) bool {
 func (s *Sheet) mostly(column int, is func(string) bool) bool {
 	var filled, fitting int
 	for i := 0; i < len(s.rows) && filled < sampledRows; i++ {
-		if cells := s.rows[i].cells; column < len(cells) && !noValue.MatchString(strings.TrimSpace(cells[column])) {
-			if filled++; is(strings.TrimSpace(cells[column])) {
+		if value := s.rows[i].value(column); !noValue.MatchString(value) {
+			if filled++; is(value) {
 				fitting++
 			}
 		}

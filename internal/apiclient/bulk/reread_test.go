@@ -1,0 +1,50 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
+
+// quoting answers with all that it was asked.
+type quoting struct{}
+
+func (quoting) AskTicket(_ context.Context, t apiclient.Ticket) (*verdict.Verdict, error) {
+	return &verdict.Verdict{Sentence: fmt.Sprintf("Asked %q %q %q %q", t.Text, t.Participant, t.Room, t.Zone)}, nil
+}
+
+func TestAnAnsweredSheetAsksTheSameTicketsAgain(t *testing.T) {
+	sheet := "text,participant,room,Phone,Requester\n" +
+		"\"It froze at 12:14.\n-- \nRoom 7731, Main Building\",@tom:example.org,-x9,+44 20 7946 0321,=Tom\n" +
+		"\"-----Original Message-----\nFrom: Anna\n\n- it froze, - at 20:14 | +01:00\",u-1,,,\n" +
+		"\"\n-- quoted: ''-x, '-y and Tom's\",'@guarded:example.org,'plain,,\n"
+	var asked [3]string
+	for run := range asked {
+		s, err := Read(strings.NewReader(sheet), nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.Ask(t.Context(), quoting{}, Options{Zone: "UTC"}); err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range s.rows {
+			asked[run] += r.answer[0] + "\n"
+		}
+		var out strings.Builder
+		if err := s.Write(&out); err != nil {
+			t.Fatal(err)
+		}
+		if sheet = out.String(); asked[run] != asked[0] {
+			t.Errorf("run %d asked\n%swhere the first asked\n%s", run+1, asked[run], asked[0])
+		}
+	}
+	for _, want := range []string{`\n-- \nRoom 7731`, `"@tom:example.org" "-x9"`, `"'plain"`, `Tom's`} {
+		if !strings.Contains(asked[0], want) {
+			t.Errorf("the first run did not ask %s:\n%s", want, asked[0])
+		}
+	}
+}
