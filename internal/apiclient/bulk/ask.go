@@ -114,8 +114,8 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		return t, errors.New("the row has no text")
 	}
 	var head strings.Builder
-	for _, header := range [][2]string{{"From", "name"}, {"Subject", "subject"}} {
-		if value := field(header[1]); value != "" {
+	for _, header := range [][2]string{{"From", s.columns.writer(r)}, {"Subject", field("subject")}} {
+		if value := header[1]; value != "" {
 			fmt.Fprintf(&head, "%s: %s\n", header[0], strings.Join(strings.Fields(value), " "))
 		}
 	}

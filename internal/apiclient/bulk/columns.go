@@ -15,6 +15,8 @@ var headings = map[string][]string{
 	"subject":     {"subject", "summary", "title", "ticketsubject"},
 	"participant": {"participant", "participantid"},
 	"name":        {"requester", "requestername", "customer", "customername", "contactname", "reporter", "fullname", "name"},
+	"firstname":   {"firstname", "givenname", "forename", "vorname", "prénom", "prenom"},
+	"surname":     {"surname", "lastname", "familyname", "nachname", "apellido", "apellidos"},
 	"room":        {"room", "roomid"},
 	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "requested", "requestedat", "datetimeopened", "timestamp", "date"},
 	"place":       {}, // found by findPlaces, as there may be several
@@ -92,6 +94,21 @@ func (c columns) of(r *row, field string) string {
 		return r.value(i)
 	}
 	return ""
+}
+
+// writer returns the name of a row's writer, which may be spread over several columns.
+func (c columns) writer(r *row) string {
+	name := c.of(r, "name")
+	has := func(part string) bool {
+		return noValue.MatchString(part) || strings.Contains(" "+strings.ToLower(strings.ReplaceAll(name, ",", " "))+" ", " "+strings.ToLower(part)+" ")
+	}
+	if first := c.of(r, "firstname"); !has(first) {
+		name = first + " " + name
+	}
+	if last := c.of(r, "surname"); !has(last) {
+		name += " " + last
+	}
+	return strings.TrimSpace(name)
 }
 
 // Reading says which column is read as what.

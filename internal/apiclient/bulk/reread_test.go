@@ -48,3 +48,31 @@ func TestAnAnsweredSheetAsksTheSameTicketsAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARowIsAskedWithAllItsNamesAndLines(t *testing.T) {
+	for sheet, want := range map[string][]string{
+		"text,Name,Surname\na,Anna,Smith\n":                            {`From: Anna Smith\n`},
+		"text,Vorname,Name\na,Anna,Smith\n":                            {`From: Anna Smith\n`},
+		"text,First name,Last name\na,Anna,Smith\n":                    {`From: Anna Smith\n`},
+		"text,Name,First name,Last name\na,\"Smith, Anna\",Anna,Smith": {`From: Smith, Anna\n`},
+		"text,Name,Surname,Agent last name\na,Anna,n/a,Lee\n":          {`From: Anna\n`},
+
+		"subject,text\n27\" screen,\"At 12:04.\nSorry, \"\"12:14\"\".\"\nnext,b\n": {`27\" screen\n\nAt 12:04.\nSorry, \"12:14\".`, "Subject: next"},
+		"text,subject\n\"At 12:04.\nSorry, 12:14.\",  é 27\" or 24\"\nb,next\n":    {`é 27\" or 24\"\n\nAt 12:04.\nSorry, 12:14.`, "Subject: next"},
+		"subject,text\n27\" screen,\"At 12:04.\nnext,b\n":                          {"do not pair", "Subject: next"},
+	} {
+		s, err := Read(strings.NewReader(sheet), nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.Ask(t.Context(), quoting{}, Options{Zone: "UTC"}); err != nil || len(s.rows) != len(want) {
+			t.Errorf("%q has %d rows, want %d: %v", sheet, len(s.rows), len(want), err)
+			continue
+		}
+		for i, r := range s.rows {
+			if got := strings.Join(r.answer, " "); !strings.Contains(got, want[i]) {
+				t.Errorf("row %d of %q gave %s, want %s", i+1, sheet, got, want[i])
+			}
+		}
+	}
+}

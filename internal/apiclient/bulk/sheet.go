@@ -23,6 +23,8 @@ const (
 	MaxBytes = 256 << 20
 	// maxTitleRows may stand above the header.
 	maxTitleRows = 20
+	// maxBareQuotes bounds the quotation marks in a row's unquoted cells, as the row is read again for each.
+	maxBareQuotes = 200
 )
 
 // Sheet is a CSV file, and how it was written.
@@ -117,27 +119,53 @@ func (s *Sheet) findHeader(text []byte, named map[string]string) error {
 
 // split returns up to most rows. One whose quotes do not pair costs its first line, and no other.
 func split(text []byte, comma rune, most int) (rows []row) {
-	read := func(text []byte, lazy bool) ([]string, int, error) {
-		r := csv.NewReader(bytes.NewReader(text))
-		r.Comma, r.LazyQuotes, r.TrimLeadingSpace = comma, lazy, comma != '\t'
-		cells, err := r.Read()
-		return cells, int(r.InputOffset()), err
-	}
 	for line := 1; len(text) > 0 && len(rows) < most; {
 		r := row{line: line}
 		first, _, _ := bytes.Cut(text, []byte("\n"))
 		used := min(len(first)+1, len(text))
 		if len(bytes.TrimSpace(first)) > 0 {
-			cells, length, err := read(text, false)
+			cells, length, err := readRow(text, comma)
 			if r.cells = cells; err == nil {
 				used = length
-			} else if r.cells, _, _ = read(first, true); !errors.Is(err, csv.ErrBareQuote) {
+			} else {
+				r.cells, _ = newReader(first, comma, true).Read()
 				r.broken = errors.New("the row's quotation marks do not pair")
 			}
 		}
 		rows, line, text = append(rows, r), line+bytes.Count(text[:used], []byte("\n")), text[used:]
 	}
 	return rows
+}
+
+func newReader(text []byte, comma rune, lazy bool) *csv.Reader {
+	r := csv.NewReader(bytes.NewReader(text))
+	r.Comma, r.LazyQuotes, r.TrimLeadingSpace = comma, lazy, comma != '\t'
+	return r
+}
+
+// readRow returns a text's first row, and its length. A quotation mark within an unquoted cell, as in 27" screen, stands for itself.
+// Lazy quoting would allow that too, but lets a cell that is never closed swallow the rows below it.
+// So such marks are hidden for a moment, as a byte that no sheet has.
+func readRow(text []byte, comma rune) (cells []string, length int, err error) {
+	for range maxBareQuotes {
+		r := newReader(text, comma, false)
+		cells, err = r.Read()
+		at, failed := errors.AsType[*csv.ParseError](err)
+		if !failed || !errors.Is(err, csv.ErrBareQuote) {
+			for i := range cells {
+				cells[i] = strings.ReplaceAll(cells[i], "\x00", `"`)
+			}
+			return cells, int(r.InputOffset()), err
+		}
+		mark := 0
+		for range at.Line - 1 {
+			mark += bytes.IndexByte(text[mark:], '\n') + 1
+		}
+		mark += at.Column - 1
+		text[mark] = 0
+		defer func() { text[mark] = '"' }()
+	}
+	return nil, 0, err
 }
 
 // Write writes the sheet as it was read, in UTF-8, with the answers in further columns.

@@ -13,14 +13,25 @@ import (
 // sampledRows are enough to tell what a column holds.
 const sampledRows = 50
 
+// longestDate is the most bytes of a date with its time and zone.
+const longestDate = 60
+
 const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 
 var (
 	// afterwards are the headings of times that come after a ticket's writing.
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
-	timeHeading = regexp.MustCompile(`date|datum|fecha|time|creat|submit|receiv`)
-	anyOffset   = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
+	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
+	// lengthHeading is that of how long something took, or of who did it.
+	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
+	// someTime is a time in any form: several numbers, a long one, or a length that counts back.
+	someTime = regexp.MustCompile(`(?i)\d\D+\d|^\d{5,}$|\d ?\pL{3}|\pL{3}\.? \d|\b(?:ago|vor|hace|il y a)\b`)
+	// innerDate is a date that no heading needs to announce, though it cannot be read.
+	innerDate = regexp.MustCompile(`(?i)(?:^|\s)(?:\d\d?[-/]\d\d?[-/]\d\d(?:\d\d)?|\d\d\.\d\d\.\d\d(?:\d\d)?|\d{4}[-/]\d\d?[-/]\d\d?|20\d{6}T\d{4,6}Z?)(?:$|[\s,])|\d ?[月월] ?\d\d? ?[日일]|\b(?:hour|day|week)s? ago$`)
+	// partOfName are the headings of a name's parts, under their fields.
+	partOfName = regexp.MustCompile(`(firstname|givenname|vorname)|surname|lastname|familyname|nachname|apellido`)
+	anyOffset  = regexp.MustCompile(`^\(?(?:(?:UTC|GMT) ?[+-]\d|[+-]\d\d:\d\d$)`)
 	// namedZone is a zone in words, and regionalZone one that may be in the IANA database.
 	namedZone    = regexp.MustCompile(`\b(?:(?:UTC|GMT)(?:[+-][\d:]+)?|[ECMP][SD]T|[CEW]ES?T|[BIJK]ST|A[ECWK][SD]T|NZ[SD]T|SGT|HKT|MSK|BRT|SAST)\b|\b(?:Eastern|Central|Mountain|Pacific) (?:Standard |Daylight )?Time\b`)
 	bareZone     = regexp.MustCompile(`(?:^|\()(Eastern|Central|Mountain|Pacific)(?:$|\))`)
@@ -44,12 +55,16 @@ func (s *Sheet) checkUnusedColumns() error {
 		switch {
 		case slices.Contains(used, i):
 			continue
-		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || timeHeading.MatchString(plain(heading)) && s.mostly(i, isTime)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
+		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || s.headedAsTime(i)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
 		case forWhom.MatchString(plain(heading)) && s.differs(i, "name"):
 			field, holds = "name", "people, and may say who had the trouble"
+		case partOfName.MatchString(plain(heading)) && !ofDesk.MatchString(heading):
+			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
+				field = "firstname"
+			}
 		default:
 			continue
 		}
@@ -66,6 +81,17 @@ func (s *Sheet) checkUnusedColumns() error {
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
+}
+
+// headedAsTime reports whether a column's heading speaks of a time, and its cells may be times in a form that is not known.
+func (s *Sheet) headedAsTime(column int) bool {
+	heading := plain(s.header[column])
+	if !timeHeading.MatchString(heading) {
+		return false
+	}
+	return s.mostly(column, isTime) || !lengthHeading.MatchString(heading) && !zoneHeading.MatchString(heading) && s.mostly(column, func(cell string) bool {
+		return len(cell) <= longestDate && someTime.MatchString(cell)
+	})
 }
 
 // checkTitle refuses a sheet whose title or footer speaks of a zone that may not be the one that its times would be read in.
@@ -145,7 +171,7 @@ func (s *Sheet) mostly(column int, is func(string) bool) bool {
 
 // isDate passes over plain numbers of Unix seconds or days, as ids look the same.
 func isDate(cell string) bool {
-	return anyDate.MatchString(cell) || anyDay.MatchString(cell) && len(cell) <= len("Wednesday 30 September 10:00 PM") || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
+	return anyDate.MatchString(cell) || len(cell) <= longestDate && innerDate.MatchString(cell) || anyDay.MatchString(cell) && len(cell) <= len("Wednesday 30 September 10:00 PM") || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
 }
 
 // mayBeDay is for a column whose heading says so. "Tag" is also an English one.
