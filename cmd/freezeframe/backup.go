@@ -108,6 +108,9 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, thin boo
 	} else if refers && !thin {
 		return errThin
 	}
+	if err := keepIfFuller(path, lost, progress); err != nil {
+		return err
+	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
@@ -122,6 +125,22 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, thin boo
 	if lost > 0 {
 		return fmt.Errorf("%s has all but %d parts of rooms that the archive has lost; a cluster restored from it answers 503 for those", path, lost)
 	}
+	return nil
+}
+
+// keepIfFuller gives the backup at path a second name, if the one that is about to replace it has lost more parts.
+func keepIfFuller(path string, lost uint64, progress io.Writer) error {
+	if lost == 0 {
+		return nil
+	}
+	if _, before, err := inspect(path); err != nil || before >= lost {
+		return nil //nolint:nilerr // there is no backup to keep
+	}
+	kept := path + ".before-" + time.Now().UTC().Format("20060102T150405Z")
+	if err := vfs.LinkOrCopy(vfs.Default, path, kept); err != nil {
+		return fmt.Errorf("the new backup lacks parts of rooms, and the earlier one cannot be kept beside it: %w", err)
+	}
+	fmt.Fprintf(progress, "The earlier backup may have what this one lacks, so it is kept as %s\n", kept)
 	return nil
 }
 

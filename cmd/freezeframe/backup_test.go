@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,5 +53,39 @@ func TestAThinBackupReplacesNoneUnlessItWasAskedFor(t *testing.T) {
 	err = backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), path, false, io.Discard)
 	if left, _ := os.ReadFile(path); !errors.Is(err, errThin) || string(left) != "PK earlier" {
 		t.Errorf("got %v, and a file of %d bytes", err, len(left))
+	}
+}
+
+// lacking returns a whole snapshot that says only how many parts it has lost.
+func lacking(parts byte) []byte {
+	snapshot := []byte("freezeframe history\n\x03")
+	var sum uint32
+	for _, frame := range [][]byte{{'m', 1, parts}, {}} {
+		size := binary.LittleEndian.AppendUint32(nil, uint32(len(frame)))
+		sum = crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), slices.Concat(size, frame))
+		snapshot = slices.Concat(snapshot, size, binary.LittleEndian.AppendUint32(nil, sum), frame)
+	}
+	return snapshot
+}
+
+func TestABackupThatLacksPartsKeepsTheOneThatHasThem(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.zip")
+	for _, parts := range []byte{0, 0, 2, 2} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = backup.Write(w, backup.Manifest{Taken: time.Now()}, []io.Reader{bytes.NewReader(lacking(parts))})
+		}))
+		err := backUp(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), path, false, io.Discard)
+		if node.Close(); (err != nil) != (parts > 0) {
+			t.Fatalf("with %d parts lost, the command gives %v", parts, err)
+		}
+	}
+	files, _ := filepath.Glob(path + "*")
+	if len(files) != 2 {
+		t.Fatalf("the files are %q", files)
+	}
+	for i, want := range []uint64{2, 0} {
+		if _, lost, err := inspect(files[i]); err != nil || lost != want {
+			t.Errorf("%s has lost %d parts: %v", files[i], lost, err)
+		}
 	}
 }

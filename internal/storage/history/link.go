@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,34 @@ func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(foun
 	} else if errors.Is(err, objectstore.ErrNotFound) {
 		r.damage, err = fmt.Errorf("%s: %w", key, err), s.confirmLost(ctx, cluster, id)
 	}
+	return r, err
+}
+
+// salvage is readPack for a caller who wants all the blocks that can be had. Past a damaged head or index,
+// it goes on at the offsets that a catalog has for the extents that are read from the archive.
+func (s *Store) salvage(ctx context.Context, c *catalog, cluster, id uint64, keep func(found) error) (reading, error) {
+	r, err := s.readPack(ctx, cluster, id, keep)
+	if err != nil || r.complete || r.size == 0 {
+		return r, err
+	}
+	var behind []extent
+	err = c.eachExtent([]byte{extentPrefix}, func(x extent) error {
+		if n := len(r.extents); x.pack == id && x.state == remote && (n == 0 || x.offset > r.extents[n-1].offset) {
+			behind = append(behind, x)
+		}
+		return nil
+	})
+	if err != nil || len(behind) == 0 {
+		return r, err
+	}
+	slices.SortFunc(behind, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	info, body, err := s.archive.objects.Get(ctx, s.packKey(cluster, id))
+	if err != nil {
+		return r, err
+	}
+	defer body.Close()
+	more, err := newPackReader(body, id, info.Size).extentsAt(behind, keep)
+	r.extents = append(r.extents, more...)
 	return r, err
 }
 

@@ -132,30 +132,62 @@ func (r *packReader) extents(keep func(found) error) (all []found, err error) {
 		if err != nil {
 			return all, err
 		}
-		f := found{sound: true, blank: true}
-		if f.extent, f.blocks, err = parseIndex(index, r.id, r.at-int64(len(index))); err != nil {
+		f, err := r.extent(index, keep)
+		if err != nil {
 			return all, err
 		}
-		for _, b := range f.blocks {
-			paged, err := r.take(int64(pagedBytes(b.contentBytes())))
-			if err != nil {
-				return all, err
-			}
-			f.blank = f.blank && isBlank(paged)
-			content, err := b.unpage(paged, 0)
-			if f.sound = f.sound && err == nil; keep != nil {
-				f.contents = append(f.contents, bytes.Clone(content))
-			}
-		}
-		if keep != nil && f.sound {
-			if err := keep(f); err != nil {
-				return all, err
-			}
-		}
-		f.contents = nil
 		all = append(all, f)
 	}
 	return all, nil
+}
+
+// extentsAt is extents for those that a catalog has, in order of offset. It leaves out any whose index is damaged or cut off.
+func (r *packReader) extentsAt(known []extent, keep func(found) error) (all []found, _ error) {
+	for _, x := range known {
+		if x.offset < r.at || x.offset+x.indexBytes+x.blockBytes > r.size {
+			continue
+		}
+		if _, err := io.CopyN(io.Discard, r.in, x.offset-r.at); err != nil {
+			return all, err
+		}
+		r.at = x.offset
+		index, err := r.take(x.indexBytes)
+		if err != nil {
+			return all, err
+		} else if crc32.Checksum(index, castagnoli) != x.sum {
+			continue
+		}
+		f, err := r.extent(index, keep)
+		if err != nil {
+			return all, err
+		}
+		all = append(all, f)
+	}
+	return all, nil
+}
+
+// extent reads the blocks of the index that has just been taken.
+func (r *packReader) extent(index []byte, keep func(found) error) (f found, err error) {
+	f.sound, f.blank = true, true
+	if f.extent, f.blocks, err = parseIndex(index, r.id, r.at-int64(len(index))); err != nil {
+		return f, err
+	}
+	for _, b := range f.blocks {
+		paged, err := r.take(int64(pagedBytes(b.contentBytes())))
+		if err != nil {
+			return f, err
+		}
+		f.blank = f.blank && isBlank(paged)
+		content, err := b.unpage(paged, 0)
+		if f.sound = f.sound && err == nil; keep != nil {
+			f.contents = append(f.contents, bytes.Clone(content))
+		}
+	}
+	if keep != nil && f.sound {
+		err = keep(f)
+	}
+	f.contents = nil
+	return f, err
 }
 
 func isBlank(b []byte) bool { return len(bytes.TrimLeft(b, "\x00")) == 0 }

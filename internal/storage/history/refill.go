@@ -29,7 +29,7 @@ func (a *Archiver) refillPack(ctx context.Context, id uint64, p pack) error {
 	s := a.store
 	var gathered []found
 	var size int64
-	r, err := s.readPack(ctx, p.cluster, id, func(f found) (err error) {
+	r, err := s.salvage(ctx, s.catalog, p.cluster, id, func(f found) (err error) {
 		if gathered, size = append(gathered, f), size+f.blockBytes; size >= fetchBytes {
 			gathered, size, err = nil, 0, s.mirror(gathered, edit{})
 		}

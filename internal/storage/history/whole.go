@@ -130,7 +130,7 @@ func (c *carrier) copyPack(ctx context.Context, w *frameWriter, id uint64, wante
 	for try := 0; try < packReadings && len(copied)+len(blank) < wanted; try++ {
 		var r reading
 		var unwritten error
-		r, unread = c.live.readPackAside(ctx, p.cluster, id, func(f found) error {
+		r, unread = c.salvageAside(ctx, p.cluster, id, func(f found) error {
 			if !copied[f.lane] {
 				unwritten = c.ifWanted(&f, func() error { copied[f.lane] = true; return c.copyExtent(w, &f) })
 			}
@@ -198,8 +198,8 @@ func (c *carrier) spare(key, value []byte) ([]byte, error) {
 	return portable(key, value)
 }
 
-// readPackAside is readPack, but returns when ctx ends, which a read from a mount that hangs does not.
-func (s *Store) readPackAside(ctx context.Context, cluster, id uint64, keep func(found) error) (reading, error) {
+// salvageAside is salvage, but returns when ctx ends, which a read from a mount that hangs does not.
+func (c *carrier) salvageAside(ctx context.Context, cluster, id uint64, keep func(found) error) (reading, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var r reading
@@ -208,7 +208,7 @@ func (s *Store) readPackAside(ctx context.Context, cluster, id uint64, keep func
 	go func() {
 		defer close(sound)
 		defer panics.Panic("reading a pack", &failed)
-		r, failed = s.readPack(ctx, cluster, id, func(f found) error {
+		r, failed = c.live.salvage(ctx, c.catalog, cluster, id, func(f found) error {
 			select {
 			case sound <- f:
 				return nil

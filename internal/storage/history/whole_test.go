@@ -195,3 +195,51 @@ func TestABackupWaitsForAPackThatCanBeMended(t *testing.T) {
 	heir, _ := archive.restoreWhole(leader, nil)
 	expect(t, heir.Store, want)
 }
+
+// A ticket finds an extent by the catalog, and so reads what lies behind a damaged head or index.
+func TestABackupHasWhatLiesBehindTheDamageInAPack(t *testing.T) {
+	const firstIndex = 38
+	for at, wantLost := range map[int]uint64{3: 0, firstIndex - 4: 0, firstIndex: 1} {
+		archive := newShelf(t)
+		old := archive.replica(t)
+		want := fill(t, old.Store, empty(), 10)
+		must(t, archive.pass(8, old))
+		pack, err := os.ReadFile(archive.packs()[0])
+		pack[at] ^= 0xff
+		must(t, errors.Join(err, os.WriteFile(archive.packs()[0], pack, 0o600)))
+		heir, lost := newShelf(t).restoreWhole(old, nil)
+		if lost != wantLost {
+			t.Errorf("with byte %d changed, %d parts are lost", at, lost)
+		}
+		c := begin(heir.Store, want)
+		for lane := range wantLost {
+			c.drop(lane)
+		}
+		expect(t, heir.Store, c.finish(t))
+	}
+}
+
+// A pack that is written again has zeros in place of an erased lane's index.
+func TestARebuiltCopyReadsAMendedPackPastAnErasedLane(t *testing.T) {
+	archive := newShelf(t)
+	archive.now = stretch(11).To
+	leader := archive.replica(t)
+	c := begin(leader.Store, fill(t, leader.Store, empty(), 10))
+	must(t, archive.pass(2, leader))
+	c.drop(0)
+	want := c.finish(t)
+	must(t, archive.pass(1, leader))
+	rebuilt := archive.restore(leader, 1)
+	must(t, os.Remove(archive.packs()[0]))
+	for _, r := range []*replica{rebuilt, leader} {
+		_, _ = r.round(r == leader) // both tell of the damage
+	}
+	heir, lost := newShelf(t).restoreWhole(rebuilt, nil)
+	if expect(t, heir.Store, want); lost > 0 {
+		t.Errorf("%d parts are lost", lost)
+	}
+	_, _ = rebuilt.round(false)
+	archive.failWhen(func() bool { return true })
+	rebuilt.restart()
+	expect(t, rebuilt.Store, want)
+}
