@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -27,6 +29,9 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	case stop:
 		return result, err
 	case home == nil:
+		if why := s.beforeKept(nil, c.Sessions); why != nil {
+			return command.Result{Refusal: why}, nil
+		}
 		if home, err = s.create(name, 0, now); err != nil {
 			return result, err
 		}
@@ -47,7 +52,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if home.head.LaneSize == 0 {
 		home.head.LaneSize = max(1, cmp.Or(s.Settings().LaneSize, c.LaneSize))
 	}
-	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions)); why != nil {
+	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions), s.beforeKept(home, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
 	s.noteResumed(now)
@@ -86,6 +91,23 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error 
 		return apierr.New(apierr.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
+}
+
+// beforeKept refuses new sessions that all lie within the retention, and yet in a time that had expired before it was lengthened.
+// Their reports would be acknowledged and never served. home is nil for a new room.
+func (s *Shard) beforeKept(home *held, sessions []report.Session) *apierr.Error {
+	logTime, retention := s.counters.Timekeeper.LogTime, s.Settings().Retention
+	passes := func(session report.Session) (known bool) {
+		if home != nil {
+			_, known = home.known(session.ID)
+		}
+		return known || session.JoinedAt == 0 || session.JoinedAt < logTime.Now-retention || max(session.JoinedAt, session.LeftAt) >= logTime.Expired
+	}
+	if !s.guarding() || len(sessions) == 0 || slices.ContainsFunc(sessions, passes) {
+		return nil
+	}
+	return apierr.New(apierr.Invalid, "these sessions joined before %s, from when reports are kept: a longer retention does not bring back a time that has expired",
+		time.UnixMilli(logTime.Expired).UTC().Format(time.RFC3339))
 }
 
 // conflict refuses a registration that gives a lane's session id to another stay, whose reports would be taken for duplicates.

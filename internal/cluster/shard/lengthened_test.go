@@ -1,0 +1,50 @@
+package shard_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
+)
+
+func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
+	r := newRig(1, 8, start, 1000, 7*oneDay).raiseTo(placement.LatestClusterVersion)
+	defer r.close()
+	s := r.shards[0]
+	ago := func(id string, days int64) report.Session {
+		return report.Session{ID: id, Participant: id, JoinedAt: r.now - days*oneDay}
+	}
+	known, stayed := ago("known", 20), ago("stayed", 20)
+	stayed.LeftAt = r.now
+	r.register("in use", known)
+	longer := s.Settings()
+	longer.MapVersion, longer.Retention = longer.MapVersion+1, 30*oneDay
+	s.do(command.KindSettings, &longer)
+	r.runTo(r.now + 1000)
+
+	for _, test := range []struct {
+		room     string
+		sessions []report.Session
+		refused  bool
+	}{
+		{"past", []report.Session{ago("a", 20), ago("b", 8)}, true},
+		{"in use", []report.Session{ago("a", 20)}, true},
+		{"in use", []report.Session{known}, false},
+		{"partly kept", []report.Session{ago("a", 8), ago("b", 6)}, false},
+		{"long", []report.Session{stayed}, false},
+		{"beyond the retention", []report.Session{ago("a", 31)}, false},
+		{"now", []report.Session{{ID: "a", Participant: "a"}}, false},
+	} {
+		var result command.Result
+		must(0, cborenc.Unmarshal(s.apply(command.Encode(command.KindAssign, &command.Assign{Room: test.room, Sessions: test.sessions, Now: r.now})), &result))
+		if why := result.Refusal; (why != nil && why.Code == apierr.Invalid) != test.refused {
+			t.Errorf("%s with %v gets %v", test.room, test.sessions, why)
+		}
+	}
+	if _, err := s.Room("past"); !apierr.Is(err, apierr.UnknownRoom) {
+		t.Errorf("the refused room gives %v", err)
+	}
+}

@@ -1,0 +1,13 @@
+# After the retention was lengthened, a past room was acknowledged and never served
+
+**How it showed.** A tester raised the retention from 7 days to 30, and loaded a room of 20 days ago. Every call got 200, and the recording had none of its 241 reports.
+
+**Cause.** The time before which a shard's data is gone never goes back, and the first tick had set it to 7 days ago. Nothing told the backend.
+
+**Fix.** From cluster version 3, a registration gets 400 if all its sessions are new, and lie within the retention but before that time. It says from when reports are kept.
+
+**Test.** `TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet` in `internal/cluster/shard`.
+
+**Not chosen.** Moving that time back: rooms and relays' votes of those days have been deleted in part, and tickets would be judged on what is left. Refusing the reports: one wild timestamp would fail its whole request.
+
+**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Reports from before that time are still acknowledged if their registration had a later session too.
