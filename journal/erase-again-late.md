@@ -12,8 +12,6 @@ A restored shard also drops the backup's own freeze, which would have kept such 
 
 **Not chosen.** Emptying single sessions' slots would leave their reports in the windows and on disk, which would only look like an erasure.
 
-**What remains.** A backup can hold a session that was registered ahead, and joins after the erasure. Or it lacks one of the earlier meeting, which is renewed among the later one's and then reports. When either is registered, nothing says where the erasure will fall.
-Both meetings then share a lane, so the repeat takes only the earlier names from it, and gives 409: `TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane`, `TestALateRepeatLeavesNoEarlierReportInSilence`.
-Mending that needs blocks to be rewritten without some sessions, in the archive too. `TestALateRepeatPartsTwoMeetingsInOneLane` is marked as a known bug.
+**What remains.** Both meetings can still share a lane, which is then [sifted](erase-again-shared-lane.md).
 
 **Cost.** Each room that is joined after a restore has one or two more lanes, as a rule on another shard. It needs cluster version 3.

@@ -33,7 +33,7 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
 It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
-If a session that joined after a room's erasure shares a lane with earlier ones, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
+If an erased room's sessions share a lane with over about a million reports of a later meeting, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

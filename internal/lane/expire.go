@@ -29,7 +29,7 @@ func (l *Lane) ExpireSessions(logTime watermark.LogTime, tokenLife int64) (remov
 		}
 	}
 	if len(vacated) > 0 {
-		l.vacate(vacated)
+		l.Vacate(vacated)
 	}
 	return len(vacated), remaining
 }
@@ -45,8 +45,9 @@ func (l *Lane) sessionAt(slot uint32) session {
 	return l.departed.read(number).session
 }
 
-// vacate makes each slot that of a session with no id, which has finished. The next seal packs it away.
-func (l *Lane) vacate(slots []uint32) {
+// Vacate makes each slot, in order and of a whole lane, that of a session with no id, which has finished. The next seal packs it away.
+func (l *Lane) Vacate(slots []uint32) {
+	l.wake()
 	for _, slot := range slots {
 		seat := l.seatOf(slot)
 		l.waiting -= l.sessions[seat].loose.waiting()

@@ -118,6 +118,10 @@ func (l *Lane) Seal() *Stretch {
 	l.enrolled.Seal()
 	l.departed.trail.Seal()
 	l.forms.prune(l.sessions)
-	l.open = &Stretch{serial: sealed.serial + 1, seats: l.seats, newest: make([]position, len(l.sessions), cap(l.sessions))}
+	l.reopen()
 	return sealed
+}
+
+func (l *Lane) reopen() {
+	l.open = &Stretch{serial: l.open.serial + 1, seats: l.seats, newest: make([]position, len(l.sessions), cap(l.sessions))}
 }

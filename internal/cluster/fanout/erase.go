@@ -146,8 +146,6 @@ type erasure struct {
 	first command.Erase
 	// quotedFrom is as in shard.Standing.
 	quotedFrom int64
-	// lastReported is the last further lane in which names were erased of sessions that have reports, or may yet.
-	lastReported int
 }
 
 func (r *Router) newErasure(room, participant string, repeats int64) *erasure {
@@ -211,17 +209,13 @@ func (e *erasure) eraseRoom(ctx context.Context) error {
 	return e.end(ctx, command.Erase{Now: e.cluster.TrustedNow()})
 }
 
-// eraseRoomAgain spares the lanes of a meeting that has begun since, and takes only the earlier sessions' names out of them.
+// eraseRoomAgain spares a meeting that has begun since.
 func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) error {
 	at := e.first.Repeats
 	switch {
 	case standing.ErasedAt == at && standing.Room.Successor != 0 && !standing.Erasing:
-		// An earlier repeat has removed the restored lanes, and its caller may not have heard what that left.
-		e.first.Only = command.AllEarlier
-		if _, err := e.eraseNames(ctx); err != nil || e.lastReported == 0 {
-			return err
-		}
-		return sharesLanes(e.room)
+		// An earlier repeat has removed the restored lanes, and may have broken off after that.
+		return e.eraseEarlier(ctx, 0)
 	case standing.Erasing, standing.ErasedAt >= at:
 		return e.eraseRoom(ctx)
 	case standing.Created >= at:
@@ -238,22 +232,21 @@ func (e *erasure) eraseRoomAgain(ctx context.Context, standing *shard.Standing) 
 	case e.first.Basis == nil:
 		return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure; repeat this once every node has been upgraded", e.room)
 	}
-	e.first.Only = command.AllEarlier
-	found, err := e.eraseNames(ctx)
-	if lanes := shard.ErasedBy(standing.Restored, at); err == nil && lanes > 0 {
-		found = e.lastReported >= lanes
-		e.first = command.Erase{Lane: e.first.Lane, Repeats: at, Restored: true, Basis: e.first.Basis.AnyNames()}
-		_, err = e.eraseLanes(ctx)
-	}
-	if !found || err != nil {
-		return err
-	}
-	return sharesLanes(e.room)
+	return e.eraseEarlier(ctx, shard.ErasedBy(standing.Restored, at))
 }
 
-func sharesLanes(room string) error {
-	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lanes as earlier ones, so those have lost only their names; "+
-		"their reports stay until they expire, or until the whole room is erased", room)
+// eraseEarlier takes the names of the sessions that had joined by the time of an erasure, then the lanes that have only such, and then the rest of them.
+func (e *erasure) eraseEarlier(ctx context.Context, wholeLanes int) error {
+	e.first.Only = command.AllEarlier
+	_, err := e.eraseNames(ctx)
+	if err == nil && wholeLanes > 0 {
+		e.first = command.Erase{Lane: e.first.Lane, Repeats: e.first.Repeats, Restored: true, Basis: e.first.Basis.AnyNames()}
+		_, err = e.eraseLanes(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return e.sift(ctx)
 }
 
 func (e *erasure) eraseName(ctx context.Context) error {
@@ -315,10 +308,8 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 		})
 	}
 	err = group.Wait()
-	for number, result := range results {
-		if found.Unnamed = append(found.Unnamed, result.Unnamed...); result.Reported {
-			e.lastReported = number
-		}
+	for _, result := range results {
+		found.Unnamed = append(found.Unnamed, result.Unnamed...)
 	}
 	return found, err
 }

@@ -74,6 +74,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(locateMethod, answering(gate, replicas.locate))
 	on.Handle(erasedPeopleMethod, answering(gate, replicas.erasedPeople))
 	on.Handle(standingMethod, answering(gate, replicas.standing))
+	on.Handle(siftingMethod, answering(gate, replicas.sifting))
 	on.Handle(leftoversMethod, answering(gate, replicas.leftovers))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))

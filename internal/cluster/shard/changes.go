@@ -25,7 +25,7 @@ type PendingChange struct {
 }
 
 // pendingChanges lists relays' first, and then the oldest.
-func (s *Shard) pendingChanges() (pending []PendingChange, err error) {
+func (s *Shard) pendingChanges() (pending []PendingChange, _ error) {
 	notes := s.votes.Changes()
 	slices.SortFunc(notes, func(a, b votes.Change) int {
 		return cmp.Or(cmp.Compare(min(a.Source.Lane, 1), min(b.Source.Lane, 1)), cmp.Compare(a.Serial, b.Serial))
@@ -34,11 +34,11 @@ func (s *Shard) pendingChanges() (pending []PendingChange, err error) {
 	for _, note := range notes {
 		c := PendingChange{Change: incident.Change{Subject: incident.Subject{Relay: note.Source.Relay}, Span: note.Span}, Note: note}
 		if lane := note.Source.Lane; lane != 0 && !gone[lane] {
-			var found bool
-			if c.Room, found, err = s.roomOfLane(lane); err != nil {
+			owner, err := s.ownerOf(lane)
+			if err != nil {
 				return nil, err
 			}
-			gone[lane] = !found
+			c.Room, gone[lane] = owner.room, !owner.found
 		}
 		if c.Moot = gone[note.Source.Lane]; c.Moot {
 			if moot++; moot > mootInPulse {
@@ -58,7 +58,7 @@ func (s *Shard) VotesOf(note votes.Change) (changes []incident.Change, _ error) 
 	// Only a note from before NotesVersion is longer.
 	span := note.Span.Intersect(clock.Instant(note.Span.From).Widen(0, votes.PeriodMs))
 	err := s.read(func() error {
-		all, err := s.readEveryRelay(relayvote.SecondsOver(span), note.Source.Lane, s.store.AllBlocks)
+		all, err := s.readEveryRelay(relayvote.SecondsOver(span), note.Source.Lane&^siftedOut, s.store.AllBlocks)
 		for relay, counted := range all.Counted {
 			change := incident.Change{Subject: incident.Subject{Relay: relay}}
 			for _, c := range counted {

@@ -24,10 +24,12 @@ const (
 type changes struct {
 	lanes  []*held
 	erased []uint64
-	bytes  int
-	due    bool
-	order  *command.Cut // takes effect at the next tick
-	purge  bool         // something was erased, and must leave the disk soon
+	// emptied has the ids in history that lanes have given up.
+	emptied []uint64
+	bytes   int
+	due     bool
+	order   *command.Cut // takes effect at the next tick
+	purge   bool         // something was erased, and must leave the disk soon
 }
 
 // checkpoint is the shard as of one log index, as far as it differs from the one before.
@@ -37,6 +39,7 @@ type checkpoint struct {
 	edits    layer
 	lanes    []sealedLane
 	erased   []uint64
+	emptied  []uint64
 	purge    bool
 	votes    *votes.Sealed
 	coder    string    // as in command.Cut, or empty for the leader
@@ -52,12 +55,14 @@ type sealedLane struct {
 	block    history.Coded // nil if the stretch is empty
 }
 
+func (l *sealedLane) historyID() uint64 { return l.head.historyID(l.held.id) }
+
 // Durable is the log index up to which history holds everything.
 func (s *Shard) Durable() uint64 { return s.sealer.durable.Load() }
 
 // cut takes the checkpoint. Apply waits for it, so it copies and does not encode.
 func (s *Shard) cut(index uint64) *checkpoint {
-	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, purge: s.changed.purge, votes: s.sealVotes()}
+	c := &checkpoint{index: index, counters: s.counters, erased: s.changed.erased, emptied: s.changed.emptied, purge: s.changed.purge, votes: s.sealVotes()}
 	if s.changed.order != nil {
 		c.coder = s.changed.order.Coder
 	}
@@ -92,7 +97,7 @@ func (s *Shard) cut(index uint64) *checkpoint {
 
 // writeUntilDone outlasts a full disk. Until it is done, the log keeps what the checkpoint holds.
 func (s *Shard) writeUntilDone(c *checkpoint) error {
-	slices.SortFunc(c.lanes, func(a, b sealedLane) int { return cmp.Compare(a.held.id, b.held.id) })
+	slices.SortFunc(c.lanes, func(a, b sealedLane) int { return cmp.Compare(a.historyID(), b.historyID()) })
 	began := time.Now()
 	if err := s.findBlocks(c); err != nil {
 		return err

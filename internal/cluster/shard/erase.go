@@ -46,7 +46,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	s.change(h)
 	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
 	if c.OfNames() {
-		result.Reported = s.eraseNames(c, h, result.ErasedAt)
+		s.eraseNames(c, h, result.ErasedAt)
 		result.Unnamed, result.Quoted = s.noteUnnamed(c, h, result.ErasedAt), len(h.lane.Roster().Of(c.Participant)) > 0
 	} else if h.head.Erasing = true; !c.Begin {
 		s.unindex(h, h.lane.Roster().ByID(), true)
@@ -85,10 +85,10 @@ func (s *Shard) erasureTime(c *command.Erase, h *held) int64 {
 	return now
 }
 
-// eraseNames runs under the lock of a lane that is whole. It reports whether any of the sessions has reports, or may yet.
-func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) bool {
+// eraseNames runs under the lock of a lane that is whole.
+func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	if s.guarding() && c.Lane.Number > 0 && c.Repeats == 0 && at != 0 && h.head.ErasedNames[idHash(c.Participant)] == at {
-		return false // a second copy of the command must spare the sessions that have come since the first
+		return // a second copy of the command must spare the sessions that have come since the first
 	}
 	roster := h.lane.Roster()
 	slots := roster.Of(c.Participant)
@@ -106,9 +106,6 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) bool {
 	if c.Begin {
 		h.head.Unended = withErased(h.head.Unended, at, s.LogTime(), idHash(c.Participant))
 	}
-	return slices.ContainsFunc(slots, func(slot uint32) bool {
-		return !roster.Vacant(slot) && (h.lane.Ledger(slot).Next() > 0 || !closing(*roster.Stay(slot)))
-	})
 }
 
 // mostUnnamed, of one person in one lane, is more devices than anybody has in a meeting. A lane's head is written at every seal.
@@ -193,6 +190,9 @@ func (s *Shard) discard(h *held, eventsBefore int64) error {
 	}
 	delete(s.lanes, h.id)
 	h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
+	if h.head.History != 0 {
+		s.changed.emptied = append(s.changed.emptied, h.head.History)
+	}
 	s.markErased(h)
 	return errors.Join(s.removeNotes(h.id, false), s.eraseIncidents(h, eventsBefore))
 }
@@ -238,7 +238,9 @@ func (s *Shard) sweep(logTime watermark.LogTime, rewritten map[uint64]bool) (lan
 	names := map[uint64]string{}
 	err = s.eachHeadBefore(logTime.Expired-tokenLife, func(id uint64, h *head) {
 		if h.expired(logTime) && !rewritten[id] {
-			names[id] = nameKey(h.Name)
+			if names[id] = nameKey(h.Name); h.History != 0 {
+				lanes = append(lanes, h.History)
+			}
 		}
 	})
 	if err == nil {

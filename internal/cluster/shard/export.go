@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/storage/history"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -23,11 +24,11 @@ type contents struct {
 	// cut says by slot that some reports have expired, or end outside the span.
 	cut []bool
 	// The reports that end in ends are in these.
-	ends      clock.Span
-	lane      uint64
-	blocks    []history.Block
-	stretches []*lane.Stretch
-	waiting   [][]lane.Saved // by slot
+	ends          clock.Span
+	lane, history uint64
+	blocks        []history.Block
+	stretches     []*lane.Stretch
+	waiting       [][]lane.Saved // by slot
 }
 
 // contents runs atOnce, which may be nil, at that moment and under the lane's lock.
@@ -47,17 +48,30 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*he
 				atOnce(h)
 			}
 		}()
-		if c.blocks, err = s.store.AllBlocks(c.lane, ends); err != nil {
+		if ends.Empty() {
+			return nil
+		}
+		if c.blocks, err = s.store.AllBlocks(c.history, ends); err != nil {
 			return err
 		}
 		c.blocks = slices.DeleteFunc(c.blocks, func(b history.Block) bool { return b.Index > sealed })
-		// A lane that has been erased since has no blocks, and would look like one without reports.
-		if h, err := s.byName(name); h == nil || h.id != c.lane {
+		// A lane that has been erased or sifted since has no blocks, and would look like one without reports.
+		if now, err := s.byName(name); now == nil || now.id != c.lane {
 			return cmp.Or(err, ErrNoLane)
+		} else if now.historyID() != c.history {
+			return errSifted
 		}
 		return nil
 	})
 	return c, err
+}
+
+var errSifted = apierr.New(apierr.Unavailable, "an earlier meeting was erased from the room meanwhile; try again")
+
+func (h *held) historyID() uint64 {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.head.historyID(h.id)
 }
 
 // inMemory returns all of a lane's contents but its blocks, under its lock.
@@ -80,7 +94,7 @@ func (s *Shard) inMemory(h *held, ends clock.Span) (c contents) {
 	for slot := range c.waiting {
 		h.lane.Waiting(uint32(slot), func(saved *lane.Saved) { c.waiting[slot] = append(c.waiting[slot], *saved) })
 	}
-	c.lane, c.ends = h.id, ends
+	c.lane, c.history, c.ends = h.id, h.head.historyID(h.id), ends
 	return c
 }
 
@@ -167,7 +181,7 @@ func (s *Shard) exportBlock(ctx context.Context, block history.Block, batch *exp
 			return s.store.Read(block, some, func(e *history.Entry) error {
 				start := len(rows)
 				rows = e.Row.Append(rows)
-				batch.add(e.Slot, &lane.Saved{Layout: e.Layout, Row: rows[start:], At: e.At, Late: e.Late})
+				batch.add(e.Slot, &lane.Saved{Layout: e.Layout, Row: rows[start:], At: e.At, Late: e.Late, Loose: e.Loose})
 				return nil
 			})
 		})

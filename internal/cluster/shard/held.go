@@ -25,6 +25,8 @@ type head struct {
 	LastExpiry int64 `cbor:"Weeded"` // when it was made, or last rid of expired names and notes
 	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
 	Created int64 `cbor:",omitempty"`
+	// PausedUntil is the log time before which the lane refuses reports. It needs GuardVersion.
+	PausedUntil int64 `cbor:",omitempty"`
 	// Lingers says that a home lane waits for word of its further lanes before it expires.
 	Lingers bool `cbor:",omitempty"`
 	Erasing bool
@@ -51,6 +53,13 @@ type head struct {
 	Rejoining bool `cbor:",omitempty"`
 	// Home is the room's, if this lane has taken the place of a restored one.
 	Home uint64 `cbor:",omitempty"`
+	// Sifted is the time of the latest erasure whose reports were sifted out of the lane. Shard.mu guards it.
+	Sifted int64 `cbor:",omitempty"`
+	// History is the id that its blocks have had since.
+	History uint64 `cbor:",omitempty"`
+	// Sifting says that a home lane is owed a command.EndSifting. Each of those gives it a new Successor.
+	Sifting   bool   `cbor:",omitempty"`
+	Successor uint64 `cbor:",omitempty"`
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {

@@ -210,15 +210,24 @@ func (s *Shard) expireIncidents() error {
 	return err
 }
 
-// eraseIncidents removes a room's, and its events on those before a time. Those of relays are judged again without it. It runs under Shard.mu.
-func (s *Shard) eraseIncidents(home *held, eventsBefore int64) error {
+// eraseIncidents is eraseCases for a lane that goes. Relays' incidents are judged again without it. It runs under Shard.mu.
+func (s *Shard) eraseIncidents(h *held, before int64) error {
 	if s.voting() {
 		s.votes.Erased()
 	}
+	if s.exactNotes() {
+		s.votes.ErasedLane(h.id, s.kept(extentOf(h.lane)))
+	}
+	return s.eraseCases(h, before)
+}
+
+// eraseCases removes a room's incidents before the start of a slice, and its events on those. It runs under Shard.mu.
+func (s *Shard) eraseCases(home *held, before int64) error {
+	prefix := casesOfLane(home.id)
 	var gone []string
 	var records []incident.Record
 	var undelivered []incident.Event
-	err := eachFrom(&s.table, casesOfLane(home.id), casesOfLane(home.id), func(key string, c *storedCase) bool {
+	err := eachFrom(&s.table, prefix, newestFirst(prefix, (before-1)/incident.SliceMs), func(key string, c *storedCase) bool {
 		gone, records = append(gone, key), append(records, c.Records...)
 		for _, r := range c.Records {
 			gone = append(gone, incidentKey(&r.Incident))
@@ -229,7 +238,7 @@ func (s *Shard) eraseIncidents(home *held, eventsBefore int64) error {
 		return err
 	}
 	err = eachFrom(&s.table, eventPrefix, eventPrefix, func(key string, e *incident.Event) bool {
-		if e.Incident.Room == home.head.Name.Room && e.Incident.Start < eventsBefore {
+		if e.Incident.Room == home.head.Name.Room && e.Incident.Start < before {
 			gone, undelivered = append(gone, key), append(undelivered, *e)
 		}
 		return true
@@ -239,7 +248,6 @@ func (s *Shard) eraseIncidents(home *held, eventsBefore int64) error {
 	}
 	if s.exactNotes() {
 		s.queueEvents(incident.Retract(records, undelivered), 0, s.LogTime().Now)
-		s.votes.ErasedLane(home.id, s.kept(extentOf(home.lane)))
 		s.noteRecent(incident.Change{Subject: incident.Subject{Room: home.head.Name.Room}, Span: clock.Always})
 	}
 	return err

@@ -90,6 +90,9 @@ func (s *Shard) savePart(h *held, part *command.Part) (outcome command.Outcome, 
 	if h == nil || h.head.Erasing || h.head.expired(s.counters.Timekeeper.LogTime) {
 		return outcome, nil
 	}
+	if h.head.PausedUntil > s.counters.Timekeeper.LogTime.Now {
+		return command.Outcome{Status: command.Paused}, nil
+	}
 	if !h.lane.Seated(part.Address.Slot) {
 		err = s.lockAndRecall(h)
 	}

@@ -117,9 +117,9 @@ func (s *Shard) eraseRestored(c *command.Erase, old *held) (result command.Resul
 // successor is as in command.Room.
 func (h *held) successor() uint64 {
 	if h.head.Home == 0 {
-		return 0
+		return h.head.Successor
 	}
-	return h.id
+	return max(h.id, h.head.Successor)
 }
 
 // succeed returns an empty home lane that lists only the room's lanes that were not restored.
@@ -129,7 +129,7 @@ func (s *Shard) succeed(old *held, room command.Room) *held {
 	next.head, next.overflow.places = old.head, old.overflow.places
 	next.head.Created, next.head.Salted = made.Created, made.Salted
 	next.head.Restored = slices.DeleteFunc(slices.Clone(old.head.Restored), func(part Restored) bool { return part.Lanes <= room.Lanes })
-	next.head.Home = room.Home
+	next.head.Home, next.head.History, next.head.Sifted = room.Home, 0, 0
 	next.head.NamesErased++ // so that a ticket which has guessed the lanes asks again
 	next.retire(max(room.Retired, room.Lanes-1))
 	s.change(next)
@@ -144,12 +144,17 @@ func (s *Shard) moveFinals(from, to uint64, after int64) error {
 	owner := laneKey(notePrefix, from)
 	notes, err := s.table.under(owner)
 	for stored, value := range notes {
-		key := stored[len(owner):]
-		if final, is := command.FinalOf(strings.TrimPrefix(key, datePrefix)); is && final.From > after && strings.HasSuffix(key, command.Nameless) {
+		if key := stored[len(owner):]; isFinalAfter(key, after) {
 			s.table.set(laneKey(notePrefix, to)+key, value)
 		}
 	}
 	return err
+}
+
+// isFinalAfter reports whether a note's key is that of a final without its sentence, or of its date, on a span after a time.
+func isFinalAfter(key string, at int64) bool {
+	final, is := command.FinalOf(strings.TrimPrefix(key, datePrefix))
+	return is && final.From > at && strings.HasSuffix(key, command.Nameless)
 }
 
 // readBack, in ms, is how long before its span a judgement reads reports.

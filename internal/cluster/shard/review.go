@@ -121,10 +121,11 @@ func (s *Shard) suspects() (suspects []Suspect, pinned []incident.Case, _ error)
 		}
 		if c.Relay == "" {
 			// That of an erased room has no subject, and is settled at once.
-			var err error
-			if c.Room, _, err = s.roomOfLane(t.Key.Lane); err != nil {
+			owner, err := s.ownerOf(t.Key.Lane)
+			if err != nil {
 				return nil, nil, err
 			}
+			c.Room = owner.room
 		}
 		if t.Pinned {
 			pinned = append(pinned, c)
@@ -166,9 +167,9 @@ func (s *Shard) review(c *command.Review) (result command.Result, err error) {
 func (s *Shard) settle(settled command.Settled) error {
 	if settled.Key.Lane != 0 && s.exactNotes() {
 		// The incidents of a lane that is gone went with it, and no judgement will come to unpin their notes.
-		if _, found, err := s.roomOfLane(settled.Key.Lane); err != nil {
+		if owner, err := s.ownerOf(settled.Key.Lane); err != nil {
 			return err
-		} else if !found {
+		} else if !owner.found {
 			s.votes.Pin(settled.Key, false)
 		}
 	}

@@ -27,6 +27,9 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			return err
 		}
 	}
+	for _, id := range c.emptied {
+		commit.DropLane(id)
+	}
 	job := s.opt.Sealing.Start()
 	defer job.Stop()
 	for _, ofAKind := range c.edits {
@@ -53,7 +56,7 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		if l.block == nil {
 			continue
 		}
-		if err := commit.AddBlock(id, l.stretch.Ends(), l.stretch.Reports(), l.block); err != nil {
+		if err := commit.AddBlock(l.historyID(), l.stretch.Ends(), l.stretch.Reports(), l.block); err != nil {
 			return err
 		}
 	}

@@ -192,6 +192,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.erasePerson)
 	case command.KindSweep:
 		return control(body, s.sweepAfterErasure)
+	case command.KindSift:
+		return control(body, s.sift)
 	case command.KindKeepHome:
 		return control(body, s.keepHome)
 	case command.KindFreeze:

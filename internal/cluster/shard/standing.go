@@ -10,7 +10,7 @@ type Standing struct {
 	ErasedAt int64
 	// Room has no lanes if there is no room. The rest is as in its head.
 	Room                command.Room
-	Erasing             bool
+	Erasing, Sifting    bool
 	Created, LatestJoin int64
 	Restored            []Restored
 	// QuotedFrom is the date of the room's first note that may have the participant's name, or 0 if it has had none.
@@ -31,7 +31,7 @@ func (s *Shard) Standing(q *StandingQuestion) (found Standing, err error) {
 		if home != nil {
 			home.mu.RLock()
 			found.Room, found.Erasing, found.Created, found.LatestJoin = s.room(home), home.head.Erasing, home.head.began(), home.head.LatestJoin
-			found.Restored = home.head.Restored
+			found.Restored, found.Sifting = home.head.Restored, home.head.Sifting
 			home.mu.RUnlock()
 		}
 		if found.ErasedAt, err = s.roomErasedAt(q.Room); home == nil || err != nil {

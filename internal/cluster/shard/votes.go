@@ -272,44 +272,67 @@ func (s *Shard) voteBlock(b history.Block) ([]byte, error) {
 	return bytes, err
 }
 
-// nameRooms gives each lane's tallies its room's id. Those of a lane that is gone are the mark that its erasure leaves.
+// nameRooms gives each lane's tallies its room's id. Those of a lane that is gone, or from before it was sifted, are the mark that an erasure leaves.
 func (s *Shard) nameRooms(evidence *relayvote.Evidence, want relayvote.Want, counted []votes.Counted) error {
 	if want.Named {
 		evidence.Names = map[relayvote.RoomID]string{}
 	}
-	named := map[uint64]relayvote.Tally{}
+	type owner struct {
+		laneOwner
+		id, mark relayvote.RoomID
+	}
+	owners := map[uint64]owner{}
 	for _, c := range counted {
-		owner, known := named[c.Lane]
+		o, known := owners[c.Lane]
 		if !known {
-			room, found, err := s.roomOfLane(c.Lane)
-			if err != nil {
+			var err error
+			if o.laneOwner, err = s.ownerOf(c.Lane); err != nil {
 				return err
 			}
-			if !found {
-				room = fmt.Sprintf("\xff%d/%d", s.id, c.Lane) // no room's id, as it is not UTF-8
+			if o.id = relayvote.IDOf(want.Relay, o.room); o.erasedUntil != 0 {
+				o.mark = relayvote.IDOf(want.Relay, fmt.Sprintf("\xff%d/%d", s.id, c.Lane)) // no room's id, as it is not UTF-8
 			}
-			owner = relayvote.Tally{Room: relayvote.IDOf(want.Relay, room), Erased: !found}
-			if named[c.Lane] = owner; want.Named && found {
-				evidence.Names[owner.Room] = room
-			}
-			if !found && s.votes.WasWhole(c.Lane) {
-				evidence.Whole = append(evidence.Whole, owner.Room)
+			if owners[c.Lane] = o; !o.found && s.votes.WasWhole(c.Lane) {
+				evidence.Whole = append(evidence.Whole, o.mark)
 			}
 		}
-		c.Room, c.Erased = owner.Room, owner.Erased
-		evidence.Tallies = append(evidence.Tallies, c.Tally)
+		live, marks := c.Tally, c.Tally
+		live.Room, marks.Room, marks.Erased = o.id, o.mark, true
+		switch first, seconds := o.erasedUntil/1000, c.Seconds(); {
+		case first >= seconds.Next:
+			evidence.Tallies = append(evidence.Tallies, marks)
+			continue
+		case first > seconds.First:
+			evidence.Tallies = relayvote.AppendWithin(evidence.Tallies, relayvote.Seconds{Next: first}, marks)
+			evidence.Tallies = relayvote.AppendWithin(evidence.Tallies, relayvote.Seconds{First: first, Next: seconds.Next}, live)
+		default:
+			evidence.Tallies = append(evidence.Tallies, live)
+		}
+		if want.Named {
+			evidence.Names[o.id] = o.room
+		}
 	}
 	return nil
 }
 
-// roomOfLane does not load the lane.
-func (s *Shard) roomOfLane(id uint64) (room string, found bool, err error) {
+// laneOwner is whom a lane's votes count for.
+type laneOwner struct {
+	room  string
+	found bool
+	// erasedUntil is the time before which they are those of an erased room, or 0.
+	erasedUntil int64
+}
+
+// ownerOf does not load the lane.
+func (s *Shard) ownerOf(id uint64) (laneOwner, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h := s.lanes[id]; h != nil {
-		return h.head.Name.Room, true, nil
+		return laneOwner{h.head.Name.Room, true, h.head.Sifted}, nil
 	}
 	var stored head
-	found, err = s.table.get(laneKey(headPrefix, id), &stored)
-	return stored.Name.Room, found, err
+	if found, err := s.table.get(laneKey(headPrefix, id), &stored); !found {
+		return laneOwner{erasedUntil: clock.Always.To}, err
+	}
+	return laneOwner{stored.Name.Room, true, stored.Sifted}, nil
 }

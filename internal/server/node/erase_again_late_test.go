@@ -8,14 +8,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -60,8 +64,9 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	}
 }
 
-// repeatOnASharedLane has a backup with a session that was registered ahead, and that has joined since. It returns what the repeat leaves.
-func repeatOnASharedLane(t *testing.T) (lines string, _ error) {
+// The backup has a session that was registered ahead, and that has joined since.
+func TestALateRepeatPartsTwoMeetingsInOneLane(t *testing.T) {
+	t.Parallel()
 	source := start(t, 1, node.Config{})
 	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
 	source.hold(m)
@@ -69,24 +74,52 @@ func repeatOnASharedLane(t *testing.T) (lines string, _ error) {
 	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 1000}}))
 	c := start(t, 1, node.Config{Restore: source.backupFile()})
 	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
-	err := c.erase(m.id, "", erasedAt)
-	return strings.Join(must(c.export(m.id)), ""), err
-}
-
-func TestALateRepeatSaysThatItCannotPartTwoMeetingsInOneLane(t *testing.T) {
-	t.Parallel()
-	if lines, err := repeatOnASharedLane(t); !apierr.Is(err, apierr.Conflict) || strings.Contains(lines, "Guest") || !strings.Contains(lines, "Anew") {
-		t.Errorf("the repeat gives %v, and leaves %.400s", err, lines)
+	check(t, c.erase(m.id, "", erasedAt))
+	if lines := must(c.export(m.id)); len(lines) != 2 || !strings.Contains(lines[0], `"later"`) || !strings.Contains(lines[1], "Anew") {
+		t.Errorf("the repeat leaves %.400q", lines)
 	}
 }
 
-func TestALateRepeatPartsTwoMeetingsInOneLane(t *testing.T) {
+// The later meeting reports without a break, into the earlier one's lane, of which the archive has a part.
+func TestALateRepeatLosesNoReportOfAMeetingThatGoesOn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the earlier meeting is still served") {
-		return
+	source := start(t, 1, node.Config{Now: func() time.Time { return time.Now().Add(-175 * time.Minute) }})
+	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-3 * time.Hour).UnixMilli(), people: 2}
+	source.hold(m)
+	erasedAt := m.opened + 600_000
+	m.opened = erasedAt + 1
+	next := must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", JoinedAt: m.opened}}))[0]
+	archive := t.TempDir()
+	c := start(t, 3, node.Config{Restore: source.backupFile(), SealEvery: 200 * time.Millisecond, Archive: "file://" + archive, KeepLocal: time.Second})
+	c.eventually("the archive has the lane", func() bool { return len(must(filepath.Glob(archive+"/*/*/*.pack"))) > 0 })
+
+	batcher := ingest.New(c.nodes[2].Route, ingest.Options{})
+	defer batcher.Close()
+	var erased atomic.Bool
+	var repeating errgroup.Group
+	saved := 0
+	for after := 0; after < 10; {
+		one := m.reports(1, saved, saved+1)
+		one[0].Last = report.FlagIf(false)
+		if _, _, err := ingesttest.Save(c.ctx, batcher, next, one); apierr.Is(err, apierr.RateLimited) {
+			continue
+		} else if check(t, err); erased.Load() {
+			after++
+		}
+		if saved++; saved == 10 {
+			repeating.Go(func() error {
+				defer erased.Store(true)
+				return c.erase(m.id, "", erasedAt)
+			})
+		}
 	}
-	if lines, err := repeatOnASharedLane(t); strings.Contains(lines, `"s-0"`) {
-		t.Errorf("the repeat gives %v, and the earlier meeting is still served", err)
+	check(t, repeating.Wait())
+	for range 2 {
+		if lines := must(c.export(m.id)); len(lines) != 1+saved || strings.Count(strings.Join(lines, ""), `"session":"next"`) != len(lines) {
+			t.Fatalf("%d reports were acknowledged, and the room has %d lines: %.400q", saved, len(lines), lines)
+		}
+		c.down()
+		c.up()
 	}
 }
 
@@ -113,16 +146,15 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 				c.post(at, []batch{{0, m.reports(1, 0, 5)}})
 			}
 		}
-		err := c.erase(room, "", erasedAt)
-		if again := c.erase(room, "", erasedAt); (again == nil) != (err == nil) {
-			t.Errorf("with %s the repeat gives %v, and then %v", room, err, again)
-		}
-		lines := strings.Join(must(c.export(room)), "")
-		if parted := slices.Equal(order, orders[0]); parted && (err != nil || strings.Contains(lines, `"session":"straggler"`)) || !parted && !apierr.Is(err, apierr.Conflict) {
-			t.Errorf("with %s the repeat gives %v, and leaves %.300s", room, err, lines)
-		}
-		if strings.Contains(lines, `"s-0"`) || strings.Count(lines, `"session":"later"`) != 6 {
-			t.Errorf("with %s the backup's sessions are left, or the later meeting is not: %.300s", room, lines)
+		for range 2 {
+			check(t, c.erase(room, "", erasedAt))
+			lines, want := must(c.export(room)), 6
+			if slices.Contains(order, "second") {
+				want += 6
+			}
+			if all := strings.Join(lines, ""); len(lines) != want || strings.Count(all, `"session":"later"`)+strings.Count(all, `"session":"second"`) != want {
+				t.Errorf("with %s the earlier meeting is left, or a later one is not: %.300q", room, lines)
+			}
 		}
 	}
 	// The second meeting was erased too, before the cluster was lost.
@@ -136,14 +168,17 @@ func TestALateRepeatLeavesNoEarlierReportInSilence(t *testing.T) {
 func TestALateRepeatRemovesTheEarlierMeeting(t *testing.T) {
 	t.Parallel()
 	for _, laneSize := range []int{2, 64} {
-		t.Run(fmt.Sprint("lanes of ", laneSize), func(t *testing.T) {
-			repeatLate(t, node.Config{LaneSize: laneSize, Lateness: time.Hour, SealEvery: 300 * time.Millisecond})
-		})
+		for _, ahead := range []bool{false, true} {
+			t.Run(fmt.Sprint("lanes of ", laneSize, ", registered ahead: ", ahead), func(t *testing.T) {
+				t.Parallel()
+				repeatLate(t, node.Config{LaneSize: laneSize, Lateness: time.Hour, SealEvery: 300 * time.Millisecond}, ahead)
+			})
+		}
 	}
 }
 
-// The later meeting keeps its tokens, its final verdict and its incident.
-func repeatLate(t *testing.T, config node.Config) {
+// The later meeting keeps its tokens, its final verdict and its incident. If it was registered ahead, the backup has both in the same lanes.
+func repeatLate(t *testing.T, config node.Config, ahead bool) {
 	const oldID = "Qzvkxjwpf"
 	past := config
 	past.Now = func() time.Time { return time.Now().Add(-90 * time.Minute) }
@@ -153,17 +188,19 @@ func repeatLate(t *testing.T, config node.Config) {
 	holder := []report.Session{{ID: oldID, Participant: oldID, JoinedAt: old.opened - 9000}}
 	must(source.nodes[0].Router.Register(source.ctx, old.id, holder))
 	source.hold(old)
-	config.Restore = source.backupFile()
-	source.down()
-	c, erasedAt := start(t, 3, config), old.opened+3_600_000
-
-	next := old
+	next, erasedAt := old, old.opened+3_600_000
 	next.opened = erasedAt + 600_000
 	sessions := next.sessions()
 	var all []batch
 	for i := range sessions {
 		sessions[i].ID, all = "next-"+sessions[i].ID, append(all, batch{i, next.reports(i, 0, callSeconds)})
 	}
+	if ahead {
+		must(source.nodes[0].Router.Register(source.ctx, next.id, sessions))
+	}
+	config.Restore = source.backupFile()
+	source.down()
+	c := start(t, 3, config)
 	router := c.nodes[0].Router
 	addresses := must(router.Register(c.ctx, next.id, sessions))
 	c.post(addresses, all)

@@ -52,7 +52,7 @@ func TestARepeatedErasureHoldsForARoomThatWasMadeAfterTheBackup(t *testing.T) {
 			if closedFirst {
 				must(router.Register(c.ctx, room, sessions))
 			}
-			if err := router.EraseAgain(c.ctx, room, participant, erasedAt); err != nil && !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.Conflict) {
+			if err := router.EraseAgain(c.ctx, room, participant, erasedAt); err != nil && !apierr.Is(err, apierr.UnknownRoom) {
 				t.Fatal(err)
 			}
 			must(router.Register(c.ctx, room, sessions))

@@ -65,7 +65,7 @@ type Room struct {
 	Shards []uint32 `cbor:",omitempty"`
 	// NamesErased counts the erasures of names that have ended.
 	NamesErased int64 `cbor:",omitempty"`
-	// Successor is the id of the home lane, if that has taken the place of one that was erased.
+	// Successor changes whenever an erased meeting is taken out of a room that goes on. It is 0 until then.
 	Successor uint64 `cbor:",omitempty"`
 }
 
@@ -98,8 +98,6 @@ type Result struct {
 	// ErasedAt says that an Assign did nothing, as its Now is before this erasure. A proposer that still waits can give a later one.
 	// For the Erase of a name in a home lane, it is the time that the further lanes must keep.
 	ErasedAt int64 `cbor:",omitempty"`
-	// Reported says that an Erase of names has met a session that has reports, or may yet.
-	Reported bool `cbor:",omitempty"`
 	// Unnamed has, for the Erase of a name in a further lane, hashes of the sessions that may yet be renewed.
 	Unnamed []uint64 `cbor:",omitempty"`
 }

@@ -31,6 +31,9 @@ const (
 	Malformed
 )
 
+// Paused is the status of a part whose lane is being sifted. Gateways of every release then have the client send it again.
+const Paused = NeedLayout
+
 // Outcome is the result of one part.
 type Outcome struct {
 	Status           Status

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// History and the archive erase by the lane. So where an erased meeting shares a lane with a later one, the later one's reports
+// go through the log again, and are stored under a new id. All that is under the old id is then dropped. The lane keeps
+// its own id and its slots, and so its tokens, ledgers and watermark.
+
+// pauseMs is as long as a request for an erasure lasts.
+const pauseMs = 5000
+
+// siftedOut and a lane's id stand, in a note of a change, for the part of the lane that is gone. No lane has that id.
+const siftedOut = 1 << 62
+
+func (s *Shard) sift(c *command.Sift) (command.Result, error) {
+	if !s.guarding() {
+		return command.Result{Outdated: true}, nil
+	}
+	if len(c.Kept.Block) > 0 {
+		s.scrubLog() // the room may have been erased on the command's way
+	}
+	h, result, stop, err := s.guard(&intent{lane: c.Lane, basis: c.Basis})
+	if stop || h == nil || h.head.Erasing {
+		return result, err
+	}
+	switch c.Step {
+	case command.BeginSifting:
+		s.tend(h)
+		h.head.Sifting = true
+		h.mu.Unlock()
+	case command.PauseLane:
+		s.tend(h)
+		h.head.PausedUntil = s.LogTime().Now + pauseMs
+		h.mu.Unlock()
+	case command.SiftLane:
+		return s.siftLane(c, h)
+	case command.EndSifting:
+		err = s.endSifting(c.At, h)
+	}
+	return result, err
+}
+
+func (s *Shard) siftLane(c *command.Sift, h *held) (result command.Result, err error) {
+	if err := s.lockAndRecall(h); err != nil {
+		return result, err
+	}
+	h.mu.RLock()
+	earlier, reported := h.lane.JoinedBy(c.At)
+	saved, voted := h.savedSince(c.At), s.kept(extentOf(h.lane))
+	h.mu.RUnlock()
+	var kept []lane.Kept
+	if reported {
+		if c.Kept.Sum != sumOfSaved(h.id, saved) {
+			return command.Result{Outdated: true}, nil
+		}
+		kept, err = decodeKept(c.Kept.Block, saved)
+	}
+	if s.tend(h); reported && err == nil {
+		err = s.keepOnly(kept, h)
+	}
+	if h.head.PausedUntil = 0; err == nil && len(earlier) > 0 {
+		s.unindex(h, earlier, true)
+		h.lane.Vacate(earlier)
+		s.purgeSoon()
+	}
+	if h.mu.Unlock(); err != nil {
+		return refused(apierr.Internal, "the reports to keep are malformed: %v", err)
+	}
+	if reported {
+		s.eraseVotes(h, voted.Intersect(clock.Span{To: c.At}), c.At)
+	}
+	return result, nil
+}
+
+// keepOnly drops a lane's history, and all other settled reports. It runs under the lane's lock.
+func (s *Shard) keepOnly(kept []lane.Kept, h *held) error {
+	if err := h.lane.Refill(kept); err != nil {
+		return err
+	}
+	s.changed.emptied = append(s.changed.emptied, h.head.historyID(h.id))
+	s.counters.LastLane++
+	h.head.History, h.sealing = s.counters.LastLane, nil
+	return nil
+}
+
+// eraseVotes makes a lane's votes before a time, which it cast during a span, the marks of an erased room.
+func (s *Shard) eraseVotes(h *held, voted clock.Span, at int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.head.Sifted = max(h.head.Sifted, at)
+	s.votes.Erased()
+	s.votes.ErasedLane(h.id|siftedOut, voted)
+}
+
+// historyID returns the id that history has the lane's blocks under, given its own.
+func (h *head) historyID(id uint64) uint64 { return cmp.Or(h.History, id) }
+
+// endSifting removes a room's notes that may quote the earlier meeting, and its stored finals and incidents up to a time.
+func (s *Shard) endSifting(at int64, home *held) error {
+	s.tend(home)
+	s.counters.LastLane++
+	home.head.Sifting, home.head.Successor = false, s.counters.LastLane
+	home.mu.Unlock()
+	s.purgeSoon()
+	err := errors.Join(s.removeQuotes(home), s.moveCases(home.id, home.id, at))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owner := laneKey(notePrefix, home.id)
+	notes, failed := s.table.under(owner)
+	for key := range notes {
+		if !isFinalAfter(strings.TrimPrefix(key, owner), at) {
+			s.table.delete(key)
+		}
+	}
+	return errors.Join(err, failed, s.eraseCases(home, sliceAfter(at)*incident.SliceMs))
+}

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/storage/column"
+)
+
+// What a lane keeps must pass the log in one command, and be read, coded and applied within one request.
+// These bound it in memory and as a block.
+const mostKeptBytes, mostKeptBlockBytes = 96 << 20, 6 << 20
+
+// SiftQuestion names a lane, and the time of an erasure.
+type SiftQuestion struct {
+	Lane command.LaneName
+	At   int64
+}
+
+// Sifting is what a command.SiftLane needs.
+type Sifting struct {
+	// Due says that the lane has sessions that had joined by then. Kept is empty unless those have reports.
+	Due  bool
+	Kept command.Kept
+}
+
+// Sifting reads what is to stay of a lane.
+func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ error) {
+	var reported bool
+	var saved []savedCount
+	look := func(h *held) {
+		var earlier []uint32
+		earlier, reported = h.lane.JoinedBy(q.At)
+		found.Due, saved = len(earlier) > 0, h.savedSince(q.At)
+	}
+	// Most lanes need no look at their blocks, whose list may be in the archive.
+	c, err := s.contents(q.Lane, clock.Span{}, look)
+	if err == nil && reported {
+		c, err = s.contents(q.Lane, clock.Always, look)
+	}
+	if errors.Is(err, ErrNoLane) {
+		return Sifting{}, nil
+	} else if err != nil || !reported {
+		return found, err
+	}
+	records, err := s.readKept(ctx, &c, saved, q.Lane.Room)
+	if err != nil {
+		return found, err
+	}
+	found.Kept.Sum = sumOfSaved(c.lane, saved)
+	found.Kept.Block, err = column.Append(nil, func(yield func(column.Series) bool) {
+		for slot := range records {
+			if len(records[slot]) > 0 && !yield(column.Series{Slot: uint32(slot), Records: records[slot]}) {
+				return
+			}
+		}
+	})
+	if len(found.Kept.Block) > mostKeptBlockBytes {
+		return Sifting{}, tooManyToKeep(q.Lane.Room)
+	}
+	return found, err
+}
+
+func tooManyToKeep(room string) error {
+	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lane as earlier ones, and they have too many reports to be moved; "+
+		"so the earlier ones have lost only their names, and their reports stay until they expire, or until the whole room is erased", room)
+}
+
+// readKept returns, by slot, the settled reports of the sessions that are to keep theirs.
+func (s *Shard) readKept(ctx context.Context, c *contents, saved []savedCount, room string) ([][]column.Record, error) {
+	for slot := range c.sessions {
+		if saved[slot].reports == 0 {
+			c.sessions[slot].ID = "" // as of one that has expired
+		}
+	}
+	waiting, records, size := c.waiting, make([][]column.Record, len(saved)), 0
+	c.waiting = nil // those stay where they are
+	err := s.eachBatch(ctx, c, func(reports []exported) error {
+		for i := range reports {
+			slot, r := reports[i].slot, &reports[i].saved
+			records[slot] = append(records[slot], column.Record{Layout: r.Layout, Row: slices.Clone(r.Row), Late: r.Late, Loose: r.Loose, At: r.At})
+			size += rowBytes + len(r.Row)
+		}
+		if size > mostKeptBytes {
+			return tooManyToKeep(room)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// What is not found now would be lost for good.
+	expired := s.LogTime().Expired
+	for slot, want := range saved {
+		if have := int64(len(records[slot]) + len(waiting[slot])); want.reports > 0 && want.from >= expired && have != want.reports {
+			return nil, apierr.New(apierr.Unavailable, "this copy finds %d of a session's %d reports in room %q", have, want.reports, room)
+		}
+	}
+	return records, nil
+}
+
+// savedCount is how many reports a session has saved, and the end of the earliest.
+type savedCount struct{ reports, from int64 }
+
+// savedSince counts, by slot, for the sessions that joined after a time. It runs under the lock of a lane that is whole.
+func (h *held) savedSince(at int64) []savedCount {
+	roster, saved := h.lane.Roster(), make([]savedCount, h.lane.Len())
+	for slot := range uint32(len(saved)) {
+		if !roster.Vacant(slot) && roster.Stay(slot).JoinedAt > at {
+			ledger := h.lane.Ledger(slot)
+			saved[slot] = savedCount{ledger.Tip.Next - ledger.Tip.First, ledger.Extent().From}
+			for _, run := range ledger.Earlier {
+				saved[slot].reports += run.Next - run.First
+			}
+		}
+	}
+	return saved
+}
+
+// sumOfSaved is the Sum of a command.Kept.
+func sumOfSaved(id uint64, saved []savedCount) uint64 {
+	text := fmt.Append(nil, id)
+	for slot, count := range saved {
+		if count.reports > 0 {
+			text = fmt.Appendf(text, " %d:%d", slot, count.reports)
+		}
+	}
+	return idHash(string(text))
+}
+
+func decodeKept(block []byte, saved []savedCount) (kept []lane.Kept, _ error) {
+	var row []byte
+	err := column.Read(column.Bytes(block), nil, func(e *column.Entry) error {
+		if int(e.Slot) >= len(saved) || saved[e.Slot].reports == 0 {
+			return column.ErrMalformed
+		}
+		row = e.Row.Append(row[:0])
+		kept = append(kept, lane.Kept{Slot: e.Slot, Saved: lane.Saved{Layout: e.Layout, Row: slices.Clone(row), At: e.At, Late: e.Late, Loose: e.Loose}})
+		return nil
+	})
+	return kept, err
+}

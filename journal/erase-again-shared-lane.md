@@ -1,0 +1,19 @@
+# A late `erase again` left an erased meeting that shared a lane with a later one
+
+**How it showed.** A review of the [earlier fix](erase-again-late.md) found it. A backup can hold a session that was registered ahead, and joins after the erasure. Or it lacks one of the earlier meeting, which is renewed among the later one's. The repeat then took only the earlier names, and gave 409.
+
+**Cause.** History and the archive erase by the lane. When such a session is registered, nothing says where the erasure will fall, so no choice of lanes parts them.
+
+**Fix.** The repeat reads the later sessions' reports, and puts them in the log as one command. Each copy then empties the earlier slots, starts the lane's history again under a new id, and drops the old id as it would an erased lane's.
+The lane keeps its id, slots and ledgers, so tokens, dedup and the watermark hold. Its votes before the erasure become anonymous marks.
+Two checks guard the later meeting. The copy that reads must find as many reports as the ledgers count, and the command does nothing if any of those sessions has saved another since. Only then is the lane paused, and the command made again.
+
+**Tests.** `TestALateRepeatPartsTwoMeetingsInOneLane`, `TestALateRepeatLosesNoReportOfAMeetingThatGoesOn` and `TestALateRepeatRemovesTheEarlierMeeting` in `internal/server/node`. `internal/cluster/shard/sift_test.go` holds sifted rooms against `diagnose`, with seals and restarts.
+
+**Not chosen.** Each copy could rewrite its own blocks, but its seals would then wait for the archive. Dropping the old blocks and keeping the id would let a copy that sealed later take the leader's new pack for erased, and overwrite it.
+
+**Failed try.** The note that a lane's earlier votes have gone was first put under the lane's own id. It merged with the later meeting's notes, and another room's incident was not judged again.
+
+**Cost.** 720,000 reports of two tracks took 1.0 s to read and 0.8 s to apply, which holds up their shard, and 0.8 MB of log.
+
+**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`.
