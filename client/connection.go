@@ -208,10 +208,16 @@ func (c *Client) next(message []byte) (_ []byte, finished bool, err error) {
 		return nil, false, errSilent
 	case c.box.Ready(c.box.Pace()):
 		return c.box.Append(message, c.ended, now.steady), false, nil
-	case c.box.Open() && c.time.ask(now):
-		return (&wire.Frame{Kind: wire.AskTime, Number: uint64(now.wall)}).Append(message), false, nil
 	}
-	return message, false, nil
+	return c.askTime(message, now), false, nil
+}
+
+// askTime appends a question for the time, if one is due. It runs under Client.mu.
+func (c *Client) askTime(message []byte, now instant) []byte {
+	if !c.box.Open() || !c.time.ask(now) {
+		return message
+	}
+	return (&wire.Frame{Kind: wire.AskTime, Number: uint64(now.wall)}).Append(message)
 }
 
 // read handles the server's messages until the connection fails.

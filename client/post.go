@@ -27,9 +27,11 @@ const (
 	// postFor is how long the client posts before it tries the socket again.
 	postFor      = time.Minute
 	postPatience = 10 * time.Second
-	// postBytes closes a post. Proxies refuse more than 1 MiB by default.
-	postBytes   = 256 << 10
-	answerBytes = 4 << 10
+	// A backlog begins with a post that any line carries in time. The next ones are as large as the line has shown that it takes.
+	firstPostBytes = 4 << 10
+	// Proxies refuse more than 1 MiB by default.
+	mostPostBytes = 256 << 10
+	answerBytes   = 4 << 10
 )
 
 var errTryTheSocket = errors.New("it is time to try the WebSocket again")
@@ -47,13 +49,14 @@ type poster struct {
 	url    string
 	layout *report.Layout
 	acked  uint64
+	limit  int // so many bytes close a post
 }
 
 // postAll posts for a while. It returns nil once the last report is saved.
 func (c *Client) postAll(ctx context.Context, target string) error {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: c.options.TLS.Clone()}
 	defer transport.CloseIdleConnections()
-	p := &poster{Client: c, http: &http.Client{Transport: transport, Timeout: postPatience}, url: strings.TrimSuffix(target, wire.Path) + "/v1/reports"}
+	p := &poster{Client: c, http: &http.Client{Transport: transport, Timeout: postPatience}, url: strings.TrimSuffix(target, wire.Path) + "/v1/reports", limit: firstPostBytes}
 	c.mu.Lock()
 	c.box.Hello(nil, "", c.now().steady)
 	c.mu.Unlock()
@@ -65,7 +68,8 @@ func (c *Client) postAll(ctx context.Context, target string) error {
 		case finished || err != nil:
 			return err
 		case len(message) > 0:
-			err = p.translate(ctx, message)
+			// On a slow line a report is always ready, so an exchange cannot wait for a lull.
+			err = p.translate(ctx, append(p.dueQuestion(), message...))
 		case !sleep.For(ctx, checkEvery):
 			return ctx.Err()
 		}
@@ -94,14 +98,32 @@ func (p *poster) translate(ctx context.Context, message []byte) (err error) {
 		case wire.AskTime:
 			err = p.exchange(ctx, f.Number)
 		}
-		if items := len(d.Reports) + len(d.Dropped); err == nil && items > 0 && (len(message) == 0 || d.bytes >= postBytes) {
+		if items := len(d.Reports) + len(d.Dropped); err == nil && items > 0 && (len(message) == 0 || d.bytes >= p.limit) {
+			began := time.Now()
 			if _, err = p.post(ctx, &d); err == nil {
+				p.resize(d.bytes, time.Since(began))
 				p.acked += uint64(items)
 				d, err = delivery{}, p.handle(&wire.Frame{Kind: wire.Ack, Number: p.acked}, nil)
 			}
 		}
 	}
 	return err
+}
+
+func (p *poster) dueQuestion() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.askTime(nil, p.now())
+}
+
+// resize sets the limit by how long a post of some size took.
+func (p *poster) resize(size int, took time.Duration) {
+	switch {
+	case took > postPatience/2:
+		p.limit = max(p.limit/2, firstPostBytes)
+	case took < postPatience/4 && size >= p.limit:
+		p.limit = min(2*p.limit, mostPostBytes)
+	}
 }
 
 func (d *delivery) add(layout *report.Layout, encoded []byte) error {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,5 +58,34 @@ func TestReportsArePostedWhereAProxyBreaksTheSocket(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The proxy stands for a slow line: it drops any post that such a line would not carry in time.
+func TestABacklogGetsThroughALineThatCarriesOnlySmallPosts(t *testing.T) {
+	const reports, carried = 400, 6 << 10
+	var timed atomic.Bool
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /v1/reports", func(w http.ResponseWriter, r *http.Request) {
+		var post struct {
+			Reports []report.Report `json:"reports"`
+		}
+		if r.ContentLength > carried || json.UnmarshalRead(r.Body, &post) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		timed.CompareAndSwap(false, len(post.Reports) == 0)
+		fmt.Fprintf(w, `{"saved": %d, "server": %d}`, len(post.Reports), time.Now().UnixMilli())
+	})
+	server := httptest.NewUnstartedServer(routes)
+	defer server.Close()
+	c, err := New(Options{URLs: []string{"http://" + server.Listener.Addr().String()}, Token: token})
+	check(t, err)
+	send(t, c, reports)
+	server.Start()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	check(t, c.Close(ctx))
+	if stats := c.Stats(); stats.Saved != reports+1 || !timed.Load() {
+		t.Errorf("%+v, and the time was asked for: %v", stats, timed.Load())
 	}
 }

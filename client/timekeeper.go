@@ -20,6 +20,8 @@ const (
 	// An exchange is asked for every eagerGap until there are enough to choose from, then every calmGap.
 	eagerGap = time.Second
 	calmGap  = 30 * time.Second
+	// A slow link has several questions under way.
+	openQuestions = 16
 )
 
 // instant is one reading of both clocks, in ms. The steady clock never steps, but may stop during sleep.
@@ -38,7 +40,7 @@ type timekeeper struct {
 	seen      instant // the latest reading
 	lastEnd   int64   // the steady time at which the previous interval ended
 	lastAsked int64   // steady
-	asked     int64   // the wall time of the open question; 0 if there is none, or the clock has jumped since
+	asked     []int64 // the wall times of the open questions since the clock last jumped, newest last
 	exchanges []report.Exchange
 }
 
@@ -50,7 +52,7 @@ func newTimekeeper(now instant) *timekeeper {
 func (k *timekeeper) observe(now instant) {
 	jump := (now.wall - k.seen.wall) - (now.steady - k.seen.steady)
 	if max(jump, -jump) > stepTolerance || now.steady-k.seen.steady > longestInterval {
-		k.exchanges, k.asked = nil, 0
+		k.exchanges, k.asked = nil, nil
 	}
 	k.seen = now
 }
@@ -76,17 +78,18 @@ func (k *timekeeper) ask(now instant) bool {
 	if now.steady-k.lastAsked < gap.Milliseconds() {
 		return false
 	}
-	k.lastAsked, k.asked = now.steady, now.wall
+	k.lastAsked, k.asked = now.steady, append(k.asked[max(0, len(k.asked)+1-openQuestions):], now.wall)
 	return true
 }
 
 // answer closes the exchange that was opened at sent, and keeps it if it is among the tightest.
 func (k *timekeeper) answer(sent, server int64, now instant) {
 	k.observe(now)
-	if sent != k.asked || sent == 0 || now.wall < sent || server <= 0 || server >= report.MaxTime {
+	open := slices.Index(k.asked, sent)
+	if open < 0 || now.wall < sent || server <= 0 || server >= report.MaxTime {
 		return
 	}
-	k.asked = 0
+	k.asked = slices.Delete(k.asked, open, open+1)
 	width := func(e report.Exchange) int64 {
 		return e.Received - e.Sent + 2*(now.wall-e.Sent)*driftPerMillion/1_000_000
 	}

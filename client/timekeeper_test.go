@@ -93,3 +93,16 @@ func TestAnExchangeAcrossAStepIsDiscarded(t *testing.T) {
 		t.Errorf("kept %+v", r.Clock)
 	}
 }
+
+func TestAnAnswerThatOutlastsTheNextQuestionCounts(t *testing.T) {
+	d := newDevice()
+	d.ask(d.now)
+	d.pass(1000)
+	d.ask(d.now)
+	d.pass(500)
+	d.answer(epoch, epoch+750, d.now)
+	d.answer(epoch, epoch+750, d.now)
+	if r := d.report(); len(r.Clock) != 1 {
+		t.Errorf("kept %+v", r.Clock)
+	}
+}

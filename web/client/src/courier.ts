@@ -1,5 +1,5 @@
 import { type Kept, type Outbox, isRange } from "./outbox.js";
-import { jsonSize, post } from "./post.js";
+import { PATIENCE_MS, jsonSize, post } from "./post.js";
 import { Stream } from "./stream.js";
 import type { Timekeeper } from "./timekeeper.js";
 import { within } from "./wait.js";
@@ -17,6 +17,8 @@ const RENEWAL_MS = 30_000;
 /** Browsers allow a page 64 KiB of keepalive requests in all, and the app may have its own. */
 const POST_BYTES = 48 << 10;
 const POST_ITEMS = 500;
+/** A backlog begins with a post that any line carries in time. The next ones are as large as the line has shown that it takes. */
+const FIRST_POST_BYTES = 4 << 10;
 /** An app that fetches its token may get a proxy's error page instead, which a server would refuse for good. */
 const TOKEN = /^[\w.~+/=-]{1,1024}$/;
 const NO_TOKEN = "that is no token: check that it is not an error page, or wrapped in JSON";
@@ -142,13 +144,18 @@ export class Courier {
    */
   private async postBacklog(url: string): Promise<Refusal | undefined> {
     const { outbox, time } = this;
+    let limit = FIRST_POST_BYTES;
     for (let left = outbox.waiting || 1; left > 0 && !this.stopped;) {
-      for (let bytes = 0, item; bytes < POST_BYTES && outbox.flying.length < POST_ITEMS && (item = outbox.take());) {
+      for (let bytes = 0, item; bytes < limit && outbox.flying.length < POST_ITEMS && (item = outbox.take());) {
         bytes += isRange(item) ? 0 : jsonSize(item);
       }
       const items = [...outbox.flying];
       const asked = time.ask();
+      const began = performance.now();
       const outcome = await post(url, this.route.token, items, false);
+      const tookMs = performance.now() - began;
+      if (tookMs < PATIENCE_MS / 4) limit = Math.min(2 * limit, POST_BYTES);
+      else if (tookMs > PATIENCE_MS / 2) limit = Math.max(limit / 2, FIRST_POST_BYTES);
       if (!this.owns()) break;
       if (!outcome.saved) {
         outbox.recall();

@@ -13,8 +13,12 @@ export const worst = (states: (Connection | undefined)[]): Connection | undefine
   CONNECTIONS.filter((state) => states.includes(state)).pop();
 
 /** A connection that the app has made in advance, and not yet negotiated, has no state that matters. */
-export function stateOf({ connectionState, remoteDescription }: RTCPeerConnection): Connection | undefined {
-  if (connectionState === "new") return remoteDescription ? "connecting" : undefined;
+export const isUnused = ({ connectionState, remoteDescription }: RTCPeerConnection): boolean =>
+  connectionState === "new" && !remoteDescription;
+
+export function stateOf(connection: RTCPeerConnection): Connection | undefined {
+  const { connectionState } = connection;
+  if (connectionState === "new") return isUnused(connection) ? undefined : "connecting";
   return CONNECTIONS.find((state) => state === connectionState);
 }
 

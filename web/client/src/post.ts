@@ -5,7 +5,7 @@ import { decodeReport } from "./codec.js";
 import { type Item, type Kept, isRange } from "./outbox.js";
 import type { Refusal } from "./wire.js";
 
-const PATIENCE_MS = 10_000;
+export const PATIENCE_MS = 10_000;
 
 export type Outcome = { saved: true; server: unknown } | ({ saved: false } & Refusal);
 

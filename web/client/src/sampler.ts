@@ -2,7 +2,7 @@
 
 import { Counters, type Snapshot, type Stat, max, numberOf, sum, whole } from "./counters.js";
 import { type Labels, checkId, kindOf } from "./labels.js";
-import { type Part, readLink, stateOf, worst } from "./link.js";
+import { type Part, isUnused, readLink, stateOf, worst } from "./link.js";
 import { carrierOf, flows } from "./match.js";
 import { type Connection, LIMITS, type Received, type Sent } from "./report.js";
 import { Source, isPaused } from "./switches.js";
@@ -88,7 +88,8 @@ export class Sampler {
     const [outbound, inbound] = [this.streams("outbound-rtp"), this.streams("inbound-rtp")];
     const strays = inbound.get(undefined) ?? [];
     const connection = this.state;
-    const link = readLink(this.counters, dur);
+    // A transport that sends nothing would look like a connection that is blocked.
+    const link = isUnused(this.connection) ? {} : readLink(this.counters, dur);
     return {
       ...link,
       connection,

@@ -1,6 +1,6 @@
-// Tells a page that hung from a device that slept. Both give one long interval, but only in a hang do packets go on flowing.
+// Tells a page that hung from a device that slept. Both give one long interval, but only in a hang does the call go on.
 
-import { sum } from "./counters.js";
+import { max, sum } from "./counters.js";
 import type { Part } from "./link.js";
 import { INTERVAL_MS } from "./report.js";
 import { type Interval, LONGEST_HIDDEN_MS } from "./timekeeper.js";
@@ -11,6 +11,10 @@ const REMEMBERED = 10;
 const LEAST_RATE = 20;
 /** The share of the usual packets that shows that the device ran all along. */
 const AWAKE_SHARE = 0.5;
+/** The interval of a sleep has about two waking seconds. More than this of packets, or of audio played without them, is a hang. */
+const WAKING_MS = 4000;
+/** A relay answers a check every 2.5 s, and a few more just after a sleep. */
+const WAKING_RESPONSES = 4;
 
 export class Wakefulness {
   private rates: number[] = [];
@@ -18,10 +22,21 @@ export class Wakefulness {
   /** Says whether the device may have slept in an interval. It is to see each one. */
   slept({ dur, overlong }: Interval, parts: Part[]): boolean {
     const tracks = parts.flatMap((part) => [...(part.sent ?? []), ...(part.received ?? [])]);
-    const rate = ((sum(tracks.map((track) => track.packets)) ?? 0) * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
+    const packets = sum(tracks.map((track) => track.packets)) ?? 0;
+    const rate = (packets * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
     const usual = [...this.rates].sort((a, b) => a - b)[this.rates.length >> 1] ?? 0;
-    if (overlong) return dur > LONGEST_HIDDEN_MS || rate < Math.max(LEAST_RATE, AWAKE_SHARE * usual);
+    if (overlong) {
+      const flowed = rate >= Math.max(LEAST_RATE, AWAKE_SHARE * usual);
+      const flowedLong = usual >= LEAST_RATE && packets * INTERVAL_MS > usual * WAKING_MS;
+      return dur > LONGEST_HIDDEN_MS || !(flowed || flowedLong || parts.some(ranWithoutPackets));
+    }
     this.rates = [rate, ...this.rates].slice(0, REMEMBERED);
     return false;
   }
+}
+
+/** An outage stops the packets as a sleep does, but not the loudspeaker, and not the relay's answers if it is elsewhere. */
+function ranWithoutPackets({ received = [], responses = 0 }: Part): boolean {
+  const played = max(received.map((track) => sum([track.concealed_ms, track.silent_concealed_ms]))) ?? 0;
+  return played > WAKING_MS || responses > WAKING_RESPONSES;
 }

@@ -205,3 +205,11 @@ test("a server of release 1.0.0 gets the same reports without the new fields", a
     ["0,,", "0,,", "0,failed,3000", "0,failed,4000"],
   );
 });
+
+test("a connection that waits for its answer does not look like one that is blocked", async (t) => {
+  const { world, peer } = call(t, () => [{ id: "t", type: "transport", bytesReceived: 0, bytesSent: 0 }]);
+  Object.assign(peer, { connectionState: "new", remoteDescription: null });
+  await world.pass(3100);
+  const { uplink_kbps, connection } = world.reports[2] ?? assert.fail();
+  assert.deepEqual([uplink_kbps, connection], [undefined, undefined]);
+});

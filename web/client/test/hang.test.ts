@@ -139,3 +139,29 @@ for (const ms of [4000, 12_000]) {
     assertTrue(world);
   });
 }
+
+// From 3.5 s the page is blocked for 14 s, and no packet comes in part of that.
+for (const [sign, outageMs, stats] of [
+  ["the packets before and after it", 9000, () => ({})],
+  ["the audio that was made up", 14_000, (outMs: number) => ({ concealedSamples: outMs * 48 })],
+  ["the relay's answers", 14_000, () => ({ responsesReceived: Math.floor(performance.now() / 2500) })],
+] as const) {
+  test(`an outage in a hang is told from a sleep by ${sign}`, async (t) => {
+    const world = new World(t);
+    const read = () => {
+      const outMs = Math.min(Math.max(0, performance.now() - 3500), outageMs);
+      const packetsReceived = Math.floor((performance.now() - outMs) / 20);
+      return [
+        { id: "in", type: "inbound-rtp", mid: "0", packetsReceived, ...stats(outMs) },
+        { id: "pair", type: "candidate-pair", ...stats(outMs) },
+      ];
+    };
+    world.start().attach(connection([transceiver("0", "audio", "recvonly")], read), labels);
+    await world.pass(3500);
+    world.clock.jump(14_000);
+    await world.pass(3000);
+    const { dur = 0, received } = world.reports[3] ?? {};
+    assert.ok(dur >= 14_000);
+    assert.equal(received?.[0]?.packets, (dur - outageMs) / 20);
+  });
+}
