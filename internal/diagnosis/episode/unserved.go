@@ -18,6 +18,10 @@ type Unserved struct {
 	Relay   string
 	// Disconnected says that the connection was down, or never came up.
 	Disconnected bool
+	// MaybeUntried says that the client does not tell such a connection from one that waits for its answer.
+	MaybeUntried bool
+	// Unattached says that the app had given up its connection, and had no other in use. Resumed says that it got streams again.
+	Unattached, Resumed bool
 	// Presents says that the session is one that an audience waits for.
 	Presents bool
 	// RelayServed says that others on the same relay got their streams well.
@@ -56,7 +60,7 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 			}
 		}
 	}
-	if !found.Disconnected && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
+	if !found.Disconnected && !found.Resumed && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
 		return nil, nil
 	}
 	found.RelayServed = 4*unite(here).Overlap(grid.Span) >= 3*grid.Span.Length()
@@ -77,31 +81,39 @@ func (q *Search) watchesElsewhere(own *account.Account, span clock.Span) bool {
 }
 
 // unservedIn returns the runs of reports that list no stream. One who sends, or who has watched before, may want none:
-// that counts only while their connection is down.
+// that counts only while their connection is down, or once the app has given it up.
 func unservedIn(a *account.Account) (runs []Unserved) {
 	wantsStreams := !sends(a) && !slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Received) > 0 && r.Seq < 2 })
-	open := false
+	says := slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.Connection != 0 })
+	open, watchedOnALink := false, false
 	for i := range a.Reports {
 		r := &a.Reports[i]
 		wantsStreams = wantsStreams && len(r.Received) == 0
-		down := disconnected(r)
+		watchedOnALink = watchedOnALink || len(r.Received) > 0 && showsLink(r)
+		down := disconnected(r, says)
+		unattached := watchedOnALink && !down && !showsLink(r) && len(r.Sent) == 0 && r.Interval().Length() > 0
+		for j := len(runs) - 1; len(r.Received) > 0 && j >= 0 && !runs[j].Resumed && runs[j].Unattached; j-- {
+			runs[j].Resumed = true
+		}
 		switch last := len(runs) - 1; {
-		case len(r.Received) > 0 || r.Hidden.On() || !down && !wantsStreams:
+		case len(r.Received) > 0 || r.Hidden.On() || !down && !unattached && !wantsStreams:
 			open = false
 		case open && runs[last].Disconnected == down:
 			runs[last].Span = runs[last].Span.Cover(r.Interval())
 		default:
-			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down, Presents: a.Session.Role == report.Host || a.Session.Role == report.Speaker}), true
+			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down, MaybeUntried: down && !says, Unattached: unattached, Presents: a.Session.Role == report.Host || a.Session.Role == report.Speaker}), true
 		}
 	}
 	return runs
 }
 
-// disconnected reports whether the session had no connection to its relay. A client that does not say
-// shows it by a transport that has measured no round trip and sends nothing.
-func disconnected(r *account.Placed) bool {
-	if r.Connection != 0 {
-		return r.Connection != report.Connected
+func showsLink(r *account.Placed) bool { return r.Connection != 0 || r.RTT.Known() }
+
+// disconnected reports whether the session's connection to its relay was down. A client that says so leaves out one that is not in use.
+// One that never says shows it by a transport that has measured no round trip and sends nothing.
+func disconnected(r *account.Placed, says bool) bool {
+	if says {
+		return r.Connection != 0 && r.Connection != report.Connected
 	}
 	return !r.RTT.Known() && r.UplinkKbps.Known() && r.UplinkKbps.Thousandths() <= 0
 }

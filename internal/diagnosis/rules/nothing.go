@@ -106,6 +106,9 @@ func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved) (rul
 		network = verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: q.Person}
 	}
 	switch {
+	case u.MaybeUntried && u.RelayServed:
+		v.Suspects = []verdict.Blame{network, {Side: network.Side, Cause: verdict.Device, Culprit: q.Person}}
+		return ruleUntried, counselInconclusive
 	case u.Disconnected && u.RelayServed && u.Presents:
 		v.Blame = network
 		v.RuledOut = []verdict.RuledOut{
@@ -123,6 +126,9 @@ func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved) (rul
 	case u.Disconnected:
 		v.Suspects = []verdict.Blame{relayBlame(u.Relay), network}
 		return ruleDisconnected, counselInconclusive
+	case u.Unattached:
+		v.Suspects = []verdict.Blame{network, relayBlame(u.Relay)}
+		return ruleUnattached, counselInconclusive
 	}
 	v.Suspects = []verdict.Blame{relayBlame(u.Relay), {Side: verdict.Viewer, Cause: verdict.Device, Culprit: q.Person}}
 	return ruleUnserved, counselInconclusive

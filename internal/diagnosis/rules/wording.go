@@ -313,6 +313,16 @@ var (
 		sentence: "Inconclusive: for {unserved} {viewer} had no media connection, and nobody else shows whether their relay was working.",
 		missing:  "another viewer's reports from the same relay",
 	}
+	ruleUntried = rule{
+		name:     "blocked-or-waiting",
+		sentence: "Inconclusive: for {unserved} {viewer} had no media connection, and their reports do not show whether it was blocked or had not been tried yet.",
+		missing:  "the state of the connection, which newer clients report",
+	}
+	ruleUnattached = rule{
+		name:     "connection-given-up",
+		sentence: "Inconclusive: for {unserved} {viewer}'s app had closed its media connection and had no other, and nothing shows why.",
+		missing:  "why the app closed its connection",
+	}
 	ruleUnserved = rule{
 		name:     "nothing-received",
 		sentence: "Inconclusive: for {unserved} {viewer}'s reports list no stream, while others in the room were receiving some.",
