@@ -31,6 +31,7 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 		Long: `After a restore, repeat the erasures that were made since the backup.
 
 Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
+The files that --audit-log has rotated are read too, so keep them in the same directory.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
 It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
 If an erased room's sessions share a lane with over about a million reports of a later meeting, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
@@ -42,11 +43,9 @@ If an erased room's sessions share a lane with over about a million reports of a
 				return err
 			}
 			defer restored.Close()
-			var erasures []audit.Entry
-			for _, path := range args[1:] {
-				if erasures, err = appendErasures(erasures, path, restored.Taken); err != nil {
-					return err
-				}
+			erasures, err := erasuresIn(args[1:], restored.Taken)
+			if err != nil {
+				return err
 			}
 			client, err := cluster.client()
 			if err != nil {
@@ -55,6 +54,14 @@ If an erased room's sessions share a lane with over about a million reports of a
 			return eraseAgain(cmd.Context(), client, erasures, cmd.OutOrStdout())
 		},
 	}
+}
+
+func erasuresIn(logs []string, since time.Time) (erasures []audit.Entry, err error) {
+	paths, err := audit.WithRotated(logs, since)
+	for i := 0; err == nil && i < len(paths); i++ {
+		erasures, err = appendErasures(erasures, paths[i], since)
+	}
+	return erasures, err
 }
 
 // appendErasures appends the erasures that an audit log shows to have been made since a time.
