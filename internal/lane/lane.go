@@ -5,7 +5,7 @@
 //   - A saved report is in exactly one place: waiting for its neighbours, in
 //     the open Stretch, or in a Stretch that Seal has handed over.
 //   - A report enters a Stretch only when no other can change its placement.
-//   - The watermark never falls. Whatever changes the past behind it is counted as late.
+//   - The watermark never falls. Whatever changes the past behind it is counted as late, for as long as it does.
 //   - A session is either seated or departed. Which, depends on when the lane was sealed, and changes no outcome.
 //
 // Reads may run together, but not with a change.

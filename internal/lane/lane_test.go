@@ -204,3 +204,36 @@ func TestANewcomerWithASlowClockAndNoExchangeIsNotLate(t *testing.T) {
 		t.Errorf("outcomes %v and %v, with %d late", first, second, l.Late(clock.Always))
 	}
 }
+
+func TestAReportThatOnlyAWrongClockPutInThePastIsNotLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, watermark int64
+		release2        bool
+		late            bool
+	}{
+		"45 s slow":                     {slow: 45_000, watermark: start},
+		"the same as in release 2":      {slow: 45_000, watermark: start, release2: true, late: true},
+		"and late at its true time too": {slow: 45_000, watermark: start + 20_000, late: true},
+		"within its error":              {slow: 3000, watermark: start + 1005, late: true},
+	} {
+		l := lane.New(c.watermark, start)
+		slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: c.watermark}, start)
+		l.AsInRelease2(c.release2)
+		first := clock.Instant(start + 1000 - c.slow)
+		if save(t, l, slot, &report.Report{Seq: 0, T: first.From}); l.Late(first) != 1 {
+			t.Errorf("%s: %d are late where it lies at first", name, l.Late(first))
+		}
+		var d disk
+		d.seal(l)
+		l = d.restart(t)
+		l.AsInRelease2(c.release2)
+		second := &report.Report{Seq: 1, T: start + 2000 - c.slow}
+		second.Clock = []report.Exchange{{Sent: second.T - 20, Server: start + 1990, Received: second.T}}
+		save(t, l, slot, second)
+		marked := false
+		l.Open().Each(slot, func(saved *lane.Saved) { marked = marked || saved.Late })
+		if (l.Late(first) > 0) != c.late || marked != c.late || !c.late && l.Late(clock.Always) > 0 {
+			t.Errorf("%s: %d are late there, and %d in all; marked: %v", name, l.Late(first), l.Late(clock.Always), marked)
+		}
+	}
+}

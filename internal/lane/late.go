@@ -49,6 +49,20 @@ func (l *lateReports) add(end int64) {
 	}
 }
 
+// remove takes back an add, unless that has been forgotten.
+func (l *lateReports) remove(end int64) {
+	if i := slices.Index(l.ends, end); i >= 0 {
+		l.ends = slices.Concat(l.ends[:i], l.ends[i+1:])
+		return
+	}
+	if i := len(l.seconds) - len(l.since(end)); i < len(l.seconds) && l.seconds[i].First <= end {
+		l.seconds = slices.Clone(l.seconds)
+		if l.seconds[i].Count--; l.seconds[i].Count == 0 {
+			l.seconds = slices.Delete(l.seconds, i, i+1)
+		}
+	}
+}
+
 func (l *lateReports) count(span clock.Span) (count int) {
 	for _, end := range l.ends {
 		if span.Contains(end) {

@@ -160,7 +160,7 @@ func (l *Lane) placeAgain(seat uint32, near int64) (moved bool) {
 	for _, w := range o.Waiting[from:to] {
 		at, settled := o.place(&w)
 		if at != w.At {
-			l.noteMove(w.At.End, at.End)
+			l.noteMove(&w.Saved, at)
 			s.ledger.Ends = s.ledger.Ends.Cover(clock.Instant(at.End))
 			if !l.release2 {
 				s.ledger.Move(w.Seq, w.At, at)
@@ -189,8 +189,17 @@ func (o *loose) place(w *waiting) (at clock.Placement, settled bool) {
 }
 
 // noteMove counts a report as late where its move changes what a final verdict may have read.
-func (l *Lane) noteMove(from, to int64) {
-	for _, end := range slices.Compact([]int64{from, to}) {
+//
+// One that was late only by its device's wrong clock no longer is. No final verdict has read it, and its old time is as before it came.
+func (l *Lane) noteMove(saved *Saved, to clock.Placement) {
+	from := saved.At
+	if saved.Late && !l.release2 && !l.isLate(to) && to.End-int64(to.Err) > from.End+int64(from.Err) {
+		saved.Late = false
+		l.lateReports.remove(from.End)
+		l.voter.Moved(from.End)
+		return
+	}
+	for _, end := range slices.Compact([]int64{from.End, to.End}) {
 		if end < l.watermark-MoveGuard {
 			l.lateReports.add(end)
 			l.voter.Moved(end)

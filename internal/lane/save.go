@@ -100,10 +100,14 @@ func (l *Lane) follow(seat uint32, stamp *clock.Stamp, saved *Saved) {
 // admit books a new report that has been placed, for good or for now.
 func (l *Lane) admit(saved *Saved) {
 	l.opening = 0
-	// A newcomer with a slow clock and no exchange yet is placed in the past. It is late only if it surely is, or if a final verdict could have read it.
-	if saved.Late = saved.At.End+min(int64(saved.At.Err), MoveGuard) < l.watermark; saved.Late {
+	if saved.Late = l.isLate(saved.At); saved.Late {
 		l.lateReports.add(saved.At.End)
 	}
+}
+
+// A newcomer with a slow clock and no exchange yet is placed in the past. It is late only if it surely is, or if a final verdict could have read it.
+func (l *Lane) isLate(at clock.Placement) bool {
+	return at.End+min(int64(at.Err), MoveGuard) < l.watermark
 }
 
 // Seal hands over the open stretch, which never changes again, and starts a new one.
