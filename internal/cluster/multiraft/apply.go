@@ -21,6 +21,8 @@ type applying struct {
 	damage   error
 	pin      pin
 	erasures erasures
+	// expiries are the same for an Expirer.
+	expiries erasures
 	halt     halt
 	// agedAt is the tick up to which the copies that are set aside have been aged.
 	agedAt int

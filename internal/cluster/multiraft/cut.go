@@ -77,17 +77,23 @@ func shortOfSpace(disk vfs.DiskUsage, err error) bool {
 func (g *Group) cut() {
 	durable, erased, short := g.apply.machine.Durable(), g.apply.machine.Erased(), shortOfSpace(g.node.config.FS.GetDiskUsage(g.node.config.Dir))
 	g.tendAside(erased, short)
+	var expired uint64
+	if expirer, is := g.apply.machine.(Expirer); is {
+		expired = expirer.ExpiredIndex()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a, config := &g.apply, &g.node.config
 	a.durable = durable
 	a.erasures.note(erased, g.ticks)
+	a.expiries.note(expired, g.ticks)
+	due := g.ticks - int(config.RetainErased/tick)
 	g.log.Release(a.index)
 	to, retain := min(durable, a.index, g.state.Commit), config.RetainBytes
 	switch pinned, holds := a.pin.allowance(g.ticks, retain, g.follow.keep, g.log.BytesAfter(g.follow.keep)); {
 	case holds:
 		retain = pinned // erasures wait too, or a large shard could never be fetched
-	case short, a.erasures.olderThan(g.ticks - int(config.RetainErased/tick)):
+	case short, a.erasures.olderThan(due), a.expiries.olderThan(due):
 		retain = 0
 	}
 	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.log.Damaged() {
@@ -103,7 +109,7 @@ func (g *Group) cut() {
 		g.save()
 	}
 	// Other groups may be keeping their entries in the same files.
-	if a.erasures.drop(g.state.Base) {
+	if erasure, expiry := a.erasures.drop(g.state.Base), a.expiries.drop(g.state.Base); erasure || expiry {
 		g.node.wal.Scrub(config.RetainErased)
 	}
 }

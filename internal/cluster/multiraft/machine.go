@@ -33,6 +33,13 @@ type Sweeper interface {
 	Swept() (index uint64, purging bool)
 }
 
+// Expirer is a Machine whose data expires.
+type Expirer interface {
+	// ExpiredIndex returns an index up to which the commands are older than the retention, or 0. The log
+	// before it goes as before an erasure. It is called between commands.
+	ExpiredIndex() uint64
+}
+
 // Machines opens and restores machines.
 type Machines interface {
 	// Open opens the machine in dir, which exists and may be empty.

@@ -59,6 +59,7 @@ type counters struct {
 	// Swept is that of the last erasure on any shard.
 	Swept  uint64      `cbor:",omitempty"`
 	People peopleIndex `cbor:",omitzero"`
+	LogAge logAge      `cbor:",omitzero"`
 }
 
 // Shard is one replica.
@@ -218,6 +219,7 @@ func refuse(why *apierr.Error) ([]byte, error) {
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	s.counters.Timekeeper.Apply(s.underSettings(*t))
 	logTime := s.counters.Timekeeper.LogTime
+	s.ageLog(index)
 	s.advance(logTime)
 	s.advanceRelays(logTime, false)
 	s.opt.Windows.age(logTime.Now)
