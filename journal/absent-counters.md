@@ -15,8 +15,7 @@ Without `freeze_ms`, a stuttering camera was no episode. Without time exchanges,
 **Tests.** `TestAbsentFieldsLeaveAVerdictRightOrInconclusive`, `TestRoomsOfBrowsersThatLackCounters`, `TestAnAbsentCounterShowsNoHealth`,
 `TestAPauseInSpeechBlamesNoRelayInARoomWithoutExchanges`, `TestAMutedTwinOfASentTrackHidesNoFault`.
 
-**Left.** Two pairs of fields leave a fault with a healthy room's reports; the first test names them. Some variants stay wrong without `relay`, `packets` or any exchange in the room,
-or, for a relay that answers a viewer and forwards nothing, without `responses`. Taking those back would cost the brief's own scenes their answers.
+**Left.** Two pairs of fields leave a fault with a healthy room's reports; the first test names them. The other fields have [their own page](absent-relay-packets-clock.md).
 
 **Cost.** A client with no `frames_decoded` never gets `none`. A camera that settles on a rate 15 to 45% lower is `inconclusive` for its sender, and for viewers with no freeze counter.
 Of 20,600 tickets in ordinary rooms, 9 that were right are now `inconclusive`, counting the next file's fixes too.

@@ -16,7 +16,6 @@ The episode of a picture that was never made counts all who took it in, as its v
 `TestSpeechThatOnlyComesLateIsAnIncident`, `TestAStalledEncodersEpisodeCountsAllWhomItsVerdictsCount`, and `TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages`, which now demands an incident for a sender's device too.
 
 **Left.** On five seeds, 17 of 886 have none. In 16, a relay failed a few rooms or one stream, mostly on a link, which is not the fault "over all its rooms" of the contract.
-Finding those would have each relay's slice judge all its rooms. The other is a sender's uplink that fails during their relay's overload, which the contract does promise an incident (`TestASendersFaultThatBeginsInARelaysHasAnIncident`, expected to fail).
-Two viewers' tickets blame the sender, but the audience's counts make one episode of both faults, which is inconclusive. No fix has been tried.
+Finding those would have each relay's slice judge all its rooms. The other, a sender's uplink that failed during their relay's overload, [now has one](coinciding-faults.md).
 
 **Cost.** A sender's rows are decoded as they are saved. A room whose camera stays slow has each slice judged, and a search reads up to 64 senders where it read only those who were lost.

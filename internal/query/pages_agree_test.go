@@ -68,7 +68,7 @@ func TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages(t *testing.T) {
 				}
 				for _, i := range p.incidents {
 					if i.Side == verdict.Relay {
-						p.checkRelaysIncident(&i)
+						p.checkRelaysIncident(&i, longestLull(sc, &i))
 					}
 				}
 			})
@@ -152,9 +152,33 @@ func (p pages) checkRelaysPage(v *verdict.Verdict, hasIncident bool, fail func(s
 	}
 }
 
-func (p pages) checkRelaysIncident(i *incident.Incident) {
+// longestLull is for how many seconds on end the simulated fault behind a relay's incident may spare its rooms. It is 0 for a steady one.
+func longestLull(sc *scenario.Scenario, i *incident.Incident) (seconds int) {
+	for _, room := range sc.Rooms() {
+		for _, f := range room.Room.Faults {
+			if f.Effect == world.Hold && f.Relay == i.Culprit && f.Overlaps(world.Span{From: i.Start, To: i.End}) {
+				seconds = max(seconds, int((f.Burst-f.Permille+999)/1000))
+			}
+		}
+	}
+	return seconds
+}
+
+// checkRelaysIncident wants a steady fault on the relay's page in its middle second, and one with lulls in each of its cycles.
+func (p pages) checkRelaysIncident(i *incident.Incident, lull int) {
 	page := orPanic(p.Relay(p.Context(), i.Culprit, i.Span()))
-	if middle := len(page.RoomsHit) / 2; page.RoomsHit[0] == 0 || 2*page.RoomsHit[middle] < i.Rooms || page.SessionsHit[middle] == 0 {
+	shows := func(second int) bool { return 2*page.RoomsHit[second] >= i.Rooms && page.SessionsHit[second] > 0 }
+	shown := shows(len(page.RoomsHit) / 2)
+	if lull > 0 {
+		shown = shows(0) && shows(len(page.RoomsHit)-1)
+		for second, last := 0, 0; second < len(page.RoomsHit); second++ {
+			if shows(second) {
+				last = second
+			}
+			shown = shown && second-last <= lull
+		}
+	}
+	if page.RoomsHit[0] == 0 || !shown {
 		p.Errorf("the incident is %q, and its relay's page is %+v", i.Sentence, page)
 	}
 	if i.Rooms > 1 {

@@ -3,7 +3,6 @@ package query_test
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -19,9 +18,10 @@ func TestAStalledEncodersEpisodeCountsAllWhomItsVerdictsCount(t *testing.T) {
 
 // A sender's uplink fails in the fourth second of their relay's overload, and outlasts it by 11 s.
 func TestASendersFaultThatBeginsInARelaysHasAnIncident(t *testing.T) {
-	const symptom = "there is no incident"
-	if knownbug.Expect(t, symptom) {
-		return
-	}
 	checkOneRoom(t, "shared-overload", 2, 75)
+}
+
+// The relay fails 4 of the room's 17 viewers, and 13 other rooms.
+func TestARelaysFaultThatHitsFewOfARoomsViewersIsAmongItsEpisodes(t *testing.T) {
+	checkOneRoom(t, "shared-mixed", 8, 53)
 }

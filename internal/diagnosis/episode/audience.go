@@ -27,6 +27,8 @@ type spike struct {
 	lone bool
 	// peak says that it is the part of a longer one in which several of a relay's few viewers were hit.
 	peak bool
+	// minority says that too few were hit for a spike of the whole audience.
+	minority bool
 }
 
 // spikesOf finds the spikes in a grid of one-second steps, leaving out what the senders excuse.
@@ -134,7 +136,7 @@ func flowing(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) < c.WatchedMs }
 // MayHoldSpike reports whether a step of so many seconds may hold one in which a shared episode shows.
 // It allows for an audience that grows or shrinks by a third within the step.
 func MayHoldSpike(c window.Cell, seconds int64) bool {
-	return 3*100*seconds*(c.HitMs+c.QuietMs) >= 2*SpikePercent*max(1, c.WatchedMs)
+	return 3*100*seconds*(c.HitMs+c.QuietMs) >= 2*SpikePercent*max(1, c.WatchedMs) || hitsMinority(c, seconds)
 }
 
 func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike {
@@ -163,17 +165,20 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 		from, relay string
 		doubtful    bool
 		peak        bool
+		minority    bool
 	}
 	var episodes []*Episode
 	latest := map[key]*Episode{}
 	for _, g := range spikes {
 		opening := clock.Span{From: g.Span.From, To: g.Span.From + report.DefaultDur}
-		k := key{g.From, g.relay, g.quiet && !q.Senders[g.From].ReportedOn(opening), g.peak}
+		k := key{g.From, g.relay, g.quiet && !q.Senders[g.From].ReportedOn(opening), g.peak, g.minority}
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
 			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true, lone: true}
 			if g.peak {
 				s.part = sharedPart
+			} else if g.minority {
+				s.part = minorityPart
 			}
 			latest[k] = s
 			episodes = append(episodes, s)
@@ -182,7 +187,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 			s.Cut, s.Unfinished = !g.ended, !g.ended
 		}
 		s.add(g.Loss)
-		s.Slideshow, s.lone = s.Slideshow && g.slideshow, s.lone && g.lone
+		s.Slideshow, s.lone = s.Slideshow && g.slideshow, s.lone && (g.lone || g.minority)
 		if g.Kind == report.Audio {
 			// Speech comes back with the network, so it dates the fault best.
 			if !s.Speech {

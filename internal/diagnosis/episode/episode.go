@@ -37,7 +37,7 @@ type Episode struct {
 	part part
 	// Surrounds says that the part of an audience's episode in which several were hit is an episode of its own too.
 	Surrounds bool
-	// lone says that an audience's episode is that of a relay's only viewer.
+	// lone says that an audience's episode is that of a relay's only viewer, or of a minority.
 	lone bool
 
 	// Viewer is whose episode it is, and nil for an audience's.
@@ -56,6 +56,9 @@ func (s *Episode) CoreSpan() clock.Span {
 }
 
 func (s *Episode) Severe() bool { return s.Outage || s.HarmPercent >= SeverePercent }
+
+// OfMinority reports whether it is of so few of an audience that only other rooms can show it to be more than their own trouble.
+func (s *Episode) OfMinority() bool { return s.part == minorityPart }
 
 // OnlySender reports whether it is a viewer's, who took in no other sender meanwhile.
 func (s *Episode) OnlySender() bool {

@@ -17,7 +17,7 @@ import (
 func (v *viewing) startsBadly(start clock.Span) bool {
 	bad := 0
 	for _, b := range v.within(start.Widen(0, report.DefaultDur)) {
-		if b.sign >= symptom.Lossy {
+		if b.sign >= symptom.Lossy || b.Slideshow() {
 			bad++
 		}
 	}

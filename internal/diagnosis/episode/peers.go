@@ -20,6 +20,8 @@ type PeerLink struct {
 	Timed bool
 	// Answers is of the reports in which it got no media at all.
 	Answers
+	// Throughout is the same of all its reports in the episode.
+	Throughout Answers
 	// Checks is of all its reports that count the relay's responses. Each response is 1000.
 	Checks Answers
 }
@@ -35,6 +37,7 @@ type Answers struct {
 func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
 	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, Answers: answersOf(a, span, gotNothing)}
 	p.Checks = checksOf(a, span)
+	p.Throughout = answersOf(a, span, func(r *account.Placed) bool { return r.Interval().Overlaps(span) })
 	p.Timed = slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
 		return r.Interval().Overlaps(span) && (r.RTT.Known() && p.UsualRTT > 0 || r.Responses.Known())
 	})
@@ -55,7 +58,7 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 			continue
 		}
 		var answered int64
-		if r.Responses.Int() > 0 || !r.Responses.Known() && before.RTT.Known() && r.RTT != before.RTT {
+		if r.Responses.Int() > 0 || !r.Responses.Known() && before.RTT.Known() && r.RTT != before.RTT || heardWithoutMedia(r) {
 			answered = 1
 		}
 		if r.Relay != before.Relay || r.Connection > report.Connected {
@@ -75,6 +78,11 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 	// A session that has only just joined has no pace to go by.
 	found.Seen, found.Due = weight*found.Seen, weight*usual*found.Ms/max(usualMs, baselineMs/3)
 	return found
+}
+
+// heardWithoutMedia stands in for a count of responses: something came from the relay in a report that has no packet of any track.
+func heardWithoutMedia(r *account.Placed) bool {
+	return !r.Responses.Known() && r.UnheardMs.Known() && 2*count(r.UnheardMs) < r.Interval().Length() && gotNothing(r)
 }
 
 // checksOf counts the connectivity checks that were answered in a span, and how many would have been at the pace of the time before it.
@@ -102,13 +110,18 @@ func gotNothing(r *account.Placed) bool {
 	listed := false
 	for i := range r.Received {
 		if t := &r.Received[i]; !t.EverPaused() && symptom.Legible(t) {
-			if sample := symptom.Of(t, r.Interval().Length()); !sample.Dark() {
+			if sample := symptom.Of(t, r.Interval().Length()); !sample.Dark() && !allInvented(&sample) {
 				return false
 			}
 			listed = true
 		}
 	}
 	return listed
+}
+
+// allInvented stands in for a count of packets, in a browser that gives none: the decoder had no speech to play.
+func allInvented(s *symptom.Sample) bool {
+	return !s.Packets.Known() && s.Kind == report.Audio && stat.Percent(count(s.Concealed)+count(s.Silent), s.Dur) >= 99
 }
 
 // Delayed reports whether the round trip rose by more than it wavers. One session's says little, but most of a relay's say much.

@@ -185,6 +185,7 @@ func (q *Search) FindInAudience() error {
 	spikes := q.spikesOf(&grid, series)
 	if q.Person == "" {
 		spikes = append(spikes, q.unmadeSpikes(series, spikes)...)
+		spikes = append(spikes, q.minoritySpikes(&grid, series, spikes)...)
 	}
 	for _, g := range q.Senders[q.Person].encoderSpikes(series) {
 		if err := q.Late(); err != nil {

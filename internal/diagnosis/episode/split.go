@@ -15,6 +15,8 @@ const (
 	entire part = iota
 	sharedPart
 	privatePart
+	// minorityPart is an episode of a small part of an audience.
+	minorityPart
 )
 
 // SplitOverlaps splits each episode in which the witnesses shared one stretch and were spared another.

@@ -136,6 +136,11 @@ const (
 	MostPercent = 50
 	// leastSharedMs reported on one second takes two witnesses.
 	leastSharedMs = 1500
+	// severalMs takes three.
+	severalMs = 2500
+	// CrowdOnRelay witnesses on one relay make a large room, whose tickets come in storms. Under MinorityPercent of them may all have trouble of their own.
+	CrowdOnRelay    = 50
+	MinorityPercent = 20
 	// SpikePercent of a relay's viewers hit in one second is worth a probe.
 	SpikePercent = 30
 	// So is layerPercent of them getting no picture while its sender cuts back, as those who take its top layer may be few.

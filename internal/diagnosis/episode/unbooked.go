@@ -48,6 +48,8 @@ type frameRate struct {
 	jitter int64
 	// lateSpeech says that the same sender's speech had to be invented for a moment, with no packet lost.
 	lateSpeech bool
+	// broken says that many packets were lost, and under half of the frames that were shown had arrived whole.
+	broken bool
 }
 
 type frameRates []frameRate
@@ -59,7 +61,8 @@ func unbookedCameras(a *account.Account) map[window.Stream]frameRates {
 		for j := range r.Received {
 			if t := &r.Received[j]; t.Kind == report.Video && !t.FreezeMs.Known() && t.FramesDecoded.Known() && symptom.Watched(t, r.Hidden.On()) {
 				stream := window.Stream{From: t.From, Track: t.Track}
-				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechCameLate(r, j)})
+				broken := t.FramesReceived.Known() && 2*count(t.FramesReceived) < count(t.FramesDecoded) && t.Lost.Int() != 0
+				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechCameLate(r, j), broken})
 			}
 		}
 	}
@@ -119,7 +122,7 @@ func (all frameRates) falter(span clock.Span) bool {
 		if caughtUp || s.lateSpeech || s.jitter >= usualJitter+jitterMs && stat.Percent(stat.Distance(s.fps, best), best) >= leastUnmadePercent {
 			held = note(held)
 		}
-		if len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || 2*all[i-1].fps < best) {
+		if s.broken && i > 0 && all[i-1].broken || len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || stat.Percent(all[i-1].fps, best) <= backoffPercent) {
 			return true
 		}
 	}

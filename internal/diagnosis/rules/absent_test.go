@@ -51,9 +51,22 @@ var omissions = map[string]change{
 
 // rareOmissions are tried alone.
 var rareOmissions = map[string]change{
-	"uplink_kbps": func(r *report.Report) { r.UplinkKbps = 0 },
-	"sent.kbps":   eachSent(func(t *report.Sent) { t.Kbps = 0 }),
-	"lost":        eachReceived(func(t *report.Received) { t.Lost = 0 }),
+	"uplink_kbps":  func(r *report.Report) { r.UplinkKbps = 0 },
+	"sent.kbps":    eachSent(func(t *report.Sent) { t.Kbps = 0 }),
+	"lost":         eachReceived(func(t *report.Received) { t.Lost = 0 }),
+	"packets":      eachReceived(func(t *report.Received) { t.Packets = 0 }),
+	"sent.packets": eachSent(func(t *report.Sent) { t.Packets = 0 }),
+	"relay":        func(r *report.Report) { r.Relay = "" },
+	"responses":    func(r *report.Report) { r.Responses = 0 },
+	"clock":        func(r *report.Report) { r.Clock = nil },
+}
+
+// twinsOfScenes has the omissions that leave a rare fault with the reports of a common one, as docs/rules.md lists them.
+var twinsOfScenes = map[string]string{
+	// The only viewer on a relay waits in its queue.
+	"sim-twin-queue-or-relay": "relay",
+	// Only the packets that it sent again give this sender away.
+	"model-sender-hides-loss": "sent.packets",
 }
 
 // twinsOfHealth has the omissions that leave a fault with the reports of a healthy room, as docs/rules.md lists them.
@@ -121,7 +134,7 @@ func TestAbsentFieldsLeaveAVerdictRightOrInconclusive(t *testing.T) {
 				for i, v := range judgeChanged(t, dir, lines, changes...) {
 					want := wanted[i]
 					want.Affected = 0
-					twin := v.Side == verdict.None && twinsOfHealth[filepath.Base(dir)] == name
+					twin := v.Side == verdict.None && twinsOfHealth[filepath.Base(dir)] == name || twinsOfScenes[filepath.Base(dir)] == name
 					if !want.NeedsBetterReports && !want.accepts(v) && v.Side != verdict.Inconclusive && !twin {
 						t.Errorf("ticket %d without %s: want %v, got [%s] %s", i+1, strings.ReplaceAll(name, " ", " and "), want.Blame, v.Branch, v.Sentence)
 					}

@@ -23,6 +23,7 @@ var awaitedReports = table{
 	}},
 	{all{firstMoment}, []row{
 		{"first-moment", all{blamesSomebody, anyOf(blamesViewer, not(severalHit)), not(restsOnOtherRooms), not(senderLostPackets)}, suspect(blamed, rival), ruleTooSoon},
+		{"first-moment-of-an-outage", all{blamesUplink, outage, not(capShows), not(otherRoomsClearSendersRelay)}, suspect(blamed, rival), ruleTooSoon},
 	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"senders-lost-unheard", all{restsOnSendersLost, anyOf(senderAwaited, othersAwaited)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
@@ -64,7 +65,7 @@ var rivalCauses = table{
 		{"encoder-or-downlink", all{viewersRelayFailedMeanwhile}, suspect(sendersDevice, blamed), ruleContested},
 	}},
 	{all{blamesOneStream}, []row{
-		{"track-between-relays", all{oneTrackStopped, senderOnOtherRelay, seenOnOneRelayOnly}, suspect(sendersRelay, viewersRelay), ruleBetweenRelays},
+		{"track-between-relays", all{anyOf(oneTrackStopped, allOf(lossUncounted, speechOnly)), senderOnOtherRelay, seenOnOneRelayOnly}, suspect(sendersRelay, viewersRelay), ruleBetweenRelays},
 	}},
 	{all{blamesViewer, blamesCustomersLink, not(hasPeers)}, []row{
 		{"viewers-relay-failed-throughout", all{viewersRelayFailedThroughout}, suspect(blamed, viewersRelay), ruleContested},
@@ -110,7 +111,7 @@ var twins = table{
 		{"slide-show-unexplained", all{slideShowUnexplained}, suspect(sendersDevice, sendersRelay), ruleSlowSender},
 	}},
 	{all{blamesDownlink}, []row{
-		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), anyOf(viewerChecked, not(hasPeers)), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
+		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
 		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"held-while-relay-failed", all{heldNotLost, viewersRelayFailedMeanwhile}, suspect(viewersRelay, blamed), ruleContested},
 		{"held-and-nobody-whole", all{heldNotLost, nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders)}, suspect(sendersRelay, blamed), ruleNoTrace},
@@ -129,6 +130,7 @@ var twins = table{
 		{"few-failed-both-ways", all{restsOnBothWays, not(crowdOnSendersRelayHit), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleFewBothWays},
 		{"sender-held-up", all{heldNotLost, speechLost, everybodyHit, not(restsOnDelays), not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleNoTrace},
 		{"earlier-relay-failed", all{not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), not(sparedOnSendersRelay), sendersRelayFailedMeanwhile, blamedRelayServedOtherRooms}, suspect(sendersRelay, blamed), ruleContested},
+		{"loss-long-after-relays-failure", all{blamesSendersRelay, senderLostHeavily, everybodyHit, lossLongOutlastsRelaysFailure}, blame(sendersUplink), ruleUplink},
 		{"loss-outlasts-relays-failure", all{blamesSendersRelay, senderLostPackets, lossOutlastsRelaysFailure}, suspect(sendersUplink, blamed), ruleContested},
 		{"outlasts-relays-failure", all{outlastsViewersRelaysFailure}, suspect(viewersDownlink, blamed), ruleContested},
 	}},

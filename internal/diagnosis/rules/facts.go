@@ -114,8 +114,8 @@ func (f *facts) statsOf(from string) episode.SenderStats {
 	})
 }
 
-// ownTicket reports whether it is the sender who asks.
-func (f *facts) ownTicket() bool { return f.From == f.search.Person }
+// ownTicket: it is the sender who asks.
+func ownTicket(f *facts) bool { return f.From == f.search.Person }
 
 // severe reports whether the fault was too heavy for anyone behind it to be spared.
 // A picture that stops because the encoder does is not, as browsers differ in what they make of it.
@@ -154,8 +154,9 @@ func speechOnly(f *facts) bool { return f.lostOf(report.Video)+f.lostOf(report.S
 func outage(f *facts) bool { return f.Outage }
 
 // nothingCame: an outage, also of a sender who has no speech by which an audience's counts could show one.
+// It is none if partial loss only took the few packets of a pause in speech.
 func nothingCame(f *facts) bool {
-	return f.Outage || f.Dark[report.Video] && !f.Speech && !f.SiblingIntact
+	return f.Outage && (!f.LossFirst || !mostPacketsCame(f)) || f.Dark[report.Video] && !f.Speech && !f.SiblingIntact
 }
 
 // oneTrackStopped: nothing came of one of the sender's tracks, and all of another.

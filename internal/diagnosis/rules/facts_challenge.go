@@ -306,6 +306,16 @@ func lossOutlastsRelaysFailure(f *facts) bool {
 	return rooms.Standing == relayvote.Failed && f.sender.LostUntil > rooms.Failure.To+lingersMs+sameStartMs && 2*rooms.FailedMs < f.Span.Length()
 }
 
+// lossLongOutlastsRelaysFailure: it did so for longer than that failure had lasted, and nearly none of those rooms suffered as long.
+func lossLongOutlastsRelaysFailure(f *facts) bool {
+	if !lossOutlastsRelaysFailure(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	after := min(f.sender.LostUntil, f.Span.To) - rooms.Failure.To
+	return after >= max(2*episode.LongMs, rooms.FailedMs) && alikeShare(rooms) < alikePercent && !f.Outage
+}
+
 // sendersLinkMayAccount: the sender's own reports show trouble on its uplink then, and the viewer's show none on their own link.
 func sendersLinkMayAccount(f *facts) bool {
 	// Trouble that began long before is its own baseline.

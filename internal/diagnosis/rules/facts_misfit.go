@@ -65,6 +65,20 @@ func lostWhatItTookIn(r *account.Placed) bool {
 	return lossy > 0 && 2*lossy >= len(r.Received)
 }
 
+// witnessesBeganEarlier: most who were hit were so from well before a viewer who was watching, and whom the same fault could not have spared that long.
+func witnessesBeganEarlier(f *facts) bool {
+	return f.forestalled() && f.fates(f.From, anywhere)[window.Already] >= episode.Several && f.severe() && !f.Midway && !vaguelyPlaced(f)
+}
+
+// sendersRelaysViewersBeganApart: they lost some sender from well before or after the other relays' viewers lost this one.
+func sendersRelaysViewersBeganApart(f *facts) bool {
+	apart := func(from string) bool {
+		fates := f.fates(from, on(f.sender.Relay))
+		return fates[window.Together] == 0 && max(fates[window.Already], fates[window.Later]) > 1
+	}
+	return f.fates(f.From, beside(f.sender.Relay))[window.Together] > 0 && (apart(f.From) || f.anyOther(apart))
+}
+
 // senderHeardNothing: it got nothing of the others in half of the episode. A browser then halves its frames, whatever its device can do.
 func senderHeardNothing(f *facts) bool {
 	return senderLostOthers(f) || senderReported(f) && f.sendersShare(f.CoreSpan(), func(r *account.Placed) bool {
@@ -82,6 +96,8 @@ func lostThriceTheSender(f *facts) bool {
 func senderLostSome(f *facts) bool { return f.sender.LossPercent >= strayLossPercent }
 
 func nearlyAllLost(f *facts) bool { return f.Outage && f.HarmPercent >= crowdPercent }
+
+func noPeerHit(f *facts) bool { return f.peers().hit == 0 }
 
 func fewPeersSpared(f *facts) bool { return f.peers().spared < episode.Several }
 
@@ -127,7 +143,9 @@ func framesOnlyHalved(f *facts) bool {
 }
 
 // viewerKeptWaiting: a queue, and not the one long round trip of a check that waited out an outage, wherever that was.
-func viewerKeptWaiting(f *facts) bool { return viewerQueued(f) && !nearlyAllLost(f) }
+func viewerKeptWaiting(f *facts) bool {
+	return viewerQueued(f) && (!nearlyAllLost(f) || f.LossFirst && !speechStopped(f))
+}
 
 func aloneBesideSpared(f *facts) bool {
 	return f.found.Culprit == f.Link.Relay && f.peers().hit == 0 && somePeerGotItWhole(f)
@@ -144,9 +162,18 @@ func viewersUplink(f *facts) verdict.Blame {
 	return verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: f.viewer}
 }
 
-// twoMayNotCoincide: two viewers were hit, and the clocks are so unsure that their trouble need not have overlapped at all.
-func twoMayNotCoincide(f *facts) bool {
-	return f.Viewer != nil && f.ErrMs > episode.VagueErrMs && f.CoreSpan().Length() <= 2*f.ErrMs && f.onRelay().hit == 2 && !hitElsewhere(f) && !senderLostPackets(f)
+// fewMayNotCoincide: two or three viewers were hit, and the clocks are so unsure that their trouble need not have overlapped at all.
+func fewMayNotCoincide(f *facts) bool {
+	hit := f.onRelay().hit
+	return withinClocksError(f) && hit > 1 && hit <= episode.Several && !hitElsewhere(f) && !senderLostPackets(f)
+}
+
+// withinClocksError: it is shorter than two clocks may be apart. An audience's counts do not say how sure its clocks are, so the sender's stands for them.
+func withinClocksError(f *facts) bool {
+	if f.Viewer == nil {
+		return senderVague(f) && f.CoreSpan().Length() <= 2*window.Blur
+	}
+	return f.ErrMs > episode.VagueErrMs && f.CoreSpan().Length() <= 2*f.ErrMs
 }
 
 // restsOnSendersMove: nobody but the sender is seen to have left its relay.

@@ -188,7 +188,7 @@ func senderReceivedWell(f *facts) bool {
 // otherRoomsConvictViewersRelay: they were hit on it at the same time.
 // A sender's ticket need not know that of another relay than theirs, unless they could be blamed in its place.
 func otherRoomsConvictViewersRelay(f *facts) bool {
-	return (!f.ownTicket() || f.Link.Relay == f.sender.Relay || everybodyHit(f)) && f.convicts(f.Link.Relay)
+	return (!ownTicket(f) || f.Link.Relay == f.sender.Relay || everybodyHit(f)) && f.convicts(f.Link.Relay)
 }
 
 func otherRoomsClearSendersRelay(f *facts) bool { return f.otherRoomsClear(f.sender.Relay) }

@@ -76,10 +76,12 @@ func (f *facts) signOfWork() sign {
 		return answeredPeers
 	case (!f.Outage || f.LossFirst) && f.sender.Queued() && fewPeersDelayed(f):
 		return peersNotDelayed
-	case !f.Outage && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
+	case (!f.Outage || !nothingCame(f)) && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
 		return answeredPeers
 	case senderReported(f) && senderLostPackets(f) && !capShows(f) && !senderLostOthers(f) && f.someRoomsFine(f.sender.Relay):
 		return someOtherRooms
+	case f.sender.LossPercent > comparableLossPercent && f.CoreSpan().Length() >= steadyChecksMs && peersTimedAsUsual(f):
+		return answeredPeers
 	case wayOutLostNothing(f):
 		return nothingAdded
 	}
@@ -90,7 +92,9 @@ func (f *facts) signOfWork() sign {
 // One that feeds other relays is not cleared so, as it can lose a stream once, on its way in to them all.
 func wayOutLostNothing(f *facts) bool {
 	partial := !f.Outage || f.LossFirst
-	return partial && senderOnSameRelay(f) && !f.elsewhere().any() && senderLostPackets(f) && 4*f.sender.LossPercent >= 3*f.HarmPercent
+	// Of a heavier loss so little is left that losing as much again would not show.
+	wouldShow := f.sender.LossPercent <= comparableLossPercent || capShows(f)
+	return partial && wouldShow && senderOnSameRelay(f) && !f.elsewhere().any() && senderLostPackets(f) && 4*f.sender.LossPercent >= 3*f.HarmPercent
 }
 
 // othersMoved counts the viewers who left the sender's relay for another.
@@ -159,7 +163,7 @@ func sendersRelayFailedItsSenders(f *facts) bool {
 	for _, from := range f.neighbours() {
 		// The sender is no witness here: if their own link failed both ways, they lost everyone.
 		switch audience := f.countWithOwn(from, without(f.From)); {
-		case audience.cleared():
+		case audience.cleared(), f.gotFurther(from):
 			return false
 		case audience.any() && f.whole(f, audience) && f.sameFault(from, audience),
 			!audience.any() && from == f.viewer && viewerLostOwnPackets(f) && senderLostPackets(f):
@@ -175,11 +179,25 @@ func sendersLostTogether(f *facts) bool {
 	lost := 1
 	for _, from := range f.neighbours() {
 		fates := f.fates(from, anywhere)
-		if together := fates[window.Together]; together > 1 && together > 2*(fates[window.Clean]+fates[window.Partly]+fates[window.Already]) {
+		if together := fates[window.Together]; together > 1 && together > 2*(fates[window.Clean]+fates[window.Partly]+fates[window.Already]) && !f.gotFurther(from) {
 			lost++
 		}
 	}
 	return lost >= episode.Several
+}
+
+// gotFurther reports whether another sender on the relay reached viewers who lost this one, on that relay or beyond it.
+// However many others lost it, they then did so to another fault.
+func (f *facts) gotFurther(from string) bool {
+	return slices.ContainsFunc([]filter{on(f.sender.Relay), beside(f.sender.Relay)}, func(there filter) bool {
+		got := f.countWithOwn(from, there)
+		return got.hit == 0 && got.spared > 1 && f.countWithOwn(f.From, there).most()
+	})
+}
+
+// onlyWayOutFailed: the relay failed all of its own viewers, and passed other senders on whole. So it lost nothing on the way in.
+func onlyWayOutFailed(f *facts) bool {
+	return f.servedOn(f.sender.Relay) == 0 && sendersRelayLetOthersOut(f)
 }
 
 // sameFault reports whether another sender was lost just when this one was, and not only to one viewer's own trouble.
@@ -358,4 +376,13 @@ func peersLostChecks(f *facts) bool {
 func peersCheckedAsUsual(f *facts) bool {
 	all, _ := f.peerChecks()
 	return all.Due >= 2*1000*tellingChecks && stat.Percent(all.Seen, all.Due) >= 100-privatePercent*2
+}
+
+// peersTimedAsUsual: their round trips changed nearly as often as before. A relay that loses most packets answers too few checks for that.
+func peersTimedAsUsual(f *facts) bool {
+	var all episode.Answers
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		all.Seen, all.Due = all.Seen+p.Throughout.Seen, all.Due+p.Throughout.Due
+	}
+	return answeredAsUsual(all)
 }

@@ -175,3 +175,51 @@ func lostMoreThanWitnesses(f *facts) bool {
 func (f *facts) joinedAFault() bool {
 	return f.forestalled() && f.fates(f.From, anywhere)[window.Already] >= episode.Several
 }
+
+func framesFailedToArrive(f *facts) bool { return f.FramesMissing || f.Dark[report.Video] }
+
+// vaguelyTimed: the viewer's clock or the sender's is too far off to match their reports with anybody's by the second.
+func vaguelyTimed(f *facts) bool { return senderVague(f) || f.ErrMs > episode.VagueErrMs }
+
+// senderMadeFewFramesUnlimited: its frames collapsed, and its browser, which says when bandwidth is short, did not. A stalled app answers checks late too.
+func senderMadeFewFramesUnlimited(f *facts) bool {
+	s := &f.sender
+	return s.FramesCollapsed && s.SaysLimits && !s.LimitedByBandwidth
+}
+
+// onlyViewerOnSendersRelay: one viewer on the sender's own relay was hit, and nobody else on it shows whether it worked.
+func onlyViewerOnSendersRelay(f *facts) bool {
+	return sendersRelayNamed(f) && senderAtSameRelay(f) && f.peers().spared == 0 && f.servedOn(f.Link.Relay) == 0
+}
+
+func senderHasVoice(f *facts) bool { return f.sender.HasVoice }
+
+// lossIsStray: the packets that the viewer lost are a small part of the speech that is missing.
+func lossIsStray(f *facts) bool { return f.Lossy && strayShare*f.LossPercent < f.HarmPercent }
+
+// hitTogether reports whether at least so many lost a sender from the same second on, and in a crowd more than have trouble of their own.
+func (f *facts) hitTogether(from string, least int) bool {
+	fates := f.fates(from, anywhere)
+	together := votes{fates[window.Together], fates[window.Clean]}
+	return together.hit >= least && together.atLeast(privatePercent)
+}
+
+func othersHitTogether(f *facts) bool { return f.hitTogether(f.From, 1) }
+
+// severalLostAnotherSender: as those on one relay do when it fails, and its own senders with it.
+func severalLostAnotherSender(f *facts) bool {
+	return f.anyOther(func(from string) bool { return f.hitTogether(from, 2) })
+}
+
+// neighbourLostAsMuch: another sender on the relay lost many packets in the same seconds, and nobody on it got any sender whole.
+func neighbourLostAsMuch(f *facts) bool {
+	return senderLostHeavily(f) && f.servedOn(f.sender.Relay) == 0 && slices.ContainsFunc(f.neighbours(), func(from string) bool {
+		return f.concurrent(from) != nil && 2*f.statsOf(from).LossPercent >= f.sender.LossPercent && f.sameFault(from, f.countWithOwn(from, anywhere))
+	})
+}
+
+// severalPeersDelayed: the round trips of more of the sampled viewers rose than have trouble of their own.
+func severalPeersDelayed(f *facts) bool {
+	delays := f.peerDelays()
+	return delays.hit > 1 && delays.atLeast(settledHitPercent)
+}

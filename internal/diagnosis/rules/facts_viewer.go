@@ -96,9 +96,6 @@ func streamUndecodable(f *facts) bool {
 	return !f.Link.TimerLate && !lostOtherSenders(f) && (f.Undecoded || gotOtherSenders(f)) && (alike || f.Undecoded && gotOtherSenders(f))
 }
 
-// viewerChecked: the viewer's client counts the relay's responses.
-func viewerChecked(f *facts) bool { return f.Link.CountsChecks }
-
 // deviceFellBehind: frames arrived and were not decoded, or the app itself ran late.
 func deviceFellBehind(f *facts) bool { return f.Lagging || f.Link.TimerLate }
 

@@ -111,7 +111,7 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	}
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
-		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff)
+		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff || f.rule == ruleOnlyViewerHit)
 	})
 	if q.Person != "" && len(findings) > 0 {
 		findings[0].heedRivals(findings[1:], q.Span)
@@ -163,6 +163,9 @@ func (q *evaluation) concerns(f *finding) bool {
 	if t.Viewer != nil {
 		return !t.Hint || f.bearsOut()
 	}
+	if t.OfMinority() && f.rule != ruleRelayRooms {
+		return false
+	}
 	audience := t.count(t.From, anywhere)
 	witnessed := audience.hit > 0 || t.watched() && (f.Blame == sendersDevice(t) || senderStarved(t))
 	// Brief freezes with no packet missing, such as a crowd's waiting for one key frame, accuse nobody.
@@ -184,7 +187,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		return f.suspected(verdict.Sender) || (f.rule == ruleContested || f.rule == ruleBetweenRelays) && slices.Contains(f.suspects, sendersRelay(t))
+		return f.suspected(verdict.Sender) || (f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit) && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
 }
@@ -249,10 +252,10 @@ func (f *finding) precedence() int64 {
 
 func (f *finding) covers(other *finding) bool {
 	switch {
-	case f.Side == verdict.Relay && f.facts.Viewer != nil && other.facts.ownTicket() && other.Cause == verdict.Uplink:
+	case f.Side == verdict.Relay && f.facts.Viewer != nil && ownTicket(other.facts) && other.Cause == verdict.Uplink:
 		// The relay that failed this person as a viewer lost their packets too, unless it let others' out.
 		return f.Culprit == other.facts.sender.Relay && episode.Alike(f.span, other.span) && !sendersRelayLetOthersOut(other.facts)
-	case (f.rule == ruleOneCall || f.rule == ruleHeldUp) && other.facts.ownTicket() && other.Cause == verdict.Uplink:
+	case (f.rule == ruleOneCall || f.rule == ruleHeldUp) && ownTicket(other.facts) && other.Cause == verdict.Uplink:
 		// Either of its suspects would have lost this person's packets too.
 		return episode.Alike(f.span, other.span)
 	case other.Side != verdict.Inconclusive:
@@ -261,8 +264,14 @@ func (f *finding) covers(other *finding) bool {
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
 		sameDoubt := f.facts.found.Side == verdict.Relay && f.facts.found.Blame == other.facts.found.Blame
 		return sameDoubt || f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
+	case f.Side == verdict.Relay && f.facts.search.Person == "" && f.hitOthersAtAnotherTime(other):
+		// A room's list would blame this relay for as long as the next one failed.
+		return false
 	case other.rule == ruleFewerFrames && f.Side != verdict.Sender:
 		// No fault further on accounts for frames that were never made.
+		return false
+	case f.facts.Viewer == nil && other.facts.Viewer != nil && other.span.Length() > f.span.Length()+lingersMs && other.cost(clock.Always) > 2*f.cost(clock.Always):
+		// What a person's audience lost for a moment does not settle what they lost themselves for far longer.
 		return false
 	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.hasMarksOfTwo() &&
 		(other.span.Length() > f.span.Length()+lingersMs || 2*other.cost(clock.Always) > 3*f.costliestEpisode(clock.Always)):
@@ -271,6 +280,12 @@ func (f *finding) covers(other *finding) bool {
 	}
 	return slices.ContainsFunc(other.suspects, func(b verdict.Blame) bool { return b.Culprit == f.Culprit }) ||
 		f.Side != verdict.Sender && f.facts.Viewer != nil && other.rule == ruleSenderUnheard
+}
+
+// hitOthersAtAnotherTime reports whether another finding is mostly outside this one's time, and on a relay whose viewers this one spared.
+func (f *finding) hitOthersAtAnotherTime(other *finding) bool {
+	return 2*f.span.Intersect(other.span).Length() < other.span.Length() &&
+		!slices.ContainsFunc(f.episodes, func(s *episode.Episode) bool { return s.Link.Relay == other.facts.Link.Relay })
 }
 
 // bearsOut reports whether the room shows a fault where the viewer had only a hint of one.
@@ -284,7 +299,7 @@ func (f *finding) bearsOut() bool {
 	case verdict.Sender:
 		return t.sender.LossExplains(t.HarmPercent) || t.sender.Queued() || f.rule == ruleEncoder && t.sender.LimitedByCPU || f.rule == ruleSource || t.joinedAFault()
 	case verdict.Inconclusive:
-		return (t.Undecoded || t.SiblingIntact) && t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs || t.joinedAFault()
+		return (t.Undecoded || t.SiblingIntact || !t.CountsLoss && gotOtherSenders(t)) && t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs || t.joinedAFault()
 	case verdict.Relay:
 		if f.rule == ruleRelayWithheld {
 			return t.WorstMs > symptom.KeyFrameMs+episode.NoticeMs

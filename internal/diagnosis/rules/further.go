@@ -51,7 +51,7 @@ func (f *facts) viewersBefore(relay string) episode.Viewers {
 func fromOwnRoom[T any](f *facts, answers map[subject]T, wanted *[]subject, relay string) T {
 	key := f.subject(relay)
 	answer, known := answers[key]
-	if !known && !f.waits.rooms && relay != "" {
+	if !known && !f.waits.rooms && (relay != "" || noRelayNamed(f) && blamesUplink(f)) {
 		f.waits.own, *wanted = true, want(*wanted, key)
 	}
 	return answer

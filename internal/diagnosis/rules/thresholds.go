@@ -1,5 +1,7 @@
 package rules
 
+import "example.com/freezeframe/internal/diagnosis/episode"
+
 // The thresholds for deciding an episode. Those for finding one are in package episode, and for one report alone in package symptom.
 // Changing any of them needs a new Version.
 
@@ -65,9 +67,8 @@ const (
 	// settlingWitnesses, with under settledHitPercent hit, about as seldom.
 	unanimousWitnesses = 6
 	settlingWitnesses  = 10
-	settledHitPercent  = 20
-	// crowdOnRelay witnesses on one relay make a large room, whose tickets come in storms.
-	crowdOnRelay = 50
+	settledHitPercent  = episode.MinorityPercent
+	crowdOnRelay       = episode.CrowdOnRelay
 	// alikePercent of a relay's rooms, and several, hit from the same second on are no coincidence.
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10
@@ -78,6 +79,8 @@ const (
 	troubledPercent = 30
 	// Up to spilloverPercent of a healthy relay's rooms are hit when another fails, as they have senders on that one.
 	spilloverPercent = 40
+	// Up to comparableLossPercent lost twice over is a third more than lost once.
+	comparableLossPercent = 66
 	// Whoever loses plainHarmPercent sees it in every report.
 	plainHarmPercent = 30
 	// Rooms that are hit for most of lastingMs, all at one time, seldom have each their own trouble.
@@ -100,4 +103,6 @@ const (
 	// of its packets each way answers lossyChecksPercent of them, and it takes tellingChecks that are due to see that.
 	lossyChecksPercent = 65
 	tellingChecks      = 6
+	// steadyChecksMs holds six checks of each peer, so that those at its edges are few of them.
+	steadyChecksMs = 15_000
 )

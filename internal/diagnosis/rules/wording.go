@@ -225,6 +225,16 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while relay {home} failed its own viewers, but {sender}'s trouble was not like theirs.",
 		missing:  "the relay's own record of which clients it failed",
 	}
+	ruleOwnLossToo = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {audience} got {sender}'s {media} late, and {viewer} alone lost many packets too.",
+		missing:  "the relay's own record of what it sent to this viewer",
+	}
+	ruleBeganApart = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media} while others did too, but theirs had begun well before.",
+		missing:  "the relay's own record of which clients it failed",
+	}
 	ruleFewOnHealthyRelay = rule{
 		name:     "few-on-healthy-relay",
 		sentence: "Inconclusive: either {suspects}, because only {audience} lost {whose} {media}, while {rooms spared} on that relay were fine.",

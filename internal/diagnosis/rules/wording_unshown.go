@@ -73,6 +73,21 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {sender} made fewer frames just as their relay seems to have failed, which slows a sender too.",
 		missing:  ruleSlowSender.missing,
 	}
+	ruleShownUncounted = rule{
+		name:     ruleLossUncounted.name,
+		sentence: "Inconclusive: either {viewer}'s device or their downlink, because it showed too little of {whose} {media}, and their reports do not count what arrived.",
+		missing:  ruleLossUncounted.missing,
+	}
+	ruleLinkUndated = rule{
+		name:     ruleLinkOrDownlink.name,
+		sentence: "Inconclusive: either {viewer}'s downlink or the link from relay {home} to {here}, because nobody else in the room depends on that link, and the clocks are too unsure to compare other rooms.",
+		missing:  ruleUnaligned.missing,
+	}
+	ruleOnlyViewerHit = rule{
+		name:     ruleOnlyViewer.name,
+		sentence: "Inconclusive: either relay {home} or one viewer's own link, because the only viewer on it lost {sender}'s {media}, and nothing else shows whether it was working.",
+		missing:  ruleOnlyViewer.missing,
+	}
 	ruleFaint = rule{
 		name:     "brief-losses",
 		sentence: "Inconclusive: {viewer} lost picture or speech again and again, each time too briefly to compare with anybody else.",

@@ -3,7 +3,6 @@ package grade
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -44,17 +43,32 @@ func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
 	holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
 }
 
-// The senders of the other rooms lost nothing, which would tell. Their votes hold only what was received.
-func TestAnUplinkThatFailsJustAsItsRelayFailsItsViewers(t *testing.T) {
-	if knownbug.Expect(t, "blame the wrong party") {
-		return
-	}
-	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "shared-loss"), FirstSeed: 300031, Seeds: 1, FinalOnly: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if wrong := sheet.Total().WrongBlame; wrong.Count > 0 {
-		t.Errorf("%d of %d final verdicts blame the wrong party", wrong.Count, wrong.Of)
+func TestFleetsThatAreEasilyMisjudged(t *testing.T) {
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+		room            int
+	}{
+		{"an uplink that fails just as its relay fails its viewers", "shared-loss", 300031, 20},
+		{"a lone viewer's deep cap while a link fails other rooms", "shared-loss", 1100018, 40},
+		{"a viewer's outage around their relay's blip", "shared-blip", 1100000, 28},
+		{"a blip in a pause, with no freeze counter", "shared-blip", 1100001, 48},
+		{"a viewer's loss that begins after most of their relay's", "shared-partial", 1100003, 66},
+		{"a viewer's queue that the sender on the same relay lacks", "shared-partial", 1100005, 75},
+		{"a sender who is cut off during their relay's overload", "shared-partial", 1100019, 15},
+		{"half a second of fewer frames", "shared-link", 1100014, 28},
+		{"a viewer's outage, and a later blip that the sender books", "shared-mixed", 1100015, 26},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			fleet := kindsOf(t, c.kind)[0].Build(c.seed, scenario.Options{})
+			for i, room := range fleet.Rooms() {
+				if i != c.room {
+					room.Cases = nil
+				}
+			}
+			holdRightOrInconclusive(t, fleet, &Plan{FinalOnly: true})
+		})
 	}
 }
 

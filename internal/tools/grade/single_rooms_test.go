@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
 )
@@ -17,7 +16,7 @@ func holdRightOrInconclusive(t *testing.T, room *scenario.Scenario, plan *Plan) 
 		t.Fatal(err)
 	}
 	for _, m := range sheet.Misses {
-		if m.Flaw == WrongBlame || m.Flaw == Innocent || m.Flaw == NotRight && m.Verdict.Side != verdict.Inconclusive {
+		if m.Flaw == WrongBlame || m.Flaw == Innocent || m.Flaw == Misled || m.Flaw == NotRight && m.Verdict.Side != verdict.Inconclusive {
 			t.Error(m.String())
 		}
 	}
@@ -68,6 +67,14 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"the first second of a cap, before its sender reports", "tiny-room", 700038},
 		{"a sender who halves its frames as its relay stops answering", "sparse-fields", 800058},
 		{"the same, seen from another relay", "unforwarded-silence", 800085},
+		{"a slide show that ends just after a viewer joins", "deep-cap", 500002},
+		{"a sender whose relay fails its only viewer", "moderate-loss", 500006},
+		{"a cap while the sender's relay fails its own viewers", "two-faults", 900056},
+		{"an uplink's loss while another relay fails its viewers", "two-faults", 900074},
+		{"an outage of an uplink within one of its relay's viewers", "two-faults", 1100199},
+		{"brief loss in a browser with no freeze counter", "short-shared", 1100006},
+		{"a relay's loss that takes all the packets of a pause in speech", "own-relay", 1100004},
+		{"two of three viewers whose own outages touch", "false-alignment", 1100012},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
@@ -95,23 +102,11 @@ func TestRoomsOfBrowsersThatLackCounters(t *testing.T) {
 }
 
 func TestRoomsThatAreEasilyMisjudgedUnderABacklog(t *testing.T) {
-	for kind, seed := range map[string]uint64{"own-relay-overload": 810001, "changes-network": 810007, "camera-stutters": 710003, "own-relay": 710005, "sender-ticket": 710014} {
+	for kind, seed := range map[string]uint64{"own-relay-overload": 810001, "changes-network": 810007, "camera-stutters": 710003, "own-relay": 710005, "sender-ticket": 710014, "bystander": 1100001, "sfu-stop": 1100001} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			options := scenario.Options{Backlog: true}
 			holdRightOrInconclusive(t, kindsOf(t, kind)[0].Build(seed, options), &Plan{Options: options})
 		})
-	}
-}
-
-func TestAFaultThatEndsJustAfterAJoinIsNoHealth(t *testing.T) {
-	if !knownbug.Expect(t, "said none") {
-		holdRightOrInconclusive(t, kindsOf(t, "deep-cap")[0].Build(500002, scenario.Options{}), &Plan{FinalOnly: true})
-	}
-}
-
-func TestASenderIsNotToldOfHealthWhenTheirRelayFailsItsOnlyViewer(t *testing.T) {
-	if !knownbug.Expect(t, "said none") {
-		holdRightOrInconclusive(t, kindsOf(t, "moderate-loss")[0].Build(500006, scenario.Options{}), &Plan{FinalOnly: true})
 	}
 }
