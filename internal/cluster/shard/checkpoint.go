@@ -84,7 +84,7 @@ func (s *Shard) cut(index uint64) *checkpoint {
 		}
 		h.mu.Unlock()
 		sealed := sealedLane{held: h, head: h.head, state: h.lane.Snapshot(), stretch: h.sealing, overflow: h.overflow.trail.Seal()}
-		if mark := h.lane.Watermark(c.counters.Timekeeper.LogTime); mark > 0 {
+		if mark := h.lane.Watermark(h.timeAt(c.counters.Timekeeper.LogTime)); mark > 0 {
 			lag = max(lag, c.counters.Timekeeper.LogTime.Now-mark)
 		}
 		h.dirty = false

@@ -28,8 +28,9 @@ type head struct {
 	// PausedUntil is the log time before which the lane refuses reports. It needs GuardVersion.
 	PausedUntil int64 `cbor:",omitempty"`
 	// Lingers says that a home lane waits for word of its further lanes before it expires.
-	Lingers bool `cbor:",omitempty"`
-	Erasing bool
+	Lingers    bool `cbor:",omitempty"`
+	Erasing    bool
+	Standstill watermark.Standstill `cbor:",omitzero"`
 	// ErasedNames has when each was erased, by the hash of the participant's id. From GuardVersion a home lane also has each sessionHash.
 	ErasedNames map[uint64]int64 `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
@@ -96,6 +97,11 @@ type held struct {
 	// Only Apply uses these.
 	overflow overflow
 	erased   bool
+}
+
+// timeAt returns the log time that the lane's watermark goes by, under the lane's lock.
+func (h *held) timeAt(logTime watermark.LogTime) watermark.LogTime {
+	return h.head.Standstill.On(logTime)
 }
 
 // hold returns a lane, which it loads if need be, or nil if there is none. It runs under Shard.mu.

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/report"
 )
 
@@ -88,4 +90,72 @@ func TestASessionThatIsRegisteredAheadHoldsEveryRelayFromItsJoining(t *testing.T
 		r.send(at["last"], elsewhere)
 		expect("once it has named another relay", joins["last"]+12_000, 0)
 	})
+}
+
+// The room's one client sends its backlog at once, and the backend's next try comes 20 s later.
+func TestARegistrationThatAnOutageHeldUpIsNotLate(t *testing.T) {
+	down := func(r *rig) { r.now += 45_000 }
+	for name, c := range map[string]struct {
+		outage func(*rig)
+		ended  bool // the room was empty as it began
+	}{
+		"the shard is down":         {outage: down},
+		"the same in an empty room": {outage: down, ended: true},
+		"it fails again":            {outage: func(r *rig) { down(r); r.runTo(r.now + 1000); down(r) }, ended: true},
+		"the way to it is shut": {outage: func(r *rig) {
+			for range 90 {
+				r.now += 500
+				r.shards[0].do(command.KindTick, &watermark.Tick{Now: r.now})
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachVersion(t, func(t *testing.T, version int) {
+				r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(version)
+				defer r.close()
+				opened, s, seq := r.now, r.shards[0], 0
+				host := r.register("room", report.Session{ID: "host", Participant: "u-0", JoinedAt: opened})
+				run := func(ms int64) {
+					for until := r.now + ms; r.now < until; {
+						for r.runTo(r.now + 1000); opened+int64(seq+1)*1000 <= r.now && (!c.ended || seq < 5); seq++ {
+							one := spoken(opened, seq, true, 0)
+							one.Last = report.FlagIf(c.ended && seq == 4)
+							r.send(host, one)
+						}
+					}
+				}
+				ask := func() *scan.Answer {
+					return must(s.Ask(command.LaneName{Room: "room"}, &scan.Question{Late: new(clock.Always)}))
+				}
+				run(10_000)
+				anna, before := report.Session{ID: "anna", Participant: "u-1", JoinedAt: r.now + 3000, LeftAt: r.now + 3000}, ask().Watermark
+				c.outage(r)
+				run(10_000)
+				r.sealAndRestart(s)
+				run(10_000)
+				r.register("room", anna)
+				if got := ask(); (got.Late == 0) != (version >= 3) || got.Watermark < before {
+					t.Errorf("%d are late, and the watermark has moved by %d ms", got.Late, got.Watermark-before)
+				}
+				if run(12_000); ask().Watermark < r.now-3000 {
+					t.Errorf("once the wait is over, the watermark is %d ms behind", r.now-ask().Watermark)
+				}
+			})
+		})
+	}
+}
+
+func TestARoomThatStillReportsIsNotHeldByAPause(t *testing.T) {
+	r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(3)
+	defer r.close()
+	opened := r.now
+	host := r.register("room", report.Session{ID: "host", Participant: "u-0", JoinedAt: opened})
+	for seq := range 60 {
+		r.now += 1000
+		r.shards[0].do(command.KindTick, &watermark.Tick{Now: r.now})
+		r.send(host, spoken(opened, seq, true, 0))
+	}
+	if got := must(r.shards[0].Room("room")).Watermark; got < r.now-3000 {
+		t.Errorf("the watermark is %d ms behind", r.now-got)
+	}
 }

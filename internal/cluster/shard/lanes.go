@@ -86,7 +86,7 @@ func (s *Shard) passesOn(room string) (bool, error) {
 
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
-	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(s.LogTime()), NamesErased: home.head.NamesErased}
+	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(home.timeAt(s.LogTime())), NamesErased: home.head.NamesErased}
 	if room.Successor = home.successor(); home.head.Overflow > 0 {
 		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
 	}

@@ -22,7 +22,7 @@ const (
 	keptBodyBytes  = 1 << 20
 )
 
-const hotBytes = unsafe.Offsetof(held{}.head) + unsafe.Offsetof(head{}.Erasing) + 1
+const hotBytes = unsafe.Offsetof(held{}.head) + unsafe.Offsetof(head{}.Standstill) + unsafe.Sizeof(head{}.Standstill)
 
 // recentLanes is several times the live lanes of a shard at the peak.
 const recentLanes = 4096
@@ -140,7 +140,7 @@ func (s *Shard) advance(logTime watermark.LogTime) {
 		}
 		for _, h := range group {
 			h.mu.lockInApply()
-			h.lane.Advance(logTime)
+			h.lane.Advance(h.timeAt(logTime))
 			s.holdRelays(h, logTime)
 			h.mu.Unlock()
 			h.lane.KeepUp()

@@ -47,6 +47,7 @@ type counters struct {
 	Version    int
 	Settings   settings
 	Timekeeper watermark.Timekeeper `cbor:"Gauge"`
+	Outages    watermark.Outages    `cbor:",omitzero"`
 	LastLane   uint64
 	Freezes    []command.Freeze // replaced and never changed, as a checkpoint may share it
 	SealAt     int64            // the log time at which the next checkpoint is due
@@ -123,6 +124,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	s.changed.purge = s.counters.Purge
 	s.openSettings()
+	s.counters.Timekeeper.LogTime.Ceiling = s.counters.Outages.Ceiling()
 	logTime := s.counters.Timekeeper.LogTime
 	s.logTime.Store(&logTime)
 	s.begun.Store(store.Index())
@@ -217,7 +219,12 @@ func refuse(why *apierr.Error) ([]byte, error) {
 }
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
-	s.counters.Timekeeper.Apply(s.underSettings(*t))
+	keeper, next := &s.counters.Timekeeper, s.underSettings(*t)
+	if s.counters.Version >= holdsVersion {
+		s.counters.Outages.Note(keeper.LogTime, next)
+		keeper.LogTime.Ceiling = s.counters.Outages.Ceiling()
+	}
+	keeper.Apply(next)
 	logTime := s.counters.Timekeeper.LogTime
 	s.ageLog(index)
 	s.advance(logTime)
@@ -247,7 +254,12 @@ func (s *Shard) change(h *held) {
 	if !h.dirty {
 		h.dirty, s.changed.lanes = true, append(s.changed.lanes, h)
 	}
-	h.lane.Advance(logTime)
+	h.lane.Advance(h.timeAt(logTime))
+	if logTime.Now >= h.head.Standstill.Until {
+		if still, due := s.counters.Outages.Standstill(logTime, s.counters.Settings.Cluster.Lateness, h.head.Active, h.lane.Watermark(logTime)); due {
+			h.head.Standstill = still
+		}
+	}
 	h.lane.VoteAs(s.voterOf(h))
 	h.lane.AsInRelease2(s.counters.Version < holdsVersion)
 	h.head.Active = max(h.head.Active, logTime.Now)

@@ -23,7 +23,8 @@ const (
 	VotesVersion = 2
 	// holdsVersion is the one from which every report holds its relay, a session that is registered ahead holds them all,
 	// one that has left is awaited for its last report, an added shard's watermarks begin once it takes rooms,
-	// a report that moves leaves no trace in its ledger, and an erasure notes whether a lane was all of its room.
+	// a report that moves leaves no trace in its ledger, registrations are awaited after an outage,
+	// and an erasure notes whether a lane was all of its room.
 	holdsVersion = 3
 	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
 	// shard without a beginning may read the others so much later.
@@ -81,7 +82,7 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 	case h.erased:
 		s.votes.Release(h.id)
 	case s.voting():
-		claim := h.lane.Claim(logTime)
+		claim := h.lane.Claim(h.timeAt(logTime))
 		if s.counters.Version >= holdsVersion {
 			// For a session to join any later, the lane must change again or it will have expired.
 			claim.Ahead = h.lane.Ahead(clock.Span{From: logTime.Overdue + 1, To: 2*logTime.Now - logTime.Expired + tokenLife})

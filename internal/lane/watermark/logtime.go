@@ -30,7 +30,7 @@ type Tick struct {
 	Lateness, Retention int64
 }
 
-// LogTime is the times that a shard's ticks have reached. None of them goes back.
+// LogTime is the times that a shard's ticks have reached. None of them goes back, nor does the Horizon.
 type LogTime struct {
 	_   struct{} `cbor:",toarray"`
 	Now int64
@@ -38,10 +38,17 @@ type LogTime struct {
 	Overdue int64
 	// Expired is the time before which history is gone.
 	Expired int64
+	// Ceiling, unless it is 0, bounds the Horizon after an outage. It is not stored, as it follows from the Outages.
+	Ceiling int64 `cbor:"-"`
 }
 
 // Horizon is the watermark of a lane in which nobody owes a report.
-func (t LogTime) Horizon() int64 { return max(0, t.Now-joinMargin) }
+func (t LogTime) Horizon() int64 {
+	if t.Ceiling != 0 {
+		return min(t.Ceiling, t.Now-joinMargin)
+	}
+	return max(0, t.Now-joinMargin)
+}
 
 // Timekeeper turns ticks into the log time. Its fields are exported for storage only.
 type Timekeeper struct {

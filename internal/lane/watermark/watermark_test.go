@@ -79,3 +79,20 @@ func TestTheLogTimeNeverFalls(t *testing.T) {
 		}
 	})
 }
+
+func TestOutagesNeitherTurnTheHorizonBackNorStopIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var outages watermark.Outages
+		logTime, times := watermark.LogTime{Now: start}, []int64{start}
+		// Thirty ticks of a second or more outlast any wait.
+		for tick := range 100 {
+			before := logTime
+			logTime.Now += rapid.SampledFrom([]int64{1000, 1000, 2000, 60_000}).Draw(t, "step")
+			outages.Note(before, watermark.Tick{Now: logTime.Now, Serving: true, Lateness: lateness})
+			logTime.Ceiling, times = outages.Ceiling(), append(times, logTime.Now)
+			if least := times[max(0, tick-30)] - 1500; logTime.Horizon() < max(least, before.Horizon()) {
+				t.Fatalf("%+v after %+v", logTime, before)
+			}
+		}
+	})
+}
