@@ -262,7 +262,7 @@ func (v *visit) person(participant string) (*timeline.Person, error) {
 		return nil, unknownParticipant(v.id, participant)
 	}
 	room.accounts = answer.Accounts
-	shown := room.accountsOf(room.people, v.grid.Widen(0, timeline.Context))
+	shown := room.accountsOf(room.people, timeline.SenderReads(v.grid))
 	episodes, losses, err := rules.Episodes(heeding(v.ctx, room), participant, v.grid.Span)
 	if err != nil {
 		return nil, err

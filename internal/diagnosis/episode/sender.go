@@ -110,7 +110,7 @@ func firstLive(r *account.Placed, test func(*report.Sent) bool) (found *report.S
 
 // Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
 func Off(sender []account.Account) func(window.Stream) []clock.Span {
-	senders := sendersOf(sender)
+	senders := sendersOf(cleaned(slices.Clone(sender)))
 	return func(stream window.Stream) []clock.Span {
 		off, sparse := senders[stream.From].idle(stream)
 		return unite(append(off, sparse...))

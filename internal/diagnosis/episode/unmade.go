@@ -45,10 +45,27 @@ func (q *Search) unmadeSpikes(series []window.Series, seen []spike) (spikes []sp
 	return spikes
 }
 
-// Starved returns when, by its sender's accounts, a picture was held to a fraction of its usual frames.
+// Starved returns when, by its sender's accounts, a picture was held to a fraction of its usual frames, or a source gave nothing.
 func Starved(sender []account.Account) func(window.Stream) []clock.Span {
-	senders := sendersOf(sender)
+	senders := sendersOf(cleaned(slices.Clone(sender)))
 	return func(stream window.Stream) []clock.Span {
-		return timesWhen(senders[stream.From].outputOf(stream), (*output).starved)
+		s := senders[stream.From]
+		return unite(slices.Concat(timesWhen(s.outputOf(stream), (*output).starved), s.deadTimes(stream), s.soundless(stream)))
 	}
+}
+
+// soundless returns when a microphone that was on sent no packet at all, for longer than a pause in speech usually is.
+func (s *Sender) soundless(stream window.Stream) spans {
+	if s == nil || stream.Kind != report.Audio {
+		return nil
+	}
+	var times []clock.Span
+	for _, a := range s.accounts {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; sendsNothing(sentIn(r, stream.Track)) {
+				times = appendSpan(times, r.Interval())
+			}
+		}
+	}
+	return slices.DeleteFunc(unite(times).bridge(VagueErrMs), func(run clock.Span) bool { return run.Length() < LullMs })
 }

@@ -56,6 +56,8 @@ func cameAndWasNotPlayed(f *facts) bool {
 // senderShowsNoQueue: its browser gives neither a round trip nor what limits it, so a full uplink would not show.
 func senderShowsNoQueue(f *facts) bool { return f.sender.RTT == 0 && !f.sender.SaysLimits }
 
+func senderSlept(f *facts) bool { return f.sender.Slept }
+
 func senderRanLate(f *facts) bool { return f.sender.TimerLate }
 
 func viewerRanLate(f *facts) bool { return f.Link.TimerLate }

@@ -62,6 +62,10 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleSentLossy, counselInconclusive
 	case q.SentFaltering():
 		r, c = ruleSentFaltering, counselInconclusive
+	case q.StoppedDeaf():
+		r, c = ruleStoppedDeaf, counselInconclusive
+	case q.SenderUnattached():
+		r, c = ruleSenderUnattached, counselInconclusive
 	case q.lastReportUnread():
 		r, c = ruleUnread, counselInconclusive
 	case reportedMs == 0:

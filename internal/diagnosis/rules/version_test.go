@@ -14,7 +14,7 @@ import (
 // Once a version has been released, its line must never change.
 var findingsOf = map[int]string{
 	2: "429f049a043bf3fa625af1c8",
-	3: "636dabcb0b6148da7fef5b58",
+	3: "07f69fd52073fa435d8f2284",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.

@@ -53,7 +53,17 @@ var (
 		missing:  ruleNoTrace.missing,
 	}
 	ruleRelayOrItsLink = rule{name: ruleRelayLink.name, sentence: "Relay {home}, or its link to {here}: {on relay} lost {whose} {media}{elsewhere}."}
-	ruleSentLossy      = rule{
+	ruleStoppedDeaf    = rule{
+		name:     "sending-broke-off",
+		sentence: "Inconclusive: a sender stopped while they had heard nothing from their relay for a while, too soon to compare what their audience lost.",
+		missing:  "more of that sender's reports",
+	}
+	ruleSenderUnattached = rule{
+		name:     ruleStoppedDeaf.name,
+		sentence: "Inconclusive: a sender's app closed its media connection with the camera or microphone on, and nothing shows why.",
+		missing:  "why the app closed its connection",
+	}
+	ruleSentLossy = rule{
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: {viewer}'s uplink lost a tenth of their speech for a while, and their audience's reports show too little harm to compare.",
 		missing:  ruleFaint.missing,

@@ -18,7 +18,7 @@ func (p *Person) SetReports(accounts []account.Account, losses []rules.Loss) {
 	streams := map[window.Stream]*Stream{}
 	for i := range accounts {
 		a := &accounts[i]
-		if len(a.Reports) == 0 {
+		if !slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return p.Widen(0, Context).Contains(r.At.End) }) {
 			continue
 		}
 		u := UplinkOf(p.Grid, &a.Session, a.Reports)

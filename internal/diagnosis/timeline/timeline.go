@@ -91,7 +91,7 @@ type Uplink struct {
 	Hidden  []int `json:"hidden"`
 	// Off says when each track that it sent was switched off, or had nothing to send.
 	Off map[string][]clock.Span `json:"off"`
-	// Starved says when a picture made few of its usual frames, which its audience's counts may not show.
+	// Starved says when a picture made few of its usual frames or a source gave nothing, which its audience's counts may not show.
 	Starved []clock.Span `json:"-" cbor:"starved,omitempty"`
 }
 

@@ -16,6 +16,9 @@ const maxListed = report.MaxTracks
 // maxTracksPassed lists fewer tracks of a session that sends far more than a client does, as each costs a pass over all that it sent.
 const maxTracksPassed = 32 << 20
 
+// SenderReads is when the reports end that UplinkOf needs: those of a ticket, as only the time before tells some faults from a pause.
+func SenderReads(g Grid) clock.Span { return rules.Reads(g.Span) }
+
 // UplinkOf lays a session's reports on the grid.
 func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Off: map[string][]clock.Span{}}

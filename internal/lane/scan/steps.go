@@ -2,10 +2,11 @@ package scan
 
 import (
 	"cmp"
-
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -59,8 +60,8 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 	if q.Uplink == nil {
 		return nil
 	}
-	ends := q.Uplink.Grid.Widen(timeline.Context, timeline.Context)
-	slots, err := sessionsToRead(lane, q.Uplink.Participants, nil, ends)
+	shown, ends := q.Uplink.Grid.Widen(timeline.Context, timeline.Context), timeline.SenderReads(q.Uplink.Grid)
+	slots, err := sessionsToRead(lane, q.Uplink.Participants, nil, shown)
 	if err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 		if err != nil && !apierr.Is(err, apierr.TooLarge) {
 			return err
 		}
-		if len(reports) > 0 {
+		if slices.ContainsFunc(reports, func(r account.Row) bool { return shown.Contains(r.At.End) }) {
 			a.senders = append(a.senders, sender{q.Uplink.Grid, Packed{Session: lane.Roster().Session(slot), Rows: reports}})
 		}
 	}

@@ -1,0 +1,71 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// What a sender's own reports show where their sending breaks off.
+
+// deafMs is longer than a relay that gets a stream leaves its sender without feedback.
+const deafMs = 1500
+
+// deafEndings returns the times for which a session had heard nothing from its relay, for at least so long, as it stopped sending.
+// No loss of those times was ever booked, as only the relay's feedback counts it.
+func deafEndings(a *account.Account, leastMs int64) (deaf spans) {
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		ends := r.Last.On() || i+1 < len(a.Reports) && len(a.Reports[i+1].Sent) == 0
+		if unheard := count(r.UnheardMs); ends && len(r.Sent) > 0 && unheard >= leastMs {
+			// What was last heard came somewhere in the report before, and told of the time before that.
+			deaf = append(deaf, clock.Span{From: r.At.End - unheard - promptFeedbackMs, To: r.At.End})
+		}
+	}
+	return unite(deaf)
+}
+
+// StoppedDeaf reports whether, in the span, the person or somebody whom they lost stopped sending while their relay was silent.
+func (q *Search) StoppedDeaf() bool {
+	return q.anySender(func(a *account.Account) bool { return deafEndings(a, deafMs).Overlap(q.Span) > 0 })
+}
+
+// SenderUnattached reports whether such a sender's app had given up its connection, which says nothing of what the user switched off.
+func (q *Search) SenderUnattached() bool {
+	return q.anySender(func(a *account.Account) bool {
+		var sentOnALink bool
+		var without []clock.Span
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			if len(r.Sent) > 0 || showsLink(r) {
+				sentOnALink = showsLink(r) && slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return !t.Muted.On() })
+			} else if sentOnALink && len(r.Received) == 0 {
+				without = appendSpan(without, r.Interval())
+			}
+		}
+		return unite(without).Overlap(q.Span) > connectMs
+	})
+}
+
+func (q *Search) anySender(test func(*account.Account) bool) bool {
+	for _, s := range q.Senders {
+		if s != nil && slices.ContainsFunc(s.accounts, test) {
+			return true
+		}
+	}
+	return false
+}
+
+// sleptThrough reports whether two reports in a row leave most of a span between them: the device slept, or its browser was stopped.
+func sleptThrough(a *account.Account, span clock.Span) bool {
+	for i := 1; i < len(a.Reports); i++ {
+		before, r := &a.Reports[i-1], &a.Reports[i]
+		gap := clock.Span{From: before.At.End, To: r.Interval().From}
+		if r.Seq == before.Seq+1 && gap.Length() > LongMs && 2*gap.Intersect(span).Length() > span.Length() {
+			return true
+		}
+	}
+	return false
+}

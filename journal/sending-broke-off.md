@@ -1,0 +1,14 @@
+# A host whose sending broke off was misjudged
+
+A tester found these in Chromium.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A host left 3 s after their line died. Their own ticket blamed the relay in 5 rooms of 9 | Their reports booked no loss, which cleared the uplink. But only the relay's feedback counts a loss, and none had come | Reports that end with the relay unheard clear nothing of that time, or of the 2 s before |
+| In the other 4 it said "no episode" | Leaving excuses the second before it, and too little was left | Sending that ends after 1.5 s of silence from the relay is `inconclusive` |
+| The app closed its connection as the line died, and viewers were told that the camera was off | A track that is not listed counted as off | With a track on and then no connection for over 4 s, it is `inconclusive` |
+| A host's browser was stopped for 14 s, and their uplink was blamed | The client took it for a sleep, and a sender with no reports on a time was taken to be cut off | A gap between two reports in a row puts the device first among the suspects |
+
+**Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`.
+
+**Cost.** An app that ends a broadcast by closing its connection, and keeps its session open, gives `inconclusive` where it gave `none`. Old clients do not say when they last heard their relay, so the first two rows do not help them.
