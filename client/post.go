@@ -101,7 +101,9 @@ func (p *poster) translate(ctx context.Context, message []byte) (err error) {
 		if items := len(d.Reports) + len(d.Dropped); err == nil && items > 0 && (len(message) == 0 || d.bytes >= p.limit) {
 			began := time.Now()
 			if _, err = p.post(ctx, &d); err == nil {
-				p.resize(d.bytes, time.Since(began))
+				if d.bytes >= p.limit {
+					p.limit = resized(p.limit, time.Since(began))
+				}
 				p.acked += uint64(items)
 				d, err = delivery{}, p.handle(&wire.Frame{Kind: wire.Ack, Number: p.acked}, nil)
 			}
@@ -116,14 +118,10 @@ func (p *poster) dueQuestion() []byte {
 	return p.askTime(nil, p.now())
 }
 
-// resize sets the limit by how long a post of some size took.
-func (p *poster) resize(size int, took time.Duration) {
-	switch {
-	case took > postPatience/2:
-		p.limit = max(p.limit/2, firstPostBytes)
-	case took < postPatience/4 && size >= p.limit:
-		p.limit = min(2*p.limit, mostPostBytes)
-	}
+// resized is the limit after a full post, which took so long. It aims at two thirds of the patience, as much of that may be the round trip.
+func resized(limit int, took time.Duration) int {
+	factor := min(2, float64(2*postPatience/3)/float64(max(took, 1)))
+	return min(max(int(factor*float64(limit)), firstPostBytes), mostPostBytes)
 }
 
 func (d *delivery) add(layout *report.Layout, encoded []byte) error {

@@ -89,3 +89,21 @@ func TestABacklogGetsThroughALineThatCarriesOnlySmallPosts(t *testing.T) {
 		t.Errorf("%+v, and the time was asked for: %v", stats, timed.Load())
 	}
 }
+
+func TestPostsGrowOnALongLineAndSettleOnANarrowOne(t *testing.T) {
+	for _, c := range []struct {
+		roundTrip           time.Duration
+		bytesASecond, least int
+	}{{3 * time.Second, 1 << 30, mostPostBytes}, {3 * time.Second, 8000, 24_000}, {time.Millisecond, 1000, 6000}} {
+		limit := firstPostBytes
+		for range 8 {
+			took := c.roundTrip + time.Duration(limit)*time.Second/time.Duration(c.bytesASecond)
+			if limit = resized(limit, took); took > postPatience {
+				t.Errorf("%+v: a post took %v", c, took)
+			}
+		}
+		if limit < c.least {
+			t.Errorf("%+v: the limit is %d", c, limit)
+		}
+	}
+}

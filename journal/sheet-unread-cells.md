@@ -13,3 +13,6 @@ and others like them stop the run. A bare quotation mark stands for itself, and 
 **Test.** `TestASheetsDatesAndZonesAreUsedOrAskedAbout`, `TestARowIsAskedWithAllItsNamesAndLines`.
 
 **Cost.** More sheets need a `--column`. A row with 200 bare quotation marks, or with one beside a badly quoted cell, gets no verdict.
+
+**A second tester** found that the fix took half a name, where it knew only one of two headings such as Prénom and Nom. That now stops the run.
+It also joined the requester's names to a chosen column of affected users, which it no longer does: `TestTheRequestersNameIsNotJoinedToAnAffectedUsers`.

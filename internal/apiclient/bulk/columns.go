@@ -68,11 +68,27 @@ func findColumns(header []string, named map[string]string) columns {
 			}
 		}
 	}
+	if wholeNames(header, named) {
+		maps.DeleteFunc(found, func(field string, _ int) bool {
+			return (field == "firstname" || field == "surname") && named[field] == ""
+		})
+	}
 	// "Ticket" is the text where nothing else is, and otherwise the ticket's number.
 	if i := slices.IndexFunc(header, func(h string) bool { return plain(h) == "ticket" }); i >= 0 && !found.has("text") && !found.has("subject") {
 		found["text"] = i
 	}
 	return found
+}
+
+// wholeNames reports whether the user has chosen a column of names to which no other adds a part.
+// Beside it a whole other name is somebody else's. So is any part of one, if it is of affected users.
+func wholeNames(header []string, named map[string]string) bool {
+	besides := func(field string) bool {
+		return slices.ContainsFunc(header, func(h string) bool {
+			return plain(h) != plain(named["name"]) && slices.Contains(headings[field], plain(h))
+		})
+	}
+	return named["name"] != "" && (besides("firstname") && besides("surname") || forWhom.MatchString(plain(named["name"])))
 }
 
 func (c columns) has(field string) bool {

@@ -76,3 +76,16 @@ func TestARowIsAskedWithAllItsNamesAndLines(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRequestersNameIsNotJoinedToAnAffectedUsers(t *testing.T) {
+	s, err := Read(strings.NewReader("text,First name,Last name,Affected user\na,Tom,Lee,Anna\n"), nil, map[string]string{"name": "Affected user"})
+	if err == nil {
+		_, err = s.Ask(t.Context(), quoting{}, Options{Zone: "UTC"})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := strings.Join(s.rows[0].answer, " "); !strings.Contains(got, `From: Anna\n`) {
+		t.Error(got)
+	}
+}

@@ -61,7 +61,7 @@ func (s *Sheet) checkUnusedColumns() error {
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
 		case forWhom.MatchString(plain(heading)) && s.differs(i, "name"):
 			field, holds = "name", "people, and may say who had the trouble"
-		case partOfName.MatchString(plain(heading)) && !ofDesk.MatchString(heading):
+		case partOfName.MatchString(plain(heading)) && !ofDesk.MatchString(heading) && !wholeNames(s.header, s.named):
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
 				field = "firstname"
 			}
@@ -74,6 +74,11 @@ func (s *Sheet) checkUnusedColumns() error {
 				other = s.header[s.columns[field]]
 			}
 			return fmt.Errorf("the column %q holds %s: use it with --column %q, or pass over it with --column %q", heading, holds, field+"="+heading, field+"="+other)
+		}
+	}
+	for part, other := range map[string]string{"firstname": "surname", "surname": "firstname"} {
+		if _, chosen := s.named[other]; !chosen && s.columns.has(part) && !s.columns.has(other) && !s.columns.has("name") {
+			return fmt.Errorf(`the column %q holds half of each name: give the other half with --column "%s=HEADING", or do without with --column "%[2]s="`, s.header[s.columns[part]], other)
 		}
 	}
 	if _, chosen := s.named["participant"]; !chosen && s.columns.has("participant") && forWhom.MatchString(plain(s.named["name"])) {

@@ -91,6 +91,9 @@ func TestASheetsDatesAndZonesAreUsedOrAskedAbout(t *testing.T) {
 		{sheet: "text,Sent\na,4 janv. 9h\n", want: `--column "at=Sent"`},
 		{sheet: "text,Time spent,Created by,App version,Reopens,Sentiment,Times contacted\na,00:12:30,agent 42,17.4.1,2,negative,3\n", want: "Jan 1 00:00"},
 		{sheet: "text,Name,Contact last name\na,Anna,Smith\n", want: `--column "surname=Contact last name"`},
+		{sheet: "text,Prénom,Nom\na,Anna,Smith\n", want: `--column "surname=HEADING"`},
+		{sheet: "text,Nombre,Apellidos\na,Piotr,Kowalska\n", want: `--column "firstname=HEADING"`},
+		{sheet: "text,First name\na,Anna\n", named: map[string]string{"surname": ""}, want: "Jan 1 00:00"},
 		{sheet: "text,Zeitzone\na,Eastern Time\n", want: `--column "tz=Zeitzone"`},
 	} {
 		s, err := Read(strings.NewReader(test.sheet), nil, test.named)

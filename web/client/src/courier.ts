@@ -153,9 +153,9 @@ export class Courier {
       const asked = time.ask();
       const began = performance.now();
       const outcome = await post(url, this.route.token, items, false);
-      const tookMs = performance.now() - began;
-      if (tookMs < PATIENCE_MS / 4) limit = Math.min(2 * limit, POST_BYTES);
-      else if (tookMs > PATIENCE_MS / 2) limit = Math.max(limit / 2, FIRST_POST_BYTES);
+      // This aims at two thirds of the patience, as much of that may be the round trip.
+      const factor = Math.min(2, (2 * PATIENCE_MS) / 3 / Math.max(performance.now() - began, 1));
+      limit = Math.min(Math.max(factor * limit, FIRST_POST_BYTES), POST_BYTES);
       if (!this.owns()) break;
       if (!outcome.saved) {
         outbox.recall();
