@@ -60,7 +60,7 @@ func TestASheetsDatesAndZonesAreUsedOrAskedAbout(t *testing.T) {
 		{sheet: "text,When\na,n/a\nb,-\nc,2027-01-02 10:00\n", want: `--column "at=When"`},
 		{sheet: "text,Region\na,Pacific Time (US & Canada)\n", want: `--column "tz=Region"`},
 		{sheet: "text,Region\na,EST\n", want: `--column "tz=Region"`},
-		{sheet: "text,Version,First name,Queue\na,2.1,May,TEST\n", want: "Jan 1 00:00"},
+		{sheet: "text,Version,First name,Queue\na,2.1,May,TEST\n", named: map[string]string{"surname": ""}, want: "Jan 1 00:00"},
 		{sheet: "text,Created (America/New_York)\na,2027-01-03 21:12\n", named: map[string]string{"at": "Created (America/New_York)"}, want: "Jan 4 02:12"},
 		{sheet: "text,Created (Eastern Time)\na,2027-01-03 21:12\n", named: map[string]string{"at": "Created (Eastern Time)"}, want: "its heading says Eastern Time"},
 		{sheet: "Time zone: America/New_York\ntext,created\na,2027-01-03 21:12\n", want: `line 1 says "Time zone: America/New_York"`},
