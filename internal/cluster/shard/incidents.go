@@ -72,6 +72,9 @@ func incidentKey(i *incident.Incident) string {
 
 func casesOfLane(home uint64) string { return laneKey(casePrefix+"h", home) }
 
+// sliceOfCase reads what follows the subject in a case's key.
+func sliceOfCase(rest string) int64 { return int64(^binary.BigEndian.Uint64([]byte(rest))) }
+
 // casesOf returns the prefix of a subject's cases, or nothing for a room that the shard does not have, and a room's home lane.
 func (s *Shard) casesOf(subject incident.Subject) (prefix string, lane uint64, _ error) {
 	if subject.Room == "" {

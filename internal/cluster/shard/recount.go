@@ -17,6 +17,7 @@ import (
 
 // Release 1.0.0 counted no votes. So a shard's leader reads each lane that was made before they were, and puts in the log what
 // its reports show beyond what has been counted. That needs no record of which reports were, and any leader can go on with it.
+// Release 2.0.0 judged incidents by other rules. So a second pass, over every lane from before GuardVersion, has them judged again.
 
 const (
 	// recountVersion is the cluster version that knows command.Recount.
@@ -41,7 +42,7 @@ func (s *Shard) uncountedUntil() (second int64, err error) {
 	case began == 0:
 		return clock.Always.To / 1000, nil
 	}
-	id, _, err := s.nextEarlierLane(state.After, began)
+	id, _, err := s.nextEarlierLane(state.After, votes.CountingVotes)
 	if id == 0 {
 		s.votes.allCounted.Store(err == nil)
 		return 0, err
@@ -51,18 +52,22 @@ func (s *Shard) uncountedUntil() (second int64, err error) {
 
 func awaitedSeconds(began int64) int64 { return (began + recountAheadMs) / 1000 }
 
-// nextEarlierLane returns the first lane after an id that was made before a time, or 0.
-func (s *Shard) nextEarlierLane(after uint64, began int64) (id uint64, name command.LaneName, err error) {
+// nextEarlierLane returns the first lane after an id that a pass must read, or 0.
+func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name command.LaneName, err error) {
+	earlier := func(h *head) bool { return !h.Salted }
+	if began := s.votes.Began(); pass == votes.CountingVotes {
+		earlier = func(h *head) bool { return s.ranUncounted() && h.Created < began }
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err = eachFrom(&s.table, headPrefix, laneKey(headPrefix, after+1), func(key string, h *head) bool {
-		if h.Created < began {
+		if earlier(h) {
 			id, name = laneOfKey([]byte(key)), h.Name
 		}
 		return false // lanes are numbered as they are made
 	})
 	for _, h := range s.lanes {
-		if h.id > after && (id == 0 || h.id < id) && h.head.Created < began {
+		if h.id > after && (id == 0 || h.id < id) && earlier(&h.head) {
 			id, name = h.id, h.head.Name
 		}
 	}
@@ -74,22 +79,24 @@ func (s *Shard) nextEarlierLane(after uint64, began int64) (id uint64, name comm
 func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, err error) {
 	began, state := s.votes.Began(), s.votes.Recount()
 	switch {
-	case s.ClusterVersion() < recountVersion, !s.ranUncounted(), began == 0, state.Pass == votes.Recounted:
+	case s.ClusterVersion() < recountVersion, began == 0, state.Pass == votes.Recounted:
 		return nil, nil
-	case state.Step == 0 && s.votes.allCounted.Load(), state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
+	case s.votes.noneEarlier.Load(), state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
 		return nil, nil
 	}
-	var id uint64
+	var id, toJudge uint64
 	var name command.LaneName
 	err = s.read(func() (err error) {
-		id, name, err = s.nextEarlierLane(state.After, began)
+		if id, name, err = s.nextEarlierLane(state.After, state.Pass); id == 0 && state.Step == 0 && err == nil {
+			toJudge, _, err = s.nextEarlierLane(0, votes.NotingTroubles)
+		}
 		return err
 	})
 	switch {
 	case err != nil:
 		return nil, err
-	case id == 0 && state.Step == 0:
-		s.votes.allCounted.Store(true)
+	case id == 0 && state.Step == 0 && toJudge == 0:
+		s.votes.noneEarlier.Store(true)
 		return nil, nil
 	case id == 0:
 		return []command.Recount{{Next: votes.Recount{Step: state.Step + 1, Pass: state.Pass + 1}}}, nil
@@ -137,12 +144,23 @@ func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneNam
 		return s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
 	}
 	var found command.Recount
-	// Later slices were noted as their reports came, or are judged again for a late vote.
-	uncounted := clock.Span{From: s.LogTime().Expired, To: awaitedSeconds(s.votes.Began()) * 1000}
+	kept := clock.Span{From: s.LogTime().Expired, To: s.LogTime().Now + recountAheadMs}
 	for _, t := range book.Troubles() {
-		if uncounted.Overlaps(incident.Case{Slice: t.Key.Slice}.Span()) {
+		if kept.Overlaps(incident.Case{Slice: t.Key.Slice}.Span()) {
 			found.Troubles = append(found.Troubles, t.Key)
 		}
+	}
+	err = s.read(func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		prefix := casesOfLane(id)
+		return eachFrom(&s.table, prefix, prefix, func(key string, _ *storedCase) bool {
+			found.Troubles = append(found.Troubles, votes.TroubleKey{Lane: id, Slice: sliceOfCase(key[len(prefix):])})
+			return true
+		})
+	})
+	if err != nil {
+		return nil, err
 	}
 	return []command.Recount{found}, nil
 }
@@ -197,6 +215,9 @@ func (s *Shard) uncountedVotes(reported, counted *votes.EveryRelay) ([]command.R
 func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if s.counters.Version < recountVersion || c.Next.Step != s.votes.Recount().Step+1 {
 		return refused(apierr.Conflict, "the count of earlier votes has moved on")
+	}
+	if c.Next.Pass == votes.NotingTroubles && c.Lane == 0 {
+		s.votes.Erased() // which has every relay's incidents judged again
 	}
 	s.votes.AddEarlier(c.Lane, c.Votes, awaitedSeconds(s.votes.Began()), c.Next)
 	for _, key := range c.Troubles {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -171,7 +170,7 @@ func (s *Shard) moveCases(from, to uint64, after int64) error {
 	}
 	prefix, moved := casesOfLane(from), map[int64]*storedCase{}
 	err := eachFrom(&s.table, prefix, prefix, func(key string, c *storedCase) bool {
-		if slice := int64(^binary.BigEndian.Uint64([]byte(key[len(prefix):]))); slice >= sliceAfter(after) {
+		if slice := sliceOfCase(key[len(prefix):]); slice >= sliceAfter(after) {
 			moved[slice] = c
 			s.votes.Reopen(votes.TroubleKey{Lane: to, Slice: slice})
 		}

@@ -37,8 +37,8 @@ const (
 type relayVotes struct {
 	*votes.Book
 	blocks *ttlcache.Cache[blockKey, []byte]
-	// allCounted says that no lane is left whose votes may be missing.
-	allCounted atomic.Bool
+	// allCounted says that no lane is left whose votes may be missing, and noneEarlier that none is from an earlier release.
+	allCounted, noneEarlier atomic.Bool
 }
 
 func (s *Shard) openVotes() (err error) {

@@ -18,7 +18,8 @@ const (
 	recountWithin = 10 * time.Second
 )
 
-// recountVotes has the shards that this node leads count the votes of the reports that release 1.0.0 saved. It takes one core at most.
+// recountVotes has the shards that this node leads count the votes of the reports that release 1.0.0 saved,
+// and note the incidents of those that 2.0.0 did. It takes one core at most.
 func (n *Node) recountVotes(ctx context.Context, host *membership.Host) {
 	for busy := false; busy && ctx.Err() == nil || sleep.For(ctx, recountEvery); {
 		if busy = false; n.Watch.Overloaded() {
@@ -27,7 +28,7 @@ func (n *Node) recountVotes(ctx context.Context, host *membership.Host) {
 		for _, id := range host.Leading() {
 			more, err := n.recountLane(ctx, host, id)
 			if busy = busy || more; err != nil && ctx.Err() == nil && !apierr.Is(err, apierr.Conflict) {
-				slog.Warn("cannot count the votes of rooms from before the upgrade; trying again", "shard", id, "error", err)
+				slog.Warn("cannot go through the rooms from before the upgrade; trying again", "shard", id, "error", err)
 				sleep.For(ctx, recountRest)
 			}
 		}
