@@ -10,4 +10,6 @@
 
 **Failed try.** Going by the side `none` would have kept an erased name: somebody who was not in the room then gets `none` too.
 
-**What remains.** In such a room any name's erasure still removes a link of 2.0.0 on a span in which its person sent no report, as nothing shows whose it is.
+**A second case.** A review found that any name's erasure still removed a link on a span in which its person sent no report, as nothing shows whose it is. The sweep now takes only the name out of a link that it cannot place, and the link goes on working. Matching the name against the roster would have kept that of an erased namesake.
+
+**Cost.** Such a link's page no longer says whom it is for.

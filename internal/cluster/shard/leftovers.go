@@ -137,10 +137,13 @@ func (s *Shard) removeUnlisted(id uint64, participant string, by int64) (quotes 
 		if suspicion == innocent || by != 0 && date > by || suspicion == nameWithoutID && date >= search.listedFrom {
 			continue
 		}
-		quotes = quotes || suspicion == hasID
+		if s.purgeSoon(); suspicion == nameWithoutID {
+			s.table.put(stored, withoutName(value)) // it may well be somebody else's link
+			continue
+		}
+		quotes = true
 		s.table.delete(stored)
 		s.table.delete(search.owner + datePrefix + key)
-		s.purgeSoon()
 	}
 	if !quotes || err != nil {
 		return false, err

@@ -84,6 +84,17 @@ func (n *noteSearch) suspects(key string, stored []byte) suspicion {
 	return innocent
 }
 
+// withoutName returns the text of a stored link that suspects has read. No other part of a link has a name.
+func withoutName(stored []byte) []byte {
+	var text []byte
+	var link map[string]jsontext.Value
+	_ = cborenc.Unmarshal(stored, &text)
+	_ = json.Unmarshal(text, &link)
+	delete(link, "name")
+	text, _ = json.Marshal(link, json.Deterministic(true))
+	return text
+}
+
 // givesID reports whether some JSON has a participant or a culprit of that id.
 func givesID(text []byte, id string) bool {
 	tokens := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowInvalidUTF8(true))

@@ -32,7 +32,17 @@ func TestASweepSparesTheLinkOfSomebodyElseWhoHadNoEpisode(t *testing.T) {
 	d.do(command.KindSettings, &command.Settings{ClusterVersion: shard.GuardVersion})
 
 	homes := must(d.Leftovers(t.Context(), &shard.LeftoversQuestion{Participant: "u-1"})).Homes
-	if d.do(command.KindSweep, &command.Sweep{Homes: homes, Participant: "u-1"}); !slices.Equal(d.noteKeys(), []string{"shared/recent"}) {
-		t.Errorf("the sweep leaves %q", d.noteKeys())
+	d.do(command.KindSweep, &command.Sweep{Homes: homes, Participant: "u-1"})
+	var left []string
+	for _, note := range must(d.Notes(largeRoom.Room, "")) {
+		left = append(left, note.Key+" "+string(note.Value))
+	}
+	// Nothing says whose the name is in two of them, so that goes.
+	if want := []string{
+		fmt.Sprintf(`shared/absent {"asked":{"from":%d,"to":%d},"compared":0,"side":"none"}`, d.now, d.now+1),
+		fmt.Sprintf(`shared/outlived {"asked":{"from":%d,"to":%d},"compared":1,"side":"none"}`, start, start+1),
+		fmt.Sprintf(`shared/recent {"name":"Ben","asked":{"from":%d,"to":%d},"side":"none","compared":1}`, d.now, d.now+1),
+	}; !slices.Equal(left, want) {
+		t.Errorf("the sweep leaves %s", left)
 	}
 }

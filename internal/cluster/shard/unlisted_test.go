@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -51,10 +52,13 @@ func TestASweepRemovesTheUnlistedNotesThatMayHaveAName(t *testing.T) {
 		if sweep(stored-1) || len(d.noteKeys()) != 8 {
 			t.Errorf("the repeat of an earlier erasure leaves only %q", d.noteKeys())
 		}
-		if found := sweep(0); !found || !slices.Equal(d.noteKeys(), []string{"issued/other", "shared/listed", "shared/nameless", "shared/recent"}) {
+		if found := sweep(0); !found || !slices.Equal(d.noteKeys(), []string{"issued/other", "shared/listed", "shared/nameless", "shared/outlived", "shared/recent"}) {
 			t.Errorf("in %q, that the name was found is %v, and the notes are %q", room, found, d.noteKeys())
 		}
-		if !d.result(command.KindErasePerson, &command.ErasePerson{Participant: "u-1", At: d.now}).Quoted || len(d.noteKeys()) != 4 {
+		if link := must(d.Notes(largeRoom.Room, "shared/outlived")); len(link) != 1 || bytes.Contains(link[0].Value, []byte("Anna")) {
+			t.Errorf("the link is %s", link)
+		}
+		if !d.result(command.KindErasePerson, &command.ErasePerson{Participant: "u-1", At: d.now}).Quoted || len(d.noteKeys()) != 5 {
 			t.Errorf("a repeat would fail, or it leaves only %q", d.noteKeys())
 		}
 	}
