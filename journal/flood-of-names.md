@@ -9,4 +9,4 @@ The rule needs only the session's own reports, so lanes, seals and `diagnose` ag
 
 **Test.** `TestASessionThatFloodsItsRoomWithNamesCountsForNothing` and `TestAFloodOfNewTracksLeavesItsRoomATimeline` in `internal/cluster/shard`.
 
-**Cost.** One more pass over the intervals of watching in a room with many names. A lane still reads the names, about 100 bytes each, so millions in one question's blocks get 413, as do twenty sessions that each stay just under the limit.
+**Cost.** One more pass over the intervals of watching in a room with many names. A lane still reads the names, about 100 bytes each, so millions in one question's blocks get 413. Many sessions that each stay just under the limit have [a rule of their own](many-floods.md).

@@ -57,7 +57,11 @@ func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place fun
 
 // roomWithAnOddViewer has a host whose uplink is bad for eight seconds, five viewers, and one who has not reported yet.
 func roomWithAnOddViewer(t *testing.T, room string) (r *rig, odd command.Address, opened int64) {
-	r = newRig(1, 8192, start, 5000, 1<<32)
+	return roomInLanesOf(t, room, 8192)
+}
+
+func roomInLanesOf(t *testing.T, room string, laneSize int) (r *rig, odd command.Address, opened int64) {
+	r = newRig(1, laneSize, start, 5000, 1<<32)
 	t.Cleanup(r.close)
 	opened = r.now
 	r.runTo(opened + 70_000)

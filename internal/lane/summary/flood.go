@@ -47,13 +47,13 @@ type watch struct {
 	relay            string
 }
 
-// Flooding returns, in order, the slots of the sessions that are over mostLines.
+// Flooding returns, in order, the slots of the sessions that are over the limit.
 func (g *Grid) Flooding(sets []*Set, sessions int) (slots []uint32) {
 	sets = Within(sets, g.Reads())
 	var watches []watch
 	if atMost := g.linesAtMost(sets, sessions); atMost != nil {
 		g.eachWatch(sets, func(set int, run *Interval) {
-			if s := sets[set]; int(run.Slot) < sessions && atMost[run.Slot] > mostLines {
+			if s := sets[set]; int(run.Slot) < sessions && atMost[run.Slot] > g.mostLines() {
 				watches = append(watches, watch{run.Slot, uint32(set), run.ID, s.Relays[s.Shapes[run.ID].Relay]})
 			}
 		})
@@ -69,7 +69,7 @@ func (g *Grid) Flooding(sets []*Set, sessions int) (slots []uint32) {
 		} else if w.relay != watches[i-1].relay {
 			run = i + 1
 		}
-		if lines > mostLines {
+		if lines > g.mostLines() {
 			continue
 		}
 		for _, id := range sets[w.set].Shapes[w.shape].Streams {
@@ -81,7 +81,7 @@ func (g *Grid) Flooding(sets []*Set, sessions int) (slots []uint32) {
 				seenIn[number], lines = run, lines+1
 			}
 		}
-		if lines > mostLines {
+		if lines > g.mostLines() {
 			slots = append(slots, w.slot)
 		}
 	}
@@ -94,7 +94,7 @@ func (g *Grid) linesAtMost(sets []*Set, sessions int) []int {
 	for _, s := range sets {
 		all += len(s.Streams) * len(s.Relays)
 	}
-	if all <= mostLines {
+	if all <= g.mostLines() {
 		return nil
 	}
 	atMost := make([]int, sessions)
@@ -131,23 +131,31 @@ func (n *streamNumbers) of(set, id uint32) uint32 {
 
 // LinesWithout returns what the sessions took in during the grid's time, but for some slots in order. It is nil if that is more than so many streams.
 func (g *Grid) LinesWithout(sets []*Set, slots []uint32, most int) Lines {
-	sets = Within(sets, g.Reads())
-	lines, done := Lines{}, map[[2]uint32]bool{}
-	g.eachWatch(sets, func(set int, run *Interval) {
-		key := [2]uint32{uint32(set), run.ID}
-		if _, without := slices.BinarySearch(slots, run.Slot); without || done[key] || len(lines) > most {
-			return
+	lines := Lines{}
+	g.eachShape(sets, slots, func(*Interval) bool { return len(lines) <= most }, func(relay string, s *Stream) {
+		if g.wants(s) {
+			lines.add(*s, relay)
 		}
-		s, shape := sets[set], &sets[set].Shapes[run.ID]
-		for _, id := range shape.Streams {
-			if g.wants(&s.Streams[id]) {
-				lines.add(s.Streams[id], s.Relays[shape.Relay])
-			}
-		}
-		done[key] = true
 	})
 	if len(lines) > most {
 		return nil
 	}
 	return lines
+}
+
+// eachShape visits the lines of each shape once, if it has an interval of watching in the grid's time that counts, and is not of some slots in order.
+func (g *Grid) eachShape(sets []*Set, without []uint32, counts func(*Interval) bool, visit func(relay string, s *Stream)) {
+	sets = Within(sets, g.Reads())
+	done := map[[2]uint32]bool{}
+	g.eachWatch(sets, func(set int, run *Interval) {
+		key := [2]uint32{uint32(set), run.ID}
+		if _, left := slices.BinarySearch(without, run.Slot); left || done[key] || !counts(run) {
+			return
+		}
+		s, shape := sets[set], &sets[set].Shapes[run.ID]
+		for _, id := range shape.Streams {
+			visit(s.Relays[shape.Relay], &s.Streams[id])
+		}
+		done[key] = true
+	})
 }

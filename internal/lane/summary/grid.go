@@ -16,6 +16,8 @@ type Grid struct {
 	From []string `cbor:",omitempty"`
 	// Tracks, if set, is the ids that those senders gave their tracks. The answer's series must then pass WithoutFlood.
 	Tracks []string `cbor:",omitempty"`
+	// Crowding is set only once the usual answer has failed. A node of an earlier release gives that again.
+	Crowding Crowding `cbor:",omitempty"`
 }
 
 // Series is one stream on one relay.

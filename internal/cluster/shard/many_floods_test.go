@@ -1,0 +1,70 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/report"
+)
+
+// Each session names just too few tracks or relays to count for nothing. Together they name more than a grid may have.
+// The answers must be the same whether one lane is over its limit, or only all of them together.
+func TestManySmallFloodsCostOnlyTheirOwnSessions(t *testing.T) {
+	for name, flood := range map[string]func(r *rig, i int, at command.Address, opened int64){
+		"tracks": func(r *rig, i int, at command.Address, opened int64) {
+			const reports = 8192/report.MaxTracks - 1
+			r.flood(at, opened, reports, func(seq int) (second, firstTrack int) { return seq, (i*reports + seq) * report.MaxTracks })
+		},
+		"relays": func(r *rig, i int, at command.Address, opened int64) {
+			const reports, tracks = 500, 16
+			for seq := range reports {
+				one := spoken(opened, seq%70, false, 18)
+				one.Seq, one.Relay, one.Received[0].From = int64(seq), fmt.Sprint(i, "-", seq), "u-odd"
+				for track := 1; track < tracks; track++ {
+					one.Received = append(one.Received, one.Received[0])
+					one.Received[track].Track = fmt.Sprint(track)
+				}
+				r.send(at, one)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if one, many := askBesideFloods(t, 8192, flood), askBesideFloods(t, 9, flood); one != many {
+				t.Errorf("in one lane the answers are\n%s\nand in several\n%s", one, many)
+			}
+		})
+	}
+}
+
+func askBesideFloods(t *testing.T, laneSize int, flood func(r *rig, i int, at command.Address, opened int64)) string {
+	const room, sessions = "7731", 20
+	r, _, opened := roomInLanesOf(t, room, laneSize)
+	for i := range sessions {
+		flood(r, i, r.register(room, report.Session{ID: fmt.Sprint("s-odd-", i), Participant: fmt.Sprint("u-odd-", i), JoinedAt: opened}), opened)
+	}
+	span, d := clock.Span{From: opened, To: opened + 70_000}, r.service()
+	timeline, err := d.Timeline(t.Context(), room, query.View{Span: span})
+	if err != nil || len(timeline.Tracks) != 1 || len(timeline.Episodes) != 1 {
+		t.Fatalf("the timeline is %.300v, %v", fmt.Sprint(timeline), err)
+	}
+	answers := fmt.Sprint(timeline.Media, timeline.Episodes)
+	for _, who := range []string{"u-0", "u-1"} {
+		v, err := d.Verdict(t.Context(), room, who, span, query.Options{})
+		if err != nil || v.Side != verdict.Sender {
+			t.Fatalf("the ticket of %s gets %+v, %v", who, v, err)
+		}
+		answers += v.Digest
+	}
+	_, slice := incident.SlicesNear(opened/1000+40, opened/1000+40)
+	judged, err := d.JudgeCase(t.Context(), incident.Case{Subject: incident.Subject{Room: room}, Slice: slice}, true)
+	if err != nil || judged.TooLarge || len(judged.Incidents) != 1 {
+		t.Fatalf("the slice is judged as %+v, %v", judged, err)
+	}
+	return answers + fmt.Sprint(judged.Incidents)
+}

@@ -1,0 +1,87 @@
+package summary
+
+import (
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Many sessions that each stay under mostLines can still make a grid too large. So if a whole room names too many streams
+// or relays in a grid's time, the grid is asked for again with a lower limit on each session. The asker decides that.
+// A lane that cannot give its answer sends just enough names to show it, so the outcome is the same however the sessions are split.
+
+// A grid is crowded from these. No room has so many unless its clients invent them.
+const crowdedStreams, crowdedRelays = 100_000, 8192
+
+// mostLinesInCrowd takes the place of mostLines then. It is two of the largest reports.
+const mostLinesInCrowd = 512
+
+// Crowding says how a lane answers a grid that may be crowded.
+type Crowding int
+
+// The choices, but for the usual one, which is to refuse an answer that is too large.
+const (
+	// ShowCrowd has the lane give Crowd in place of that refusal.
+	ShowCrowd Crowding = iota + 1
+	// ThinCrowd has it leave out the sessions that are over mostLinesInCrowd.
+	ThinCrowd
+)
+
+func (g *Grid) mostLines() int {
+	if g.Crowding == ThinCrowd {
+		return mostLinesInCrowd
+	}
+	return mostLines
+}
+
+// crowd counts a grid's names. Strays have a limit of their own.
+type crowd struct {
+	*Grid
+	streams map[Stream]bool
+	relays  map[string]bool
+}
+
+func (g *Grid) newCrowd() crowd { return crowd{g, map[Stream]bool{}, map[string]bool{}} }
+
+// add reports whether a line has a new name that counts.
+func (c crowd) add(relay string, s Stream) bool {
+	if c.full() || !c.wants(&s) || c.isStray(&s) || c.Relay != "" && relay != c.Relay || c.streams[s] && c.relays[relay] {
+		return false
+	}
+	c.streams[s], c.relays[relay] = true, true
+	return true
+}
+
+func (c crowd) full() bool { return len(c.streams) > crowdedStreams || len(c.relays) > crowdedRelays }
+
+// Crowded reports whether a room's answer to the grid has too many names.
+func (g *Grid) Crowded(a *GridAnswer) bool {
+	bytes := 0
+	for l := range a.columns {
+		bytes += len(l)
+	}
+	if bytes <= crowdedStreams && len(a.columns) <= crowdedRelays {
+		return false
+	}
+	c := g.newCrowd()
+	for l := range a.columns {
+		l.each(func(relay string, s Stream) { c.add(relay, s) })
+	}
+	return c.full()
+}
+
+// Crowd returns an answer without cells that is Crowded, if a lane's real one surely is. It leaves out the sessions in some slots, in order.
+func (g *Grid) Crowd(sets []*Set, without []uint32) (a GridAnswer, crowded bool) {
+	first, end := g.seconds()
+	c := g.newCrowd()
+	g.eachShape(sets, without, func(run *Interval) bool {
+		counted := clock.Span{From: run.From + SeamMs, To: run.to()}
+		if run.Traits&Alone != 0 {
+			counted.From = max(counted.From, counted.To-Reach)
+		}
+		return !c.full() && !counted.Intersect(clock.Span{From: first * 1000, To: end * 1000}).Empty()
+	}, func(relay string, s *Stream) {
+		if c.add(relay, *s) {
+			a.add(labelOf(relay, *s), nil)
+		}
+	})
+	return a, c.full()
+}

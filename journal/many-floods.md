@@ -1,0 +1,16 @@
+# Twenty small floods of names had their room's timeline refused
+
+**How it showed.** A review had twenty sessions each name just under 8,192 tracks. None [counted for nothing](flood-of-names.md), and together they were more than a lane gives in a grid, so the timeline got 413 for everybody.
+
+**Cause.** The only limit was on each session, and no such limit bounds the sum without hitting real galleries.
+
+**Fix.** If the room names over 100,000 streams or 8,192 relays in a grid's time, the asker asks again with a limit of 512 pairs for each session. A lane that is too full to answer sends just enough names to show that.
+The count is over the whole room, and the limit is on one session's own reports, so order, seals and lanes change nothing.
+
+**Test.** `TestManySmallFloodsCostOnlyTheirOwnSessions` in `internal/cluster/shard`, in one lane and in several.
+
+**Not chosen.** Letting each lane lower its own limit: a verdict's digest would then depend on the lanes. Counting pairs in place of names: a real meeting of 600 on 150 relays would lose its audience.
+
+**Cost.** Such a grid takes up to three rounds in place of one. A keynote whose relay gives each viewer ids of their own takes two.
+
+**What remains.** 413 is still the answer to about 300 sessions of 500 names each, and to floods that cross a few thousand relays with a few thousand tracks, or with tracks of the ticket's sender that the sender does not list.
