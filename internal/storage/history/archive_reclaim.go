@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -87,6 +88,32 @@ func (s *Store) deletePack(ctx context.Context, id uint64) error {
 		return err
 	}
 	return s.archive.objects.Delete(ctx, info.Key)
+}
+
+// expireForgotten deletes the packs that have expired once, and are back: a copy of the archive from before then has them.
+func (a *Archiver) expireForgotten(ctx context.Context, listed []objectstore.Info, now int64) error {
+	s, all := a.store, a.store.packs.Load()
+	for _, object := range listed {
+		id, isPack := numberOf(strings.TrimSuffix(path.Base(object.Key), packSuffix), "")
+		if _, known := all.byID[id]; known || !isPack || id > all.last {
+			continue
+		}
+		// Its number does not prove which pack it is, so it must show for itself that it has expired.
+		r, err := s.readPack(ctx, a.cluster, id, nil)
+		live := func(f found) bool { return f.ends.To+deleteAfter > s.expired.Load() }
+		if errors.Is(err, errAhead) || err == nil && (!r.complete || slices.ContainsFunc(r.extents, live)) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if owns, err := a.owners.claim(ctx, a.cluster, now); !owns {
+			return err
+		}
+		if err := s.archive.objects.Delete(ctx, object.Key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteAfterBackup deletes what follows the last pack of an inherited folder. The old cluster wrote it after the backup, so no catalog has it.

@@ -231,7 +231,7 @@ func (a *Archiver) uploadIfDue(ctx context.Context, now int64, leads bool) (bool
 	return true, nil
 }
 
-// survey looks for packs that the archive has lost.
+// survey looks for packs that the archive has lost, and for expired ones that it has again.
 func (a *Archiver) survey(ctx context.Context, now int64) error {
 	if now < a.surveyed+min(surveyEvery, a.store.archive.period().Milliseconds()*10) {
 		return nil
@@ -243,11 +243,18 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 			clusters[p.cluster] = true
 		}
 	}
+	if all.home.cluster == a.cluster && all.last > 0 {
+		clusters[a.cluster] = true
+	}
+	var undeleted error
 	for cluster := range maps.Keys(clusters) {
 		err := a.step(ctx, func(ctx context.Context) error {
 			listed, err := s.listFolder(ctx, cluster, "")
 			for _, object := range listed {
 				sizes[object.Key] = object.Size
+			}
+			if cluster == a.cluster && a.owners.leads {
+				undeleted = a.expireForgotten(ctx, listed, now)
 			}
 			return err
 		})
@@ -264,5 +271,5 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 	if a.surveyed, a.status.Missing = now, len(missing); len(missing) > 0 {
 		return fmt.Errorf("%d packs are missing from the archive or have the wrong size, such as %s", len(missing), slices.Min(missing))
 	}
-	return nil
+	return undeleted
 }

@@ -1,0 +1,13 @@
+# A moved archive kept expired packs for ever
+
+**How it showed.** A tester moved an archive as the docs say, by copying it twice. A pack that expired between the two copies stayed in the new one, with a room that had been erased meanwhile.
+
+**Cause.** A shard deletes only the packs in its catalog, and had forgotten that one.
+
+**Fix.** The leader's hourly listing also deletes the packs of its own folder that have a number which the catalog has passed, if it reads them through and all their blocks have expired.
+
+**Tests.** `TestAnExpiredPackThatComesBackIsDeleted` and `TestAForgottenNumberOfAPackThatHasNotExpiredIsLeftAlone` in `internal/storage/history`.
+
+**Not chosen.** Going by the number alone: a copy may have learnt its numbers from another archive.
+
+**What remains.** Such a pack stays if its index is damaged, or if it is in a folder that a restore has inherited.
