@@ -21,6 +21,12 @@ func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
 	return len(over) > 0
 }
 
+// Registered returns when a session of a whole lane was first registered. It counts as a change.
+func (l *Lane) Registered(slot uint32) int64 {
+	l.wake()
+	return l.sessionAt(slot).registered
+}
+
 // BlankNames removes, from a whole lane, the names of the sessions in some slots, which are in order.
 func (l *Lane) BlankNames(slots []uint32) {
 	l.editRoster(slots, func(s *report.Session) { s.Name = "" })

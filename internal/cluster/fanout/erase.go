@@ -127,7 +127,8 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	return e.hasSession(ctx, e.room, c.Participant, func(m scan.Member) bool {
-		return (c.Repeats == 0 || m.From <= c.Repeats) && (c.Only != command.ClosedEarlier || !m.Open)
+		ahead := c.Participant != "" && m.Name == "" // a repeat has just taken its name
+		return (c.Repeats == 0 || m.From <= c.Repeats || ahead) && (c.Only != command.ClosedEarlier || !m.Open)
 	})
 }
 

@@ -97,7 +97,9 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	}
 	slots = slices.DeleteFunc(slices.Sorted(slices.Values(slots)), func(slot uint32) bool {
 		stay := roster.Stay(slot)
-		return c.Repeats != 0 && stay.JoinedAt > c.Repeats || c.Only == command.ClosedEarlier && !closing(*stay)
+		// The erasure of a name also took it from the sessions that were registered ahead.
+		ahead := c.Participant != "" && s.guarding() && h.lane.Registered(slot) <= c.Repeats
+		return c.Repeats != 0 && stay.JoinedAt > c.Repeats && !ahead || c.Only == command.ClosedEarlier && !closing(*stay)
 	})
 	s.unindex(h, slots, false)
 	if h.lane.BlankNames(slots); s.ClusterVersion() >= 2 {

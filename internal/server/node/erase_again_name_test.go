@@ -62,3 +62,28 @@ func TestARepeatedErasureHoldsForARoomThatWasMadeAfterTheBackup(t *testing.T) {
 		}
 	}
 }
+
+// The first erasure took the name of a session that was yet to join. One that is registered later keeps it.
+func TestARepeatedErasureReachesASessionThatWasRegisteredAhead(t *testing.T) {
+	t.Parallel()
+	source := start(t, 1, node.Config{LaneSize: 1})
+	ahead := report.Session{ID: "ahead", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: time.Now().Add(30 * time.Minute).UnixMilli()}
+	rooms := map[string][]report.Session{"home": {ahead}, "further": {{ID: "first", Participant: "u-2"}, ahead}}
+	for room, sessions := range rooms {
+		must(source.nodes[0].Router.Register(source.ctx, room, sessions))
+		check(t, source.nodes[0].Router.PutNote(source.ctx, room, "issued/1", []byte(ahead.Name)))
+	}
+	backup := source.backupFile()
+	erasedAt := time.Now().UnixMilli()
+	c := start(t, 1, node.Config{Restore: backup})
+	router := c.nodes[0].Router
+	for room := range rooms {
+		must(router.Register(c.ctx, room, []report.Session{{ID: "later", Participant: "u-1", Name: "Anna Anew", JoinedAt: ahead.JoinedAt}}))
+		err := c.erase(room, "u-1", erasedAt)
+		must(router.Register(c.ctx, room, []report.Session{ahead}))
+		lines, notes := strings.Join(must(c.export(room)), ""), must(router.Notes(c.ctx, room, ""))
+		if err != nil || strings.Contains(lines, "Kowalska") || !strings.Contains(lines, "Anew") || len(notes) > 0 {
+			t.Errorf("the repeat gives %v, and leaves %d notes and\n%s", err, len(notes), lines)
+		}
+	}
+}

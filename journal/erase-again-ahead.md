@@ -1,0 +1,11 @@
+# `erase again` left a name in a session that was registered ahead
+
+**How it showed.** A tester registered a person for a meeting half an hour away, took a backup, erased her name and restored. The repeat succeeded, and the name was served again.
+
+**Cause.** An erasure takes the name from every session that is registered. The repeat took it only from those whose `joined_at` had passed.
+
+**Fix.** From cluster version 3, the repeat of a name's erasure also goes by when a session was first registered. The repeat of a room's erasure does not, as such a session may have reported since.
+
+**Test.** `TestARepeatedErasureReachesASessionThatWasRegisteredAhead` in `internal/server/node`.
+
+**Cost.** A room in which the person has a later session without a name loses its issued verdicts and links too.
