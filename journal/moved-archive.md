@@ -10,4 +10,6 @@
 
 **Not chosen.** Going by the number alone: a copy may have learnt its numbers from another archive.
 
+**Failed try.** It also deleted an expired pack that the copy had just left alone as another's, which `TestAnotherPackOfTheSameNumberIsLeftAlone` caught. The process now remembers those.
+
 **What remains.** Such a pack stays if its index is damaged, or if it is in a folder that a restore has inherited.

@@ -58,10 +58,9 @@ func (a *Archiver) expireIn(ctx context.Context, folder uint64, ids []uint64, al
 		return nil, err
 	}
 	// If another cluster owns them, they are that one's to delete. The records stay in case the folder is handed over.
-	strangers := map[uint64]bool{}
 	for i := 0; owns && failed == nil && i < len(ids); i++ {
 		if failed = s.deletePack(ctx, ids[i]); errors.Is(failed, errStranger) {
-			strangers[ids[i]], failed = true, nil // the copies that know it delete it
+			a.strangers[ids[i]], failed = true, nil // the copies that know it delete it
 		}
 	}
 	// Deleting from an empty mount point succeeds too.
@@ -69,7 +68,7 @@ func (a *Archiver) expireIn(ctx context.Context, folder uint64, ids []uint64, al
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(ids, func(id uint64) bool { return !strangers[id] && lists(listed, s.packKey(folder, id)) }), failed
+	return slices.DeleteFunc(ids, func(id uint64) bool { return !a.strangers[id] && lists(listed, s.packKey(folder, id)) }), failed
 }
 
 func (s *Store) deletePack(ctx context.Context, id uint64) error {
@@ -95,7 +94,7 @@ func (a *Archiver) expireForgotten(ctx context.Context, listed []objectstore.Inf
 	s, all := a.store, a.store.packs.Load()
 	for _, object := range listed {
 		id, isPack := numberOf(strings.TrimSuffix(path.Base(object.Key), packSuffix), "")
-		if _, known := all.byID[id]; known || !isPack || id > all.last {
+		if _, known := all.byID[id]; known || a.strangers[id] || !isPack || id > all.last {
 			continue
 		}
 		// Its number does not prove which pack it is, so it must show for itself that it has expired.

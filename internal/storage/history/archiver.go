@@ -42,6 +42,8 @@ type Archiver struct {
 	tried string
 	// forgotten packs still have extents in the catalog.
 	forgotten int
+	// strangers are forgotten packs that were not the ones that this copy knew, and so are for the others to delete.
+	strangers map[uint64]bool
 	owners    owners
 	status    ArchiveStatus
 }
@@ -63,7 +65,7 @@ type ArchiveStatus struct {
 // NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
 	return &Archiver{
-		store: s, cluster: cluster, refills: map[uint64]int{},
+		store: s, cluster: cluster, refills: map[uint64]int{}, strangers: map[uint64]bool{},
 		owners: owners{store: s, cluster: cluster, roll: roll{store: s, cluster: cluster}, foreign: map[uint64]bool{}},
 	}
 }
