@@ -11,6 +11,8 @@ Found by `freezeframe grade --misses` on new seeds.
 | A lone viewer's cap convicted a relay by its other rooms | A cap so deep that the picture stops passed for an outage, whose one long round trip says nothing | It is a queue if speech still came |
 | A viewer's long outage was put down to their relay's blip | The blip, as their own audience saw it, absorbed the undecided outage | Not an outage that is far longer and worse |
 | A sender was blamed for a viewer's outage, or for their loss | The sender booked a later blip, or only had a queue | Not if the relay answered the sender all along, or the viewer alone lost packets |
+| A viewer was blamed though a sender on the same relay was hit too, or a sender for their relay's pauses | The room seemed to settle it, so other rooms were not read | They are read if anybody else lost one of the same senders, or the sender had a queue |
+| A person's link was blamed in the first seconds of a relay's fault | The others' reports held too little of it | `too-soon` while others, or other rooms, were hit too |
 | A sender's fault that began in their relay's overload had verdicts and no incident | The audience's counts make one episode of both, which was inconclusive | Loss that goes on for as long again, and 8 s, is the uplink's |
 
 **Tests.** `TestRoomsThatAreEasilyMisjudged`, `TestFleetsThatAreEasilyMisjudged` and `TestASendersFaultThatBeginsInARelaysHasAnIncident`. The first now also fails on a wrong answer to an undecidable ticket.

@@ -23,4 +23,4 @@
 
 **Left.** Each new set of seeds shows a few more, of no common cause: two faults in the same seconds, about a second of fault at the edge of a stay,
 a sender's own ticket when one viewer was hit, and a dead microphone that looks like one which sends nothing in a pause.
-In the masked kinds most of the rest are errors of the simulator's truth, which has a hidden tab harmed by `undecodable`, and no episode for a sender whose sampled viewer was not watching.
+In the masked kinds most of the rest are errors of the simulator's truth, which has no episode for a sender whose sampled viewer was not watching.

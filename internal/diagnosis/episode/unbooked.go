@@ -48,7 +48,7 @@ type frameRate struct {
 	jitter int64
 	// lateSpeech says that the same sender's speech had to be invented for a moment, with no packet lost.
 	lateSpeech bool
-	// broken says that many packets were lost, and under half of the frames that were shown had arrived whole.
+	// broken says that packets were lost, and under half of the frames that were shown had arrived whole, or some of the speech was lost.
 	broken bool
 }
 
@@ -61,25 +61,33 @@ func unbookedCameras(a *account.Account) map[window.Stream]frameRates {
 		for j := range r.Received {
 			if t := &r.Received[j]; t.Kind == report.Video && !t.FreezeMs.Known() && t.FramesDecoded.Known() && symptom.Watched(t, r.Hidden.On()) {
 				stream := window.Stream{From: t.From, Track: t.Track}
-				broken := t.FramesReceived.Known() && 2*count(t.FramesReceived) < count(t.FramesDecoded) && t.Lost.Int() != 0
-				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechCameLate(r, j), broken})
+				broken := t.FramesReceived.Known() && 2*count(t.FramesReceived) < count(t.FramesDecoded) && t.Lost.Int() != 0 || speechBeside(r, j, lostInPart)
+				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechBeside(r, j, cameLate), broken})
 			}
 		}
 	}
 	return cameras
 }
 
-// speechCameLate looks at the tracks next to a report's camera, as a client lists a sender's together.
-func speechCameLate(r *account.Placed, camera int) bool {
+// speechBeside reports whether the speech of a report's camera's sender passes the test. It looks at the tracks next to it, as a client lists a sender's together.
+func speechBeside(r *account.Placed, camera int, test func(*symptom.Sample) bool) bool {
 	from, dur := r.Received[camera].From, r.Interval().Length()
 	near := r.Received[max(0, camera-mostSentTracks):min(len(r.Received), camera+mostSentTracks)]
 	for i := range near {
-		if t := &near[i]; t.Kind == report.Audio && count(t.ConcealedMs)+count(t.SilentConcealedMs) > busyMs && t.From == from && count(t.Lost) <= 0 &&
-			dur <= vagueDurMs && stat.Percent(rate(t.Packets, dur), symptom.OrdinaryAudioPPS*1000) >= decodedPercent {
+		if t := &near[i]; t.Kind == report.Audio && count(t.ConcealedMs)+count(t.SilentConcealedMs) > busyMs && t.From == from && dur <= vagueDurMs && test(new(symptom.Of(t, dur))) {
 			return true
 		}
 	}
 	return false
+}
+
+func cameLate(speech *symptom.Sample) bool {
+	return count(speech.Lost) <= 0 && stat.Percent(rate(speech.Packets, speech.Dur), symptom.OrdinaryAudioPPS*1000) >= decodedPercent
+}
+
+func lostInPart(speech *symptom.Sample) bool {
+	sign, _ := speech.Read()
+	return sign == symptom.Hurt && speech.Loss() == symptom.Lossy
 }
 
 // best is the rate that the camera keeps up when all is well.

@@ -32,7 +32,7 @@ var awaitedReports = table{
 	{all{blamesViewer}, []row{
 		{"queue-unwitnessed", all{queueUnwitnessed}, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		{"few-rooms-spared", all{not(hasPeers), not(hasBystanders), blamesCustomersLink, otherRoomsMayYetConvict}, suspect(viewersRelay, viewersDownlink), ruleContested},
-		{"few-spared-many-awaited", all{fewSparedAmongAwaited}, suspect(viewersRelay, viewersDownlink), rulePeersMissing},
+		{"few-spared-many-awaited", all{fromOwnReports, fewSparedAmongAwaited}, suspect(viewersRelay, viewersDownlink), rulePeersMissing},
 	}},
 }
 
@@ -72,6 +72,9 @@ var rivalCauses = table{
 	}},
 	{all{blamesCustomersLink, unfinished}, []row{
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
+		{"sender-may-yet-back-off", all{restsOnSendersPace, not(senderAnswered)}, suspect(viewersRelay, blamed), ruleOnlyViewer},
+		{"others-just-begun", all{blamesDownlink, justBegun, anyOf(othersHitTogether, severalLostAnotherSender)}, suspect(blamed, sharedRelay), ruleJustBegun},
+		{"other-rooms-just-begun", all{justBegun, anyOf(allOf(blamesDownlink, viewersRelayTroubledAlike), allOf(blamesUplink, sendersRelayTroubledAlike))}, suspect(blamed, rival), ruleJustBegun},
 	}},
 	{all{blamesRelay, restsOnOtherRooms}, []row{
 		{"some-rooms-or-uplink", all{not(senderReported), everybodyHit, someRoomsSpared, not(lostOtherSenders)}, suspect(sendersUplink, blamed), ruleContested},
@@ -112,7 +115,7 @@ var twins = table{
 	}},
 	{all{blamesDownlink}, []row{
 		{"viewer-was-answered", all{outage, not(viewerLostPacketsFirst), not(viewerQueued), viewerAnswered}, suspect(viewersRelay, blamed), ruleAnswered},
-		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"nobody-seen-spared", all{not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders), not(allOf(outage, senderSteady, not(brief)))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"held-while-relay-failed", all{heldNotLost, viewersRelayFailedMeanwhile}, suspect(viewersRelay, blamed), ruleContested},
 		{"held-and-nobody-whole", all{heldNotLost, nobodyGotItWhole, not(viewersOwnWayFailed), not(lostOtherSenders)}, suspect(sendersRelay, blamed), ruleNoTrace},
 		{"link-or-downlink", all{mayBeLinkBetweenRelays}, suspect(viewersRelay, blamed), ruleLinkOrDownlink},

@@ -29,6 +29,11 @@ func fewServedBySendersRelay(f *facts) bool {
 // restsOnSendersCount: all that clears the sender is that it counts no loss.
 func restsOnSendersCount(f *facts) bool { return f.found.branch == branchGotIt }
 
+// restsOnSendersPace: all that clears the viewer's relay is that a sender on it has not backed off.
+func restsOnSendersPace(f *facts) bool { return f.found.branch == branchKeptPace }
+
+func senderAnswered(f *facts) bool { return answered(f.sender.Answers) }
+
 // senderCutOff: its transport gave up on the relay, so the relay could not tell it of any loss yet.
 func senderCutOff(f *facts) bool { return f.sender.CutOff }
 
@@ -274,7 +279,7 @@ func mayBeLinkBetweenRelays(f *facts) bool {
 		return false
 	}
 	rooms := f.otherRoomsOn(f.Link.Relay)
-	return rooms != nil && max(hitShare(rooms), alikeShare(rooms)) >= crossingPercent
+	return rooms != nil && (max(hitShare(rooms), alikeShare(rooms)) >= crossingPercent || rooms.Alike > 0 && sendersRelayTroubledAlike(f))
 }
 
 // lossFitsRelaysFailure: a brief failure of the sender's relay, which other rooms date, accounts for all that the sender lost.

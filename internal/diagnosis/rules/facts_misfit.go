@@ -67,7 +67,9 @@ func lostWhatItTookIn(r *account.Placed) bool {
 
 // witnessesBeganEarlier: most who were hit were so from well before a viewer who was watching, and whom the same fault could not have spared that long.
 func witnessesBeganEarlier(f *facts) bool {
-	return f.forestalled() && f.fates(f.From, anywhere)[window.Already] >= episode.Several && f.severe() && !f.Midway && !vaguelyPlaced(f)
+	fates := f.fates(f.From, anywhere)
+	several := fates[window.Already] >= episode.Several || fates[window.Already] > 1 && fates[window.Together] == 0
+	return f.forestalled() && several && f.severe() && !f.Midway && !vaguelyPlaced(f)
 }
 
 // sendersRelaysViewersBeganApart: they lost some sender from well before or after the other relays' viewers lost this one.
@@ -100,6 +102,27 @@ func nearlyAllLost(f *facts) bool { return f.Outage && f.HarmPercent >= crowdPer
 func noPeerHit(f *facts) bool { return f.peers().hit == 0 }
 
 func fewPeersSpared(f *facts) bool { return f.peers().spared < episode.Several }
+
+// onlyPeersHitToo: the few others on the viewer's relay lost this sender too, whom other relays got well. That they got another shows little.
+func onlyPeersHitToo(f *facts) bool {
+	here := f.fates(f.From, on(f.Link.Relay))
+	return here[window.Together] > 0 && here[window.Clean] == 0 && fewPeersSpared(f) && f.elsewhere().cleared()
+}
+
+// crowdLostOneSender: all of a crowd on the viewer's relay lost a sender whom the viewer lost too, and other relays got well. A blip spares some streams by luck.
+func crowdLostOneSender(f *facts) bool {
+	lost := func(from string) bool {
+		fates := f.fates(from, on(f.Link.Relay))
+		here := votes{fates[window.Together], fates[window.Clean]}
+		return here.hit >= crowd && here.atLeast(wholePercent) && f.concurrent(from) != nil && f.count(from, beside(f.Link.Relay)).cleared()
+	}
+	return lost(f.From) || f.anyOther(lost)
+}
+
+// twoTookTurns: two of an audience got nothing, each for only half of the time. An outage of their relay would have taken both throughout.
+func twoTookTurns(f *facts) bool {
+	return f.Viewer == nil && f.audience().hit == 2 && f.Dark[report.Audio] && f.Dark[report.Video] && f.HarmPercent <= episode.MostPercent
+}
 
 // largePartHit: more were hit than share a home, and they are nearly half of those on the relay.
 func largePartHit(f *facts) bool {

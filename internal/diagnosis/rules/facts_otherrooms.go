@@ -31,13 +31,23 @@ func (f *facts) settles(relay string) bool {
 		return false
 	}
 	if spared(f.From) || f.anyOther(spared) {
-		return true
+		return everybodyHit(f) || !f.sharedWithFew(relay)
 	}
 	if here := f.countWithOwn(f.From, on(relay)); here.hit < settlingWitnesses || !f.whole(f, here) {
 		return false
 	}
 	// All of its crowd was hit. That is the relay's doing, unless it is the sender's.
-	return senderClean(f) && !outageUnbooked(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
+	return senderClean(f) && !outageUnbooked(f) && !onlySenderQueued(f) || f.count(f.From, beside(relay)).cleared() || home && sendersRelayFailedItsViewers(f) && !sendersRelayLetOthersOut(f)
+}
+
+// sharedWithFew reports whether somebody on a relay that has no crowd lost one of the same senders from the same second on.
+// If that is the sender of this episode, its own witnesses do not show it.
+func (f *facts) sharedWithFew(relay string) bool {
+	shared := func(from string) bool {
+		fates := f.fates(from, on(relay))
+		return fates[window.Together] > 0 && fates[window.Clean] > fates[window.Together] && fates[window.Clean]+fates[window.Together] < crowdOnRelay
+	}
+	return f.anyOther(func(from string) bool { return f.concurrent(from) != nil && shared(from) })
 }
 
 // roundTripsSettle reports whether a crowd's round trips all agree on the sender's relay, as they do when a keynote loses its only sender.

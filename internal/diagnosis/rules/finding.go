@@ -174,7 +174,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	if t.Surrounds && blamesAnyDownlink(t) {
 		return false
 	}
-	if traceless || !witnessed || f.Side != verdict.Sender && f.rule != ruleRelayRooms && mayBePause(t) && !senderResent(t) {
+	if traceless || !witnessed || f.Side != verdict.Sender && !restsOnOtherRooms(t) && mayBePause(t) && !senderResent(t) {
 		return false
 	}
 	if q.Person == "" {

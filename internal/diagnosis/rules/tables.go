@@ -11,6 +11,7 @@ const (
 	branchItsViewers    = "senders-relay-failed-viewers"
 	branchLinkBothWays  = "link-both-ways"
 	branchBystandersHit = "bystanders-hit"
+	branchKeptPace      = "sender-kept-pace"
 	branchGotIt         = "senders-relay-got-it"
 )
 
@@ -60,7 +61,7 @@ var viewerTable = slices.Concat(
 			// Few rooms cross a link between relays, and the rows for it need the sender's word on the whole episode.
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay, not(allOf(unfinished, senderOnOtherRelay))}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
-			{"sender-kept-pace", all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
+			{branchKeptPace, all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered)}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"only-viewer-queued", all{viewerQueued}, suspect(viewersDownlink, viewersRelay), ruleQueueOrRelay},
 			{"only-viewer", nil, suspect(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		}},
@@ -72,7 +73,7 @@ var viewerTable = slices.Concat(
 var audienceTable = slices.Concat(
 	senderDevice, upstream,
 	table{{nil, []row{
-		{"audience-undecodable", all{onlyPictureFroze, lostForLong, manyFrozeWithAllPackets}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
+		{"audience-undecodable", all{onlyPictureFroze, anyOf(lostForLong, not(brief)), manyFrozeWithAllPackets}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
 	}}, {all{noRelayNamed}, []row{
 		{"audience-no-relay-private", all{anyOf(oneViewerHit, fewOthersHit)}, blame(viewersDownlink), ruleAlone},
 		{"audience-no-relay", nil, suspect(viewersRelay, viewersDownlink), ruleNoRelay},

@@ -110,6 +110,11 @@ var (
 		sentence: "Inconclusive: either {suspects}, because the reports hold less than a second of the episode.",
 		missing:  "the next reports",
 	}
+	ruleJustBegun = rule{
+		name:     ruleTooSoon.name,
+		sentence: "Inconclusive: either {suspects}, because the episode has only just begun, and others were hit too.",
+		missing:  ruleTooSoon.missing,
+	}
 	ruleSlowSender = rule{
 		name:     "slow-sender",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender} made fewer frames, and nothing else shows a fault in the relay.",
@@ -224,6 +229,16 @@ var (
 		name:     "marks-of-two",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while relay {home} failed its own viewers, but {sender}'s trouble was not like theirs.",
 		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleSomeStreams = rule{
+		name:     rulePartOfRelay.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media}, and the others on {here} lost some senders then and not all.",
+		missing:  "the relay's own record of which clients it failed",
+	}
+	ruleOneStreamLossy = rule{
+		name:     "link-clean",
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost packets of {whose} {media} while their link carried other senders whole.",
+		missing:  "another viewer's reports from the same relay",
 	}
 	ruleOwnLossToo = rule{
 		name:     "marks-of-two",

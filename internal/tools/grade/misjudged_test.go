@@ -32,7 +32,7 @@ func TestCoincidingFaultsBlameNobodyElse(t *testing.T) {
 }
 
 func TestNoProvisionalVerdictInAFleetBlamesAnInnocent(t *testing.T) {
-	for _, seed := range []uint64{9800001, 9800007} {
+	for _, seed := range []uint64{9800001, 9800007, 1200021, 1300012} {
 		if wrong := gradeFleet(t, Plan{FirstSeed: seed}).Total().Innocent; wrong.Count > 0 {
 			t.Fatalf("seed %d: %d of %d provisional verdicts blame an innocent", seed, wrong.Count, wrong.Of)
 		}
@@ -58,6 +58,13 @@ func TestFleetsThatAreEasilyMisjudged(t *testing.T) {
 		{"a sender who is cut off during their relay's overload", "shared-partial", 1100019, 15},
 		{"half a second of fewer frames", "shared-link", 1100014, 28},
 		{"a viewer's outage, and a later blip that the sender books", "shared-mixed", 1100015, 26},
+		{"a link's outage that shows in the rooms of its other end", "shared-link", 1200021, 41},
+		{"a viewer's cap, and a relay's later loss that the sender books", "shared-mixed", 1200010, 35},
+		{"a relay that fails a viewer and one of the senders", "shared-mixed", 1200018, 2},
+		{"a relay's pauses, which the sender sees as a queue", "shared-pauses", 1200008, 69},
+		{"one sender's loss while a link fails other rooms", "shared-link", 1300010, 5},
+		{"speech lost for two seconds, with no freeze counter", "shared-mixed", 1300001, 59},
+		{"a call's lost speech that other rooms show to be no pause", "shared-mixed", 1300015, 76},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()

@@ -75,6 +75,14 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"brief loss in a browser with no freeze counter", "short-shared", 1100006},
 		{"a relay's loss that takes all the packets of a pause in speech", "own-relay", 1100004},
 		{"two of three viewers whose own outages touch", "false-alignment", 1100012},
+		{"two viewers' outages in turn, on their sender's ticket", "false-alignment", 1200035},
+		{"mild loss of one sender at a relay's only viewer", "one-feed", 1200026},
+		{"a relay's outage before the sender has backed off", "one-to-one", 1200033},
+		{"a hidden tab that a garbled stream costs nothing", "undecodable", 1200005},
+		{"a garbled stream that half of the audience can play", "undecodable", 1200030},
+		{"the ticket of a sender who hides loss in a call", "hides-loss", 1200032},
+		{"the first second of a relay's outage", "two-faults", 1200254},
+		{"a blip that most viewers book of only some senders", "relay-blip", 1300011},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()

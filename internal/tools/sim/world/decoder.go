@@ -163,7 +163,7 @@ func (p *pipeline) picture(t int64) {
 		return
 	}
 	whole, stuck := p.travel(t, &frames, packets)
-	if p.viewer.spell(Hidden, p.track, t) != nil || p.viewer.spell(Throttled, p.track, t) != nil {
+	if p.hiddenAt(t) {
 		p.received += whole
 		// Some browsers go on decoding in the background, and some book the time as a freeze.
 		if p.viewer.Key>>40&1 == 0 && !stuck {
@@ -352,6 +352,10 @@ func (p *pipeline) show(t, frames, every int64) {
 		p.owe(t)
 	}
 	p.shown, p.hurt, p.waiting = t, 0, 0
+}
+
+func (p *pipeline) hiddenAt(t int64) bool {
+	return p.viewer.spell(Hidden, p.track, t) != nil || p.viewer.spell(Throttled, p.track, t) != nil
 }
 
 // unbooked costs the viewer a tick of the picture that the browser will never book as a freeze.

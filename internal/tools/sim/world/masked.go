@@ -85,8 +85,9 @@ func (p *pipeline) mask(e *exposure, t int64, frames, packets *int64) (stuck boo
 		*frames, *packets = 0, 0
 		return true
 	case e.Effect == Garbled:
-		p.unbooked(t)
-		*frames = 0
+		if *frames = 0; !p.hiddenAt(t) {
+			p.unbooked(t)
+		}
 	case e.Effect == Hold && e.holds(t), e.fills(t):
 		p.waiting, p.backlog = p.waiting+int32(*frames), p.backlog+int32(*packets)
 		*frames, *packets = 0, 0
