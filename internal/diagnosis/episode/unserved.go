@@ -32,7 +32,7 @@ type Unserved struct {
 func (q *Search) FindUnserved() (*Unserved, error) {
 	var found *Unserved
 	for i := range q.Accounts {
-		for _, u := range unservedIn(&q.Accounts[i]) {
+		for _, u := range append(unservedIn(&q.Accounts[i]), unattachedIn(&q.Accounts[i])...) {
 			if err := q.Late(); err != nil {
 				return nil, err
 			}
@@ -81,30 +81,52 @@ func (q *Search) watchesElsewhere(own *account.Account, span clock.Span) bool {
 }
 
 // unservedIn returns the runs of reports that list no stream. One who sends, or who has watched before, may want none:
-// that counts only while their connection is down, or once the app has given it up.
+// that counts only while their connection is down.
 func unservedIn(a *account.Account) (runs []Unserved) {
 	wantsStreams := !sends(a) && !slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Received) > 0 && r.Seq < 2 })
 	says := slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.Connection != 0 })
-	open, watchedOnALink := false, false
+	open := false
 	for i := range a.Reports {
 		r := &a.Reports[i]
 		wantsStreams = wantsStreams && len(r.Received) == 0
-		watchedOnALink = watchedOnALink || len(r.Received) > 0 && showsLink(r)
 		down := disconnected(r, says)
-		unattached := watchedOnALink && !down && !showsLink(r) && len(r.Sent) == 0 && r.Interval().Length() > 0
-		for j := len(runs) - 1; len(r.Received) > 0 && j >= 0 && !runs[j].Resumed && runs[j].Unattached; j-- {
-			runs[j].Resumed = true
-		}
 		switch last := len(runs) - 1; {
-		case len(r.Received) > 0 || r.Hidden.On() || !down && !unattached && !wantsStreams:
+		case len(r.Received) > 0 || r.Hidden.On() || !down && !wantsStreams:
 			open = false
 		case open && runs[last].Disconnected == down:
 			runs[last].Span = runs[last].Span.Cover(r.Interval())
 		default:
-			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down, MaybeUntried: down && !says, Unattached: unattached, Presents: a.Session.Role == report.Host || a.Session.Role == report.Speaker}), true
+			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Disconnected: down, MaybeUntried: down && !says, Presents: presents(a)}), true
 		}
 	}
 	return runs
+}
+
+// unattachedIn returns the times from a viewer's giving up their connection until another served them.
+func unattachedIn(a *account.Account) (runs []Unserved) {
+	open, watchedOnALink := false, false
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		served := slices.ContainsFunc(r.Received, func(t report.Received) bool { return !t.Packets.Known() || count(t.Packets) > 0 })
+		switch last := len(runs) - 1; {
+		case served || r.Connection == report.Connected && len(r.Received) == 0:
+			if open {
+				runs[last].Resumed = true
+			}
+			open, watchedOnALink = false, watchedOnALink || served && showsLink(r)
+		case r.Hidden.On():
+			open = false
+		case open:
+			runs[last].Span = runs[last].Span.Cover(r.Interval())
+		case watchedOnALink && !showsLink(r) && len(r.Sent)+len(r.Received) == 0 && r.Interval().Length() > 0:
+			runs, open = append(runs, Unserved{Span: r.Interval(), Session: &a.Session, Relay: r.Relay, Unattached: true, Presents: presents(a)}), true
+		}
+	}
+	return runs
+}
+
+func presents(a *account.Account) bool {
+	return a.Session.Role == report.Host || a.Session.Role == report.Speaker
 }
 
 func showsLink(r *account.Placed) bool { return r.Connection != 0 || r.RTT.Known() }

@@ -345,7 +345,7 @@ var (
 	}
 	ruleUnattached = rule{
 		name:     "connection-given-up",
-		sentence: "Inconclusive: for {unserved} {viewer}'s app had closed its media connection and had no other, and nothing shows why.",
+		sentence: "Inconclusive: for {unserved} {viewer}'s app had closed its media connection and no other served them, and nothing shows why.",
 		missing:  "why the app closed its connection",
 	}
 	ruleUnserved = rule{
