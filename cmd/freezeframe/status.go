@@ -74,14 +74,17 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 	}
 	var leaderless, behind, moving int
 	for _, shard := range status.Shards {
-		switch {
-		case shard.Leader == "":
-			leaderless++
-		case shard.Moving:
+		if shard.Moving {
 			moving++
-		case shard.Current < len(shard.Replicas):
+		}
+		if shard.Leader == "" {
+			leaderless++
+		} else if !shard.Moving && shard.Current < len(shard.Replicas) {
 			behind++
 		}
+	}
+	if status.DirectoryMoving {
+		moving = max(moving, 1) // it is no shard, but its node must not be stopped either
 	}
 	fmt.Fprintf(table, "\n%d shards: %d without a leader, %d with a copy behind, %d moving\n", len(status.Shards), leaderless, behind, moving)
 	fmt.Fprintf(table, "Cluster version %d. %s\n", max(1, status.ClusterVersion), describeSettings(status, placement.Settings{}))

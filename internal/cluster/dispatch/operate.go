@@ -27,6 +27,8 @@ type Status struct {
 	Shards   []ShardStatus   `json:"shards"`
 	// DirectoryLeaderless means that no node that answered leads the directory.
 	DirectoryLeaderless bool `json:"directory_leaderless,omitzero"`
+	// DirectoryMoving is as a shard's Moving.
+	DirectoryMoving bool `json:"directory_moving,omitzero"`
 }
 
 // SettingsStatus is the cluster's settings in a Status.
@@ -75,8 +77,9 @@ type ShardStatus struct {
 	Applied  uint64   `json:"applied"`
 	Replicas []string `json:"replicas"`
 	// Current counts the copies that follow the leader closely.
-	Current int  `json:"current"`
-	Moving  bool `json:"moving,omitzero"`
+	Current int `json:"current"`
+	// Moving is set from when the operator has asked for one of its nodes to be emptied.
+	Moving bool `json:"moving,omitzero"`
 	// BytesPerSecond is how fast its log has grown of late.
 	BytesPerSecond int64 `json:"bytes_per_second"`
 }
@@ -112,6 +115,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		status.Settings = &SettingsStatus{s.Lateness.Milliseconds(), s.Retention.Milliseconds(), s.LaneSize}
 	}
 	status.DirectoryLeaderless = !slices.ContainsFunc(answers, func(h *Health) bool { return h.copyOf(placement.Directory).Leads })
+	// The polls may have brought a change that was made at another process.
+	latest, _ := c.Map()
+	status.DirectoryMoving = latest.MustMove(placement.Directory)
 	load := LoadOf(m, described)
 	loads, mean := m.NodeLoads(load)
 	for i, d := range described {
@@ -121,7 +127,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		status.Nodes[i].advise(m, d)
 	}
 	for number := range m.RunningShards() {
-		shard := ShardStatus{Shard: uint32(number), Moving: m.Shards[number].Moving(), BytesPerSecond: int64(load[number])}
+		shard := ShardStatus{Shard: uint32(number), Moving: latest.MustMove(uint32(number)), BytesPerSecond: int64(load[number])}
 		var leading *NodeStatus
 		for i, node := range m.Nodes {
 			if m.Shards[number].On(node.ID) == 0 {

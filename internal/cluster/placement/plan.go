@@ -39,6 +39,12 @@ func (m *Map) Moving() bool {
 	return false
 }
 
+// MustMove reports whether a group is moving, or has yet to begin to leave a node that is being drained or removed.
+func (m *Map) MustMove(number uint32) bool {
+	g := m.Group(number)
+	return g != nil && (g.Moving() || slices.ContainsFunc(g.Members, func(r ReplicaID) bool { return m.Node(r.Node()).State != Active }))
+}
+
 // Plan returns the next map, or nil if nothing should change now. A group moves one
 // copy at a time. Missing copies come first, then the spread over zones, then even numbers, then even load.
 func (m *Map) Plan(facts Facts) *Map {
@@ -224,7 +230,7 @@ func (p *planner) balance() {
 	most, least := 0, math.MaxInt32
 	for _, n := range p.Nodes {
 		// An heir gets its forerunner's copies, and should not be filled with others first.
-		if n.Heir != 0 {
+		if n.Heir != 0 && n.State == Removing {
 			return
 		}
 		if p.keeps(n.ID) {

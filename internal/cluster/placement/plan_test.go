@@ -156,6 +156,28 @@ func TestTheHeirTakesEverything(t *testing.T) {
 	}
 }
 
+func TestADrainAfterAReplaceStopsNoBalancing(t *testing.T) {
+	m := apply(t, Genesis(founders(3, 1), 12), Change{Action: Join, Addr: "heir", Zone: "0"})
+	m = apply(t, m, Change{Action: Replace, Addr: "n002", Heir: "heir"})
+	m, _ = settle(t, apply(t, m, Change{Action: Drain, Addr: "n002"}))
+	if _, moves := settle(t, apply(t, m, Change{Action: Join, Addr: "new", Zone: "0"})); moves != 12*Copies/4 {
+		t.Errorf("%d copies moved to a new node", moves)
+	}
+}
+
+func TestAGroupMustMoveFromWhenItsNodeIsToBeEmptied(t *testing.T) {
+	before := Genesis(founders(5, 1), 20)
+	for _, action := range []Action{Drain, Remove} {
+		asked := apply(t, before, Change{Action: action, Addr: "n000"})
+		after, _ := settle(t, asked)
+		for number, g := range before.Groups {
+			if held := g.On(before.NodeAt("n000").ID) != 0; before.MustMove(number) || asked.MustMove(number) != held || after.MustMove(number) {
+				t.Errorf("%s of a node that has %s: %v", action, GroupName(number), held)
+			}
+		}
+	}
+}
+
 func TestAMoveToANodeThatDiesIsTurnedBack(t *testing.T) {
 	before := Genesis(founders(3, 1), 12)
 	m := apply(t, before, Change{Action: Join, Addr: "new", Zone: "0"})

@@ -1176,6 +1176,7 @@ components:
               lost_data: {type: boolean, description: "It also knows that it has lost data, so a vouch needs accept_loss."}
               halted_copies: {type: integer, description: The copies that a panic has stopped.}
         directory_leaderless: {type: boolean}
+        directory_moving: {type: boolean}
         shards:
           type: array
           items:

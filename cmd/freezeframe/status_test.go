@@ -1,0 +1,22 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+)
+
+// An operator stops a node once this is 0.
+func TestStatusCountsAllThatMustMove(t *testing.T) {
+	for want, status := range map[string]dispatch.Status{
+		" 0 moving": {Shards: []dispatch.ShardStatus{{Leader: "a"}}},
+		" 1 moving": {Shards: []dispatch.ShardStatus{{Leader: "a"}}, DirectoryMoving: true},
+		" 2 moving": {Shards: []dispatch.ShardStatus{{Leader: "a", Moving: true}, {Moving: true}}},
+	} {
+		var out strings.Builder
+		if err := printStatus(&out, &status); err != nil || !strings.Contains(out.String(), want) {
+			t.Errorf("want%s, got %s, %v", want, &out, err)
+		}
+	}
+}
