@@ -44,6 +44,8 @@ type signal struct {
 	AskOthers bool    `cbor:"7,keyasint,omitempty"`
 	// Left has the edges that Edges leaves out, as they have just said goodbye.
 	Left []string `cbor:"8,keyasint,omitempty"`
+	// Lowered is when Edges last fell, in Unix ms.
+	Lowered int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // Caller reaches a node. It is the peer client.
@@ -119,7 +121,7 @@ func (b Beacon) Run(ctx context.Context) {
 func (b Beacon) tellAll(ctx context.Context, s signal) {
 	s.Gateway, s.URL, s.Stateless, s.Trouble = b.Gateway, b.URL, b.Watch == nil, b.Trouble()
 	if b.Watch != nil {
-		s.Edges, s.Left = b.Watch.expectedEdges()
+		s.Edges, s.Left, s.Lowered = b.Watch.expectedEdges()
 	}
 	body := cborenc.Marshal(s)
 	// A node that does not answer must not delay the next signal to the others.

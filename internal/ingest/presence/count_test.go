@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -124,12 +125,48 @@ func TestRestartsNeitherInventNorHideAnEdge(t *testing.T) {
 				for _, seconds := range []int{15, 150} {
 					f.pass(seconds)
 					for i, node := range f.nodes {
-						if got := node.Paused(0); got != c.want || node.memo.load() != c.edges {
-							t.Fatalf("seed %d: node %d expects %d edges, and pauses for %q", seed, i, node.memo.load(), got)
+						if edges, _ := node.memo.load(); node.Paused(0) != c.want || edges != c.edges {
+							t.Fatalf("seed %d: node %d expects %d edges, and pauses for %q", seed, i, edges, node.Paused(0))
 						}
 					}
 				}
 			}
 		})
+	}
+}
+
+// The others have forgotten the goodbye by the time that two nodes return.
+func TestANodeThatWasAwayLearnsThatAnEdgeHasRetired(t *testing.T) {
+	for name, c := range map[string]struct {
+		dies  bool // another edge, meanwhile
+		want  Reason
+		edges int
+	}{"the rest serve": {edges: 2}, "another is dead": {dies: true, want: EdgeMissing, edges: 2}} {
+		for seed := range uint64(12) {
+			f := newFleet(t, seed, 3)
+			f.nodes[1], f.nodes[2] = nil, nil
+			f.pass(130, 2)
+			f.up[1] = !c.dies
+			f.pass(130)
+			f.startNode(0)
+			f.startNode(1)
+			f.startNode(2)
+			f.pass(15)
+			for i, node := range f.nodes {
+				if node.Paused(0) != c.want || node.Edges() != c.edges {
+					t.Errorf("%s, seed %d: node %d expects %d edges, and pauses for %q", name, seed, i, node.Edges(), node.Paused(0))
+				}
+			}
+		}
+	}
+}
+
+func TestTheFileOfAnEarlierReleaseIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "edges")
+	if err := os.WriteFile(path, []byte("version 1, edges 84\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := NewWatch(path, time.Now).Edges(); got != 84 {
+		t.Errorf("%d edges are expected", got)
 	}
 }

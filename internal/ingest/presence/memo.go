@@ -8,30 +8,33 @@ import (
 	"os"
 )
 
-// memo is the path of a file that holds how many edges are expected. It is one line of text.
+// memo is the path of a file that holds how many edges are expected, and when that last fell. Releases up to 2.0.0 have only the first line.
 type memo string
 
-const memoFormat = "version 1, edges %d\n"
+const memoFormat = "version 1, edges %d\nlowered %d\n"
 
-func (m memo) load() (edges int) {
+func (m memo) load() (edges int, lowered int64) {
 	text, err := os.ReadFile(string(m))
 	if err == nil {
-		_, err = fmt.Sscanf(string(text), memoFormat, &edges)
+		var read int
+		if read, err = fmt.Sscanf(string(text), memoFormat, &edges, &lowered); read > 0 {
+			err = nil
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the number of edges; the other nodes will tell it", "path", string(m), "error", err)
 	}
-	return edges
+	return edges, lowered
 }
 
 // store needs no rename: a torn file reads as none, and the other nodes have the number too.
-func (m memo) store(edges int) {
+func (m memo) store(edges int, lowered int64) {
 	if m == "" {
 		return
 	}
 	f, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(f, memoFormat, edges)
+		_, err = fmt.Fprintf(f, memoFormat, edges, lowered)
 		err = errors.Join(err, f.Close())
 	}
 	if err != nil {

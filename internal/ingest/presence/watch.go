@@ -54,6 +54,8 @@ type Watch struct {
 	places int
 	// edges is how many should be serving: the places, less those that have left.
 	edges int
+	// lowered is when an edge was last retired or given up on, in Unix ms. It tells which of two nodes' counts is out of date.
+	lowered int64
 	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
 	shortSince time.Time
 	lastLive   int
@@ -64,7 +66,7 @@ type Watch struct {
 // a restart of everything no window closes before they are back. An empty path keeps nothing.
 func NewWatch(path string, now func() time.Time) *Watch {
 	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}}
-	w.edges = w.memo.load()
+	w.edges, w.lowered = w.memo.load()
 	w.places = w.edges
 	return w
 }
@@ -96,6 +98,9 @@ func (w *Watch) hear(s signal) {
 	case !s.Stateless && now.Sub(w.started) < reconnectTime:
 		w.learnEdges(s, now)
 	case s.Stateless && (s.Goodbye || before == nil || !before.live(now)):
+		if s.Goodbye {
+			w.lower(now)
+		}
 		if w.recount(now); s.Goodbye && w.edges == 0 {
 			w.lastLeftAt = now
 		}
