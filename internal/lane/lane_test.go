@@ -237,3 +237,27 @@ func TestAReportThatOnlyAWrongClockPutInThePastIsNotLate(t *testing.T) {
 		}
 	}
 }
+
+// A straggler's batch ends with three reports from after its clock had jumped a minute ahead.
+func TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt(t *testing.T) {
+	const jump = 60_000
+	for _, order := range [][]int64{{0, 1, 2, 3, 4}, {3, 4, 0, 1, 2}} {
+		l := lane.New(0, start)
+		slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+		for _, seq := range order {
+			r := anchored(seq, start+(seq+1)*1000)
+			if seq >= 2 {
+				r.T, r.Clock = r.T+jump, nil
+			}
+			save(t, l, slot, r)
+		}
+		logTime := watermark.LogTime{Now: start + 90_000, Overdue: start - 30_000}
+		if got := l.Watermark(logTime) - start; got > 5000 {
+			t.Errorf("in the order %v, the watermark is at %+d", order, got)
+		}
+		save(t, l, slot, anchored(5, start+6000+jump))
+		if got := l.Watermark(logTime) - start; got < 5000+jump {
+			t.Errorf("in the order %v, the watermark is at %+d once it is known to have slept", order, got)
+		}
+	}
+}

@@ -134,13 +134,23 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 	}
 	if l.release2 {
 		o.Fixed = s.ledger.Ends // that release keeps every place that a report has had
-	} else if moved {
+	} else if o.doubtSleep(at, &s.ledger); moved {
 		s.ledger.Ends = o.ends()
 	}
 	o.prune(at, &s.ledger)
 	if len(o.Waiting) == 0 && len(o.Stamps) == 1 && o.Stamps[0].Anchored && s.ledger.Unbroken() {
 		s.setTip(&o.Stamps[0])
 		s.loose = nil
+	}
+}
+
+// doubtSleep keeps the frontier from following a jump ahead until an exchange has confirmed it. The stamp at an index is new.
+func (o *loose) doubtSleep(at int, saved *ledger.Ledger) {
+	for at+1 < len(o.Stamps) && o.Stamps[at+1].Seq == o.Stamps[at].Seq+1 {
+		at++
+	}
+	if earliest, jumped := clock.Unslept(o.Stamps, at); jumped {
+		saved.Bound(o.Stamps[at].Seq, earliest)
 	}
 }
 

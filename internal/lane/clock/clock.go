@@ -111,6 +111,18 @@ func Place(stamps []Stamp, i int) (at Placement, settled bool) {
 	return placed(s.T, unsyncedErr), settled
 }
 
+// Unslept returns the earliest that a loose report after a jump of the clock can end: if the jump was a step, and no sleep.
+func Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
+	if stamps[i].Anchored {
+		return 0, false
+	}
+	back := walk(stamps, i, -1, LookBack)
+	if back.anchor == nil || !back.stepped {
+		return 0, false
+	}
+	return back.anchor.Own.End - int64(back.anchor.Own.Err) + back.elapsed, true
+}
+
 // search is what a walk from a loose report found.
 type search struct {
 	anchor  *Stamp

@@ -134,10 +134,7 @@ func join(low, high Run) Run {
 
 // Move places a saved report anew in its run. Ends is for the caller to work out, who knows the other reports.
 func (l *Ledger) Move(seq int64, from, to clock.Placement) {
-	run := &l.Tip
-	if seq < run.First {
-		run = &l.Earlier[l.after(seq)-1]
-	}
+	run := l.runOf(seq)
 	if seq == run.First {
 		run.Start += to.End - from.End
 	}
@@ -145,6 +142,20 @@ func (l *Ledger) Move(seq int64, from, to clock.Placement) {
 		// The report before may have bounded the reach, so it does not grow.
 		run.End, run.Reach = to.End, min(run.Reach, to.End-int64(to.Err))
 	}
+}
+
+// Bound says that a saved report accounts for the session only up to a time, wherever it is placed.
+func (l *Ledger) Bound(seq, reach int64) {
+	if run := l.runOf(seq); seq == run.Next-1 {
+		run.Reach = min(run.Reach, reach)
+	}
+}
+
+func (l *Ledger) runOf(saved int64) *Run {
+	if saved >= l.Tip.First {
+		return &l.Tip
+	}
+	return &l.Earlier[l.after(saved)-1]
 }
 
 // Drop records seqs that the client has given up on.

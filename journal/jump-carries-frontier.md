@@ -1,0 +1,11 @@
+# A clock's jump ahead carried the frontier past reports that were owed
+
+**How it showed.** A tester suspected it from the code, and a test confirmed it. A straggler's batch ended just after its clock had stepped a minute ahead, with no exchange yet. The watermark went a minute on, so the rest of its reports would be late.
+
+**Cause.** A jump of over 6 s is placed as a sleep. The first report after it could move the frontier only 2 s further, but the second was bounded by the first one's place.
+
+**Fix.** From cluster version 3, such reports account only for their `dur`s from the last exchange. The next exchange tells a sleep from a step. After a minute without one, the client's own clock counts, as it does for placing.
+
+**Test.** `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` in `internal/lane`.
+
+**Cost.** A device that wakes holds its room until its first exchange, which both clients make at once.
