@@ -8,16 +8,16 @@ import (
 	"os"
 )
 
-// memo is the path of a file that holds how many edges are expected, and when that last fell. Releases up to 2.0.0 have only the first line.
+// memo is the path of a file that holds how many edges are expected, and when that last fell if it has. Releases up to 2.0.0 have only the first line.
 type memo string
 
-const memoFormat = "version 1, edges %d\nlowered %d\n"
+const edgesLine, loweredLine = "version 1, edges %d\n", "lowered %d\n"
 
 func (m memo) load() (edges int, lowered int64) {
 	text, err := os.ReadFile(string(m))
 	if err == nil {
 		var read int
-		if read, err = fmt.Sscanf(string(text), memoFormat, &edges, &lowered); read > 0 {
+		if read, err = fmt.Sscanf(string(text), edgesLine+loweredLine, &edges, &lowered); read > 0 {
 			err = nil
 		}
 	}
@@ -34,7 +34,11 @@ func (m memo) store(edges int, lowered int64) {
 	}
 	f, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(f, memoFormat, edges, lowered)
+		text := fmt.Sprintf(edgesLine, edges)
+		if lowered != 0 {
+			text += fmt.Sprintf(loweredLine, lowered)
+		}
+		_, err = f.WriteString(text)
 		err = errors.Join(err, f.Close())
 	}
 	if err != nil {
