@@ -23,6 +23,20 @@ var byteOrderMark = []byte("\ufeff")
 // bodyBudget bounds the bytes of all request bodies that are being worked on.
 type bodyBudget struct{ used atomic.Int64 }
 
+// upload is a body as it arrives. An error in reading it is the network's, and says nothing of what was sent.
+type upload struct{ io.ReadCloser }
+
+func (u upload) Read(p []byte) (int, error) {
+	switch n, err := u.ReadCloser.Read(p); {
+	case err == nil, err == io.EOF:
+		return n, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return n, apierr.New(apierr.Unavailable, "the body did not arrive within %v: send it again, or less at once", stallLimit)
+	default:
+		return n, apierr.New(apierr.Unavailable, "the body was cut short on its way: send it again")
+	}
+}
+
 // meter charges a body to the budget as it arrives. Charging what it
 // announces would let a few stalled uploads hold all of it.
 type meter struct {
@@ -71,13 +85,13 @@ func (b *bodyBudget) decode(r *http.Request, limit int64, v any) (release func()
 
 // read gives the request's body to parse, which must not keep it.
 func (m *meter) read(r *http.Request, parse func([]byte) error) (err error) {
-	if m.from = r.Body; r.ContentLength > m.limit {
+	if m.from = (upload{r.Body}); r.ContentLength > m.limit {
 		return tooLarge(m.limit)
 	}
 	switch coding := strings.ToLower(r.Header.Get("Content-Encoding")); coding {
 	case "", "identity":
 	case "gzip":
-		if m.from, err = gzip.NewReader(io.LimitReader(r.Body, m.limit)); err != nil {
+		if m.from, err = gzip.NewReader(io.LimitReader(upload{r.Body}, m.limit)); err != nil {
 			return invalid(fmt.Errorf("the body is not gzip: %w", err))
 		}
 	default:
@@ -91,16 +105,13 @@ func (m *meter) read(r *http.Request, parse func([]byte) error) (err error) {
 	return invalid(parse(bytes.TrimPrefix(text.bytes, byteOrderMark)))
 }
 
-// invalid makes any error but a refusal or a stall the caller's fault. A client does not send again what was called invalid.
+// invalid makes any error but a refusal the caller's fault. A client does not send again what was called invalid.
 func invalid(err error) error {
 	if err == nil {
 		return nil
 	}
 	if e, ok := errors.AsType[*apierr.Error](err); ok {
 		return e
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return apierr.New(apierr.Unavailable, "the body did not arrive within %v: send it again, or less at once", stallLimit)
 	}
 	return apierr.New(apierr.Invalid, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 }
