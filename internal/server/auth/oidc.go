@@ -207,13 +207,21 @@ func (t *truth) UnmarshalJSON(text []byte) error {
 }
 
 // names is a list that some providers, such as AD FS, write as a string when it has one member.
+// A member of another shape names no group, and must not void the person's other claims.
 type names []string
 
 func (n *names) UnmarshalJSON(text []byte) error {
-	if text[0] == '"' {
+	if text[0] != '[' {
 		text = slices.Concat([]byte("["), text, []byte("]"))
 	}
-	return json.Unmarshal(text, (*[]string)(n))
+	var members []any
+	err := json.Unmarshal(text, &members)
+	for _, member := range members {
+		if name, is := member.(string); is {
+			*n = append(*n, name)
+		}
+	}
+	return err
 }
 
 func (o *OIDC) identify(ctx context.Context, provider *oidc.Provider, flow *oauth2.Config, code string, a attempt) (p person, err error) {
