@@ -10,7 +10,6 @@ import (
 	"os"
 	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -84,7 +83,7 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 		if err := json.UnmarshalDecode(jsontext.NewDecoder(bytes.NewReader(entry)), &e); err != nil {
 			return fmt.Errorf("this is about an erasure, and cannot be read as an entry of an audit log: %w", err)
 		}
-		if strings.HasPrefix(e.Action, "erase_") && e.Outcome == "ok" && !e.Time.Before(since) {
+		if e.Erased() && !e.Time.Before(since) {
 			erasures = append(erasures, e)
 		}
 		return nil

@@ -69,12 +69,12 @@ func (w *Writer) writeAfter(previous <-chan struct{}, text []byte, written chan<
 	w.behind = w.behind && w.queued > 0
 }
 
-// Drain waits until the lines taken so far are written, or for the limit.
-func (w *Writer) Drain(limit time.Duration) {
+// Drain waits until the lines taken so far are written, or for the limit. It reports whether they are.
+func (w *Writer) Drain(limit time.Duration) bool {
 	w.mu.Lock()
 	last := w.last
 	w.mu.Unlock()
-	closedWithin(last, limit)
+	return closedWithin(last, limit)
 }
 
 func closedWithin(c <-chan struct{}, limit time.Duration) bool {

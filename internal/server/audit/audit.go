@@ -7,13 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"gopkg.in/natefinch/lumberjack.v2"
 
 	"example.com/freezeframe/internal/lib/outlet"
 )
@@ -21,10 +22,11 @@ import (
 // Version is the v field of every entry.
 const Version = 1
 
-// The log is rotated at this size, and this many old files are kept: about 25 million entries.
 const (
-	fileMegabytes = 100
-	oldFiles      = 50
+	// syncPatience is how long an erasure waits for its entry: enough for a busy disk.
+	syncPatience = 3 * time.Second
+	// stalledPatience replaces it once that has run out, so that many erasures do not each wait in vain.
+	stalledPatience = 50 * time.Millisecond
 )
 
 // Entry is one request. It holds ids and never a participant's name, so that erasing a name need not touch it.
@@ -44,39 +46,79 @@ type Entry struct {
 	Outcome string `json:"outcome"`
 }
 
+// Erased reports whether the entry is of an erasure that was made. After a restore, such entries are all that tells of it.
+func (e *Entry) Erased() bool { return strings.HasPrefix(e.Action, "erase_") && e.Outcome == "ok" }
+
 // Log is safe for concurrent use.
-type Log struct{ out *outlet.Writer }
+type Log struct {
+	out  *outlet.Writer
+	sink *sink
+}
+
+// sink takes one line at a time, and syncs an erasure's before the next can rotate the file.
+type sink struct {
+	to io.Writer
+	// stalled says that an erasure has given up waiting, and none has been written since.
+	stalled atomic.Bool
+}
+
+func (s *sink) Write(line []byte) (int, error) {
+	n, err := s.to.Write(line)
+	var e Entry
+	if !bytes.Contains(line, []byte(`"erase_`)) || json.Unmarshal(line, &e) != nil || !e.Erased() {
+		return n, err
+	}
+	if disk, can := s.to.(interface{ Sync() error }); can && err == nil {
+		err = disk.Sync()
+	}
+	s.stalled.Store(false)
+	return n, err
+}
 
 var failures = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "freezeframe_audit_failures_total", Help: "Audit entries that could not be written.",
 })
 
-// New returns a log that writes to out. An entry that out refuses, or is too slow for, goes to the process's log.
+// New returns a log that writes to out, and calls its Sync, if it has one, for each erasure.
+// An entry that out refuses, or is too slow for, goes to the process's log.
 func New(out io.Writer) *Log {
-	return &Log{outlet.New(out, func(line []byte, why error) {
-		failures.Inc()
-		slog.Error("cannot write the audit log", "error", why, "entry", string(bytes.TrimSpace(line)))
-	})}
+	s := &sink{to: out}
+	return &Log{outlet.New(s, divert), s}
+}
+
+func divert(line []byte, why error) {
+	failures.Inc()
+	slog.Error("cannot write the audit log", "error", why, "entry", string(bytes.TrimSpace(line)))
 }
 
 // Open returns a log in a rotated file, or on standard output if path is "-".
 func Open(path string) (*Log, error) {
 	if path == "-" {
-		return New(os.Stdout), nil
+		return New(stream{os.Stdout}), nil
 	}
-	file := &lumberjack.Logger{Filename: path, MaxSize: fileMegabytes, MaxBackups: oldFiles, Compress: true}
-	// The file is opened by the first write, and a bad path should show at the start.
-	if _, err := file.Write(nil); err != nil {
+	f, err := openFile(path)
+	if err != nil {
 		return nil, fmt.Errorf("audit log: %w", err)
 	}
-	return New(file), nil
+	return New(f), nil
 }
 
-// Record appends an entry. It does not wait for a destination that has stalled.
+// Record appends an entry. It waits for an erasure's to be on disk, but not for a destination that has stalled.
 func (l *Log) Record(e Entry) {
 	e.Version = Version
 	line, _ := json.Marshal(e, jsontext.AllowInvalidUTF8(true)) // every Entry has a JSON form
 	_, _ = l.out.Write(append(line, '\n'))
+	if !e.Erased() {
+		return
+	}
+	limit := syncPatience
+	if l.sink.stalled.Load() {
+		limit = stalledPatience
+	}
+	if !l.out.Drain(limit) {
+		l.sink.stalled.Store(true)
+		divert(line, outlet.ErrStalled)
+	}
 }
 
 // Drain waits for the entries that are not yet written, for the limit at most.
