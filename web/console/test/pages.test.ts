@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { office, shows } from "./rig/agent";
-import { around, crowd, Room, type Script } from "./rig/room";
+import { around, crowd, Room, type Script, type Stretch, timeOfDay } from "./rig/room";
 
 const { cluster, signedIn, visitor } = office();
 const play = async (script: Script) => (await new Room(cluster, script).play()).settled();
@@ -49,6 +49,19 @@ test("a ticket needs only a person, whose page lists their stays and episodes", 
   await shows(stay("pilates"), "No fault found");
   await agent.review("person");
   await agent.reviewNarrow("person");
+});
+
+test("a person's page lists more episodes than one verdict holds, each once", async (t) => {
+  // One of them lies across the middle of the stay.
+  const laterOutages = Array.from({ length: 30 }, (_, i): Stretch => [28 + 30 * i, 32 + 30 * i]);
+  const people = [host, { name: "Ida Often", id: "u-often", laterOutages }, ...crowd(3)];
+  await play({ id: "shaky", people, seconds: 960 });
+  const agent = await signedIn(t);
+  await agent.ask("Ida Often");
+  await agent.page.getByRole("link", { name: "All their stays" }).click();
+  const stay = agent.region("Stays").getByRole("listitem");
+  await shows(stay, ...laterOutages.map(([start]) => timeOfDay(start)));
+  assert.equal(await stay.locator("p").count(), laterOutages.length);
 });
 
 test("the console opens on incidents, and a relay's page shows its rooms", async (t) => {

@@ -8,12 +8,15 @@ import { Refused } from "../parts/Refused";
 import { useTitle } from "../parts/useTitle";
 import { Links, type Route } from "../route";
 import { Pending } from "../verdict/Case";
-import { spanOf } from "../verdict/gist";
+import { mayLackEpisodes, spanOf } from "../verdict/gist";
 import { blameInWords, duration, nameOf, plain } from "../words";
 
 const hourMs = 3_600_000;
 /** Each hour of a stay is a ticket to the cluster, so only the latest are judged unasked. */
 const hoursAtOnce = 12;
+const shortestHalvedMs = 60_000;
+/** Halves overlap, as a verdict leaves out an episode that only touches its span. */
+const overlapMs = 5000;
 
 interface Context {
   participant: string;
@@ -99,12 +102,11 @@ function hoursOf(stays: Stay[]): RoomSpan[] {
   return hours.sort((a, b) => b.from - a.from);
 }
 
-function Hour({ hour: { room, from, to }, participant, clock, links }: { hour: RoomSpan } & Context) {
-  const load = useLoad<Verdict>(roomURL(room, "verdict", { participant, from, to }));
+function Hour({ hour, ...context }: { hour: RoomSpan } & Context) {
+  const { room, from, to } = hour;
+  const { participant, clock, links } = context;
+  const load = useVerdict(hour, participant);
   const { data } = load;
-  const worst =
-    data?.start !== undefined && data.end !== undefined ? [{ start: data.start, end: data.end, blame: data }] : [];
-  const episodes = [...worst, ...(data?.other_episodes ?? [])].sort((a, b) => a.start - b.start);
   return (
     <li>
       <span>
@@ -115,21 +117,60 @@ function Hour({ hour: { room, from, to }, participant, clock, links }: { hour: R
         </a>
       </span>
       <div>
-        {load.loading && <span class="quiet">Judging…</span>}
-        <Refused {...load} />
-        {data && episodes.length === 0 && (
+        {data && episodesOf(data).length === 0 && (
           <a href={links.verdict(room, participant, { from, to })}>{blameInWords(data)}</a>
         )}
-        {episodes.map((episode) => (
-          <p key={episode.start}>
-            <a href={links.verdict(room, participant, spanOf(episode))}>
-              {clock.second(episode.start)}, for {duration(episode.end - episode.start)}
-            </a>
-            {episode.blame && <strong>: {blameInWords(episode.blame)}</strong>}
-          </p>
-        ))}
+        <Episodes load={load} span={hour} starts={{ from: -Infinity, to: Infinity }} {...context} />
       </div>
       <span class="row">{data?.status === "provisional" && <span class="mark provisional">Provisional</span>}</span>
     </li>
+  );
+}
+
+const useVerdict = ({ room, from, to }: RoomSpan, participant: string) =>
+  useLoad<Verdict>(roomURL(room, "verdict", { participant, from, to }));
+
+function episodesOf(verdict: Verdict) {
+  const { start, end, other_episodes = [] } = verdict;
+  const worst = start !== undefined && end !== undefined ? [{ start, end, blame: verdict }] : [];
+  return [...worst, ...other_episodes].sort((a, b) => a.start - b.start);
+}
+
+/** Part is a span to judge. An episode may lie in two, so it is listed by the one whose `starts` has its start. */
+type Part = { span: RoomSpan; starts: Span } & Context;
+
+function Half(part: Part) {
+  return <Episodes load={useVerdict(part.span, part.participant)} {...part} />;
+}
+
+/** Episodes lists a verdict's. If that has all that it can hold, it asks for each half of the span instead. */
+function Episodes({ load, span, starts, ...context }: { load: ReturnType<typeof useVerdict> } & Part) {
+  const { participant, clock, links } = context;
+  const { data } = load;
+  const full = data && mayLackEpisodes(data);
+  if (full && span.to - span.from > shortestHalvedMs) {
+    const middle = Math.round((span.from + span.to) / 2000) * 1000;
+    return (
+      <>
+        <Half span={{ ...span, to: middle + overlapMs }} starts={{ ...starts, to: middle }} {...context} />
+        <Half span={{ ...span, from: middle - overlapMs }} starts={{ ...starts, from: middle }} {...context} />
+      </>
+    );
+  }
+  const episodes = (data ? episodesOf(data) : []).filter(({ start }) => starts.from <= start && start < starts.to);
+  return (
+    <>
+      {load.loading && <span class="quiet">Judging…</span>}
+      <Refused {...load} />
+      {episodes.map((episode) => (
+        <p key={episode.start}>
+          <a href={links.verdict(span.room, participant, spanOf(episode))}>
+            {clock.second(episode.start)}, for {duration(episode.end - episode.start)}
+          </a>
+          {episode.blame && <strong>: {blameInWords(episode.blame)}</strong>}
+        </p>
+      ))}
+      {full && <p class="quiet">There may be more in this time.</p>}
+    </>
   );
 }

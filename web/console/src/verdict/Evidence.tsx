@@ -2,7 +2,7 @@ import type { Blame, SharedEpisode, Side, Verdict } from "../api/types";
 import type { Clock } from "../clock";
 import type { Links } from "../route";
 import { blameInWords, count, duration, nameOf, number, plain, sentence } from "../words";
-import { apartFrom, judgedSpan, spanOf } from "./gist";
+import { apartFrom, judgedSpan, listedEpisodes, mayLackEpisodes, spanOf } from "./gist";
 import { Picture } from "./Picture";
 
 const sides: Partial<Record<Side, string>> = {
@@ -92,6 +92,9 @@ export function Evidence({ verdict, others, clock, links }: Props) {
                   </dd>
                 );
               })}
+              {mayLackEpisodes(verdict) && (
+                <dd class="quiet">A verdict lists {listedEpisodes} at most. The person's page has all.</dd>
+              )}
             </div>
           )}
         </dl>

@@ -38,3 +38,8 @@ export function apartFrom(judged: Span | undefined, span: Span): Span | undefine
   const whole = longer.from === span.from && longer.to === span.to;
   return whole || longer.to - longer.from >= leastApartMs ? longer : undefined;
 }
+
+/** listedEpisodes is the most other episodes that a verdict has. */
+export const listedEpisodes = 20;
+
+export const mayLackEpisodes = ({ other_episodes = [] }: Verdict) => other_episodes.length >= listedEpisodes;

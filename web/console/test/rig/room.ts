@@ -21,6 +21,7 @@ export interface Member {
   id?: string;
   /** When their own link was out. */
   outage?: Stretch;
+  laterOutages?: Stretch[];
   /** The reports that they hold back until `deliver`. */
   withheld?: Stretch;
   /** Whether they tell the server not to wait for those. */
@@ -108,7 +109,8 @@ export class Room {
     const { uplink, cameraOff, people, id, relays = [`fra-${id}`, `iad-${id}`] } = this.script;
     const t = at(second + 1) - 1;
     // A round trip is measured anew every other second, and goes stale while one's own link is out.
-    const cut = who === 0 ? uplink : people[who]?.outage;
+    const outages = [people[who]?.outage, ...(people[who]?.laterOutages ?? [])];
+    const cut = who === 0 ? uplink : outages.find((outage) => within(second, outage));
     const measured = cut && within(second, cut) ? cut[0] - 1 : second;
     const common = {
       seq: second,
@@ -124,7 +126,7 @@ export class Room {
       const sent = muted ? { packets: 0, frames: 0, kbps: 0 } : { packets: 90, frames: 30, kbps: 850 };
       return { ...common, uplink_kbps: sent.kbps + 10, sent: [{ ...track, ...sent, muted, lost: lossy ? 80 : 0 }] };
     }
-    const stops = [uplink, cameraOff, people[who]?.outage];
+    const stops = [uplink, cameraOff, ...outages];
     const frames = stops.some((stop) => within(second, stop)) ? 0 : 30;
     const ended = stops.find((stop) => stop?.[1] === second);
     const counts = { packets: 3 * frames, lost: 0, frames_received: frames, frames_decoded: frames };

@@ -1,0 +1,9 @@
+# A person's page listed 21 of 40 episodes
+
+**How it showed.** A tester gave a viewer 40 outages in 50 minutes. The page listed 21, with no sign of more.
+
+**Cause.** It showed one verdict an hour, and a verdict lists 20 episodes beside the worst.
+
+**Fix.** When a verdict's list is full, the page asks for each half of the span, and so on down to a minute. `/person` would not do, as it lacks the blame and a sender's episodes. A verdict's own page now says when its list is full.
+
+**Test.** "a person's page lists more episodes than one verdict holds, each once", in `web/console/test/pages.test.ts`. **Cost.** Two more tickets for each full list.
