@@ -34,12 +34,13 @@ type Record struct {
 
 // Audience says which incidents a webhook is told of. The zero value is none.
 type Audience struct {
-	// LeastRoom is the fewest viewers for whose sender's fault it is told. Of a relay's, it always is.
+	// LeastRoom is the fewest viewers in a room for whose sender's fault it is told. Of a relay's, it always is.
 	LeastRoom int
 }
 
-func (a Audience) hears(i *Incident) bool {
-	return a.LeastRoom > 0 && (i.Room == "" || i.Compared >= a.LeastRoom)
+// Hears reports whether it is told of an incident.
+func (a Audience) Hears(i *Incident) bool {
+	return a.LeastRoom > 0 && (i.Room == "" || max(i.Compared, i.Viewers) >= a.LeastRoom)
 }
 
 // Replace returns the records that a case has after a new judgement, and the events that this gives, without their ids and times.
@@ -54,7 +55,7 @@ func Replace(before []Record, judged []Incident, audience Audience) (records []R
 		if at := slices.IndexFunc(before, func(r Record) bool { return r.ID == i.ID }); at >= 0 {
 			old = before[at]
 		}
-		now := Record{Incident: i, Announced: old.Announced || audience.hears(&i)}
+		now := Record{Incident: i, Announced: old.Announced || audience.Hears(&i)}
 		if records = append(records, now); !now.Announced {
 			continue
 		}

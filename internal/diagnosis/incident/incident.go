@@ -44,6 +44,8 @@ type Incident struct {
 	Sentence string         `json:"sentence"`
 	// Through is how far one that lasts was seen to go, when it was last judged. Before cluster version 3 it is not stored.
 	Through int64 `json:"-" cbor:"through,omitempty"`
+	// Viewers is how many were in the room, if that was counted for the webhook. Before cluster version 3 it never is.
+	Viewers int `json:"-" cbor:"viewers,omitempty"`
 }
 
 // Span is the incident's time, which has no end while it lasts.

@@ -2,10 +2,14 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/webhook"
 )
 
@@ -20,5 +24,26 @@ func (n *Node) monitoring(config Config) (monitor.Config, error) {
 	}
 	sender, err := webhook.New(config.Webhook, config.Secrets)
 	m.Deliver, m.Audience.LeastRoom = sender.Deliver, cmp.Or(config.WebhookLeastRoom, webhook.DefaultLeastRoom)
+	m.Judge = func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
+		judged, err := n.Router.JudgeCase(ctx, c, mayClose)
+		if err == nil && n.Route.ClusterVersion() >= shard.NotesVersion {
+			err = n.countViewers(ctx, judged.Incidents, m.Audience)
+		}
+		return judged, err
+	}
 	return m, err
+}
+
+// countViewers adds the room's size to the incidents that too few watched for the webhook to hear of them.
+func (n *Node) countViewers(ctx context.Context, incidents []incident.Incident, audience incident.Audience) (err error) {
+	for at := range incidents {
+		if i := &incidents[at]; !audience.Hears(i) {
+			// An error that would last must not keep the incident from being stored.
+			i.Viewers, err = query.Viewers(ctx, n.Router, i)
+			if err != nil && (ctx.Err() != nil || apierr.Is(err, apierr.Unavailable) || apierr.Is(err, apierr.Overloaded)) {
+				return err
+			}
+		}
+	}
+	return nil
 }
