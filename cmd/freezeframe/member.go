@@ -41,19 +41,18 @@ This needs an operator key.`,
 				if err != nil {
 					return err
 				}
-				nodes, heir := args[:1], args[1:]
-				if several {
-					nodes, heir = args, nil
+				path := func(node string) string { return "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() }
+				if !several {
+					return client.Change(cmd.Context(), path(args[0]), url.Values{"heir": args[1:]})
 				}
-				params := url.Values{"heir": heir}
+				params := url.Values{}
 				if acceptLoss {
 					params.Set("accept_loss", "true")
 				}
 				// One node's refusal must not keep the word from the others.
 				var failed error
-				for _, node := range nodes {
-					path := "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() + "?" + params.Encode()
-					_, err := client.Operate(cmd.Context(), http.MethodPost, path, nil)
+				for _, node := range args {
+					_, err := client.Operate(cmd.Context(), http.MethodPost, path(node)+"?"+params.Encode(), nil)
 					failed = errors.Join(failed, err)
 				}
 				return failed

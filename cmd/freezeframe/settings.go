@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 
 	"github.com/spf13/cobra"
@@ -50,7 +48,7 @@ a node's flags count only when it is founded. A change needs an operator key, an
 		}
 		if len(query) > 0 {
 			query.Set("delete_older", fmt.Sprint(*deleteOlder))
-			if err := postSettings(cmd.Context(), client, query); err != nil {
+			if err := client.Change(cmd.Context(), "/v1/settings", query); err != nil {
 				return err
 			}
 		}
@@ -77,11 +75,6 @@ func settingsParams(s placement.Settings) map[string]settingsParam {
 		"retention": {"retention_ms", s.Retention.Milliseconds()},
 		"lane-size": {"lane_size", int64(s.LaneSize)},
 	}
-}
-
-func postSettings(ctx context.Context, client *apiclient.Client, query url.Values) error {
-	_, err := client.Operate(ctx, http.MethodPost, "/v1/settings?"+query.Encode(), nil)
-	return err
 }
 
 func describeSettings(status *dispatch.Status, changed placement.Settings) string {
@@ -123,7 +116,7 @@ func applySettings(cmd *cobra.Command, client *apiclient.Client, given placement
 	for _, param := range settingsParams(given.Or(have)) {
 		query.Set(param.name, fmt.Sprint(param.value))
 	}
-	if err := postSettings(cmd.Context(), client, query); err != nil {
+	if err := client.Change(cmd.Context(), "/v1/settings", query); err != nil {
 		return errors.Join(errors.New("cannot change the cluster's settings"), err)
 	}
 	return nil

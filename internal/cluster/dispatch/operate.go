@@ -10,6 +10,8 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 // statusPatience is how long Status waits for a node.
@@ -167,7 +169,26 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 }
 
 // Change records a change of membership. The copies move afterwards.
+//
+// One that does not say which map its sender has seen is sent on this process's. That may be behind, as after a pause,
+// and the change is then sent on a later one only if its caller still waits.
 func (c *Client) Change(ctx context.Context, change placement.Change) error {
+	for given := change.Seen != 0; ; {
+		if m, _ := c.Map(); !given && m != nil {
+			change.Seen = m.Version
+		}
+		err := c.change(ctx, change)
+		if given || !apierr.Is(err, apierr.Conflict) {
+			return err
+		}
+		c.Refresh(c.Replicas(placement.Directory)...)
+		if !sleep.For(ctx, lastRetry) {
+			return err
+		}
+	}
+}
+
+func (c *Client) change(ctx context.Context, change placement.Change) error {
 	return c.atLeader(ctx, placement.Directory, func(ctx context.Context, addr string) error {
 		m, err := rpc.Ask[placement.Map](ctx, c.config.Peers, addr, MethodChange, change)
 		if err == nil {

@@ -1,6 +1,10 @@
 package placement
 
-import "example.com/freezeframe/internal/lib/apierr"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lib/apierr"
+)
 
 // Action is something that an operator, or a new node, asks of the cluster.
 type Action string
@@ -26,10 +30,31 @@ type Change struct {
 	// Settings are those that Configure changes. DeleteOlder confirms a shorter retention.
 	Settings    Settings `cbor:",omitzero"`
 	DeleteOlder bool     `cbor:",omitempty"`
+	// Seen, if set, is a Version of the map from before the operator sent this. A change may be held up for any time on its way.
+	Seen uint64 `cbor:",omitempty"`
 }
 
-// Apply returns the map after the change.
+// orderedVersion is the cluster version from which a map has Commanded.
+const orderedVersion = 3
+
+// Apply returns the map after the change. That is nil for an operator's change that was overtaken by another, and is in force all the same.
 func (m *Map) Apply(c Change) (*Map, error) {
+	next, err := m.changed(c)
+	switch {
+	case c.Action == Join, c.Action == Rezone, m.ClusterVersion() < orderedVersion:
+		return next, err
+	case c.Seen == 0 || c.Seen >= m.Commanded:
+		if err == nil {
+			next.Commanded = next.Version
+		}
+		return next, err
+	case err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes):
+		return nil, nil // as when another copy of it came first
+	}
+	return nil, apierr.New(apierr.Conflict, "the cluster has taken another change since this one was sent, so this one was not made; send it again if it is still wanted")
+}
+
+func (m *Map) changed(c Change) (*Map, error) {
 	if c.Action == Configure {
 		return m.configure(c)
 	}

@@ -107,6 +107,8 @@ type Map struct {
 	Founders int `cbor:",omitempty"`
 	// Growth is nil until a shard is added.
 	Growth *Growth `cbor:",omitempty"`
+	// Commanded is the Version that an operator's latest change made. It is set from cluster version 3.
+	Commanded uint64 `cbor:",omitempty"`
 }
 
 // ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map, and 2 while any may run 2.0.0. It never falls.

@@ -607,6 +607,7 @@ paths:
         - {name: node, in: path, required: true, description: Its peer address., schema: {type: string}}
         - {name: action, in: path, required: true, schema: {type: string, enum: [drain, resume, remove, replace, vouch]}}
         - {name: accept_loss, in: query, description: "With vouch, for a node that has lost data: give up what only an absent node holds. Without it that gets 409.", schema: {type: boolean}}
+        - {$ref: "#/components/parameters/mapVersion"}
         - {name: heir, in: query, description: The peer address of the node that replaces it., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -621,6 +622,7 @@ paths:
         - {name: retention_ms, in: query, schema: {type: integer, minimum: 1}}
         - {name: lateness_ms, in: query, schema: {type: integer, minimum: 1}}
         - {name: lane_size, in: query, description: The sessions in each lane of a new room., schema: {type: integer, minimum: 1, maximum: 65536}}
+        - {$ref: "#/components/parameters/mapVersion"}
         - {name: delete_older, in: query, description: "Confirms a shorter retention, which deletes what is older for good.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -730,6 +732,7 @@ components:
     console: {type: apiKey, in: cookie, name: freezeframe_console}
 
   parameters:
+    mapVersion: {name: map_version, in: query, description: "As /v1/status gave it just before. If the cluster has taken another change of settings or nodes since, this one gets 409. A vouch ignores it.", schema: {type: integer, minimum: 0}}
     repeats: {name: repeats, in: query, description: "After a restore, the time in ms of the erasure that this repeats. What came after it stays.", schema: {type: integer}}
     room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     participant: {name: participant, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -40,6 +41,14 @@ func (s *Server) change(w http.ResponseWriter, c *call, do func(context.Context)
 		}
 		return writeJSON(w, map[string]bool{"done": true})
 	})
+}
+
+// changeMap makes a change of settings or membership, unless a later one has overtaken it.
+func (s *Server) changeMap(w http.ResponseWriter, c *call, change placement.Change) (err error) {
+	if change.Seen, err = strconv.ParseUint(cmp.Or(c.param("map_version"), "0"), 10, 64); err != nil {
+		return apierr.New(apierr.Invalid, "map_version must be the number that /v1/status gave")
+	}
+	return s.change(w, c, func(ctx context.Context) error { return s.Cluster.Change(ctx, change) })
 }
 
 func (s *Server) eraseRoom(w http.ResponseWriter, c *call) error {
@@ -87,10 +96,10 @@ func (s *Server) changeNode(w http.ResponseWriter, c *call) error {
 	if !slices.ContainsFunc(s.Cluster.Nodes(), func(n dispatch.Node) bool { return n.Addr == change.Addr }) {
 		return apierr.New(apierr.NotFound, "no node of the cluster has the peer address %.128q", change.Addr)
 	}
+	if change.Action != vouch {
+		return s.changeMap(w, c, change)
+	}
 	return s.change(w, c, func(ctx context.Context) error {
-		if change.Action != vouch {
-			return s.Cluster.Change(ctx, change)
-		}
 		give := s.Cluster.Vouch
 		if c.param("accept_loss") == "true" {
 			give = s.Cluster.AcceptLoss

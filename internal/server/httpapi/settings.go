@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -28,5 +27,5 @@ func (s *Server) changeSettings(w http.ResponseWriter, c *call) error {
 	change := placement.Change{Action: placement.Configure, DeleteOlder: c.param("delete_older") == "true", Settings: placement.Settings{
 		Lateness: time.Duration(given[0]) * time.Millisecond, Retention: time.Duration(given[1]) * time.Millisecond, LaneSize: int(given[2]),
 	}}
-	return s.change(w, c, func(ctx context.Context) error { return s.Cluster.Change(ctx, change) })
+	return s.changeMap(w, c, change)
 }

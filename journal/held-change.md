@@ -1,0 +1,16 @@
+# A change of settings that was held up could undo a later one
+
+**How it showed.** A review. A request for a retention of an hour waited in the socket of a stopped node, the operator set 30 days at another, and the node went on: the retention was an hour, in 3 of 3 tries.
+That needs the connection to stay open, as behind a proxy. With it closed, 0 of 3 landed, but only a race kept them from it. `member remove` and `resume` took the same way.
+
+**Cause.** Nothing in a change said when it was meant.
+
+**Fix.** The map keeps the version that an operator's latest change made, and a change names a version from before it was sent. The directory refuses one that is behind, with no clock involved.
+The cluster's own changes of the map do not count. A second copy of a change that is in force succeeds, and does nothing.
+The commands take the version from `/v1/status`, and ask again if that node was behind. A request without one gets that of the process that reads it, and a newer one only while its caller waits.
+
+**Tests.** `TestAChangeThatWasHeldUpUndoesNoLaterOne` and `TestAChangeNamesTheMapThatItFollows`. The stopped node again: 0 of 3.
+
+**Left.** A request without `map_version`, as from an earlier release's command, still lands late if a proxy holds it and keeps waiting. A vouch is not ordered: it changes no map, and no command undoes it.
+
+**Cost.** Each command first asks for the status, which takes a second while a node is away.
