@@ -27,7 +27,7 @@ Stopping a sheet at a column of countries, as at a column of zones, was not buil
 **Test.** `TestNoTicketIsMisreadForWhatStandsAroundItsComplaint`, with 72 near misses that must not ask, and `TestASheetsPlacesAreWeighedAgainstItsZone`.
 
 **Left.** Six of the 238 aimed tickets are not in the tests. Two had a wrong label, as the person was not in the room at the other zone's time. Three are signed and speak of a machine or a site,
-and are read as the signer's: "our reception PC froze". One shows its country only by "Pty Ltd". Like an unlisted town inside a firm's name, that is read in `tz`.
+and are read as the signer's: "our reception PC froze". One shows its country only by "Pty Ltd". Like an unlisted town inside a firm's name, that is read in `tz`. These were [taken up later](ticket-machines-and-towns.md).
 
 **Cost.** The 2,502 older tickets have 155 needless questions where they had 154, and set 17 still has 7. Few of them have long signatures, so real mail will pay more:
 a job title in another language, a street or a national phone number asks in any meeting of over an hour, if nothing else locates the writer. A sheet's phone numbers and addresses now reach the cluster, which keeps no ticket's text.

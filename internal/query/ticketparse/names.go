@@ -235,6 +235,9 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	// "Customer Success", below the name
 	case t.signature && lead.is(label) && t.pause == space && ofWork(t):
 		return bystander
+	// "Assistant: Tom Lee" and "Assistant to Tom Lee", in a signature
+	case t.signature && !strings.Contains(t.text, "@") && (t.pause == colon && !lead.is(label, signOff, intro, from) || lead.is(to, of, forWord) && t.pause == space):
+		return bystander
 	case m.labelsOther(first) && !t.signature && !follows.is(says, reports, loses):
 		return unplaced
 	case m.vocative(e), t.opener == '@', lead.is(denies), before.is(signOff) && first <= told && t.pause < stop && told < len(m.tokens):

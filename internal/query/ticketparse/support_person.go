@@ -147,7 +147,7 @@ func (s *scene) noteThirdParties(v *voice) {
 		// "On behalf of", "her account", and "mine was fine"
 		case t.is(forOther), t.is(identity) && (lead.owns || lead.is(third)), t.is(suffers) && s.unharmed(i) && !s.struck:
 			v.pronoun, behalf = t.text, behalf || t.is(forOther)
-		case s.hearsay(i):
+		case s.hearsay(i), s.sharedMachine(i):
 			v.pronoun = t.text
 		// Whoever it stands for is judged where they are named, so it matters only if it has the trouble.
 		case t.is(third):
@@ -184,6 +184,38 @@ func (s *scene) hearsay(i int) bool {
 	// The trouble is told in quotation marks, after words that lead up to them.
 	return !s.struck && i > 0 && t.opener != '\'' && t.opener != '‘' && quotes(t.opener) && s.token(i-1).labels && !s.token(i-1).is(roomLabel, event, label, frame) &&
 		s.clauseHas(i, trouble) && !slices.ContainsFunc(s.tokens[max(0, i-longestClause):i], plainTrouble)
+}
+
+// Words for what may be in a meeting under a name of its own, in the singular.
+var (
+	machines = strings.Fields("pc computer laptop desktop machine terminal kiosk tablet ipad tv television projector screen display monitor device unit system")
+	sites    = strings.Fields("reception lobby foyer boardroom classroom auditorium library lab canteen desk office site branch campus shop store")
+)
+
+// sharedMachine reports whether the token at i is a machine or a site that had the trouble, and that the writer does not call their own: "our reception PC froze".
+func (s *scene) sharedMachine(i int) bool {
+	among := func(words []string, t *token) bool {
+		return slices.ContainsFunc(strings.Fields(t.key), func(word string) bool { return slices.Contains(words, strings.TrimSuffix(word, "s")) })
+	}
+	t := &s.tokens[i]
+	if s.struck || !among(machines, t) && !among(sites, t) || !s.hasKind(s.clauseAt(i), trouble, halts, loses) {
+		return false
+	}
+	placed := false
+	for j := i; j > i-longestNounPhrase; j-- {
+		switch lead := s.prev(j); {
+		case lead.key == "our":
+			// "Our screen froze" is what two people before one laptop write.
+			return j < i || t.key != "screen"
+		case lead.key == "my":
+			return false
+		case lead.text == "", lead.is(determiner, article, on, in, at, conjunction):
+			return placed && among(machines, t)
+		default:
+			placed = placed || among(sites, lead) || lead.key == "room"
+		}
+	}
+	return false
 }
 
 // somebody reports whether the token at i is a noun that may stand for a person who is neither the writer nor named.

@@ -10,7 +10,7 @@ import (
 var postcode = regexp.MustCompile(`(?i)^(?:[A-Z]{2} \d{5}(?:-\d{4})?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z][A-Z\d])$`)
 
 // unknownTown returns words that stand where an address has its town: below the person's name, as a field of its own or before a postcode.
-// No list holds every town, so a firm's name is taken for one too, unless a word shows it to be a firm. known is the message once its names and room are marked.
+// No list holds every town, so a firm's name is taken for one too, but for the words that only a firm has. known is the message once its names and room are marked.
 func (m *message) unknownTown(known *message, p *Person, o *option, signs []sign) string {
 	own, signed := strings.Fields(keyOf(p.Name)), false
 	// A word of the writer's domain is their firm.
@@ -45,7 +45,7 @@ func (m *message) unknownTown(known *message, p *Person, o *option, signs []sign
 		}
 		compass := slices.Contains([]string{"north", "south", "east", "west"}, m.prev(i).key)
 		field := (t.pause > space && t.pause != colon || compass || runsOn || oneLine && i == len(m.tokens)-1) && (follows.text == "" || hasDigit(follows.text) && !isNumber(follows.text))
-		if (signed && field || from) && !ofWork(t) || m.locatesWork(i) {
+		if (signed && field || from || signed && m.inFirmName(i) || m.locatesWriter(i)) && !ofWork(t) || m.locatesWork(i) {
 			return t.text
 		}
 	}
@@ -82,7 +82,29 @@ func (m *message) locatesWork(i int) bool {
 		follows = m.next(i + 2)
 	}
 	ours := lead.key == "our" && (!m.cased || capital(m.tokens[i].text)) && slices.Contains([]string{"team", "branch", "site", "campus", "staff"}, follows.key)
-	return ours && !ofWork(&m.tokens[i]) || m.next(i+1).key == "office" || lead.is(of) && m.prev(i-1).key == "university"
+	return ours && !ofWork(&m.tokens[i]) || slices.Contains([]string{"office", "firm", "company", "based"}, m.next(i+1).key) || lead.is(of) && m.prev(i-1).key == "university"
+}
+
+// inFirmName reports whether a word for a firm follows the word at token i in its field: "Tulsa Dental Ltd".
+func (m *message) inFirmName(i int) bool {
+	for j := i + 1; j < i+longestNounPhrase && m.next(j).text != ""; j++ {
+		if ofWork(&m.tokens[j]) {
+			return true
+		}
+	}
+	return false
+}
+
+// locatesWriter reports whether the words before token i say where somebody is: "I live near Tulsa", "we work out of Tulsa".
+func (m *message) locatesWriter(i int) bool {
+	lead, before := m.prev(i), m.prev(i-1)
+	switch lead.key {
+	case "near", "outside", "visiting", "downtown":
+		return true
+	case "of":
+		return slices.Contains([]string{"out", "outside", "north", "south", "east", "west"}, before.key)
+	}
+	return lead.key == "out of"
 }
 
 // ofWork reports whether a word shows a line of a signature to be a job or a firm.
