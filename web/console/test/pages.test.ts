@@ -57,8 +57,7 @@ test("a person's page lists more episodes than one verdict holds, each once", as
   const people = [host, { name: "Ida Often", id: "u-often", laterOutages }, ...crowd(3)];
   await play({ id: "shaky", people, seconds: 960 });
   const agent = await signedIn(t);
-  await agent.ask("Ida Often");
-  await agent.page.getByRole("link", { name: "All their stays" }).click();
+  await agent.page.goto(new URL("/#participant=u-often", cluster.url).href);
   const stay = agent.region("Stays").getByRole("listitem");
   await shows(stay, ...laterOutages.map(([start]) => timeOfDay(start)));
   assert.equal(await stay.locator("p").count(), laterOutages.length);
