@@ -123,7 +123,7 @@ func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.
 	absent := 0
 	var refused []error
 	for _, e := range erasures {
-		// An entry that was itself a repeat has the first one's time in From.
+		// From is when it took effect. Releases up to 2.0.0 gave that only for a repeat, and otherwise just the request's end.
 		at := cmp.Or(e.From, e.Time.UnixMilli())
 		switch err := insist(ctx, func() error { return client.EraseAgain(ctx, e.Room, e.Participant, at) }); {
 		case apierr.Is(err, apierr.UnknownRoom), apierr.Is(err, apierr.UnknownParticipant):

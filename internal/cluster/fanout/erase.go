@@ -90,6 +90,7 @@ func (r *Router) BarName(ctx context.Context, participant string, at int64) (boo
 			return false, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
 		}
 	}
+	noteErasureTime(ctx, at)
 	var quoted atomic.Bool
 	err := forEachShard(r.cluster.Shards(), func(shard uint32) error {
 		result, err := r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Participant: participant, At: at})
@@ -158,6 +159,7 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 	if repeats != 0 && r.cluster.ClusterVersion() < 2 {
 		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
 	}
+	noteErasureTime(ctx, r.cluster.TrustedNow()) // in case it finds nothing
 	for meant := uint64(0); ; {
 		e := r.newErasure(room, participant, repeats)
 		standing, err := e.look(ctx)
@@ -292,6 +294,7 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 	if found.Room.Lanes == 0 && !found.Repeated {
 		return found, shard.UnknownRoom(e.room)
 	}
+	noteErasureTime(ctx, found.ErasedAt)
 	further := e.first
 	further.Begin, further.Restored = false, false
 	if further.Now = max(further.Now, found.ErasedAt); !further.OfNames() {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -24,6 +25,12 @@ func (c *call) repeats() (int64, error) {
 	return at, nil
 }
 
+// dateErasure returns the context for an erasure, and a function that gives the audit entry its time, unless that has one.
+func (c *call) dateErasure(ctx context.Context) (_ context.Context, noteTime func()) {
+	ctx, erased := fanout.WithErasureTime(ctx)
+	return ctx, func() { c.subject.From = cmp.Or(c.subject.From, erased.At()) }
+}
+
 // eraseIn erases a participant's name, or else the room.
 func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant string) error {
 	repeats, badRepeats := c.repeats()
@@ -32,6 +39,8 @@ func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant strin
 		return err
 	}
 	return s.change(w, c, func(ctx context.Context) (err error) {
+		ctx, noteTime := c.dateErasure(ctx)
+		defer noteTime()
 		switch {
 		case repeats != 0:
 			return s.Rooms.EraseAgain(ctx, room, participant, repeats)

@@ -91,6 +91,8 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), erasePersonWait)
 	defer cancel()
+	ctx, noteTime := c.dateErasure(ctx)
+	defer noteTime()
 	return s.gates.upkeep.pass(ctx, "change", func() error {
 		// This reaches what the search cannot find: a registration on its way, a room that a restore has lost, a note on a session that has expired.
 		quoted, err := s.Rooms.BarName(ctx, participant, repeats)

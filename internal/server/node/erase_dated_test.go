@@ -1,0 +1,102 @@
+package node_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/server/audit"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/httpapi"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
+)
+
+// slowSweep does something between an erasure and the end of its request.
+type slowSweep struct {
+	*fanout.Router
+	after func(error) error
+}
+
+func (s slowSweep) EraseRoom(ctx context.Context, room string) error {
+	return s.after(s.Router.EraseRoom(ctx, room))
+}
+
+func (s slowSweep) EraseRoomSince(ctx context.Context, room string, since int64) (int64, error) {
+	at, err := s.Router.EraseRoomSince(ctx, room, since)
+	return at, s.after(err)
+}
+
+func (s slowSweep) EraseName(ctx context.Context, room, participant string) error {
+	return s.after(s.Router.EraseName(ctx, room, participant))
+}
+
+func (s slowSweep) EraseBarredName(ctx context.Context, room, participant string, at int64) error {
+	return s.after(s.Router.EraseBarredName(ctx, room, participant, at))
+}
+
+func TestARepeatSparesWhatBeganBeforeTheErasuresRequestEnded(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		path string
+		gone bool // the room, before the request
+	}{
+		"a room":          {path: "/v1/rooms/weekly"},
+		"a dated try":     {path: "/v1/rooms/weekly?since=99999999999999"},
+		"a second answer": {path: "/v1/rooms/weekly", gone: true},
+		"a name":          {path: "/v1/rooms/weekly/participants/u-1/name"},
+		"a person":        {path: "/v1/people/u-1/name"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := start(t, 1, node.Config{})
+			router := source.nodes[0].Router
+			source.hold(call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2})
+			backup := source.backupFile()
+			if test.gone {
+				check(t, source.erase("weekly", "", 0))
+			}
+			var next []report.Session
+			e := entryOf(source, test.path, slowSweep{router, func(err error) error {
+				time.Sleep(5 * time.Millisecond)
+				next = []report.Session{{ID: "next", Participant: "u-1", Name: "Anew", JoinedAt: time.Now().UnixMilli()}}
+				return err
+			}})
+			restored := start(t, 1, node.Config{Restore: backup})
+			must(restored.nodes[0].Router.Register(restored.ctx, "weekly", next))
+			check(t, restored.erase("weekly", e.Participant, cmp.Or(e.From, e.Time.UnixMilli())))
+			lines, err := restored.export("weekly")
+			if left := strings.Join(lines, ""); !strings.Contains(left, "Anew") || strings.Contains(left, "Guest 1") {
+				t.Errorf("the repeat leaves %.400q, %v", left, err)
+			}
+		})
+	}
+}
+
+// entryOf makes an erasure through the API, and returns its audit entry.
+func entryOf(c *cluster, path string, rooms httpapi.Rooms) (e audit.Entry) {
+	var log bytes.Buffer
+	file := auth.NewFile(time.Now())
+	keys := auth.NewKeys(file)
+	api := httpapi.New(httpapi.Config{
+		Rooms: rooms, Cluster: c.nodes[0].Route, Ready: c.nodes[0].Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
+		Audit: audit.New(&log), Now: time.Now,
+	})
+	defer api.Close()
+	c.eventually("the erasure is made", func() bool {
+		log.Reset()
+		r := httptest.NewRequest(http.MethodDelete, path, nil)
+		r.Header.Set("Authorization", "Bearer "+file.Secret(auth.Operator))
+		api.ServeHTTP(httptest.NewRecorder(), r)
+		api.Audit.Drain(time.Minute)
+		return json.Unmarshal(log.Bytes(), &e) == nil && e.Erased()
+	})
+	return e
+}
