@@ -52,14 +52,14 @@ test("a ticket needs only a person, whose page lists their stays and episodes", 
 });
 
 test("a person's page lists more episodes than one verdict holds, each once", async (t) => {
-  // One of them lies across the middle of the stay.
+  // One of them lies across the middle of the stay. Each begins a millisecond early, as every report ends so.
   const laterOutages = Array.from({ length: 30 }, (_, i): Stretch => [28 + 30 * i, 32 + 30 * i]);
   const people = [host, { name: "Ida Often", id: "u-often", laterOutages }, ...crowd(3)];
   await play({ id: "shaky", people, seconds: 960 });
   const agent = await signedIn(t);
   await agent.page.goto(new URL("/#participant=u-often", cluster.url).href);
   const stay = agent.region("Stays").getByRole("listitem");
-  await shows(stay, ...laterOutages.map(([start]) => timeOfDay(start)));
+  await shows(stay, ...laterOutages.map(([start]) => timeOfDay(start - 0.001)));
   assert.equal(await stay.locator("p").count(), laterOutages.length);
 });
 
