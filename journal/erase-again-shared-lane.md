@@ -14,6 +14,16 @@ Two checks guard the later meeting. The copy that reads must find as many report
 
 **Failed try.** The note that a lane's earlier votes have gone was first put under the lane's own id. It merged with the later meeting's notes, and another room's incident was not judged again.
 
+**What it broke.** A tester found two faults in the first version, both with thin backups.
+
+| fault | fix | test |
+| --- | --- | --- |
+| After a thin restore it read the earlier meeting's blocks, which the first erasure had overwritten, and got 503 for good. `erase again` stopped there, and left the erasures behind it undone | It reads only from the later sessions' first report on. The command gives every erasure a try before it insists on any | `TestALateRepeatNeedsNoneOfTheErasedMeetingsReports`, `TestARepeatThatKeepsFailingHoldsUpNoOther` |
+| Dropping the old id overwrites the later meeting in the archive too, so a thin backup from before the sift lost it | A shard keeps the time of its last thin backup, and gives 409 if that may refer to those reports. An upgrade counts as one, since 2.0.0 took no others | `TestALateRepeatSparesALaneThatAThinBackupNeeds`, `TestASiftThatAThinBackupHasOvertakenDoesNothing` |
+| The same held for a whole backup that had yet to copy those packs | It fails | `TestABackupFailsThatASiftHasOvertaken` |
+
+Keeping the later meeting's extents would not do: one extent, or one block, can hold both meetings.
+
 **Cost.** 720,000 reports of two tracks took 1.0 s to read and 0.8 s to apply, which holds up their shard, and 0.8 MB of log.
 
-**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`.
+**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`. So does one that a thin backup needs.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -33,7 +34,7 @@ Give the backup that was restored, and the audit logs of all the old cluster's n
 The files that --audit-log has rotated are read too, so keep them in the same directory.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
 It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
-If an erased room's sessions share a lane with over about a million reports of a later meeting, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
+If an erased room's sessions share a lane with a later meeting that has over about a million reports, or is in a thin backup, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -119,13 +120,25 @@ func entryIn(line []byte) []byte {
 }
 
 // eraseAgain goes on past an erasure that is refused, so that it keeps none of the others from being made.
+// For the same reason it insists on one that gets 429 or 503 only once all have had a try.
 func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.Entry, out io.Writer) error {
 	absent := 0
 	var refused []error
-	for _, e := range erasures {
+	queue := slices.Clone(erasures)
+	for i := 0; i < len(queue); i++ {
+		e, first := queue[i], i < len(erasures)
 		// From is when it took effect. Releases up to 2.0.0 gave that only for a repeat, and otherwise just the request's end.
-		at := cmp.Or(e.From, e.Time.UnixMilli())
-		switch err := insist(ctx, func() error { return client.EraseAgain(ctx, e.Room, e.Participant, at) }); {
+		repeat := func() error { return client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli())) }
+		var err error
+		if first {
+			err = repeat()
+		} else {
+			err = insist(ctx, repeat)
+		}
+		failed, answered := errors.AsType[*apiclient.Error](err)
+		switch {
+		case first && answered && (failed.RetryAfter > 0 || apierr.Is(err, apierr.Unavailable)):
+			queue = append(queue, e)
 		case apierr.Is(err, apierr.UnknownRoom), apierr.Is(err, apierr.UnknownParticipant):
 			absent++
 		case apierr.Is(err, apierr.Conflict):

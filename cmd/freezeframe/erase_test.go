@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,4 +43,23 @@ func TestAnErasureIsGivenUpInTheEnd(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARepeatThatKeepsFailingHoldsUpNoOther(t *testing.T) {
+	var erased atomic.Bool
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "7731") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, `{"error": {"code": "unavailable", "message": "the archive does not answer"}}`)
+			return
+		}
+		erased.Store(true)
+		_, _ = io.WriteString(w, `{"done": true}`)
+	}))
+	defer node.Close()
+	erasures := []audit.Entry{{Room: "7731", Time: time.Now()}, {Room: "8842", Participant: "u-1", Time: time.Now()}}
+	err := eraseAgain(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), erasures, io.Discard)
+	if !erased.Load() || err == nil || !strings.Contains(err.Error(), "7731") {
+		t.Errorf("that the name was erased is %v, and the command gives %v", erased.Load(), err)
+	}
 }

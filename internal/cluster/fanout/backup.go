@@ -24,12 +24,12 @@ const (
 
 // Backup writes a file that holds all that was acknowledged before the call.
 func (r *Router) Backup(ctx context.Context, w io.Writer) error {
-	return r.backUp(ctx, w, r.wholeSnapshot)
+	return r.backUp(ctx, w, false, r.wholeSnapshot)
 }
 
 // ThinBackup is Backup without the reports that the archive holds.
 func (r *Router) ThinBackup(ctx context.Context, w io.Writer) error {
-	return r.backUp(ctx, w, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
+	return r.backUp(ctx, w, true, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
 		return r.snapshot(ctx, shard, snapshotMethod)
 	})
 }
@@ -64,7 +64,7 @@ func (r *Router) wholeSnapshot(ctx context.Context, shard uint32) (io.ReadCloser
 	return snapshot, nil
 }
 
-func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Context, uint32) (io.ReadCloser, error)) error {
+func (r *Router) backUp(ctx context.Context, w io.Writer, thin bool, open func(context.Context, uint32) (io.ReadCloser, error)) error {
 	snapshots := make([]io.Reader, r.cluster.Shards())
 	defer func() {
 		for _, snapshot := range snapshots {
@@ -78,7 +78,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	// Were a room erased, it could be restored with some of its lanes.
 	began, id := r.now(), rand.Uint64()
 	shards := len(snapshots)
-	err := r.freeze(ctx, shards, id, began.Add(freezeFor).UnixMilli())
+	err := r.freeze(ctx, shards, &command.Freeze{Backup: id, Until: began.Add(freezeFor).UnixMilli(), Thin: thin})
 	if err == nil {
 		err = forEachShard(shards, func(shard uint32) error {
 			snapshot, err := open(ctx, shard)
@@ -91,7 +91,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	if err == nil && (r.now().Sub(began) > freezeFor-time.Second || !r.cluster.ClockTrusted()) {
 		err = apierr.New(apierr.Unavailable, "the shards could not be cut together in time; try again")
 	}
-	_ = r.freeze(context.WithoutCancel(ctx), shards, id, 0) // or else it lapses
+	_ = r.freeze(context.WithoutCancel(ctx), shards, &command.Freeze{Backup: id}) // or else it lapses
 	if err != nil {
 		return err
 	}
@@ -102,11 +102,11 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	return backup.Write(w, manifest, snapshots)
 }
 
-func (r *Router) freeze(ctx context.Context, shards int, id uint64, until int64) error {
+func (r *Router) freeze(ctx context.Context, shards int, c *command.Freeze) error {
 	ctx, cancel := context.WithTimeout(ctx, reachWithin)
 	defer cancel()
 	return forEachShard(shards, func(shard uint32) error {
-		result, err := r.propose(ctx, shard, command.KindFreeze, &command.Freeze{Backup: id, Until: until})
+		result, err := r.propose(ctx, shard, command.KindFreeze, c)
 		if result.RoomShards > shards {
 			return errShardsAdded
 		}

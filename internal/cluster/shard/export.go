@@ -66,7 +66,7 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*he
 	return c, err
 }
 
-var errSifted = apierr.New(apierr.Unavailable, "an earlier meeting was erased from the room meanwhile; try again")
+var errSifted = apierr.New(apierr.Unavailable, "an earlier meeting was erased from a room meanwhile; try again")
 
 func (h *held) historyID() uint64 {
 	h.mu.RLock()

@@ -16,7 +16,10 @@ func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
 	if s.holds(*c) {
 		kept = append(kept, *c)
 	}
-	s.counters.Freezes = kept
+	if s.counters.Freezes = kept; c.Thin && s.guarding() {
+		s.counters.Settings.ThinBackupAt = s.counters.Timekeeper.LogTime.Now
+		s.publishSettings()
+	}
 	return command.Result{RoomShards: s.Settings().RoomShards}, nil
 }
 

@@ -17,6 +17,8 @@ type settings struct {
 	// ResumedAt is the time of the first registration since, or 0.
 	Restores              int   `cbor:",omitempty"`
 	RestoredAt, ResumedAt int64 `cbor:",omitempty"`
+	// ThinBackupAt is the log time of the last backup that may leave reports to the archive. It needs GuardVersion.
+	ThinBackupAt int64 `cbor:",omitempty"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
@@ -47,6 +49,9 @@ func (s *Shard) publishSettings() {
 }
 
 func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
+	if s.counters.Version < GuardVersion && c.ClusterVersion >= GuardVersion {
+		s.counters.Settings.ThinBackupAt = s.counters.Timekeeper.LogTime.Now // as every earlier one may be
+	}
 	if s.counters.Version = max(s.counters.Version, c.ClusterVersion); s.exactNotes() {
 		s.votes.KeepExactNotes()
 	}

@@ -73,6 +73,8 @@ type Shard struct {
 	begun   atomic.Uint64
 	// indexed says that the people index has every session.
 	indexed atomic.Bool
+	// lastSift is the log index at which a lane last gave up its history for a copy of some of it, since the shard was opened.
+	lastSift atomic.Uint64
 	// halted says that Apply has panicked, and may have left a lane half changed.
 	halted atomic.Bool
 

@@ -60,7 +60,7 @@ func (s *Shard) siftLane(c *command.Sift, h *held) (result command.Result, err e
 	h.mu.RUnlock()
 	var kept []lane.Kept
 	if reported {
-		if c.Kept.Sum != sumOfSaved(h.id, saved) {
+		if c.Kept.Sum != sumOfSaved(h.id, s.counters.Settings.ThinBackupAt, saved) {
 			return command.Result{Outdated: true}, nil
 		}
 		kept, err = decodeKept(c.Kept.Block, saved)
@@ -88,6 +88,7 @@ func (s *Shard) keepOnly(kept []lane.Kept, h *held) error {
 		return err
 	}
 	s.changed.emptied = append(s.changed.emptied, h.head.historyID(h.id))
+	s.lastSift.Store(s.Begun())
 	s.counters.LastLane++
 	h.head.History, h.sealing = s.counters.LastLane, nil
 	return nil

@@ -17,6 +17,9 @@ import (
 // These bound it in memory and as a block.
 const mostKeptBytes, mostKeptBlockBytes = 96 << 20, 6 << 20
 
+// archivedAhead, in ms, is how long before its end a report can be in the archive.
+const archivedAhead = 3_600_000
+
 // SiftQuestion names a lane, and the time of an erasure.
 type SiftQuestion struct {
 	Lane command.LaneName
@@ -39,21 +42,30 @@ func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ 
 		earlier, reported = h.lane.JoinedBy(q.At)
 		found.Due, saved = len(earlier) > 0, h.savedSince(q.At)
 	}
-	// Most lanes need no look at their blocks, whose list may be in the archive.
+	// No other blocks are read than the later sessions need: after a thin backup, the first erasure may have overwritten them.
 	c, err := s.contents(q.Lane, clock.Span{}, look)
+	ends := endsOf(saved)
 	if err == nil && reported {
-		c, err = s.contents(q.Lane, clock.Always, look)
+		c, err = s.contents(q.Lane, ends, look)
 	}
 	if errors.Is(err, ErrNoLane) {
 		return Sifting{}, nil
 	} else if err != nil || !reported {
 		return found, err
 	}
+	thinBackupAt := s.settings.Load().ThinBackupAt
+	switch needed := endsOf(saved); {
+	case needed.Empty():
+	case ends.Empty() || needed.From < ends.From:
+		return Sifting{}, apierr.New(apierr.Unavailable, "room %q has had earlier reports meanwhile; try again", q.Lane.Room)
+	case s.opt.History.Archive != nil && thinBackupAt > max(q.At, needed.From-archivedAhead):
+		return Sifting{}, cannotSift(q.Lane.Room, "a thin backup may need their reports where they are in the archive")
+	}
 	records, err := s.readKept(ctx, &c, saved, q.Lane.Room)
 	if err != nil {
 		return found, err
 	}
-	found.Kept.Sum = sumOfSaved(c.lane, saved)
+	found.Kept.Sum = sumOfSaved(c.lane, thinBackupAt, saved)
 	found.Kept.Block, err = column.Append(nil, func(yield func(column.Series) bool) {
 		for slot := range records {
 			if len(records[slot]) > 0 && !yield(column.Series{Slot: uint32(slot), Records: records[slot]}) {
@@ -68,8 +80,22 @@ func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ 
 }
 
 func tooManyToKeep(room string) error {
-	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lane as earlier ones, and they have too many reports to be moved; "+
-		"so the earlier ones have lost only their names, and their reports stay until they expire, or until the whole room is erased", room)
+	return cannotSift(room, "they have too many reports to be moved")
+}
+
+func cannotSift(room, why string) error {
+	return apierr.New(apierr.Conflict, "room %q has sessions that joined after its erasure in the same lane as earlier ones, and %s; "+
+		"so the earlier ones have lost only their names, and their reports stay until they expire, or until the whole room is erased", room, why)
+}
+
+// endsOf returns the time from the earliest of some reports on. It is empty if there are none.
+func endsOf(saved []savedCount) (ends clock.Span) {
+	for _, count := range saved {
+		if count.reports > 0 {
+			ends = ends.Cover(clock.Span{From: count.from, To: clock.Always.To})
+		}
+	}
+	return ends
 }
 
 // readKept returns, by slot, the settled reports of the sessions that are to keep theirs.
@@ -124,8 +150,8 @@ func (h *held) savedSince(at int64) []savedCount {
 }
 
 // sumOfSaved is the Sum of a command.Kept.
-func sumOfSaved(id uint64, saved []savedCount) uint64 {
-	text := fmt.Append(nil, id)
+func sumOfSaved(id uint64, thinBackupAt int64, saved []savedCount) uint64 {
+	text := fmt.Append(nil, id, thinBackupAt)
 	for slot, count := range saved {
 		if count.reports > 0 {
 			text = fmt.Appendf(text, " %d:%d", slot, count.reports)

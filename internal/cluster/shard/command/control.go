@@ -52,6 +52,8 @@ const Nameless = "\xff"
 type Freeze struct {
 	Backup uint64
 	Until  int64
+	// Thin says that the backup leaves reports to the archive.
+	Thin bool `cbor:",omitempty"`
 }
 
 // Room is what the home lane knows of its room.

@@ -30,7 +30,7 @@ const (
 
 // Kept is the settled reports of a lane's later sessions.
 type Kept struct {
-	// Sum stands for the lane, and for how many reports each of those sessions had. If that has changed, the Sift is Outdated.
+	// Sum stands for the lane, for how many reports each of those sessions had, and for the last thin backup. If that has changed, the Sift is Outdated.
 	Sum uint64
 	// Block is a column block.
 	Block []byte

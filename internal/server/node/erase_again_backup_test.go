@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
+)
+
+func (c *cluster) thinBackupFile() string {
+	var backup bytes.Buffer
+	check(c.t, c.backUpBy(c.nodes[0].Router.ThinBackup, &backup))
+	path := filepath.Join(c.t.TempDir(), "backup.zip")
+	check(c.t, os.WriteFile(path, backup.Bytes(), 0o600))
+	return path
+}
+
+// restoredWithASessionAhead returns a cluster from a thin backup, in whose archive an erasure has since overwritten the room.
+// The next meeting has a session in the same lane, which has sent so many reports.
+func restoredWithASessionAhead(t *testing.T, reports int) (c *cluster, config node.Config, erasedAt int64) {
+	archive := t.TempDir()
+	config = node.Config{SealEvery: 200 * time.Millisecond, Archive: "file://" + archive, KeepLocal: time.Second}
+	past := config
+	past.Now = func() time.Time { return time.Now().Add(-30 * time.Minute) }
+	source := start(t, 1, past)
+	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
+	source.hold(m)
+	erasedAt, m.opened = time.Now().Add(-10*time.Minute).UnixMilli(), time.Now().Add(-5*time.Minute).UnixMilli()
+	next := must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", JoinedAt: m.opened}}))
+	source.archived()
+	config.Restore = source.thinBackupFile()
+	stored := nonZeroBytes(archive)
+	check(t, source.erase(m.id, "", 0))
+	source.eventually("the room has left the archive", func() bool { return nonZeroBytes(archive) < stored })
+	source.down()
+	if c = start(t, 1, config); reports > 0 {
+		c.post(next, []batch{{0, m.reports(1, 0, reports)}})
+	}
+	return c, config, erasedAt
+}
+
+func TestALateRepeatNeedsNoneOfTheErasedMeetingsReports(t *testing.T) {
+	t.Parallel()
+	for _, reports := range []int{0, 5} {
+		c, _, erasedAt := restoredWithASessionAhead(t, reports)
+		check(t, c.nodes[0].Router.EraseAgain(c.ctx, "weekly", "", erasedAt))
+		if lines := must(c.export("weekly")); len(lines) != 1+reports || strings.Count(strings.Join(lines, ""), `"session":"next"`) != len(lines) {
+			t.Errorf("the room has %.400q", lines)
+		}
+	}
+}
+
+// Overwriting the lane in the archive would take the later meeting out of that backup.
+func TestALateRepeatSparesALaneThatAThinBackupNeeds(t *testing.T) {
+	t.Parallel()
+	c, config, erasedAt := restoredWithASessionAhead(t, 5)
+	c.archived()
+	config.Restore = c.thinBackupFile()
+	for _, when := range []string{"after the backup", "after its restore"} {
+		if err := c.erase("weekly", "", erasedAt); !apierr.Is(err, apierr.Conflict) {
+			t.Errorf("%s, the repeat gives %v", when, err)
+		}
+		var text bytes.Buffer
+		check(t, c.nodes[0].Router.Export(c.ctx, "weekly", clock.Span{From: erasedAt, To: clock.Always.To}, &text))
+		if strings.Count(text.String(), `"session":"next"`) != 6 || strings.Contains(text.String(), "Guest") {
+			t.Errorf("%s, the room has %.400s", when, &text)
+		}
+		c.down()
+		c = start(t, 1, config)
+	}
+}
