@@ -8,6 +8,8 @@
 
 **Not chosen.** To have the seal keep the postings of sessions that are still there. It would read a roster for each, and a search could miss one that moves to another day meanwhile.
 
+**A second try.** A tester then found that the pass missed lanes of release 1.0.0 that 2.0.0 had indexed, as they do not say when they were made. Their last clearing out, which is no earlier, stands in for that.
+
 **Test.** `TestASessionIsFoundByItsIDForAsLongAsItIsKept` in `internal/cluster/shard`.
 
 **Cost.** A posting a day for each such session, and that one pass, at 2,000 sessions a tick. Until it ends, a stay that release 2.0.0 lost can still be missed.

@@ -18,9 +18,11 @@ func TestASessionIsFoundByItsIDForAsLongAsItIsKept(t *testing.T) {
 		joined, left int64 // in days from the registration
 		version      int   // of the cluster then
 		kept         int64 // days
+		undated      bool  // the lane has no Created, as in release 1.0.0
 	}{
 		"first registered as it ended": {joined: -12, version: 3, kept: 7},
 		"the same before an upgrade":   {joined: -12, version: 2, kept: 7},
+		"the same in an undated lane":  {joined: -12, version: 2, kept: 7, undated: true},
 		"over before the retention":    {joined: -12, left: -11, version: 3, kept: 7},
 		"ends long after it began":     {left: 12, version: 3, kept: 19},
 	} {
@@ -28,7 +30,9 @@ func TestASessionIsFoundByItsIDForAsLongAsItIsKept(t *testing.T) {
 			d := newDirectory(t, vfs.NewMem(), "/shard")
 			d.keeps = 7 * oneDay
 			d.do(command.KindSettings, &command.Settings{ClusterVersion: c.version})
-			d.tick()
+			if !c.undated {
+				d.tick()
+			}
 			d.register("room", report.Session{ID: "s", Participant: "u-1", Name: "Anna", JoinedAt: start + c.joined*oneDay, LeftAt: start + c.left*oneDay})
 			d.seal()
 			d.seal()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -170,7 +171,7 @@ func (s *Shard) indexEarlier() error {
 	}
 	next, visit := &state.Unindexed, s.indexLane
 	if state.Unindexed == 0 {
-		next, visit = &state.Unrenewed, func(h *held) { s.renewJoinedBefore(h, h.head.Created-day) }
+		next, visit = &state.Unrenewed, func(h *held) { s.renewJoinedBefore(h, cmp.Or(h.head.Created, h.head.LastExpiry)-day) }
 	}
 	for done := 0; *next > 0 && done < indexStep; *next-- {
 		sessions, err := s.visitWhole(*next, visit)
