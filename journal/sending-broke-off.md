@@ -9,6 +9,8 @@ A tester found these in Chromium.
 | The app closed its connection as the line died, and viewers were told that the camera was off | A track that is not listed counted as off | With a track on and then no connection for over 4 s, it is `inconclusive` |
 | A host's browser was stopped for 14 s, and their uplink was blamed | The client took it for a sleep, and a sender with no reports on a time was taken to be cut off | A gap between two reports in a row puts the device first among the suspects |
 
-**Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`.
+**What that broke.** A second tester ended a broadcast by stopping the tracks and closing the connection, and got `inconclusive`. No report had seen the stop. The client now lists such tracks once more, as `muted`.
 
-**Cost.** An app that ends a broadcast by closing its connection, and keeps its session open, gives `inconclusive` where it gave `none`. Old clients do not say when they last heard their relay, so the first two rows do not help them.
+**Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`, and "a connection that is closed" in `web/client/test/evidence.test.ts`.
+
+**Cost.** An app that ends a broadcast by closing its connection with the tracks on, or with the client of 2.0.0, and keeps its session open, gives `inconclusive` where it gave `none`. Old clients do not say when they last heard their relay, so the first two rows do not help them.

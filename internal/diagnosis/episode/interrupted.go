@@ -18,7 +18,7 @@ const deafMs = 1500
 func deafEndings(a *account.Account, leastMs int64) (deaf spans) {
 	for i := range a.Reports {
 		r := &a.Reports[i]
-		ends := r.Last.On() || i+1 < len(a.Reports) && len(a.Reports[i+1].Sent) == 0
+		ends := r.Last.On() || i+1 < len(a.Reports) && (len(a.Reports[i+1].Sent) == 0 || !showsLink(&a.Reports[i+1]))
 		if unheard := count(r.UnheardMs); ends && len(r.Sent) > 0 && unheard >= leastMs {
 			// What was last heard came somewhere in the report before, and told of the time before that.
 			deaf = append(deaf, clock.Span{From: r.At.End - unheard - promptFeedbackMs, To: r.At.End})

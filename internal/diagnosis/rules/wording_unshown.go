@@ -60,7 +60,7 @@ var (
 	}
 	ruleSenderUnattached = rule{
 		name:     ruleStoppedDeaf.name,
-		sentence: "Inconclusive: a sender's app closed its media connection with the camera or microphone on, and nothing shows why.",
+		sentence: "Inconclusive: a sender's app closed its media connection, and their reports do not show that they had switched off the camera and microphone.",
 		missing:  "why the app closed its connection",
 	}
 	ruleSentLossy = rule{

@@ -31,6 +31,7 @@ export class Sampler {
   private readonly sources = new WeakMap<RTCRtpTransceiver, Source>();
   /** For how many readings in a row a track that should play has had no stream. One that has ever flowed stays here. */
   private readonly awaited = new WeakMap<RTCRtpTransceiver, number>();
+  private readonly lastSent = new Map<Source, Sent>();
 
   constructor(
     readonly connection: RTCPeerConnection,
@@ -80,6 +81,13 @@ export class Sampler {
     };
   }
 
+  /** The tracks of a connection that has closed, if the app has switched them all off. That tells hanging up from giving up. */
+  farewell(): Part {
+    const sent = [...this.lastSent];
+    if (!sent.every(([source, { muted }]) => muted ?? source.switchedOff)) return {};
+    return { sent: sent.map(([, { track, kind }]) => ({ track, kind, muted: true })) };
+  }
+
   private get state(): Connection | undefined {
     return worst([this.seen.connection, stateOf(this.connection)]);
   }
@@ -88,6 +96,7 @@ export class Sampler {
     const [outbound, inbound] = [this.streams("outbound-rtp"), this.streams("inbound-rtp")];
     const strays = inbound.get(undefined) ?? [];
     const connection = this.state;
+    this.lastSent.clear();
     // A transport that sends nothing would look like a connection that is blocked.
     const link = isUnused(this.connection) ? {} : readLink(this.counters, dur);
     return {
@@ -152,7 +161,7 @@ export class Sampler {
     const halted = state === "halted" || seen.halted.has(transceiver);
     // Firefox has no stats of a halted source.
     const nothing = halted && !layers.length ? 0 : undefined;
-    return {
+    const sent: Sent = {
       track: checkId("track", label.track),
       kind,
       packets: whole(sum(changes("packetsSent"))) ?? nothing,
@@ -165,6 +174,8 @@ export class Sampler {
       was_muted: (state !== "muted" && seen.muted.has(transceiver)) || undefined,
       source_failed: state === "failed" || seen.failed.has(transceiver) || undefined,
     };
+    this.lastSent.set(source, sent);
+    return sent;
   }
 
   private subscribed(transceiver: RTCRtpTransceiver): Received | undefined {

@@ -64,6 +64,8 @@ export class Session {
   private readonly courier?: Courier;
   private readonly stash: Stash;
   private readonly samplers = new Map<RTCPeerConnection, Sampler>();
+  /** Those that have gone since the last report. */
+  private readonly detached: Sampler[] = [];
   private readonly listeners = new AbortController();
   private timer?: ReturnType<typeof setTimeout>;
   private due = 0;
@@ -113,7 +115,13 @@ export class Session {
   /** Reports on a connection until it closes, or until the returned function is called. */
   attach(connection: RTCPeerConnection, labels: Labels): () => void {
     this.samplers.set(connection, new Sampler(connection, labels, (error) => this.mistake(error)));
-    return () => void this.samplers.delete(connection);
+    return () => this.detach(connection);
+  }
+
+  private detach(connection: RTCPeerConnection): void {
+    const sampler = this.samplers.get(connection);
+    if (sampler) this.detached.push(sampler);
+    this.samplers.delete(connection);
   }
 
   get stats(): Stats {
@@ -177,7 +185,7 @@ export class Session {
   private async sample(counted: boolean, last: boolean): Promise<void> {
     if (this.ended) return;
     for (const connection of this.samplers.keys()) {
-      if (isClosed(connection)) this.samplers.delete(connection);
+      if (isClosed(connection)) this.detach(connection);
     }
     const samplers = [...this.samplers.values()];
     const connections = samplers.map((sampler) => sampler.connection);
@@ -189,6 +197,7 @@ export class Session {
     this.wasHidden = isHidden();
     this.time.beginAfter(interval);
     const parts = samplers.map((sampler, i) => this.guarded(() => sampler.sample(snapshots[i], interval.dur)) ?? {});
+    parts.push(...this.detached.splice(0).map((sampler) => this.guarded(() => sampler.farewell()) ?? {}));
     if (counted) this.conclude(interval, hidden, parts, last);
   }
 

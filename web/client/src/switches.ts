@@ -34,6 +34,11 @@ export class Source {
     return track.muted && !screen ? "failed" : "on";
   }
 
+  /** Whether the app has stopped or disabled the track that was last seen. This needs no connection. */
+  get switchedOff(): boolean {
+    return !this.track?.enabled || (this.track.readyState === "ended" && this.lost !== this.track);
+  }
+
   /** Firefox's stats do not tell. Others are not asked, as in Chromium that would void parameters that the app holds. */
   private encodes(): boolean {
     if (this.active !== undefined) return this.active;

@@ -213,3 +213,17 @@ test("a connection that waits for its answer does not look like one that is bloc
   const { uplink_kbps, connection } = world.reports[2] ?? assert.fail();
   assert.deepEqual([uplink_kbps, connection], [undefined, undefined]);
 });
+
+for (const [how, stops, last] of [
+  ["after its track was stopped lists it as muted", true, "muted"],
+  ["with its track on does not", false, ""],
+] as const) {
+  test(`a connection that is closed ${how}`, async (t) => {
+    const { world, only, peer, flags } = call(t);
+    await world.pass(1500);
+    if (stops) Object.assign(only.sender.track ?? {}, { readyState: "ended" });
+    Object.assign(peer, { signalingState: "closed", getTransceivers: () => [] });
+    await world.pass(2000);
+    assert.deepEqual(flags("sent"), ["", last, ""]);
+  });
+}
