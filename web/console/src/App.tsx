@@ -1,4 +1,4 @@
-import { useCallback, useEffect, useState } from "preact/hooks";
+import { useCallback, useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { requestJSON, signIn } from "./api/request";
 import type { SignInState } from "./api/types";
 import { useAction } from "./api/useAction";
@@ -15,7 +15,7 @@ const otherTabs = new BroadcastChannel(`freezeframe ${location.pathname}`);
 
 export function App() {
   const [token, setToken] = useState(customerToken);
-  useEffect(() => {
+  useLayoutEffect(() => {
     const follow = () => setToken(customerToken());
     addEventListener("hashchange", follow);
     return () => removeEventListener("hashchange", follow);

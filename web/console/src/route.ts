@@ -1,6 +1,6 @@
 // The page's state lives in the URL's fragment, so that Back and reloading work, and no ticket reaches a proxy's log.
 
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { query } from "./api/request";
 import type { Span, Verdict } from "./api/types";
 
@@ -87,7 +87,8 @@ export type Go = (route: Route, options?: { replace?: boolean; seed?: Verdict })
 
 export function useVisit(): [Visit, Go] {
   const [visit, setVisit] = useState<Visit>({ route: parseRoute(location.hash), serial: 0 });
-  useEffect(() => {
+  // A plain effect runs a frame later, and would miss a change in between.
+  useLayoutEffect(() => {
     const follow = () => {
       setVisit(({ serial }) => ({ route: parseRoute(location.hash), serial: serial + 1 }));
       scrollTo(0, 0);

@@ -99,7 +99,7 @@ test("a customer's link needs no sign-in, names no other viewer, and must be who
   await play({ id: "2208", people: [host, { name: "Noor Haddad" }, ...crowd(6)], uplink: [40, 48] });
   const agent = await signedIn(t);
   await agent.ask(`Noor, room 2208, around ${around}`);
-  await agent.button("Link for the customer").click();
+  await agent.makeLink("Link for the customer");
   await agent.button("Copy link").click();
   await shows(agent.page.getByRole("status"), "Copied");
   await agent.review("share");
@@ -115,4 +115,17 @@ test("a customer's link needs no sign-in, names no other viewer, and must be who
 
   await customer.page.goto(link.slice(0, -3));
   await shows(customer.headline(), "no longer works");
+});
+
+test("an address that is opened just as the desk appears is followed", async (t) => {
+  const agent = await visitor(t);
+  await shows(agent.headline(), "Sign in");
+  await agent.page.evaluate(`new MutationObserver((_, observer) => {
+    if (!document.querySelector(".who")) return;
+    observer.disconnect();
+    history.replaceState(null, "", "#participant=u-nobody");
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  }).observe(document.body, { childList: true, subtree: true })`);
+  await agent.signIn(cluster.manifest.agent_key);
+  await shows(agent.headline(), "No such person");
 });

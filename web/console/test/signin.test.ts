@@ -128,7 +128,7 @@ test("the console works under a path prefix behind a proxy", async (t) => {
   await agent.ask(`Anna, room 3, around ${around}`);
   await shows(agent.row("Everyone"), "5 of 5 hit");
   assert.equal((await agent.download()).length, 7);
-  await agent.button("Link for the customer").click();
+  await agent.makeLink("Link for the customer");
   await shows(agent.region("Link for the customer"), `${home}#view=`);
   await agent.button("Sign out").click();
   await shows(agent.headline(), "Sign in");

@@ -118,7 +118,7 @@ test("a provisional verdict says who it waits for and updates itself, but its pe
   await agent.review("provisional");
 
   const live = agent.page.url();
-  await agent.button("Make a permanent link").click();
+  await agent.makeLink("Make a permanent link");
   await agent.button("Copy link").click();
   await shows(agent.page.getByRole("status"), "Copied");
   const [link, asIssued] = [await agent.clipboard(), await agent.region("Verdict").innerText()];

@@ -106,6 +106,19 @@ export class Agent {
   /** row is one row of the timeline. */
   row = (label: string) => this.page.locator(".strip", { has: this.page.getByTitle(label, { exact: true }) });
 
+  /** makeLink presses a button that makes a link. The page leaves it to the agent to try again if the cluster is busy. */
+  async makeLink(button: string) {
+    await this.button(button).click();
+    const refused = this.page.locator(".refused", { hasText: "No link was made" });
+    for (let tries = 1; ; tries++) {
+      await this.button("Copy link").or(refused).first().waitFor();
+      if (await this.button("Copy link").isVisible()) return;
+      const why = await refused.innerText();
+      assert(tries < 10 && /is busy|out of reach/.test(why), why);
+      await refused.getByRole("button", { name: "Try now" }).click();
+    }
+  }
+
   async download(): Promise<string[]> {
     const [file] = await Promise.all([this.page.waitForEvent("download"), this.button("Download all (CSV)").click()]);
     return (await readFile(await file.path(), "utf8")).trimEnd().split("\n");
