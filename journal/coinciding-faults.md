@@ -8,6 +8,8 @@ Found by `freezeframe grade --misses` on new seeds.
 | The same, by other rooms | Those show only what was received | A relay that passed other senders on whole lost nothing on the way in |
 | An uplink's outage within its relay's longer fault, or a cut-off within an overload | That the relay's viewers were hit was enough | Not if theirs began apart, or was only a queue |
 | A viewer's loss convicted a relay that had been failing others from before | Witnesses who were hit already count as hit | Not if some on the viewer's relay were spared |
+| A viewer's outage or loss convicted a relay whose other viewers only lost packets, or waited | Being hit in the same seconds was enough | The sampled peers must have gone dark too, or the viewer have waited too. That takes one more round, so not in a crowd |
+| Two uplinks were blamed for their relay's blip | Two viewers seemed to get a third sender well | Not if two senders on one relay lose as much from the same second on |
 | A lone viewer's cap convicted a relay by its other rooms | A cap so deep that the picture stops passed for an outage, whose one long round trip says nothing | It is a queue if speech still came |
 | A viewer's long outage was put down to their relay's blip | The blip, as their own audience saw it, absorbed the undecided outage | Not an outage that is far longer and worse |
 | A sender was blamed for a viewer's outage, or for their loss | The sender booked a later blip, or only had a queue | Not if the relay answered the sender all along, or the viewer alone lost packets |

@@ -16,11 +16,13 @@ must get its answer, so `inconclusive` is not open, and no rule can be right in 
 | A sender's relay stops forwarding, and all the viewers are on one other | That other drops the sender's feed | a relay's loss; the side is right in both |
 | A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
 
-Three more need no second recording.
+Five more need no second recording.
 
 - **A room's only relay loses packets only on their way in, from its only sender.** Nothing observes the way between a sender and the relay's input, so this is the uplink's loss under another name.
   The rules give the uplink only if the viewers on that relay lost no more than the sender, since a relay that drops packets nearly always drops them both ways.
 - **The reports name no relay, and a relay with one viewer fails.** With the field `relay` taken out, these are the reports of the second pair above.
+- **A relay sends one viewer nothing, and their client counts no responses.** All that shows the answers is a round trip that changes, and it need not. Without one, these are the reports of the second pair too.
+- **An uplink fails just as its relay fails its own viewers, and no other sender is on that relay.** Each way in or out of the relay then loses packets, as when all of it fails.
 - [All the witnesses claim health](twin-witness-claims-health.md).
 
 **No longer a limit.** Two viewers' own outages on clocks with no time exchanges could pass for one fault of their relay. That is now `clocks-unsure`.

@@ -109,6 +109,28 @@ func onlyPeersHitToo(f *facts) bool {
 	return here[window.Together] > 0 && here[window.Clean] == 0 && fewPeersSpared(f) && f.elsewhere().cleared()
 }
 
+func blamesViewersRelay(f *facts) bool { return f.Viewer != nil && f.found.Culprit == f.Link.Relay }
+
+// allPeers reports whether two or more others on the viewer's relay were sampled, and each passes the test.
+// A crowd's tickets come in storms, and are spared the round.
+func (f *facts) allPeers(test func(*episode.PeerLink) bool) bool {
+	if hit := f.peers().hit; hit < 2 || hit >= crowdOnRelay {
+		return false
+	}
+	peers := slices.DeleteFunc(f.peerLinks(f.Link.Relay), func(p episode.PeerLink) bool { return p.Session.Participant == f.viewer })
+	return len(peers) > 1 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return !test(&p) })
+}
+
+// peersNeverWentDark: the viewer got nothing at all for long, and the others who were hit got something in every report.
+func peersNeverWentDark(f *facts) bool {
+	return f.ViewersAnswers().Ms >= episode.LongMs && f.allPeers(func(p *episode.PeerLink) bool { return p.Ms == 0 })
+}
+
+// onlyPeersQueued: the others who were hit waited in a queue, and the viewer is known not to have.
+func onlyPeersQueued(f *facts) bool {
+	return viewerTimed(f) && !f.Link.Delayed() && f.allPeers((*episode.PeerLink).Queued)
+}
+
 // crowdLostOneSender: all of a crowd on the viewer's relay lost a sender whom the viewer lost too, and other relays got well. A blip spares some streams by luck.
 func crowdLostOneSender(f *facts) bool {
 	lost := func(from string) bool {

@@ -213,10 +213,10 @@ func severalLostAnotherSender(f *facts) bool {
 	return f.anyOther(func(from string) bool { return f.hitTogether(from, 2) })
 }
 
-// neighbourLostAsMuch: another sender on the relay lost many packets in the same seconds, and nobody on it got any sender whole.
+// neighbourLostAsMuch: another sender on the relay lost many packets in the same seconds.
 func neighbourLostAsMuch(f *facts) bool {
-	return senderLostHeavily(f) && f.servedOn(f.sender.Relay) == 0 && slices.ContainsFunc(f.neighbours(), func(from string) bool {
-		return f.concurrent(from) != nil && 2*f.statsOf(from).LossPercent >= f.sender.LossPercent && f.sameFault(from, f.countWithOwn(from, anywhere))
+	return senderLostHeavily(f) && slices.ContainsFunc(f.neighbours(), func(from string) bool {
+		return 2*f.statsOf(from).LossPercent >= f.sender.LossPercent && f.sameFault(from, f.countWithOwn(from, anywhere))
 	})
 }
 

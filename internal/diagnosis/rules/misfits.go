@@ -57,6 +57,8 @@ var misfits = table{
 		{"picture-never-made", all{anyOf(allOf(senderStarved, not(senderStrained)), senderMadeFewFrames)}, suspect(sendersDevice, blamed), ruleFewerFrames},
 		{"lost-on-the-way-in", all{blamesSendersRelay, senderLostPackets, onlyWayOutFailed}, suspect(sendersUplink, blamed), ruleSenderApart},
 		{"witnesses-began-earlier", all{fromOwnReports, witnessesBeganEarlier, anyOf(somePeerGotItWhole, noPeerHit)}, suspect(viewersDownlink, blamed), ruleBeganApart},
+		{"outage-among-lossy-peers", all{not(restsOnOtherRooms), blackout, blamesViewersRelay, peersNeverWentDark}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
+		{"loss-among-queued-peers", all{packetsLost, not(outage), not(brief), blamesViewersRelay, somePeerGotItWhole, onlyPeersQueued}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
 		{"earlier-relay-is-worse", all{not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), sendersRelayIsWorse}, suspect(sendersRelay, blamed), ruleContested},
 		{"outage-is-not-the-relays", all{anyOf(blackout, mostlyBlackout, longOutageAtSender), wouldVoteDark, otherRoomsKeptSome}, suspect(rival, blamed), ruleOtherMarks},
 		{"relays-outage-is-not-this", all{anyOf(not(outage), mostPacketsCame), otherRoomsWentDark}, suspect(rival, blamed), ruleOtherMarks},

@@ -31,7 +31,7 @@ var unclearedParts = table{
 		{"few-peers-all-delayed", all{blamesUplink, senderQueued, not(senderStarved), not(sendersRelayServedOthers), not(sparedOnSendersRelay), sampledPeersAllQueued}, suspect(sendersRelay, blamed), ruleTwinUplink},
 		{"encoder-or-its-relay", all{blamesEncoder, not(senderShortOfCPU), anyOf(senderMoved, senderCutOff, onlySendersRelayHit)}, suspect(sendersRelay, blamed), ruleSlowedForRelay},
 		{"encoder-within-an-outage", all{blamesEncoder, fromOwnReports, pictureStopped, lostForLong, not(pictureNeverLeft), fewOthersHit}, suspect(viewersDownlink, blamed), ruleFewerFrames},
-		{"neighbour-lost-as-much", all{blamesUplink, not(capShows), lostOtherSenders, neighbourLostAsMuch}, suspect(sendersRelay, blamed), ruleTwinUplink},
+		{"neighbour-lost-as-much", all{blamesUplink, not(capShows), neighbourLostAsMuch}, suspect(sendersRelay, blamed), ruleSeveralSenders},
 		{"heard-through-a-queue", all{blamesUplink, senderQueued, onlyHeardItsRelay, audienceAwaited}, suspect(sendersUplink, sendersRelay), ruleRelayUnheard},
 		{"downlink-and-uplink", all{blamesDownlink, senderLostHeavily, nobodyGotItWhole, not(lostBlamelessSender)}, suspect(blamed, sendersUplink), ruleBothEnds},
 	}},

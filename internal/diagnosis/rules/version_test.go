@@ -14,7 +14,7 @@ import (
 // Once a version has been released, its line must never change.
 var findingsOf = map[int]string{
 	2: "429f049a043bf3fa625af1c8",
-	3: "bf7c2fbb5c654fb37db897b8",
+	3: "2e452e85f604c10a024e6ca6",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.

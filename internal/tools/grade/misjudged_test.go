@@ -43,6 +43,18 @@ func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
 	holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
 }
 
+// holdOneRoom grades the final verdicts on one room of a scenario.
+func holdOneRoom(t *testing.T, kind string, seed uint64, number int) {
+	t.Helper()
+	all := kindsOf(t, kind)[0].Build(seed, scenario.Options{})
+	for i, room := range all.Rooms() {
+		if i != number {
+			room.Cases = nil
+		}
+	}
+	holdRightOrInconclusive(t, all, &Plan{FinalOnly: true})
+}
+
 func TestFleetsThatAreEasilyMisjudged(t *testing.T) {
 	for _, c := range []struct {
 		situation, kind string
@@ -65,16 +77,11 @@ func TestFleetsThatAreEasilyMisjudged(t *testing.T) {
 		{"one sender's loss while a link fails other rooms", "shared-link", 1300010, 5},
 		{"speech lost for two seconds, with no freeze counter", "shared-mixed", 1300001, 59},
 		{"a call's lost speech that other rooms show to be no pause", "shared-mixed", 1300015, 76},
+		{"a viewer's loss while others on their relay wait in its queue", "shared-partial", 1300006, 84},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
-			fleet := kindsOf(t, c.kind)[0].Build(c.seed, scenario.Options{})
-			for i, room := range fleet.Rooms() {
-				if i != c.room {
-					room.Cases = nil
-				}
-			}
-			holdRightOrInconclusive(t, fleet, &Plan{FinalOnly: true})
+			holdOneRoom(t, c.kind, c.seed, c.room)
 		})
 	}
 }

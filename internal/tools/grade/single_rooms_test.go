@@ -83,6 +83,8 @@ func TestRoomsThatAreEasilyMisjudged(t *testing.T) {
 		{"the ticket of a sender who hides loss in a call", "hides-loss", 1200032},
 		{"the first second of a relay's outage", "two-faults", 1200254},
 		{"a blip that most viewers book of only some senders", "relay-blip", 1300011},
+		{"a blip in which two senders on one relay lose as much", "relay-blip", 9900014},
+		{"a viewer's outage within their relay's loss", "two-faults", 1100047},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
