@@ -4,7 +4,7 @@
 
 **Cause.** A rotated file has another name, which the runbook's pattern does not match.
 
-**Fix.** The command also reads the files beside each log that it was rotated into since the backup.
+**Fix.** The command also reads the files beside each log that it was rotated into since the backup. A second tester showed that this missed them beside a log that had been gzipped, which is mended too.
 
 **Not chosen.** Refusing a log that begins after the backup: a quiet process's does too.
 

@@ -71,10 +71,10 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 		return nil, err
 	}
 	defer file.Close()
-	entries := 0
+	lines, entries := 0, 0
 	err = recording.EachLine(path, file, func(_ recording.Position, line []byte) error {
 		entry := entryIn(line)
-		if entry != nil {
+		if lines++; entry != nil {
 			entries++
 		}
 		if !namesErasure.Match(line) {
@@ -89,7 +89,7 @@ func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]aud
 		}
 		return nil
 	})
-	if info, _ := file.Stat(); err == nil && entries == 0 && info != nil && info.Size() > 0 {
+	if err == nil && entries == 0 && lines > 0 {
 		err = fmt.Errorf("%s holds no entry of an audit log", path)
 	}
 	return erasures, err

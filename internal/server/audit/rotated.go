@@ -14,7 +14,8 @@ const rotatedAt = "2006-01-02T15-04-05.000"
 // WithRotated returns the paths of some logs, and of the files beside them that they were rotated into since a time. None comes twice.
 func WithRotated(paths []string, since time.Time) (all []string, err error) {
 	for _, path := range paths {
-		dir, ext := filepath.Dir(path), filepath.Ext(path)
+		dir, name := filepath.Dir(path), strings.TrimSuffix(filepath.Base(path), ".gz")
+		ext := filepath.Ext(name)
 		if info, err := os.Stat(path); err != nil {
 			return nil, err
 		} else if !info.Mode().IsRegular() {
@@ -26,7 +27,7 @@ func WithRotated(paths []string, since time.Time) (all []string, err error) {
 			return nil, err
 		}
 		for _, file := range beside {
-			stamp, ours := strings.CutPrefix(strings.TrimSuffix(file.Name(), ".gz"), strings.TrimSuffix(filepath.Base(path), ext)+"-")
+			stamp, ours := strings.CutPrefix(strings.TrimSuffix(file.Name(), ".gz"), strings.TrimSuffix(name, ext)+"-")
 			if at, err := time.Parse(rotatedAt, strings.TrimSuffix(stamp, ext)); ours && err == nil && !at.Before(since.Truncate(time.Millisecond)) {
 				all = append(all, filepath.Join(dir, file.Name()))
 			}
