@@ -8,4 +8,6 @@
 
 **Test.** `TestARepeatedErasureReachesASessionThatWasRegisteredAhead` in `internal/server/node`.
 
+**What it broke.** A tester found that sessions which were registered in a restored cluster's first moments lost their names too. No clock was trusted yet, so they were dated by the backup. Such a registration now waits for the clock, as in a new cluster: `TestARestoredShardDatesNoRegistrationByTheBackup`.
+
 **Cost.** A room in which the person has a later session without a name loses its issued verdicts and links too.

@@ -10,4 +10,6 @@
 
 **Not chosen.** Moving that time back: rooms and relays' votes of those days have been deleted in part, and tickets would be judged on what is left. Refusing the reports: one wild timestamp would fail its whole request.
 
-**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Reports from before that time are still acknowledged if their registration had a later session too.
+**Failed try.** A tester found that it also refused a wall display which had joined ten days ago and was still reporting. A session that comes alone and has no `left_at` now passes.
+
+**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Reports from before that time are still acknowledged if their registration had a later session too, or only one open session.

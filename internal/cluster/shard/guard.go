@@ -54,8 +54,8 @@ func (s *Shard) guard(in *intent) (h *held, result command.Result, stop bool, er
 	if result, stop, err = s.guardSessions(in, h); stop || len(result.Nameless) > 0 {
 		s.scrubLog()
 	}
-	if !stop && err == nil && max(in.now, s.LogTime().Now) == 0 && (in.lane.Number == 0 || s.guarding()) {
-		// A lane of that date would expire at the first tick.
+	if !stop && err == nil && in.now <= 0 && s.LogTime().Now == s.counters.Settings.RestoredAt && (in.lane.Number == 0 || s.guarding()) {
+		// The shard has had no tick. A lane of no date would expire at the first, and a session of a backup's date would precede every erasure since.
 		return h, command.Result{Refusal: errNoClock}, true, nil
 	}
 	return h, result, stop || err != nil, err

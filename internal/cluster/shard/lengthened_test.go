@@ -17,8 +17,8 @@ func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
 	ago := func(id string, days int64) report.Session {
 		return report.Session{ID: id, Participant: id, JoinedAt: r.now - days*oneDay}
 	}
-	known, stayed := ago("known", 20), ago("stayed", 20)
-	stayed.LeftAt = r.now
+	known, stayed, left := ago("known", 20), ago("stayed", 20), ago("left", 20)
+	stayed.LeftAt, left.LeftAt = r.now, left.JoinedAt+1
 	r.register("in use", known)
 	longer := s.Settings()
 	longer.MapVersion, longer.Retention = longer.MapVersion+1, 30*oneDay
@@ -31,7 +31,8 @@ func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
 		refused  bool
 	}{
 		{"past", []report.Session{ago("a", 20), ago("b", 8)}, true},
-		{"in use", []report.Session{ago("a", 20)}, true},
+		{"in use", []report.Session{left}, true},
+		{"wall display", []report.Session{ago("a", 10)}, false},
 		{"in use", []report.Session{known}, false},
 		{"partly kept", []report.Session{ago("a", 8), ago("b", 6)}, false},
 		{"long", []report.Session{stayed}, false},

@@ -40,8 +40,9 @@ func (s *Shard) noteRestore() {
 		return
 	}
 	s.counters.Freezes = nil // that of the backup itself
-	if known := &s.counters.Settings; s.counters.LastLane > 0 {
-		known.Restores, known.RestoredAt, known.ResumedAt = known.Restores+1, s.counters.Timekeeper.LogTime.Now, 0
+	known := &s.counters.Settings
+	if known.RestoredAt = s.counters.Timekeeper.LogTime.Now; s.counters.LastLane > 0 {
+		known.Restores, known.ResumedAt = known.Restores+1, 0
 	}
 }
 

@@ -103,10 +103,13 @@ func (s *Shard) beforeKept(home *held, sessions []report.Session) *apierr.Error 
 		}
 		return known || session.JoinedAt == 0 || session.JoinedAt < logTime.Now-retention || max(session.JoinedAt, session.LeftAt) >= logTime.Expired
 	}
-	if !s.guarding() || len(sessions) == 0 || slices.ContainsFunc(sessions, passes) {
+	// A stay that is still going on looks like a past one. It is as a rule registered alone, and a past room is not.
+	mayGoOn := len(sessions) == 1 && !closing(sessions[0])
+	if !s.guarding() || len(sessions) == 0 || mayGoOn || slices.ContainsFunc(sessions, passes) {
 		return nil
 	}
-	return apierr.New(apierr.Invalid, "these sessions joined before %s, from when reports are kept: a longer retention does not bring back a time that has expired",
+	return apierr.New(apierr.Invalid, "these sessions joined before %s, from when reports are kept: a longer retention does not bring back a time that has expired; "+
+		"register a stay that is still going on by itself",
 		time.UnixMilli(logTime.Expired).UTC().Format(time.RFC3339))
 }
 
