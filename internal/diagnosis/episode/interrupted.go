@@ -19,13 +19,15 @@ func deafEndings(a *account.Account, leastMs int64) (deaf spans) {
 	for i := range a.Reports {
 		r := &a.Reports[i]
 		ends := r.Last.On() || i+1 < len(a.Reports) && (len(a.Reports[i+1].Sent) == 0 || !showsLink(&a.Reports[i+1]))
-		if unheard := count(r.UnheardMs); ends && len(r.Sent) > 0 && unheard >= leastMs {
+		if unheard := count(r.UnheardMs); ends && slices.ContainsFunc(r.Sent, isOn) && unheard >= leastMs {
 			// What was last heard came somewhere in the report before, and told of the time before that.
 			deaf = append(deaf, clock.Span{From: r.At.End - unheard - promptFeedbackMs, To: r.At.End})
 		}
 	}
 	return unite(deaf)
 }
+
+func isOn(t report.Sent) bool { return !t.Muted.On() }
 
 // StoppedDeaf reports whether, in the span, the person or somebody whom they lost stopped sending while their relay was silent.
 func (q *Search) StoppedDeaf() bool {
@@ -40,7 +42,7 @@ func (q *Search) SenderUnattached() bool {
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			if len(r.Sent) > 0 || showsLink(r) {
-				sentOnALink = showsLink(r) && slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return !t.Muted.On() })
+				sentOnALink = showsLink(r) && slices.ContainsFunc(r.Sent, isOn)
 			} else if sentOnALink && len(r.Received) == 0 {
 				without = appendSpan(without, r.Interval())
 			}
