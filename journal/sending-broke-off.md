@@ -10,6 +10,7 @@ A tester found these in Chromium.
 | A host's browser was stopped for 14 s, and their uplink was blamed | The client took it for a sleep, and a sender with no reports on a time was taken to be cut off | A gap between two reports in a row puts the device first among the suspects |
 
 **What that broke.** A second tester ended a broadcast by stopping the tracks and closing the connection, and got `inconclusive`. No report had seen the stop. The client now lists such tracks once more, as `muted`.
+A muted sender gets no feedback, so that silence must not count. Asking only the last report about it missed a host who stops their tracks after the line has died, as a third tester showed.
 
 **Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`, and "a connection that is closed" in `web/client/test/evidence.test.ts`.
 

@@ -19,12 +19,25 @@ func deafEndings(a *account.Account, leastMs int64) (deaf spans) {
 	for i := range a.Reports {
 		r := &a.Reports[i]
 		ends := r.Last.On() || i+1 < len(a.Reports) && (len(a.Reports[i+1].Sent) == 0 || !showsLink(&a.Reports[i+1]))
-		if unheard := count(r.UnheardMs); ends && slices.ContainsFunc(r.Sent, isOn) && unheard >= leastMs {
+		if unheard := count(r.UnheardMs); ends && len(r.Sent) > 0 && unheard >= leastMs && onInSilence(a.Reports[:i+1]) {
 			// What was last heard came somewhere in the report before, and told of the time before that.
 			deaf = append(deaf, clock.Span{From: r.At.End - unheard - promptFeedbackMs, To: r.At.End})
 		}
 	}
 	return unite(deaf)
+}
+
+// onInSilence reports whether a track was on in any of the latest reports that heard nothing. A relay has no feedback for one who is muted.
+func onInSilence(reports []account.Placed) bool {
+	for _, r := range slices.Backward(reports) {
+		if count(r.UnheardMs) <= 0 || len(r.Sent) == 0 {
+			break
+		}
+		if slices.ContainsFunc(r.Sent, isOn) {
+			return true
+		}
+	}
+	return false
 }
 
 func isOn(t report.Sent) bool { return !t.Muted.On() }
