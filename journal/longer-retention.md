@@ -13,3 +13,4 @@
 **Failed try.** A tester found that it also refused a wall display which had joined ten days ago and was still reporting. A session that comes alone and has no `left_at` now passes.
 
 **Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Reports from before that time are still acknowledged if their registration had a later session too, or only one open session.
+`TestAPastStayThatComesAloneIsKeptOrRefusedAfterALongerRetention` shows that, and is expected to fail. Not tried: refusing just such a session's reports of that time.

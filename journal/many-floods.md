@@ -14,3 +14,4 @@ The count is over the whole room, and the limit is on one session's own reports,
 **Cost.** Such a grid takes up to three rounds in place of one. A keynote whose relay gives each viewer ids of their own takes two.
 
 **What remains.** 413 is still the answer to about 300 sessions of 500 names each, and to floods that cross a few thousand relays with a few thousand tracks, or with tracks of the ticket's sender that the sender does not list.
+`TestHundredsOfTinyFloodsLeaveTheirRoomATimeline` shows the first, and is expected to fail.

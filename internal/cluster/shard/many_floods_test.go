@@ -8,6 +8,8 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -67,4 +69,21 @@ func askBesideFloods(t *testing.T, laneSize int, flood func(r *rig, i int, at co
 		t.Fatalf("the slice is judged as %+v, %v", judged, err)
 	}
 	return answers + fmt.Sprint(judged.Incidents)
+}
+
+func TestHundredsOfTinyFloodsLeaveTheirRoomATimeline(t *testing.T) {
+	if knownbug.Expect(t, "the timeline is too large") {
+		return
+	}
+	const room, sessions, reports = "7731", 310, 2
+	r, _, opened := roomInLanesOf(t, room, 8192)
+	for i := range sessions {
+		odd := r.register(room, report.Session{ID: fmt.Sprint("s-odd-", i), Participant: fmt.Sprint("u-odd-", i), JoinedAt: opened})
+		r.flood(odd, opened, reports, func(seq int) (second, firstTrack int) { return seq, (i*reports + seq) * report.MaxTracks })
+	}
+	if _, err := r.service().Timeline(t.Context(), room, query.View{Span: clock.Span{From: opened, To: opened + 70_000}}); apierr.Is(err, apierr.TooLarge) {
+		t.Errorf("the timeline is too large: %v", err)
+	} else if err != nil {
+		t.Error(err)
+	}
 }

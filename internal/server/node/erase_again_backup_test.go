@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -74,5 +75,20 @@ func TestALateRepeatSparesALaneThatAThinBackupNeeds(t *testing.T) {
 		}
 		c.down()
 		c = start(t, 1, config)
+	}
+}
+
+func TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the earlier meeting stays") {
+		return
+	}
+	c, _, erasedAt := restoredWithASessionAhead(t, 5)
+	c.archived()
+	c.thinBackupFile()
+	if err := c.erase("weekly", "", erasedAt); apierr.Is(err, apierr.Conflict) {
+		t.Errorf("the earlier meeting stays: %v", err)
+	} else {
+		check(t, err)
 	}
 }
