@@ -51,6 +51,19 @@ func replayWithout(t *testing.T, sc *scenario.Scenario, field string) *replay {
 	return &replay{Rooms: rooms}
 }
 
+func holdWithout(t *testing.T, field, kind string, seed uint64) {
+	t.Helper()
+	sc := kindsOf(t, kind)[0].Build(seed, scenario.Options{})
+	err := replayWithout(t, sc, field).each(t.Context(), casesOf(sc), func(asked truth.Case, v *verdict.Verdict) {
+		if v.Side != verdict.Inconclusive && !right(&asked.Truth, v) {
+			t.Errorf("%s: the truth is %v, and the verdict [%s] %s", asked.Ticket.Participant, asked.Truth.Blame, v.Branch, v.Sentence)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestRoomsWhoseReportsLackAField(t *testing.T) {
 	for _, c := range []struct {
 		field, kind string
@@ -79,15 +92,7 @@ func TestRoomsWhoseReportsLackAField(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c.kind, "-", c.seed, " without ", c.field), func(t *testing.T) {
 			t.Parallel()
-			sc := kindsOf(t, c.kind)[0].Build(c.seed, scenario.Options{})
-			err := replayWithout(t, sc, c.field).each(t.Context(), casesOf(sc), func(asked truth.Case, v *verdict.Verdict) {
-				if v.Side != verdict.Inconclusive && !right(&asked.Truth, v) {
-					t.Errorf("%s: the truth is %v, and the verdict [%s] %s", asked.Ticket.Participant, asked.Truth.Blame, v.Branch, v.Sentence)
-				}
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			holdWithout(t, c.field, c.kind, c.seed)
 		})
 	}
 }

@@ -34,3 +34,9 @@ func TestASecondsOutageInAPauseIsNoHealth(t *testing.T) {
 		holdOneRoom(t, "short-shared", 9900041, 0)
 	}
 }
+
+func TestAStoppedTopLayerBlamesNoRelayInARoomWithoutExchanges(t *testing.T) {
+	if !knownbug.Expect(t, "[senders-relay-got-it]") {
+		holdWithout(t, "clock", "top-layer-stops", 9910003)
+	}
+}
