@@ -238,7 +238,7 @@ var mutants = map[string]mutant{
 		[]string{thorough, rig.Calm, "backup"}, check.Inherited,
 	},
 	"erasures-not-repeated": {
-		rig.Patch{File: "cmd/freezeframe/erase_again.go", Old: `strings.HasPrefix(e.Action, "erase_")`, New: `strings.HasPrefix(e.Action, "erase_r")`},
+		rig.Patch{File: "cmd/freezeframe/erase_again.go", Old: "e.Erased()", New: `e.Erased() && e.Participant == ""`},
 		[]string{thorough, rig.Calm, "backup", "backup", "backup", "backup", rig.Calm}, check.Erased,
 	},
 	"load-ignored": {
