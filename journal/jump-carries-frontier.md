@@ -6,6 +6,8 @@
 
 **Fix.** From cluster version 3, such reports account only for their `dur`s from the last exchange. The next exchange tells a sleep from a step. After a minute without one, the client's own clock counts, as it does for placing.
 
-**Test.** `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` in `internal/lane`.
+**A second try.** A tester then showed the same where no exchange lay just before the jump. A session that has made none is now bounded by its clock from before the jump. A run that follows a hole is bounded by the run before, with a second for each missing report.
+
+**Tests.** `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` and `TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark` in `internal/lane`.
 
 **Cost.** A device that wakes holds its room until its first exchange, which both clients make at once.

@@ -261,3 +261,27 @@ func TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt(t *testing.T) {
 		}
 	}
 }
+
+// The reports end with seq 12, and those from 10 on have no exchange.
+func TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		for _, jump := range []int64{0, 60_000} {
+			l := lane.New(0, start)
+			slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+			for seq := range int64(13) {
+				r := anchored(seq, start+(seq+1)*1000)
+				if !dropped || seq >= 10 {
+					r.T, r.Clock = r.T+seq/10*jump, nil
+				}
+				if dropped && seq/5 == 1 {
+					l.Drop(slot, report.SeqRange{seq, seq})
+				} else {
+					save(t, l, slot, r)
+				}
+			}
+			if got := l.Watermark(watermark.LogTime{Now: start + 90_000, Overdue: start - 30_000}) - start; got < 10_000 || got > 13_000 {
+				t.Errorf("after a jump of %d ms, with 5 to 9 dropped: %v, the watermark is at %+d", jump, dropped, got)
+			}
+		}
+	}
+}

@@ -152,6 +152,9 @@ func (o *loose) doubtSleep(at int, saved *ledger.Ledger) {
 	if earliest, jumped := clock.Unslept(o.Stamps, at); jumped {
 		saved.Bound(o.Stamps[at].Seq, earliest)
 	}
+	if lasted, found := clock.AfterHole(o.Stamps, at); found {
+		saved.BoundAfterHole(o.Stamps[at].Seq, lasted)
+	}
 }
 
 // fix takes a report that can no longer move.

@@ -117,10 +117,22 @@ func Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
 		return 0, false
 	}
 	back := walk(stamps, i, -1, LookBack)
-	if back.anchor == nil || !back.stepped {
+	switch {
+	case !back.stepped:
+		return 0, false
+	case back.anchor != nil:
+		return back.anchor.Own.End - int64(back.anchor.Own.Err) + back.elapsed, true
+	}
+	return back.unsyncedEnd - unsyncedErr, true
+}
+
+// AfterHole returns, for a loose report with no exchange since a missing one just before, how long the reports since then have lasted.
+func AfterHole(stamps []Stamp, i int) (lasted int64, found bool) {
+	if stamps[i].Anchored {
 		return 0, false
 	}
-	return back.anchor.Own.End - int64(back.anchor.Own.Err) + back.elapsed, true
+	back := walk(stamps, i, -1, LookBack)
+	return back.elapsed + stamps[i].Dur, back.missing
 }
 
 // search is what a walk from a loose report found.
@@ -129,6 +141,8 @@ type search struct {
 	elapsed int64 // the sum of dur between the loose report's end and the anchor's
 	stepped bool  // the client's clock jumped on the way
 	missing bool  // the walk stopped at a report that may still come
+	// unsyncedEnd, in a walk back, is the loose report's end by the clock of the earliest report that it reached.
+	unsyncedEnd int64
 }
 
 func walk(stamps []Stamp, i, direction int, limit int64) (found search) {
@@ -147,7 +161,7 @@ func walk(stamps []Stamp, i, direction int, limit int64) (found search) {
 			break
 		}
 		found.stepped = found.stepped || abs(later.T-earlier.T-later.Dur) > stepTolerance
-		if stamps[next].Anchored {
+		if found.unsyncedEnd = stamps[next].T + found.elapsed; stamps[next].Anchored {
 			found.anchor = &stamps[next]
 			break
 		}

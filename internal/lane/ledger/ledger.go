@@ -151,6 +151,16 @@ func (l *Ledger) Bound(seq, reach int64) {
 	}
 }
 
+// BoundAfterHole is Bound for a report whose run has lasted so long, and has nothing but the client's clock to date it.
+// The run before the hole then does, with the usual interval for each missing seq.
+func (l *Ledger) BoundAfterHole(seq, lasted int64) {
+	first := l.runOf(seq).First
+	if i := l.after(first - 1); i > 0 {
+		before := &l.Earlier[i-1]
+		l.Bound(seq, before.End+(first-before.Next)*report.DefaultDur+lasted)
+	}
+}
+
 func (l *Ledger) runOf(saved int64) *Run {
 	if saved >= l.Tip.First {
 		return &l.Tip
