@@ -6,10 +6,12 @@ That needs the connection to stay open, as behind a proxy. With it closed, 0 of 
 **Cause.** Nothing in a change said when it was meant.
 
 **Fix.** The map keeps the version that an operator's latest change made, and a change names a version from before it was sent. The directory refuses one that is behind, with no clock involved.
-The cluster's own changes of the map do not count. A second copy of a change that is in force succeeds, and does nothing.
+The cluster's own changes of the map do not count. A second copy of a change that is in force succeeds, and alters nothing.
 The commands take the version from `/v1/status`, and ask again if that node was behind. A request without one gets that of the process that reads it, and a newer one only while its caller waits.
 
-**Tests.** `TestAChangeThatWasHeldUpUndoesNoLaterOne` and `TestAChangeNamesTheMapThatItFollows`. The stopped node again: 0 of 3.
+**A gap.** Such a copy first left the map as it was. A tester called a held change off at a node that was behind, which looks the same, and the held change still landed. It now counts as a change.
+
+**Tests.** `TestACallOffCountsThoughItsSenderIsBehind`, `TestAChangeThatWasHeldUpUndoesNoLaterOne` and `TestAChangeNamesTheMapThatItFollows`. The stopped node again: 0 of 3.
 
 **Left.** A request without `map_version`, as from an earlier release's command, still lands late if a proxy holds it and keeps waiting. A vouch is not ordered: it changes no map, and no command undoes it.
 

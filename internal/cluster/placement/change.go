@@ -37,19 +37,18 @@ type Change struct {
 // orderedVersion is the cluster version from which a map has Commanded.
 const orderedVersion = 3
 
-// Apply returns the map after the change. That is nil for an operator's change that was overtaken by another, and is in force all the same.
+// Apply returns the map after the change.
 func (m *Map) Apply(c Change) (*Map, error) {
 	next, err := m.changed(c)
 	switch {
 	case c.Action == Join, c.Action == Rezone, m.ClusterVersion() < orderedVersion:
 		return next, err
-	case c.Seen == 0 || c.Seen >= m.Commanded:
+	// One that alters nothing may be a second copy, or may call off a change that is still on its way.
+	case c.Seen == 0 || c.Seen >= m.Commanded, err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes):
 		if err == nil {
 			next.Commanded = next.Version
 		}
 		return next, err
-	case err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes):
-		return nil, nil // as when another copy of it came first
 	}
 	return nil, apierr.New(apierr.Conflict, "the cluster has taken another change since this one was sent, so this one was not made; send it again if it is still wanted")
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,10 +25,25 @@ func TestAChangeThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 		if next, err := after.Apply(c.held); !apierr.Is(err, apierr.Conflict) {
 			t.Errorf("after %s, the earlier change gave %v, %v", name, next, err)
 		}
-		if next, err := after.Apply(c.later); next != nil || err != nil {
+		if next, err := after.Apply(c.later); err != nil || next.Settings != after.Settings || !slices.Equal(next.Nodes, after.Nodes) {
 			t.Errorf("a second copy of %s gave %v, %v", name, next, err)
 		}
 		// What the cluster does by itself stands in no change's way.
 		apply(t, apply(t, m.Next(), Change{Action: Join, Addr: "new:7700"}), c.held)
+	}
+}
+
+func TestACallOffCountsThoughItsSenderIsBehind(t *testing.T) {
+	m := Genesis(founders(5, 1), 12)
+	m.Settings = FirstSettings(Settings{}, Settings{})
+	callOff := Change{Action: Configure, Settings: Settings{Retention: DefaultRetention}, Seen: m.Version}
+	m = apply(t, m, Change{Action: Drain, Addr: m.Nodes[0].Addr, Seen: m.Version})
+	held := Change{Action: Configure, Settings: Settings{Retention: time.Hour}, DeleteOlder: true, Seen: m.Version}
+	next, err := m.Apply(callOff)
+	if next == nil || err != nil {
+		t.Fatalf("the call-off gave %v, %v", next, err)
+	}
+	if next, err := next.Apply(held); !apierr.Is(err, apierr.Conflict) {
+		t.Errorf("the held change gave %v, %v", next, err)
 	}
 }
