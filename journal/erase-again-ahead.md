@@ -11,3 +11,6 @@
 **What it broke.** A tester found that sessions which were registered in a restored cluster's first moments lost their names too. No clock was trusted yet, so they were dated by the backup. Such a registration now waits for the clock, as in a new cluster: `TestARestoredShardDatesNoRegistrationByTheBackup`.
 
 **Cost.** A room in which the person has a later session without a name loses its issued verdicts and links too.
+
+**Still open.** A tester erased a room whose only session was registered ahead. The repeat succeeds, and the session is served with its name, which could go even if the session stays.
+`TestARepeatedErasureOfARoomTakesTheNameOfASessionRegisteredAhead` shows it, and is expected to fail.

@@ -9,3 +9,6 @@
 It has the time of its last room, which never leaves a name that the erasure took.
 
 **Test.** `TestARepeatSparesWhatBeganBeforeTheErasuresRequestEnded`. **Cost.** None.
+
+**Still open.** If the person joins another room while `erase person` works through theirs, the erasure spares that session and the repeat takes its name.
+`TestARepeatSparesARoomThatAPersonJoinedDuringTheirErasure` shows it, and is expected to fail.

@@ -11,3 +11,4 @@
 **Test.** `TestANodeThatWasAwayLearnsThatAnEdgeHasRetired` in `internal/ingest/presence`.
 
 **Cost.** A running node that is cut off during the goodbye still takes the edge for dead, and waits its 10 minutes.
+That bug is open: `TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired` shows it, and is expected to fail.

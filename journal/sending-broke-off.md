@@ -15,3 +15,6 @@ A muted sender gets no feedback, so that silence must not count. Asking only the
 **Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`, and "a connection that is closed" in `web/client/test/evidence.test.ts`.
 
 **Cost.** An app that ends a broadcast by closing its connection with the tracks on, or with the client of 2.0.0, and keeps its session open, gives `inconclusive` where it gave `none`. Old clients do not say when they last heard their relay, so the first two rows do not help them.
+
+**Still open.** A tester's host stopped their tracks and left 2.2 s after the line was cut, with `unheard_ms` at 1,373, which is under the 1.5 s. A viewer's ticket finds that all three viewers lost 1.2 s, and the host's says "no episode".
+`TestAHostWhoLeavesSoonAfterTheirLineDiesIsNotToldOfHealth` replays that Chromium room, and is expected to fail.
