@@ -29,6 +29,7 @@ Only the third row is new in 3.0.0: `2874711` has much the same profile, and sav
 | the fix, but a seal that was put off waited for its period's end | idle | 147, 163, 140 | 115, 103, 100 | `quarter` recovered to 85 and 84% |
 | that, with the monitor's rounds at 4 s in an overload | idle | 155, 161, 187 | 98, 102, 109 | |
 | **the fix** | idle | 143, 159, 167 | 101, 134, 107 | |
+| **the whole trial**, at `b258bea` | 12 cores of a busy one | 142 | 136 | none |
 | the fix, with those slower rounds, which were not kept | idle | 134, 163, 178 | **87**, 100, 121 | `quarter` had one election, and recovered to 89% |
 
 The other eight cases ran on the fix on a busy machine. Six passed. In `reports` and `both` the nodes used 1.3 and 1.9 of their three cores, and 12 of a small room's 240 tickets got 429.
