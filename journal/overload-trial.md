@@ -34,7 +34,7 @@ Only the third row is new in 3.0.0: `2874711` has much the same profile, and sav
 
 The other eight cases ran on the fix on a busy machine. Six passed. In `reports` and `both` the nodes used 1.3 and 1.9 of their three cores, and 12 of a small room's 240 tickets got 429.
 
-**What is left.** `quarter` has little margin, as the last row shows, and its election there is not explained.
+**What is left.** `quarter` has little margin, as the row with the slower rounds shows, and its election there is not explained.
 A storm of joins that fills the cores leaves reports a few hundredths of their rate until it ends, since registrations go first.
 
 **Cost.** A node that crashes in an overload replays up to five periods of its slowed log, not three. `/metrics` is served only as text.

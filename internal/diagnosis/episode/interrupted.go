@@ -10,8 +10,8 @@ import (
 
 // What a sender's own reports show where their sending breaks off.
 
-// deafMs is longer than a relay that gets a stream leaves its sender without feedback.
-const deafMs = 1500
+// deafMs is a whole report, less its timer's jitter. A relay that gets a stream gives its sender feedback in each.
+const deafMs = 900
 
 // deafEndings returns the times for which a session had heard nothing from its relay, for at least so long, as it stopped sending.
 // No loss of those times was ever booked, as only the relay's feedback counts it.

@@ -14,7 +14,7 @@ import (
 // Once a version has been released, its line must never change.
 var findingsOf = map[int]string{
 	2: "429f049a043bf3fa625af1c8",
-	3: "3a8304fb68f8d212101c2cee",
+	3: "577fd1d419e7a7b9a49b680b",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.
