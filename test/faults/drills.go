@@ -121,6 +121,9 @@ func (r run) lopsided(ctx context.Context, binary string) (*check.Result, error)
 	const playFor, noticeWithin = 2 * time.Minute, 25 * time.Second
 	return r.onRig(ctx, binary, retention, func(cluster *rig.Rig, load *workload.Workload) error {
 		defer cluster.WatchElections(load.Record)()
+		if err := cluster.AwaitLeaders(ctx); err != nil {
+			return err
+		}
 		rng, rooms := rand.New(rand.NewPCG(r.seed, 0)), map[string]map[int]func(time.Duration){}
 		var hot map[int]func(time.Duration)
 		for len(hot) < 2 {

@@ -12,7 +12,7 @@ func (c *checker) archive() {
 		for _, e := range c.events {
 			r := c.rooms[roomKey(e)]
 			// A call that outlasts the fault may meet the next.
-			if r == nil || e.Node == "" || e.Restored || e.Start < f.Start || e.Start >= f.Fault.Until-ticketLimit || c.brokenEarlier(e) {
+			if r == nil || e.Node == "" || e.Restored || e.Start < f.Start || e.Start >= f.Fault.Until-ticketLimit || c.brokenEarlier(e) || c.readOldGoodbye(e) {
 				continue
 			}
 			answered := c.answered(e)

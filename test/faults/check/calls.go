@@ -132,8 +132,15 @@ func (h *history) answered(e *record.Event) bool {
 }
 
 // brokenEarlier reports whether a call found its stream dead because a fault that is over had ended the process since the stream was last used.
-func (h *history) brokenEarlier(e *record.Event) bool {
-	return e.Status == 0 && e.Unread != 0 && slices.ContainsFunc(h.faults, func(f *record.Event) bool {
+func (h *history) brokenEarlier(e *record.Event) bool { return e.Status == 0 && h.restartedSinceUse(e) }
+
+// readOldGoodbye reports whether a call found on its stream the goodbye of such a process.
+func (h *history) readOldGoodbye(e *record.Event) bool {
+	return e.Status == http.StatusServiceUnavailable && strings.Contains(e.Error, "shutting down") && h.restartedSinceUse(e)
+}
+
+func (h *history) restartedSinceUse(e *record.Event) bool {
+	return e.Unread != 0 && slices.ContainsFunc(h.faults, func(f *record.Event) bool {
 		return e.Unread <= f.End && f.End < e.Start && slices.Contains(f.Fault.Restarted, e.Node)
 	})
 }

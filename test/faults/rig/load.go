@@ -23,6 +23,27 @@ func (r *Rig) Busiest(ctx context.Context, work func()) (shard int, leader strin
 	return shard, leader, err
 }
 
+// AwaitLeaders waits until the winners of the first elections have handed over: no shard has changed its leader for longer than that takes.
+func (r *Rig) AwaitLeaders(ctx context.Context) error {
+	const steadyFor = 6 * time.Second
+	var leaders string
+	var since time.Time
+	return Eventually(ctx, func() error {
+		s, err := r.placed(ctx, r.Nodes)
+		now := ""
+		for _, shard := range s.Shards {
+			now += shard.Leader + " "
+		}
+		if err != nil || now != leaders {
+			leaders, since = now, time.Now()
+		}
+		if err == nil && time.Since(since) < steadyFor {
+			err = fmt.Errorf("the leaders have only just become %s", leaders)
+		}
+		return err
+	})
+}
+
 // AwaitLoad waits, for so long, until the busiest node has from least to most percent of the mean load.
 func (r *Rig) AwaitLoad(ctx context.Context, patience time.Duration, least, most int) error {
 	return within(ctx, patience, func() error {
