@@ -11,3 +11,6 @@ The test itself wanted a relay's incident on its page in the middle second, whic
 For those it now wants the first second, the last, and one in every cycle. The check of steady faults is unchanged.
 
 **Cost.** A room in which an office of three has trouble now reads other rooms for its list, and waits for their watermarks.
+
+**Still open.** A tester found a room whose episode is `inconclusive`, while its tickets blame a relay that hit 6 of its 27 viewers. It depends on the span, or on how the reports fall into seconds. The cause is not known.
+`TestAnEpisodeBlamesTheRelayThatItsTicketsBlame` shows it, and is expected to fail.
