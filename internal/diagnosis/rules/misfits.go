@@ -102,7 +102,7 @@ var misfits = table{
 		{"queue-of-sender-alone", all{restsOnItsViewers, not(outage), onlySendersQueued}, suspect(sendersUplink, blamed), ruleSenderApart},
 		{"ways-failed-apart", all{restsOnItsViewers, senderLostPackets, sendersWaysFailedApart}, suspect(sendersUplink, blamed), ruleSenderApart},
 		{"relays-viewers-began-apart", all{blamesSendersRelay, senderLostHeavily, senderOnOtherRelay, sendersRelaysViewersBeganApart}, suspect(sendersUplink, blamed), ruleSenderApart},
-		{"cut-off-in-an-overload", all{restsOnDelays, senderCutOff, nearlyAllLost, not(brief)}, suspect(sendersUplink, blamed), ruleSenderApart},
+		{"cut-off-in-an-overload", all{restsOnDelays, senderCutOff, nearlyAllLost, not(brief), not(peersUnanswered)}, suspect(sendersUplink, blamed), ruleSenderApart},
 		{"two-of-few-lost-them", all{restsOnSendersLost, senderClean, fewHit, somePeerGotItWhole}, suspect(blamed, viewersDownlink), rulePartOfRelay},
 		{"two-took-turns", all{twoTookTurns, senderClean}, suspect(blamed, viewersDownlink), rulePartOfRelay},
 		{"few-on-healthy-relay", all{fewHit, anyOf(viewerQueued, senderQueued, allOf(blamesSendersRelay, not(oneTrackStopped), not(blamesWithheld))), blamedRelayMostlyFine}, suspect(rival, blamed), ruleFewOnHealthyRelay},

@@ -19,7 +19,7 @@ import (
 )
 
 // Version changes whenever the same reports could get another finding. A test holds it to that.
-const Version = 3
+const Version = 4
 
 // Options are what a judgement needs beside the room.
 type Options struct {
