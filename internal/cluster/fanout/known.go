@@ -73,10 +73,10 @@ func (r *Router) askKnownV1(ctx context.Context, addr string, shards []uint32) (
 	return known, nil
 }
 
-// preferUpgraded moves to the front, during an upgrade, the copies that run this release and have answered of late.
+// preferUpgraded moves to the front, during an upgrade from 2.0.0 or before, the copies that run this release and have answered of late.
 // The others count a session's overlapping reports many times, and cannot say that votes are missing.
 func (r *Router) preferUpgraded(order map[uint32][]string) {
-	if r.cluster.ClusterVersion() >= placement.LatestClusterVersion {
+	if r.cluster.ClusterVersion() >= knownVersion {
 		return
 	}
 	for shard, addrs := range order {

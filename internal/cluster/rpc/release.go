@@ -12,7 +12,7 @@ import (
 
 // protocols has the names of the protocol in the TLS handshake, the latest first.
 // Their frames are the same: the name tells the latest cluster version that a process knows.
-var protocols = []string{"freezeframe-peer/3", "freezeframe-peer/2", "freezeframe-peer/1"}
+var protocols = []string{"freezeframe-peer/4", "freezeframe-peer/3", "freezeframe-peer/2", "freezeframe-peer/1"}
 
 var (
 	errOldServer = errors.New("it runs an earlier release, which this cluster no longer admits")

@@ -24,7 +24,7 @@ import (
 )
 
 // stateVersion is the latest version of everything that a shard keeps under keys. A shard's is the cluster version in its log.
-const stateVersion = 3
+const stateVersion = 4
 
 // Options are what the replicas of one node share.
 type Options struct {
