@@ -10,7 +10,6 @@
 
 **Test.** `margins/elsewhere.jsonl`, model-written and model-labelled with the code in view.
 
-**Left.** A town that is not listed, with no such word beside it, is read in `tz`: "Tulsa had a storm that day". `TestAnUnlistedTownInPassingIsAskedAbout` shows it.
-Asking about every unknown word with a capital gave 290 needless questions in the 2,502 older tickets, where the test allows 156. A list of the world's towns with their zones was not tried.
+**Left.** A town with no such word beside it, which [a gazetteer](town-in-passing.md) mends.
 
 **Cost.** Those tickets have 155 needless questions, as before, and the margins' have 13 where they had 11. Real mail has more firms' names, and will pay more in meetings of over an hour.

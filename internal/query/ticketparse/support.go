@@ -72,7 +72,7 @@ func (r *Reading) names(p *Person, cased bool) []string {
 	}
 	names := []string{p.Name, p.Participant, r.Mention.quote(words)}
 	for _, phrase := range r.phrases {
-		switch place := slices.ContainsFunc(phrase.words, func(w Word) bool { return places()[keyOf(w.Typed)] != "" }); {
+		switch place := slices.ContainsFunc(phrase.words, func(w Word) bool { return places()[keyOf(w.Typed)] != "" }) || gazetteer()[keyOf(phrase.String())] != nil; {
 		case phrase.standing <= signed, phrase.standing == trailing && phrase.offset == 0, phrase.standing == declared:
 		case phrase.prose:
 			continue

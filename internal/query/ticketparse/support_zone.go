@@ -20,7 +20,7 @@ func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) 
 		return m.token(s.word).name || m.token(s.word).room
 	})
 	// "New York" says which of the zones of +1 is the writer's.
-	located := slices.ContainsFunc(signs, func(s sign) bool { return len(s.zones) == 1 && local(s.zones[0]) })
+	located := slices.ContainsFunc(signs, func(s sign) bool { return !s.passing && len(s.zones) == 1 && local(s.zones[0]) })
 	for _, s := range signs {
 		if other := in(s.zones); len(other) > 0 && (!located || !slices.ContainsFunc(s.zones, local)) {
 			return fmt.Sprintf("The time may be that of %s", s.typed), append([]Span{read}, other...)

@@ -25,6 +25,8 @@ type sign struct {
 	word int
 	// loose marks one that the writer may well be far from: a place that is only spoken of, a firm's name, a domain.
 	loose bool
+	// passing marks a word that may only sound like a town. It can raise a doubt, and settles none.
+	passing bool
 }
 
 // whereabouts returns the signs in a thread of where the writer of one of its messages is.
@@ -50,7 +52,7 @@ func whereabouts(thread []*message, source int) []sign {
 			break
 		}
 	}
-	return found
+	return append(found, own.townsInPassing()...)
 }
 
 // mayShareSender reports whether two messages may have one writer.
