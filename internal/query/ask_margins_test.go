@@ -9,6 +9,11 @@ func TestNoTicketIsMisreadForWhatStandsAroundItsComplaint(t *testing.T) {
 	expectNoMisreading(t, "testdata/tickets/overlapping", "margins/*.jsonl")
 }
 
+// A zone may follow "p.m." or stand apart from its time, and a length may have several parts.
+func TestNoZoneOrLengthIsReadInPart(t *testing.T) {
+	expectNoMisreading(t, "testdata/tickets/overlapping", "passing/[zl]*.jsonl")
+}
+
 func TestATownInPassingIsAskedAbout(t *testing.T) {
 	expectNoMisreading(t, "testdata/tickets/overlapping", "passing/towns.jsonl")
 }

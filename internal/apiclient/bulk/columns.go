@@ -17,7 +17,7 @@ var headings = map[string][]string{
 	"name":        {"requester", "requestername", "customer", "customername", "contactname", "reporter", "fullname", "name"},
 	"firstname":   {"firstname", "givenname", "forename", "vorname", "prénom", "prenom"},
 	"surname":     {"surname", "lastname", "familyname", "nachname", "apellido", "apellidos"},
-	"room":        {"room", "roomid"},
+	"room":        {"room", "roomid", "roomnumber", "roomno", "roomcode"},
 	"at":          {"at", "createdat", "created", "createdtime", "createddate", "datecreated", "createdon", "submittedat", "submitted", "receivedat", "received", "opened", "requested", "requestedat", "datetimeopened", "timestamp", "date"},
 	"place":       {}, // found by findPlaces, as there may be several
 	"tz":          {"tz", "timezone", "requestertimezone", "usertimezone", "customertimezone"},

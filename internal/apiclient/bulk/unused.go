@@ -16,6 +16,9 @@ const sampledRows = 50
 // longestDate is the most bytes of a date with its time and zone.
 const longestDate = 60
 
+// fewestWordsOfProse is more than a name, a queue or a status has.
+const fewestWordsOfProse = 4
+
 const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 
 var (
@@ -23,6 +26,8 @@ var (
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
+	roomHeading = regexp.MustCompile(`^(?:\pL*(?:room|raum)|meeting|webinar|event|class|course|call|conference|session|stream|sala|salle|r[ée]uni[oó]n|veranstaltung|kurs)(?:id|name|title|number|no|nr|nummer|code|link|url)?$`)
+	textHeading = regexp.MustCompile(`detail|descri|beschreib|text|body|message|nachricht|problem$|issue$|comment|notes?$`)
 	// lengthHeading is that of how long something took, or of who did it.
 	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
 	// someTime is a time in any form: several numbers, a long one, or a length that counts back.
@@ -47,7 +52,7 @@ var (
 	anyDate = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
-// checkUnusedColumns refuses a sheet with a column that could change which time or person a ticket means, unless the user has said which counts.
+// checkUnusedColumns refuses a sheet with a column that could change which time, room or person a ticket means, unless the user has said which counts.
 func (s *Sheet) checkUnusedColumns() error {
 	used := slices.Collect(maps.Values(s.columns))
 	for i, heading := range s.header {
@@ -65,6 +70,10 @@ func (s *Sheet) checkUnusedColumns() error {
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
 				field = "firstname"
 			}
+		case roomHeading.MatchString(plain(heading)) && !s.columns.has("room") && s.differs(i, "room"):
+			field, holds = "room", "rooms or meetings, and may say where the trouble was"
+		case s.tellsOfTrouble(i):
+			field, holds = "text", "text, and may say where and when the trouble was"
 		default:
 			continue
 		}
@@ -86,6 +95,15 @@ func (s *Sheet) checkUnusedColumns() error {
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
+}
+
+// tellsOfTrouble reports whether a column may hold a part of the tickets: by its heading, or as prose in a sheet with only subjects.
+func (s *Sheet) tellsOfTrouble(column int) bool {
+	if slices.Contains(answerColumns, s.header[column]) {
+		return false
+	}
+	prose := s.mostly(column, func(cell string) bool { return len(strings.Fields(cell)) >= fewestWordsOfProse })
+	return !s.columns.has("text") && (prose || textHeading.MatchString(plain(s.header[column])) && s.differs(column, "subject"))
 }
 
 // headedAsTime reports whether a column's heading speaks of a time, and its cells may be times in a form that is not known.

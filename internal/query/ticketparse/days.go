@@ -196,6 +196,9 @@ func (m *message) daysAgoAt(i int) *day {
 	return found
 }
 
+// germanDays are words of their own too, unless "am" or a full stop marks them.
+var germanDays = []string{"so", "mo", "di", "mi", "do", "fr", "sa"}
+
 func (m *message) dayWordAt(i int) *day {
 	t := &m.tokens[i]
 	found := &day{extent: extent{i, i + 1}, role: roleFirm}
@@ -213,6 +216,8 @@ func (m *message) dayWordAt(i int) *day {
 		found.weekdays = []time.Weekday{time.Saturday, time.Sunday}
 	case t.is(weekday):
 		return m.weekdayAt(i)
+	case m.foreign && (m.prev(i).key == "am" || t.dotted && capital(t.text) && !m.token(i+1).unknown()) && slices.Contains(germanDays, t.key):
+		found.weekdays = []time.Weekday{time.Weekday(slices.Index(germanDays, t.key))}
 	case t.is(someDay):
 	case t.unknown() && misspeltDay(t.key):
 		found.orName = true

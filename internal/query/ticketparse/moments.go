@@ -105,14 +105,30 @@ func (m *message) relativeAt(i int) *moment {
 	if first == i {
 		found.end++
 	}
-	if d.vague && d.length == time.Hour {
-		found.doubt = fmt.Sprintf("%q is too rough", m.quote(found.extent))
+	if longer := m.longerPart(first, d); longer < first || d.vague && d.length == time.Hour {
+		found.doubt = fmt.Sprintf("%q is too rough", m.quote(extent{min(i, longer), found.end}))
 	}
 	if d.vague {
 		return found.since(d)
 	}
 	found.shift, found.before, found.after = -d.length, leeway(d)+d.spread, leeway(d)
 	return found
+}
+
+// longerPart returns where the length that was read at token i really starts, if it is only the end of one: "1 day 13 hours", "1500 minutes".
+func (m *message) longerPart(i int, d duration) int {
+	lead := i - 1
+	if m.prev(i).key == "and" || m.prev(i).key == "und" {
+		lead--
+	}
+	switch t := m.token(lead); {
+	case t.used || t.sentence != m.token(i).sentence:
+	case time.Duration(t.meaning[unit])*time.Second > d.length && (hasDigit(m.prev(lead).text) || m.prev(lead).is(count, article)):
+		return lead - 1
+	case m.token(i).is(unit) && (hasDigit(t.text) || t.is(count, fraction)):
+		return lead
+	}
+	return i
 }
 
 // since makes a moment all the time of a length before now. "A few minutes" are ten, and "a few seconds" two minutes.

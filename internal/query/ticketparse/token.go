@@ -152,11 +152,17 @@ func abbreviated(t *token, rest string) bool {
 	if word.is(title) || !hasDigit(t.text) && utf8.RuneCountInString(t.text) == 1 && !t.piece {
 		return true
 	}
-	rest = strings.TrimLeft(rest, " ")
+	rest = strings.TrimLeft(rest[:min(len(rest), longestWord)], " \u00a0")
 	next, _ := utf8.DecodeRuneInString(rest)
+	first := rest
+	if end := strings.IndexFunc(rest, isBlank); end >= 0 {
+		first = rest[:end]
+	}
 	if isNumber(t.text) && len(t.text) <= 2 { // 3. Januar
-		first, _, _ := strings.Cut(rest, " ")
 		return inAnyLanguage(keyOf(first), month)
+	}
+	if word.is(meridiem) && strings.Contains(t.text, ".") && namesOnlyAZone(keyOf(first)) { // 2 p.m. ET
+		return true
 	}
 	short := word.is(month, weekday, at, idLabel, roomLabel, unit) && len(t.key) <= 4 || word.is(meridiem) && strings.Contains(t.text, ".") || t.key == "approx" || t.key == "ver"
 	return short && !unicode.IsUpper(next)

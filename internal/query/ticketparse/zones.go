@@ -35,6 +35,11 @@ var abbreviations = func() map[string][]Zone {
 	return all
 }()
 
+// namesOnlyAZone reports whether a word after a time can hardly be anything but its zone.
+func namesOnlyAZone(key string) bool {
+	return abbreviations[key] != nil || slices.Contains([]string{"eastern", "central", "mountain", "pacific"}, key)
+}
+
 var places = sync.OnceValue(func() map[string]string {
 	all := map[string]string{}
 	for zone, place := range entries("places.txt") {
@@ -46,6 +51,8 @@ var places = sync.OnceValue(func() map[string]string {
 var (
 	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
 	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
+	// oddOffset is one such as UTC+5.5, which is not read.
+	oddOffset = regexp.MustCompile(`(?i)^(?:utc|gmt)[+−-]\d`)
 	// shiftedZone is one such as CET+1, which people use both ways round.
 	shiftedZone = regexp.MustCompile(`(?i)^([a-z]{2,4})[+−-]\d\d?$`)
 	westOffset  = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
@@ -77,7 +84,7 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 		found.zones = fixedZone(g[2] == "+", number(g[3]), number(g[4]))
 		return found
 	}
-	if g := shiftedZone.FindStringSubmatch(typed); g != nil && afterTime && abbreviations[strings.ToLower(g[1])] != nil {
+	if g := shiftedZone.FindStringSubmatch(typed); g != nil && afterTime && abbreviations[strings.ToLower(g[1])] != nil || oddOffset.MatchString(typed) {
 		return found
 	}
 	if ianaZone.MatchString(typed) {
@@ -89,7 +96,12 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 		(!m.foreign || t.meaning == nil) && (afterTime && (!m.foreign || !small(typed)) || allCapitals(typed) && len(typed) > 2 || t.key == "utc" || t.key == "gmt") {
 		return found
 	}
-	return m.placeAt(i, afterTime)
+	if place := m.placeAt(i, afterTime); place != nil || len(typed) != 2 || found.zones == nil || m.foreign || m.cased && !allCapitals(typed) {
+		return place
+	}
+	// Away from a time, "PT" and "CT" may as well be initials or a state.
+	found.hint = true
+	return found
 }
 
 func withSign(t *token) string {
