@@ -4,7 +4,7 @@
 
 **Cause.** An erasure takes the name from every session that is registered. The repeat took it only from those whose `joined_at` had passed.
 
-**Fix.** From cluster version 3, the repeat of a name's erasure also goes by when a session was first registered. The repeat of a room's erasure does not, as such a session may have reported since.
+**Fix.** From cluster version 3, the repeat of a name's erasure also goes by when a session was first registered.
 
 **Test.** `TestARepeatedErasureReachesASessionThatWasRegisteredAhead` in `internal/server/node`.
 
@@ -12,5 +12,9 @@
 
 **Cost.** A room in which the person has a later session without a name loses its issued verdicts and links too.
 
-**Still open.** A tester erased a room whose only session was registered ahead. The repeat succeeds, and the session is served with its name, which could go even if the session stays.
-`TestARepeatedErasureOfARoomTakesTheNameOfASessionRegisteredAhead` shows it, and is expected to fail.
+**The same for a room.** A tester erased a room whose only session was registered ahead. The repeat succeeded, and the session was served with its name.
+From cluster version 4 it takes that name and leaves the session, also where release 3.0.0 has made the repeat before.
+Tests: `TestARepeatedErasureOfARoomTakesTheNameOfASessionRegisteredAhead`, `TestARepeatTakesTheNamesThatAnEarlierReleasesRepeatLeft`.
+
+**Failed try.** Taking every such name also took those of a next meeting that the backend had registered again, which the erasure would have let through.
+When a session was last heard cannot tell, as a report with the old token counts too. So a restored lane notes those renewals: `TestARepeatedErasureOfARoomSparesOnlyTheNamesThatWereGivenAgain`.

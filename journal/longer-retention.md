@@ -12,5 +12,9 @@
 
 **Failed try.** A tester found that it also refused a wall display which had joined ten days ago and was still reporting. A session that comes alone and has no `left_at` now passes.
 
-**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Reports from before that time are still acknowledged if their registration had a later session too, or only one open session.
-`TestAPastStayThatComesAloneIsKeptOrRefusedAfterALongerRetention` shows that, and is expected to fail. Not tried: refusing just such a session's reports of that time.
+**What that left.** A review found that reports of that time were still acknowledged if their registration had a later session too, or only one open session.
+From cluster version 4 such a report gets a 400 that names it: `TestAPastStayThatComesAloneIsKeptOrRefusedAfterALongerRetention`.
+A 400 ends a client's stream, so only a past stay is refused: one that joined before that time ended and was registered after, and has no earlier report beyond it.
+A wrong clock or a backlog costs a live client nothing: `TestALongerRetentionRefusesNoLiveClient`. The backlog's oldest reports have expired, as they would have if they had come in time.
+
+**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Until it has built up, each report takes two more comparisons.

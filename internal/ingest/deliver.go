@@ -102,17 +102,19 @@ func readOutcomes(result []byte, outcomes []command.Outcome) error {
 	return nil
 }
 
-func explain(status command.Status) error {
-	switch status {
+func explain(outcome command.Outcome) error {
+	switch outcome.Status {
 	case command.Accepted:
 		return nil
 	case command.UnknownSession:
 		return apierr.New(apierr.UnknownRoom, "this session's room was erased or has expired")
 	case command.Scattered:
 		return apierr.New(apierr.Invalid, "this session has too many gaps in seq: send the missing reports, or register a new session")
+	case command.Unkept:
+		return apierr.New(apierr.Invalid, "the report with seq %d ends %s; send only the later ones", outcome.Seq, command.BeforeKept(outcome.KeptFrom))
 	case command.NeedLayout: // the part that brought it again was refused
 		return apierr.New(apierr.RateLimited, "other reports of this session were refused just before these: send them again")
 	default:
-		return apierr.New(apierr.Internal, "the shard could not read reports that this server had checked (status %d)", status)
+		return apierr.New(apierr.Internal, "the shard could not read reports that this server had checked (status %d)", outcome.Status)
 	}
 }

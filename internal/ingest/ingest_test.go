@@ -3,7 +3,9 @@ package ingest_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -114,6 +116,10 @@ func TestSaveRefuses(t *testing.T) {
 		}
 		r.want(r.save(anna, reports("a", 0, 1000)), apierr.TooLarge)
 		r.want(r.save(command.Address{Lane: ingesttest.ErasedLane}, reports("a", 0, 1)), apierr.UnknownRoom)
+		past := r.save(command.Address{Lane: ingesttest.PastLane}, reports("a", 7, 8))
+		if r.want(past, apierr.Invalid); !strings.Contains(fmt.Sprint(past), "seq 7 ends before 2027-01-04T20:12:00Z") {
+			r.Errorf("a report that cannot be kept gets %v", past)
+		}
 		r.Close()
 		r.want(r.save(anna, reports("a", 0, 1)), apierr.Unavailable)
 		r.wantSaved(anna, nil)

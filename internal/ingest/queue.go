@@ -263,7 +263,7 @@ func (q *queue) settle(wake []*Stream, e *entry, outcomes []command.Outcome, fai
 		var outcome command.Outcome
 		err := failure
 		if failure == nil {
-			outcome, err = outcomes[i], explain(outcomes[i].Status)
+			outcome, err = outcomes[i], explain(outcomes[i])
 		} else {
 			p.stream.allowance.layout = 0 // it may have been in this entry
 		}

@@ -21,7 +21,7 @@ func (l *Lane) ExpireNames(before int64, joining []report.Session) bool {
 	return len(over) > 0
 }
 
-// Registered returns when a session of a whole lane was first registered. It counts as a change.
+// Registered returns when a session that is seated, or of a whole lane, was first registered. It counts as a change.
 func (l *Lane) Registered(slot uint32) int64 {
 	l.wake()
 	return l.sessionAt(slot).registered

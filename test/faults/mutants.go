@@ -205,7 +205,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm, rig.Leap}, check.Expires,
 	},
 	"person-erased-in-one-room": {
-		patch("server/httpapi/people.go", "for room := range rooms {", "for room := range rooms {\nclear(rooms)"),
+		patch("server/httpapi/erase_person.go", "for room := range rooms {", "for room := range rooms {\nclear(rooms)"),
 		[]string{rig.Calm, rig.Calm}, check.Erased,
 	},
 	"incident-never-named": {

@@ -128,7 +128,7 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	return e.hasSession(ctx, e.room, c.Participant, func(m scan.Member) bool {
-		ahead := c.Participant != "" && m.Name == "" // a repeat has just taken its name
+		ahead := c.Only != command.ClosedEarlier && m.Name == "" // a repeat has just taken its name
 		return (c.Repeats == 0 || m.From <= c.Repeats || ahead) && (c.Only != command.ClosedEarlier || !m.Open)
 	})
 }

@@ -14,7 +14,7 @@ type ErasureTime struct {
 	at int64
 }
 
-// WithErasureTime returns a context under which an erasure notes its time. Of a name in several rooms, that is the latest.
+// WithErasureTime returns a context under which an erasure notes its time.
 func WithErasureTime(ctx context.Context) (context.Context, *ErasureTime) {
 	t := new(ErasureTime)
 	return context.WithValue(ctx, erasureTimeKey{}, t), t

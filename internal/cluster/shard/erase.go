@@ -90,17 +90,7 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	if s.guarding() && c.Lane.Number > 0 && c.Repeats == 0 && at != 0 && h.head.ErasedNames[idHash(c.Participant)] == at {
 		return // a second copy of the command must spare the sessions that have come since the first
 	}
-	roster := h.lane.Roster()
-	slots := roster.Of(c.Participant)
-	if c.Only != 0 {
-		slots = roster.ByID()
-	}
-	slots = slices.DeleteFunc(slices.Sorted(slices.Values(slots)), func(slot uint32) bool {
-		stay := roster.Stay(slot)
-		// The erasure of a name also took it from the sessions that were registered ahead.
-		ahead := c.Participant != "" && s.guarding() && h.lane.Registered(slot) <= c.Repeats
-		return c.Repeats != 0 && stay.JoinedAt > c.Repeats && !ahead || c.Only == command.ClosedEarlier && !closing(*stay)
-	})
+	slots := s.toUnname(c, h)
 	s.unindex(h, slots, false)
 	if h.lane.BlankNames(slots); s.ClusterVersion() >= 2 {
 		h.head.ErasedNames = withErased(h.head.ErasedNames, at, s.LogTime(), idHash(c.Participant))
@@ -108,6 +98,22 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	if c.Begin {
 		h.head.Unended = withErased(h.head.Unended, at, s.LogTime(), idHash(c.Participant))
 	}
+}
+
+// toUnname returns, in order, the slots whose names a command takes. It runs under the lock of a lane that is whole.
+func (s *Shard) toUnname(c *command.Erase, h *held) []uint32 {
+	roster := h.lane.Roster()
+	slots := roster.Of(c.Participant)
+	if c.Only != 0 {
+		slots = roster.ByID()
+	}
+	// An erasure also took the sessions that were registered ahead of their joined_at.
+	takesAhead := c.Participant != "" && s.guarding() || s.takesRoomsAhead(c)
+	return slices.DeleteFunc(slices.Sorted(slices.Values(slots)), func(slot uint32) bool {
+		stay := roster.Stay(slot)
+		ahead := takesAhead && h.lane.Registered(slot) <= c.Repeats && (c.Participant != "" || h.head.Renewed[slot] <= c.Repeats)
+		return c.Repeats != 0 && stay.JoinedAt > c.Repeats && !ahead || c.Only == command.ClosedEarlier && !closing(*stay)
+	})
 }
 
 // mostUnnamed, of one person in one lane, is more devices than anybody has in a meeting. A lane's head is written at every seal.
@@ -224,7 +230,8 @@ func (s *Shard) alreadyRepeated(c *command.Erase, home *held) (bool, error) {
 	case c.Repeats == 0 || c.Lane.Number > 0 || home.head.Erasing:
 		return false, nil
 	case c.OfNames():
-		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats, nil
+		left, err := s.hasNamesLeft(c, home)
+		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats && !left, err
 	}
 	erasedAt, err := s.roomErasedAt(c.Lane.Room)
 	return max(erasedAt, home.head.began()) >= c.Repeats, err

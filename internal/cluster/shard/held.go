@@ -61,6 +61,9 @@ type head struct {
 	// Sifting says that a home lane is owed a command.EndSifting. Each of those gives it a new Successor.
 	Sifting   bool   `cbor:",omitempty"`
 	Successor uint64 `cbor:",omitempty"`
+
+	// Renewed has, by slot, when the backend last gave the name of a restored session that was registered ahead. It needs AheadVersion.
+	Renewed map[uint32]int64 `cbor:",omitempty"`
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {

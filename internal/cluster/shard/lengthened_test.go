@@ -4,18 +4,31 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
 
+func weekLong(t *testing.T, version int) *rig {
+	r := newRig(1, 8, start, 1000, 7*oneDay).raiseTo(version)
+	t.Cleanup(r.close)
+	return r
+}
+
+func (r *rig) retain(retention int64) {
+	s := r.shards[0]
+	settings := s.Settings()
+	settings.MapVersion, settings.Retention = settings.MapVersion+1, retention
+	s.do(command.KindSettings, &settings)
+	r.runTo(r.now + 1000)
+}
+
 func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
-	r := newRig(1, 8, start, 1000, 7*oneDay).raiseTo(placement.LatestClusterVersion)
-	defer r.close()
+	r := weekLong(t, placement.LatestClusterVersion)
 	s := r.shards[0]
 	ago := func(id string, days int64) report.Session {
 		return report.Session{ID: id, Participant: id, JoinedAt: r.now - days*oneDay}
@@ -23,10 +36,7 @@ func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
 	known, stayed, left := ago("known", 20), ago("stayed", 20), ago("left", 20)
 	stayed.LeftAt, left.LeftAt = r.now, left.JoinedAt+1
 	r.register("in use", known)
-	longer := s.Settings()
-	longer.MapVersion, longer.Retention = longer.MapVersion+1, 30*oneDay
-	s.do(command.KindSettings, &longer)
-	r.runTo(r.now + 1000)
+	r.retain(30 * oneDay)
 
 	for _, test := range []struct {
 		room     string
@@ -54,29 +64,75 @@ func TestAPastRoomIsRefusedThatALongerRetentionDoesNotReachYet(t *testing.T) {
 }
 
 func TestAPastStayThatComesAloneIsKeptOrRefusedAfterALongerRetention(t *testing.T) {
-	if knownbug.Expect(t, "its time has expired") {
-		return
-	}
-	r := newRig(1, 8, start, 1000, 7*oneDay).raiseTo(placement.LatestClusterVersion)
-	defer r.close()
-	s := r.shards[0]
+	r := weekLong(t, placement.LatestClusterVersion)
 	r.register("in use", report.Session{ID: "a", Participant: "a"})
-	longer := s.Settings()
-	longer.MapVersion, longer.Retention = longer.MapVersion+1, 30*oneDay
-	s.do(command.KindSettings, &longer)
-	r.runTo(r.now + 1000)
+	r.retain(30 * oneDay)
+	keptFrom := r.shards[0].LogTime().Expired
 
-	past := report.Session{ID: "a", Participant: "a", JoinedAt: r.now - 20*oneDay}
-	var result command.Result
-	must(0, cborenc.Unmarshal(s.apply(command.Encode(command.KindAssign, &command.Assign{Room: "past", Sessions: []report.Session{past}, Now: r.now})), &result))
-	if result.Refusal != nil {
-		return
+	for _, test := range []struct {
+		room            string
+		joined, reports int64 // days ago
+		exchanges       bool
+		refused         bool
+	}{
+		{"past", 20, 20, true, true},
+		{"without exchanges", 20, 20, false, true},
+		{"joined beyond the retention", 31, 20, true, true},
+		{"wall display", 20, 1, true, false},
+	} {
+		past := report.Session{ID: "a", Participant: "a", JoinedAt: r.now - test.joined*oneDay}
+		at, opened := r.register(test.room, past), r.now-test.reports*oneDay
+		one := spoken(opened, 3, false, 18)
+		if !test.exchanges {
+			one.Clock = nil
+		}
+		got, _, err := command.NextOutcome(r.shards[0].apply(reports(at, one)))
+		want := command.Outcome{Saved: 1}
+		if test.refused {
+			want = command.Outcome{Status: command.Unkept, Seq: 3, KeptFrom: keptFrom}
+		}
+		if err != nil || got != want {
+			t.Errorf("%s: the report gets %+v, %v, want %+v", test.room, got, err, want)
+		}
+		_, err = r.service().Verdict(t.Context(), test.room, "a", clock.Span{From: opened, To: opened + 5000}, query.Options{})
+		if got.Status == command.Accepted && err != nil {
+			t.Errorf("%s: the report was saved within the retention, and a ticket gets %v", test.room, err)
+		}
 	}
-	r.send(result.Places[0].Address, spoken(past.JoinedAt, 0, false, 18))
-	_, err := r.service().Verdict(t.Context(), "past", "a", clock.Span{From: past.JoinedAt, To: past.JoinedAt + 1000}, query.Options{})
-	if apierr.Is(err, apierr.Expired) {
-		t.Errorf("the report was saved within the retention, and its time has expired: %v", err)
-	} else if err != nil {
-		t.Error(err)
+}
+
+// A refusal would end their streams, and so lose the reports that can be kept.
+func TestALongerRetentionRefusesNoLiveClient(t *testing.T) {
+	const minute = 60_000
+	r := weekLong(t, placement.LatestClusterVersion)
+	r.retain(minute)
+	opened := r.now
+	asleep := r.register("room", report.Session{ID: "asleep", Participant: "a"})
+	r.runTo(opened + 2*minute)
+	r.retain(30 * oneDay)
+	newcomer := r.register("room", report.Session{ID: "newcomer", Participant: "b"})
+	display := r.register("room", report.Session{ID: "display", Participant: "c", JoinedAt: r.now - 10*oneDay})
+	r.send(display, spoken(r.now-1000, 0, false, 0))
+
+	slow := spoken(r.now-8*oneDay, 1, false, 0)
+	slow.Clock = nil
+	for name, status := range map[string]command.Status{
+		"a backlog":                    r.statusOf(asleep, spoken(opened, 0, false, 0)),
+		"a slow clock":                 r.statusOf(newcomer, slow),
+		"a clock that has gone back":   r.statusOf(display, slow),
+		"a report that is saved again": r.statusOf(display, slow),
+	} {
+		if status != command.Accepted {
+			t.Errorf("%s gets the status %d", name, status)
+		}
+	}
+}
+
+func TestAnEarlierClusterVersionAppliesAPastStayAsItsReleaseDid(t *testing.T) {
+	r := weekLong(t, shard.UnkeptVersion-1)
+	r.retain(30 * oneDay)
+	past := report.Session{ID: "a", Participant: "a", JoinedAt: r.now - 20*oneDay}
+	if status := r.statusOf(r.register("past", past), spoken(past.JoinedAt, 0, false, 0)); status != command.Accepted {
+		t.Errorf("the report gets the status %d", status)
 	}
 }

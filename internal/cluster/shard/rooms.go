@@ -2,8 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -69,6 +67,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		}
 		result.Places = append(result.Places, place)
 	}
+	s.noteRenewed(home, c.Sessions, result.Places, now)
 	if s.guarding() {
 		home.head.Registered, home.head.Lingers = max(home.head.Registered, now), home.head.Overflow > 0
 	}
@@ -91,26 +90,6 @@ func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error 
 		return apierr.New(apierr.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
 	return nil
-}
-
-// beforeKept refuses new sessions that all lie within the retention, and yet in a time that had expired before it was lengthened.
-// Their reports would be acknowledged and never served. home is nil for a new room.
-func (s *Shard) beforeKept(home *held, sessions []report.Session) *apierr.Error {
-	logTime, retention := s.counters.Timekeeper.LogTime, s.Settings().Retention
-	passes := func(session report.Session) (known bool) {
-		if home != nil {
-			_, known = home.known(session.ID)
-		}
-		return known || session.JoinedAt == 0 || session.JoinedAt < logTime.Now-retention || max(session.JoinedAt, session.LeftAt) >= logTime.Expired
-	}
-	// A stay that is still going on looks like a past one. It is as a rule registered alone, and a past room is not.
-	mayGoOn := len(sessions) == 1 && !closing(sessions[0])
-	if !s.guarding() || len(sessions) == 0 || mayGoOn || slices.ContainsFunc(sessions, passes) {
-		return nil
-	}
-	return apierr.New(apierr.Invalid, "these sessions joined before %s, from when reports are kept: a longer retention does not bring back a time that has expired; "+
-		"register a stay that is still going on by itself",
-		time.UnixMilli(logTime.Expired).UTC().Format(time.RFC3339))
 }
 
 // conflict refuses a registration that gives a lane's session id to another stay, whose reports would be taken for duplicates.
@@ -178,6 +157,7 @@ func (s *Shard) register(c *command.Register) (command.Result, error) {
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
 	}
+	s.noteRenewed(h, c.Sessions, result.Places, now)
 	return result, nil
 }
 

@@ -15,6 +15,9 @@ import (
 // ErasedLane is a lane that no shard knows.
 const ErasedLane = 404
 
+// PastLane is one whose report 7 is of a time that is not kept.
+const PastLane = 400
+
 type session struct {
 	layout  *report.Layout
 	reports map[int64]report.Report
@@ -98,8 +101,11 @@ func check(err error) {
 }
 
 func (s *Shards) apply(part *command.Part) (outcome command.Outcome) {
-	if part.Address.Lane == ErasedLane {
+	switch part.Address.Lane {
+	case ErasedLane:
 		return command.Outcome{Status: command.UnknownSession}
+	case PastLane:
+		return command.Outcome{Status: command.Unkept, Seq: 7, KeptFrom: 1799093520000}
 	}
 	one := s.session(part.Address)
 	var err error

@@ -74,6 +74,17 @@ func (l *Ledger) Has(seq int64) bool {
 	return i > 0 && seq < l.Earlier[i-1].Next
 }
 
+// EndBefore returns the end of the nearest saved report below a seq that is not saved, or 0.
+func (l *Ledger) EndBefore(seq int64) int64 {
+	if seq >= l.Tip.Next {
+		return l.Tip.End
+	}
+	if i := l.after(seq); i > 0 {
+		return l.Earlier[i-1].End
+	}
+	return 0
+}
+
 // after returns the index of the first earlier run that starts above seq.
 func (l *Ledger) after(seq int64) int {
 	return sort.Search(len(l.Earlier), func(i int) bool { return l.Earlier[i].First > seq })

@@ -73,8 +73,9 @@ func (s *Server) serve(rt endpoint) http.Handler {
 	})
 }
 
-func (s *Server) record(action string, c *call) {
-	e := c.subject
+func (s *Server) record(action string, c *call) { s.recordAs(action, c, c.subject) }
+
+func (s *Server) recordAs(action string, c *call, e audit.Entry) {
 	e.Time, e.Action, e.Who, e.Role, e.Address = s.Now().UTC(), action, c.who.Name, string(c.who.Role), c.RemoteAddr
 	// What was given as an id and is none is most often a name, which no erasure would reach here. A refusal seldom shows which it was.
 	switch code := apierr.Code(e.Outcome); {

@@ -64,16 +64,17 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	}
 }
 
-// The backup has a session that was registered ahead, and that has joined since.
+// The backup has a session that was registered ahead, and that the backend has given again since.
 func TestALateRepeatPartsTwoMeetingsInOneLane(t *testing.T) {
 	t.Parallel()
 	source := start(t, 1, node.Config{})
 	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
 	source.hold(m)
 	erasedAt := time.Now().UnixMilli() + 1
-	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 1000}}))
+	next := report.Session{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 3_600_000}
+	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{next}))
 	c := start(t, 1, node.Config{Restore: source.backupFile()})
-	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
+	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{next, {ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
 	check(t, c.erase(m.id, "", erasedAt))
 	if lines := must(c.export(m.id)); len(lines) != 2 || !strings.Contains(lines[0], `"later"`) || !strings.Contains(lines[1], "Anew") {
 		t.Errorf("the repeat leaves %.400q", lines)

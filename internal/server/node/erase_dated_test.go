@@ -81,7 +81,13 @@ func TestARepeatSparesWhatBeganBeforeTheErasuresRequestEnded(t *testing.T) {
 }
 
 // entryOf makes an erasure through the API, and returns its audit entry.
-func entryOf(c *cluster, path string, rooms httpapi.Rooms) (e audit.Entry) {
+func entryOf(c *cluster, path string, rooms httpapi.Rooms) audit.Entry {
+	entries := entriesOf(c, path, rooms)
+	return entries[len(entries)-1]
+}
+
+// entriesOf returns those of the erasure's parts too, which come first.
+func entriesOf(c *cluster, path string, rooms httpapi.Rooms) (entries []audit.Entry) {
 	var log bytes.Buffer
 	file := auth.NewFile(time.Now())
 	keys := auth.NewKeys(file)
@@ -96,7 +102,15 @@ func entryOf(c *cluster, path string, rooms httpapi.Rooms) (e audit.Entry) {
 		r.Header.Set("Authorization", "Bearer "+file.Secret(auth.Operator))
 		api.ServeHTTP(httptest.NewRecorder(), r)
 		api.Audit.Drain(time.Minute)
-		return json.Unmarshal(log.Bytes(), &e) == nil && e.Erased()
+		entries = nil
+		for line := range bytes.Lines(log.Bytes()) {
+			var e audit.Entry
+			if json.Unmarshal(line, &e) != nil || !e.Erased() {
+				return false
+			}
+			entries = append(entries, e)
+		}
+		return len(entries) > 0
 	})
-	return e
+	return entries
 }

@@ -55,6 +55,7 @@ type Names int
 
 // The choices.
 const (
+	// AllEarlier is all of them and, from cluster version 4, those that were registered by then to join later, and not again since.
 	AllEarlier Names = iota + 1
 	// ClosedEarlier is those with a left_at, which the erasure would have kept from being registered.
 	ClosedEarlier

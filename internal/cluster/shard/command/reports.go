@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/report"
@@ -29,6 +30,7 @@ const (
 	UnknownSession        // the room was erased or has expired
 	Scattered             // the session has too many gaps in seq: the client must fill some
 	Malformed
+	Unkept // a report is of a time that had expired before the retention was lengthened. It needs cluster version 4
 )
 
 // Paused is the status of a part whose lane is being sifted. Gateways of every release then have the client send it again.
@@ -38,6 +40,13 @@ const Paused = NeedLayout
 type Outcome struct {
 	Status           Status
 	Saved, Duplicate int
+	// Seq is the report that is Unkept, and KeptFrom the time that it lies before.
+	Seq, KeptFrom int64
+}
+
+// BeforeKept ends a sentence on what is refused for its time.
+func BeforeKept(keptFrom int64) string {
+	return "before " + time.UnixMilli(keptFrom).UTC().Format(time.RFC3339) + ", from when reports are kept: a longer retention does not bring back a time that has expired"
 }
 
 // NewReports starts a Reports command in buf, for AppendPart.
@@ -92,12 +101,19 @@ func (p *Part) Decode(body []byte) (rest []byte, err error) {
 
 // AppendOutcome adds to a Reports command's result, which has an outcome for each part, in order.
 func AppendOutcome(dst []byte, o Outcome) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(dst, byte(o.Status)), uint64(o.Saved)), uint64(o.Duplicate))
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, byte(o.Status)), uint64(o.Saved)), uint64(o.Duplicate))
+	if o.Status == Unkept {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(o.Seq)), uint64(o.KeptFrom))
+	}
+	return dst
 }
 
 // NextOutcome splits the first outcome off a Reports command's result.
 func NextOutcome(result []byte) (o Outcome, rest []byte, err error) {
 	r := varint.NewReader(result)
 	o = Outcome{Status: Status(r.Uint()), Saved: int(r.Uint()), Duplicate: int(r.Uint())}
+	if o.Status == Unkept {
+		o.Seq, o.KeptFrom = int64(r.Uint()), int64(r.Uint())
+	}
 	return o, r.Rest(), r.Err()
 }

@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/report"
+)
+
+// The erasure of a room also takes the sessions that were registered ahead of their joined_at. In a restored cluster such a one
+// may be part of the next meeting by the time of the repeat, so it loses only its name. And it keeps that if the backend has
+// given it again, as that would have been new data after the erasure.
+
+// AheadVersion is the cluster version from which the repeat takes those names.
+const AheadVersion = 4
+
+func (s *Shard) takesRoomsAhead(c *command.Erase) bool {
+	return c.Only == command.AllEarlier && s.ClusterVersion() >= AheadVersion
+}
+
+// noteRenewed follows a registration, under the lane's lock.
+func (s *Shard) noteRenewed(h *held, sessions []report.Session, places []command.Place, now int64) {
+	known := &s.counters.Settings
+	if known.Restores == 0 || s.ClusterVersion() < AheadVersion {
+		return
+	}
+	roster, renewed := h.lane.Roster(), map[uint32]int64{}
+	for i, place := range places {
+		again, slot := &sessions[i], place.Address.Slot
+		if place.Number != h.head.Name.Number || closing(*again) || again.Name == "" {
+			continue
+		}
+		number, _ := roster.Slot(again.ID)
+		if first := roster.Session(number); first.Name == again.Name && h.lane.Registered(slot) <= known.RestoredAt && first.JoinedAt > known.RestoredAt {
+			renewed[slot] = now
+		}
+	}
+	if len(renewed) > 0 {
+		all := map[uint32]int64{} // a checkpoint may share the old one
+		maps.Copy(all, h.head.Renewed)
+		maps.Copy(all, renewed)
+		h.head.Renewed = all
+	}
+}
+
+// hasNamesLeft reports whether a repeat that was made before AheadVersion has left names that it would take now.
+func (s *Shard) hasNamesLeft(c *command.Erase, h *held) (bool, error) {
+	if !s.takesRoomsAhead(c) {
+		return false, nil
+	}
+	if err := s.lockAndRecall(h); err != nil {
+		return false, err
+	}
+	s.tend(h)
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(s.toUnname(c, h), func(slot uint32) bool { return h.lane.Roster().Session(slot).Name != "" }), nil
+}

@@ -1,0 +1,37 @@
+package shard_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/report"
+)
+
+func TestARepeatTakesTheNamesThatAnEarlierReleasesRepeatLeft(t *testing.T) {
+	r := weekLong(t, shard.AheadVersion-1)
+	r.register("weekly", report.Session{ID: "ahead", Participant: "u-1", Name: "Ahead", JoinedAt: r.now + 60_000})
+	r.runTo(r.now + 1000)
+	repeat := &command.Erase{Lane: command.LaneName{Room: "weekly"}, Only: command.AllEarlier, Repeats: r.now}
+	r.runTo(r.now + 1000)
+	r.register("weekly", report.Session{ID: "later", Participant: "u-2", Name: "Later"})
+
+	for _, step := range []struct {
+		version  int
+		repeated bool
+		names    string
+	}{
+		{shard.AheadVersion - 1, false, "AheadLater"},
+		{shard.AheadVersion, false, "Later"},
+		{shard.AheadVersion, true, "Later"},
+	} {
+		result, names := r.raiseTo(step.version).shards[0].do(command.KindErase, repeat), ""
+		for _, m := range must(rigRoom{r, "weekly"}.Ask(t.Context(), &scan.Question{People: []string{"u-1", "u-2"}})).People {
+			names += m.Name
+		}
+		if result.Repeated != step.repeated || names != step.names {
+			t.Errorf("%+v: repeated is %t, and the room has the names %q", step, result.Repeated, names)
+		}
+	}
+}
