@@ -13,5 +13,4 @@ A sender who said `muted` while sending had tickets and an incident, and never a
 
 **Cost.** A timeline or a moment reads 74 s more of each sender's reports. It was not timed.
 
-**Still open.** The tester also saw that in `uplink-throughout` 7401 the episode of an inner span blames the host's uplink, while a ticket on that span and a wider span's episode are `inconclusive`. The fixes above did not change that, and the cause is not known.
-`TestAnEpisodeInsideALongFaultSaysWhatATicketOnItsSpanSays` shows it, and is expected to fail.
+The tester also saw an episode blame the host where a ticket was `inconclusive`. That had [another cause](baseline-inside-a-fault.md).

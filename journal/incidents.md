@@ -85,9 +85,3 @@ and `diagnose` sees them all. In the fault harness (seed 204) two senders failed
 | **count broad harm too: three harmed sessions make a slice suspect** | No report takes that back. It costs the nodes 5 to 6%: 7.7 to 8.2 µs a report, and 8.9 to 9.3 with the wide mix, in one pair of runs each at 150,000 participants |
 
 A cluster still judges more slices than `diagnose` does, where one report is overdue or the room has several lanes. Those have under three harmed sessions, so they should hold no incident.
-
-## Open: a host's heavy loss without an incident
-
-A tester's scripted host lost 90% of their packets for 10 s, with a steady `rtt_ms` and no `limited`. A viewer's ticket blames the host's uplink, the host's own is `inconclusive`, and there is no incident.
-With a rise in `rtt_ms`, or with `limited`, both tickets blame the host and there is one. No fix has been tried.
-`TestAHostsHeavyLossThatTicketsBlameHasAnIncident` shows it, and is expected to fail.

@@ -12,5 +12,4 @@ For those it now wants the first second, the last, and one in every cycle. The c
 
 **Cost.** A room in which an office of three has trouble now reads other rooms for its list, and waits for their watermarks.
 
-**Still open.** A tester found a room whose episode is `inconclusive`, while its tickets blame a relay that hit 6 of its 27 viewers. It depends on the span, or on how the reports fall into seconds. The cause is not known.
-`TestAnEpisodeBlamesTheRelayThatItsTicketsBlame` shows it, and is expected to fail.
+An episode that was `inconclusive` where its tickets blamed the relay led to [juries](episodes-against-tickets.md).

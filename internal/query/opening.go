@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -62,7 +63,7 @@ func (d *Service) noteStage(room string, senders []string) {
 // projected asks for nobody's reports whole but one participant's, who may be none.
 func (ask rounds) projected(whole string) rounds {
 	return func(q *scan.Question) (*scan.Answer, error) {
-		q.Projected, q.Whole = true, whole
+		q.Projected, q.Whole = true, cmp.Or(q.Whole, whole)
 		return ask(q)
 	}
 }

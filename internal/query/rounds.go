@@ -19,7 +19,7 @@ import (
 type rounds func(*scan.Question) (*scan.Answer, error)
 
 func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
-	question := &scan.Question{Windows: q.Windows, Sessions: q.Sampled}
+	question := &scan.Question{Windows: q.Windows, Sessions: q.Sampled, Whole: q.Juror}
 	if len(q.People) > 0 {
 		question.Accounts = &scan.AccountsQuestion{Participants: q.People, Ends: q.Ends}
 	}
@@ -90,7 +90,7 @@ type foreseen struct {
 }
 
 func (f foreseen) Round(q rules.Question) (answer rules.Answer, err error) {
-	if !f.holds(q.People, q.Ends) {
+	if q.Juror != "" || !f.holds(q.People, q.Ends) {
 		return f.rounds.Round(q)
 	}
 	if q.Windows != nil {

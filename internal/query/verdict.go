@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -121,7 +122,7 @@ type hearing struct {
 // ask puts a later question to the room, and checks that the first round's status still holds.
 func (h *hearing) ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
 	reads := h.reads()
-	q.Late, q.Projected, q.Whole = &reads, true, h.participant
+	q.Late, q.Projected, q.Whole = &reads, true, cmp.Or(q.Whole, h.participant)
 	answer, err := h.room.Ask(ctx, q)
 	if err != nil {
 		return nil, err

@@ -175,6 +175,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 		s := latest[k]
 		if s == nil || g.Span.From-s.Span.To > LullMs {
 			s = &Episode{From: g.From, Link: Link{Relay: g.relay}, Doubtful: k.doubtful, ErrMs: VagueErrMs / 2, Slideshow: true, lone: true}
+			s.older = g.Span.From < grid.Origin()+LullMs
 			if g.peak {
 				s.part = sharedPart
 			} else if g.minority {

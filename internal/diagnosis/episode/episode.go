@@ -39,6 +39,8 @@ type Episode struct {
 	Surrounds bool
 	// lone says that an audience's episode is that of a relay's only viewer, or of a minority.
 	lone bool
+	// older says that an audience's episode was under way where its counts begin. The reports before that do not show what is usual.
+	older bool
 
 	// Viewer is whose episode it is, and nil for an audience's.
 	Viewer *account.Account

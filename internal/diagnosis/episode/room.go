@@ -25,7 +25,9 @@ type Question struct {
 	Sampled map[string][]string
 	// Dispensable says that a person whose reports are too many to read may be left out of the answer.
 	Dispensable bool
-	Windows     *window.Query
+	// Juror, if set, says that the round is for this viewer's ticket, within a search of the whole room. All that they received is needed.
+	Juror   string
+	Windows *window.Query
 }
 
 // Answer is merged over all lanes. Its accounts are sorted by session id.

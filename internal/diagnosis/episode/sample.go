@@ -52,7 +52,12 @@ func (q *Search) sampleOf(s Subject) *peerSample {
 	return &peerSample{Subject: s, span: span, moment: moment}
 }
 
-func (s *peerSample) ends() clock.Span { return s.span.Widen(baselineMs, feedbackMs) }
+func (s *peerSample) ends() clock.Span {
+	if s.Group.Episodes[0].older {
+		return s.span.Widen(0, feedbackMs)
+	}
+	return s.span.Widen(baselineMs, feedbackMs)
+}
 
 // choose fills in who is sampled, from the moments that have been answered. If they do not tell, it leaves the one to ask next in the sample.
 func (q *Search) choose(s *peerSample) (chosen bool) {

@@ -76,7 +76,7 @@ func (f *facts) signOfWork() sign {
 		return answeredPeers
 	case (!f.Outage || f.LossFirst) && f.sender.Queued() && fewPeersDelayed(f):
 		return peersNotDelayed
-	case (!f.Outage || !nothingCame(f)) && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
+	case (!f.Outage || !nothingCame(f) || peersGotSome(f)) && (senderLostHeavily(f) || senderAwaited(f) && f.severe()) && !f.sender.Queued() && peersCheckedAsUsual(f):
 		return answeredPeers
 	case senderReported(f) && senderLostPackets(f) && !capShows(f) && !senderLostOthers(f) && f.someRoomsFine(f.sender.Relay):
 		return someOtherRooms
@@ -318,6 +318,12 @@ func answeredAsUsual(a episode.Answers) bool {
 func peersAnswered(f *facts) bool {
 	all, _ := f.peerAnswers()
 	return answered(all)
+}
+
+// peersGotSome: what an audience's counts show as an outage left its sampled viewers some packets in every report, and so was heavy loss.
+func peersGotSome(f *facts) bool {
+	dark, peers := f.peerAnswers()
+	return f.Viewer == nil && f.LossFirst && peers > 0 && dark.Ms == 0
 }
 
 // peersUnanswered: their round trips stood still for far longer than chance explains.

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -37,15 +36,20 @@ type Options struct {
 // Judge gives the verdict on a participant's worst episode in the span.
 // It fills in all but the status, the watermark, the coverage and the late reports.
 func Judge(room Room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
-	listed := listedWitnesses
+	v, _, err := newEvaluation(room, participant, span).judge(opt)
+	return v, err
+}
+
+// judge also returns the finding that the verdict is on, if there is one.
+func (q *evaluation) judge(opt Options) (_ *verdict.Verdict, worst *finding, _ error) {
+	span, listed := q.Span, listedWitnesses
 	if opt.AllWitnesses {
 		listed = math.MaxInt32
 	}
-	q := newEvaluation(room, participant, span)
 	q.further.others = opt.Others
 	q.Crowded, q.now = opt.Audience >= crowdedRoom, opt.Now
 	if err := q.Find(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	worstOnly := q.Crowded && span.Length() <= longestTicketMs
 	heard, unheard := episode.Rivals(episode.GroupsOf(q.Episodes, span), span, worstOnly)
@@ -59,33 +63,34 @@ func Judge(room Room, participant string, span clock.Span, opt Options) (*verdic
 		err = q.compare(heard, unsplit, listed)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	findings, err := q.classify(heard)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	v := &verdict.Verdict{RulesVersion: Version}
 	var sum verdict.WitnessSum
 	if len(findings) == 0 {
 		if sum, err = q.explainNothing(v, listed); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	} else {
-		if sum, err = q.callWitnesses(v, findings[0], listed); err != nil {
-			return nil, err
+		worst = findings[0]
+		if sum, err = q.callWitnesses(v, worst, listed); err != nil {
+			return nil, nil, err
 		}
-		if err := q.heedGaps(findings[0]); err != nil {
-			return nil, err
+		if err := q.heedGaps(worst); err != nil {
+			return nil, nil, err
 		}
-		q.explain(v, findings[0])
-		v.OtherEpisodes = otherEpisodes(findings[1:], unheard, findings[0].span)
+		q.explain(v, worst)
+		v.OtherEpisodes = otherEpisodes(findings[1:], unheard, worst.span)
 	}
 	if err := q.Late(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	v.Digest = verdict.Digest(v, sum)
-	return v, nil
+	return v, worst, nil
 }
 
 func episodeOf(episodes []*episode.Episode, span clock.Span) verdict.Episode {
@@ -129,59 +134,6 @@ func Episodes(room Room, participant string, span clock.Span) (episodes []verdic
 	losses = q.WithEdges(losses)
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	return inOrder(episodes), losses, nil
-}
-
-// SharedEpisodes lists the episodes of the room's senders and relays in the span, in order of time.
-// Of very many, it judges the costliest.
-func SharedEpisodes(room Room, span clock.Span) ([]verdict.Shared, error) {
-	return SharedEpisodesAmong(nil, room, span)
-}
-
-// SharedEpisodesAmong is SharedEpisodes with the evidence of other rooms, which may be nil.
-func SharedEpisodesAmong(others relayvote.Others, room Room, span clock.Span) ([]verdict.Shared, error) {
-	q := newEvaluation(room, "", span)
-	// The room's size is not known here.
-	q.further.others, q.Crowded = others, true
-	if err := q.FindInAudience(); err != nil {
-		return nil, err
-	}
-	groups := episode.Foremost(episode.GroupsOf(q.Episodes, span), mostSharedProbes)
-	if err := q.compare(groups, nil, 0); err != nil {
-		return nil, err
-	}
-	findings, err := q.classify(groups)
-	if err != nil {
-		return nil, err
-	}
-	var shared []verdict.Shared
-	for _, f := range findings {
-		s := verdict.Shared{Blame: f.Blame, Start: f.span.From, End: f.span.To, Rule: f.rule.name, Senders: f.senders()}
-		for _, turnout := range f.group.Answer.Turnouts {
-			s.Affected, s.Compared = s.Affected+turnout.Affected, s.Compared+turnout.Compared
-		}
-		if f.Side == verdict.Sender {
-			audience, compared := f.facts.count(f.facts.From, anywhere), s.Compared
-			s.Affected, s.Compared = audience.hit, audience.hit+audience.spared
-			if f.pictureUnmade() {
-				s.Affected = s.Compared
-			}
-			// Those who abstain took in the picture too, and a ticket counts them.
-			if f.pictureUnmade() && s.Compared < compared {
-				var counted verdict.Verdict
-				if _, err := q.callWitnesses(&counted, f, 0); err != nil {
-					return nil, err
-				}
-				s.Affected, s.Compared = counted.Affected, counted.Compared
-			}
-		}
-		if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {
-			s.AffectedThere, s.ComparedThere = there.Affected, there.Compared
-		}
-		s.Sentence = q.wordsFor(f, s.Affected, s.Compared).Replace(f.rule.sentence)
-		shared = append(shared, s)
-	}
-	slices.SortStableFunc(shared, func(a, b verdict.Shared) int { return cmp.Compare(a.Start, b.Start) })
-	return shared, nil
 }
 
 // evaluation is one ticket's way from the episodes that a search finds to a verdict.

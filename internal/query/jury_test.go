@@ -6,16 +6,12 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
 // The relay hits 6 of the room's 27 viewers, and 10 other rooms.
 func TestAnEpisodeBlamesTheRelayThatItsTicketsBlame(t *testing.T) {
-	if knownbug.Expect(t, "no episode blames the relay") {
-		return
-	}
 	kind, options := orPanic(scenario.Select("shared-mixed"))[0], scenario.Options{Rooms: 24, Start: 1799226440000}
 	// It depends on how the reports fall into seconds.
 	options.Start += 1799226446036 - kind.Build(9102, options).Rooms()[0].People[0].JoinedAt
@@ -28,5 +24,32 @@ func TestAnEpisodeBlamesTheRelayThatItsTicketsBlame(t *testing.T) {
 	episodes := orPanic(p.Episodes(t.Context(), room, span)).Episodes
 	if !slices.ContainsFunc(episodes, func(e verdict.Shared) bool { return e.Culprit == ticket.Culprit }) {
 		t.Errorf("no episode blames the relay, though the ticket says %q: %+v", ticket.Sentence, episodes)
+	}
+}
+
+// In each, the audience's counts alone gave another blame, or no episode.
+func TestASharedEpisodeSaysWhatItsViewersTicketsSay(t *testing.T) {
+	for _, c := range []struct {
+		kind string
+		seed uint64
+		room int
+	}{{"late-witnesses", 100, 0}, {"own-relay", 106, 0}, {"sfu-stop", 121, 0}, {"dead-source", 121, 0}, {"sender-crash", 108, 0}, {"shared-homes", 122, 2}} {
+		t.Run(c.kind, func(t *testing.T) {
+			t.Parallel()
+			sc := orPanic(scenario.Select(c.kind))[0].Build(c.seed, scenario.Options{})
+			p, room := pagesOf(t, sc), sc.Rooms()[c.room]
+			open, said := clock.Span{From: room.Open.From, To: room.Open.To}, map[verdict.Blame]int{}
+			var most verdict.Blame
+			for _, who := range room.People[:min(len(room.People), 9)] {
+				if v := orPanic(p.Verdict(t.Context(), room.Room.ID, who.Participant, open, query.Options{})); v.Side != verdict.None {
+					if said[v.Blame]++; said[v.Blame] > said[most] {
+						most = v.Blame
+					}
+				}
+			}
+			if episodes := orPanic(p.Episodes(t.Context(), room.Room.ID, open)).Episodes; len(episodes) != 1 || episodes[0].Blame != most {
+				t.Errorf("the tickets say %v, and the episodes %+v", said, episodes)
+			}
+		})
 	}
 }

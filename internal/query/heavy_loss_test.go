@@ -8,7 +8,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
@@ -40,9 +39,6 @@ func plainReport(opened int64, seq int64, host bool) *report.Report {
 }
 
 func TestAHostsHeavyLossThatTicketsBlameHasAnIncident(t *testing.T) {
-	if knownbug.Expect(t, "there is no incident") {
-		return
-	}
 	const opened = 1799093520000
 	rooms := offline.New(offline.Options{})
 	for i := range 7 {
@@ -52,11 +48,12 @@ func TestAHostsHeavyLossThatTicketsBlameHasAnIncident(t *testing.T) {
 			orPanic(0, rooms.AddReport("room", id, plainReport(opened, seq, i == 0)))
 		}
 	}
-	v := orPanic(rooms.Service().Verdict(t.Context(), "room", "u-1", clock.Span{From: opened, To: opened + 60_000}, query.Options{}))
-	if v.Side != verdict.Sender {
-		t.Fatalf("a viewer's ticket says %q", v.Sentence)
+	for _, who := range []string{"u-0", "u-1"} {
+		if v := orPanic(rooms.Service().Verdict(t.Context(), "room", who, clock.Span{From: opened, To: opened + 60_000}, query.Options{})); v.Culprit != "u-0" {
+			t.Errorf("the ticket of %s says %q", who, v.Sentence)
+		}
 	}
-	if len(orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))) == 0 {
-		t.Errorf("there is no incident, and a viewer's ticket says %q", v.Sentence)
+	if all := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})); len(all) != 1 || all[0].Side != verdict.Sender {
+		t.Errorf("the incidents are %+v", all)
 	}
 }
