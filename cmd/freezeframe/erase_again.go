@@ -1,27 +1,19 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"regexp"
 	"slices"
-	"strconv"
-	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/storage/backup"
-	"example.com/freezeframe/internal/storage/recording"
 )
 
 func newEraseAgainCommand(cluster *target) *cobra.Command {
@@ -33,6 +25,7 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
 The files that --audit-log has rotated are read too, so keep them in the same directory.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
+If a log or an erasure's line is damaged, the command makes the other erasures, and then fails.
 It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
 If an erased room's sessions share a lane with a later meeting that has over about a million reports, or is in a thin backup, only their names can go. The command then names the room and fails, once it has made the other erasures.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
@@ -43,80 +36,17 @@ If an erased room's sessions share a lane with a later meeting that has over abo
 				return err
 			}
 			defer restored.Close()
-			erasures, err := erasuresIn(args[1:], restored.Taken)
-			if err != nil {
-				return err
+			erasures, unread := erasuresIn(args[1:], restored.Taken)
+			if unread != nil && len(erasures) == 0 {
+				return unread
 			}
 			client, err := cluster.client()
 			if err != nil {
-				return err
+				return errors.Join(unread, err)
 			}
-			return eraseAgain(cmd.Context(), client, erasures, cmd.OutOrStdout())
+			return errors.Join(eraseAgain(cmd.Context(), client, erasures, cmd.OutOrStdout()), unread)
 		},
 	}
-}
-
-func erasuresIn(logs []string, since time.Time) (erasures []audit.Entry, err error) {
-	paths, err := audit.WithRotated(logs, since)
-	for i := 0; err == nil && i < len(paths); i++ {
-		erasures, err = appendErasures(erasures, paths[i], since)
-	}
-	return erasures, err
-}
-
-// appendErasures appends the erasures that an audit log shows to have been made since a time.
-func appendErasures(erasures []audit.Entry, path string, since time.Time) ([]audit.Entry, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	lines, entries := 0, 0
-	err = recording.EachLine(path, file, func(_ recording.Position, line []byte) error {
-		entry := entryIn(line)
-		if lines++; entry != nil {
-			entries++
-		}
-		if !namesErasure.Match(line) {
-			return nil
-		}
-		var e audit.Entry
-		if err := json.UnmarshalDecode(jsontext.NewDecoder(bytes.NewReader(entry)), &e); err != nil {
-			return fmt.Errorf("this is about an erasure, and cannot be read as an entry of an audit log: %w", err)
-		}
-		if e.Erased() && !e.Time.Before(since) {
-			erasures = append(erasures, e)
-		}
-		return nil
-	})
-	if err == nil && entries == 0 && lines > 0 {
-		err = fmt.Errorf("%s holds no entry of an audit log", path)
-	}
-	return erasures, err
-}
-
-var (
-	// Both allow for the backslashes of an entry that is quoted, once or more.
-	namesErasure = regexp.MustCompile(`"action\\*":\\*"erase_`)
-	startsEntry  = regexp.MustCompile(`\{\\*"v\\*":`)
-	quoted       = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-)
-
-// entryIn returns a line from where its audit entry starts, or nil. A service manager puts the time and the host before each line.
-// An entry that its own file refused is quoted in the process's log, and a collector of logs may quote that again.
-func entryIn(line []byte) []byte {
-	if start := bytes.Index(line, []byte(`{"v":`)); start >= 0 {
-		return line[start:]
-	} else if !startsEntry.Match(line) {
-		return nil
-	}
-	for _, text := range quoted.FindAll(line, -1) {
-		inner, err := strconv.Unquote(string(text))
-		if entry := entryIn([]byte(inner)); entry != nil && err == nil {
-			return entry
-		}
-	}
-	return nil
 }
 
 // eraseAgain goes on past an erasure that is refused, so that it keeps none of the others from being made.

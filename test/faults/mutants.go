@@ -238,7 +238,7 @@ var mutants = map[string]mutant{
 		[]string{thorough, rig.Calm, "backup"}, check.Inherited,
 	},
 	"erasures-not-repeated": {
-		rig.Patch{File: "cmd/freezeframe/erase_again.go", Old: "e.Erased()", New: `e.Erased() && e.Participant == ""`},
+		rig.Patch{File: "cmd/freezeframe/erase_again_log.go", Old: "e.Erased()", New: `e.Erased() && e.Participant == ""`},
 		[]string{thorough, rig.Calm, "backup", "backup", "backup", "backup", rig.Calm}, check.Erased,
 	},
 	"load-ignored": {

@@ -53,6 +53,8 @@ func (e *Entry) Erased() bool { return strings.HasPrefix(e.Action, "erase_") && 
 type Log struct {
 	out  *outlet.Writer
 	sink *sink
+	// lostErasures counts the entries of erasures that have been given up.
+	lostErasures atomic.Uint64
 }
 
 // sink takes one line at a time, and syncs an erasure's before the next can rotate the file.
@@ -60,12 +62,23 @@ type sink struct {
 	to io.Writer
 	// stalled says that an erasure has given up waiting, and none has been written since.
 	stalled atomic.Bool
+	// torn says that a write has left a part of a line, which would spoil the next entry.
+	torn bool
+}
+
+func isErasure(line []byte) bool {
+	var e Entry
+	return bytes.Contains(line, []byte(`"erase_`)) && json.Unmarshal(line, &e) == nil && e.Erased()
 }
 
 func (s *sink) Write(line []byte) (int, error) {
+	if s.torn {
+		if _, err := s.to.Write([]byte("\n")); err != nil {
+			return 0, err
+		}
+	}
 	n, err := s.to.Write(line)
-	var e Entry
-	if !bytes.Contains(line, []byte(`"erase_`)) || json.Unmarshal(line, &e) != nil || !e.Erased() {
+	if s.torn = 0 < n && n < len(line); !isErasure(line) {
 		return n, err
 	}
 	if disk, can := s.to.(interface{ Sync() error }); can && err == nil {
@@ -82,8 +95,13 @@ var failures = promauto.NewCounter(prometheus.CounterOpts{
 // New returns a log that writes to out, and calls its Sync, if it has one, for each erasure.
 // An entry that out refuses, or is too slow for, goes to the process's log.
 func New(out io.Writer) *Log {
-	s := &sink{to: out}
-	return &Log{outlet.New(s, divert), s}
+	l := &Log{sink: &sink{to: out}}
+	l.out = outlet.New(l.sink, func(line []byte, why error) {
+		if divert(line, why); isErasure(line) {
+			l.lostErasures.Add(1)
+		}
+	})
+	return l
 }
 
 func divert(line []byte, why error) {
@@ -104,12 +122,14 @@ func Open(path string) (*Log, error) {
 }
 
 // Record appends an entry. It waits for an erasure's to be on disk, but not for a destination that has stalled.
-func (l *Log) Record(e Entry) {
+// It reports whether an erasure's may have been given up.
+func (l *Log) Record(e Entry) (lost bool) {
+	lostBefore := l.lostErasures.Load()
 	e.Version = Version
 	line, _ := json.Marshal(e, jsontext.AllowInvalidUTF8(true)) // every Entry has a JSON form
 	_, _ = l.out.Write(append(line, '\n'))
 	if !e.Erased() {
-		return
+		return false
 	}
 	limit := syncPatience
 	if l.sink.stalled.Load() {
@@ -119,6 +139,7 @@ func (l *Log) Record(e Entry) {
 		l.sink.stalled.Store(true)
 		divert(line, outlet.ErrStalled)
 	}
+	return l.lostErasures.Load() != lostBefore
 }
 
 // Drain waits for the entries that are not yet written, for the limit at most.

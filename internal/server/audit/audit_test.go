@@ -3,12 +3,14 @@ package audit
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +72,48 @@ func TestAStalledDiskHoldsUpOneErasureAndLosesNone(t *testing.T) {
 		}
 		log.Drain(24 * time.Hour)
 	})
+}
+
+// small takes only so many more bytes.
+type small struct {
+	bytes.Buffer
+	free int
+}
+
+func (s *small) Write(p []byte) (int, error) {
+	n, _ := s.Buffer.Write(p[:min(len(p), s.free)])
+	if s.free -= n; n < len(p) {
+		return n, syscall.ENOSPC
+	}
+	return n, nil
+}
+
+func TestAFullDiskSpoilsNoLaterEntryAndLosesNoErasureInSilence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := &small{free: 20}
+		log, erasure := New(d), Entry{Action: "erase_room", Outcome: "ok"}
+		if log.Record(Entry{Action: "verdict", Outcome: "ok"}) || !log.Record(erasure) {
+			t.Error("only the erasure must be told that its entry is lost")
+		}
+		d.free = 1000
+		lost := log.Record(erasure)
+		if lines := strings.Split(d.String(), "\n"); lost || len(lines) != 3 || !isErasure([]byte(lines[1])) {
+			t.Errorf("with room again, lost is %t and the log has %q", lost, lines)
+		}
+	})
+}
+
+func TestALogThatWasMovedAwayIsStartedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.jsonl")
+	f, err := openFile(path)
+	check(t, err)
+	defer f.Close()
+	check(t, os.Rename(path, path+".1"))
+	if f.Sync() == nil {
+		t.Error("a file that is gone counts as synced")
+	}
+	_, err = io.WriteString(f, "next\n")
+	check(t, errors.Join(err, f.Sync()))
 }
 
 func TestALogIsTakenUpWhereACrashLeftIt(t *testing.T) {

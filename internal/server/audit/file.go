@@ -87,7 +87,9 @@ func (f *file) Write(line []byte) (int, error) {
 // Sync makes the file and its name durable. lumberjack keeps its descriptor to itself, but any other will do.
 func (f *file) Sync() error {
 	same, err := os.OpenFile(f.Filename, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return errors.Join(err, f.Close()) // it was moved or deleted, so the next write starts a new one
+	} else if err != nil {
 		return err
 	}
 	// SyncPath takes care of the directories, which lumberjack may have made.

@@ -1,16 +1,11 @@
 package auth
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"example.com/freezeframe/internal/storage/durable"
 )
@@ -26,7 +21,7 @@ func replaceFile(path string, text []byte) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	if err := copyAccess(file.File, path); err != nil {
+	if err := durable.CopyAccess(file.File, path); err != nil {
 		return fmt.Errorf("%s is unchanged, as a new one cannot be given the same owner, group and permissions: %w", path, err)
 	}
 	if _, err := file.Write(text); err != nil {
@@ -36,23 +31,4 @@ func replaceFile(path string, text []byte) error {
 		return err
 	}
 	return durable.SyncDir(vfs.Default, filepath.Dir(path))
-}
-
-func copyAccess(to *os.File, from string) error {
-	old, err := os.Stat(from)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	owner := old.Sys().(*syscall.Stat_t)
-	if err := errors.Join(to.Chown(int(owner.Uid), int(owner.Gid)), to.Chmod(old.Mode().Perm())); err != nil {
-		return err
-	}
-	const aclName, mostACLBytes = "system.posix_acl_access", 64 << 10
-	acl := make([]byte, mostACLBytes)
-	if size, err := unix.Getxattr(from, aclName, acl); err == nil {
-		return unix.Fsetxattr(int(to.Fd()), aclName, acl[:size], 0)
-	}
-	return nil
 }

@@ -26,7 +26,9 @@ type call struct {
 	who     auth.Caller
 	subject audit.Entry
 	judged  bool // the subject is a verdict's
-	query   url.Values
+	// recorded says that the audit log has the call already.
+	recorded bool
+	query    url.Values
 }
 
 // handler answers a call, or returns the error to answer with.
@@ -36,7 +38,7 @@ type handler func(http.ResponseWriter, *call) error
 func (s *Server) serve(rt endpoint) http.Handler {
 	seconds := requestSeconds.WithLabelValues(rt.name)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		start, c := time.Now(), &call{Request: r}
+		start, c := time.Now(), &call{Request: r, subject: audit.Entry{Action: rt.name}}
 		control := http.NewResponseController(w)
 		_ = control.SetWriteDeadline(start.Add(2 * stallLimit))
 		if r.ContentLength != 0 {
@@ -64,8 +66,8 @@ func (s *Server) serve(rt endpoint) http.Handler {
 			}
 		}
 		seconds.Observe(time.Since(start).Seconds())
-		if rt.audited && c.who.Name != "" {
-			s.record(rt.name, c)
+		if rt.audited && c.who.Name != "" && !c.recorded {
+			s.record(c, c.subject)
 		}
 		if errors.Is(err, errCutShort) {
 			panic(http.ErrAbortHandler)
@@ -73,10 +75,9 @@ func (s *Server) serve(rt endpoint) http.Handler {
 	})
 }
 
-func (s *Server) record(action string, c *call) { s.recordAs(action, c, c.subject) }
-
-func (s *Server) recordAs(action string, c *call, e audit.Entry) {
-	e.Time, e.Action, e.Who, e.Role, e.Address = s.Now().UTC(), action, c.who.Name, string(c.who.Role), c.RemoteAddr
+// record audits a call, or a part of it. It reports whether the entry of an erasure was given up.
+func (s *Server) record(c *call, e audit.Entry) (lost bool) {
+	e.Time, e.Who, e.Role, e.Address = s.Now().UTC(), c.who.Name, string(c.who.Role), c.RemoteAddr
 	// What was given as an id and is none is most often a name, which no erasure would reach here. A refusal seldom shows which it was.
 	switch code := apierr.Code(e.Outcome); {
 	case code == "ok", c.judged, c.who.Role == auth.Operator && code == apierr.Unavailable: // which may have erased a part
@@ -85,7 +86,7 @@ func (s *Server) recordAs(action string, c *call, e audit.Entry) {
 	default:
 		e.Room, e.Participant = "", ""
 	}
-	s.Audit.Record(e)
+	return s.Audit.Record(e)
 }
 
 func (c *call) about(r *verdict.Reading) {

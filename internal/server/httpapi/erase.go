@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/audit"
 )
 
 // repeats returns the time of the erasure that a request repeats, or 0. The audit log keeps it for the next restore.
@@ -38,7 +39,7 @@ func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant strin
 	if err := cmp.Or(badRepeats, badSince); err != nil {
 		return err
 	}
-	return s.change(w, c, func(ctx context.Context) (err error) {
+	erase := func(ctx context.Context) (err error) {
 		ctx, noteTime := c.dateErasure(ctx)
 		defer noteTime()
 		switch {
@@ -52,5 +53,23 @@ func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant strin
 			return err
 		}
 		return s.Rooms.EraseRoom(ctx, room)
+	}
+	return s.change(w, c, func(ctx context.Context) error {
+		if err := erase(ctx); err != nil {
+			return err
+		}
+		return s.recordErasure(c)
 	})
+}
+
+// recordErasure audits a call's erasure, after any parts of it, and before it is answered. A restore would undo one that has no entry.
+func (s *Server) recordErasure(c *call, parts ...audit.Entry) error {
+	for _, e := range append(parts, c.subject) {
+		if e.Outcome = "ok"; s.record(c, e) {
+			return apierr.New(apierr.Unavailable, "this is erased, but the audit log cannot be written, so a restore would bring it back; "+
+				"erase it again at another process, or once this one's log works")
+		}
+	}
+	c.recorded = true
+	return nil
 }

@@ -53,10 +53,14 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 			return unknownPerson(participant)
 		}
 		times, err := s.eraseInRooms(ctx, rooms, participant, repeats)
+		var parts []audit.Entry
 		if err == nil && repeats == 0 {
-			err = s.recordRooms(ctx, c, times)
+			parts, err = s.laterRooms(ctx, c, times)
 		}
 		if err != nil {
+			return err
+		}
+		if err := s.recordErasure(c, parts...); err != nil {
 			return err
 		}
 		return writeJSON(w, map[string]bool{"done": true})
@@ -81,25 +85,25 @@ func (s *Server) eraseInRooms(ctx context.Context, rooms map[string]bool, partic
 	return times, group.Wait()
 }
 
-// recordRooms audits the erasure in each room that has a session which joined after the name was barred.
-func (s *Server) recordRooms(ctx context.Context, c *call, times map[string]*fanout.ErasureTime) error {
+// laterRooms returns an audit entry for each room that has a session which joined after the name was barred.
+func (s *Server) laterRooms(ctx context.Context, c *call, times map[string]*fanout.ErasureTime) (entries []audit.Entry, _ error) {
 	barredAt := c.subject.From
 	if barredAt == 0 { // no name is barred before cluster version 3
 		for _, erased := range times {
 			c.subject.From = max(c.subject.From, erased.At())
 		}
-		return nil
+		return nil, nil
 	}
 	later, err := s.roomsOf(ctx, c.subject.Participant, barredAt)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for room := range later {
 		if erased := times[room]; erased != nil && erased.At() > barredAt {
-			s.recordAs(eraseNameAction, c, audit.Entry{Room: room, Participant: c.subject.Participant, From: erased.At(), Detail: "part of erase_person", Outcome: "ok"})
+			entries = append(entries, audit.Entry{Action: eraseNameAction, Room: room, Participant: c.subject.Participant, From: erased.At(), Detail: "part of erase_person"})
 		}
 	}
-	return nil
+	return entries, nil
 }
 
 // roomsOf returns the rooms of a participant's sessions that joined after a time, or of all if that is 0.

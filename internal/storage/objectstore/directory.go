@@ -10,6 +10,8 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,7 +59,9 @@ func (d directory) Put(ctx context.Context, key, version string, content Content
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = io.CopyN(file, content.reader(), content.Size)
+	if err = lendAccess(file, target); err == nil {
+		_, err = io.CopyN(file, content.reader(), content.Size)
+	}
 	// The kernel's own stamp is too coarse to tell two versions apart.
 	if err = errors.Join(err, os.Chtimes(file.Name(), time.Time{}, time.Now()), file.Sync(), file.Close(), ctx.Err()); err != nil {
 		return err
@@ -75,9 +79,45 @@ func (d directory) Put(ctx context.Context, key, version string, content Content
 	return durable.SyncDir(vfs.Default, folder)
 }
 
+// lendAccess keeps a command that runs as root from making a file that the nodes cannot open: it gets the owner and permissions of an object of theirs.
+func lendAccess(to *os.File, object string) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	theirs, err := os.Stat(object)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	mine, failed := to.Stat()
+	// Some mounts give every file the same owner, and refuse to change it.
+	if err := errors.Join(err, failed); err != nil || mine.Sys().(*syscall.Stat_t).Uid == theirs.Sys().(*syscall.Stat_t).Uid {
+		return err
+	}
+	return durable.CopyAccess(to, object)
+}
+
+// makeLock never opens a lock that exists, as closing it would release this process's hold on it.
+func makeLock(path, object string) error {
+	making.Lock()
+	defer making.Unlock()
+	lock, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(lendAccess(lock, object), lock.Close())
+}
+
+// making keeps this process from taking a new lock before makeLock has closed it.
+var making sync.Mutex
+
 // replace renames a file over an object, under a lock that other processes and machines respect too.
 func (d directory) replace(ctx context.Context, key, version, with string) error {
 	path := filepath.Join(filepath.Dir(d.path(key)), ".lock")
+	if err := makeLock(path, d.path(key)); err != nil {
+		return err
+	}
 	lock, err := vfs.Default.Lock(path)
 	for tries := 1; err != nil && tries < lockTries && sleep.For(ctx, lockPause); tries++ {
 		lock, err = vfs.Default.Lock(path)
