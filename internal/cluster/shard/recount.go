@@ -17,11 +17,14 @@ import (
 
 // Release 1.0.0 counted no votes. So a shard's leader reads each lane that was made before they were, and puts in the log what
 // its reports show beyond what has been counted. That needs no record of which reports were, and any leader can go on with it.
-// Release 2.0.0 judged incidents by other rules. So a second pass, over every lane from before GuardVersion, has them judged again.
+// Each release with other rules may find other incidents. So a second pass, over every lane from before the cluster version
+// that brought those rules, has them judged again. It starts afresh whenever they change.
 
 const (
 	// recountVersion is the cluster version that knows command.Recount.
 	recountVersion = 3
+	// rejudgeVersion is the first whose new rules start the second pass afresh.
+	rejudgeVersion = 4
 	// Verdicts wait for the recount if they read a time up to recountAheadMs after counting began.
 	recountAheadMs = 60_000
 	// recountSeconds of tallies, some 100 KiB, go in one command.
@@ -29,6 +32,21 @@ const (
 	// While recountTroubles wait to be judged, no more are noted.
 	recountTroubles = 4 * overdueInPulse
 )
+
+// RulesAt has, by cluster version, the rules.Version that every node then runs. Nothing else tells a shard that the old rules
+// judge no more, so new rules need a new cluster version.
+var RulesAt = map[int]int{1: 1, 2: 2, 3: 3, 4: 4}
+
+// noteNewRules is for the entry that gives the shard a cluster version, before it takes effect.
+func (s *Shard) noteNewRules(version int) {
+	if version < rejudgeVersion || RulesAt[version] <= RulesAt[s.counters.Version] || s.counters.LastLane == 0 {
+		return
+	}
+	s.counters.Settings.OldRulesThrough = s.counters.LastLane
+	if state := s.votes.Recount(); state.Pass != votes.CountingVotes {
+		s.advanceRecount(&command.Recount{Next: votes.Recount{Step: state.Step + 1, Pass: votes.NotingTroubles}})
+	}
+}
 
 // ranUncounted reports whether the shard has ever had a tick at cluster version 1.
 func (s *Shard) ranUncounted() bool { return s.settings.Load().LastRetention != 0 }
@@ -54,20 +72,21 @@ func awaitedSeconds(began int64) int64 { return (began + recountAheadMs) / 1000 
 
 // nextEarlierLane returns the first lane after an id that a pass must read, or 0.
 func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name command.LaneName, err error) {
-	earlier := func(h *head) bool { return !h.Salted }
+	through := s.settings.Load().OldRulesThrough
+	earlier := func(id uint64, h *head) bool { return !h.Salted || id <= through }
 	if began := s.votes.Began(); pass == votes.CountingVotes {
-		earlier = func(h *head) bool { return s.ranUncounted() && h.Created < began }
+		earlier = func(_ uint64, h *head) bool { return s.ranUncounted() && h.Created < began }
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err = eachFrom(&s.table, headPrefix, laneKey(headPrefix, after+1), func(key string, h *head) bool {
-		if earlier(h) {
-			id, name = laneOfKey([]byte(key)), h.Name
+		if lane := laneOfKey([]byte(key)); earlier(lane, h) {
+			id, name = lane, h.Name
 		}
 		return false // lanes are numbered as they are made
 	})
 	for _, h := range s.lanes {
-		if h.id > after && (id == 0 || h.id < id) && earlier(&h.head) {
+		if h.id > after && (id == 0 || h.id < id) && earlier(h.id, &h.head) {
 			id, name = h.id, h.head.Name
 		}
 	}
@@ -77,11 +96,11 @@ func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name 
 // NextRecounts returns the commands that take the recount past one more lane, or none if there is nothing to do now.
 // They must be applied in order, and none after one that has failed.
 func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, err error) {
-	began, state := s.votes.Began(), s.votes.Recount()
+	version, began, state := int64(s.ClusterVersion()), s.votes.Began(), s.votes.Recount()
 	switch {
-	case s.ClusterVersion() < recountVersion, began == 0, state.Pass == votes.Recounted:
+	case version < recountVersion, began == 0, state.Pass == votes.Recounted:
 		return nil, nil
-	case s.votes.noneEarlier.Load(), state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
+	case s.votes.noneEarlierAt.Load() == version, state.Pass == votes.NotingTroubles && len(s.votes.Troubles()) >= recountTroubles:
 		return nil, nil
 	}
 	var id, toJudge uint64
@@ -96,7 +115,7 @@ func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, e
 	case err != nil:
 		return nil, err
 	case id == 0 && state.Step == 0 && toJudge == 0:
-		s.votes.noneEarlier.Store(true)
+		s.votes.noneEarlierAt.Store(version)
 		return nil, nil
 	case id == 0:
 		return []command.Recount{{Next: votes.Recount{Step: state.Step + 1, Pass: state.Pass + 1}}}, nil
@@ -216,6 +235,11 @@ func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if s.counters.Version < recountVersion || c.Next.Step != s.votes.Recount().Step+1 {
 		return refused(apierr.Conflict, "the count of earlier votes has moved on")
 	}
+	s.advanceRecount(c)
+	return command.Result{}, nil
+}
+
+func (s *Shard) advanceRecount(c *command.Recount) {
 	if c.Next.Pass == votes.NotingTroubles && c.Lane == 0 {
 		s.votes.Erased() // which has every relay's incidents judged again
 	}
@@ -223,5 +247,4 @@ func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	for _, key := range c.Troubles {
 		s.votes.Reopen(key)
 	}
-	return command.Result{}, nil
 }

@@ -19,6 +19,8 @@ type settings struct {
 	RestoredAt, ResumedAt int64 `cbor:",omitempty"`
 	// ThinBackupAt is the log time of the last backup that may leave reports to the archive. It needs GuardVersion.
 	ThinBackupAt int64 `cbor:",omitempty"`
+	// OldRulesThrough is the last lane that was made before the rules last changed. It needs rejudgeVersion.
+	OldRulesThrough uint64 `cbor:",omitempty"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
@@ -52,6 +54,7 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 	if s.counters.Version < GuardVersion && c.ClusterVersion >= GuardVersion {
 		s.counters.Settings.ThinBackupAt = s.counters.Timekeeper.LogTime.Now // as every earlier one may be
 	}
+	s.noteNewRules(c.ClusterVersion)
 	if s.counters.Version = max(s.counters.Version, c.ClusterVersion); s.exactNotes() {
 		s.votes.KeepExactNotes()
 	}

@@ -37,8 +37,10 @@ const (
 type relayVotes struct {
 	*votes.Book
 	blocks *ttlcache.Cache[blockKey, []byte]
-	// allCounted says that no lane is left whose votes may be missing, and noneEarlier that none is from an earlier release.
-	allCounted, noneEarlier atomic.Bool
+	// allCounted says that no lane is left whose votes may be missing.
+	allCounted atomic.Bool
+	// noneEarlierAt is a cluster version at which no lane is from an earlier release.
+	noneEarlierAt atomic.Int64
 }
 
 func (s *Shard) openVotes() (err error) {

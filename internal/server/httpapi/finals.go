@@ -1,15 +1,18 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -57,9 +60,10 @@ type finals struct {
 
 type question struct{ room, key string }
 
-func questionOf(v *verdict.Verdict) question {
-	r := v.Reading
-	return question{r.Room, fmt.Sprintf("final/%d/%d/%d/%s", v.RulesVersion, r.From, r.To, r.Participant)}
+func questionOf(v *verdict.Verdict) question { return questionUnder(v.RulesVersion, v.Reading) }
+
+func questionUnder(rulesVersion int, r *verdict.Reading) question {
+	return question{r.Room, fmt.Sprintf("final/%d/%d/%d/%s", rulesVersion, r.From, r.To, r.Participant)}
 }
 
 func newFinals(rooms Rooms) *finals { return &finals{rooms: rooms} }
@@ -90,6 +94,9 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && has != parts{true, true}) {
 		given, err = f.keep(ctx, q, has, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
 	}
+	if err == nil && given == nil && v.Status == verdict.Revised {
+		given, err = f.underEarlierRules(ctx, v)
+	}
 	switch {
 	case given == nil || err != nil:
 		return nil, err
@@ -106,6 +113,28 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 		fanout.Quote(ctx, q.room, given.Culprit)
 	}
 	return given, nil
+}
+
+// underEarlierRules returns the last final that an earlier release gave on a verdict's question, if it found something else.
+// Its digest differs in any case.
+func (f *finals) underEarlierRules(ctx context.Context, v *verdict.Verdict) (*finding, error) {
+	given := make([]*finding, v.RulesVersion)
+	var reads errgroup.Group
+	for version := 1; version < v.RulesVersion; version++ {
+		reads.Go(func() (err error) {
+			given[version], _, err = f.read(ctx, questionUnder(version, v.Reading))
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	slices.Reverse(given)
+	last := cmp.Or(given...)
+	if last == nil || last.Blame == v.Blame && last.Start == v.Start && last.End == v.End && last.Affected == v.Affected && last.Compared == v.Compared {
+		return nil, nil
+	}
+	return last, nil
 }
 
 // parts says which notes of a final are stored.

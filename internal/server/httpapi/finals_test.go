@@ -170,3 +170,31 @@ func TestAFinalThatHasLostItsSentenceIsGivenWhileNothingCanBeStored(t *testing.T
 		}
 	})
 }
+
+func TestARevisedVerdictShowsTheFinalOfEarlierRules(t *testing.T) {
+	f := newFinals(newFake())
+	defer f.close()
+	settle := func(rules int, status verdict.Status, culprit string) (*verdict.Verdict, *finding) {
+		v := &verdict.Verdict{RulesVersion: rules, Status: status, Digest: fmt.Sprint(rules, culprit), Reading: &verdict.Reading{Room: "7731"}}
+		v.Culprit = culprit
+		earlier, err := f.settle(t.Context(), v, time.Now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v, earlier
+	}
+	settle(2, verdict.Final, "a")
+	settle(3, verdict.Final, "b")
+	if _, earlier := settle(5, verdict.Revised, "c"); earlier == nil || earlier.Digest != "3b" {
+		t.Errorf("a revised verdict overturns %+v", earlier)
+	}
+	if _, earlier := settle(5, verdict.Revised, "b"); earlier != nil {
+		t.Errorf("the same finding overturns %+v", earlier)
+	}
+	if v, earlier := settle(5, verdict.Final, "c"); v.Status != verdict.Final || earlier != nil {
+		t.Errorf("the first final of new rules is %s, and overturns %+v", v.Status, earlier)
+	}
+	if _, earlier := settle(5, verdict.Revised, "d"); earlier == nil || earlier.Digest != "5c" {
+		t.Errorf("after that, a revised verdict overturns %+v", earlier)
+	}
+}

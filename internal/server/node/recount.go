@@ -19,7 +19,7 @@ const (
 )
 
 // recountVotes has the shards that this node leads count the votes of the reports that release 1.0.0 saved,
-// and note the incidents of those that 2.0.0 did. It takes one core at most.
+// and note the incidents of those that earlier rules judged. It takes one core at most.
 func (n *Node) recountVotes(ctx context.Context, host *membership.Host) {
 	for busy := false; busy && ctx.Err() == nil || sleep.For(ctx, recountEvery); {
 		if busy = false; n.Watch.Overloaded() {
