@@ -13,5 +13,17 @@ The count is over the whole room, and the limit is on one session's own reports,
 
 **Cost.** Such a grid takes up to three rounds in place of one. A keynote whose relay gives each viewer ids of their own takes two.
 
-**What remains.** 413 is still the answer to about 300 sessions of 500 names each, and to floods that cross a few thousand relays with a few thousand tracks, or with tracks of the ticket's sender that the sender does not list.
-`TestHundredsOfTinyFloodsLeaveTheirRoomATimeline` shows the first, and is expected to fail.
+## Hundreds of tiny floods
+
+**How it showed.** The same review had 310 sessions name 512 tracks each, which still got 413.
+
+**Fix.** If a grid is crowded even under the lower limit, the asker finds who was sending, and narrows it to the tracks in their own reports, as a sender's ticket does.
+If nobody watches those, as where a relay gives each viewer ids of their own, the earlier answer or refusal stands.
+
+**Test.** `TestHundredsOfTinyFloodsLeaveTheirRoomATimeline`: the timeline, two tickets and the incident, in one lane and in several.
+
+**Not chosen.** Still lower limits on a session. They would silently drop a gallery's real viewers.
+
+**Cost.** Up to four more rounds for such a grid. It lacks the tracks of a sender who has no report in its time.
+
+**What remains.** 413 is still the answer to floods that cross a few thousand relays with a few thousand tracks, and to so many tiny floods beside one session that is over the limit of 8,192.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,41 +19,57 @@ func (t thinned) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 		return t.Room.Ask(ctx, q)
 	}
 	a, err := t.Room.Ask(ctx, q)
+	crowded, failed := t.crowdedGrids(ctx, q, a, err)
+	if failed != nil || !slices.Contains(crowded, true) {
+		return a, cmp.Or(failed, err)
+	}
+	thin := withGrids(q, func(i int, grid *window.Grid) {
+		if crowded[i] {
+			grid.Crowding = summary.ThinCrowd
+		}
+	})
+	a, err = t.Room.Ask(ctx, thin)
+	if crowded, failed = t.crowdedGrids(ctx, thin, a, err); failed != nil {
+		return nil, failed
+	}
+	if sent, failed := t.askOfSentTracks(ctx, q, crowded); sent != nil || failed != nil && !apierr.Is(failed, apierr.TooLarge) {
+		return sent, failed
+	}
+	return a, err
+}
+
+// crowdedGrids says of each of a question's grids whether it is crowded, given the answer or the refusal.
+func (t thinned) crowdedGrids(ctx context.Context, q *scan.Question, a *scan.Answer, err error) (crowded []bool, _ error) {
 	if apierr.Is(err, apierr.TooLarge) {
-		a, err = t.Room.Ask(ctx, withCrowding(q, func(*window.Grid) summary.Crowding { return summary.ShowCrowd }))
+		a, err = t.Room.Ask(ctx, withGrids(q, func(_ int, grid *window.Grid) {
+			if grid.Crowding == summary.ThinCrowd {
+				grid.Crowding = summary.ShowThinCrowd
+			} else {
+				grid.Crowding = summary.ShowCrowd
+			}
+		}))
 	}
 	if err != nil {
 		return nil, err
 	}
-	var crowded []*window.Grid
 	for grid, cells := range gridsOf(q, a) {
-		if grid.Crowded(cells) {
-			crowded = append(crowded, grid)
-		}
+		crowded = append(crowded, grid.Crowded(cells))
 	}
-	if len(crowded) == 0 {
-		return a, nil
-	}
-	return t.Room.Ask(ctx, withCrowding(q, func(grid *window.Grid) (usual summary.Crowding) {
-		if slices.Contains(crowded, grid) {
-			return summary.ThinCrowd
-		}
-		return usual
-	}))
+	return crowded, nil
 }
 
-// withCrowding returns a copy of a question. choose is given the original's grids.
-func withCrowding(q *scan.Question, choose func(*window.Grid) summary.Crowding) *scan.Question {
-	again := *q
+// withGrids returns a copy of a question whose grids are edited. They are numbered in the order of gridsOf.
+func withGrids(q *scan.Question, edit func(i int, grid *window.Grid)) *scan.Question {
+	again, first := *q, 0
 	if q.Crowd != nil {
-		again.Crowd = new(*q.Crowd)
-		again.Crowd.Cells.Crowding = choose(&q.Crowd.Cells)
+		again.Crowd, first = new(*q.Crowd), 1
+		edit(0, &again.Crowd.Cells)
 	}
 	if q.Windows != nil {
 		again.Windows = new(*q.Windows)
 		again.Windows.Grids = slices.Clone(q.Windows.Grids)
 		for i := range again.Windows.Grids {
-			again.Windows.Grids[i].Crowding = choose(&q.Windows.Grids[i])
+			edit(first+i, &again.Windows.Grids[i])
 		}
 	}
 	return &again

@@ -8,8 +8,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -37,15 +35,15 @@ func TestManySmallFloodsCostOnlyTheirOwnSessions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if one, many := askBesideFloods(t, 8192, flood), askBesideFloods(t, 9, flood); one != many {
+			if one, many := askBesideFloods(t, 8192, 20, flood), askBesideFloods(t, 9, 20, flood); one != many {
 				t.Errorf("in one lane the answers are\n%s\nand in several\n%s", one, many)
 			}
 		})
 	}
 }
 
-func askBesideFloods(t *testing.T, laneSize int, flood func(r *rig, i int, at command.Address, opened int64)) string {
-	const room, sessions = "7731", 20
+func askBesideFloods(t *testing.T, laneSize, sessions int, flood func(r *rig, i int, at command.Address, opened int64)) string {
+	const room = "7731"
 	r, _, opened := roomInLanesOf(t, room, laneSize)
 	for i := range sessions {
 		flood(r, i, r.register(room, report.Session{ID: fmt.Sprint("s-odd-", i), Participant: fmt.Sprint("u-odd-", i), JoinedAt: opened}), opened)
@@ -71,19 +69,13 @@ func askBesideFloods(t *testing.T, laneSize int, flood func(r *rig, i int, at co
 	return answers + fmt.Sprint(judged.Incidents)
 }
 
+// No limit on one session tells these from a gallery's viewers.
 func TestHundredsOfTinyFloodsLeaveTheirRoomATimeline(t *testing.T) {
-	if knownbug.Expect(t, "the timeline is too large") {
-		return
+	const sessions, reports = 310, 2
+	flood := func(r *rig, i int, at command.Address, opened int64) {
+		r.floodUnsealed(at, opened, reports, func(seq int) (second, firstTrack int) { return seq, (i*reports + seq) * report.MaxTracks })
 	}
-	const room, sessions, reports = "7731", 310, 2
-	r, _, opened := roomInLanesOf(t, room, 8192)
-	for i := range sessions {
-		odd := r.register(room, report.Session{ID: fmt.Sprint("s-odd-", i), Participant: fmt.Sprint("u-odd-", i), JoinedAt: opened})
-		r.flood(odd, opened, reports, func(seq int) (second, firstTrack int) { return seq, (i*reports + seq) * report.MaxTracks })
-	}
-	if _, err := r.service().Timeline(t.Context(), room, query.View{Span: clock.Span{From: opened, To: opened + 70_000}}); apierr.Is(err, apierr.TooLarge) {
-		t.Errorf("the timeline is too large: %v", err)
-	} else if err != nil {
-		t.Error(err)
+	if one, many := askBesideFloods(t, 8192, sessions, flood), askBesideFloods(t, 100, sessions, flood); one != many {
+		t.Errorf("in one lane the answers are\n%s\nand in several\n%s", one, many)
 	}
 }

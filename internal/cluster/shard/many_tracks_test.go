@@ -111,6 +111,13 @@ func withNewTracks(seq int) (second, firstTrack int) { return seq % 70, seq * re
 
 // flood saves and seals so many reports of one session, each with the most tracks, all lossy.
 func (r *rig) flood(odd command.Address, opened int64, floodReports int, place func(seq int) (second, firstTrack int)) {
+	r.floodUnsealed(odd, opened, floodReports, place)
+	r.shards[0].WantSeal()
+	r.runTo(r.now + 1000)
+	r.shards[0].WaitForSeal()
+}
+
+func (r *rig) floodUnsealed(odd command.Address, opened int64, floodReports int, place func(seq int) (second, firstTrack int)) {
 	for seq := range floodReports {
 		second, firstTrack := place(seq)
 		one := spoken(opened, second, false, 0)
@@ -122,9 +129,6 @@ func (r *rig) flood(odd command.Address, opened int64, floodReports int, place f
 		}
 		r.send(odd, one)
 	}
-	r.shards[0].WantSeal()
-	r.runTo(r.now + 1000)
-	r.shards[0].WaitForSeal()
 }
 
 // It takes the bursts of five gateways to get so many new tracks in.

@@ -23,7 +23,7 @@ func (a *Answer) cells(q *Question, grid *window.Grid, lane Lane, counts []*summ
 	flooding := grid.Flooding(sets, lane.Roster().Len())
 	a.Flooded = a.Flooded || len(flooding) > 0
 	answer, err := withoutLinesOf(flooding, grid, sets, counts)
-	if err != nil && grid.Crowding == summary.ShowCrowd {
+	if err != nil && (grid.Crowding == summary.ShowCrowd || grid.Crowding == summary.ShowThinCrowd) {
 		if crowd, crowded := grid.Crowd(sets, flooding); crowded {
 			return crowd, nil
 		}

@@ -23,10 +23,12 @@ const (
 	ShowCrowd Crowding = iota + 1
 	// ThinCrowd has it leave out the sessions that are over mostLinesInCrowd.
 	ThinCrowd
+	// ShowThinCrowd does both. A node of release 3.0.0 takes it for the usual choice.
+	ShowThinCrowd
 )
 
 func (g *Grid) mostLines() int {
-	if g.Crowding == ThinCrowd {
+	if g.Crowding == ThinCrowd || g.Crowding == ShowThinCrowd {
 		return mostLinesInCrowd
 	}
 	return mostLines
