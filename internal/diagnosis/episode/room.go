@@ -126,6 +126,7 @@ func cleaned(accounts []account.Account) []account.Account {
 		}
 		dropImpossible(a)
 		dropFalseMutes(a)
+		dropHungSwitches(a)
 	}
 	return accounts
 }

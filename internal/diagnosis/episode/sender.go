@@ -19,6 +19,8 @@ type Sender struct {
 	// stats remembers its answers, as each episode in a gallery asks every sender about much the same time.
 	stats  map[statsQuestion]SenderStats
 	tracks trackCache
+	// parts are the same sender without some devices.
+	parts map[string]*Sender
 }
 
 func sends(a *account.Account) bool {
@@ -39,19 +41,24 @@ func sendersOf(accounts []account.Account) map[string]*Sender {
 		if slices.ContainsFunc(s.accounts, sends) {
 			s.accounts = slices.DeleteFunc(s.accounts, func(a *account.Account) bool { return len(a.Reports) > 0 && !sends(a) })
 		}
+		s.accounts = withoutBystanders(s.accounts)
 		s.forgetPast()
-		var heard []clock.Span
-		for _, a := range s.accounts {
-			for i := range a.Reports {
-				if r := &a.Reports[i]; len(r.Sent) > 0 {
-					blur := min(int64(r.At.Err), window.Blur)
-					heard = appendSpan(heard, r.Interval().Widen(VagueErrMs+blur, blur))
-				}
-			}
-		}
-		s.reported = unite(heard)
+		s.noteReported()
 	}
 	return sources
+}
+
+func (s *Sender) noteReported() {
+	var heard []clock.Span
+	for _, a := range s.accounts {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; len(r.Sent) > 0 {
+				blur := min(int64(r.At.Err), window.Blur)
+				heard = appendSpan(heard, r.Interval().Widen(VagueErrMs+blur, blur))
+			}
+		}
+	}
+	s.reported = unite(heard)
 }
 
 // forgetPast drops the silent sessions that began before any that reported, as a standing room has many. With no reports, one is enough.
@@ -139,6 +146,7 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 	find := s.finder(stream)
 	var senders []*account.Account
 	var offs, openings, sparses, live, dead []clock.Span
+	var air onAir
 	for _, a := range s.accounts {
 		if len(s.reported) == 0 && len(a.Reports) > 0 {
 			// Reports that do not say what was sent still say when the sender came and went.
@@ -151,31 +159,39 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 			continue
 		}
 		senders, dead = append(senders, a), append(dead, deadIn(a, find)...)
+		var switched, opened []clock.Span
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			interval, t := r.Interval(), find(r)
 			slack := switchMs + min(int64(r.At.Err), window.Blur)
 			// Flags are as at a report's end, so the state may have lasted through most of the next.
 			wide := interval.Widen(slack, slack+nextDur(a, i))
+			if i > 0 && a.Reports[i-1].Seq != r.Seq-1 && isLive(find(&a.Reports[i-1])) {
+				wide.From = interval.From // nothing says that it went off in the reports that are missing
+			}
 			switch {
 			case t == nil || t.EverMuted():
-				offs = appendSpan(offs, wide)
+				switched = appendSpan(switched, wide)
 			case gaveNothing(t, r), 2*starved.Overlap(interval) > interval.Length():
 			case hasNothing(t, r):
-				offs = append(offs, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
+				switched = append(switched, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))
 			case isSparse(t, interval.Length()):
 				sparses = appendSpan(sparses, interval.Widen(slack, slack))
 			}
 			if r.Seq == 0 {
 				// Viewers may list a track some time before its first frame.
-				openings = append(openings, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
+				opened = append(opened, clock.Span{From: interval.From - slack - keyFrameMs, To: interval.From + report.DefaultDur + slack})
 			}
 			if len(s.accounts) > 1 { // only another session can end an absence
 				live = append(live, interval)
 			}
 		}
+		if offs, openings = append(offs, switched...), append(openings, opened...); len(s.accounts) > 1 {
+			air.add(a, find, unite(slices.Concat(switched, opened)))
+		}
 	}
-	return unite(append(offs, s.absences(senders, unite(live))...)), unite(openings), unite(sparses).minus(unite(dead))
+	on := air.times(s.accounts)
+	return unite(append(unite(offs).minus(on), s.absences(senders, unite(live))...)), unite(openings).minus(on), unite(sparses).minus(unite(dead))
 }
 
 // deadTimes returns when, by the sender's own account, the device behind a stream gave nothing.

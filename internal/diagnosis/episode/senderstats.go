@@ -331,6 +331,7 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	if s.Coarse {
 		span = span.Cover(s.Reported())
 	}
+	from = s.Source(from)
 	blur := max(0, s.ErrMs-VagueErrMs/2)
 	said := from.Stats(span, blur, s.Outage, s.Cut, s.Midway)
 	if s.Coarse {

@@ -37,7 +37,7 @@ func (f *facts) sendersQueueStood() bool {
 // sendersShare is the percentage of the sender's reports that end in a span and pass the test.
 func (f *facts) sendersShare(span clock.Span, test func(*account.Placed) bool) int {
 	var passed, all int
-	reports := f.search.Senders[f.From].SessionAt(f.CoreSpan()).Reports
+	reports := f.Source(f.search.Senders[f.From]).SessionAt(f.CoreSpan()).Reports
 	for i := range reports {
 		if r := &reports[i]; span.Contains(r.At.End) {
 			if all++; test(r) {

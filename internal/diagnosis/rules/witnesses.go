@@ -58,7 +58,7 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 	}
 	called.notCompared = true
 	for _, s := range own {
-		if source := q.Senders[s.From]; source != nil {
+		if source := s.Source(q.Senders[s.From]); source != nil {
 			if a := source.SessionAt(s.CoreSpan()); len(a.Reports) > 0 {
 				called.add(&a.Session, false)
 			}

@@ -211,7 +211,7 @@ export class Session {
 
   /** Over a sleep, counters have changed in some other time than the interval's, so they are left out. */
   private conclude(interval: Interval, hidden: boolean, parts: Part[], last: boolean): void {
-    const slept = this.wakefulness.slept(interval, parts);
+    const slept = this.wakefulness.slept(interval, hidden, parts);
     this.record(slept ? { ...interval, dur: 0 } : interval, hidden, slept ? [] : parts, last);
   }
 

@@ -15,12 +15,14 @@ const AWAKE_SHARE = 0.5;
 const WAKING_MS = 4000;
 /** A relay answers a check every 2.5 s, and a few more just after a sleep. */
 const WAKING_RESPONSES = 4;
+/** The longest interval that a server takes. */
+const LONGEST_MS = 3_600_000;
 
 export class Wakefulness {
   private rates: number[] = [];
 
   /** Says whether the device may have slept in an interval. It is to see each one. */
-  slept({ dur, overlong }: Interval, parts: Part[]): boolean {
+  slept({ dur, overlong }: Interval, hidden: boolean, parts: Part[]): boolean {
     const tracks = parts.flatMap((part) => [...(part.sent ?? []), ...(part.received ?? [])]);
     const packets = sum(tracks.map((track) => track.packets)) ?? 0;
     const rate = (packets * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
@@ -28,7 +30,9 @@ export class Wakefulness {
     if (overlong) {
       const flowed = rate >= Math.max(LEAST_RATE, AWAKE_SHARE * usual);
       const flowedLong = usual >= LEAST_RATE && packets * INTERVAL_MS > usual * WAKING_MS;
-      return dur > LONGEST_HIDDEN_MS || !(flowed || flowedLong || parts.some(ranWithoutPackets));
+      // A hidden tab may run for a minute before it sleeps.
+      if (dur > LONGEST_HIDDEN_MS) return hidden || dur > LONGEST_MS || !flowed;
+      return !(flowed || flowedLong || parts.some(ranWithoutPackets));
     }
     this.rates = [rate, ...this.rates].slice(0, REMEMBERED);
     return false;

@@ -44,7 +44,7 @@ function assertTrue(world: World) {
 }
 
 for (const counted of ["before", "after"] as const) {
-  for (const hangs of [[600], [2000], [6000], [12_000], [60_000], [12_000, 2000]]) {
+  for (const hangs of [[600], [2000], [6000], [12_000], [60_000], [95_000], [600_000], [12_000, 2000]]) {
     test(`hangs of ${hangs.join(" and ")} ms in getStats(), which counts ${counted} them`, async (t) => {
       const { world, hang } = viewer(t, counted, [...hangs]);
       await hang();
