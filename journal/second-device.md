@@ -10,3 +10,5 @@ An episode is held against the sessions that had its streams on as it began. One
 **Tests.** The cases `second-tab-off-hosts-uplink`, `second-tab-off-viewers-line` and `second-device-sends-too`.
 
 **Cost.** None was seen.
+
+**Found with it.** Without the sender's `lost`, the last case blamed the relay: Chromium kept its bitrate through 45% loss, and a picture that stood still passed for an outage. A steady bitrate now clears a sender only in an outage that no packets show to be partial.

@@ -160,6 +160,7 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 		}
 		senders, dead = append(senders, a), append(dead, deadIn(a, find)...)
 		var switched, opened []clock.Span
+		surelyAfter := clock.Always.From
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			interval, t := r.Interval(), find(r)
@@ -167,11 +168,14 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 			// Flags are as at a report's end, so the state may have lasted through most of the next.
 			wide := interval.Widen(slack, slack+nextDur(a, i))
 			if i > 0 && a.Reports[i-1].Seq != r.Seq-1 && isLive(find(&a.Reports[i-1])) {
-				wide.From = interval.From // nothing says that it went off in the reports that are missing
+				// Nothing says that it went off in the missing reports, so no error of the clocks may excuse their time.
+				surelyAfter = interval.From + 2*(slack-switchMs)
 			}
 			switch {
 			case t == nil || t.EverMuted():
-				switched = appendSpan(switched, wide)
+				if wide.From = max(wide.From, surelyAfter); !wide.Empty() {
+					switched = appendSpan(switched, wide)
+				}
 			case gaveNothing(t, r), 2*starved.Overlap(interval) > interval.Length():
 			case hasNothing(t, r):
 				switched = append(switched, interval.Widen(slack+report.DefaultDur, slack+report.DefaultDur))

@@ -49,7 +49,7 @@ func senderSteady(f *facts) bool { return f.sender.Steady(f.CoreSpan()) }
 
 // senderCleared: its reports rule its uplink out. Not every sender backs off under loss, so a steady bitrate seldom does.
 func senderCleared(f *facts) bool {
-	return senderClean(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage)
+	return senderClean(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage && !f.Lossy)
 }
 
 // senderSentIt: the sender's reports show the stream leaving, or other viewers got it.
