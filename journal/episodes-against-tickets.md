@@ -21,7 +21,21 @@ A sender's own ticket has no jury. It now takes an outage for heavy loss if the 
 **Left.** Of the two other culprits, one is a ticket's mistake and one has two faults at once. In the two without an incident, the jurors' tickets are `inconclusive` too.
 The four without an episode are losses of under 2 s, or of 14%, which the average viewer's counts do not make noticeable.
 
-**Tests.** `TestAnEpisodeBlamesTheRelayThatItsTicketsBlame`, `TestAHostsHeavyLossThatTicketsBlameHasAnIncident` and `TestASharedEpisodeSaysWhatItsViewersTicketsSay`.
+## A second sweep
+
+Thirty more seeds, held against the true faults too, had four episodes that blamed an innocent. One was a false incident.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A host's link failed, and "the relay's sessions moved to another", twice | The host came back through another relay, and is a witness of the others | A jury, if that rests on fewer than seven |
+| A second of a relay's death was a sender's incident | Those who were hit were in trouble already | A jury |
+| A call's episode blamed the host, where both tickets were `inconclusive` | Only a relay's blame yielded to a jury's doubt | A sender's does too, unless their own ticket blames them |
+| A relay's mild loss hit 29 of 29 viewers, and was no episode | Too few were hit in any one second, so only other rooms could convict it | A jury, if most were hit in the end |
+
+None of those seeds' 3,000 episodes now blames an innocent. Seven faults have a ticket and no episode, and five senders' have no incident.
+They are mild or brief losses, one viewer's stuck stream, faults on which the tickets themselves differ, and a crash that no single report shows.
+
+**Tests.** `TestACallsEpisodeBlamesNoSenderWhomNeitherTicketDoes`, `TestAnEpisodeBlamesTheRelayThatItsTicketsBlame`, `TestAHostsHeavyLossThatTicketsBlameHasAnIncident` and `TestASharedEpisodeSaysWhatItsViewersTicketsSay`.
 
 **Not chosen.** A jury for every episode. It would add two tickets to each judgement of a keynote's incident, and turn 41 episodes `inconclusive` whose tickets are.
 

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -33,8 +34,11 @@ func TestASharedEpisodeSaysWhatItsViewersTicketsSay(t *testing.T) {
 		kind string
 		seed uint64
 		room int
-	}{{"late-witnesses", 100, 0}, {"own-relay", 106, 0}, {"sfu-stop", 121, 0}, {"dead-source", 121, 0}, {"sender-crash", 108, 0}, {"shared-homes", 122, 2}} {
-		t.Run(c.kind, func(t *testing.T) {
+	}{
+		{"late-witnesses", 100, 0}, {"own-relay", 106, 0}, {"sfu-stop", 121, 0}, {"dead-source", 121, 0}, {"sender-crash", 108, 0},
+		{"shared-homes", 122, 2}, {"shared-homes", 302, 0}, {"relay-dies", 306, 0}, {"moderate-loss", 312, 0},
+	} {
+		t.Run(fmt.Sprint(c.kind, "-", c.seed), func(t *testing.T) {
 			t.Parallel()
 			sc := orPanic(scenario.Select(c.kind))[0].Build(c.seed, scenario.Options{})
 			p, room := pagesOf(t, sc), sc.Rooms()[c.room]
@@ -51,5 +55,15 @@ func TestASharedEpisodeSaysWhatItsViewersTicketsSay(t *testing.T) {
 				t.Errorf("the tickets say %v, and the episodes %+v", said, episodes)
 			}
 		})
+	}
+}
+
+// The relay loses packets, and so does the other's uplink. Both tickets are inconclusive.
+func TestACallsEpisodeBlamesNoSenderWhomNeitherTicketDoes(t *testing.T) {
+	sc := orPanic(scenario.Select("shared-partial"))[0].Build(317, scenario.Options{})
+	room := sc.Rooms()[3]
+	episodes := orPanic(pagesOf(t, sc).Episodes(t.Context(), room.Room.ID, clock.Span{From: room.Open.From, To: room.Open.To})).Episodes
+	if len(episodes) == 0 || slices.ContainsFunc(episodes, func(e verdict.Shared) bool { return e.Culprit == room.People[0].Participant }) {
+		t.Errorf("the episodes are %+v", episodes)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -33,11 +34,15 @@ func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups
 	var overruled []verdict.Shared
 	for i, f := range findings {
 		s := shared[i]
-		if s.Side != verdict.Inconclusive && s.Affected >= episode.Several {
+		if f.settles(&s) {
 			kept = append(kept, s)
 			continue
 		}
-		switch found, err := hear(f.group, f.facts.Episode); {
+		found, err := hear(f.group, f.facts.Episode)
+		if err == nil && found != nil && found.Side == verdict.Inconclusive && s.Side == verdict.Sender {
+			found, err = q.hearSender(f, found, others)
+		}
+		switch {
 		case err != nil:
 			return nil, err
 		case found == nil || !overrules(found, &s):
@@ -52,9 +57,7 @@ func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups
 	}
 	for _, g := range groups {
 		e := g.Episodes[0]
-		// Nobody is compared on a track that its sender's reports show to be idle, as those of a dead device do.
-		all := turnoutOf(g)
-		if e.OfMinority() || all.Compared > 0 && all.Affected < episode.Several || slices.ContainsFunc(kept, func(s verdict.Shared) bool { return tellsOf(&s, e) }) {
+		if !mayBeShared(g) || slices.ContainsFunc(kept, func(s verdict.Shared) bool { return tellsOf(&s, e) }) {
 			continue
 		}
 		found, err := hear(g, e)
@@ -68,16 +71,44 @@ func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups
 	return kept, nil
 }
 
+// settles reports whether the counts are enough for a finding's shared episode.
+func (f *finding) settles(s *verdict.Shared) bool {
+	// A sender who fled to another relay is a witness too, and among few may tip the count. Those who were hit already may have another's fault.
+	fewFled := f.rule == ruleRelayDied && s.Affected < crowd
+	return s.Side != verdict.Inconclusive && s.Affected >= episode.Several && !fewFled && (s.Side != verdict.Sender || !f.facts.forestalled())
+}
+
+// mayBeShared reports whether a group that the counts make nothing of is worth a jury.
+func mayBeShared(g *episode.Group) bool {
+	e, all := g.Episodes[0], turnoutOf(g)
+	if !e.OfMinority() {
+		// Nobody is compared on a track that its sender's reports show to be idle, as those of a dead device do.
+		return all.Compared == 0 || all.Affected >= episode.Several
+	}
+	// A mild loss hits few in any one second, and most in the end.
+	return slices.ContainsFunc(g.Answer.Turnouts, func(t window.Turnout) bool {
+		return t.Relay == e.Link.Relay && t.Affected >= episode.Several && 2*t.Affected > t.Compared
+	})
+}
+
 // overrules reports whether a jury's finding takes the place of the counts'.
 func overrules(jury, counts *verdict.Shared) bool {
 	switch jury.Side {
 	case verdict.Inconclusive:
-		// One or two viewers cannot convict their relay if their own tickets do not. A sender's own reports may convict the sender.
-		return counts.Side == verdict.Relay && counts.Rule != ruleRelayRooms.name
+		return counts.Side != verdict.Inconclusive && counts.Rule != ruleRelayRooms.name
 	case verdict.Viewer:
 		return counts.Side != verdict.Inconclusive
 	}
 	return jury.Blame != counts.Blame
+}
+
+// hearSender returns a jury's doubt of a sender's blame, or nil if the sender's own ticket has none.
+func (q *evaluation) hearSender(f *finding, doubt *verdict.Shared, others relayvote.Others) (*verdict.Shared, error) {
+	own, _, err := q.ticketOn(f.facts.Episode, f.Culprit, Options{Others: others, Audience: turnoutOf(f.group).Compared})
+	if err != nil || own != nil && own.Blame == f.Blame {
+		return nil, err
+	}
+	return doubt, nil
 }
 
 // tellsOf reports whether a shared episode is about the same sender as an audience's, and about half of its time or more.
@@ -121,10 +152,10 @@ func (q *evaluation) hearJury(g *episode.Group, e *episode.Episode, others relay
 	}
 	votes, most := map[verdict.Blame]int{}, 0
 	for i := 0; i < len(jury) && 2*(most+len(jury)-i) > len(jury); i++ {
-		said, err := q.hearJuror(jury[i], e, Options{Others: others, Audience: turnoutOf(g).Compared})
+		said, asViewer, err := q.ticketOn(e, jury[i], Options{Others: others, Audience: turnoutOf(g).Compared})
 		if err != nil {
 			return nil, err
-		} else if said == nil {
+		} else if said == nil || !asViewer {
 			continue
 		}
 		if said.Side == verdict.Viewer {
@@ -138,24 +169,24 @@ func (q *evaluation) hearJury(g *episode.Group, e *episode.Episode, others relay
 	return nil, nil
 }
 
-// hearJuror returns what a viewer's ticket on the time of an audience's episode says of it, or nil if it is about something else.
-func (q *evaluation) hearJuror(participant string, e *episode.Episode, opt Options) (*verdict.Shared, error) {
+// ticketOn returns what a person's ticket on the time of an audience's episode says of it, or nil if it is about something else.
+func (q *evaluation) ticketOn(e *episode.Episode, participant string, opt Options) (_ *verdict.Shared, asViewer bool, _ error) {
 	ticket := newEvaluation(Heeding(jurorsRoom{q.Room, participant}, q.Late), participant, e.Span.Widen(juryMarginMs, juryMarginMs).Intersect(q.Span))
 	v, worst, err := ticket.judge(opt)
 	switch {
 	case apierr.Is(err, apierr.TooLarge):
-		return nil, nil // one viewer's reports must not cost the room its episodes
+		return nil, false, nil // one person's reports must not cost the room its episodes
 	case err != nil:
-		return nil, err
-	case worst == nil || worst.facts.Viewer == nil || worst.rule == ruleRelayWithheld:
-		return nil, nil
+		return nil, false, err
+	case worst == nil || worst.rule == ruleRelayWithheld:
+		return nil, false, nil
 	}
 	said := ticket.sharedOf(worst, v.Affected, v.Compared)
 	if !tellsOf(&said, e) {
-		return nil, nil
+		return nil, false, nil
 	}
 	said.Start, said.End = e.Span.From, e.Span.To
-	return &said, nil
+	return &said, worst.facts.Viewer != nil, nil
 }
 
 type jurorsRoom struct {
