@@ -6,8 +6,7 @@
 
 **Fix.** From cluster version 3, a gap between a shard's ticks keeps all its watermarks, the relays' too, at the gap's start for as long again, up to 30 s or the allowance. Where the shard ran and only the way to it was shut, a lane that was owed reports and got nothing stands still in the same way from its first change.
 
-**Not chosen.** To hold every watermark during any pause. One dead edge pauses the allowance for 10 minutes, and no verdict would be final meanwhile. So while the shard runs, a refused registration is still late in a room that is empty or whose others get through.
-That bug is open: `TestARefusedRegistrationIsNotLateWhileItsShardRuns` shows it, and is expected to fail.
+**Not chosen.** To hold every watermark during any pause. One dead edge pauses the allowance for 10 minutes, and no verdict would be final meanwhile. [Cluster version 4](refused-registration.md) covers the registrations that are refused while the shard runs.
 
 **Tests.** `TestARegistrationThatAnOutageHeldUpIsNotLate` and `TestARoomThatStillReportsIsNotHeldByAPause` in `internal/cluster/shard`, and `TestOutagesNeitherTurnTheHorizonBackNorStopIt` in `internal/lane/watermark`.
 

@@ -104,7 +104,7 @@ type held struct {
 
 // timeAt returns the log time that the lane's watermark goes by, under the lane's lock.
 func (h *held) timeAt(logTime watermark.LogTime) watermark.LogTime {
-	return h.head.Standstill.On(logTime)
+	return h.head.Standstill.On(logTime.InRoom(h.head.Name.Room))
 }
 
 // hold returns a lane, which it loads if need be, or nil if there is none. It runs under Shard.mu.

@@ -146,16 +146,18 @@ func TestARegistrationThatAnOutageHeldUpIsNotLate(t *testing.T) {
 }
 
 func TestARoomThatStillReportsIsNotHeldByAPause(t *testing.T) {
-	r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(3)
-	defer r.close()
-	opened := r.now
-	host := r.register("room", report.Session{ID: "host", Participant: "u-0", JoinedAt: opened})
-	for seq := range 60 {
-		r.now += 1000
-		r.shards[0].do(command.KindTick, &watermark.Tick{Now: r.now})
-		r.send(host, spoken(opened, seq, true, 0))
-	}
-	if got := must(r.shards[0].Room("room")).Watermark; got < r.now-3000 {
-		t.Errorf("the watermark is %d ms behind", r.now-got)
-	}
+	atEachVersion(t, func(t *testing.T, version int) {
+		r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(version)
+		defer r.close()
+		opened := r.now
+		host := r.register("room", report.Session{ID: "host", Participant: "u-0", JoinedAt: opened})
+		for seq := range 60 {
+			r.now += 1000
+			r.shards[0].do(command.KindTick, &watermark.Tick{Now: r.now})
+			r.send(host, spoken(opened, seq, true, 0))
+		}
+		if got := must(r.shards[0].Room("room")).Watermark; got < r.now-3000 {
+			t.Errorf("the watermark is %d ms behind", r.now-got)
+		}
+	})
 }

@@ -48,6 +48,7 @@ type counters struct {
 	Settings   settings
 	Timekeeper watermark.Timekeeper `cbor:"Gauge"`
 	Outages    watermark.Outages    `cbor:",omitzero"`
+	Joiners    *watermark.Joiners   `cbor:",omitempty"`
 	LastLane   uint64
 	Freezes    []command.Freeze // replaced and never changed, as a checkpoint may share it
 	SealAt     int64            // the log time at which the next checkpoint is due
@@ -126,7 +127,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	s.changed.purge = s.counters.Purge
 	s.openSettings()
-	s.counters.Timekeeper.LogTime.Ceiling = s.counters.Outages.Ceiling()
+	s.boundHorizon()
 	logTime := s.counters.Timekeeper.LogTime
 	s.logTime.Store(&logTime)
 	s.begun.Store(store.Index())
@@ -171,6 +172,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return s.saveCompressed(body)
 	case command.KindTick:
 		return control(body, func(t *watermark.Tick) (command.Result, error) { return command.Result{}, s.tick(index, t) })
+	case command.KindAwait:
+		return control(body, s.await)
 	case command.KindSettings:
 		return control(body, s.applySettings)
 	case command.KindStartRelays:
@@ -221,12 +224,9 @@ func refuse(why *apierr.Error) ([]byte, error) {
 }
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
-	keeper, next := &s.counters.Timekeeper, s.underSettings(*t)
-	if s.counters.Version >= holdsVersion {
-		s.counters.Outages.Note(keeper.LogTime, next)
-		keeper.LogTime.Ceiling = s.counters.Outages.Ceiling()
-	}
-	keeper.Apply(next)
+	next := s.underSettings(*t)
+	s.noteOutages(next)
+	s.counters.Timekeeper.Apply(next)
 	logTime := s.counters.Timekeeper.LogTime
 	s.ageLog(index)
 	s.advance(logTime)

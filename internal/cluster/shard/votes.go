@@ -89,6 +89,9 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 			// For a session to join any later, the lane must change again or it will have expired.
 			claim.Ahead = h.lane.Ahead(clock.Span{From: logTime.Overdue + 1, To: 2*logTime.Now - logTime.Expired + tokenLife})
 		}
+		if s.awaiting() && logTime.Now < h.head.Standstill.Until {
+			claim.Standstill = h.head.Standstill
+		}
 		s.votes.Hold(h.id, claim, logTime)
 	}
 }
@@ -98,7 +101,7 @@ func (s *Shard) advanceRelays(logTime watermark.LogTime, now bool) {
 		if logTime.Now > s.LogTime().Now { // or else it may be from before an outage
 			s.votes.Begin(s.beginning(logTime))
 		}
-		s.votes.Advance(logTime, now)
+		s.votes.Advance(logTime.OnRelays(), now)
 		s.votes.blocks.Age(logTime.Now, unusedLife)
 	}
 }

@@ -49,6 +49,7 @@ type Watch struct {
 
 	mu       sync.Mutex
 	gateways map[string]*gateway
+	awaited  awaited
 	// places is the most stateless edges seen at once. It is a count, not names, so that any edge can replace a dead one.
 	// One that says goodbye keeps its place while it is remembered, so hearing of that twice, or of its return, adds nothing.
 	places int
@@ -65,7 +66,7 @@ type Watch struct {
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
 // a restart of everything no window closes before they are back. An empty path keeps nothing.
 func NewWatch(path string, now func() time.Time) *Watch {
-	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}}
+	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}, awaited: awaited{}}
 	w.edges, w.lowered = w.memo.load()
 	w.places = w.edges
 	return w

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/watermark"
 )
 
 // State is a book, but for its pages, as plain values to store.
@@ -21,6 +22,8 @@ type State struct {
 	Erased                                 map[uint64]int64 `cbor:",omitempty"`
 	// Ahead has that of each lane's Claim.
 	Ahead map[uint64][]int64 `cbor:",omitempty"`
+	// Standstills has those of the Claims that have one.
+	Standstills map[uint64]watermark.Standstill `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -66,10 +69,13 @@ func (b *Book) Seal() *Sealed {
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
 	s.State.Erased, s.State.Exact = maps.Clone(b.erased), b.exact
 	b.mu.Unlock()
-	s.State.Ahead = map[uint64][]int64{}
+	s.State.Ahead, s.State.Standstills = map[uint64][]int64{}, map[uint64]watermark.Standstill{}
 	for lane, h := range b.lanes {
 		if len(h.Ahead) > 0 {
 			s.State.Ahead[lane] = h.Ahead
+		}
+		if h.Standstill.Until != 0 {
+			s.State.Standstills[lane] = h.Standstill
 		}
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
 		for r, until := range h.relays {
@@ -109,7 +115,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	for _, lane := range s.Lanes {
 		h := b.holdOf(lane.Lane)
 		h.Claim, h.changed = lane.Claim, lane.Changed
-		h.Ahead = s.Ahead[lane.Lane]
+		h.Ahead, h.Standstill = s.Ahead[lane.Lane], s.Standstills[lane.Lane]
 		for pair := range slices.Chunk(lane.Relays, 2) {
 			if len(pair) < 2 || uint64(pair[0]) >= uint64(len(s.Relays)) {
 				return nil, errBlock

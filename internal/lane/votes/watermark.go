@@ -45,6 +45,8 @@ type Claim struct {
 	// Ahead has, in order, when the unheard sessions join that were registered before that. Each holds all relays
 	// for the allowance from then, however long its lane has been idle. It is stored apart, as release 2.0.0 has none.
 	Ahead []int64 `cbor:"-"`
+	// Standstill is the lane's. It awaits sessions that could be on any relay, so it holds them all. It is stored apart too.
+	Standstill watermark.Standstill `cbor:"-"`
 }
 
 // nextJoin returns the earliest of Ahead whose allowance has not run out.
@@ -164,6 +166,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 		if h.changed <= logTime.Overdue {
 			continue
 		}
+		all = min(all, h.Standstill.On(logTime).Horizon())
 		if h.Registered > logTime.Overdue {
 			all = min(all, h.Unheard)
 		}

@@ -40,6 +40,16 @@ type LogTime struct {
 	Expired int64
 	// Ceiling, unless it is 0, bounds the Horizon after an outage. It is not stored, as it follows from the Outages.
 	Ceiling int64 `cbor:"-"`
+	// Joiners bound it further in their rooms. They are stored apart too.
+	Joiners *Joiners `cbor:"-"`
+}
+
+// heldAt bounds the Horizon by a time, for no longer than the allowance.
+func (t LogTime) heldAt(horizon int64) LogTime {
+	if ceiling := max(horizon, t.Overdue); t.Ceiling == 0 || ceiling < t.Ceiling {
+		t.Ceiling = ceiling
+	}
+	return t
 }
 
 // Horizon is the watermark of a lane in which nobody owes a report.

@@ -14,11 +14,17 @@ const (
 
 func retryWait(outage, lateness int64) int64 { return min(outage, lateness, maxRetryWait) }
 
-// outage is a gap between two ticks, of which the registrations are still awaited.
+// outage is a gap between two ticks, or a pause of the allowance, of which the registrations are still awaited.
 type outage struct {
 	_ struct{} `cbor:",toarray"`
 	// Horizon is the one before the gap, and Wait how much longer it stays.
 	Horizon, Wait int64
+}
+
+// after counts a gap only a little, so that a run of them cannot stop the watermarks for good.
+func (o outage) after(passed int64) outage {
+	o.Wait -= min(passed, maxTickGap)
+	return o
 }
 
 // Outages is what a shard remembers of them. Its fields are exported for storage only.
@@ -26,6 +32,18 @@ type Outages struct {
 	Awaited []outage `cbor:",omitempty"` // oldest first; replaced and never changed, as a checkpoint may share it
 	// Paused is the time of the latest tick that did not count as serving.
 	Paused int64 `cbor:",omitempty"`
+	// Since is when the latest pause began, if NotePause was told.
+	Since int64 `cbor:",omitempty"`
+}
+
+func (t Tick) pauses(before LogTime) bool { return !t.Serving || t.Now-before.Now > maxTickGap }
+
+// NotePause, called before Note, has the start of a pause count as an outage: a gateway that is cut off cannot say whom it refuses.
+// A dead edge pauses the allowance for minutes, so this wait ends within maxRetryWait of that start.
+func (o *Outages) NotePause(before LogTime, t Tick) {
+	if before.Now != 0 && t.Now > before.Now && t.pauses(before) && o.Paused != before.Now {
+		o.Since, o.Awaited = before.Now, append(slices.Clip(o.Awaited), outage{Horizon: before.Now - joinMargin})
+	}
 }
 
 // Note takes a tick, and the log time before it.
@@ -36,15 +54,18 @@ func (o *Outages) Note(before LogTime, t Tick) {
 	}
 	var awaited []outage
 	for _, earlier := range o.Awaited {
-		// A gap counts a little, so that a run of them cannot stop the watermarks for good.
-		if earlier.Wait -= min(passed, maxTickGap); earlier.Wait > 0 {
+		if earlier = earlier.after(passed); t.pauses(before) && earlier.Horizon == o.Since-joinMargin {
+			lasted := t.Now - o.Since
+			earlier.Wait = max(earlier.Wait, min(lasted, retryWait(maxRetryWait, t.Lateness)-lasted))
+		}
+		if earlier.Wait > 0 {
 			awaited = append(awaited, earlier)
 		}
 	}
 	if passed > maxTickGap {
 		awaited = append(awaited, outage{Horizon: before.Now - joinMargin, Wait: retryWait(passed, t.Lateness)})
 	}
-	if o.Awaited = slices.Clip(awaited); passed > maxTickGap || !t.Serving {
+	if o.Awaited = slices.Clip(awaited); t.pauses(before) {
 		o.Paused = t.Now
 	}
 }
@@ -73,8 +94,8 @@ func (o *Outages) Standstill(logTime LogTime, lateness, active, watermark int64)
 
 // On returns the log time as the standstill's lane has it. It holds nothing for longer than the allowance.
 func (s Standstill) On(logTime LogTime) LogTime {
-	if ceiling := max(s.Watermark, logTime.Overdue); logTime.Now < s.Until && (logTime.Ceiling == 0 || ceiling < logTime.Ceiling) {
-		logTime.Ceiling = ceiling
+	if logTime.Now < s.Until {
+		return logTime.heldAt(s.Watermark)
 	}
 	return logTime
 }

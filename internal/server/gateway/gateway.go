@@ -129,6 +129,13 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
 	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
 	f.api.SignIn.Cluster = member.Route.Cluster()
+	registrations := presence.NewRegistrations()
+	f.api.Registering = func(room string, joinedAt int64) func(bool) {
+		if member.Route.ClusterVersion() < command.AwaitVersion {
+			return func(bool) {}
+		}
+		return registrations.Begin(room, joinedAt)
+	}
 	routes := httpapi.New(f.api)
 	defer routes.Close()
 	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
@@ -160,6 +167,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		beacon.URL = privateURL(socket.Addr(), f.tls != nil, nodes())
 		beacon.Run(open)
 	})
+	background.Go(func() { registrations.Tell(open, member.Peers, nodes) })
 	background.Go(func() { cut.watch(open) })
 	background.Go(func() { f.api.Keys.Follow(open, f.KeysFile) })
 	background.Go(func() { f.watchKeys(open, member, name) })

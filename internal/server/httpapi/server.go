@@ -79,6 +79,9 @@ type Config struct {
 	// Patient, if set, says whether the post with this context may wait for others.
 	Patient func(context.Context) bool
 
+	// Registering, if set, is told of each registration and its earliest joined_at, so that watermarks can wait for one that is slow or refused.
+	Registering func(room string, joinedAt int64) (end func(refused bool))
+
 	// Session, if set, checks a session's token in place of Keys.
 	Session func(token string) (at command.Address, expires time.Time, err error)
 

@@ -12,7 +12,7 @@ import (
 
 // Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
 var (
-	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, presence.Method, methodWarn, methodOweSignOut}, fanout.AgentMethods)
+	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, presence.Method, presence.JoiningMethod, methodWarn, methodOweSignOut}, fanout.AgentMethods)
 	edgeCommands = []command.Kind{command.KindReports, command.KindCompressedReports, command.KindAssign, command.KindRegister, command.KindNote, command.KindSignOut, command.KindStartRelays}
 )
 

@@ -146,7 +146,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	}
 	n.running.Go(func() { monitor.Run(background, monitoring) })
 	n.running.Go(func() { warnOfIgnoredFlags(background, n.Route, config.settings()) })
-	n.running.Go(func() { tick(background, host, serving, config) })
+	n.running.Go(func() { tick(background, host, serving, n.Watch.Joining, config) })
 	return n, nil
 }
 
@@ -168,6 +168,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	n.closers = append(n.closers, n.Peers)
 	n.Watch = presence.NewWatch(filepath.Join(config.Dir, "edges"), time.Now)
 	server.Handle(presence.Method, n.Watch.Handle)
+	server.Handle(presence.JoiningMethod, n.Watch.HandleJoining)
 	if err := n.signOuts.open(filepath.Join(config.Dir, "sign-outs")); err != nil {
 		return err
 	}

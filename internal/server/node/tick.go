@@ -18,8 +18,8 @@ import (
 // tickEvery is how often watermarks move.
 const tickEvery = 250 * time.Millisecond
 
-// tick puts the time, and any change of the cluster's settings, in the log of each shard that this node leads.
-func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, config Config) {
+// tick puts the time, any change of the cluster's settings, and the registrations that are held up in the log of each shard that this node leads.
+func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, joining func() watermark.Joining, config Config) {
 	var inFlight sync.Map // a shard that is stuck gets no pile of ticks
 	for {
 		if !sleep.For(ctx, skew.UntilNext(tickEvery)) {
@@ -27,6 +27,7 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 		}
 		now := host.Route().TrustedNow()
 		m, _ := host.Route().Map()
+		awaited := command.Await{Joining: joining()}
 		for _, id := range host.Leading() {
 			machine, current := host.Machine(id)
 			replica, open := machine.(*shard.Shard)
@@ -38,6 +39,9 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			}
 			if wanted, behind := settingsFor(replica, m); behind {
 				host.Submit(id, command.Encode(command.KindSettings, &wanted), multiraft.Shared, func([]byte, error) {})
+			}
+			if len(awaited.Joining) > 0 && replica.ClusterVersion() >= command.AwaitVersion {
+				host.Submit(id, command.Encode(command.KindAwait, &awaited), multiraft.Shared, func([]byte, error) {})
 			}
 			allowances := m.Settings.Or(placement.FirstSettings(config.settings(), keptUnder(replica)))
 			t := watermark.Tick{Now: now, Serving: serving(id), Lateness: allowances.Lateness.Milliseconds(), Retention: watermark.KeepAll}

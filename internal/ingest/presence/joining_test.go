@@ -1,0 +1,101 @@
+package presence_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/bubble"
+)
+
+// joiners is a gateway's registrations, and the node that it tells. Another node never answers.
+type joiners struct {
+	*testing.T
+	*presence.Registrations
+	watch *presence.Watch
+}
+
+func (j *joiners) Call(ctx context.Context, node, method string, body []byte) ([]byte, error) {
+	if node == "dead" || method != presence.JoiningMethod {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return j.watch.HandleJoining(ctx, body)
+}
+
+func (j *joiners) after(ms time.Duration, want watermark.Joining) {
+	j.Helper()
+	time.Sleep(ms * time.Millisecond)
+	if got := j.watch.Joining(); !maps.Equal(got, want) {
+		j.Fatalf("the node awaits %v, want %v", got, want)
+	}
+}
+
+func TestWhichRegistrationsAreAwaited(t *testing.T) {
+	a, b := watermark.KeyOf("a"), watermark.KeyOf("b")
+	for name, situation := range map[string]func(j *joiners){
+		"none that is quick": func(j *joiners) {
+			end := j.Begin("a", 7)
+			j.after(150, nil)
+			end(false)
+			j.after(500, nil)
+		},
+		"a slow one, until soon after it is done": func(j *joiners) {
+			end := j.Begin("a", 7)
+			for range 40 {
+				j.after(210, watermark.Joining{a: 7})
+			}
+			end(false)
+			j.after(2000, nil)
+		},
+		"a refused one, until its next try is overdue": func(j *joiners) {
+			j.Begin("a", 7)(true)
+			j.after(10, watermark.Joining{a: 7})
+			j.Begin("b", 8)(true)
+			j.after(260, watermark.Joining{a: 7, b: 8})
+			j.after(29_000, watermark.Joining{a: 7, b: 8})
+			j.Begin("a", 7)(true)
+			j.after(29_000, watermark.Joining{a: 7})
+			j.after(2000, nil)
+		},
+		"a room's earliest, and then its next": func(j *joiners) {
+			j.Begin("a", 8)(true)
+			j.Begin("a", 7)(true)
+			j.after(10_000, watermark.Joining{a: 7})
+			j.Begin("a", 9)(true)
+			j.after(19_000, watermark.Joining{a: 7})
+			for range 200 {
+				if time.Sleep(10 * time.Millisecond); len(j.watch.Joining()) == 0 {
+					j.Fatal("nothing is awaited between the two")
+				}
+			}
+			j.after(0, watermark.Joining{a: 9})
+		},
+		"every room, if they are too many to list": func(j *joiners) {
+			for i := range 1000 {
+				j.Begin(fmt.Sprint(i), int64(2000-i))(true)
+			}
+			time.Sleep(time.Second)
+			if got := j.watch.Joining(); len(got) > 100 || got[watermark.EveryRoom] != 1001 {
+				j.Fatalf("the node lists %d rooms, and awaits the rest from %d", len(got), got[watermark.EveryRoom])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				j := &joiners{t, presence.NewRegistrations(), presence.NewWatch("", time.Now)}
+				var telling sync.WaitGroup
+				defer telling.Wait()
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				telling.Go(func() { j.Tell(ctx, j, func() []string { return []string{"dead", "n0"} }) })
+				situation(j)
+			})
+		})
+	}
+}
