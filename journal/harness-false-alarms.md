@@ -7,4 +7,4 @@ A tester traced both. No limit, workload or seed was changed.
 | The drill `lopsided` found its load even from the start, with seeds 7105 and 9104 | It chose two shards of one leader before the first elections' winners had handed over | It first waits until no leader has changed for 6 s |
 | `archive` failed one check of 16,912 with seed 9101 | A client read, 16 s late, the goodbye that a rolling restart had left on its stream | That check passes over such a goodbye, as it did over a stream that a restart had broken |
 
-**Tests.** The drill with those seeds, and `faults check` on that record.
+**Tests.** The drill with those seeds, `faults check` on that record, and `TestOnlyAnUnreadGoodbyeIsNoFaultOfTheArchive`.

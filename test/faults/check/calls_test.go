@@ -6,6 +6,34 @@ import (
 	"example.com/freezeframe/test/faults/record"
 )
 
+// The archive is out of reach from 100 on, and a was restarted before that.
+func TestOnlyAnUnreadGoodbyeIsNoFaultOfTheArchive(t *testing.T) {
+	const goodbye = "unavailable: this server is shutting down"
+	for name, c := range map[string]struct {
+		call    record.Event
+		excused bool
+	}{
+		"a goodbye that lay unread":        {record.Event{Node: "a", Unread: 5, Status: 503, Error: goodbye}, true},
+		"another refusal on such a stream": {record.Event{Node: "a", Unread: 5, Status: 503, Error: "unavailable: the archive does not answer"}, false},
+		"those words with another status":  {record.Event{Node: "a", Unread: 5, Status: 500, Error: goodbye}, false},
+		"a stream used since the restart":  {record.Event{Node: "a", Unread: 25, Status: 503, Error: goodbye}, false},
+		"a new connection":                 {record.Event{Node: "a", Status: 503, Error: goodbye}, false},
+		"a process that was not restarted": {record.Event{Node: "b", Unread: 5, Status: 503, Error: goodbye}, false},
+	} {
+		c.call.Kind, c.call.Room, c.call.Start, c.call.End = record.Stream, "room", 150, 151
+		h := &history{events: []*record.Event{&c.call}, rooms: map[string]*room{roomKey(&c.call): {sessions: map[string]*session{"s-0": {}}}}}
+		h.faults = []*record.Event{
+			{Kind: record.Fault, Start: 10, End: 20, Fault: record.Trouble{Restarted: []string{"a"}}},
+			{Kind: record.Fault, Start: 100, End: 60_000, Fault: record.Trouble{Archive: true, Until: 60_000}},
+		}
+		result := &Result{Checked: map[Promise]int{}, Broken: map[Promise][]string{}}
+		(&checker{h, result, Options{Timed: true}}).archive()
+		if excused := len(result.Broken[Archive]) == 0; excused != c.excused {
+			t.Errorf("%s: excused is %v", name, excused)
+		}
+	}
+}
+
 func TestOnlyItsOwnRestartExcusesAProcess(t *testing.T) {
 	restart := func(node string, from, until int64) *record.Event {
 		return &record.Event{Kind: record.Step, Start: from, Fault: record.Trouble{Alone: node, Graceful: true, Until: until}}
