@@ -10,5 +10,4 @@
 
 **Test.** `TestANodeThatWasAwayLearnsThatAnEdgeHasRetired` in `internal/ingest/presence`.
 
-**Cost.** A running node that is cut off during the goodbye still takes the edge for dead, and waits its 10 minutes.
-That bug is open: `TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired` shows it, and is expected to fail.
+**Left over.** A running node that was cut off, and two ways in which a stale count won, are mended in [cluster version 4](stale-count-of-edges.md).

@@ -44,8 +44,7 @@ type signal struct {
 	AskOthers bool    `cbor:"7,keyasint,omitempty"`
 	// Left has the edges that Edges leaves out, as they have just said goodbye.
 	Left []string `cbor:"8,keyasint,omitempty"`
-	// Lowered is when Edges last fell, in Unix ms.
-	Lowered int64 `cbor:"9,keyasint,omitempty"`
+	dates
 }
 
 // Caller reaches a node. It is the peer client.
@@ -65,6 +64,8 @@ type Beacon struct {
 	// Nodes returns the peer addresses of all nodes, this one included.
 	Nodes   func() []string
 	Trouble func() Trouble
+	// ClusterVersion, if nil, is taken to be the latest.
+	ClusterVersion func() int
 	// Contact, if set, learns whether any node answers.
 	Contact *Contact
 }
@@ -121,7 +122,7 @@ func (b Beacon) Run(ctx context.Context) {
 func (b Beacon) tellAll(ctx context.Context, s signal) {
 	s.Gateway, s.URL, s.Stateless, s.Trouble = b.Gateway, b.URL, b.Watch == nil, b.Trouble()
 	if b.Watch != nil {
-		s.Edges, s.Left, s.Lowered = b.Watch.expectedEdges()
+		s.Edges, s.Left, s.dates = b.Watch.expectedEdges(b.ClusterVersion == nil || b.ClusterVersion() >= DatesVersion)
 	}
 	body := cborenc.Marshal(s)
 	// A node that does not answer must not delay the next signal to the others.

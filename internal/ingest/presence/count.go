@@ -2,12 +2,6 @@ package presence
 
 import "time"
 
-// sameEvent, in ms, is how far apart two nodes' times of one goodbye may be.
-const sameEvent = 1000
-
-// lower must come before the recount. A clock that has gone back must not make the new count look older.
-func (w *Watch) lower(now time.Time) { w.lowered = max(now.UnixMilli(), w.lowered+sameEvent+1) }
-
 func (w *Watch) liveEdges(now time.Time) (n int) {
 	for _, f := range w.gateways {
 		if f.Stateless && f.live(now) {
@@ -29,37 +23,83 @@ func (w *Watch) leftEdges() (names []string) {
 }
 
 // learnEdges takes another node's count, as this one has been away and its disk may be new.
-// The higher count stands, unless it is from before the other was lowered.
+// The higher count stands, unless it is from before the other fell.
 func (w *Watch) learnEdges(s signal, now time.Time) {
-	switch ahead := s.Lowered - w.lowered; {
-	case ahead < -sameEvent:
+	switch places := s.Edges + len(s.Left); {
+	case w.dates.outdates(s.dates):
 		return
-	case ahead > sameEvent:
-		w.places, w.lowered = 0, s.Lowered
+	case s.outdates(w.dates), places > w.places:
+		w.places, w.dates = places, s.dates
+	case places == w.places && s.Lowered > w.dates.Lowered:
+		w.dates = s.dates
 	}
-	w.places = max(w.places, s.Edges+len(s.Left))
 	for _, name := range s.Left {
 		if w.gateways[name] == nil {
-			w.gateways[name] = &gateway{signal: signal{Gateway: name, Stateless: true, Goodbye: true}, heard: now}
+			w.noteGoodbye(name, now)
 		}
 	}
 	w.recount(now)
 }
 
+// learnGoodbyes takes those that another node has heard, if this one lacks edges. It may have been cut off as they left.
+func (w *Watch) learnGoodbyes(s signal, now time.Time) {
+	if s.Fell == 0 || s.Edges >= w.edges || w.liveEdges(now) >= w.edges {
+		return
+	}
+	for _, name := range s.Left {
+		if f := w.gateways[name]; f != nil && !f.Goodbye && !f.live(now) && f.heard.UnixMilli() <= s.Fell+sameEvent {
+			w.noteGoodbye(name, now)
+		}
+	}
+	if !s.GaveUp && s.outdates(w.dates) {
+		w.learnEdges(s, now)
+	}
+	w.recount(now)
+}
+
+func (w *Watch) noteGoodbye(edge string, now time.Time) {
+	w.gateways[edge] = &gateway{signal: signal{Gateway: edge, Stateless: true, Goodbye: true}, heard: now}
+}
+
+// noteFull dates the count by the edge that was heard longest ago, which may have left since.
+func (w *Watch) noteFull(now time.Time) {
+	all := now
+	for _, f := range w.gateways {
+		if f.Stateless && f.live(now) && f.heard.Before(all) {
+			all = f.heard
+		}
+	}
+	if w.dates.Full = max(w.dates.Full, all.UnixMilli()); w.dated && !w.fullKept {
+		w.keep()
+		w.fullKept = true
+	}
+}
+
+// told returns the dates that other nodes, and the file, may have.
+func (w *Watch) told() dates {
+	if !w.dated {
+		return w.dates.asInRelease3()
+	}
+	return w.dates
+}
+
+func (w *Watch) keep() { w.memo.store(w.edges, w.told()) }
+
 func (w *Watch) recount(now time.Time) {
 	left := len(w.leftEdges())
 	w.places = max(w.places, w.liveEdges(now)+left)
 	if edges := w.places - left; edges != w.edges {
-		w.edges = edges
-		w.memo.store(edges, w.lowered)
+		w.edges, w.fullKept = edges, false
+		w.keep()
 	}
 }
 
 // expectedEdges also forgets what is long gone. The node's own Beacon calls it every second.
-func (w *Watch) expectedEdges() (edges int, left []string, lowered int64) {
+func (w *Watch) expectedEdges(dated bool) (edges int, left []string, _ dates) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	w.dated = w.dated || dated
 	for name, f := range w.gateways {
 		if now.Sub(f.heard) > strandedTime {
 			if delete(w.gateways, name); f.hasLeft() {
@@ -75,14 +115,16 @@ func (w *Watch) expectedEdges() (edges int, left []string, lowered int64) {
 	}
 	switch {
 	case live >= w.edges:
-		w.shortSince = time.Time{}
+		if w.shortSince = (time.Time{}); live > 0 {
+			w.noteFull(now)
+		}
 	case w.shortSince.IsZero(), live < w.lastLive:
-		w.shortSince = now
+		w.shortSince, w.fullKept = now, false
 	case now.Sub(w.shortSince) > memory:
 		w.places = 0
-		w.lower(now)
+		w.dates.lower(now, w.shortSince, true)
 		w.recount(now)
 	}
 	w.lastLive = live
-	return w.edges, w.leftEdges(), w.lowered
+	return w.edges, w.leftEdges(), w.told()
 }

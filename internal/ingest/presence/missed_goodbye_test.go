@@ -1,24 +1,131 @@
 package presence
 
 import (
+	"context"
+	"os"
+	"strings"
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
-func TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired(t *testing.T) {
-	if knownbug.Expect(t, `node 1 expects 3 edges, and pauses for "edge_missing"`) {
-		return
-	}
-	f := newFleet(t, 0, 3)
-	cutOff := f.nodes[1]
-	f.nodes[1] = nil
-	f.pass(5, 2)
-	f.nodes[1] = cutOff
-	f.pass(150) // longer than strandedTime
+func (f *fleet) expect(t *testing.T, when string, edges int, want Reason) {
+	t.Helper()
 	for i, node := range f.nodes {
-		if node.Paused(0) != "" || node.Edges() != 2 {
-			t.Errorf("node %d expects %d edges, and pauses for %q", i, node.Edges(), node.Paused(0))
+		if node.Paused(0) != want || node.Edges() != edges {
+			t.Errorf("%s: node %d expects %d edges, and pauses for %q", when, i, node.Edges(), node.Paused(0))
+		}
+	}
+}
+
+// cutOff lets seconds go by in which node 1 runs, and hears nobody. The edges that are given say goodbye in the first.
+func (f *fleet) cutOff(seconds int, leaving ...int) {
+	alone := f.nodes[1]
+	f.nodes[1] = nil
+	for range seconds {
+		f.pass(1, leaving...)
+		alone.expectedEdges(true)
+		leaving = nil
+	}
+	f.nodes[1] = alone
+}
+
+func TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut   func(*fleet)
+		edges int
+		want  Reason
+	}{
+		"it misses only the goodbye":   {func(f *fleet) { f.cutOff(1, 2) }, 2, ""},
+		"for five seconds":             {func(f *fleet) { f.cutOff(5, 2) }, 2, ""},
+		"until that is forgotten":      {func(f *fleet) { f.cutOff(200, 2) }, 2, ""},
+		"it restarts meanwhile":        {func(f *fleet) { f.cutOff(5, 2); f.startNode(1); f.cutOff(200) }, 2, ""},
+		"it hears another at the time": {func(f *fleet) { f.cutOff(1, 2); f.pass(1, 1) }, 1, ""},
+		"another edge dies meanwhile":  {func(f *fleet) { f.up[1] = false; f.cutOff(200, 2) }, 2, EdgeMissing},
+		"the edge returns, and dies":   {func(f *fleet) { f.cutOff(5, 2); f.up[2] = true; f.pass(5); f.up[2] = false }, 3, EdgeMissing},
+	} {
+		for seed := range uint64(3) {
+			f := newFleet(t, seed, 3)
+			c.cut(f)
+			f.pass(10)
+			f.expect(t, name, c.edges, c.want)
+			f.pass(150) // longer than strandedTime
+			f.expect(t, name+", later", c.edges, c.want)
+		}
+	}
+}
+
+func TestANodeThatWasCutOffMakesNoOtherForgetAnEdge(t *testing.T) {
+	for name, cut := range map[string]func(*fleet){
+		"it missed an edge's return": func(f *fleet) { f.pass(2, 2); f.up[2] = true; f.cutOff(5); f.up[2] = false },
+		"it gave them all up": func(f *fleet) {
+			f.up[2] = false
+			f.cutOff(10)
+			f.now = f.now.Add(outageMemory)
+			f.nodes[0].shortSince, f.nodes[2].shortSince = f.now, f.now // as if a further edge had just been lost
+			f.cutOff(2)
+		},
+	} {
+		f := newFleet(t, 0, 3)
+		cut(f)
+		if f.pass(15); f.nodes[1].Edges() != 2 || f.nodes[0].Edges() != 3 || f.nodes[0].Paused(0) != EdgeMissing {
+			t.Errorf("%s: it expects %d edges, and another node %d", name, f.nodes[1].Edges(), f.nodes[0].Edges())
+		}
+	}
+}
+
+// Node 0 stops with a count that then goes out of date. In the end all the nodes start at once.
+func TestNoStaleCountOfEdgesIsImposed(t *testing.T) {
+	const edges = 30
+	var most []int
+	for i := range edges - 2 {
+		most = append(most, 2+i)
+	}
+	restore := func(f *fleet) {
+		for i := range f.up {
+			f.up[i] = true
+		}
+		f.pass(8)
+	}
+	for name, c := range map[string]struct {
+		story func(*fleet)
+		edges int
+		want  Reason
+	}{
+		"it alone heard goodbyes, and those edges came back": {func(f *fleet) {
+			f.nodes[1], f.nodes[2] = nil, nil
+			f.pass(130, most...)
+			f.nodes[0] = nil
+			f.startNode(1)
+			f.startNode(2)
+			restore(f)
+			f.up[0] = false
+		}, edges, EdgeMissing},
+		"it heard more goodbyes, and missed the last": {func(f *fleet) {
+			f.cutOff(1, most...)
+			restore(f)
+			f.nodes[0], f.nodes[2] = nil, nil
+			f.pass(130, 0)
+		}, edges - 1, ""},
+	} {
+		f := newFleet(t, 0, edges)
+		c.story(f)
+		for i := range f.nodes {
+			f.startNode(i)
+		}
+		f.pass(10)
+		f.expect(t, name, c.edges, c.want)
+	}
+}
+
+func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {
+	f := newFleet(t, 0, 0)
+	w := NewWatch(f.dir+"/earlier", f.nodes[0].now)
+	for _, goodbye := range []bool{false, true} {
+		_, _ = w.Handle(context.Background(), cborenc.Marshal(signal{Gateway: "e0", Stateless: true, Goodbye: goodbye}))
+		_, _, told := w.expectedEdges(false)
+		if kept, err := os.ReadFile(string(w.memo)); err != nil || told != told.asInRelease3() || strings.Contains(string(kept), "fell") {
+			t.Errorf("it tells %+v, and keeps %q (%v)", told, kept, err)
 		}
 	}
 }

@@ -55,8 +55,9 @@ type Watch struct {
 	places int
 	// edges is how many should be serving: the places, less those that have left.
 	edges int
-	// lowered is when an edge was last retired or given up on, in Unix ms. It tells which of two nodes' counts is out of date.
-	lowered int64
+	dates dates
+	// dated says that the cluster has DatesVersion, and fullKept that the file has a time since which no edge has come or gone.
+	dated, fullKept bool
 	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
 	shortSince time.Time
 	lastLive   int
@@ -67,8 +68,8 @@ type Watch struct {
 // a restart of everything no window closes before they are back. An empty path keeps nothing.
 func NewWatch(path string, now func() time.Time) *Watch {
 	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}, awaited: awaited{}}
-	w.edges, w.lowered = w.memo.load()
-	w.places = w.edges
+	w.edges, w.dates = w.memo.load()
+	w.places, w.dated = w.edges, w.dates != w.dates.asInRelease3()
 	return w
 }
 
@@ -98,9 +99,11 @@ func (w *Watch) hear(s signal) {
 	switch {
 	case !s.Stateless && now.Sub(w.started) < reconnectTime:
 		w.learnEdges(s, now)
-	case s.Stateless && (s.Goodbye || before == nil || !before.live(now)):
+	case !s.Stateless:
+		w.learnGoodbyes(s, now)
+	case s.Goodbye || before == nil || !before.live(now):
 		if s.Goodbye {
-			w.lower(now)
+			w.dates.lower(now, now, false)
 		}
 		if w.recount(now); s.Goodbye && w.edges == 0 {
 			w.lastLeftAt = now

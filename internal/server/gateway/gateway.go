@@ -155,7 +155,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	defer leave()
 	nodes := func() []string { return addresses(member.Route.Nodes()) }
 	beacon := presence.Beacon{
-		Gateway: name, Watch: member.Watch, Caller: member.Peers, Contact: &state.contact, Nodes: nodes,
+		Gateway: name, Watch: member.Watch, Caller: member.Peers, Contact: &state.contact, Nodes: nodes, ClusterVersion: member.Route.ClusterVersion,
 		Trouble: func() presence.Trouble {
 			trouble := port.Trouble()
 			// An edge of the cluster that a restore has replaced is no way in, also while no client tries it.
