@@ -16,10 +16,9 @@ import (
 func TestARoomWaitsForARegistrationThatAnEdgeHasRefused(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 1, Edges: 1})
 	awaited, other := c.openRoom("awaited", 3), c.openRoom("other", 3)
-	for _, r := range []*room{awaited, other} {
-		r.sendAll(roomSeconds)
-		r.final()
-	}
+	awaited.sendAll(roomSeconds)
+	other.sendAll(roomSeconds)
+	awaited.final()
 	config, err := c.ClientConfig()
 	check(t, err)
 	refuse := func() {

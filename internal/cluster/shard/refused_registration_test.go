@@ -73,6 +73,9 @@ func TestARoomWaitsForARegistrationThatAGatewayHoldsUp(t *testing.T) {
 		for _, s := range r.shards {
 			r.sealAndRestart(s)
 		}
+		if got := r.watermarkOf("room"); got != anna.JoinedAt {
+			t.Errorf("%s: after a restart, the watermark is %d ms after joined_at", name, got-anna.JoinedAt)
+		}
 		r.runAwaiting(r.now+50_000, joining)
 		if room, relay := r.watermarkOf("room"), evidence(r.shards[0].Shard, "ams-1").Watermark; room != anna.JoinedAt || relay != anna.JoinedAt {
 			t.Errorf("%s: the room's watermark is %d ms after joined_at, and a relay's %d", name, room-anna.JoinedAt, relay-anna.JoinedAt)
