@@ -131,7 +131,9 @@ func TestARegistrationThatAnOutageHeldUpIsNotLate(t *testing.T) {
 				anna, before := report.Session{ID: "anna", Participant: "u-1", JoinedAt: r.now + 3000, LeftAt: r.now + 3000}, ask().Watermark
 				c.outage(r)
 				run(10_000)
-				r.sealAndRestart(s)
+				if r.sealAndRestart(s); version >= 3 && ask().Watermark > anna.JoinedAt {
+					t.Error("a restart has ended the wait")
+				}
 				run(10_000)
 				r.register("room", anna)
 				if got := ask(); (got.Late == 0) != (version >= 3) || got.Watermark < before {
