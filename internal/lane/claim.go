@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
 )
@@ -29,6 +30,16 @@ func (l *Lane) Claim(logTime watermark.LogTime) votes.Claim {
 		}
 	}
 	return c
+}
+
+// Unended reports whether any session has neither ended nor left.
+func (l *Lane) Unended() bool {
+	for seat, frontier := range l.frontiers {
+		if frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].leftAt == 0) {
+			return true
+		}
+	}
+	return l.silent > 0
 }
 
 // Ahead returns, in order, the times within a span from which sessions owe their first report, if they were registered before then.

@@ -26,6 +26,9 @@ const (
 	// a report that moves leaves no trace in its ledger, registrations are awaited after an outage,
 	// and an erasure notes whether a lane was all of its room.
 	holdsVersion = 3
+	// silenceVersion is the one from which a lane holds its relays while it is silent or stands still,
+	// and an added shard notes the votes from before its beginning as changes.
+	silenceVersion = 4
 	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
 	// shard without a beginning may read the others so much later.
 	beginMargin = 5000
@@ -63,6 +66,9 @@ func (s *Shard) voterOf(h *held) (none votes.Voter) {
 		return none
 	}
 	voter := s.votes.Voter(h.id, h.head.partOfRoom())
+	if s.counters.Version >= silenceVersion && s.wasAdded() {
+		voter = voter.OnAnAddedShard()
+	}
 	if s.counters.Version >= holdsVersion {
 		return voter.HoldingByAll()
 	}
@@ -89,8 +95,10 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 			// For a session to join any later, the lane must change again or it will have expired.
 			claim.Ahead = h.lane.Ahead(clock.Span{From: logTime.Overdue + 1, To: 2*logTime.Now - logTime.Expired + tokenLife})
 		}
-		if s.awaiting() && logTime.Now < h.head.Standstill.Until {
-			claim.Standstill = h.head.Standstill
+		if s.counters.Version >= silenceVersion {
+			if claim.Unended = h.lane.Unended(); logTime.Now < h.head.Standstill.Until {
+				claim.Standstill = h.head.Standstill
+			}
 		}
 		s.votes.Hold(h.id, claim, logTime)
 	}

@@ -123,6 +123,8 @@ type Voter struct {
 	partOfRoom bool
 	// allHold is set by HoldingByAll.
 	allHold bool
+	// added is set by OnAnAddedShard.
+	added bool
 }
 
 // Voter returns a lane's, which may be only part of its room.
@@ -205,7 +207,7 @@ func (v Voter) count(c *Cursor, layout *report.Layout, second int64, sign relayv
 		p = v.pageOf(layout.Shape.Relay, second)
 		c.page, c.relay, c.first, c.epoch, c.late = p, p.relay, p.first, b.epoch, p.late
 	}
-	if c.late {
+	if c.late || v.added && b.beforeBeginning(second) {
 		b.extend(&b.lateRelay, Source{Relay: c.relay.name}, relayvote.Seconds{First: second, Next: second + 1}.Span())
 	}
 	if len(b.pending) == 0 {

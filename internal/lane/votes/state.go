@@ -24,6 +24,8 @@ type State struct {
 	Ahead map[uint64][]int64 `cbor:",omitempty"`
 	// Standstills has those of the Claims that have one.
 	Standstills map[uint64]watermark.Standstill `cbor:",omitempty"`
+	// Unended has a bit for each of Lanes, set if its Claim is so.
+	Unended []byte `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -77,6 +79,10 @@ func (b *Book) Seal() *Sealed {
 		if h.Standstill.Until != 0 {
 			s.State.Standstills[lane] = h.Standstill
 		}
+		if n := len(s.State.Lanes); h.Unended {
+			s.State.Unended = append(s.State.Unended, make([]byte, n/8+1-len(s.State.Unended))...)
+			s.State.Unended[n/8] |= 1 << (n % 8)
+		}
 		state := laneState{Lane: lane, Claim: h.Claim, Changed: h.changed, Relays: make([]int64, 0, 2*len(h.relays))}
 		for r, until := range h.relays {
 			state.Relays = append(state.Relays, numbers[r], until)
@@ -112,10 +118,11 @@ func Restore(s *State, index uint64) (*Book, error) {
 	for _, r := range s.Relays {
 		b.relay(r.Name).progress = r.Progress
 	}
-	for _, lane := range s.Lanes {
+	for n, lane := range s.Lanes {
 		h := b.holdOf(lane.Lane)
 		h.Claim, h.changed = lane.Claim, lane.Changed
 		h.Ahead, h.Standstill = s.Ahead[lane.Lane], s.Standstills[lane.Lane]
+		h.Unended = n/8 < len(s.Unended) && s.Unended[n/8]>>(n%8)&1 == 1
 		for pair := range slices.Chunk(lane.Relays, 2) {
 			if len(pair) < 2 || uint64(pair[0]) >= uint64(len(s.Relays)) {
 				return nil, errBlock

@@ -17,6 +17,8 @@ const (
 	pruneEvery   = 30_000
 	// holdMargin is how long after its last page on a relay a lane's reports are still taken to be owed to it.
 	holdMargin = 10_000
+	// silentFor is how much longer than the allowance a room may be silent, and still hold its relays. A crash is silent for ever.
+	silentFor = 15 * 60_000
 	// startAllAfter the first relay's watermark was started, every other starts by itself.
 	startAllAfter = 3_600_000
 )
@@ -47,6 +49,8 @@ type Claim struct {
 	Ahead []int64 `cbor:"-"`
 	// Standstill is the lane's. It awaits sessions that could be on any relay, so it holds them all. It is stored apart too.
 	Standstill watermark.Standstill `cbor:"-"`
+	// Unended says that a session has neither ended nor left, so that it owes more as time passes. It is stored apart too.
+	Unended bool `cbor:"-"`
 }
 
 // nextJoin returns the earliest of Ahead whose allowance has not run out.
@@ -144,6 +148,17 @@ func (b *Book) Begin(at int64) {
 	}
 }
 
+// OnAnAddedShard returns a voter whose reports from before the shard's beginning are noted as changes.
+// Incidents were final without them, though their relay's watermark may not have started here.
+func (v Voter) OnAnAddedShard() Voter {
+	v.added = true
+	return v
+}
+
+func (b *Book) beforeBeginning(second int64) bool {
+	return b.born == 0 || (&progress{Watermark: b.born}).isLate(second)
+}
+
 // Advance brings the watermarks up to a log time, if they are due or it is told to.
 // Every lane that has changed since the last call must have been held.
 func (b *Book) Advance(logTime watermark.LogTime, now bool) {
@@ -163,7 +178,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 		if at, found := h.nextJoin(logTime); found {
 			all = min(all, at)
 		}
-		if h.changed <= logTime.Overdue {
+		if !h.holdsAnyRelay(logTime) {
 			continue
 		}
 		all = min(all, h.Standstill.On(logTime).Horizon())
@@ -175,7 +190,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 			continue
 		}
 		for r, until := range h.relays {
-			if h.owes(until) {
+			if h.owes(until, logTime) {
 				r.limit = min(r.limit, limit)
 			}
 		}
@@ -206,20 +221,28 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 	}
 }
 
-func (h *laneHold) owes(until int64) bool { return until*1000+holdMargin > h.Watermark }
+// holdsAnyRelay is false once a lane's claim has lapsed, but for Ahead.
+func (h *laneHold) holdsAnyRelay(logTime watermark.LogTime) bool {
+	return h.changed > logTime.Overdue || h.Unended && len(h.relays) > 0 && h.changed > logTime.Overdue-silentFor
+}
+
+// owes reports whether the lane owes reports to a relay on which its pages end at a second. One that was replayed long after it stopped is not silent.
+func (h *laneHold) owes(until int64, logTime watermark.LogTime) bool {
+	return until*1000+holdMargin > h.Watermark && (h.changed > logTime.Overdue || until*1000 > logTime.Overdue-silentFor)
+}
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
 func (b *Book) prune(logTime watermark.LogTime) {
 	b.pruned, b.epoch = logTime.Now, b.epoch+1
 	maps.DeleteFunc(b.lanes, func(_ uint64, h *laneHold) bool {
-		if h.changed <= logTime.Overdue {
+		if !h.holdsAnyRelay(logTime) {
 			clear(h.relays)
 			_, awaited := h.nextJoin(logTime)
 			return !awaited
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
-			r.held = r.held || h.owes(until)
-			return !h.owes(until)
+			r.held = r.held || h.owes(until, logTime)
+			return !h.owes(until, logTime)
 		})
 		return false
 	})

@@ -1,0 +1,53 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/report"
+)
+
+// Each of nine rooms has a relay of its own, and one client who stops after five reports. Only the first and the last rooms' may still send more.
+func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
+	const allowance, rooms, left, replayed = 20_000, 9, 1, 2
+	atEachVersion(t, func(t *testing.T, version int) {
+		r := newRig(1, 8192, start, allowance, 1<<32).raiseTo(version)
+		defer r.close()
+		opened, s := r.now, r.shards[0]
+		r.runTo(opened + 5000)
+		for i := range rooms {
+			id, session := fmt.Sprint(i), report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}
+			switch i {
+			case left:
+				session.LeftAt = opened + 9000
+			case replayed:
+				session.JoinedAt -= 3_600_000
+			}
+			at := r.register(id, session)
+			for seq := range 5 {
+				one := spoken(session.JoinedAt, seq, false, 0)
+				one.Relay, one.Last = id, report.FlagIf(seq == 4 && i > replayed && i < rooms-1)
+				r.send(at, one)
+			}
+			s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{id}})
+		}
+		for _, c := range []struct {
+			after int64
+			held  bool
+		}{{30_000, true}, {100_000, true}, {900_000, true}, {960_000, false}} {
+			r.runTo(opened + c.after - 1000)
+			r.sealAndRestart(s)
+			r.runTo(opened + c.after)
+			for i := range rooms {
+				want := int64(1500)
+				if c.held && version >= 4 && (i == 0 || i == rooms-1) {
+					want = allowance
+				}
+				if behind := r.now - evidence(s.Shard, fmt.Sprint(i)).Watermark; behind != want {
+					t.Errorf("after %d ms, relay %d is %d ms behind, want %d", c.after, i, behind, want)
+				}
+			}
+		}
+	})
+}

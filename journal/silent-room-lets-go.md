@@ -1,0 +1,13 @@
+# A room that was silent for the allowance let go of its relay
+
+**How it showed.** A tester had five calls fall silent for 77 s, with an allowance of 70 s. Their reports on a fault were 47 s late at most, and in time in their own rooms. A sixth call's verdict was `final` without them, and then `revised`.
+
+**Cause.** A lane's claim on its relays lapsed one allowance after its last change. The room's watermark went on one allowance behind the clock, and the relay's jumped to the present.
+
+**Fix.** From cluster version 4, the claim of a lane with a session that has neither ended nor left lasts 15 minutes longer.
+
+**Not chosen.** To keep it for as long as the lane. A client that crashed is silent for good, so one would keep its relay an allowance behind for days, and every ended room would stay in the shard's claims.
+
+**Test.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs` in `internal/cluster/shard`.
+
+**Cost.** After a crash with no `left_at`, the relay stays an allowance behind for 15 minutes more. Those lanes' claims are kept and gone through for as long.
