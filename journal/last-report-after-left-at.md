@@ -6,7 +6,7 @@
 
 **Fix.** From cluster version 3 it is settled only once its reports reach `left_at`. Where their error is over 250 ms, the earliest time at which they can have ended counts: the placed end less the error, or `joined_at` plus their length. Coverage counts the short report, and `waiting` names the session.
 
-**Not chosen.** To subtract every error. A replay gives the end of a crashed client's newest report as its `left_at`, and would always wait out the allowance. So a last report is still missed if it is shorter than 5 ms plus the amount by which a well-placed report is too late.
+**Not chosen.** To subtract every error. A replay gives the end of a crashed client's newest report as its `left_at`, and would always wait out the allowance. That left [the shortest last reports](shortest-last-report.md).
 
 **Tests.** `TestASessionThatLeftOwesItsLastReport` in `internal/lane/ledger`, and `TestLeftAtLeavesTheLastReportItsAllowance` in `internal/cluster/shard`. `TestWhenASessionOwesNothing` had the bug as its expectation.
 

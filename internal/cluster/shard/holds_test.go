@@ -56,6 +56,30 @@ func TestLeftAtLeavesTheLastReportItsAllowance(t *testing.T) {
 	})
 }
 
+func TestALastReportOfThreeMillisecondsIsNotLate(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, version int) {
+		r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(version)
+		defer r.close()
+		opened := r.now
+		anna := report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}
+		at := r.register("room", anna)
+		r.runTo(opened + 6000)
+		for seq := range 5 {
+			r.send(at, spoken(opened, seq, false, 0))
+		}
+		anna.LeftAt = opened + 5003
+		r.register("room", anna)
+		r.sealAndRestart(r.shards[0])
+		r.runTo(opened + 45_000)
+		last := spoken(opened, 5, false, 0)
+		last.T, last.Dur, last.Last, last.Clock = anna.LeftAt, report.N(3), report.FlagIf(true), spoken(opened, 4, false, 0).Clock
+		r.send(at, last)
+		if late := must(r.shards[0].Ask(command.LaneName{Room: "room"}, &scan.Question{Late: new(clock.Always)})).Late; (late == 0) != (version >= 4) {
+			t.Errorf("%d reports are late", late)
+		}
+	})
+}
+
 // The lane is idle throughout, so its one claim must do for all its meetings.
 func TestASessionThatIsRegisteredAheadHoldsEveryRelayFromItsJoining(t *testing.T) {
 	atEachVersion(t, func(t *testing.T, version int) {

@@ -27,7 +27,7 @@ const (
 	// and an erasure notes whether a lane was all of its room.
 	holdsVersion = 3
 	// silenceVersion is the one from which a lane holds its relays while it is silent or stands still,
-	// and an added shard notes the votes from before its beginning as changes.
+	// the shortest last report is awaited, and an added shard notes the votes from before its beginning as changes.
 	silenceVersion = 4
 	// beginMargin, in ms, is the longest that a question to every shard takes. One that found an added
 	// shard without a beginning may read the others so much later.

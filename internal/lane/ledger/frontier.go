@@ -11,7 +11,7 @@ const Settled = math.MaxInt64
 
 // All in ms.
 const (
-	// leftRounding is by how much left_at and the end of a report may differ, and still be one moment on two clocks.
+	// leftRounding is by how much two times may differ, and still be one moment on two clocks.
 	leftRounding = 5
 	// leftDoubt is the most error with which a report's end is taken as it is placed. The servers' own clocks may be as far apart.
 	leftDoubt = 250
@@ -20,8 +20,15 @@ const (
 )
 
 // Frontier is the corrected time up to which the session has delivered, or given up on, every report.
-// A last report may be of any length, so one that has left owes it until its others go all the way to left_at.
+// A last report may be of any length, so one that has left owes it until its others surely go all the way to left_at.
+// A left_at that is the very ms at which they are well placed to end is taken to have been read off them.
 func (l *Ledger) Frontier(s *report.Session) int64 {
+	p := l.prefix(s)
+	return l.frontier(s, p, s.LeftAt <= p.sure || s.LeftAt == p.earliest)
+}
+
+// FrontierAsInRelease3 is Frontier while copies of that release may apply the log.
+func (l *Ledger) FrontierAsInRelease3(s *report.Session) int64 {
 	p := l.prefix(s)
 	return l.frontier(s, p, s.LeftAt <= p.earliest+leftRounding)
 }
@@ -44,12 +51,12 @@ type prefix struct {
 	next int64
 	// reach is as in a Run, and end is where the last of them is placed.
 	reach, end int64
-	// earliest is how soon they can really have ended, if the dropped ones kept the pace.
-	earliest int64
+	// sure is how soon they can really have ended, if the dropped ones kept the pace. earliest is that, or end if it is well placed.
+	sure, earliest int64
 }
 
 func (l *Ledger) prefix(s *report.Session) prefix {
-	p := prefix{reach: s.JoinedAt, end: s.JoinedAt, earliest: s.JoinedAt}
+	p := prefix{reach: s.JoinedAt, end: s.JoinedAt, sure: s.JoinedAt, earliest: s.JoinedAt}
 	dropped := l.Dropped
 	var run *Run
 	for i := 0; ; i++ {
@@ -68,15 +75,19 @@ func (l *Ledger) prefix(s *report.Session) prefix {
 	if run == nil {
 		return p
 	}
-	if p.earliest = p.end; p.end-p.reach > leftDoubt {
-		// However wrong the client's clock is, its reports began no sooner than joined_at. Their number bounds a step of that clock.
-		lasted := min(run.End-run.Start, (run.Next-run.First)*report.DefaultDur)
-		p.earliest = min(p.end, max(p.reach, s.JoinedAt+lasted))
+	// However wrong the client's clock is, its reports began no sooner than joined_at. Their number bounds a step of that clock.
+	byLength := s.JoinedAt + min(run.End-run.Start, (run.Next-run.First)*report.DefaultDur)
+	switch p.sure, p.earliest = max(p.reach, byLength), p.end; {
+	case p.end-p.reach > leftDoubt:
+		p.sure = min(p.end, p.sure)
+		p.earliest = p.sure
+	case byLength > p.end+leftRounding: // so they did begin sooner
+		p.sure = p.reach
 	}
 	if p.next > run.Next {
 		// No later report dates these dropped seqs, so the run's own pace does, with a tenth to spare.
 		gone := (p.next - run.Next) * min(max(0, run.End-run.Start)/(run.Next-run.First), report.DefaultDur)
-		p.reach, p.end, p.earliest = p.reach+gone-gone/10, p.end+gone, p.earliest+gone
+		p.reach, p.end, p.sure, p.earliest = p.reach+gone-gone/10, p.end+gone, p.sure+gone, p.earliest+gone
 	}
 	return p
 }

@@ -108,9 +108,12 @@ func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
 	for name, c := range map[string]struct {
 		// ahead is how much too late the reports are placed, from the seq stepsAt on, and left is left_at less end(9).
 		ahead, stepsAt, left int64
-		err                  int32
-		settled, asRelease2  bool
-		owed                 int
+		// idle is how long after joined_at the first began.
+		idle                int64
+		missedByRelease3    bool
+		err                 int32
+		settled, asRelease2 bool
+		owed                int
 	}{
 		"left as the report ended":                  {err: 20, settled: true, asRelease2: true},
 		"the same, placed a little early":           {ahead: -2, err: 20, settled: true, asRelease2: true},
@@ -118,6 +121,12 @@ func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
 		"the same, on a fast clock":                 {ahead: 3000, err: 3000, settled: true, asRelease2: true},
 		"left before it ended":                      {left: -500, err: 20, settled: true, asRelease2: true},
 		"a last report of 30 ms":                    {left: 30, err: 20, asRelease2: true},
+		"one of 1 ms":                               {left: 1, err: 20, asRelease2: true, missedByRelease3: true},
+		"one of 40 ms, behind a late placement":     {ahead: 100, left: 40, err: 120, asRelease2: true, missedByRelease3: true},
+		"the same, after a slow start":              {ahead: 100, left: 40, idle: 700, err: 120, asRelease2: true, missedByRelease3: true},
+		"the same, begun before joined_at":          {ahead: 100, left: 40, idle: -700, err: 120, asRelease2: true, missedByRelease3: true},
+		"none, behind a late placement":             {ahead: 100, err: 120, settled: true, asRelease2: true},
+		"none, after a slow start":                  {idle: 700, err: 20, settled: true, asRelease2: true},
 		"one of 850 ms":                             {left: 850, err: 20, asRelease2: true, owed: 1},
 		"a whole one, and one of 850 ms":            {left: 1850, err: 20, owed: 2},
 		"one of 100 ms, behind a fast clock":        {ahead: 3000, left: 100, err: 3000, asRelease2: true},
@@ -132,9 +141,12 @@ func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
 			}
 			l.Add(clock.Stamp{Seq: seq, Dur: 1000}, at)
 		}
-		s := &report.Session{JoinedAt: joined, LeftAt: end(9) + c.left}
+		s := &report.Session{JoinedAt: joined - c.idle, LeftAt: end(9) + c.left}
 		if got := l.Frontier(s); (got == ledger.Settled) != c.settled || !c.settled && got > end(9) {
 			t.Errorf("%s: frontier %+d", name, got-joined)
+		}
+		if got := l.FrontierAsInRelease3(s); (got == ledger.Settled) != (c.settled || c.missedByRelease3) {
+			t.Errorf("%s: frontier %+d as in release 3", name, got-joined)
 		}
 		if got := l.FrontierAsInRelease2(s); (got == ledger.Settled) != c.asRelease2 {
 			t.Errorf("%s: frontier %+d as in release 2", name, got-joined)
