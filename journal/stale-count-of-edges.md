@@ -13,4 +13,4 @@ A running node that lacks edges takes the goodbyes that it missed. It takes no c
 
 **Tests.** `TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired`, `TestANodeThatWasCutOffMakesNoOtherForgetAnEdge` and `TestNoStaleCountOfEdgesIsImposed` in `internal/ingest/presence`.
 
-**Cost.** One more write of the file `edges` when the last missing edge is back.
+**Cost.** A second small file, and one more write of both when the last missing edge is back.

@@ -8,43 +8,61 @@ import (
 	"os"
 )
 
-// memo is the path of a file that holds how many edges are expected, and the dates of that. Releases up to 2.0.0 have only the first line, and 3.0.0 the first two.
+// memo is the path of a file that holds how many edges are expected, and when that last fell if it has. Releases up to 2.0.0 have only the first line.
+// The dates that release 3.0.0 lacks lie beside it, and name the count that they are of.
 type memo string
 
-const edgesLine, loweredLine, datesLine = "version 1, edges %d\n", "lowered %d\n", "fell %d full %d gave up %t\n"
+const (
+	edgesLine, loweredLine = "version 1, edges %d\n", "lowered %d\n"
+	datesSuffix, datesLine = ".dates", "version 1, edges %d, lowered %d, fell %d, full %d, gave up %t\n"
+)
 
 func (m memo) load() (edges int, d dates) {
 	text, err := os.ReadFile(string(m))
 	if err == nil {
 		var read int
-		if read, err = fmt.Sscanf(string(text), edgesLine+loweredLine+datesLine, &edges, &d.Lowered, &d.Fell, &d.Full, &d.GaveUp); read > 0 {
-			err = nil
+		if read, err = fmt.Sscanf(string(text), edgesLine+loweredLine, &edges, &d.Lowered); read > 0 {
+			return edges, m.loadDates(edges, d)
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the number of edges; the other nodes will tell it", "path", string(m), "error", err)
 	}
 	return edges, d
 }
 
-// store needs no rename: a torn file reads as none, and the other nodes have the number too.
+// loadDates adds none if they are missing, torn, or of another count.
+func (m memo) loadDates(edges int, d dates) dates {
+	var of int
+	var all dates
+	text, _ := os.ReadFile(string(m) + datesSuffix)
+	if _, err := fmt.Sscanf(string(text), datesLine, &of, &all.Lowered, &all.Fell, &all.Full, &all.GaveUp); err != nil || of != edges || all.Lowered != d.Lowered {
+		return d
+	}
+	return all
+}
+
 func (m memo) store(edges int, d dates) {
 	if m == "" {
 		return
 	}
-	f, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	text := fmt.Sprintf(edgesLine, edges)
+	if d.Lowered != 0 {
+		text += fmt.Sprintf(loweredLine, d.Lowered)
+	}
+	if overwrite(string(m), text); d != d.asInRelease3() {
+		overwrite(string(m)+datesSuffix, fmt.Sprintf(datesLine, edges, d.Lowered, d.Fell, d.Full, d.GaveUp))
+	}
+}
+
+// overwrite needs no rename: a torn file reads as none, and the other nodes have the number too.
+func overwrite(path, text string) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err == nil {
-		text := fmt.Sprintf(edgesLine, edges)
-		if d != (dates{}) {
-			text += fmt.Sprintf(loweredLine, d.Lowered)
-		}
-		if d != d.asInRelease3() {
-			text += fmt.Sprintf(datesLine, d.Fell, d.Full, d.GaveUp)
-		}
 		_, err = f.WriteString(text)
 		err = errors.Join(err, f.Close())
 	}
 	if err != nil {
-		slog.Warn("cannot keep the number of edges", "path", string(m), "error", err)
+		slog.Warn("cannot keep the number of edges", "path", path, "error", err)
 	}
 }

@@ -3,7 +3,6 @@ package presence
 import (
 	"context"
 	"os"
-	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/lib/cborenc"
@@ -124,8 +123,8 @@ func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {
 	for _, goodbye := range []bool{false, true} {
 		_, _ = w.Handle(context.Background(), cborenc.Marshal(signal{Gateway: "e0", Stateless: true, Goodbye: goodbye}))
 		_, _, told := w.expectedEdges(false)
-		if kept, err := os.ReadFile(string(w.memo)); err != nil || told != told.asInRelease3() || strings.Contains(string(kept), "fell") {
-			t.Errorf("it tells %+v, and keeps %q (%v)", told, kept, err)
+		if kept, err := os.ReadFile(string(w.memo) + datesSuffix); err == nil || told != told.asInRelease3() {
+			t.Errorf("it tells %+v, and keeps %q", told, kept)
 		}
 	}
 }
