@@ -10,6 +10,8 @@ Found by a review, when `rules_version` rose to 4.
 `TestNewRulesComeWithANewClusterVersion` fails if a release changes its rules and not the cluster version, so later upgrades get the same.
 Notes of slices that wait to be judged need nothing: the new rules judge them.
 
+Three real nodes of 3.0.0 were upgraded one by one. A host's fault that 3.0.0 had missed became a final incident, and late reports then showed 3.0.0's finals as `earlier`.
+
 The limit that a slice from before cluster version 3 misses other rooms' changes was no longer true. The pass judges it again, and what it reads is then kept.
 
 **Not chosen.** Holding a final to that of earlier rules. The contract promises one digest for one `rules_version`, and every verdict would become `revised`.
