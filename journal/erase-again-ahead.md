@@ -10,7 +10,8 @@
 
 **What it broke.** A tester found that sessions which were registered in a restored cluster's first moments lost their names too. No clock was trusted yet, so they were dated by the backup. Such a registration now waits for the clock, as in a new cluster: `TestARestoredShardDatesNoRegistrationByTheBackup`.
 
-**Cost.** A room in which the person has a later session without a name loses its issued verdicts and links too.
+A tester also found that any room in which the person had a later session without a name lost its issued verdicts and links, as that looked like a name that the repeat had just taken.
+From cluster version 4 each lane says whether the repeat concerns any of its sessions: `TestARepeatSparesTheNotesOfARoomThatThePersonJoinedLaterWithoutAName`.
 
 **The same for a room.** A tester erased a room whose only session was registered ahead. The repeat succeeded, and the session was served with its name.
 From cluster version 4 it takes that name and leaves the session, also where release 3.0.0 has made the repeat before.

@@ -122,13 +122,14 @@ func unknownParticipant(room, participant string) error {
 }
 
 // concernsAny reports whether the room has a session or a note with a name that is to be erased.
-func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
+// With spared, every lane has said that a repeat concerns none of its sessions.
+func (e *erasure) concernsAny(ctx context.Context, spared bool) (bool, error) {
 	c := &e.first
 	if e.quotedFrom != 0 && (c.Repeats == 0 || e.quotedFrom <= c.Repeats) {
 		return true, nil
 	}
 	return e.hasSession(ctx, e.room, c.Participant, func(m scan.Member) bool {
-		ahead := c.Only != command.ClosedEarlier && m.Name == "" // a repeat has just taken its name
+		ahead := !spared && c.Only != command.ClosedEarlier && m.Name == "" // a repeat has just taken its name
 		return (c.Repeats == 0 || m.From <= c.Repeats || ahead) && (c.Only != command.ClosedEarlier || !m.Open)
 	})
 }
@@ -264,7 +265,7 @@ func (e *erasure) eraseName(ctx context.Context) error {
 func (e *erasure) eraseNames(ctx context.Context) (found bool, err error) {
 	if e.first.Repeats == 0 {
 		// A room is hidden as soon as it expires, and its names stay on disk for a day more.
-		if found, err = e.concernsAny(ctx); !found && !apierr.Is(err, apierr.UnknownRoom) {
+		if found, err = e.concernsAny(ctx, false); !found && !apierr.Is(err, apierr.UnknownRoom) {
 			return false, err
 		}
 	}
@@ -274,7 +275,7 @@ func (e *erasure) eraseNames(ctx context.Context) (found bool, err error) {
 		return false, err
 	}
 	if e.first.Repeats != 0 {
-		if found, err = e.concernsAny(ctx); !found && !apierr.Is(err, apierr.UnknownRoom) {
+		if found, err = e.concernsAny(ctx, begun.Spared); !found && !apierr.Is(err, apierr.UnknownRoom) {
 			return false, err
 		}
 	}
@@ -312,8 +313,8 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 		})
 	}
 	err = group.Wait()
-	for _, result := range results {
-		found.Unnamed = append(found.Unnamed, result.Unnamed...)
+	for _, result := range results[min(1+found.Room.Retired, len(results)):] {
+		found.Unnamed, found.Spared = append(found.Unnamed, result.Unnamed...), found.Spared && result.Spared
 	}
 	return found, err
 }

@@ -20,11 +20,19 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	case stop:
 		return result, err
 	case h == nil:
-		return s.eraseAbsent(c)
+		result, err = s.eraseAbsent(c)
+		result.Spared = s.tellsCovered(c)
+		return result, err
 	case c.End:
 		return result, s.endErasure(c, h)
 	}
-	if done, err := s.alreadyRepeated(c, h); done || err != nil {
+	covered, named, err := s.covered(c, h)
+	if err != nil {
+		return result, err
+	}
+	result.Spared = s.tellsCovered(c) && !covered
+	// A repeat that was made before AheadVersion may have left names.
+	if done, err := s.alreadyRepeated(c, h); done && (!named || !s.takesRoomsAhead(c)) || err != nil {
 		// A name may still be in further lanes, if the last attempt broke off.
 		if result.Repeated = true; c.OfNames() {
 			result.Room, result.ErasedAt = s.room(h), h.head.ErasedNames[idHash(c.Participant)]
@@ -230,8 +238,7 @@ func (s *Shard) alreadyRepeated(c *command.Erase, home *held) (bool, error) {
 	case c.Repeats == 0 || c.Lane.Number > 0 || home.head.Erasing:
 		return false, nil
 	case c.OfNames():
-		left, err := s.hasNamesLeft(c, home)
-		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats && !left, err
+		return home.head.ErasedNames[idHash(c.Participant)] >= c.Repeats, nil
 	}
 	erasedAt, err := s.roomErasedAt(c.Lane.Room)
 	return max(erasedAt, home.head.began()) >= c.Repeats, err

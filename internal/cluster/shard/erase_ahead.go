@@ -44,15 +44,21 @@ func (s *Shard) noteRenewed(h *held, sessions []report.Session, places []command
 	}
 }
 
-// hasNamesLeft reports whether a repeat that was made before AheadVersion has left names that it would take now.
-func (s *Shard) hasNamesLeft(c *command.Erase, h *held) (bool, error) {
-	if !s.takesRoomsAhead(c) {
-		return false, nil
+func (s *Shard) tellsCovered(c *command.Erase) bool {
+	return c.Repeats != 0 && c.OfNames() && s.ClusterVersion() >= AheadVersion
+}
+
+// covered reports whether the repeat of an erasure of names concerns any session of a lane, and whether one of those still has its name.
+// Only the lane can tell, as nothing else knows when a session was registered.
+func (s *Shard) covered(c *command.Erase, h *held) (some, named bool, err error) {
+	if !s.tellsCovered(c) {
+		return false, false, nil
 	}
 	if err := s.lockAndRecall(h); err != nil {
-		return false, err
+		return false, false, err
 	}
 	s.tend(h)
 	defer h.mu.Unlock()
-	return slices.ContainsFunc(s.toUnname(c, h), func(slot uint32) bool { return h.lane.Roster().Session(slot).Name != "" }), nil
+	slots := s.toUnname(c, h)
+	return len(slots) > 0, slices.ContainsFunc(slots, func(slot uint32) bool { return h.lane.Roster().Session(slot).Name != "" }), nil
 }

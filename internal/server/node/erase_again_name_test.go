@@ -87,3 +87,21 @@ func TestARepeatedErasureReachesASessionThatWasRegisteredAhead(t *testing.T) {
 		}
 	}
 }
+
+// Somebody who has had their name erased may well join without one.
+func TestARepeatSparesTheNotesOfARoomThatThePersonJoinedLaterWithoutAName(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{LaneSize: 1})
+	router, erasedAt := c.nodes[0].Router, time.Now().Add(-time.Minute).UnixMilli()
+	nameless, other := report.Session{ID: "a", Participant: "u-1"}, report.Session{ID: "b", Participant: "u-2", Name: "Ben"}
+	for room, sessions := range map[string][]report.Session{"home": {nameless, other}, "further": {other, nameless}} {
+		must(router.Register(c.ctx, room, sessions))
+		check(t, router.PutNote(c.ctx, room, "issued/1", []byte(other.Name)))
+		for range 2 {
+			entryOf(c, fmt.Sprint("/v1/people/u-1/name?repeats=", erasedAt), router)
+			if notes := must(router.Notes(c.ctx, room, "")); len(notes) != 1 {
+				t.Errorf("room %s has %d notes", room, len(notes))
+			}
+		}
+	}
+}

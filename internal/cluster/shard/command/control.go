@@ -102,6 +102,8 @@ type Result struct {
 	ErasedAt int64 `cbor:",omitempty"`
 	// Unnamed has, for the Erase of a name in a further lane, hashes of the sessions that may yet be renewed.
 	Unnamed []uint64 `cbor:",omitempty"`
+	// Spared says that the repeat of an erasure of names concerns no session of the lane. It needs cluster version 4.
+	Spared bool `cbor:",omitempty"`
 }
 
 // Encode returns the command of a kind other than Reports.
