@@ -25,9 +25,9 @@ const (
 	// helloEvery is the pause between rounds of hellos, for each node that is asked.
 	helloEvery    = 15 * time.Millisecond
 	helloPatience = 2 * time.Second
-	// loneWait is how long a lone founder listens before it founds. If it had
-	// been joined by others and has lost its disk, they poll it within this time.
-	loneWait = 1200 * time.Millisecond
+	// foundingWait is how long a founder listens before it founds. If the founders had
+	// been joined by others and have lost their disks, those poll them within this time.
+	foundingWait = 1200 * time.Millisecond
 )
 
 // identity is the node's file of who it is.
@@ -172,7 +172,7 @@ func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 		case silence != nil:
 		case !slices.Contains(e.seeds, e.host.addr) || len(asked) > len(e.seeds):
 			silence = errors.New("no seed belongs to a cluster yet")
-		case len(e.seeds) > 1 || time.Since(start) > loneWait:
+		case time.Since(start) > foundingWait:
 			if m, err := e.found(ctx, answers); m != nil || err != nil {
 				return m, err
 			}

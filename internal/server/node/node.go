@@ -195,6 +195,13 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	founder, err := newCofounder(&config)
+	if founder != nil && err == nil {
+		hosting.Seeds, err = founder.seeds()
+	}
+	if err != nil {
+		return err
+	}
 	host, err := membership.Start(ctx, hosting)
 	if err != nil {
 		return err
@@ -203,6 +210,9 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		n.warnings.lasting = lone.check(m)
 	}
 	n.warnings.serve(server, host)
+	if founder != nil {
+		n.running.Go(func() { founder.follow(running, host, n.warnings.setLasting) })
+	}
 	n.host.Store(host)
 	n.closers = append(n.closers, host)
 	return nil

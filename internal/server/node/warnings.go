@@ -22,7 +22,7 @@ const (
 
 type warning struct{ Gateway, Text string }
 
-// warnings is what the cluster's status shows under a node: those of its start, and those of gateways.
+// warnings is what the cluster's status shows under a node: those of its flags, and those of gateways.
 type warnings struct {
 	mu      sync.Mutex
 	host    *membership.Host
@@ -74,6 +74,13 @@ func (w *warnings) set(source, text string) {
 			}
 		})
 	}
+	w.publish()
+}
+
+func (w *warnings) setLasting(texts []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lasting = texts
 	w.publish()
 }
 
