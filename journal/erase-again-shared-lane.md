@@ -22,8 +22,10 @@ Two checks guard the later meeting. The copy that reads must find as many report
 | Dropping the old id overwrites the later meeting in the archive too, so a thin backup from before the sift lost it | A shard keeps the time of its last thin backup, and gives 409 if that may refer to those reports. An upgrade counts as one, since 2.0.0 took no others | `TestALateRepeatSparesALaneThatAThinBackupNeeds`, `TestASiftThatAThinBackupHasOvertakenDoesNothing` |
 | The same held for a whole backup that had yet to copy those packs | It fails | `TestABackupFailsThatASiftHasOvertaken` |
 
-Keeping the later meeting's extents would not do: one extent, or one block, can hold both meetings.
+That 409 left the earlier meeting served. From cluster version 4 such a lane is sifted all the same, and the old id is dropped but for its extents that reach the later meeting's first report.
+The lane keeps that id, so erasing the room overwrites them too. One extent, or one block, can hold both meetings: that is part of the backup, so it stays, unserved, and the command says so each time.
+Tests: `TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds`, `TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup`, `TestALaneIsSparedInTheArchiveFromATimeOn`.
 
 **Cost.** 720,000 reports of two tracks took 1.0 s to read and 0.8 s to apply, which holds up their shard, and 0.8 MB of log.
 
-**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`. So does one that a thin backup needs.
+**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`.

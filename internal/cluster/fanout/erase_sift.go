@@ -56,16 +56,23 @@ func (s *sifting) siftLane(ctx context.Context, number int) error {
 func (s *sifting) tryLane(ctx context.Context, number int) error {
 	question := shard.SiftQuestion{Lane: laneName(s.room, s.lanes, number), At: s.first.Repeats}
 	found, err := readShard[shard.Sifting](ctx, s.Router, s.laneShard(s.room, s.lanes, number), siftingMethod, question)
-	if err != nil || !found.Due {
-		return err
+	if err == nil && found.Due {
+		err = s.keep(ctx, number, found.Kept)
 	}
+	if err == nil && found.Shared {
+		return shard.SharedWithBackup(s.room)
+	}
+	return err
+}
+
+func (s *sifting) keep(ctx context.Context, number int, kept command.Kept) error {
 	if !s.begun {
 		if err := s.step(ctx, 0, command.BeginSifting, command.Kept{}); err != nil {
 			return err
 		}
 		s.begun = true
 	}
-	return s.step(ctx, number, command.SiftLane, found.Kept)
+	return s.step(ctx, number, command.SiftLane, kept)
 }
 
 func (s *sifting) step(ctx context.Context, number int, step command.SiftStep, kept command.Kept) error {

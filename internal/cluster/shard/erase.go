@@ -207,7 +207,7 @@ func (s *Shard) discard(h *held, eventsBefore int64) error {
 	delete(s.lanes, h.id)
 	h.erased, s.changed.erased = true, append(s.changed.erased, h.id)
 	if h.head.History != 0 {
-		s.changed.emptied = append(s.changed.emptied, h.head.History)
+		s.dropHistory(h, emptied{})
 	}
 	s.markErased(h)
 	return errors.Join(s.removeNotes(h.id, false), s.eraseIncidents(h, eventsBefore))

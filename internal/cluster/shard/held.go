@@ -64,6 +64,10 @@ type head struct {
 
 	// Renewed has, by slot, when the backend last gave the name of a restored session that was registered ahead. It needs AheadVersion.
 	Renewed map[uint32]int64 `cbor:",omitempty"`
+	// Spared has its earlier ids in history, of which the archive keeps a part for a thin backup. Those parts may have reports of
+	// an erased meeting that end before SharedUntil. Both need SparingVersion.
+	Spared      []uint64 `cbor:",omitempty"`
+	SharedUntil int64    `cbor:",omitempty"`
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {

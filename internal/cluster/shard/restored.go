@@ -130,7 +130,7 @@ func (s *Shard) succeed(old *held, room command.Room) *held {
 	next.head.Created, next.head.Salted = made.Created, made.Salted
 	next.head.Restored = slices.DeleteFunc(slices.Clone(old.head.Restored), func(part Restored) bool { return part.Lanes <= room.Lanes })
 	next.head.Home, next.head.History, next.head.Sifted = room.Home, 0, 0
-	next.head.Renewed = nil
+	next.head.Renewed, next.head.Spared, next.head.SharedUntil = nil, nil, 0
 	next.head.NamesErased++ // so that a ticket which has guessed the lanes asks again
 	next.retire(max(room.Retired, room.Lanes-1))
 	s.change(next)

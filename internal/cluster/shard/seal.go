@@ -27,8 +27,12 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			return err
 		}
 	}
-	for _, id := range c.emptied {
-		commit.DropLane(id)
+	for _, e := range c.emptied {
+		if e.spares {
+			commit.DropLaneSparing(e.id, e.from)
+		} else {
+			commit.DropLane(e.id)
+		}
 	}
 	job := s.opt.Sealing.Start()
 	defer job.Stop()

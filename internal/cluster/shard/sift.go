@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -15,6 +16,11 @@ import (
 // History and the archive erase by the lane. So where an erased meeting shares a lane with a later one, the later one's reports
 // go through the log again, and are stored under a new id. All that is under the old id is then dropped. The lane keeps
 // its own id and its slots, and so its tokens, ledgers and watermark.
+//
+// A thin backup reads the later meeting under the old id, so the parts of packs that have its reports are then not overwritten.
+
+// SparingVersion is the cluster version from which a lane is sifted that a thin backup needs.
+const SparingVersion = 4
 
 // pauseMs is as long as a request for an erasure lasts.
 const pauseMs = 5000
@@ -66,7 +72,7 @@ func (s *Shard) siftLane(c *command.Sift, h *held) (result command.Result, err e
 		kept, err = decodeKept(c.Kept.Block, saved)
 	}
 	if s.tend(h); reported && err == nil {
-		err = s.keepOnly(kept, h)
+		err = s.keepOnly(c, kept, endsOf(saved), h)
 	}
 	if h.head.PausedUntil = 0; err == nil && len(earlier) > 0 {
 		s.unindex(h, earlier, true)
@@ -83,15 +89,33 @@ func (s *Shard) siftLane(c *command.Sift, h *held) (result command.Result, err e
 }
 
 // keepOnly drops a lane's history, and all other settled reports. It runs under the lane's lock.
-func (s *Shard) keepOnly(kept []lane.Kept, h *held) error {
+func (s *Shard) keepOnly(c *command.Sift, kept []lane.Kept, ends clock.Span, h *held) error {
 	if err := h.lane.Refill(kept); err != nil {
 		return err
 	}
-	s.changed.emptied = append(s.changed.emptied, h.head.historyID(h.id))
+	spares := s.ClusterVersion() >= SparingVersion && mayBeInThinBackup(ends, c.At, s.counters.Settings.ThinBackupAt)
+	if s.dropHistory(h, emptied{spares: spares, from: ends.From}); spares {
+		h.head.Spared = h.histories()
+		h.head.SharedUntil = max(h.head.SharedUntil, c.Kept.SharedUntil)
+	} else {
+		h.head.Spared, h.head.SharedUntil = nil, 0
+	}
 	s.lastSift.Store(s.Begun())
 	s.counters.LastLane++
 	h.head.History, h.sealing = s.counters.LastLane, nil
 	return nil
+}
+
+// histories returns the ids in history under which anything of the lane is left, in a new list.
+func (h *held) histories() []uint64 {
+	return append(slices.Clip(h.head.Spared), h.head.historyID(h.id))
+}
+
+func (s *Shard) dropHistory(h *held, how emptied) {
+	for _, id := range h.histories() {
+		how.id = id
+		s.changed.emptied = append(s.changed.emptied, how)
+	}
 }
 
 // eraseVotes makes a lane's votes before a time, which it cast during a span, the marks of an erased room.

@@ -31,16 +31,35 @@ type Sifting struct {
 	// Due says that the lane has sessions that had joined by then. Kept is empty unless those have reports.
 	Due  bool
 	Kept command.Kept
+	// Shared says that the archive keeps some of their reports for a thin backup, or is going to.
+	Shared bool `cbor:",omitempty"`
+}
+
+// mayBeInThinBackup reports whether the archive may have had, by the last thin backup, reports of a meeting after an erasure.
+func mayBeInThinBackup(ends clock.Span, erasedAt, thinBackupAt int64) bool {
+	return !ends.Empty() && thinBackupAt > max(erasedAt, ends.From-archivedAhead)
+}
+
+// SharedWithBackup is the outcome of a repeated erasure that has found a lane Shared.
+func SharedWithBackup(room string) error {
+	return apierr.New(apierr.Conflict, "room %q has lost its erased meeting, but the archive holds some of its reports together with a later meeting's, which a thin backup needs; "+
+		"they are not served, and stay there until they expire, or until the whole room is erased", room)
 }
 
 // Sifting reads what is to stay of a lane.
 func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ error) {
 	var reported bool
 	var saved []savedCount
+	var erased clock.Span
+	var histories []uint64
 	look := func(h *held) {
 		var earlier []uint32
 		earlier, reported = h.lane.JoinedBy(q.At)
-		found.Due, saved = len(earlier) > 0, h.savedSince(q.At)
+		found.Due, found.Shared, saved = len(earlier) > 0, h.head.SharedUntil > max(0, s.LogTime().Expired), h.savedSince(q.At)
+		histories = h.histories()
+		for _, slot := range earlier {
+			erased = erased.Cover(h.lane.Ledger(slot).Extent())
+		}
 	}
 	// No other blocks are read than the later sessions need: after a thin backup, the first erasure may have overwritten them.
 	c, err := s.contents(q.Lane, clock.Span{}, look)
@@ -55,11 +74,20 @@ func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ 
 	}
 	thinBackupAt := s.settings.Load().ThinBackupAt
 	switch needed := endsOf(saved); {
-	case needed.Empty():
-	case ends.Empty() || needed.From < ends.From:
+	case !needed.Empty() && (ends.Empty() || needed.From < ends.From):
 		return Sifting{}, apierr.New(apierr.Unavailable, "room %q has had earlier reports meanwhile; try again", q.Lane.Room)
-	case s.opt.History.Archive != nil && thinBackupAt > max(q.At, needed.From-archivedAhead):
-		return Sifting{}, cannotSift(q.Lane.Room, "a thin backup may need their reports where they are in the archive")
+	case s.opt.History.Archive == nil || !mayBeInThinBackup(needed, q.At, thinBackupAt):
+		found.Shared = false // what was spared goes too
+	case s.ClusterVersion() < SparingVersion:
+		return Sifting{}, cannotSift(q.Lane.Room, "a thin backup may need their reports where they are in the archive, which can be seen to once every node has been upgraded")
+	default:
+		for _, id := range histories {
+			if shared, err := s.store.WouldSpare(id, needed.From, erased); err != nil {
+				return Sifting{}, err
+			} else if shared {
+				found.Shared, found.Kept.SharedUntil = true, erased.To
+			}
+		}
 	}
 	records, err := s.readKept(ctx, &c, saved, q.Lane.Room)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -53,7 +52,7 @@ func TestALateRepeatNeedsNoneOfTheErasedMeetingsReports(t *testing.T) {
 		c, _, erasedAt := restoredWithASessionAhead(t, reports)
 		check(t, c.nodes[0].Router.EraseAgain(c.ctx, "weekly", "", erasedAt))
 		if lines := must(c.export("weekly")); len(lines) != 1+reports || strings.Count(strings.Join(lines, ""), `"session":"next"`) != len(lines) {
-			t.Errorf("the room has %.400q", lines)
+			t.Errorf("the room has %.400s", strings.Join(lines, ""))
 		}
 	}
 }
@@ -65,12 +64,13 @@ func TestALateRepeatSparesALaneThatAThinBackupNeeds(t *testing.T) {
 	c.archived()
 	config.Restore = c.thinBackupFile()
 	for _, when := range []string{"after the backup", "after its restore"} {
-		if err := c.erase("weekly", "", erasedAt); !apierr.Is(err, apierr.Conflict) {
+		if err := c.erase("weekly", "", erasedAt); err != nil {
 			t.Errorf("%s, the repeat gives %v", when, err)
 		}
+		c.archived() // by when the archiver has had some rounds
 		var text bytes.Buffer
-		check(t, c.nodes[0].Router.Export(c.ctx, "weekly", clock.Span{From: erasedAt, To: clock.Always.To}, &text))
-		if strings.Count(text.String(), `"session":"next"`) != 6 || strings.Contains(text.String(), "Guest") {
+		check(t, c.nodes[0].Router.Export(c.ctx, "weekly", clock.Always, &text))
+		if strings.Count(text.String(), `"session":"next"`) != 6 || strings.Count(text.String(), "\n") != 6 {
 			t.Errorf("%s, the room has %.400s", when, &text)
 		}
 		c.down()
@@ -80,9 +80,6 @@ func TestALateRepeatSparesALaneThatAThinBackupNeeds(t *testing.T) {
 
 func TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the earlier meeting stays") {
-		return
-	}
 	c, _, erasedAt := restoredWithASessionAhead(t, 5)
 	c.archived()
 	c.thinBackupFile()
@@ -91,4 +88,47 @@ func TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds(t *testing.T) {
 	} else {
 		check(t, err)
 	}
+}
+
+// Both meetings' reports are in one block, as nothing is sealed between them.
+func TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	config := node.Config{SealEvery: time.Hour, Archive: "file://" + archive, KeepLocal: time.Second}
+	past := config
+	past.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	c := start(t, 1, past)
+	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Minute).UnixMilli(), people: 2}
+	erasedAt := m.opened - 1
+	at := must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{{ID: "earlier", Participant: "u-1", JoinedAt: erasedAt}, {ID: "next", Participant: "u-9", JoinedAt: m.opened}}))
+	config.Restore = c.backupFile()
+	c.down()
+	c = start(t, 1, config)
+	c.post(at, []batch{{0, m.reports(1, 0, 5)}, {1, m.reports(1, 0, 5)}})
+	c.thinBackupFile() // which has it sealed
+	c.eventually("the blocks have left the disk", func() bool { return c.segmentBytes() == 0 })
+	config.Restore = c.thinBackupFile()
+	for range 2 {
+		if err := c.erase(m.id, "", erasedAt); !apierr.Is(err, apierr.Conflict) || !strings.Contains(err.Error(), "stay there until they expire") {
+			t.Errorf("the repeat gives %v", err)
+		}
+		if lines := must(c.export(m.id)); len(lines) != 6 || strings.Count(strings.Join(lines, ""), `"session":"next"`) != 6 {
+			t.Errorf("the room has %.400s", strings.Join(lines, ""))
+		}
+	}
+	c.thinBackupFile()
+	c.eventually("the later meeting is archived again", func() bool { return c.segmentBytes() == 0 })
+	restored := start(t, 1, config)
+	if lines := must(restored.export(m.id)); len(lines) != 12 {
+		t.Errorf("the backup has %.400s", strings.Join(lines, ""))
+	}
+	restored.down()
+
+	check(t, c.erase(m.id, "", 0))
+	c.eventually("erasing the room takes what was spared", func() bool {
+		restored := start(t, 1, config)
+		defer restored.down()
+		_, err := restored.export(m.id)
+		return apierr.Is(err, apierr.Unavailable)
+	})
 }

@@ -307,6 +307,47 @@ func TestErasureReachesTheArchive(t *testing.T) {
 	}
 }
 
+func TestALaneIsSparedInTheArchiveFromATimeOn(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	secrets := []string{noise(rng, 40), noise(rng, 40), noise(rng, 40)}
+	for _, seen := range []bool{true, false} {
+		archive := newShelf(t)
+		leader, late := archive.replica(t), archive.replica(t)
+		want := empty()
+		each := func(edit func(*change)) {
+			before := want
+			for _, r := range []*replica{leader, late} {
+				c := begin(r.Store, before)
+				edit(c)
+				want = c.finish(t)
+			}
+		}
+		for i, secret := range secrets {
+			each(func(c *change) { c.add(t, 1, stretch(uint64(i+1)), secret) })
+			if must(t, archive.pass(2, leader)); seen {
+				must(t, archive.pass(2, leader, late))
+			}
+		}
+		// From here on only the other copy works on the archive. It may learn of the packs after the lane has gone.
+		for _, step := range []struct {
+			from int64
+			left int
+		}{{stretch(2).To - 1, 2}, {stretch(1).From, 2}, {stretch(2).To, 1}, {clock.Always.To, 0}} {
+			each(func(c *change) { c.DropLaneSparing(1, step.from) })
+			must(t, errors.Join(archive.pass(2, late), late.Purge()))
+			late.restart()
+			for i, secret := range secrets {
+				if kept := len(archive.holders(t, secret)) > 0; kept != (i >= len(secrets)-step.left) {
+					t.Errorf("seen %t, %+v: block %d is in the archive: %t", seen, step, i, kept)
+				}
+			}
+			if blocks, err := late.Blocks(1, clock.Always); err != nil || len(blocks) > 0 {
+				t.Errorf("the lane still has %v, %v", blocks, err)
+			}
+		}
+	}
+}
+
 func TestARestoredClusterLeavesInheritedPacksUntilTheyAreHandedOver(t *testing.T) {
 	archive := newShelf(t)
 	live := archive.replica(t)

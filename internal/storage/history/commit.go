@@ -13,17 +13,18 @@ var errCommitOver = errors.New("the commit was already finished or aborted")
 
 // Commit gathers changes in memory, and Finish stores them as one. It is for one goroutine.
 type Commit struct {
-	store   *Store // nil once the commit is over
-	index   uint64
-	batch   batch
-	values  []change // in the order in which they were made
-	dropped map[uint64]bool
+	store  *Store // nil once the commit is over
+	index  uint64
+	batch  batch
+	values []change // in the order in which they were made
+	// dropped has, for each lane, the time after which its parts of packs are spared.
+	dropped map[uint64]int64
 }
 
 // NewCommit starts the commit of the state at a log index. The index must be
 // above that of the last commit, or equal to it if no blocks are added.
 func (s *Store) NewCommit(index uint64) *Commit {
-	return &Commit{store: s, index: index, dropped: map[uint64]bool{}}
+	return &Commit{store: s, index: index, dropped: map[uint64]int64{}}
 }
 
 // AddBlock adds a lane's block of so many reports, whose corrected ends lie in ends. Lanes must ascend. It copies the block.
@@ -52,7 +53,15 @@ func (c *Commit) Put(key, value []byte) {
 func (c *Commit) Delete(key []byte) { c.values = append(c.values, change{key: string(valueKey(key))}) }
 
 // DropLane removes the lane's blocks of all earlier commits. Their bytes stay on the disk until Purge.
-func (c *Commit) DropLane(lane uint64) { c.dropped[lane] = true }
+func (c *Commit) DropLane(lane uint64) { c.DropLaneSparing(lane, spareNone) }
+
+// DropLaneSparing is DropLane, but does not overwrite the lane's parts of packs that have a report which ends at or after a time.
+// A thin backup can still read those. They go with their packs, or when the lane is dropped again.
+func (c *Commit) DropLaneSparing(lane uint64, from int64) {
+	if earlier, dropped := c.dropped[lane]; !dropped || from > earlier {
+		c.dropped[lane] = from
+	}
+}
 
 // Abort discards the commit. It does nothing after Finish has succeeded.
 func (c *Commit) Abort() { *c = Commit{} }
@@ -94,7 +103,7 @@ func (c *Commit) write() error {
 		s.appends++
 	}
 	for _, lane := range slices.Sorted(maps.Keys(c.dropped)) {
-		if err := s.drop(lane, c.index, e, changed); err != nil {
+		if err := s.drop(lane, droppedLane{c.index, clock.Always.From, c.dropped[lane]}, e, changed); err != nil {
 			return err
 		}
 	}
@@ -107,23 +116,41 @@ func (c *Commit) write() error {
 }
 
 // drop removes a lane's blocks from the segments, and has the archiver overwrite those in packs.
-func (s *Store) drop(lane, index uint64, e edit, changed map[uint64]segment) error {
-	until, all := clock.Always.From, s.packs.Load()
-	err := s.catalog.eachBlockOf(lane, func(b stored) error {
+func (s *Store) drop(lane uint64, d droppedLane, e edit, changed map[uint64]segment) error {
+	key, all := numberKey(droppedPrefix, lane), s.packs.Load()
+	value, err := s.catalog.get(key)
+	if err == nil && value != nil {
+		var earlier droppedLane
+		earlier, err = parseDroppedLane(value)
+		d.until, d.sparedFrom = earlier.until, max(d.sparedFrom, earlier.sparedFrom)
+	}
+	err = errors.Join(err, s.catalog.eachBlockOf(lane, func(b stored) error {
 		s.forget(&b, e, changed)
-		until = max(until, b.Ends.To)
+		d.until = max(d.until, b.Ends.To)
 		return nil
-	})
+	}))
 	err = errors.Join(err, s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
 		e[string(x.key())] = nil
 		if p, known := all.byID[x.pack]; known {
-			x.state, until = erased, max(until, p.due)
+			x.state, d.until = d.stateOf(&x), max(d.until, p.due)
 			e[string(x.key())] = x.value()
 		}
 		return nil
 	}))
-	if until > s.expired.Load() {
-		e[string(numberKey(droppedPrefix, lane))] = droppedLane{index, until}.value()
+	if d.until > s.expired.Load() || value != nil {
+		e[string(key)] = d.value()
 	}
 	return err
+}
+
+// WouldSpare reports whether DropLaneSparing would leave a part of a pack that may have reports which end in a span.
+func (s *Store) WouldSpare(lane uint64, from int64, ends clock.Span) (would bool, err error) {
+	d := droppedLane{sparedFrom: from}
+	err = s.change(func() error {
+		return s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
+			would = would || d.stateOf(&x) != erased && x.ends.Overlaps(ends)
+			return nil
+		})
+	})
+	return would, err
 }

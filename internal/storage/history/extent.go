@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -59,7 +60,7 @@ func parsePack(key, value []byte) (id uint64, p pack, err error) {
 type extentState byte
 
 const (
-	// unused is one that is damaged, or whose blocks this copy has cut differently. It is recorded so that an erasure finds it.
+	// unused is one that is damaged, whose blocks this copy has cut differently, or that is spared for a thin backup. It is recorded so that an erasure finds it.
 	unused extentState = iota
 	// mirrored is one whose blocks are all in segments too, each marked with the pack's number.
 	mirrored
@@ -132,10 +133,36 @@ type droppedLane struct {
 	// index is that of the commit that dropped it, and until the latest end of its blocks.
 	index uint64
 	until int64
+	// sparedFrom is as in Commit.DropLaneSparing.
+	sparedFrom int64
+}
+
+// spareNone is later than every report.
+const spareNone = math.MaxInt64
+
+// stateOf returns what becomes of an extent of the lane.
+func (d droppedLane) stateOf(x *extent) extentState {
+	if x.state != erased && x.ends.To > d.sparedFrom {
+		return unused
+	}
+	return erased
 }
 
 func (d droppedLane) value() []byte {
-	return binary.AppendVarint(binary.AppendUvarint(nil, d.index), d.until)
+	value := binary.AppendVarint(binary.AppendUvarint(nil, d.index), d.until)
+	if d.sparedFrom != spareNone {
+		value = binary.AppendVarint(value, d.sparedFrom)
+	}
+	return value
+}
+
+func parseDroppedLane(value []byte) (droppedLane, error) {
+	f := varint.NewReader(value)
+	d := droppedLane{f.Uint(), f.Int(), spareNone}
+	if f.More() {
+		d.sparedFrom = f.Int()
+	}
+	return d, end(f)
 }
 
 func (c *catalog) droppedLanes() (map[uint64]droppedLane, error) {
@@ -144,9 +171,9 @@ func (c *catalog) droppedLanes() (map[uint64]droppedLane, error) {
 		if len(key) != 1+8 {
 			return errRecord
 		}
-		f := varint.NewReader(value)
-		lanes[binary.BigEndian.Uint64(key[1:])] = droppedLane{f.Uint(), f.Int()}
-		return end(f)
+		d, err := parseDroppedLane(value)
+		lanes[binary.BigEndian.Uint64(key[1:])] = d
+		return err
 	})
 }
 

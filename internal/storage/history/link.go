@@ -105,7 +105,7 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 			case f.blank:
 				continue
 			case dropped[f.lane].index > f.blocks[0].Index:
-				f.state = erased
+				f.state = dropped[f.lane].stateOf(&f.extent)
 			case f.sound && same:
 				f.state = mirrored
 				for _, b := range copies {

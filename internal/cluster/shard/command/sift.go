@@ -34,4 +34,6 @@ type Kept struct {
 	Sum uint64
 	// Block is a column block.
 	Block []byte
+	// SharedUntil is the end of the earlier sessions' reports, if the archive must keep some of those for a thin backup. It needs cluster version 4.
+	SharedUntil int64 `cbor:",omitempty"`
 }
