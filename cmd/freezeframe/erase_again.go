@@ -22,7 +22,7 @@ func newEraseAgainCommand(cluster *target) *cobra.Command {
 		Short: "After a restore, repeat the erasures that were made since the backup",
 		Long: `After a restore, repeat the erasures that were made since the backup.
 
-Give the backup that was restored, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
+Give the backup that was restored, or a later one of the restored cluster, and the audit logs of all the old cluster's nodes and edges, plain or gzipped.
 The files that --audit-log has rotated are read too, so keep them in the same directory.
 Lines that are not about an erasure are passed over, so a process's whole output will do.
 If a log or an erasure's line is damaged, the command makes the other erasures, and then fails.
@@ -36,7 +36,7 @@ If an erased room's sessions share a lane with a later meeting that has over abo
 				return err
 			}
 			defer restored.Close()
-			erasures, unread := erasuresIn(args[1:], restored.Taken)
+			erasures, unread := erasuresIn(args[1:], restored.LacksErasuresFrom())
 			if unread != nil && len(erasures) == 0 {
 				return unread
 			}

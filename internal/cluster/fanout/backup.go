@@ -20,6 +20,8 @@ const (
 	// freezeFor bounds how long a backup may keep large rooms from taking new sessions or being erased, also if it dies.
 	freezeFor = 30 * time.Second
 	thawCheck = 100 * time.Millisecond
+	// undoneLeeway covers the time from a backup's start to its cuts, and the clocks that date audit entries.
+	undoneLeeway = 2 * freezeFor
 )
 
 // Backup writes a file that holds all that was acknowledged before the call.
@@ -78,7 +80,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, thin bool, open func(c
 	// Were a room erased, it could be restored with some of its lanes.
 	began, id := r.now(), rand.Uint64()
 	shards := len(snapshots)
-	err := r.freeze(ctx, shards, &command.Freeze{Backup: id, Until: began.Add(freezeFor).UnixMilli(), Thin: thin})
+	undoneFrom, err := r.freeze(ctx, shards, &command.Freeze{Backup: id, Until: began.Add(freezeFor).UnixMilli(), Thin: thin})
 	if err == nil {
 		err = forEachShard(shards, func(shard uint32) error {
 			snapshot, err := open(ctx, shard)
@@ -91,27 +93,38 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, thin bool, open func(c
 	if err == nil && (r.now().Sub(began) > freezeFor-time.Second || !r.cluster.ClockTrusted()) {
 		err = apierr.New(apierr.Unavailable, "the shards could not be cut together in time; try again")
 	}
-	_ = r.freeze(context.WithoutCancel(ctx), shards, &command.Freeze{Backup: id}) // or else it lapses
+	_, _ = r.freeze(context.WithoutCancel(ctx), shards, &command.Freeze{Backup: id}) // or else it lapses
 	if err != nil {
 		return err
 	}
 	manifest := backup.Manifest{Taken: began, FoundingShards: r.cluster.FoundingShards()}
+	if undoneFrom != 0 {
+		manifest.UndoneFrom = time.UnixMilli(undoneFrom).Add(-undoneLeeway).UTC()
+	}
 	if r.Edges != nil {
 		manifest.Edges = r.Edges()
 	}
 	return backup.Write(w, manifest, snapshots)
 }
 
-func (r *Router) freeze(ctx context.Context, shards int, c *command.Freeze) error {
+// freeze returns the earliest UndoneFrom of the shards, or 0.
+func (r *Router) freeze(ctx context.Context, shards int, c *command.Freeze) (undoneFrom int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, reachWithin)
 	defer cancel()
-	return forEachShard(shards, func(shard uint32) error {
+	times := make([]int64, shards)
+	err := forEachShard(shards, func(shard uint32) error {
 		result, err := r.propose(ctx, shard, command.KindFreeze, c)
-		if result.RoomShards > shards {
+		if times[shard] = result.UndoneFrom; result.RoomShards > shards {
 			return errShardsAdded
 		}
 		return err
 	})
+	for _, at := range times {
+		if at != 0 && (undoneFrom == 0 || at < undoneFrom) {
+			undoneFrom = at
+		}
+	}
+	return undoneFrom, err
 }
 
 // proposeThawed is propose for a command that a shard refuses while a backup is being cut.

@@ -20,7 +20,7 @@ func (s *Shard) freeze(c *command.Freeze) (command.Result, error) {
 		s.counters.Settings.ThinBackupAt = s.counters.Timekeeper.LogTime.Now
 		s.publishSettings()
 	}
-	return command.Result{RoomShards: s.Settings().RoomShards}, nil
+	return command.Result{RoomShards: s.Settings().RoomShards, UndoneFrom: s.undoneFrom()}, nil
 }
 
 func (s *Shard) holds(f command.Freeze) bool { return s.counters.Timekeeper.LogTime.Now < f.Until }

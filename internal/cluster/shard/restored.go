@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -41,9 +42,21 @@ func (s *Shard) noteRestore() {
 	}
 	s.counters.Freezes = nil // that of the backup itself
 	known := &s.counters.Settings
+	if known.Restores > 0 && s.counters.Version >= AheadVersion {
+		known.FirstRestoredAt = cmp.Or(known.FirstRestoredAt, known.RestoredAt)
+	}
 	if known.RestoredAt = s.counters.Timekeeper.LogTime.Now; s.counters.LastLane > 0 {
 		known.Restores, known.ResumedAt = known.Restores+1, 0
 	}
+}
+
+// undoneFrom returns the time from which a restore may have undone erasures of what the shard still keeps, or 0 if it has had none.
+func (s *Shard) undoneFrom() int64 {
+	known := &s.counters.Settings
+	if known.Restores == 0 {
+		return 0
+	}
+	return max(cmp.Or(known.FirstRestoredAt, known.RestoredAt), s.LogTime().Expired-tokenLife)
 }
 
 // noteResumed is for each registration.

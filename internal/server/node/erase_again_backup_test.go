@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/storage/backup"
 	"example.com/freezeframe/report"
 )
 
@@ -131,4 +132,26 @@ func TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup(t *testing.T) {
 		_, err := restored.export(m.id)
 		return apierr.Is(err, apierr.Unavailable)
 	})
+}
+
+func TestABackupOfARestoredClusterSaysWhichErasuresItMayLack(t *testing.T) {
+	t.Parallel()
+	lacksFrom := func(path string) time.Time {
+		file := must(backup.Open(path))
+		defer file.Close()
+		return file.LacksErasuresFrom()
+	}
+	ago := func(d time.Duration) func() time.Time { return func() time.Time { return time.Now().Add(-d) } }
+	c := start(t, 1, node.Config{Now: ago(2 * time.Hour)})
+	must(c.nodes[0].Router.Register(c.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-1"}}))
+	file := c.backupFile()
+	erased := ago(2 * time.Hour)()
+	for _, age := range []time.Duration{time.Hour, 0} {
+		c.down()
+		c = start(t, 1, node.Config{Restore: file, Now: ago(age)})
+		file = c.backupFile()
+		if from := lacksFrom(file); from.After(erased) || from.Before(erased.Add(-30*time.Minute)) {
+			t.Errorf("the backup of %v ago lacks erasures from %v, and the first restore undid those from %v", age, from, erased)
+		}
+	}
 }

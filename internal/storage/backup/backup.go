@@ -27,6 +27,16 @@ type Manifest struct {
 	FoundingShards int `json:"founding_shards"`
 	// Edges is how many the cluster expected. Releases up to 2.0.0 do not say.
 	Edges int `json:"edges,omitzero"`
+	// UndoneFrom is set if the cluster was itself restored. Its erasures since then may not have been repeated yet.
+	UndoneFrom time.Time `json:"undone_from,omitzero"`
+}
+
+// LacksErasuresFrom returns the time from which the backup may hold what has been erased.
+func (m *Manifest) LacksErasuresFrom() time.Time {
+	if m.UndoneFrom.IsZero() || m.Taken.Before(m.UndoneFrom) {
+		return m.Taken
+	}
+	return m.UndoneFrom
 }
 
 func shardName(shard uint32) string { return fmt.Sprintf("shard-%d", shard) }

@@ -153,7 +153,8 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	s, all := a.store, a.store.packs.Load()
 	waited := a.status.Unerased > 0
 	byPack, err := a.unerased()
-	if !leads && !waited {
+	maps.DeleteFunc(a.absent, func(id uint64, _ bool) bool { return byPack[id] == nil })
+	if !leads && !waited && len(a.absent) == 0 {
 		return err // the leader has a round in which to do it
 	}
 	for _, id := range slices.Sorted(maps.Keys(byPack)) {
@@ -162,9 +163,13 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 			owns, err := a.owners.claim(ctx, p.cluster, now)
 			if owns {
 				if err = s.blank(ctx, id, extents); errors.Is(err, objectstore.ErrNotFound) {
-					err = s.confirmLost(ctx, p.cluster, id)
+					if err = s.confirmLost(ctx, p.cluster, id); err == nil {
+						a.noteAbsent(id, true, len(extents))
+						return nil
+					}
 				}
 			}
+			a.noteAbsent(id, false, len(extents))
 			if done := owns && err == nil || p.spare && a.owners.removed(ctx, p.cluster, now, err); !done {
 				return err
 			}
@@ -182,6 +187,18 @@ func (a *Archiver) erase(ctx context.Context, now int64, leads bool) error {
 	return err
 }
 
+// noteAbsent takes a pack's erased extents out of the count, or puts them back.
+func (a *Archiver) noteAbsent(id uint64, absent bool, extents int) {
+	switch {
+	case absent && !a.absent[id]:
+		a.absent[id] = true
+		a.status.Unerased -= extents
+	case !absent && a.absent[id]:
+		delete(a.absent, id)
+		a.status.Unerased += extents
+	}
+}
+
 // unerased counts the extents that wait to be overwritten, and returns them by pack and in order of offset.
 func (a *Archiver) unerased() (byPack map[uint64][]extent, err error) {
 	s := a.store
@@ -191,8 +208,9 @@ func (a *Archiver) unerased() (byPack map[uint64][]extent, err error) {
 	for _, lane := range slices.Sorted(maps.Keys(dropped)) {
 		err = errors.Join(err, s.catalog.eachExtent(numberKey(extentPrefix, lane), func(x extent) error {
 			if _, known := all.byID[x.pack]; known && x.state == erased {
-				byPack[x.pack] = append(byPack[x.pack], x)
-				a.status.Unerased++
+				if byPack[x.pack] = append(byPack[x.pack], x); !a.absent[x.pack] {
+					a.status.Unerased++
+				}
 			}
 			return nil
 		}))

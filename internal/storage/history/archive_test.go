@@ -307,6 +307,35 @@ func TestErasureReachesTheArchive(t *testing.T) {
 	}
 }
 
+func TestAnErasureReachesAPackThatIsPutBack(t *testing.T) {
+	secret := noise(rand.New(rand.NewPCG(1, 1)), 40)
+	archive := newShelf(t)
+	r := archive.replica(t)
+	c := begin(r.Store, empty())
+	c.add(t, 1, stretch(1), secret)
+	c.add(t, 2, stretch(1), "other")
+	want := c.finish(t)
+	must(t, archive.pass(8, r))
+	pack := archive.packs()[0]
+	aside := filepath.Join(t.TempDir(), "replica")
+	must(t, os.Rename(pack, aside))
+
+	c = begin(r.Store, want)
+	c.drop(1)
+	want = c.finish(t)
+	for _, leads := range []bool{true, false, false, true} {
+		if status, err := r.round(leads); err != nil || status.Unerased != 0 {
+			t.Errorf("while the pack is lost, a round gives %+v, %v", status, err)
+		}
+	}
+	r.restart()
+	must(t, errors.Join(os.Rename(aside, pack), archive.pass(1, r)))
+	if found := archive.holders(t, secret); len(found) > 0 {
+		t.Errorf("the lane is still in %v", found)
+	}
+	expect(t, r.Store, want)
+}
+
 func TestALaneIsSparedInTheArchiveFromATimeOn(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	secrets := []string{noise(rng, 40), noise(rng, 40), noise(rng, 40)}

@@ -44,8 +44,10 @@ type Archiver struct {
 	forgotten int
 	// strangers are forgotten packs that were not the ones that this copy knew, and so are for the others to delete.
 	strangers map[uint64]bool
-	owners    owners
-	status    ArchiveStatus
+	// absent packs were lost when an erasure last looked for them. Their extents wait, uncounted, in case they are put back.
+	absent map[uint64]bool
+	owners owners
+	status ArchiveStatus
 }
 
 // ArchiveStatus is what an Archiver knows after a round.
@@ -65,7 +67,7 @@ type ArchiveStatus struct {
 // NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
 	return &Archiver{
-		store: s, cluster: cluster, refills: map[uint64]int{}, strangers: map[uint64]bool{},
+		store: s, cluster: cluster, refills: map[uint64]int{}, strangers: map[uint64]bool{}, absent: map[uint64]bool{},
 		owners: owners{store: s, cluster: cluster, roll: roll{store: s, cluster: cluster}, foreign: map[uint64]bool{}},
 	}
 }

@@ -93,6 +93,8 @@ type Result struct {
 	Outdated bool `cbor:",omitempty"`
 	// RoomShards is, for a Freeze, how many shards take rooms while it holds.
 	RoomShards int `cbor:",omitempty"`
+	// UndoneFrom is, for a Freeze, the time from which a restore may have undone erasures, or 0.
+	UndoneFrom int64 `cbor:",omitempty"`
 	// Empty says that the lane of an Expire has no sessions left.
 	Empty bool `cbor:",omitempty"`
 	// Repeated says that an Erase found no room because it has been erased already.
