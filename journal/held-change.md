@@ -13,6 +13,10 @@ The commands take the version from `/v1/status`, and ask again if that node was 
 
 **Tests.** `TestACallOffCountsThoughItsSenderIsBehind`, `TestAChangeThatWasHeldUpUndoesNoLaterOne` and `TestAChangeNamesTheMapThatItFollows`. The stopped node again: 0 of 3.
 
-**Left.** A request without `map_version`, as from an earlier release's command, still lands late if a proxy holds it and keeps waiting. A vouch is not ordered: it changes no map, and no command undoes it.
+**Without a version.** A review: such a request, as from the command of release 2.0.0, still landed late if a proxy held it and kept waiting. Nothing in it says when it was sent, and refusing them all would break those clients.
+From cluster version 4 the map keeps, for 10 minutes, which settings and nodes a change with a version has named, and one without cannot alter those. So today's commands can call any held change off.
+`TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne`, `TestAHeldRequestWithoutAVersionShortensNoRetention`.
+
+**Left.** Two requests that both lack a version cannot be ordered, nor can one that is held for longer. A vouch is not ordered: it changes no map, and no command undoes it.
 
 **Cost.** Each command first asks for the status, which takes a second while a node is away.

@@ -175,7 +175,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 func (c *Client) Change(ctx context.Context, change placement.Change) error {
 	for given := change.Seen != 0; ; {
 		if m, _ := c.Map(); !given && m != nil {
-			change.Seen = m.Version
+			change.Seen, change.Guessed = m.Version, true
 		}
 		err := c.change(ctx, change)
 		if given || !apierr.Is(err, apierr.Conflict) {

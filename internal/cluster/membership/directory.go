@@ -138,6 +138,7 @@ func (h *Host) change(ctx context.Context, change *placement.Change) (*placement
 				return nil, err
 			}
 		}
+		change.Now = h.config.Now().UnixMilli()
 		return m.Apply(*change)
 	})
 	if err == nil {

@@ -32,6 +32,10 @@ type Change struct {
 	DeleteOlder bool     `cbor:",omitempty"`
 	// Seen, if set, is a Version of the map from before the operator sent this. A change may be held up for any time on its way.
 	Seen uint64 `cbor:",omitempty"`
+	// Guessed says that the operator gave none, and Seen is only from when a process read the request.
+	Guessed bool `cbor:",omitempty"`
+	// Now is the time at which the directory takes the change, in Unix ms.
+	Now int64 `cbor:"-"`
 }
 
 // orderedVersion is the cluster version from which a map has Commanded.
@@ -43,10 +47,12 @@ func (m *Map) Apply(c Change) (*Map, error) {
 	switch {
 	case c.Action == Join, c.Action == Rezone, m.ClusterVersion() < orderedVersion:
 		return next, err
+	case err == nil && c.Guessed && m.undoesDecision(next, c.Now):
+		return nil, errMayBeHeld
 	// One that alters nothing may be a second copy, or may call off a change that is still on its way.
 	case c.Seen == 0 || c.Seen >= m.Commanded, err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes):
 		if err == nil {
-			next.Commanded = next.Version
+			next.Commanded, next.Decided = next.Version, m.decidedAfter(&c)
 		}
 		return next, err
 	}

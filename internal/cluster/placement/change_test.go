@@ -47,3 +47,37 @@ func TestACallOffCountsThoughItsSenderIsBehind(t *testing.T) {
 		t.Errorf("the held change gave %v, %v", next, err)
 	}
 }
+
+func TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne(t *testing.T) {
+	const now = 1_799_093_520_000
+	m := Genesis(founders(5, 1), 12)
+	m.Settings = FirstSettings(Settings{}, Settings{})
+	set := func(s Settings) Change { return Change{Action: Configure, Settings: s, DeleteOlder: true} }
+	keep := func(d time.Duration) Change { return set(Settings{Retention: d}) }
+	do := func(a Action, node int) Change { return Change{Action: a, Addr: m.Nodes[node].Addr} }
+	for name, c := range map[string]struct {
+		later, held Change
+		guessed     bool // the later one too
+		after       time.Duration
+		refused     bool
+	}{
+		"a longer retention":       {later: keep(30 * 24 * time.Hour), held: keep(time.Hour), refused: true},
+		"a call-off":               {later: keep(DefaultRetention), held: keep(time.Hour), after: heldFor, refused: true},
+		"a lateness":               {later: set(Settings{Lateness: time.Hour}), held: set(Settings{Lateness: time.Second}), refused: true},
+		"a lane size":              {later: set(Settings{LaneSize: 9}), held: set(Settings{LaneSize: 8}), refused: true},
+		"a resume":                 {later: do(Resume, 0), held: do(Remove, 0), refused: true},
+		"the same again":           {later: keep(time.Hour), held: keep(time.Hour)},
+		"another setting":          {later: set(Settings{LaneSize: 9}), held: keep(time.Hour)},
+		"another node":             {later: do(Resume, 0), held: do(Remove, 1)},
+		"long after":               {later: keep(DefaultRetention), held: keep(time.Hour), after: heldFor + time.Second},
+		"two of an earlier client": {later: keep(DefaultRetention), held: keep(time.Hour), guessed: true},
+	} {
+		c.later.Seen, c.later.Guessed, c.later.Now = m.Version, c.guessed, now
+		after := apply(t, m, c.later)
+		after = apply(t, after, Change{Action: Drain, Addr: m.Nodes[4].Addr, Seen: after.Version, Now: now})
+		c.held.Seen, c.held.Guessed, c.held.Now = after.Version, true, now+c.after.Milliseconds()
+		if _, err := after.Apply(c.held); (err != nil) != c.refused {
+			t.Errorf("after %s, the change without a version gives %v", name, err)
+		}
+	}
+}

@@ -109,6 +109,8 @@ type Map struct {
 	Growth *Growth `cbor:",omitempty"`
 	// Commanded is the Version that an operator's latest change made. It is set from cluster version 3.
 	Commanded uint64 `cbor:",omitempty"`
+	// Decided has the operator's recent changes that named a Version. It is set from cluster version 4.
+	Decided []Decision `cbor:",omitempty"`
 }
 
 // ClusterVersion is 1 while any process may run release 1.0.0, and for a nil map, and 2 while any may run 2.0.0. It never falls.

@@ -150,3 +150,17 @@ func TestNobodyJoinsANodeThatCouldForgetIt(t *testing.T) {
 	defer founder.Close()
 	check(t, must(node.Start(t.Context(), second)).Close())
 }
+
+// Such a request is read only now, though it was sent before the other.
+func TestAHeldRequestWithoutAVersionShortensNoRetention(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	keep := func(d time.Duration, seen uint64) error {
+		return c.nodes[0].Change(c.ctx, placement.Change{Action: placement.Configure, Settings: placement.Settings{Retention: d}, DeleteOlder: true, Seen: seen})
+	}
+	c.eventually("the retention is lengthened", func() bool { return keep(30*day, c.status().Version) == nil })
+	if err := keep(time.Hour, 0); !apierr.Is(err, apierr.Invalid) {
+		t.Errorf("the held request gives %v", err)
+	}
+	check(t, keep(time.Hour, c.status().Version))
+}
