@@ -128,6 +128,12 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 	return all, unstarted, running
 }
 
+// Narrow gives a shard the extents that its leader has found a lane's sessions to have.
+func (r *Router) Narrow(ctx context.Context, id uint32, c *command.Narrow) error {
+	_, err := r.propose(ctx, id, command.KindNarrow, c)
+	return err
+}
+
 // Recount gives a shard what its leader has found in the reports from before votes were counted.
 func (r *Router) Recount(ctx context.Context, id uint32, c *command.Recount) error {
 	_, err := r.propose(ctx, id, command.KindRecount, c)

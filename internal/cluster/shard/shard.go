@@ -202,6 +202,8 @@ func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.sweepAfterErasure)
 	case command.KindSift:
 		return control(body, s.sift)
+	case command.KindNarrow:
+		return control(body, s.narrow)
 	case command.KindKeepHome:
 		return control(body, s.keepHome)
 	case command.KindFreeze:

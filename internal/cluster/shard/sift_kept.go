@@ -168,10 +168,7 @@ func (h *held) savedSince(at int64) []savedCount {
 	for slot := range uint32(len(saved)) {
 		if !roster.Vacant(slot) && roster.Stay(slot).JoinedAt > at {
 			ledger := h.lane.Ledger(slot)
-			saved[slot] = savedCount{ledger.Tip.Next - ledger.Tip.First, ledger.Extent().From}
-			for _, run := range ledger.Earlier {
-				saved[slot].reports += run.Next - run.First
-			}
+			saved[slot] = savedCount{ledger.Saved(), ledger.Extent().From}
 		}
 	}
 	return saved

@@ -56,6 +56,15 @@ func (l *Ledger) Ending() Ending { return Ending{l.Ends.To, l.Total > 0} }
 // Next is one more than the highest saved seq.
 func (l *Ledger) Next() int64 { return l.Tip.Next }
 
+// Saved counts the reports.
+func (l *Ledger) Saved() int64 {
+	count := l.Tip.Next - l.Tip.First
+	for _, run := range l.Earlier {
+		count += run.Next - run.First
+	}
+	return count
+}
+
 // Unbroken reports whether every seq below Next is saved.
 func (l *Ledger) Unbroken() bool { return l.Tip.First == 0 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 )
@@ -42,10 +43,23 @@ func (n *Node) recountLane(ctx context.Context, host *membership.Host, id uint32
 		return false, nil
 	}
 	commands, err := replica.NextRecounts(ctx)
+	if err == nil && len(commands) > 0 && commands[0].Lane != 0 && commands[0].Next.Pass == votes.NotingTroubles {
+		err = n.narrowLane(ctx, replica, id, commands[0].Lane) // first, as no later leader comes back to the lane
+	}
 	for i := 0; i < len(commands) && err == nil; i++ {
 		proposing, cancel := context.WithTimeout(ctx, recountWithin)
 		err = n.Router.Recount(proposing, id, &commands[i])
 		cancel()
 	}
 	return len(commands) > 0 && err == nil, err
+}
+
+func (n *Node) narrowLane(ctx context.Context, replica *shard.Shard, id uint32, lane uint64) error {
+	narrow, err := replica.Narrowing(ctx, lane)
+	if narrow == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recountWithin)
+	defer cancel()
+	return n.Router.Narrow(ctx, id, narrow)
 }

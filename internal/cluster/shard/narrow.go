@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"context"
+	"errors"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Before cluster version 3, a session's extent kept every place that a report had had, such as one days ahead by a fast clock.
+// Only the reports can tell, so a leader reads each lane of that age once, as the recount passes it.
+
+// narrowVersion is the cluster version that knows command.Narrow.
+const narrowVersion = 4
+
+// Narrowing returns the command that puts a lane's extents right, or nil if they are.
+func (s *Shard) Narrowing(ctx context.Context, id uint64) (*command.Narrow, error) {
+	name, early, err := s.earlyLane(id)
+	if !early || err != nil || s.ClusterVersion() < narrowVersion {
+		return nil, err
+	}
+	var stored []lane.Narrowed
+	c, err := s.contents(name, clock.Always, func(h *held) {
+		for slot := range uint32(h.lane.Len()) {
+			saved := h.lane.Ledger(slot)
+			stored = append(stored, lane.Narrowed{Slot: slot, Reports: saved.Saved(), Ends: saved.Extent()})
+		}
+	})
+	if errors.Is(err, ErrNoLane) || err == nil && c.lane != id {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	found := make([]lane.Narrowed, len(stored))
+	err = s.eachBatch(ctx, &c, func(reports []exported) error {
+		for i := range reports {
+			n := &found[reports[i].slot]
+			n.Reports, n.Ends = n.Reports+1, n.Ends.Cover(clock.Instant(reports[i].saved.At.End))
+		}
+		return nil
+	})
+	narrow, expired := &command.Narrow{Lane: id}, s.LogTime().Expired
+	for slot, n := range stored {
+		ends := found[slot].Ends
+		if found[slot].Reports != n.Reports { // the others have expired, or else this copy lacks them
+			ends = ends.Cover(clock.Span{From: n.Ends.From, To: min(n.Ends.To, expired)})
+		}
+		if (found[slot].Reports == n.Reports || n.Ends.From < expired) && !ends.Empty() && ends != n.Ends {
+			n.Ends = ends
+			narrow.Sessions = append(narrow.Sessions, n)
+		}
+	}
+	if err != nil || len(narrow.Sessions) == 0 {
+		return nil, err
+	}
+	return narrow, nil
+}
+
+// earlyLane reports whether there is a lane of an id that was made before cluster version 3.
+func (s *Shard) earlyLane(id uint64) (name command.LaneName, early bool, err error) {
+	err = s.read(func() error {
+		s.mu.Lock()
+		h, err := s.hold(id)
+		if s.mu.Unlock(); h != nil {
+			h.mu.RLock()
+			defer h.mu.RUnlock()
+			name, early = h.head.Name, !h.head.Salted
+		}
+		return err
+	})
+	return name, early, err
+}
+
+func (s *Shard) narrow(c *command.Narrow) (result command.Result, err error) {
+	s.mu.Lock()
+	h, err := s.hold(c.Lane)
+	if s.mu.Unlock(); h == nil || h.head.Erasing || h.head.expired(s.LogTime()) || s.ClusterVersion() < narrowVersion {
+		return result, err
+	}
+	if err := s.lockAndRecall(h); err != nil {
+		return result, err
+	}
+	s.tend(h)
+	defer h.mu.Unlock()
+	for i := range c.Sessions {
+		h.lane.Narrow(&c.Sessions[i])
+	}
+	return result, nil
+}
