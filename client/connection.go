@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/coder/websocket"
 
@@ -23,6 +24,9 @@ const (
 	// checkEvery is how often an idle connection looks for a silent server or a due time exchange.
 	checkEvery = 250 * time.Millisecond
 )
+
+// socketTries is the most URLs whose WebSockets fail before a post is tried. More would outlast the lateness allowance.
+const socketTries = 3
 
 var errSilent = errors.New("the server has stopped answering")
 
@@ -48,7 +52,7 @@ func (c *Client) run(ctx context.Context) {
 		c.hangUp()
 		if _, answered := errors.AsType[*refused](err); answered || errors.Is(err, errTryTheSocket) || c.Stats().Saved > saved {
 			fruitless = 0
-		} else if fruitless++; fruitless > len(c.targets) && err != nil && ctx.Err() == nil {
+		} else if fruitless++; fruitless > min(len(c.targets), socketTries) && err != nil && ctx.Err() == nil {
 			// A proxy may drop the handshake, or open the socket and pass no frame.
 			c.tell(fmt.Errorf("%s: no WebSocket gets through, so a post is tried: %w", target, err))
 			err = c.postAll(ctx, target)
@@ -100,7 +104,7 @@ func (c *Client) renewToken(ctx context.Context) error {
 	if !await(func() { token, err = c.options.RenewToken(ctx) }, ctx.Done()) {
 		return fmt.Errorf("RenewToken: %w", ctx.Err())
 	}
-	if token = strings.TrimSpace(token); err == nil && (token == "" || len(token) > wire.MaxFirstMessage/2) {
+	if token = strings.TrimSpace(token); err == nil && (token == "" || len(token) > wire.MaxFirstMessage/2 || strings.ContainsFunc(token, unicode.IsControl)) {
 		err = errors.New("that is no token")
 	}
 	if err != nil {

@@ -61,6 +61,54 @@ func TestReportsArePostedWhereAProxyBreaksTheSocket(t *testing.T) {
 	}
 }
 
+// postsOnly returns a server that drops every WebSocket's handshake, counts those, and takes posts with the right token.
+func postsOnly(t *testing.T, handshakes *atomic.Int32) string {
+	routes := http.NewServeMux()
+	routes.HandleFunc(wire.Path, func(http.ResponseWriter, *http.Request) {
+		handshakes.Add(1)
+		panic(http.ErrAbortHandler)
+	})
+	routes.HandleFunc("POST /v1/reports", func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer "+token {
+			http.Error(w, `{"error": {"code": "unauthorized", "message": "expired"}}`, http.StatusUnauthorized)
+			return
+		}
+		fmt.Fprint(w, `{"saved": 1}`)
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestAnErrorPageIsNotPostedAsAToken(t *testing.T) {
+	var calls atomic.Int32
+	c, err := New(Options{URLs: []string{postsOnly(t, new(atomic.Int32))}, Token: "expired", RenewToken: func(context.Context) (string, error) {
+		if calls.Add(1) == 1 {
+			return "<html>\r\n502 Bad Gateway\r\n</html>", nil
+		}
+		return token, nil
+	}})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	check(t, c.Close(ctx))
+}
+
+func TestAPostDoesNotWaitForTheSocketsOfManyURLs(t *testing.T) {
+	var handshakes atomic.Int32
+	var urls []string
+	for range 12 {
+		urls = append(urls, postsOnly(t, &handshakes))
+	}
+	c, err := New(Options{URLs: urls, Token: token})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if check(t, c.Close(ctx)); handshakes.Load() > socketTries+1 {
+		t.Errorf("%d sockets were tried before a post", handshakes.Load())
+	}
+}
+
 // The proxy stands for a slow line: it drops any post that such a line would not carry in time.
 func TestABacklogGetsThroughALineThatCarriesOnlySmallPosts(t *testing.T) {
 	const reports, carried = 400, 6 << 10

@@ -144,7 +144,9 @@ func (g *Group) applyCommitted(cut <-chan time.Time) (err error) {
 	entries, err := g.log.Entries(a.index+1, commit+1, appendBytes)
 	if errors.Is(err, wal.ErrDamaged) {
 		g.cut()
-		g.do(func() {}) // salvages the log
+	}
+	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable) {
+		g.do(func() {}) // takes the copy out of service
 	}
 	if err := g.applyInTurns(a.machine, entries); err != nil {
 		return err

@@ -50,7 +50,10 @@ func (g *Group) setAside() error {
 func (g *Group) copyLog(into *wal.WAL) error {
 	log := into.Create(g.number, g.state)
 	for next, end := g.state.Base+1, g.last().index+1; ; {
-		entries, _ := g.log.Entries(next, end, inflightBytes)
+		entries, err := g.log.Entries(next, end, inflightBytes)
+		if errors.Is(err, wal.ErrUnreadable) {
+			return err
+		}
 		log.Save(g.state, entries)
 		if err := into.Step(); err != nil || len(entries) == 0 {
 			return err

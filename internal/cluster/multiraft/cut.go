@@ -96,7 +96,7 @@ func (g *Group) cut() {
 	case short, a.erasures.olderThan(due), a.expiries.olderThan(due):
 		retain = 0
 	}
-	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.log.Damaged() {
+	if keep := g.follow.keep; keep < to && g.log.BytesAfter(keep) <= retain && !g.damaged() {
 		to = keep
 	}
 	// The best follower's backlog is measured in this log, and admit bounds it.

@@ -71,9 +71,13 @@ func (g *Group) do(event func()) {
 	defer g.mu.Unlock()
 	defer func() {
 		// Raft panics when it cannot read an entry.
-		if g.log.Damaged() {
+		if damaged, unreadable := g.log.Faults(); damaged {
 			_ = recover()
 			g.salvage()
+		} else if unreadable && g.raft != nil {
+			_ = recover()
+			g.logger.Error("the log cannot be read: this copy waits for its disk")
+			g.quarantine()
 		}
 	}()
 	if g.ctx.Err() == nil {

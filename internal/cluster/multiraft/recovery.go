@@ -52,10 +52,24 @@ func (g *Group) salvage() {
 	}
 }
 
+func (g *Group) damaged() bool {
+	damaged, _ := g.log.Faults()
+	return damaged
+}
+
+func (g *Group) unreadable() bool {
+	_, unreadable := g.log.Faults()
+	return unreadable
+}
+
 func (g *Group) tickRecovery() {
 	// A floor can go out of reach, if it was a leader's unsynced tail. So it is renewed while there is no leader.
 	if g.raft != nil && g.hearsLeader() || g.eras.failed != nil {
 		return
+	}
+	// A fault that strikes every disk must cost nothing, so the entries go only once the others have a leader, which has all that counted.
+	if g.raft == nil && !g.log.Reread() && g.ticks-g.recovery.since >= 2*leaderlessTicks && g.audience().led {
+		g.salvage()
 	}
 	for _, peer := range g.others(g.members.all(), g.want.Replicas()) {
 		g.send(message{kind: msgInquiry, to: peer, hint: g.recovery.nonce})
@@ -182,6 +196,10 @@ func (g *Group) names(peers []placement.ReplicaID, nodes []string) string {
 // weigh sets the floor, and ends the quarantine, once there is enough testimony.
 func (g *Group) weigh() {
 	r := g.recovery
+	if g.unreadable() {
+		r.waiting = "cannot read its log, and goes on once the disk works. If it never will, give up what only it has with: " + g.vouchCommand() + " --accept-loss"
+		return
+	}
 	if r.waiting = g.doubt(); r.waiting != "" && r.declared && g.raft == nil && g.mayOverrule(false) {
 		g.overrule()
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
@@ -81,6 +82,8 @@ type host struct {
 	overruled []uint64
 	// Until these ticks its disk is full, and its machine applies nothing.
 	fullUntil, slowUntil int
+	// unreadable is set while reads of its log fail.
+	unreadable bool
 	// runs is the group whose machine has been opened, and broken why that needs the repair that ends at repairAt.
 	runs     *Group
 	broken   error
@@ -171,7 +174,7 @@ func (s *simulation) start(h *host) {
 		retain = int64(1 + s.random.IntN(3)*s.random.IntN(8000))
 	}
 	h.node, err = open(Config{
-		FS: h.disk.fs, Dir: "/", Machines: func(uint32) Machines { return machines }, RetainBytes: retain,
+		FS: errorfs.Wrap(h.disk.fs, errorfs.InjectorFunc(h.failRead)), Dir: "/", Machines: func(uint32) Machines { return machines }, RetainBytes: retain,
 		stream: func(ctx context.Context, addr, _ string, body []byte) (io.ReadCloser, error) {
 			return s.stream(ctx, h.number, int(addr[1]-'0'), body)
 		},

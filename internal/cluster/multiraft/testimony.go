@@ -54,9 +54,12 @@ func (g *Group) testify(m *message) {
 	context := binary.AppendUvarint(g.members.encode(), g.apply.index)
 	if g.want.Moving() || len(g.members.voters) > placement.Copies {
 		move := g.progressOfMove()
+		if g.unreadable() {
+			return // it may have missed a change of members
+		}
 		context = append(binary.AppendUvarint(context, move.reached), move.latest.encode()...)
 	}
-	if g.log.Damaged() {
+	if g.damaged() {
 		return // it is about to be salvaged
 	}
 	g.send(message{

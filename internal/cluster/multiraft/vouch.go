@@ -144,7 +144,7 @@ func (g *Group) Wait() Wait {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
+	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole || g.unreadable()}
 }
 
 // NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
@@ -165,6 +165,13 @@ func (g *Group) vouch(acceptLoss bool) (waiting bool) {
 			return
 		}
 		if waiting = g.waitsForPeers(); !waiting {
+			return
+		}
+		if g.unreadable() {
+			if acceptLoss {
+				g.salvage()
+				g.recovery.declared = true
+			}
 			return
 		}
 		before := g.recovery

@@ -125,7 +125,7 @@ func (s *simulation) misread(h *host) {
 	}
 	flip()
 	_, _ = g.log.Entries(g.state.Base+1, g.last().index+1, 1<<30)
-	if flip(); g.log.Damaged() {
+	if flip(); g.damaged() {
 		s.note("n%d salvages its log", h.number)
 		h.forgot = true
 		g.do(func() {})

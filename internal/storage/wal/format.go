@@ -27,6 +27,8 @@ const (
 var (
 	// ErrDamaged means that bytes on disk are not the ones that were written.
 	ErrDamaged = errors.New("the log is damaged")
+	// ErrUnreadable means that the disk gave an error in place of the bytes.
+	ErrUnreadable = errors.New("the log cannot be read")
 	// ErrVersion means that another release wrote the log in a format that this one cannot read.
 	ErrVersion = errors.New("the log has an unknown format version")
 

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -58,6 +57,8 @@ type Log struct {
 	evicted   uint64 // no entry up to here is cached
 	released  uint64
 	damagedAt uint64
+	// unreadAt is the first entry that the disk has refused to read, which may be whole.
+	unreadAt uint64
 }
 
 func (l *Log) last() uint64 { return l.state.Base + uint64(len(l.slots)) }
@@ -173,6 +174,9 @@ func (l *Log) forget(slots []*slot) {
 		if s.index == l.damagedAt {
 			l.damagedAt = 0
 		}
+		if s.index == l.unreadAt {
+			l.unreadAt = 0
+		}
 	}
 	clear(slots)
 }
@@ -238,39 +242,6 @@ func (l *Log) locate(lo, hi, maxBytes uint64) (entries []*pb.Entry, onDisk []slo
 		}
 	}
 	return entries, onDisk, nil
-}
-
-// read needs wal.files held, and a slot of the caller's own.
-func (l *Log) read(s *slot) ([]byte, error) {
-	data := make([]byte, s.size)
-	if n, _ := s.segment.file.ReadAt(data, s.offset); n == len(data) && s.sum.match(data) {
-		return data, nil
-	}
-	damage.Inc()
-	l.wal.mu.Lock()
-	defer l.wal.mu.Unlock()
-	if l.at(s.index) != nil {
-		l.damagedAt = min(s.index, cmp.Or(l.damagedAt, s.index))
-	}
-	return nil, fmt.Errorf("%w: entry %d of group %d, in %s", ErrDamaged, s.index, l.group, segmentName(s.segment.number))
-}
-
-// Damaged reports whether an entry that is still in the log has failed to read back.
-func (l *Log) Damaged() bool {
-	l.wal.mu.Lock()
-	defer l.wal.mu.Unlock()
-	return l.damagedAt != 0
-}
-
-// Salvage drops the log from its first damaged entry on, and marks it Lossy.
-func (l *Log) Salvage() {
-	l.wal.mu.Lock()
-	defer l.wal.mu.Unlock()
-	if l.damagedAt != 0 {
-		l.truncate(l.damagedAt)
-		l.state.Commit, l.state.Lossy = min(l.state.Commit, l.last()), true
-		l.touch(true)
-	}
 }
 
 // Changes returns the indexes of the log's membership changes.

@@ -115,7 +115,7 @@ func (w *WAL) carry(from *segment) {
 			// Only this goroutine removes segments, so it needs no lock to read one.
 			data, err := l.read(&source)
 			if err != nil {
-				break // the group sees Damaged, and gives up these entries
+				break // the group sees the fault
 			}
 			w.mu.Lock()
 			if l.at(s.index) == s {

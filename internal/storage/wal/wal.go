@@ -46,7 +46,7 @@ var (
 	writtenBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_log_written_bytes_total", Help: "Bytes written to the log."})
 	diskBytes    = promauto.NewGauge(prometheus.GaugeOpts{Name: "freezeframe_log_bytes", Help: "Size of the log's segments."})
 	failures     = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_log_write_failures_total", Help: "Failed writes and fsyncs of the log."})
-	damage       = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_log_damage_total", Help: "Checksum failures found in the log."})
+	damage       = promauto.NewCounter(prometheus.CounterOpts{Name: "freezeframe_log_damage_total", Help: "Checksum failures and failed reads of the log."})
 )
 
 // Options tune a WAL. The zero value is right.

@@ -233,11 +233,11 @@ func TestDamageWhileRunningIsNeverServed(t *testing.T) {
 	flush(t, w)
 	l.Release(5)
 	flipEntry(3)(must(fs.UnsafeGetFileDataBuffer("/node/log/" + segmentName(1))))
-	if _, err := l.Entries(1, 6, math.MaxUint64); !errors.Is(err, ErrDamaged) || !l.Damaged() {
+	if _, err := l.Entries(1, 6, math.MaxUint64); !errors.Is(err, ErrDamaged) || l.damagedAt == 0 {
 		t.Fatalf("reading gave %v", err)
 	}
 	l.Salvage()
-	if last, _ := l.Last(); last != 2 || !l.State().Lossy || l.Damaged() {
+	if last, _ := l.Last(); last != 2 || !l.State().Lossy || l.damagedAt != 0 {
 		t.Errorf("salvaged %s", describe(t, l))
 	}
 }
