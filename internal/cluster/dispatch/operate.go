@@ -157,7 +157,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
 		n.LostData, n.Halted = d.LostData, d.Halted
-		n.NeedsVouch, n.Warnings = d.NeedsVouch, append(d.Warnings, m.Settings.Ignored(d.Flags)...)
+		n.NeedsVouch, n.Warnings = d.NeedsVouch, append(d.Warnings, m.Settings.Warnings(d.Flags)...)
 	}
 	switch {
 	case m.ClusterVersion() == placement.LatestClusterVersion:

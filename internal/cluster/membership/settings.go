@@ -41,7 +41,7 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 func (h *Host) settle(ctx context.Context, m *placement.Map) *placement.Map {
 	nodes := h.route.Describe(ctx, m)
 	var flags, inherited placement.Settings
-	heard := map[uint32]bool{}
+	heard, unknown := map[uint32]bool{}, false
 	for _, d := range nodes {
 		if d == nil {
 			continue
@@ -49,10 +49,15 @@ func (h *Host) settle(ctx context.Context, m *placement.Map) *placement.Map {
 		flags = flags.Max(d.Flags)
 		for number, described := range d.Copies {
 			heard[number], inherited = true, inherited.Max(described.KeptUnder)
+			unknown = unknown || described.KeptUnder.RetentionWasBuildingUp()
 		}
 	}
 	if len(heard) < len(m.Shards) || m.ClusterVersion() < placement.LatestClusterVersion && !h.leaveOldRelease(ctx, m, nodes) {
 		return nil
+	}
+	// In an upgrade the log's ticks give the retention, but a backup has no log.
+	if unknown && m.Unsettled() && flags.Retention < inherited.Retention {
+		inherited.Retention = placement.UnknownRetention
 	}
 	next := m.Next()
 	next.Upgraded, next.Settings = placement.LatestClusterVersion, m.Settings.Or(placement.FirstSettings(flags, inherited))

@@ -42,6 +42,25 @@ func FirstSettings(flags, inherited Settings) Settings {
 	return flags.Or(inherited).Or(Settings{DefaultLateness, DefaultRetention, DefaultLaneSize})
 }
 
+// UnknownRetention keeps everything, in a cluster whose backup does not show how long it should. No operator would choose this number.
+const UnknownRetention = 49_999 * 24 * time.Hour
+
+// RetentionWasBuildingUp reports whether the retention that a shard was kept under is only the least that it can have been.
+// Release 1.0.0 stored no settings, so it is worked out from what had expired. That gives the round number of a flag, unless
+// the flag had been raised since, or nothing had ever expired.
+func (s Settings) RetentionWasBuildingUp() bool {
+	const sinceTheEpoch = 50 * 365 * 24 * time.Hour
+	return s.LaneSize == 0 && s.Retention%time.Second != 0 && s.Retention < sinceTheEpoch
+}
+
+// Warnings says what an operator should put right, given a process's flags.
+func (s Settings) Warnings(flags Settings) []string {
+	if s.Retention != UnknownRetention {
+		return s.Ignored(flags)
+	}
+	return append(s.Ignored(flags), "nothing expires, as the backup does not show its retention: run \"freezeframe settings --set-retention TIME --delete-older\"")
+}
+
 // Ignored describes each of a process's flags that the cluster's settings overrule.
 func (s Settings) Ignored(flags Settings) (warnings []string) {
 	note := func(flag string, given, used any) {

@@ -14,7 +14,7 @@ import (
 
 const (
 	recountEvery = 500 * time.Millisecond
-	// recountRest follows a failure, so that the log is not flooded.
+	// recountRest follows a failure, so that the log is not flooded. The other shards go on meanwhile.
 	recountRest   = 2 * time.Second
 	recountWithin = 10 * time.Second
 )
@@ -22,15 +22,19 @@ const (
 // recountVotes has the shards that this node leads count the votes of the reports that release 1.0.0 saved,
 // and note the incidents of those that earlier rules judged. It takes one core at most.
 func (n *Node) recountVotes(ctx context.Context, host *membership.Host) {
+	failedAt := map[uint32]time.Time{}
 	for busy := false; busy && ctx.Err() == nil || sleep.For(ctx, recountEvery); {
 		if busy = false; n.Watch.Overloaded() {
 			continue
 		}
 		for _, id := range host.Leading() {
+			if time.Since(failedAt[id]) < recountRest {
+				continue
+			}
 			more, err := n.recountLane(ctx, host, id)
 			if busy = busy || more; err != nil && ctx.Err() == nil && !apierr.Is(err, apierr.Conflict) {
 				slog.Warn("cannot go through the rooms from before the upgrade; trying again", "shard", id, "error", err)
-				sleep.For(ctx, recountRest)
+				failedAt[id] = time.Now()
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func warnOfIgnoredFlags(ctx context.Context, route *dispatch.Client, flags place
 	for checked := (placement.Settings{}); ctx.Err() == nil; {
 		m, changed := route.Map()
 		if m.Settings != checked {
-			for _, warning := range m.Settings.Ignored(flags) {
+			for _, warning := range m.Settings.Warnings(flags) {
 				slog.Warn(warning)
 			}
 			checked = m.Settings
