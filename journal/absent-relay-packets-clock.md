@@ -17,6 +17,6 @@ A relay that was heard through that "outage" counted as working, and its sender 
 
 **Tried.** Doubting every relay whose only sender counts no packets, in case the sender hides its loss. That takes the answer from the brief's own scene of a relay's loss.
 
-**Left.** The [twins](twin-worlds.md). [The open verdicts](misjudged.md) have what these runs give now.
+**Left.** The [twins](twin-worlds.md).
 
 **Cost.** With no `relay`, an uplink that only loses packets is `uplink-or-relay` unless other senders came through. A cap keeps its answer.

@@ -19,4 +19,4 @@ Found by `freezeframe grade --misses` on new seeds.
 
 **Tests.** `TestRoomsThatAreEasilyMisjudged`, `TestFleetsThatAreEasilyMisjudged` and `TestASendersFaultThatBeginsInARelaysHasAnIncident`. The first now also fails on a wrong answer to an undecidable ticket.
 
-**Cost.** See [the open verdicts](misjudged.md).
+**Cost.** Doubting an outage among lossy peers cost 3 right answers in 33,277.

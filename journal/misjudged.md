@@ -1,25 +1,33 @@
-# Verdicts that are still wrong (open)
+# Wrong verdicts on new seeds
 
-Found by `freezeframe grade --misses` on new seeds. [Accuracy](../docs/accuracy.md) has how often: 0 to 0.1% of final verdicts, and 0 to 5.5 provisional ones in 10,000.
-A verdict that ends wrong is mostly wrong each time that it is asked, so both counts come from the same few rooms.
+Found by a generator: `freezeframe grade --misses` on new seeds. A verdict that ends wrong is mostly wrong each time that it is asked, so the final and the provisional counts come from the same few rooms.
+[Accuracy](../docs/accuracy.md) has the rates.
 
-| how it shows | cause | tried | test, expected to fail |
-| --- | --- | --- | --- |
-| Two faults hit a person in the same seconds, and the lesser is blamed | One episode has the marks of both, and the witnesses share only one | [Comparing how each was hit](coinciding-faults.md), which settles an outage or a queue. Two partial losses look alike | `TestTheWorseOfTwoFaultsInTheSameSecondsIsBlamed` |
-| A relay fails some of its clients, and in this room only one, whose downlink is blamed | Six who are spared settle it, so other rooms are not read | They are now read if anybody else was hit. Reading them always would make the commonest ticket wait for every shard and a relay's watermark, and was not tried | `TestARelayThatFailsOnlyOneOfARoomsViewersIsBlamed` |
-| Such a relay fails one of a sender's two viewers, and the sender is told "no episode" | The audience's counts show too little, and one viewer's own trouble is no episode of the sender's | [Mended](false-health.md) for a relay's only viewer | `TestASenderIsNotToldOfHealthWhenTheirRelayFailsOneOfTwoViewers` |
-| A fault of a second or a few is "no episode" | It falls in a pause in speech or a wait for a key frame, or is a dead microphone that looks like a pause | [Uneven frames and lost speech](false-health.md) count against health. This one leaves too little of either | `TestASecondsOutageInAPauseIsNoHealth` |
-| With a field taken out of every report, some verdicts are wrong | See below | [A fix for each field](absent-relay-packets-clock.md) | `TestAStoppedTopLayerBlamesNoRelayInARoomWithoutExchanges` |
+Some 175,000 final and 640,000 provisional verdicts were graded, with every fact of the rules recorded for each. So what a doubt would cost in right answers was known before it was written.
 
-Of 4,921 tickets on new seeds, these were wrong or a false "no episode":
-
-| absent | wrong | mostly |
+| how it showed | cause | fix |
 | --- | --- | --- |
-| `relay` | 13 | a relay that fails its only viewer, which is a [twin](twin-worlds.md) |
-| `packets`, received | 10 | a dead microphone |
-| `packets`, sent | 35 | a sender who also hides its loss, and a dead microphone |
-| `responses` | 4 | |
-| time exchanges | 18 | one track or layer that stops |
+| Of two faults in the same seconds, the lesser was blamed | Witnesses were compared on whether they were hit, and not on how badly | Loss before a relay is the same for all its viewers, so one who missed much more speech than their neighbours has a second fault. The test for an outage among lossy neighbours now holds in rooms of up to 1,000 |
+| A relay failed one of a room's eight viewers, whose downlink was blamed | Six spared viewers settled it, so other rooms were not read | It takes ten |
+| A sender was told "no episode" while their relay failed one of two viewers | Their pauses in speech cut the loss into pieces that were each too short, and what was left passed for a pause | The loss is bridged over pauses, and 4 s running are no pause |
+| An outage of a second, or an uplink's brief loss, was "no episode" with no freeze counter | One late batch of frames was too little, and only lost speech counted against a sender's health | Late frames beside lost speech count, and so does heavy loss of any track |
+| A dropped top layer blamed the relay if no report had time exchanges | A sender's cutting back was seen in its packets, which can stay as many, or in its bitrate within 1.5 s | A fall in bitrate at any time in the episode counts |
+| Under a backlog, a sender was blamed because others were cleared, or a later part because the sender was not asked | A few witnesses, or other rooms, stood in for the sender's missing account | They do so only if the sender's reports stop with the fault, or something shows the later part failing |
+| A relay's blip or overload blamed a sender on it | Its viewers' freezes on another sender were taken for a camera that came back on, and a grazed sender for one that got out | Both now need witnesses who lost nothing |
+| Some senders' true answer was `none` during their own outage | An error of the simulator's truth: the viewer who stood for the audience had left | That viewer is one who stays |
 
-**The cost of the last round of fixes.** On the same seeds before and after, the first of them took away 12 of the 20 wrong answers among 33,955 tickets in single rooms and fleets, and left as many right ones. They were tuned on those seeds.
-Doubting an outage among lossy peers cost 3 right answers in 33,277. Each new set of seeds still shows a few wrong ones, of no common cause.
+**Tests.** `internal/tools/grade/doubts_test.go`.
+
+**Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the brief's scenes theirs.
+
+| doubt | wrong finals | right finals |
+| --- | --- | --- |
+| a relay, if the viewer had a queue and the sender on it did not | 3 | 172 |
+| a relay that failed its own viewers, if a sender on it lost packets | 5 | 1,217 |
+| a relay that failed up to three viewers, if its other rooms were fine | 1 | 274 |
+| an office with no queue | 3 | 252 |
+
+Reading other rooms for every lone viewer would make the commonest ticket wait for every shard. A relay that fails half of its clients spares ten in a room once in a thousand times.
+
+**Cost.** On the same 88,419 tickets, 9 right answers became `inconclusive`. Up to 0.4% fewer provisional verdicts name the right side once the episode is over.
+A lone viewer's ticket with six to nine others on their relay now waits for that relay's watermark.

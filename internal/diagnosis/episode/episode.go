@@ -57,6 +57,14 @@ func (s *Episode) CoreSpan() clock.Span {
 	return clock.Span{From: s.core[0].From, To: s.core[len(s.core)-1].To}
 }
 
+// UnbrokenMs is the longest stretch of its core that has no lull.
+func (s *Episode) UnbrokenMs() (ms int64) {
+	for _, span := range s.core {
+		ms = max(ms, span.Length())
+	}
+	return ms
+}
+
 func (s *Episode) Severe() bool { return s.Outage || s.HarmPercent >= SeverePercent }
 
 // OfMinority reports whether it is of so few of an audience that only other rooms can show it to be more than their own trouble.

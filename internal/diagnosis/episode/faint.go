@@ -77,12 +77,28 @@ func (q *Search) noteDoubts(sessions [][]*viewing) {
 	}
 }
 
-// SentLossy reports whether the person's uplink lost so much of their speech, which is not sent again, that their audience may have noticed.
+// SentLossy reports whether the person's uplink lost so much of their speech, which is not sent again, or so much of any track, that their audience may have noticed.
 func (q *Search) SentLossy() bool {
 	own := q.Senders[q.Person]
 	return own != nil && slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
-		return stream.Kind == report.Audio && slices.ContainsFunc(own.accounts, func(a *account.Account) bool { return lostSpeechIn(a, stream.Track, q.Span) })
+		return slices.ContainsFunc(own.accounts, func(a *account.Account) bool {
+			return stream.Kind == report.Audio && lostSpeechIn(a, stream.Track, q.Span) || lostHeavilyIn(a, stream.Track, q.Span)
+		})
 	})
+}
+
+// lostHeavilyIn reports whether a track lost a fifth of its packets in two reports running. Sending so many again takes time.
+func lostHeavilyIn(a *account.Account, track string, span clock.Span) bool {
+	heavy := 0
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		if t := sentIn(r, track); t == nil || t.EverMuted() || !span.Contains(r.At.End) || r.At.End < span.From+feedbackMs || !t.Packets.Known() || !lostHeavily(*t) {
+			heavy = 0
+		} else if heavy++; heavy > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 func lostSpeechIn(a *account.Account, track string, span clock.Span) bool {

@@ -16,6 +16,8 @@ type Link struct {
 	// Moved says that the same session was on another relay afterwards.
 	Moved         bool
 	UsualRTT, RTT int64
+	// QueuedAt is when the first of its reports that shows a queue ended, and 0 if there is none or its clock is unsure.
+	QueuedAt int64
 	// TimerLate says that the app, in the foreground, could not even report on time.
 	TimerLate bool
 	// CountsChecks says that the client counts the relay's responses, as those of release 1.0.0 do not.
@@ -102,7 +104,9 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	l.UsualRTT = stat.Median(usual)
 	for _, r := range p.until {
 		if r.Relay == l.Relay {
-			l.RTT = max(l.RTT, count(r.RTT))
+			if l.RTT = max(l.RTT, count(r.RTT)); l.QueuedAt == 0 && l.Queued() && r.At.Err <= VagueErrMs {
+				l.QueuedAt = r.At.End
+			}
 		}
 	}
 	l.TimerLate = p.timerRanLate()

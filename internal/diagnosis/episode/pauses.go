@@ -263,5 +263,29 @@ func withoutPauses(grid *window.Grid, voice *window.Series, pictures []*window.S
 	}
 	// Viewers' reports straddle the seconds, which smears each pause.
 	near := paused.times().widen(report.DefaultDur - switchMs/2)
-	return slices.DeleteFunc(slices.Clone(voice.Cells), func(c window.Cell) bool { return near.Overlap(secondOf(grid, c)) > 0 }), true
+	spoken := slices.DeleteFunc(slices.Clone(voice.Cells), func(c window.Cell) bool { return near.Overlap(secondOf(grid, c)) > 0 })
+	return throughPauses(spoken), true
+}
+
+// throughPauses fills in the seconds of each pause that has partly lost speech on both sides, at the lesser of the two losses.
+// The fault went on meanwhile, and the pieces between pauses may each be too short to count.
+// It takes two seconds running on one side, as a clock's error can put one second of a pause outside it.
+func throughPauses(spoken []window.Cell) (cells []window.Cell) {
+	hit := func(i int, step int64) bool {
+		return i >= 0 && i < len(spoken) && spoken[i].Step == step && spiking(spoken[i]) && spoken[i].QuietMs == 0 && 2*spoken[i].LostMs < spoken[i].HitMs
+	}
+	for i, after := range spoken {
+		if i > 0 {
+			before, fill := spoken[i-1], after
+			if before.LostMs < after.LostMs {
+				fill = before
+			}
+			lasting := hit(i-1, before.Step) && hit(i, after.Step) && (hit(i-2, before.Step-1) || hit(i+1, after.Step+1))
+			for fill.Step = before.Step + 1; lasting && (after.Step-before.Step)*1000 <= lossyLullMs && fill.Step < after.Step; fill.Step++ {
+				cells = append(cells, fill)
+			}
+		}
+		cells = append(cells, after)
+	}
+	return cells
 }

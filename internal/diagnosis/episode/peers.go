@@ -1,6 +1,7 @@
 package episode
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -24,6 +25,10 @@ type PeerLink struct {
 	Throughout Answers
 	// Checks is of all its reports that count the relay's responses. Each response is 1000.
 	Checks Answers
+
+	account *account.Account
+	// span is the time that was read.
+	span clock.Span
 }
 
 // Answers counts the round trips that a session measured in some of its reports. A round trip goes stale until the relay answers.
@@ -35,13 +40,44 @@ type Answers struct {
 }
 
 func peerLinkOf(a *account.Account, span clock.Span) PeerLink {
-	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, Answers: answersOf(a, span, gotNothing)}
+	p := PeerLink{Link: linkOf(a, span, false), Session: &a.Session, Answers: answersOf(a, span, gotNothing), account: a, span: span}
 	p.Checks = checksOf(a, span)
 	p.Throughout = answersOf(a, span, func(r *account.Placed) bool { return r.Interval().Overlaps(span) })
 	p.Timed = slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
 		return r.Interval().Overlaps(span) && (r.RTT.Known() && p.UsualRTT > 0 || r.Responses.Known())
 	})
 	return p
+}
+
+// SpeechBeside returns how many packets of the sender's speech the viewer got, and how many a peer got in the same time.
+// Both are 0 unless the reports of both count them all through it.
+func (s *Episode) SpeechBeside(p *PeerLink) (own, theirs int64) {
+	own, ownKnown := speechIn(s.Viewer, s.From, p.span)
+	theirs, theirsKnown := speechIn(p.account, s.From, p.span)
+	if !ownKnown || !theirsKnown {
+		return 0, 0
+	}
+	return own, theirs
+}
+
+func speechIn(a *account.Account, from string, span clock.Span) (packets int64, known bool) {
+	var ms int64
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		if !r.Interval().Overlaps(span) || r.At.Err > VagueErrMs || r.Interval().Length() > vagueDurMs {
+			continue
+		}
+		counted := false
+		for j := range r.Received {
+			if t := &r.Received[j]; t.From == from && t.Kind == report.Audio && t.Packets.Known() && !t.EverPaused() {
+				packets, counted = packets+share(min(mostCount, max(0, count(t.Packets))), r.Interval(), span), true
+			}
+		}
+		if counted {
+			ms += r.Interval().Intersect(span).Length()
+		}
+	}
+	return packets, ms+VagueErrMs >= span.Length()
 }
 
 // ViewersAnswers is of the viewer's own reports in which they got no media at all.
@@ -122,6 +158,19 @@ func gotNothing(r *account.Placed) bool {
 // allInvented stands in for a count of packets, in a browser that gives none: the decoder had no speech to play.
 func allInvented(s *symptom.Sample) bool {
 	return !s.Packets.Known() && s.Kind == report.Audio && stat.Percent(count(s.Concealed)+count(s.Silent), s.Dur) >= 99
+}
+
+// Around returns the peer's link with the longest round trip of the reports that end in a span. With none, or with an unsure clock, it is that of the whole episode.
+func (p *PeerLink) Around(ends clock.Span) Link {
+	way := p.Link
+	way.RTT = 0
+	for i := range p.account.Reports {
+		if r := &p.account.Reports[i]; ends.Contains(r.At.End) && r.At.End > p.span.From && r.At.Err <= VagueErrMs && r.Relay == p.Relay {
+			way.RTT = max(way.RTT, count(r.RTT))
+		}
+	}
+	way.RTT = min(cmp.Or(way.RTT, p.RTT), p.RTT)
+	return way
 }
 
 // Delayed reports whether the round trip rose by more than it wavers. One session's says little, but most of a relay's say much.

@@ -46,6 +46,8 @@ type SenderStats struct {
 	// ThrottledAtOnce says that it did so as the episode began, and CutAtOnce that its bitrate fell then, as behind a cap.
 	// Loss alone takes seconds to bring either about.
 	ThrottledAtOnce, CutAtOnce bool
+	// Cut says that its bitrate fell at some time in the episode. Without its top layer it may send as many packets, but smaller ones.
+	Cut bool
 	// Strained says that its uplink was full, in the episode or since the bandwidth began to limit it.
 	// StrainedLately says that it was in the seconds before, after which a sender's baseline is of little use.
 	Strained, StrainedLately bool
@@ -286,7 +288,8 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 		sent := sentIn(r, track.Track)
 		return sent != nil && sent.Limited != report.LimitBandwidth
 	})
-	usualKbps, _, kbps, _ := series(func(s *report.Sent) report.Num { return s.Kbps })
+	usualKbps, leastKbps, kbps, kbpsKnown := series(func(s *report.Sent) report.Num { return s.Kbps })
+	t.Cut = t.Cut || track.Kind == report.Video && kbpsKnown && usualKbps > 0 && stat.Percent(leastKbps, usualKbps) <= collapsePercent
 	for _, r := range p.during {
 		if sent := sentIn(r, track.Track); sent != nil && !sent.EverMuted() && r.At.End <= span.From+throttleMs {
 			t.ThrottledAtOnce = t.ThrottledAtOnce || t.Throttled && sent.Limited == report.LimitBandwidth

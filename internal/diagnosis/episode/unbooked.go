@@ -48,6 +48,8 @@ type frameRate struct {
 	jitter int64
 	// lateSpeech says that the same sender's speech had to be invented for a moment, with no packet lost.
 	lateSpeech bool
+	// hurtSpeech says that some of it had to be invented, for whatever reason.
+	hurtSpeech bool
 	// broken says that packets were lost, and under half of the frames that were shown had arrived whole, or some of the speech was lost.
 	broken bool
 }
@@ -62,7 +64,7 @@ func unbookedCameras(a *account.Account) map[window.Stream]frameRates {
 			if t := &r.Received[j]; t.Kind == report.Video && !t.FreezeMs.Known() && t.FramesDecoded.Known() && symptom.Watched(t, r.Hidden.On()) {
 				stream := window.Stream{From: t.From, Track: t.Track}
 				broken := t.FramesReceived.Known() && 2*count(t.FramesReceived) < count(t.FramesDecoded) && t.Lost.Int() != 0 || speechBeside(r, j, lostInPart)
-				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechBeside(r, j, cameLate), broken})
+				cameras[stream] = append(cameras[stream], frameRate{r.Interval(), rate(t.FramesDecoded, r.Interval().Length()), count(t.Jitter), speechBeside(r, j, cameLate), speechBeside(r, j, anyhow), broken})
 			}
 		}
 	}
@@ -80,6 +82,8 @@ func speechBeside(r *account.Placed, camera int, test func(*symptom.Sample) bool
 	}
 	return false
 }
+
+func anyhow(*symptom.Sample) bool { return true }
 
 func cameLate(speech *symptom.Sample) bool {
 	return count(speech.Lost) <= 0 && stat.Percent(rate(speech.Packets, speech.Dur), symptom.OrdinaryAudioPPS*1000) >= decodedPercent
@@ -130,7 +134,7 @@ func (all frameRates) falter(span clock.Span) bool {
 		if caughtUp || s.lateSpeech || s.jitter >= usualJitter+jitterMs && stat.Percent(stat.Distance(s.fps, best), best) >= leastUnmadePercent {
 			held = note(held)
 		}
-		if s.broken && i > 0 && all[i-1].broken || len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || stat.Percent(all[i-1].fps, best) <= backoffPercent) {
+		if s.broken && i > 0 && all[i-1].broken || len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || all[i-1].hurtSpeech || stat.Percent(all[i-1].fps, best) <= backoffPercent) {
 			return true
 		}
 	}

@@ -8,8 +8,11 @@ var challengeTable = slices.Concat(awaitedReports, rivalCauses, twins, misfits, 
 // awaitedReports is for a blame that reports which have not come could overturn.
 var awaitedReports = table{
 	{all{senderAwaited}, []row{
-		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), not(restsOnOtherRooms), anyOf(maybeSwitchedOff, allOf(senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
+		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
 		{"senders-relay-unknown", all{senderUnplaced, anyOf(blamesSender, allOf(blamesRelay, nobodyGotItWhole, restsOnOtherRooms, someRoomsSpared))}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
+		{"sender-by-elimination", all{blamesSender, not(senderStoppedWithIt), anyOf(witnessesGotThePackets, allOf(fewHit, not(hitOnSeveralRelays)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"one-sender-of-several", all{blamesDownlink, gotOtherSenders, not(viewersOwnWayFailed)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"beyond-the-senders-relay", all{blamesRelay, not(blamesSendersRelay), not(senderAtSameRelay), anyOf(nobodyGotItWhole, justBegun), not(lostOtherSenders), not(viewersOwnWayFailed), fewHit}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"few-spared-by-senders-relay", all{blamesSendersRelay, restsOnSpared, fewServedBySendersRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"healthy-relay-or-uplink", all{blamesSendersRelay, everybodyHit, not(lostOtherSenders), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"sender-began-well", all{blamesSender, senderBeganWell}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
@@ -19,7 +22,7 @@ var awaitedReports = table{
 		{"part-of-senders-relay", all{blamesSendersRelay, restsOnOtherRooms, senderOnOtherRelay, not(everybodyHit), someRoomsSpared}, suspect(sendersRelay, viewersRelay), ruleContested},
 		{"few-got-it-whole", all{anyOf(blamesDownlink, allOf(blamesRelay, not(restsOnOtherRooms))), screenStoodStill, fewGotItWhole, not(lostOtherSenders), not(viewerQueued)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"line-shared-with-sender", all{blamesDownlink, not(hasPeers), senderAtSameRelay, viewerQueued, viewerLostOwnPackets, not(lostOtherSenders)}, suspect(blamed, sendersUplink), ruleSenderUnheard},
-		{"uplink-or-troubled-relay", all{blamesSender, anyOf(sendersRelayFailedMeanwhile, sendersLostTogether)}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
+		{"uplink-or-troubled-relay", all{blamesSender, anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled, sendersLostTogether)}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
 	}},
 	{all{firstMoment}, []row{
 		{"first-moment", all{blamesSomebody, anyOf(blamesViewer, not(severalHit)), not(restsOnOtherRooms), not(senderLostPackets)}, suspect(blamed, rival), ruleTooSoon},

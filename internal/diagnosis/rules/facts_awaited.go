@@ -146,5 +146,5 @@ func otherRoomsMayYetConvict(f *facts) bool {
 }
 
 func (f *facts) somePeerDelayed() bool {
-	return slices.ContainsFunc(f.peerLinks(f.sender.Relay), func(p episode.PeerLink) bool { return !p.TimerLate && p.Delayed() })
+	return slices.ContainsFunc(f.peerLinks(f.sender.Relay), func(p episode.PeerLink) bool { return !p.TimerLate && f.sharesDelay(&p) })
 }

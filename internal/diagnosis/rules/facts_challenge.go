@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -86,7 +88,7 @@ func blamesOneStream(f *facts) bool {
 // seenOnOneRelayOnly: all who took in the stream are on one relay and lost it, so nobody shows how far it got.
 func seenOnOneRelayOnly(f *facts) bool { return !f.elsewhere().any() && f.audience().spared == 0 }
 
-func nobodyGotItWhole(f *facts) bool { return f.fates(f.From, anywhere)[window.Clean] == 0 }
+func nobodyGotItWhole(f *facts) bool { return f.fatesBarHiccups()[window.Clean] == 0 }
 
 // justBegun: the reports hold only its first moment, which the witnesses' last reports may not reach.
 func justBegun(f *facts) bool { return unfinished(f) && f.Span.Length() < episode.LullMs }
@@ -275,10 +277,14 @@ func onlySendersQueued(f *facts) bool { return f.sender.Queued() && f.peerDelays
 // mayBeLinkBetweenRelays: nothing from the sender's relay is seen to have reached the viewer's, and some other room on that one was hit too.
 // Few rooms cross any one link, so that the rest were fine says little.
 func mayBeLinkBetweenRelays(f *facts) bool {
-	if !senderOnOtherRelay(f) || hasPeers(f) || neighbourGotThrough(f) || viewersOwnWayFailed(f) || lostOtherRelaysSenders(f) {
+	if !senderOnOtherRelay(f) && !senderUnplaced(f) || hasPeers(f) || neighbourGotThrough(f) || lostOtherRelaysSenders(f) {
 		return false
 	}
 	rooms := f.otherRoomsOn(f.Link.Relay)
+	if viewersOwnWayFailed(f) {
+		// A round trip may stand still by chance, which is likelier than that other rooms went dark for the same seconds.
+		return !f.Link.CountsChecks && !viewerQueued(f) && !viewerLostOwnPackets(f) && rooms != nil && min(rooms.Alike, rooms.Dark) > 1
+	}
 	return rooms != nil && (max(hitShare(rooms), alikeShare(rooms)) >= crossingPercent || rooms.Alike > 0 && sendersRelayTroubledAlike(f))
 }
 
@@ -361,7 +367,7 @@ func screenStoodStill(f *facts) bool { return f.Dark[report.Screen] }
 
 // fewGotItWhole: most witnesses had trouble with the sender for some of the time. An unheard sender's screen is not compared, as it may stand still.
 func fewGotItWhole(f *facts) bool {
-	fates := f.fates(f.From, anywhere)
+	fates := f.fatesBarHiccups()
 	return fates[window.Clean] < fates[window.Partly]+fates[window.Grazed]+fates[window.Together]
 }
 
@@ -399,11 +405,17 @@ func senderSentLessPicture(f *facts) bool { return f.sender.Dipped[report.Video]
 
 func manyPeersSpared(f *facts) bool { return f.peers().spared > episode.Several }
 
-// partOfSendersRelayFailed: from the same second on, a crowd on it, but not all, lost another sender whom other relays got well.
+// partOfSendersRelayFailed: from the same second on, a crowd on it lost another sender whom other relays got well.
+// If that was all of them, only its way out may have failed, but that takes another of its senders who reached somebody whole.
 func partOfSendersRelayFailed(f *facts) bool {
+	home := f.sender.Relay
+	wayInWorked := slices.ContainsFunc(f.neighbours(), func(from string) bool {
+		fates := f.fates(from, beside(home))
+		return fates[window.Clean] > fates[window.Grazed]+fates[window.Together]
+	})
 	return f.anyOther(func(from string) bool {
-		fates := f.fates(from, on(f.sender.Relay))
-		here := votes{fates[window.Together], fates[window.Clean]}
-		return here.hit >= crowd && here.atLeast(episode.SpikePercent) && !here.atLeast(wholePercent) && f.count(from, beside(f.sender.Relay)).cleared()
+		// A camera that comes back on freezes its viewers on every relay, so here all who froze count.
+		here := f.frozeTogether(from, on(home))
+		return here.hit >= crowd && here.atLeast(episode.SpikePercent) && f.frozeTogether(from, beside(home)).cleared() && (!here.atLeast(wholePercent) || !wayInWorked)
 	})
 }

@@ -111,19 +111,37 @@ func onlyPeersHitToo(f *facts) bool {
 
 func blamesViewersRelay(f *facts) bool { return f.Viewer != nil && f.found.Culprit == f.Link.Relay }
 
-// allPeers reports whether two or more others on the viewer's relay were sampled, and each passes the test.
-// A crowd's tickets come in storms, and are spared the round.
+// allPeers reports whether two or more others on the viewer's relay were sampled, and all pass the test but for the few who may have trouble of their own.
+// A crowded room's tickets come in storms, and are spared the round.
 func (f *facts) allPeers(test func(*episode.PeerLink) bool) bool {
-	if hit := f.peers().hit; hit < 2 || hit >= crowdOnRelay {
+	if f.Viewer == nil || f.peers().hit < 2 || f.search.Crowded {
 		return false
 	}
-	peers := slices.DeleteFunc(f.peerLinks(f.Link.Relay), func(p episode.PeerLink) bool { return p.Session.Participant == f.viewer })
-	return len(peers) > 1 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return !test(&p) })
+	var passed votes
+	for _, p := range f.peerLinks(f.Link.Relay) {
+		switch {
+		case p.Session.Participant == f.viewer:
+		case test(&p):
+			passed.hit++
+		default:
+			passed.spared++
+		}
+	}
+	return passed.hit > 1 && passed.atLeast(wholePercent)
 }
 
-// peersNeverWentDark: the viewer got nothing at all for long, and the others who were hit got something in every report.
+// peersNeverWentDark: the viewer got nothing at all for seconds, and the others who were hit got something in every report.
 func peersNeverWentDark(f *facts) bool {
-	return f.ViewersAnswers().Ms >= episode.LongMs && f.allPeers(func(p *episode.PeerLink) bool { return p.Ms == 0 })
+	return speechStopped(f) && f.ViewersAnswers().Ms >= withheldMs && f.allPeers(func(p *episode.PeerLink) bool { return p.Ms == 0 })
+}
+
+// heardLessThanPeers: the viewer lost more than the sender did, and missed much of the speech that reached the others on their relay.
+// What is lost before a relay is lost to all its viewers alike, so the rest went missing on the viewer's own link.
+func heardLessThanPeers(f *facts) bool {
+	return f.Lossy && f.HarmPercent >= f.sender.LossPercent+strayLossPercent && f.allPeers(func(p *episode.PeerLink) bool {
+		own, theirs := f.SpeechBeside(p)
+		return theirs-own >= tellingPackets && stat.Percent(theirs-own, theirs) >= secondFaultPercent
+	})
 }
 
 // onlyPeersQueued: the others who were hit waited in a queue, and the viewer is known not to have.
@@ -146,10 +164,20 @@ func twoTookTurns(f *facts) bool {
 	return f.Viewer == nil && f.audience().hit == 2 && f.Dark[report.Audio] && f.Dark[report.Video] && f.HarmPercent <= episode.MostPercent
 }
 
-// largePartHit: more were hit than share a home, and they are nearly half of those on the relay.
+// twoBesideSparedSender: two of an audience were hit, on a relay that was serving the sender well.
+func twoBesideSparedSender(f *facts) bool {
+	return f.Viewer == nil && f.audience().hit == 2 && senderAtSameRelay(f) && senderReceivedWell(f) && !blamesOneStream(f)
+}
+
+// largePartHit: more were hit than share a home, and they are nearly half of those on the relay. Several who had no queue are too many if they are most.
 func largePartHit(f *facts) bool {
 	all := f.onRelay()
-	return all.hit >= crowd && all.atLeast(spilloverPercent)
+	return all.hit >= crowd && all.atLeast(spilloverPercent) || all.hit >= episode.Several && all.most() && !viewerQueued(f)
+}
+
+// blipWithoutQueue: it may have left no report empty, so that browsers which book little seem spared, and nothing points at a link.
+func blipWithoutQueue(f *facts) bool {
+	return f.CoreSpan().Length() <= unseenOutageMs && !viewerQueued(f)
 }
 
 func restsOnSilence(f *facts) bool { return f.found.rule == ruleRelayStopped }

@@ -24,7 +24,8 @@ func (f *facts) settles(relay string) bool {
 		v := f.count(from, on(relay))
 		// A few who are hit together may be the part of the relay that failed, which other rooms would show. A crowd has some in trouble at any time.
 		few := v.hit+v.spared >= crowdOnRelay || f.fates(from, on(relay))[window.Together] == 0
-		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) && few || v.spared >= unanimousWitnesses && v.hit == 0
+		// Fewer will do beside a sender whom everybody lost, as that sender's own reports have a say too.
+		return v.spared >= settlingWitnesses && !v.atLeast(settledHitPercent) && few || v.spared >= unanimousWitnesses && v.hit == 0 && everybodyHit(f)
 	}
 	home := relay == f.sender.Relay
 	if home && everybodyHit(f) && sendersLostTogether(f) && sendersRelayLetOthersOut(f) {

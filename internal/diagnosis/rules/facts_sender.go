@@ -65,7 +65,7 @@ func stoppedAfterSender(f *facts) bool {
 // lossNotYetBooked: a sender learns of loss a second or two later, and of an outage once it is over, so its next reports will tell.
 func lossNotYetBooked(f *facts) bool {
 	outlasts := f.Span.To >= f.search.Reads.To-window.Reach-episode.LullMs
-	return f.sender.CountsLoss && (f.Outage && (senderSteady(f) || answered(f.sender.Answers)) || f.sender.Reported && unfinished(f) && !f.Dark[report.Audio]) && !outlasts
+	return f.sender.CountsLoss && (f.Outage && (senderSteady(f) || answered(f.sender.Answers)) || f.sender.Reported && !f.Dark[report.Audio]) && !outlasts
 }
 
 // senderUnanswered: the sender's own round trip stood still, or its connection went down. That shows an outage
@@ -157,8 +157,9 @@ func senderCutBack(f *facts) bool {
 }
 
 // mayBePause: a moment of speech alone was lost, just as the sender said less. A relay need not forward a pause.
+// A little that is lost in each of many seconds running is none.
 func mayBePause(f *facts) bool {
-	return speechOnly(f) && f.SiblingIntact && !lostForLong(f) && senderSentLessSpeech(f)
+	return speechOnly(f) && f.SiblingIntact && !lostForLong(f) && senderSentLessSpeech(f) && f.UnbrokenMs() < episode.LongMs
 }
 
 func senderResent(f *facts) bool { return f.sender.Resent }

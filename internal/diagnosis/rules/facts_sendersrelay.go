@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -271,13 +272,24 @@ func (f *facts) delaysOn(relay string) (v votes) {
 	for _, p := range f.peerLinks(relay) {
 		switch {
 		case p.TimerLate || p.UsualRTT == 0:
-		case p.Delayed():
+		case f.sharesDelay(&p):
 			v.hit++
 		default:
 			v.spared++
 		}
 	}
 	return v
+}
+
+// sharesDelay reports whether a peer's round trip rose. If the sender waited in a queue on the same relay, it must have risen then, and by a good part as much.
+// A busy machine answers a check late now and then, and a long episode holds many.
+func (f *facts) sharesDelay(peer *episode.PeerLink) bool {
+	s := &f.sender
+	if peer.Relay != s.Relay || s.QueuedAt == 0 {
+		return peer.Delayed()
+	}
+	way := peer.Around(clock.Instant(s.QueuedAt).Widen(longestCheckGapMs, longestCheckGapMs+sameStartMs))
+	return way.Delayed() && sameQueueShare*(way.RTT-way.UsualRTT) >= s.RTT-s.UsualRTT
 }
 
 // peersDelayed: the round trips of most others on the relay rose, which one sender's uplink cannot cause.

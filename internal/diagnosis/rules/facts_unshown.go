@@ -152,6 +152,8 @@ func pictureStopped(f *facts) bool { return f.Dark[report.Video] }
 
 func senderBackedOff(f *facts) bool { return f.sender.BackedOff }
 
+func senderSentFarLess(f *facts) bool { return f.sender.BackedOff || f.sender.Cut }
+
 // senderHadTrouble: its reports show a full uplink, lost packets or missing frames, if too few to account for the episode.
 // A relay may count only what it could not have sent again.
 func senderHadTrouble(f *facts) bool {

@@ -64,7 +64,7 @@ const (
 // What the room must show before other rooms are left unasked.
 const (
 	// A relay that fails half of its clients spares all of unanimousWitnesses once in 64 times, and
-	// settlingWitnesses, with under settledHitPercent hit, about as seldom.
+	// all of settlingWitnesses once in a thousand.
 	unanimousWitnesses = 6
 	settlingWitnesses  = 10
 	settledHitPercent  = episode.MinorityPercent
@@ -81,6 +81,9 @@ const (
 	spilloverPercent = 40
 	// Up to comparableLossPercent lost twice over is a third more than lost once.
 	comparableLossPercent = 66
+	// Whoever misses secondFaultPercent of the speech that their neighbours got, and tellingPackets of it, has a fault of their own too.
+	secondFaultPercent = 25
+	tellingPackets     = 75
 	// Whoever loses plainHarmPercent sees it in every report.
 	plainHarmPercent = 30
 	// Rooms that are hit for most of lastingMs, all at one time, seldom have each their own trouble.
@@ -103,6 +106,8 @@ const (
 	// of its packets each way answers lossyChecksPercent of them, and it takes tellingChecks that are due to see that.
 	lossyChecksPercent = 65
 	tellingChecks      = 6
+	// One queue holds up all who are in it about as long. A rise of under 1/sameQueueShare of another's is not of the same queue.
+	sameQueueShare = 4
 	// steadyChecksMs holds six checks of each peer, so that those at its edges are few of them.
 	steadyChecksMs = 15_000
 )

@@ -9,7 +9,7 @@ var unshownBlame = slices.Concat(unclearedParts, absentFields)
 var unclearedParts = table{
 	{all{anyOf(blamesAnyDownlink, blamesRelay), not(restsOnOtherRooms), not(lostOtherSenders), not(viewersOwnWayFailed)}, []row{
 		{"top-layer-unheard", all{senderAwaited, onlyPictureFroze, fromOwnReports, anyOf(oneTrackStopped, slideshow)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-		{"top-layer-or-later", all{onlyPictureFroze, pictureStopped, senderBackedOff, anyOf(oneTrackIntact, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
+		{"top-layer-or-later", all{onlyPictureFroze, pictureStopped, senderSentFarLess, anyOf(oneTrackIntact, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},
 		{"sender-not-quite-clean", all{senderHadTrouble, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(blamesDownlink, restsOnSendersAccount)}, suspect(sendersUplink, blamed), ruleSenderTroubled},
 	}},
 	{all{blamesDownlink, not(lostOtherSenders)}, []row{

@@ -81,6 +81,40 @@ func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
 	return fates
 }
 
+// fatesBarHiccups is the fates of all the lost sender's witnesses, with those who had only a hiccup counted as clean.
+// Heavy loss of speech shows in every report of whoever is behind it, whatever their browser books. Anybody may stumble once or twice in so long a time.
+// It takes the sender's word too, as a witness whose reports stop in an outage has only a moment of it.
+func (f *facts) fatesBarHiccups() [window.Classes]int {
+	all := f.fates(f.From, anywhere)
+	if f.Viewer == nil || !f.Speech || f.LossPercent < episode.SeverePercent || brief(f) || vaguelyPlaced(f) || !senderClean(f) {
+		return all
+	}
+	var here, total int
+	for tick := range f.group.Answer.All {
+		if f.group.Probe.Core>>tick&1 != 0 {
+			here, total = here+int(f.group.Answer.Near[tick]), total+int(f.group.Answer.All[tick])
+		}
+	}
+	pardon := func(among filter, hitTicks int) {
+		if partly := f.fates(f.From, among)[window.Partly]; episode.Several*hitTicks < partly*f.group.Probe.Core.Len() {
+			all[window.Clean], all[window.Partly] = all[window.Clean]+partly, all[window.Partly]-partly
+		}
+	}
+	pardon(on(f.Link.Relay), here)
+	pardon(beside(f.Link.Relay), total-here)
+	return all
+}
+
+// frozeTogether counts those who lost a sender from the episode's first second on, with or without their packets, against those who lost nothing.
+func (f *facts) frozeTogether(from string, among filter) (v votes) {
+	for _, o := range f.outcomes.of(from, among) {
+		if among.passes(o.Relay, o.By) {
+			v = v.plus(votes{o.Classes[window.Together], o.Classes[window.Clean]})
+		}
+	}
+	return v
+}
+
 func hitIn(o *window.Outcome) int {
 	return o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
 }

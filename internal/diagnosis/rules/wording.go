@@ -240,6 +240,11 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {viewer} lost packets of {whose} {media} while their link carried other senders whole.",
 		missing:  "another viewer's reports from the same relay",
 	}
+	ruleLessThanPeers = rule{
+		name:     "marks-of-two",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {viewer} missed far more of it than the others on relay {here}.",
+		missing:  "the relay's own record of what it sent to this viewer",
+	}
 	ruleOwnLossToo = rule{
 		name:     "marks-of-two",
 		sentence: "Inconclusive: either {suspects}, because {audience} got {sender}'s {media} late, and {viewer} alone lost many packets too.",

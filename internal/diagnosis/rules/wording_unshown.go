@@ -65,7 +65,7 @@ var (
 	}
 	ruleSentLossy = rule{
 		name:     ruleFaint.name,
-		sentence: "Inconclusive: {viewer}'s uplink lost a tenth of their speech for a while, and their audience's reports show too little harm to compare.",
+		sentence: "Inconclusive: {viewer}'s uplink lost a tenth or more of their speech or picture for a while, and their audience's reports show too little harm to compare.",
 		missing:  ruleFaint.missing,
 	}
 	ruleOwnLinkFirst = rule{

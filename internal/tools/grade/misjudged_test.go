@@ -43,16 +43,22 @@ func TestASenderAndTheirViewerAgreeWhenTheirRelayFailsToo(t *testing.T) {
 	holdRoomsToProperties(t, kindsOf(t, "shared-blip")[0], 6)
 }
 
-// holdOneRoom grades the final verdicts on one room of a scenario.
-func holdOneRoom(t *testing.T, kind string, seed uint64, number int) {
+// oneRoomOf builds a scenario, and keeps the tickets of one of its rooms.
+func oneRoomOf(t *testing.T, kind string, seed uint64, number int, options scenario.Options) *scenario.Scenario {
 	t.Helper()
-	all := kindsOf(t, kind)[0].Build(seed, scenario.Options{})
+	all := kindsOf(t, kind)[0].Build(seed, options)
 	for i, room := range all.Rooms() {
 		if i != number {
 			room.Cases = nil
 		}
 	}
-	holdRightOrInconclusive(t, all, &Plan{FinalOnly: true})
+	return all
+}
+
+// holdOneRoom grades the final verdicts on one room of a scenario.
+func holdOneRoom(t *testing.T, kind string, seed uint64, number int) {
+	t.Helper()
+	holdRightOrInconclusive(t, oneRoomOf(t, kind, seed, number, scenario.Options{}), &Plan{FinalOnly: true})
 }
 
 func TestFleetsThatAreEasilyMisjudged(t *testing.T) {

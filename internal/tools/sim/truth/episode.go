@@ -35,6 +35,7 @@ func weigh(room *world.Room, f *world.Fault, p *world.Person, span world.Span) e
 	}
 	var audience, reached int
 	var witness *world.Person
+	until := min(f.Wake().To, span.To)
 	for _, viewer := range witnesses(room, f) {
 		if viewer == p {
 			continue
@@ -42,7 +43,7 @@ func weigh(room *world.Room, f *world.Fault, p *world.Person, span world.Span) e
 		audience++
 		if f.Leg(p, viewer) != world.Missed {
 			reached++
-			if witness == nil || len(viewer.Spells) == 0 {
+			if witness == nil || standing(viewer, until) >= standing(witness, until) {
 				witness = viewer
 			}
 		}
@@ -66,6 +67,17 @@ func weigh(room *world.Room, f *world.Fault, p *world.Person, span world.Span) e
 	ownRelay := f.Site < world.Link && f.Relay == relay && 2*reached >= audience
 	e.doubtful = f.Site > world.Decoder && !ownRelay
 	return e
+}
+
+// standing ranks those who could stand for an audience. The best stays until the given time, and never looks away.
+func standing(p *world.Person, until int64) (rank int) {
+	if p.Leaves >= until {
+		rank += 2
+	}
+	if len(p.Spells) == 0 {
+		rank++
+	}
+	return rank
 }
 
 // watch adds what the viewer lost of the sender's tracks.

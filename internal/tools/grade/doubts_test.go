@@ -1,0 +1,68 @@
+package grade
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+// The host's uplink fails four times, and the viewer's own link loses half of the packets all through.
+func TestTheLesserOfTwoFaultsInTheSameSecondsIsNotBlamed(t *testing.T) {
+	holdOneRoom(t, "flapping", 9900031, 0)
+}
+
+// Seven others on the relay were spared, which does not settle it.
+func TestARelayThatFailsOnlyOneOfARoomsViewersIsNotTakenForTheirDownlink(t *testing.T) {
+	holdOneRoom(t, "shared-partial", 1200016, 49)
+}
+
+func TestASenderIsNotToldOfHealthWhenTheirRelayFailsOneOfTwoViewers(t *testing.T) {
+	holdOneRoom(t, "shared-partial", 1100007, 3)
+}
+
+// The relay is out for 1.1 s, most of it in a pause in speech, and the browser counts no freezes.
+func TestASecondsOutageInAPauseIsNoHealth(t *testing.T) {
+	holdOneRoom(t, "short-shared", 9900041, 0)
+}
+
+func TestAStoppedTopLayerBlamesNoRelayInARoomWithoutExchanges(t *testing.T) {
+	holdWithout(t, "clock", "top-layer-stops", 9910003)
+}
+
+// These are asked early too, while reports are still coming.
+func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
+	old, backlog := scenario.Options{OldClients: true}, scenario.Options{Backlog: true}
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+		room            int
+		options         scenario.Options
+	}{
+		{"a viewer's outage while a crowd on their relay only loses packets", "flapping", 2000426, 0, backlog},
+		{"a viewer's outage that begins in their relay's loss", "shared-loss", 2000612, 66, backlog},
+		{"an overloaded relay whose other sender is only grazed", "own-relay-overload", 2000004, 0, old},
+		{"a relay's blip, of which its viewers miss no packet", "relay-blip", 2000249, 0, scenario.Options{}},
+		{"a relay's blip that only some of its viewers book", "short-shared", 2100403, 0, backlog},
+		{"a relay that fails five of its nine viewers", "most-of-a-relay", 2100000, 0, old},
+		{"two viewers' own outages on the sender's relay", "false-alignment", 2000051, 0, old},
+		{"a cap that grazes the viewers of other relays", "sparse-fields", 2100223, 0, scenario.Options{}},
+		{"a link's outage, while the viewer's round trip stands still by chance", "shared-mixed", 2000614, 60, backlog},
+		{"an uplink's brief loss, in a call with no freeze counter", "clock-drift", 2000003, 0, old},
+		{"a relay's loss of speech between the sender's pauses", "clock-drift", 2100059, 0, old},
+		{"a feed's loss, whose sender was behind already", "one-feed", 2100418, 0, backlog},
+		{"a pause of an unheard sender, beside a viewer's own loss", "unforwarded-silence", 2100420, 0, backlog},
+		{"an unheard sender's loss, taken for an office's", "unforwarded-silence", 2000238, 0, scenario.Options{}},
+		{"an unheard sender on a relay that fails half of its rooms", "shared-partial", 2000607, 10, backlog},
+		{"an outage that the sender has yet to book", "shared-partial", 2000607, 82, backlog},
+		{"an unheard sender's loss while the viewer's relay fails others", "shared-partial", 2100616, 24, backlog},
+		{"a link's loss, from a sender whose relay is not known yet", "shared-link", 2100606, 56, backlog},
+		{"the first second after an unheard sender's relay dies", "relay-dies", 2000401, 0, backlog},
+		{"witnesses whose reports stop in an unheard sender's outage", "uplink-blackout", 2000402, 0, backlog},
+		{"a sender's outage, in a room that some leave early", "uplink-throughout", 2000271, 0, scenario.Options{}},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			holdRightOrInconclusive(t, oneRoomOf(t, c.kind, c.seed, c.room, c.options), &Plan{Options: c.options})
+		})
+	}
+}
