@@ -5,7 +5,7 @@ A sender's cap was `inconclusive`, and once blamed on the relay. A relay's loss 
 
 | cause | fix |
 | --- | --- |
-| A peer counted as delayed by its longest round trip in the episode. After a cap the picture is poor for 25 s, and some check in that time is 80 ms late | If the sender had a queue, a peer's round trip must rise about then, and by a quarter as much |
+| A peer counted as delayed by its longest round trip in the episode. After a cap the picture is poor for 25 s, and some check in that time is 80 ms late | If the sender had a queue, a peer's round trip must rise about then, and by a third as much |
 | A witness with one hiccup in a loss of 10 s had not got the stream whole. With two such, nobody cleared the sender's relay | Beside long and heavy loss, witnesses with trouble for under a third of it count as whole |
 
 **Failed tries.** The share of the sender's rise alone left a run in which the machine held everybody up for 300 ms, 12 s after the cap.

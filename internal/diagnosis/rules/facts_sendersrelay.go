@@ -285,10 +285,13 @@ func (f *facts) delaysOn(relay string) (v votes) {
 // A busy machine answers a check late now and then, and a long episode holds many.
 func (f *facts) sharesDelay(peer *episode.PeerLink) bool {
 	s := &f.sender
-	if peer.Relay != s.Relay || s.QueuedAt == 0 {
+	if peer.Relay != s.Relay || !s.Queued() {
 		return peer.Delayed()
 	}
-	way := peer.Around(clock.Instant(s.QueuedAt).Widen(longestCheckGapMs, longestCheckGapMs+sameStartMs))
+	way := peer.Link
+	if s.QueuedAt != 0 {
+		way = peer.Around(clock.Instant(s.QueuedAt).Widen(longestCheckGapMs, longestCheckGapMs+sameStartMs))
+	}
 	return way.Delayed() && sameQueueShare*(way.RTT-way.UsualRTT) >= s.RTT-s.UsualRTT
 }
 

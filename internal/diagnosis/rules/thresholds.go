@@ -107,7 +107,7 @@ const (
 	lossyChecksPercent = 65
 	tellingChecks      = 6
 	// One queue holds up all who are in it about as long. A rise of under 1/sameQueueShare of another's is not of the same queue.
-	sameQueueShare = 4
+	sameQueueShare = 3
 	// steadyChecksMs holds six checks of each peer, so that those at its edges are few of them.
 	steadyChecksMs = 15_000
 )
