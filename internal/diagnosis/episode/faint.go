@@ -56,6 +56,31 @@ func (v *viewing) faintIn(span clock.Span) bool {
 	return false
 }
 
+// missedSpeech reports whether a second of speech was sent while not one packet of it came. Each of those reports may lie near a pause, which excuses it.
+func (v *viewing) missedSpeech(span clock.Span, from *Sender) bool {
+	if v.Kind != report.Audio || from == nil {
+		return false
+	}
+	var dark []clock.Span
+	for i := range v.samples {
+		if b := &v.samples[i]; b.Dark() && b.report.At.Err <= VagueErrMs {
+			dark = append(dark, b.span)
+		}
+	}
+	silence := unite(dark).bridge(switchMs / 2).widen(-switchMs / 2).minus(v.excuses).within(spans{span})
+	var packets int64
+	find := from.finder(v.Stream)
+	for _, a := range from.accounts {
+		for i := 0; i < len(a.Reports) && len(silence) > 0; i++ {
+			r := &a.Reports[i]
+			if t := find(r); t != nil && r.At.Err <= VagueErrMs && count(t.Packets) > pausePackets && silence.Overlap(r.Interval()) == r.Interval().Length() {
+				packets += count(t.Packets)
+			}
+		}
+	}
+	return packets >= symptom.OrdinaryAudioPPS
+}
+
 // unshownIn reports whether a measured stream was let off for long on a guess, for want of a counter: silence in which the browser
 // would not book what it invents, or a very low frame rate whose cause no count of frames made or of packets lost could show.
 func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
@@ -74,6 +99,7 @@ func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
 func (q *Search) noteDoubts(sessions [][]*viewing) {
 	for _, v := range slices.Concat(sessions...) {
 		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
+		q.MissedSpeech = q.MissedSpeech || v.missedSpeech(q.Span, q.Senders[v.From])
 	}
 }
 

@@ -26,6 +26,8 @@ type Search struct {
 	Unwitnessed bool
 	// Faint says that the person lost a little of one track again and again, which comes close to an episode.
 	Faint bool
+	// MissedSpeech says that they got nothing of some speech between two pauses, which is too little to date an episode by.
+	MissedSpeech bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
 	ExcusedMs int64
 	Senders   map[string]*Sender

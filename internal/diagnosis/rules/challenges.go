@@ -10,6 +10,7 @@ var awaitedReports = table{
 	{all{senderAwaited}, []row{
 		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
 		{"senders-relay-unknown", all{senderUnplaced, anyOf(blamesSender, allOf(blamesRelay, nobodyGotItWhole, restsOnOtherRooms, someRoomsSpared))}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
+		{"own-account-missing", all{ownTicket, blamesRelay}, suspect(blamed, sendersUplink), ruleSenderUnheard},
 		{"sender-by-elimination", all{blamesSender, not(senderStoppedWithIt), anyOf(witnessesGotThePackets, allOf(fewHit, not(hitOnSeveralRelays)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"one-sender-of-several", all{blamesDownlink, gotOtherSenders, not(viewersOwnWayFailed)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"beyond-the-senders-relay", all{blamesRelay, not(blamesSendersRelay), not(senderAtSameRelay), anyOf(nobodyGotItWhole, justBegun), not(lostOtherSenders), not(viewersOwnWayFailed), fewHit}, suspect(sendersUplink, blamed), ruleSenderUnheard},
@@ -74,6 +75,7 @@ var rivalCauses = table{
 		{"viewers-relay-failed-throughout", all{viewersRelayFailedThroughout}, suspect(blamed, viewersRelay), ruleContested},
 	}},
 	{all{blamesCustomersLink, unfinished}, []row{
+		{"senders-rooms-just-begun", all{blamesUplink, sendersRoomsMayYetConvict, not(sendersRelayWorked)}, suspect(blamed, sendersRelay), ruleContested},
 		{"viewers-relay-suspect", all{viewersRelayTroubled}, suspect(blamed, viewersRelay), ruleContested},
 		{"sender-may-yet-back-off", all{restsOnSendersPace, not(senderAnswered)}, suspect(viewersRelay, blamed), ruleOnlyViewer},
 		{"others-just-begun", all{blamesDownlink, justBegun, anyOf(othersHitTogether, severalLostAnotherSender)}, suspect(blamed, sharedRelay), ruleJustBegun},

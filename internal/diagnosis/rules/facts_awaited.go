@@ -137,11 +137,15 @@ func lostBlamelessSender(f *facts) bool {
 }
 
 // otherRoomsMayYetConvict: several rooms on the viewer's relay suffered for the same seconds, or few have reported, and reports are still coming.
-func otherRoomsMayYetConvict(f *facts) bool {
+func otherRoomsMayYetConvict(f *facts) bool { return f.mayYetConvict(f.Link.Relay) }
+
+func sendersRoomsMayYetConvict(f *facts) bool { return f.mayYetConvict(f.sender.Relay) }
+
+func (f *facts) mayYetConvict(relay string) bool {
 	if !unfinished(f) && !senderAwaited(f) {
 		return false
 	}
-	rooms := f.otherRoomsOn(f.Link.Relay)
+	rooms := f.otherRoomsOn(relay)
 	return rooms != nil && alikeShare(rooms) >= alikePercent && (rooms.Alike > 1 || rooms.Rooms <= episode.Several)
 }
 

@@ -283,7 +283,8 @@ func mayBeLinkBetweenRelays(f *facts) bool {
 	rooms := f.otherRoomsOn(f.Link.Relay)
 	if viewersOwnWayFailed(f) {
 		// A round trip may stand still by chance, which is likelier than that other rooms went dark for the same seconds.
-		return !f.Link.CountsChecks && !viewerQueued(f) && !viewerLostOwnPackets(f) && rooms != nil && min(rooms.Alike, rooms.Dark) > 1
+		return !f.Link.CountsChecks && !viewerQueued(f) && !viewerLostOwnPackets(f) && rooms != nil &&
+			(min(rooms.Alike, rooms.Dark) > 1 || min(rooms.Alike, rooms.Dark) > 0 && sendersRelayTroubledAlike(f))
 	}
 	return rooms != nil && (max(hitShare(rooms), alikeShare(rooms)) >= crossingPercent || rooms.Alike > 0 && sendersRelayTroubledAlike(f))
 }

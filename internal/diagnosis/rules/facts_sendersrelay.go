@@ -351,6 +351,9 @@ func peersUnanswered(f *facts) bool {
 		// In less than the time between two checks, even clockwork is a matter of chance.
 		due = briefConvictingAnswers
 	}
+	if !slices.ContainsFunc(f.peerLinks(f.sender.Relay), func(p episode.PeerLink) bool { return p.CountsChecks }) {
+		due = max(due, uncountedConvictingAnswers)
+	}
 	return !answered(all) && all.Due >= 1000*due && peers > 1 && throughout
 }
 

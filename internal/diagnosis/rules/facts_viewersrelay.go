@@ -83,9 +83,9 @@ func neighboursHit(f *facts) bool {
 	return f.turnout(f.Link.Relay).Affected > 0 && peers.atLeast(background)
 }
 
-// onlyViewerLostOneSender: a bad downlink spares no stream, though a thin one can starve the fattest alone.
+// onlyViewerLostOneSender: a bad downlink spares no stream, though a thin one can starve the fattest alone, and a blip may miss one by luck.
 func onlyViewerLostOneSender(f *facts) bool {
-	return gotOtherSenders(f) && !hasPeers(f) && f.severe() && !viewerQueued(f) && (f.Speech || f.Outage)
+	return gotOtherSenders(f) && !hasPeers(f) && f.severe() && !viewerQueued(f) && (f.Speech || f.Outage) && !blipWithoutQueue(f)
 }
 
 // viewersFled: most of those who were hit moved to another relay.

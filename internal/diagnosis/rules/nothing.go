@@ -58,6 +58,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleFreezesUncounted, counselInconclusive
 	case q.Faint:
 		r, c = ruleFaint, counselInconclusive
+	case q.MissedSpeech:
+		r, c = ruleMissedSpeech, counselInconclusive
 	case q.SentLossy():
 		r, c = ruleSentLossy, counselInconclusive
 	case q.SentFaltering():

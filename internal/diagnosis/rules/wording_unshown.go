@@ -63,6 +63,11 @@ var (
 		sentence: "Inconclusive: a sender's app closed its media connection, and their reports do not show that they had switched off the camera and microphone.",
 		missing:  "why the app closed its connection",
 	}
+	ruleMissedSpeech = rule{
+		name:     ruleFaint.name,
+		sentence: "Inconclusive: a second or more of speech did not reach {viewer}, too close to its sender's pauses to compare with anybody else.",
+		missing:  ruleFaint.missing,
+	}
 	ruleSentLossy = rule{
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: {viewer}'s uplink lost a tenth or more of their speech or picture for a while, and their audience's reports show too little harm to compare.",

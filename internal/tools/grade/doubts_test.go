@@ -58,6 +58,13 @@ func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
 		{"a link's loss, from a sender whose relay is not known yet", "shared-link", 2100606, 56, backlog},
 		{"the first second after an unheard sender's relay dies", "relay-dies", 2000401, 0, backlog},
 		{"witnesses whose reports stop in an unheard sender's outage", "uplink-blackout", 2000402, 0, backlog},
+		{"a sender's own ticket before their reports, on a relay that fails others", "shared-partial", 2200614, 62, backlog},
+		{"a sender's queue while the first other room on their relay is hit too", "shared-overload", 2200604, 10, backlog},
+		{"a relay's blip, which shows in the rooms of another", "shared-blip", 2200611, 18, backlog},
+		{"a viewer's outage while the sender is cut off from the same relay", "relay-blackout", 2200400, 0, backlog},
+		{"a viewer's blip that misses one sender", "false-alignment", 2200229, 0, scenario.Options{}},
+		{"an uplink's outage while the others' round trips stand still by chance", "uplink-blackout", 2200053, 0, old},
+		{"speech that is stuck between two pauses", "stuck-producer", 2200413, 0, backlog},
 		{"a sender's outage, in a room that some leave early", "uplink-throughout", 2000271, 0, scenario.Options{}},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
