@@ -1,7 +1,7 @@
 # A registration that was refused while its shard ran was late
 
 **How it showed.** A review of [the fix for outages](joining-in-an-outage.md) found it. A registration got 429 or 503, its room was empty or the others got through, and the retry was `late`.
-So was one that only waited 2 s in a gateway's queue. Another review suspected that a lane's standstill did not hold its relay, and a test confirmed that.
+So was one that only waited 2 s in a gateway's queue. A tester saw the same in a large room whose first lane's shard was down, as the further lanes moved on. Another review suspected that a lane's standstill did not hold its relay, and a test confirmed that.
 
 **Cause.** No lane knows of a session before it is registered, and the one process that did told nobody. A standstill bounded the lane's watermark, but the lane's claim on its relays went by its frontier.
 
@@ -12,10 +12,11 @@ So was one that only waited 2 s in a gateway's queue. Another review suspected t
 - A gateway that is cut off can tell nobody. So the start of any pause holds the shard's watermarks, for at most 30 s. The earlier try held them throughout, which let a dead edge stop all finals for 10 minutes.
 - A lane's standstill is part of its claim.
 
-**Not chosen.** To end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
+**Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
+Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
 
 **Tests.** `TestARefusedRegistrationIsNotLateWhileItsShardRuns`, `TestARoomWaitsForARegistrationThatAGatewayHoldsUp`, `TestALanesStandstillHoldsItsRelay` and `TestNoWaitForARegistrationTurnsAWatermarkBack` in `internal/cluster/shard`,
 `TestWhichRegistrationsAreAwaited`, `TestWhichRefusedRegistrationsAreAwaited`, and `TestARoomWaitsForARegistrationThatAnEdgeHasRefused` on real processes.
 
-**Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s. The start of a pause delays all of a shard's by up to 30 s. Each registration sets two timers.
+**Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s, and a run of them for as long as it lasts. The start of a pause delays all of a shard's by up to 30 s. Each registration sets two timers.
 A backend that keeps to one cut-off gateway for over 30 s is still late: nothing that the cluster can hear tells it from no backend.

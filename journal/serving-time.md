@@ -31,5 +31,4 @@ to return became the whole fleet at once, and the allowance ran while it could t
 ## Limits
 
 A fault between clients and healthy edges looks like silent clients, unless all their streams stay open and fall silent together, which the [fault harness](fault-harness.md) showed to be worth noticing. Their reports are then saved late, and verdicts say `revised`.
-A dead front is noticed after 1.5 s, in which the allowance still runs. The clients of a front that hangs, with its sockets open, move only when an ack is overdue,
-after 15 s or more, and the pause covers a third of that. Both are small beside the default allowance of 120 s, but not beside one of a few seconds.
+A dead front is noticed after 1.5 s, in which the allowance still runs. That is small beside the default allowance of 120 s, but not beside one of a few seconds.

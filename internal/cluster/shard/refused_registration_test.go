@@ -56,20 +56,24 @@ func (r *rig) watermarkOf(room string) int64 {
 	return must(rigRoom{r, room}.Ask(context.Background(), new(scan.Question))).Watermark
 }
 
-// The allowance runs throughout. The room has a lane on each shard, and Anna gets the second.
+// The allowance runs throughout, and ends long before the refusals do. The room has a lane on each shard, and Anna gets the second.
 func TestARoomWaitsForARegistrationThatAGatewayHoldsUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		key         watermark.RoomKey
 		othersAlike bool
 	}{"it is named": {key: watermark.KeyOf("room")}, "too many are": {key: watermark.EveryRoom, othersAlike: true}} {
-		r := newRig(2, 2, start, 120_000, 1<<32).raiseTo(command.AwaitVersion)
+		r := newRig(2, 2, start, 20_000, 1<<32).raiseTo(command.AwaitVersion)
 		defer r.close()
 		r.shards[0].do(command.KindStartRelays, &command.StartRelays{Relays: []string{"ams-1"}})
 		r.meet("room", "", 5, "u-0", "u-1", "u-2")
 		r.meet("other", "", 5, "u-0")
 		anna := report.Session{ID: "anna", Participant: "u-3", JoinedAt: r.now}
 		joining := watermark.Joining{c.key: anna.JoinedAt}
-		r.runAwaiting(r.now+50_000, joining)
+		r.runAwaiting(r.now+10_000, joining)
+		if got := evidence(r.shards[0].Shard, "ams-1").Watermark; got != anna.JoinedAt {
+			t.Errorf("%s: a relay's watermark is %d ms after joined_at", name, got-anna.JoinedAt)
+		}
+		r.runAwaiting(r.now+40_000, joining)
 		for _, s := range r.shards {
 			r.sealAndRestart(s)
 		}
@@ -77,9 +81,6 @@ func TestARoomWaitsForARegistrationThatAGatewayHoldsUp(t *testing.T) {
 			t.Errorf("%s: after a restart, the watermark is %d ms after joined_at", name, got-anna.JoinedAt)
 		}
 		r.runAwaiting(r.now+50_000, joining)
-		if room, relay := r.watermarkOf("room"), evidence(r.shards[0].Shard, "ams-1").Watermark; room != anna.JoinedAt || relay != anna.JoinedAt {
-			t.Errorf("%s: the room's watermark is %d ms after joined_at, and a relay's %d", name, room-anna.JoinedAt, relay-anna.JoinedAt)
-		}
 		if behind := r.now - r.watermarkOf("other"); (behind > 1500) != c.othersAlike {
 			t.Errorf("%s: another room is %d ms behind", name, behind)
 		}
@@ -94,8 +95,8 @@ func TestARegistrationThatNeverComesIsNotAwaitedForEver(t *testing.T) {
 	r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(command.AwaitVersion)
 	defer r.close()
 	r.meet("room", "", 5, "u-0")
-	r.runAwaiting(r.now+60_000, watermark.Joining{watermark.KeyOf("room"): r.now})
-	if behind := r.now - r.watermarkOf("room"); behind != 20_000 {
+	r.runAwaiting(r.now+watermark.LongestJoining+60_000, watermark.Joining{watermark.KeyOf("room"): r.now})
+	if behind := r.now - r.watermarkOf("room"); behind != watermark.LongestJoining {
 		t.Errorf("while it is refused, the watermark is %d ms behind", behind)
 	}
 	r.runTo(r.now + 2000)

@@ -32,6 +32,8 @@ type Trouble struct {
 	// Waiting is then how many sessions still have a stream open.
 	Hushed  bool `cbor:"4,keyasint,omitempty"`
 	Waiting int  `cbor:"5,keyasint,omitempty"`
+	// Patience is how long its streams' clients would stay if it hung, in ms. It is told from DatesVersion.
+	Patience int64 `cbor:"6,keyasint,omitempty"`
 }
 
 type signal struct {
@@ -121,8 +123,12 @@ func (b Beacon) Run(ctx context.Context) {
 
 func (b Beacon) tellAll(ctx context.Context, s signal) {
 	s.Gateway, s.URL, s.Stateless, s.Trouble = b.Gateway, b.URL, b.Watch == nil, b.Trouble()
+	upgraded := b.ClusterVersion == nil || b.ClusterVersion() >= DatesVersion
+	if !upgraded {
+		s.Trouble.Patience = 0
+	}
 	if b.Watch != nil {
-		s.Edges, s.Left, s.dates = b.Watch.expectedEdges(b.ClusterVersion == nil || b.ClusterVersion() >= DatesVersion)
+		s.Edges, s.Left, s.dates = b.Watch.expectedEdges(upgraded)
 	}
 	body := cborenc.Marshal(s)
 	// A node that does not answer must not delay the next signal to the others.

@@ -21,7 +21,7 @@ const (
 	tellEvery = 250 * time.Millisecond
 	// slowFor is how long a registration is awaited after it was last seen to be under way.
 	slowFor = time.Second
-	// refusedFor is how long the backend has for its next try.
+	// refusedFor is how long the backend has for its next try, unless the allowance is shorter.
 	refusedFor = 30 * time.Second
 	// mostRooms keeps a command.Await so small that an overloaded leader lets it pass.
 	mostRooms = 96
@@ -83,7 +83,7 @@ func NewRegistrations() *Registrations {
 }
 
 // Begin follows a registration whose earliest session joined at a time, until end is called.
-func (r *Registrations) Begin(room string, joinedAt int64) (end func(refused bool)) {
+func (r *Registrations) Begin(room string, joinedAt int64, allowance time.Duration) (end func(refused bool)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var slow *time.Timer
@@ -100,7 +100,7 @@ func (r *Registrations) Begin(room string, joinedAt int64) (end func(refused boo
 		defer r.mu.Unlock()
 		slow.Stop()
 		if slow = nil; refused {
-			r.await(room, joinedAt, refusedFor)
+			r.await(room, joinedAt, min(refusedFor, allowance))
 		}
 	}
 }

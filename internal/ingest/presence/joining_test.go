@@ -40,13 +40,13 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 	a, b := watermark.KeyOf("a"), watermark.KeyOf("b")
 	for name, situation := range map[string]func(j *joiners){
 		"none that is quick": func(j *joiners) {
-			end := j.Begin("a", 7)
+			end := j.Begin("a", 7, time.Hour)
 			j.after(150, nil)
 			end(false)
 			j.after(500, nil)
 		},
 		"a slow one, until soon after it is done": func(j *joiners) {
-			end := j.Begin("a", 7)
+			end := j.Begin("a", 7, time.Hour)
 			for range 40 {
 				j.after(210, watermark.Joining{a: 7})
 			}
@@ -54,20 +54,25 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 			j.after(2000, nil)
 		},
 		"a refused one, until its next try is overdue": func(j *joiners) {
-			j.Begin("a", 7)(true)
+			j.Begin("a", 7, time.Hour)(true)
 			j.after(10, watermark.Joining{a: 7})
-			j.Begin("b", 8)(true)
+			j.Begin("b", 8, time.Hour)(true)
 			j.after(260, watermark.Joining{a: 7, b: 8})
 			j.after(29_000, watermark.Joining{a: 7, b: 8})
-			j.Begin("a", 7)(true)
+			j.Begin("a", 7, time.Hour)(true)
 			j.after(29_000, watermark.Joining{a: 7})
 			j.after(2000, nil)
 		},
+		"or for the allowance, if that is shorter": func(j *joiners) {
+			j.Begin("a", 7, 5*time.Second)(true)
+			j.after(4900, watermark.Joining{a: 7})
+			j.after(1000, nil)
+		},
 		"a room's earliest, and then its next": func(j *joiners) {
-			j.Begin("a", 8)(true)
-			j.Begin("a", 7)(true)
+			j.Begin("a", 8, time.Hour)(true)
+			j.Begin("a", 7, time.Hour)(true)
 			j.after(10_000, watermark.Joining{a: 7})
-			j.Begin("a", 9)(true)
+			j.Begin("a", 9, time.Hour)(true)
 			j.after(19_000, watermark.Joining{a: 7})
 			for range 200 {
 				if time.Sleep(10 * time.Millisecond); len(j.watch.Joining()) == 0 {
@@ -78,7 +83,7 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 		},
 		"every room, if they are too many to list": func(j *joiners) {
 			for i := range 1000 {
-				j.Begin(fmt.Sprint(i), int64(2000-i))(true)
+				j.Begin(fmt.Sprint(i), int64(2000-i), time.Hour)(true)
 			}
 			time.Sleep(time.Second)
 			if got := j.watch.Joining(); len(got) > 100 || got[watermark.EveryRoom] != 1001 {

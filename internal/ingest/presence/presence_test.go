@@ -118,6 +118,17 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(2, presence.Reconnecting)
 			w.after(5, runs)
 		},
+		"a silent node with streams pauses it until their clients have given it up": func(w *world) {
+			w.say(presence.Trouble{Patience: 45_000}, "n1", "n2")
+			w.after(2, runs)
+			w.kill("n1")
+			w.after(48, presence.Reconnecting)
+			w.after(3, runs)
+			w.kill("n2")
+			w.after(20, presence.Reconnecting)
+			w.start("n2")
+			w.after(1, runs)
+		},
 		"a dead edge pauses it until it is back": func(w *world) {
 			w.kill("e0")
 			w.after(20, presence.EdgeMissing)

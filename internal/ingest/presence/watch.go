@@ -16,7 +16,7 @@ const (
 	// silentAfter allows for two lost signals.
 	silentAfter = 3 * beaconEvery
 	// reconnectTime is how long clients take to move to another gateway. It is all
-	// the pause that one node's death, or its loss of a shard, can cause: a node that is cut off sends its clients away at once.
+	// the pause that one node's loss of a shard can cause: a node that is cut off sends its clients away at once.
 	reconnectTime = 5 * time.Second
 	// strandedTime outlasts the 90 s for which an edge that is cut off keeps its clients. Another edge is no replacement for it until then.
 	strandedTime = 2 * time.Minute
@@ -137,6 +137,17 @@ func (f *gateway) noteAway(now time.Time) {
 
 func (f *gateway) live(now time.Time) bool { return !f.Goodbye && now.Sub(f.heard) < silentAfter }
 
+// isBeingLeft reports whether a gateway has fallen silent, and its clients may not have reached another yet.
+// One that hangs, or loses its power, leaves their sockets open. They then stay until an ack is overdue.
+func (f *gateway) isBeingLeft(now time.Time) bool {
+	noticed := silentAfter
+	if !f.Stateless { // an edge strands them for longer anyway
+		noticed = max(noticed, time.Duration(f.Trouble.Patience)*time.Millisecond)
+	}
+	silence := now.Sub(f.heard)
+	return !f.Goodbye && silence > overdueAfter && silence < noticed+reconnectTime
+}
+
 // away says whether the gateway sends the shard's clients elsewhere, and whether they may still be on their way.
 func (f *gateway) away(shard uint32, now time.Time) (away, moving bool) {
 	for _, key := range [...]int64{int64(shard), allShards} {
@@ -205,8 +216,7 @@ func (w *Watch) Paused(shard uint32) Reason {
 	var overloaded, moving, heard, stranded, hushedEdge bool
 	var usableEdges, usableNodes, nodes, waiting int
 	for _, f := range w.gateways {
-		silence := now.Sub(f.heard)
-		moving = moving || !f.Goodbye && silence > overdueAfter && silence < silentAfter+reconnectTime
+		moving = moving || f.isBeingLeft(now)
 		if stranded = stranded || f.strands(shard, now); !f.live(now) {
 			continue
 		}

@@ -12,6 +12,10 @@ import (
 // joiningLease, in ms, is how long one word of that lasts. It outlasts a gap between ticks, which counts as maxTickGap.
 const joiningLease = 2000
 
+// LongestJoining, in ms, is for how long after its joined_at a session is awaited so. The allowance does not bound that:
+// it runs on a shard that serves, while the registration waits for another.
+const LongestJoining = 10 * 60_000
+
 // RoomKey stands for a room's id. Two rooms with the same key only wait for each other.
 type RoomKey uint64
 
@@ -65,11 +69,13 @@ func (j *Joiners) on(logTime LogTime, room RoomKey) LogTime {
 	}
 	for _, key := range [...]RoomKey{room, EveryRoom} {
 		if o, waits := j.Rooms[key]; waits {
-			logTime = logTime.heldAt(o.Horizon)
+			logTime = logTime.awaiting(o)
 		}
 	}
 	return logTime
 }
+
+func (t LogTime) awaiting(o outage) LogTime { return t.heldAt(max(o.Horizon, t.Now-LongestJoining)) }
 
 // InRoom returns the log time as a room's lanes have it.
 func (t LogTime) InRoom(room string) LogTime {
@@ -83,7 +89,7 @@ func (t LogTime) InRoom(room string) LogTime {
 func (t LogTime) OnRelays() LogTime {
 	if t.Joiners != nil {
 		for _, o := range t.Joiners.Rooms {
-			t = t.heldAt(o.Horizon)
+			t = t.awaiting(o)
 		}
 	}
 	return t

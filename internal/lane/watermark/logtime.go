@@ -44,9 +44,9 @@ type LogTime struct {
 	Joiners *Joiners `cbor:"-"`
 }
 
-// heldAt bounds the Horizon by a time, for no longer than the allowance.
-func (t LogTime) heldAt(horizon int64) LogTime {
-	if ceiling := max(horizon, t.Overdue); t.Ceiling == 0 || ceiling < t.Ceiling {
+// heldAt bounds the Horizon by a time.
+func (t LogTime) heldAt(ceiling int64) LogTime {
+	if t.Ceiling == 0 || ceiling < t.Ceiling {
 		t.Ceiling = ceiling
 	}
 	return t

@@ -95,7 +95,7 @@ func (o *Outages) Standstill(logTime LogTime, lateness, active, watermark int64)
 // On returns the log time as the standstill's lane has it. It holds nothing for longer than the allowance.
 func (s Standstill) On(logTime LogTime) LogTime {
 	if logTime.Now < s.Until {
-		return logTime.heldAt(s.Watermark)
+		return logTime.heldAt(max(s.Watermark, logTime.Overdue))
 	}
 	return logTime
 }

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -131,10 +132,11 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	f.api.SignIn.Cluster = member.Route.Cluster()
 	registrations := presence.NewRegistrations()
 	f.api.Registering = func(room string, joinedAt int64) func(bool) {
-		if member.Route.ClusterVersion() < command.AwaitVersion {
+		m, _ := member.Route.Map()
+		if m.ClusterVersion() < command.AwaitVersion {
 			return func(bool) {}
 		}
-		return registrations.Begin(room, joinedAt)
+		return registrations.Begin(room, joinedAt, cmp.Or(m.Settings.Lateness, node.DefaultLateness))
 	}
 	routes := httpapi.New(f.api)
 	defer routes.Close()

@@ -32,14 +32,15 @@ func TestWhichRefusedRegistrationsAreAwaited(t *testing.T) {
 		stays    [][2]int64
 		want     []int64
 	}{
-		"one that is taken":        {stays: [][2]int64{{now}}},
-		"overload":                 {err: busy, stays: [][2]int64{{now}, {now - 300}, {}}, want: []int64{now - 300}},
-		"no answer in time":        {err: context.DeadlineExceeded, stays: [][2]int64{{now}}, want: []int64{now}},
-		"a body that is not read":  {noMemory: true, stays: [][2]int64{{now}}, want: []int64{now - unreadJoin}},
-		"a conflict":               {err: apierr.New(apierr.Conflict, "another stay"), stays: [][2]int64{{now}}},
-		"no joined_at":             {err: busy, stays: [][2]int64{{}}},
-		"the end of a long stay":   {err: busy, stays: [][2]int64{{opened, now}}},
-		"the whole of a brief one": {err: busy, stays: [][2]int64{{now - 500, now}}, want: []int64{now - 500}},
+		"one that is taken":         {stays: [][2]int64{{now}}},
+		"overload":                  {err: busy, stays: [][2]int64{{now}, {now - 300}, {}}, want: []int64{now - 300}},
+		"no answer in time":         {err: context.DeadlineExceeded, stays: [][2]int64{{now}}, want: []int64{now}},
+		"a body that is not read":   {noMemory: true, stays: [][2]int64{{now}}, want: []int64{now - unreadJoin}},
+		"a conflict":                {err: apierr.New(apierr.Conflict, "another stay"), stays: [][2]int64{{now}}},
+		"no joined_at":              {err: busy, stays: [][2]int64{{}}},
+		"the end of a long stay":    {err: busy, stays: [][2]int64{{now - 100_000, now}}},
+		"a renewal, or a past room": {err: busy, stays: [][2]int64{{opened}}},
+		"the whole of a brief one":  {err: busy, stays: [][2]int64{{now - 500, now}}, want: []int64{now - 500}},
 	} {
 		b := newRig(t)
 		var awaited []int64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
@@ -84,7 +85,7 @@ const (
 // earliestJoin returns the earliest joined_at that a delay could put behind the watermark, or 0. A session that has none joins when it is registered.
 func earliestJoin(sessions []report.Session, now int64) (earliest int64) {
 	for i := range sessions {
-		if s := &sessions[i]; s.JoinedAt != 0 && (s.LeftAt == 0 || s.JoinedAt > now-briefStay) {
+		if s := &sessions[i]; s.JoinedAt > now-watermark.LongestJoining && (s.LeftAt == 0 || s.JoinedAt > now-briefStay) {
 			earliest = min(cmp.Or(earliest, s.JoinedAt), s.JoinedAt)
 		}
 	}

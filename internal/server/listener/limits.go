@@ -38,6 +38,8 @@ const (
 	crowd = 200
 	// ackItems is how many unacknowledged items show that a client is sending a backlog, and waits for acks.
 	ackItems = 64
+	// clientsMargin is the longest that a client waits for an ack, beyond the delay that it was told.
+	clientsMargin = 10 * time.Second
 	// retryAfter is the least wait after a refusal that keeps the connection.
 	retryAfter = time.Second
 

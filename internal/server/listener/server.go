@@ -80,6 +80,7 @@ type Server struct {
 	streams   atomic.Int64 // WebSocket connections
 	postLoops atomic.Int64
 	channels  atomic.Int64
+	crowded   atomic.Bool  // some of the streams may have the crowdedAck
 	buffered  atomic.Int64 // bytes of unfinished messages
 	// turnedAway and overloaded are when a client was last refused so.
 	turnedAway, overloaded moment
@@ -162,6 +163,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func (s *Server) Trouble() presence.Trouble {
 	overloaded, unreachable := s.config.Batcher.Trouble()
 	trouble := presence.Trouble{Overloaded: overloaded, Unreachable: unreachable, TurningAway: s.turnedAway.within(turnedAwayMemory)}
+	switch {
+	case s.streams.Load() == 0:
+		s.crowded.Store(false)
+	case s.crowded.Load():
+		trouble.Patience = (s.config.timeouts.crowdedAck + clientsMargin).Milliseconds()
+	default:
+		trouble.Patience = (s.config.timeouts.ack + clientsMargin).Milliseconds()
+	}
 	if !s.heard.within(time.Duration(s.pace()+1) * time.Second) {
 		trouble.Hushed, trouble.Waiting = true, int(s.channels.Load())
 	}
