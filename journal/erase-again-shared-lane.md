@@ -28,4 +28,9 @@ Tests: `TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds`, `TestALateRepeatSa
 
 **Cost.** 720,000 reports of two tracks took 1.0 s to read and 0.8 s to apply, which holds up their shard, and 0.8 MB of log.
 
-**What remains.** It must fit one request, so a lane that would keep over 96 MiB, about a million small reports, still gets 409: `TestASiftThatWouldKeepTooMuchIsRefused`.
+**Large meetings.** Moving must fit one request, so a lane that would keep over 96 MiB, about a million small reports, gets 409. A review found that a meeting of 280 that was registered ahead reaches that in an hour.
+From cluster version 4 a restored lane takes a new id in history at its first report, and is read under both. If the block lists show that the meetings lie apart, the sift drops the old id, and moves and pauses nothing.
+`TestAMeetingThatWasRegisteredAheadIsPartedAtAnySize`, `TestAReportOfTheEarlierMeetingAfterTheRestoreIsSiftedOutToo`. A question on such a lane takes two listings.
+Dropping one id's blocks by time was not chosen: a pack can take blocks of both meetings between the check and the command.
+
+**What remains.** If the earlier meeting also reports into that lane after the restore, the later one must still be moved, and the limit holds: `TestASiftThatWouldKeepTooMuchIsRefused`.

@@ -27,7 +27,7 @@ The files that --audit-log has rotated are read too, so keep them in the same di
 Lines that are not about an erasure are passed over, so a process's whole output will do.
 If a log or an erasure's line is damaged, the command makes the other erasures, and then fails.
 It is safe to repeat: rooms that were made after an erasure, and sessions that joined after it, are left alone.
-If an erased room's sessions share a lane with a later meeting that has over about a million reports, only their names can go. If they share a part of the archive with one that a thin backup needs, that part stays. The command then names the room and fails, once it has made the other erasures.`,
+If an erased room's sessions have reported since the restore, and share a lane with a later meeting that has over about a million reports, only their names can go. If they share a part of the archive with one that a thin backup needs, that part stays. The command then names the room and fails, once it has made the other erasures.`,
 		Example: "  freezeframe erase again backup.zip old/*.audit.jsonl",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -257,6 +257,9 @@ func (s *Shard) sweep(logTime watermark.LogTime, rewritten map[uint64]bool) (lan
 			if names[id] = nameKey(h.Name); h.History != 0 {
 				lanes = append(lanes, h.History)
 			}
+			if h.Before != 0 && h.Before != id {
+				lanes = append(lanes, h.Before)
+			}
 		}
 	})
 	if err == nil {

@@ -24,11 +24,12 @@ type contents struct {
 	// cut says by slot that some reports have expired, or end outside the span.
 	cut []bool
 	// The reports that end in ends are in these.
-	ends          clock.Span
-	lane, history uint64
-	blocks        []history.Block
-	stretches     []*lane.Stretch
-	waiting       [][]lane.Saved // by slot
+	ends      clock.Span
+	lane      uint64
+	history   historyIDs
+	blocks    []history.Block
+	stretches []*lane.Stretch
+	waiting   [][]lane.Saved // by slot
 }
 
 // contents runs atOnce, which may be nil, at that moment and under the lane's lock.
@@ -51,14 +52,14 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*he
 		if ends.Empty() {
 			return nil
 		}
-		if c.blocks, err = s.store.AllBlocks(c.history, ends); err != nil {
+		if c.blocks, err = c.history.blocks(s.store.AllBlocks, ends); err != nil {
 			return err
 		}
 		c.blocks = slices.DeleteFunc(c.blocks, func(b history.Block) bool { return b.Index > sealed })
 		// A lane that has been erased or sifted since has no blocks, and would look like one without reports.
 		if now, err := s.byName(name); now == nil || now.id != c.lane {
 			return cmp.Or(err, ErrNoLane)
-		} else if now.historyID() != c.history {
+		} else if !now.stillHas(c.history) {
 			return errSifted
 		}
 		return nil
@@ -68,10 +69,12 @@ func (s *Shard) contents(name command.LaneName, ends clock.Span, atOnce func(*he
 
 var errSifted = apierr.New(apierr.Unavailable, "an earlier meeting was erased from a room meanwhile; try again")
 
-func (h *held) historyID() uint64 {
+// stillHas reports whether the lane is still read under some ids. It may have been split since.
+func (h *held) stillHas(ids historyIDs) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return h.head.historyID(h.id)
+	now := h.readUnder()
+	return now == ids || ids.before == 0 && now.before == ids.current
 }
 
 // inMemory returns all of a lane's contents but its blocks, under its lock.
@@ -94,7 +97,7 @@ func (s *Shard) inMemory(h *held, ends clock.Span) (c contents) {
 	for slot := range c.waiting {
 		h.lane.Waiting(uint32(slot), func(saved *lane.Saved) { c.waiting[slot] = append(c.waiting[slot], *saved) })
 	}
-	c.lane, c.history, c.ends = h.id, h.head.historyID(h.id), ends
+	c.lane, c.history, c.ends = h.id, h.readUnder(), ends
 	return c
 }
 

@@ -68,6 +68,9 @@ type head struct {
 	// an erased meeting that end before SharedUntil. Both need SparingVersion.
 	Spared      []uint64 `cbor:",omitempty"`
 	SharedUntil int64    `cbor:",omitempty"`
+	// Before is the id in history of its reports from before a restore. Split is the shard's Splits when it last took any.
+	Before uint64 `cbor:",omitempty"`
+	Split  int    `cbor:",omitempty"`
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {

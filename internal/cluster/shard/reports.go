@@ -104,6 +104,7 @@ func (s *Shard) savePart(h *held, part *command.Part) (outcome command.Outcome, 
 	}
 	if err == nil && h.lane.Admits(part.Address.Slot, part.Address.Check) {
 		s.change(h)
+		s.splitIfRestored(h)
 		outcome = s.saver.save(h.lane, part)
 		h.mu.Unlock()
 	}

@@ -48,6 +48,9 @@ func (s *Shard) noteRestore() {
 	if known.RestoredAt = s.counters.Timekeeper.LogTime.Now; s.counters.LastLane > 0 {
 		known.Restores, known.ResumedAt = known.Restores+1, 0
 	}
+	if s.counters.Version >= SparingVersion {
+		known.Splits = known.Restores
+	}
 }
 
 // undoneFrom returns the time from which a restore may have undone erasures of what the shard still keeps, or 0 if it has had none.
@@ -144,6 +147,7 @@ func (s *Shard) succeed(old *held, room command.Room) *held {
 	next.head.Restored = slices.DeleteFunc(slices.Clone(old.head.Restored), func(part Restored) bool { return part.Lanes <= room.Lanes })
 	next.head.Home, next.head.History, next.head.Sifted = room.Home, 0, 0
 	next.head.Renewed, next.head.Spared, next.head.SharedUntil = nil, nil, 0
+	next.head.Before, next.head.Split = 0, 0
 	next.head.NamesErased++ // so that a ticket which has guessed the lanes asks again
 	next.retire(max(room.Retired, room.Lanes-1))
 	s.change(next)

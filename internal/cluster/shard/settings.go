@@ -19,6 +19,8 @@ type settings struct {
 	RestoredAt, ResumedAt int64 `cbor:",omitempty"`
 	// FirstRestoredAt is the RestoredAt of the first, if there were several. It needs AheadVersion.
 	FirstRestoredAt int64 `cbor:",omitempty"`
+	// Splits is Restores, if the last was at SparingVersion or later.
+	Splits int `cbor:",omitempty"`
 	// ThinBackupAt is the log time of the last backup that may leave reports to the archive. It needs GuardVersion.
 	ThinBackupAt int64 `cbor:",omitempty"`
 	// OldRulesThrough is the last lane that was made before the rules last changed. It needs rejudgeVersion.

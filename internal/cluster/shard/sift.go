@@ -63,15 +63,20 @@ func (s *Shard) siftLane(c *command.Sift, h *held) (result command.Result, err e
 	h.mu.RLock()
 	earlier, reported := h.lane.JoinedBy(c.At)
 	saved, voted := h.savedSince(c.At), s.kept(extentOf(h.lane))
+	outdated := reported && !s.stillHolds(&c.Kept, h, earlier, saved)
 	h.mu.RUnlock()
+	if outdated {
+		return command.Result{Outdated: true}, nil
+	}
 	var kept []lane.Kept
-	if reported {
-		if c.Kept.Sum != sumOfSaved(h.id, s.counters.Settings.ThinBackupAt, saved) {
-			return command.Result{Outdated: true}, nil
-		}
+	if reported && !c.Kept.Apart {
 		kept, err = decodeKept(c.Kept.Block, saved)
 	}
-	if s.tend(h); reported && err == nil {
+	switch s.tend(h); {
+	case !reported || err != nil:
+	case c.Kept.Apart:
+		s.dropApart(h)
+	default:
 		err = s.keepOnly(c, kept, endsOf(saved), h)
 	}
 	if h.head.PausedUntil = 0; err == nil && len(earlier) > 0 {
@@ -102,13 +107,14 @@ func (s *Shard) keepOnly(c *command.Sift, kept []lane.Kept, ends clock.Span, h *
 	}
 	s.lastSift.Store(s.Begun())
 	s.counters.LastLane++
-	h.head.History, h.sealing = s.counters.LastLane, nil
+	h.head.History, h.head.Before, h.sealing = s.counters.LastLane, 0, nil
 	return nil
 }
 
 // histories returns the ids in history under which anything of the lane is left, in a new list.
 func (h *held) histories() []uint64 {
-	return append(slices.Clip(h.head.Spared), h.head.historyID(h.id))
+	ids := h.readUnder()
+	return slices.DeleteFunc(slices.Concat(h.head.Spared, []uint64{ids.before, ids.current}), func(id uint64) bool { return id == 0 })
 }
 
 func (s *Shard) dropHistory(h *held, how emptied) {

@@ -50,21 +50,21 @@ func SharedWithBackup(room string) error {
 func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ error) {
 	var reported bool
 	var saved []savedCount
-	var erased clock.Span
+	var erased earlierPart
 	var histories []uint64
 	look := func(h *held) {
 		var earlier []uint32
 		earlier, reported = h.lane.JoinedBy(q.At)
 		found.Due, found.Shared, saved = len(earlier) > 0, h.head.SharedUntil > max(0, s.LogTime().Expired), h.savedSince(q.At)
-		histories = h.histories()
-		for _, slot := range earlier {
-			erased = erased.Cover(h.lane.Ledger(slot).Extent())
-		}
+		histories, erased = h.histories(), h.earlierPart(earlier)
 	}
 	// No other blocks are read than the later sessions need: after a thin backup, the first erasure may have overwritten them.
 	c, err := s.contents(q.Lane, clock.Span{}, look)
 	ends := endsOf(saved)
 	if err == nil && reported {
+		if apart, err := s.liesApart(c.history, erased, ends); apart || err != nil {
+			return Sifting{Due: true, Kept: command.Kept{Apart: true, Sum: erased.sum}}, err
+		}
 		c, err = s.contents(q.Lane, ends, look)
 	}
 	if errors.Is(err, ErrNoLane) {
@@ -82,10 +82,10 @@ func (s *Shard) Sifting(ctx context.Context, q *SiftQuestion) (found Sifting, _ 
 		return Sifting{}, cannotSift(q.Lane.Room, "a thin backup may need their reports where they are in the archive, which can be seen to once every node has been upgraded")
 	default:
 		for _, id := range histories {
-			if shared, err := s.store.WouldSpare(id, needed.From, erased); err != nil {
+			if shared, err := s.store.WouldSpare(id, needed.From, erased.ends); err != nil {
 				return Sifting{}, err
 			} else if shared {
-				found.Shared, found.Kept.SharedUntil = true, erased.To
+				found.Shared, found.Kept.SharedUntil = true, erased.ends.To
 			}
 		}
 	}

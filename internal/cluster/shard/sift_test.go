@@ -174,11 +174,11 @@ func TestWhatASiftHasKeptGoesWithItsRoom(t *testing.T) {
 	expect("after the room's erasure", 0)
 }
 
-func TestASiftThatWouldKeepTooMuchIsRefused(t *testing.T) {
-	r, _, later := twoMeetings(t)
+// sendTooMuchToMove returns how many reports it has sent, from seq 1 on.
+func (r *rig) sendTooMuchToMove(later command.Address, opened int64) int {
 	random := rand.New(rand.NewPCG(1, 2))
 	for seq := 1; seq < 2000; seq++ {
-		one := spoken(start, seq, true, 0)
+		one := spoken(opened, seq, true, 0)
 		for track := range report.MaxTracks {
 			noise := func() report.Num { return report.N(random.IntN(1 << 30)) }
 			one.Received = append(one.Received, report.Received{
@@ -187,8 +187,67 @@ func TestASiftThatWouldKeepTooMuchIsRefused(t *testing.T) {
 		}
 		r.send(later, one)
 	}
+	return 1999
+}
+
+func TestASiftThatWouldKeepTooMuchIsRefused(t *testing.T) {
+	r, _, later := twoMeetings(t)
+	r.sendTooMuchToMove(later, start)
 	if _, err := r.shards[0].Sifting(t.Context(), &shard.SiftQuestion{Lane: command.LaneName{Room: "room"}, At: start}); !apierr.Is(err, apierr.Conflict) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// restoredWithAMeetingAhead has a lane whose earlier meeting has reported, and whose later one begins a minute after the restore.
+func restoredWithAMeetingAhead(t *testing.T) (r *rig, earlier, later command.Address) {
+	r = newRig(1, 8, start, 1000, 1<<32).raiseTo(placement.LatestClusterVersion)
+	t.Cleanup(r.close)
+	earlier = r.register("room", report.Session{ID: erasedID, Participant: erasedID, JoinedAt: start})
+	later = r.register("room", report.Session{ID: "later", Participant: "u-1", JoinedAt: start + 60_000})
+	r.send(earlier, spoken(start, 0, true, 0))
+	r.sealAndPurge(r.shards[0])
+	r.raiseTo(placement.LatestClusterVersion) // as the first entry of a restored log does
+	r.send(later, spoken(start+60_000, 0, false, 0))
+	return r, earlier, later
+}
+
+func TestAMeetingThatWasRegisteredAheadIsPartedAtAnySize(t *testing.T) {
+	r, _, later := restoredWithAMeetingAhead(t)
+	s, sent := r.shards[0], 1+r.sendTooMuchToMove(later, start+60_000)
+	if r.sealAndPurge(s); s.ReportsInHistory() != 1+sent || len(r.lines("room")) != 3+sent {
+		t.Fatalf("history has %d reports, and the room %d lines", s.ReportsInHistory(), len(r.lines("room")))
+	}
+	r.sift("room", start+30_000)
+	r.sealAndPurge(s)
+	r.restart(s)
+	if lines := r.lines("room"); s.ReportsInHistory() != sent || len(lines) != 1+sent || len(withoutErased(lines)) != 1+sent {
+		t.Errorf("history has %d reports of %d, and the room %d lines", s.ReportsInHistory(), sent, len(lines))
+	}
+}
+
+func TestAReportOfTheEarlierMeetingAfterTheRestoreIsSiftedOutToo(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		r, earlier, _ := restoredWithAMeetingAhead(t)
+		s, stale := r.shards[0], r.sifting("room", 0, start+30_000)
+		if r.send(earlier, spoken(start, 1, true, 0)); !stale.Kept.Apart || !s.do(command.KindSift, stale).Outdated {
+			t.Errorf("%+v is applied, though it would leave that report", stale)
+		}
+		if sealed {
+			r.sealAndPurge(s)
+		}
+		r.sift("room", start+30_000)
+		if r.sealAndPurge(s); s.ReportsInHistory() != 1 || len(r.lines("room")) != 2 {
+			t.Errorf("sealed %t: history has %d reports, and the room %q", sealed, s.ReportsInHistory(), r.lines("room"))
+		}
+	}
+}
+
+func TestErasingARestoredRoomTakesItsReportsFromBeforeAndAfter(t *testing.T) {
+	r, _, _ := restoredWithAMeetingAhead(t)
+	r.sealAndPurge(r.shards[0])
+	r.erase("room")
+	if r.sealAndPurge(r.shards[0]); r.shards[0].ReportsInHistory() != 0 {
+		t.Errorf("history has %d reports", r.shards[0].ReportsInHistory())
 	}
 }
 

@@ -161,7 +161,7 @@ func (v *view) Now() int64 {
 
 // blocks lists the lane's history that overlaps a span, under the lane's lock.
 func (h *held) blocks(store *history.Store, ends clock.Span) ([]history.Block, error) {
-	blocks, err := store.Blocks(h.head.historyID(h.id), ends)
+	blocks, err := h.readUnder().blocks(store.Blocks, ends)
 	return slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Index > h.sealed }), err
 }
 

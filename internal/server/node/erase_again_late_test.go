@@ -87,11 +87,14 @@ func TestALateRepeatLosesNoReportOfAMeetingThatGoesOn(t *testing.T) {
 	source := start(t, 1, node.Config{Now: func() time.Time { return time.Now().Add(-175 * time.Minute) }})
 	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-3 * time.Hour).UnixMilli(), people: 2}
 	source.hold(m)
+	straggler := must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "straggler", Participant: "u-8", JoinedAt: m.opened}}))
+	held := m.reports(1, 0, 1)
 	erasedAt := m.opened + 600_000
 	m.opened = erasedAt + 1
 	next := must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{{ID: "next", Participant: "u-9", JoinedAt: m.opened}}))[0]
 	archive := t.TempDir()
 	c := start(t, 3, node.Config{Restore: source.backupFile(), SealEvery: 200 * time.Millisecond, Archive: "file://" + archive, KeepLocal: time.Second})
+	c.post(straggler, []batch{{0, held}}) // so the later meeting's reports must be moved
 	c.eventually("the archive has the lane", func() bool { return len(must(filepath.Glob(archive+"/*/*/*.pack"))) > 0 })
 
 	batcher := ingest.New(c.nodes[2].Route, ingest.Options{})

@@ -60,8 +60,12 @@ func (n *Node) recountLane(ctx context.Context, host *membership.Host, id uint32
 
 func (n *Node) narrowLane(ctx context.Context, replica *shard.Shard, id uint32, lane uint64) error {
 	narrow, err := replica.Narrowing(ctx, lane)
+	if err != nil && ctx.Err() == nil {
+		// The recount has just read the lane or passed it over, so this is most likely damage, which must not hold up the rest.
+		slog.Warn("cannot check the ends of a lane's sessions from before the upgrade", "shard", id, "lane", lane, "error", err)
+	}
 	if narrow == nil {
-		return err
+		return ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, recountWithin)
 	defer cancel()

@@ -34,6 +34,9 @@ type Kept struct {
 	Sum uint64
 	// Block is a column block.
 	Block []byte
+	// Apart says that there is no Block, as the two meetings are under different ids in history. Sum then stands for the earlier
+	// sessions' reports. It needs cluster version 4.
+	Apart bool `cbor:",omitempty"`
 	// SharedUntil is the end of the earlier sessions' reports, if the archive must keep some of those for a thin backup. It needs cluster version 4.
 	SharedUntil int64 `cbor:",omitempty"`
 }
