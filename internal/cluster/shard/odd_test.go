@@ -72,7 +72,6 @@ type oddCluster struct {
 	rig
 	t        *testing.T
 	settings command.Settings
-	archive  *history.Archive // may be nil
 	service  *query.Service
 
 	// Each half second has these chances of a seal, a restart, and a question.

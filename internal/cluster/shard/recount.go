@@ -97,6 +97,9 @@ func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name 
 // They must be applied in order, and none after one that has failed.
 func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, err error) {
 	version, began, state := int64(s.ClusterVersion()), s.votes.Began(), s.votes.Recount()
+	if commands = s.resumeDeferred(ctx, state); len(commands) > 0 {
+		return commands, nil
+	}
 	switch {
 	case version < recountVersion, began == 0, state.Pass == votes.Recounted:
 		return nil, nil
@@ -120,20 +123,35 @@ func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, e
 	case id == 0:
 		return []command.Recount{{Next: votes.Recount{Step: state.Step + 1, Pass: state.Pass + 1}}}, nil
 	}
-	commands, err = s.recountLane(ctx, id, name, state.Pass)
-	if errors.Is(err, ErrNoLane) {
-		commands, err = make([]command.Recount, 1), nil
+	if commands, err = s.recountLane(ctx, id, name, state.Pass); errors.Is(err, errArchive) && s.mayDefer() {
+		commands, err = s.deferLane(id, name, state.Pass)
 	}
+	if err != nil {
+		return nil, err
+	}
+	number(commands, id, state)
+	commands[len(commands)-1].Next.After = id
+	return commands, nil
+}
+
+// number makes a lane's commands the next steps.
+func number(commands []command.Recount, lane uint64, state votes.Recount) {
 	for i := range commands {
-		if state.Step++; i == len(commands)-1 {
-			state.After = id
-		}
-		commands[i].Lane, commands[i].Next = id, state
+		state.Step++
+		commands[i].Lane, commands[i].Next = lane, state
+	}
+}
+
+// recountLane returns one command at least, also for a lane that is gone.
+func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
+	commands, err := s.readForRecount(ctx, id, name, pass)
+	if errors.Is(err, ErrNoLane) {
+		return make([]command.Recount, 1), nil
 	}
 	return commands, err
 }
 
-func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
+func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
 	seconds := relayvote.Seconds{Next: clock.Always.To / 1000}
 	var counted *votes.EveryRelay
 	var partOfRoom bool
@@ -235,7 +253,12 @@ func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if s.counters.Version < recountVersion || c.Next.Step != s.votes.Recount().Step+1 {
 		return refused(apierr.Conflict, "the count of earlier votes has moved on")
 	}
-	s.advanceRecount(c)
+	if c.Deferred != nil {
+		s.votes.Defer(*c.Deferred, true)
+	}
+	if s.advanceRecount(c); c.Resumed != nil {
+		s.votes.Defer(*c.Resumed, false)
+	}
 	return command.Result{}, nil
 }
 

@@ -44,6 +44,7 @@ type relayVotes struct {
 	allCounted atomic.Bool
 	// noneEarlierAt is a cluster version at which no lane is from an earlier release.
 	noneEarlierAt atomic.Int64
+	resuming      resuming
 }
 
 func (s *Shard) openVotes() (err error) {
@@ -193,6 +194,7 @@ func (s *Shard) Votes(q *VotesQuestion) (*Votes, error) {
 	// This is read first, so that the votes include all that it takes for counted.
 	err := s.read(func() (err error) {
 		all.Uncounted, err = s.uncountedUntil()
+		all.Uncounted = max(all.Uncounted, s.deferredUntil(q.Wants)) // read second, as a lane is deferred before the pass leaves it
 		return err
 	})
 	if err != nil {

@@ -51,8 +51,9 @@ type Book struct {
 	// born is when counting began or, on an added shard, where the watermarks do. It is 0 until it is known. lease is how far the watermarks may go.
 	born, lease int64
 	// erased has, for each erased lane that was all of its room, when it was erased.
-	erased  map[uint64]int64
-	recount Recount
+	erased   map[uint64]int64
+	recount  Recount
+	deferred []Deferred
 	// sealed is the log index of the last block that holds what is not in memory.
 	sealed uint64
 }

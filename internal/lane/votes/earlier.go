@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // Recount is how far the reports that were saved before votes were counted have been gone through.
@@ -32,6 +33,32 @@ func (b *Book) Recount() Recount {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.recount
+}
+
+// Deferred is a lane that a pass could not read, and must come back to.
+type Deferred struct {
+	_    struct{} `cbor:",toarray"`
+	Lane uint64
+	Pass Pass
+	// Span covers the seconds in which it can have voted.
+	Span clock.Span
+}
+
+// Deferred returns those that wait. The caller must not change them.
+func (b *Book) Deferred() []Deferred {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.deferred
+}
+
+// Defer says whether a pass must come back to a lane.
+func (b *Book) Defer(d Deferred, waits bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.deferred = slices.DeleteFunc(slices.Clone(b.deferred), func(o Deferred) bool { return o.Lane == d.Lane && o.Pass == d.Pass })
+	if waits {
+		b.deferred = append(b.deferred, d)
+	}
 }
 
 // AddEarlier counts some of a lane's earlier reports, by relay, and moves the recount on.

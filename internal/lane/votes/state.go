@@ -19,6 +19,7 @@ type State struct {
 	Changes                                []Change         `cbor:",omitempty"`
 	Serial                                 uint64           `cbor:",omitempty"`
 	Recount                                Recount          `cbor:",omitzero"`
+	Deferred                               []Deferred       `cbor:",omitempty"`
 	Erased                                 map[uint64]int64 `cbor:",omitempty"`
 	// Ahead has that of each lane's Claim.
 	Ahead map[uint64][]int64 `cbor:",omitempty"`
@@ -64,7 +65,7 @@ func (b *Book) Seal() *Sealed {
 			s.pages[name] = r.sealing
 		}
 	}
-	s.State.Recount = b.recount
+	s.State.Recount, s.State.Deferred = b.recount, b.deferred
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
@@ -107,7 +108,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
 	b.overdue, b.serial, b.exact = s.Overdue, s.Serial, s.Exact
-	b.recount = s.Recount
+	b.recount, b.deferred = s.Recount, s.Deferred
 	maps.Copy(b.erased, s.Erased)
 	for _, c := range s.Changes {
 		b.changes[b.placeOf(c.Source, c.Span)] = c

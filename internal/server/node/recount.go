@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/shard"
-	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 )
@@ -47,7 +46,7 @@ func (n *Node) recountLane(ctx context.Context, host *membership.Host, id uint32
 		return false, nil
 	}
 	commands, err := replica.NextRecounts(ctx)
-	if err == nil && len(commands) > 0 && commands[0].Lane != 0 && commands[0].Next.Pass == votes.NotingTroubles {
+	if err == nil && len(commands) > 0 && commands[0].NotesTroubles() {
 		err = n.narrowLane(ctx, replica, id, commands[0].Lane) // first, as no later leader comes back to the lane
 	}
 	for i := 0; i < len(commands) && err == nil; i++ {

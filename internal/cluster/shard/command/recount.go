@@ -17,4 +17,14 @@ type Recount struct {
 	Votes map[string]relayvote.Tallies `cbor:",omitempty"`
 	// Troubles has slices that may hold an incident.
 	Troubles []votes.TroubleKey `cbor:",omitempty"`
+	// Deferred says that the lane could not be read, and Resumed that one which was deferred is done. Both need cluster version 4.
+	Deferred, Resumed *votes.Deferred `cbor:",omitempty"`
+}
+
+// NotesTroubles reports whether it is the second pass's on a lane that could be read.
+func (c *Recount) NotesTroubles() bool {
+	if c.Resumed != nil {
+		return c.Resumed.Pass == votes.NotingTroubles
+	}
+	return c.Lane != 0 && c.Deferred == nil && c.Next.Pass == votes.NotingTroubles
 }
