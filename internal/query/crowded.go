@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -20,8 +19,16 @@ func (t thinned) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 	}
 	a, err := t.Room.Ask(ctx, q)
 	crowded, failed := t.crowdedGrids(ctx, q, a, err)
-	if failed != nil || !slices.Contains(crowded, true) {
-		return a, cmp.Or(failed, err)
+	switch {
+	case failed != nil:
+		return nil, failed
+	case slices.Contains(crowded, true):
+	case err == nil && a.Crowd != nil && a.Crowd.Cells.Exceeds(&q.Crowd.Cells, maxCells):
+		// Far fewer names do that to a long timeline. That count depends on the lanes, so no verdict or incident goes by it.
+		crowded[0] = true
+		return t.narrowedOr(ctx, q, crowded, a, nil)
+	default:
+		return a, err
 	}
 	thin := withGrids(q, func(i int, grid *window.Grid) {
 		if crowded[i] {
@@ -32,6 +39,11 @@ func (t thinned) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error
 	if crowded, failed = t.crowdedGrids(ctx, thin, a, err); failed != nil {
 		return nil, failed
 	}
+	return t.narrowedOr(ctx, q, crowded, a, err)
+}
+
+// narrowedOr returns the answer on the tracks that were sent, or else the answer or the refusal that there is.
+func (t thinned) narrowedOr(ctx context.Context, q *scan.Question, crowded []bool, a *scan.Answer, err error) (*scan.Answer, error) {
 	if sent, failed := t.askOfSentTracks(ctx, q, crowded); sent != nil || failed != nil && !apierr.Is(failed, apierr.TooLarge) {
 		return sent, failed
 	}

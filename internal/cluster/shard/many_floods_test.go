@@ -79,3 +79,25 @@ func TestHundredsOfTinyFloodsLeaveTheirRoomATimeline(t *testing.T) {
 		t.Errorf("in one lane the answers are\n%s\nand in several\n%s", one, many)
 	}
 }
+
+// They name too few tracks to crowd the room, and watch them for so long that the timeline would have too many cells.
+func TestDozensOfLastingFloodsLeaveTheirRoomATimeline(t *testing.T) {
+	const room, sessions, seconds, every = "7731", 52, 840, 12
+	r, _, opened := roomInLanesOf(t, room, 8192)
+	r.runTo(opened + seconds*1000)
+	for i := range sessions {
+		odd := r.register(room, report.Session{ID: fmt.Sprint("s-odd-", i), Participant: fmt.Sprint("u-odd-", i), JoinedAt: opened})
+		for seq := range seconds / every {
+			one := spoken(opened, (seq+1)*every-1, false, 0)
+			one.Seq, one.Dur, one.Received = int64(seq), report.N(every*1000), nil
+			for k := range report.MaxTracks {
+				one.Received = append(one.Received, report.Received{Track: fmt.Sprint(i, "-", k), From: "u-0", Kind: report.Video, Packets: report.N(900)})
+			}
+			r.send(odd, one)
+		}
+	}
+	timeline, err := r.service().Timeline(t.Context(), room, query.View{Span: clock.Span{From: opened, To: opened + seconds*1000}})
+	if err != nil || len(timeline.Tracks) != 1 || len(timeline.Episodes) != 1 {
+		t.Errorf("the timeline is %.300v, %v", fmt.Sprint(timeline), err)
+	}
+}
