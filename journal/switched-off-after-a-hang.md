@@ -5,11 +5,14 @@
 **Cause.** One report covers a hang, and its flags and tracks are those of its last moment. The rules took all of it for time switched off.
 A page that closes as it wakes has no counts, and called a hang of over 10 s a sleep. Any hang of over 90 s was called one too.
 
-**Fix.** The rules take such a report for missing, since a mute just before the hang gives the same. That mends the clients of every release.
+**Fix.** A stream that is off at a hang's end is excused only from then on, and its silence in the hang is in doubt, since a mute just before the hang gives the same. A viewer whose streams are all off then has the hang missing from their reports. That mends the clients of every release.
 The browser client keeps a hang of up to an hour if the page was in view and half the usual packets came.
 
 **Tests.** The four cases named `*-as-a-hang-ends` and `*-behind-a-dialog`, and the hangs of 95 and 600 s in `hang.test.ts`.
 
 The test "no interval covers a sleep through which the steady clock ran" had packets arriving all through its sleep. They now stop, as they do in a real one.
 
-**Cost.** Those tickets are `inconclusive`, also when nothing was wrong, if their span reaches into the hang.
+**Failed try.** Dropping the whole report lost its `last` and the counts of the tracks that stayed on. A tester found a plain goodbye `inconclusive` for ever after.
+That is the case `host-leaves-after-a-dialog`, with `host-mutes-microphone-after-a-dialog` and four rooms in `testdata/scripted`.
+
+**Cost.** A viewer who leaves behind a dialog, and a stream that was switched off early in a hang, are `inconclusive` though nothing was wrong.

@@ -11,10 +11,10 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// withoutBystanders leaves out the sessions that had all their tracks off throughout, beside one that had some on.
-func withoutBystanders(accounts []*account.Account) []*account.Account {
+// withoutBystanders sets apart the sessions that had all their tracks off throughout, beside one that had some on.
+func withoutBystanders(accounts []*account.Account) (others, bystanders []*account.Account) {
 	if len(accounts) == 1 {
-		return accounts
+		return accounts, nil
 	}
 	var stays []clock.Span
 	sending := func(a *account.Account) bool {
@@ -29,10 +29,14 @@ func withoutBystanders(accounts []*account.Account) []*account.Account {
 		}
 	}
 	beside := unite(stays)
-	return slices.DeleteFunc(accounts, func(a *account.Account) bool {
-		extent, _ := extentOf(a)
-		return len(a.Reports) > 0 && !sending(a) && beside.Overlap(extent) > LongMs
-	})
+	for _, a := range accounts {
+		if extent, _ := extentOf(a); len(a.Reports) > 0 && !sending(a) && beside.Overlap(extent) > LongMs {
+			bystanders = append(bystanders, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	return others, bystanders
 }
 
 // onAir gathers when any of a sender's sessions had a stream on, which no other session's switch takes back.
@@ -92,11 +96,11 @@ func (s *Episode) Source(from *Sender) *Sender {
 	var idle []*account.Account
 	carried := false
 	for _, a := range from.accounts {
-		began, _ := slices.BinarySearchFunc(a.Reports, s.Span.From, func(r account.Placed, t int64) int { return cmp.Compare(r.At.End, t) })
-		if began == 0 || a.Reports[began-1].Last.On() {
+		r := lastBefore(a, s.Span.From)
+		if r == nil {
 			continue
 		}
-		if s.sentIn(from, &a.Reports[began-1]) {
+		if s.sentIn(from, r) {
 			carried = true
 		} else {
 			idle = append(idle, a)
@@ -132,4 +136,42 @@ func (s *Sender) without(idle []*account.Account) *Sender {
 		s.parts[key].noteReported()
 	}
 	return s.parts[key]
+}
+
+// mostDevices bounds the work that one participant can cause.
+const mostDevices = 8
+
+// ofTroubledDevice returns the account of the episode by whichever of several devices that sent its streams had trouble.
+// If another had none, it is Disputed: no report says which of them the viewers were watching.
+func (s *Episode) ofTroubledDevice(from *Sender, stats func(*Sender) SenderStats) SenderStats {
+	said := stats(from)
+	if from == nil || len(from.accounts) == 1 {
+		return said
+	}
+	var troubled, well []SenderStats
+	for _, a := range from.accounts {
+		if r := lastBefore(a, s.Span.From); r == nil || r.At.End < s.Span.From-gapMs || !s.sentIn(from, r) || len(troubled)+len(well) == mostDevices {
+			continue
+		}
+		own := stats(from.without(slices.DeleteFunc(slices.Clone(from.accounts), func(other *account.Account) bool { return other == a })))
+		if !own.Reported || own.LossExplains(s.HarmPercent) || own.Queued() || own.CutOff || own.FramesCollapsed {
+			troubled = append(troubled, own)
+		} else {
+			well = append(well, own)
+		}
+	}
+	if len(troubled) > 0 && len(well) > 0 {
+		said = troubled[0]
+		said.Disputed = true
+	}
+	return said
+}
+
+// lastBefore returns a session's last report before a time, unless it had ended by then.
+func lastBefore(a *account.Account, at int64) *account.Placed {
+	i, _ := slices.BinarySearchFunc(a.Reports, at, func(r account.Placed, t int64) int { return cmp.Compare(r.At.End, t) })
+	if i == 0 || a.Reports[i-1].Last.On() {
+		return nil
+	}
+	return &a.Reports[i-1]
 }

@@ -1,44 +1,62 @@
 package episode
 
+// One report covers a hang, and its flags and tracks are those of its last moment. People mute, hang up or reload when their page wakes,
+// so what is off in it may have been on all through the hang, or for none of it.
+
 import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 
 // hungMs is longer than any interval of a page in view that is running.
 const hungMs = 3 * report.DefaultDur
 
-// dropHungSwitches takes for missing each report that covers a hang and says that a stream was switched off.
-// The switch may have come in its last moment, as people mute, hang up or reload when their page wakes. It copies what it changes.
-func dropHungSwitches(a *account.Account) {
-	all := a.Reports
-	for i := len(all) - 1; i > 0; i-- {
-		before, r := &all[i-1], &all[i]
-		if r.Seq != before.Seq+1 || r.Hidden.On() || before.Hidden.On() {
-			continue
-		}
+// hangIn returns the time of the report at an index if it covers a hang, and otherwise an empty span.
+func hangIn(a *account.Account, i int) clock.Span {
+	r := &a.Reports[i]
+	hang, usualMs := r.Interval(), int64(hungMs)
+	if i > 0 && r.Last.On() {
 		// A client that closes as it wakes cannot tell a hang from a sleep, and some then leave the time out.
-		length := r.Interval().Length()
-		if r.Last.On() {
-			length = max(length, r.At.End-before.At.End)
-		}
-		if length > max(hungMs, 2*before.Interval().Length()) && switchedOff(before, r) {
-			a.Reports = slices.Concat(a.Reports[:i], a.Reports[i+1:])
+		hang.From = min(hang.From, a.Reports[i-1].At.End)
+	}
+	if hang.Length() <= hungMs || r.Hidden.On() || i > 0 && (r.Seq != a.Reports[i-1].Seq+1 || a.Reports[i-1].Hidden.On()) {
+		return clock.Span{}
+	}
+	// One hang may follow another. A very long one is the first report that is read.
+	for j := max(0, i-usualReports); j < i; j++ {
+		if length := a.Reports[j].Interval().Length(); j == max(0, i-usualReports) || length < usualMs {
+			usualMs = length
 		}
 	}
+	if hang.Length() <= 2*usualMs {
+		return clock.Span{}
+	}
+	return hang
 }
 
-// switchedOff reports whether a stream that the session sent went off between two reports, or all that it took in.
-func switchedOff(before, r *account.Placed) bool {
+// wasOn reports whether a track was on as the report at an index began. Of the first that is read, only its packets tell.
+func wasOn(a *account.Account, i int, find finder) bool {
+	if i > 0 {
+		return isLive(find(&a.Reports[i-1]))
+	}
+	t := find(&a.Reports[0])
+	return t != nil && a.Reports[0].Seq > 0 && !hangIn(a, 0).Empty() && rate(t.Packets, a.Reports[0].Interval().Length()) > pausePackets*1000
+}
+
+// unwatchedHang is hangIn, if all that the session took in is off in that report. It then says nothing of what was lost meanwhile.
+func unwatchedHang(a *account.Account, i int) clock.Span {
 	playing := func(t report.Received) bool { return !t.Paused.On() && !t.WasPaused.On() }
-	if slices.ContainsFunc(before.Received, playing) && !slices.ContainsFunc(r.Received, playing) {
-		return true
+	if hang := hangIn(a, i); i > 0 && !hang.Empty() && slices.ContainsFunc(a.Reports[i-1].Received, playing) && !slices.ContainsFunc(a.Reports[i].Received, playing) {
+		return hang
 	}
-	on := map[string]bool{}
-	for i := range r.Sent {
-		on[r.Sent[i].Track] = !r.Sent[i].EverMuted()
-	}
-	return slices.ContainsFunc(before.Sent, func(t report.Sent) bool { return !t.Muted.On() && !on[t.Track] })
+	return clock.Span{}
+}
+
+// allOffAfterHang reports whether the same holds of all that it sent.
+func allOffAfterHang(a *account.Account, i int) bool {
+	stayedOn := func(t report.Sent) bool { return !t.EverMuted() }
+	return i > 0 && !hangIn(a, i).Empty() && slices.ContainsFunc(a.Reports[i-1].Sent, isOn) && !slices.ContainsFunc(a.Reports[i].Sent, stayedOn)
 }

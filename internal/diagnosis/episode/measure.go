@@ -328,7 +328,9 @@ func (v *viewing) findDoubt(from *Sender) {
 			}
 			return b.Loss() != symptom.Fine || speechSign(b.report, v.From) >= symptom.Lossy
 		})
-		if quiet && !proven && !from.ReportedOn(clock.Instant(opening[len(opening)-1].span.To)) {
+		unheard := !from.ReportedOn(clock.Instant(opening[len(opening)-1].span.To))
+		silent := slices.ContainsFunc(run, func(b sample) bool { return b.Dark() }) && !slices.ContainsFunc(opening, func(b sample) bool { return b.Loss() != symptom.Fine })
+		if quiet && !proven && unheard || (silent || quiet && !proven) && from.maySwitchOff(v.Stream, span, span.From < v.reach.From+keyFrameMs+LullMs) {
 			doubtful = append(doubtful, span)
 		}
 	})

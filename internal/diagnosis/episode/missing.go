@@ -43,6 +43,9 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 			case !isNext(before, r):
 				awake = before.At.End
 			}
+			if hang := unwatchedHang(a, j); !hang.Empty() {
+				gaps = append(gaps, hang)
+			}
 		}
 		last := &a.Reports[len(a.Reports)-1]
 		next := last.Interval().Length()

@@ -126,7 +126,6 @@ func cleaned(accounts []account.Account) []account.Account {
 		}
 		dropImpossible(a)
 		dropFalseMutes(a)
-		dropHungSwitches(a)
 	}
 	return accounts
 }

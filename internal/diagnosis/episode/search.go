@@ -204,7 +204,7 @@ func (q *Search) FindInAudience() error {
 			spikes = append(spikes, g)
 		}
 	}
-	q.Episodes = append(q.Episodes, q.audienceEpisodes(&grid, series, spikes)...)
+	q.Episodes = append(q.Episodes, q.doubtSwitches(q.audienceEpisodes(&grid, series, spikes), grid.Origin())...)
 	for i := range series {
 		if s := series[i].Stream; s.Kind != report.Screen && q.Senders[q.Person].knows(s) && (i == 0 || s != series[i-1].Stream) {
 			q.watched = append(q.watched, s)

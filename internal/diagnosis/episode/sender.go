@@ -14,6 +14,8 @@ import (
 // A nil Sender is a sender of whom nothing is known.
 type Sender struct {
 	accounts []*account.Account
+	// bystanders are the sessions that had all their tracks off, beside one that had some on.
+	bystanders []*account.Account
 	// reported is when their reports say what they sent.
 	reported spans
 	// stats remembers its answers, as each episode in a gallery asks every sender about much the same time.
@@ -41,7 +43,7 @@ func sendersOf(accounts []account.Account) map[string]*Sender {
 		if slices.ContainsFunc(s.accounts, sends) {
 			s.accounts = slices.DeleteFunc(s.accounts, func(a *account.Account) bool { return len(a.Reports) > 0 && !sends(a) })
 		}
-		s.accounts = withoutBystanders(s.accounts)
+		s.accounts, s.bystanders = withoutBystanders(s.accounts)
 		s.forgetPast()
 		s.noteReported()
 	}
@@ -52,7 +54,7 @@ func (s *Sender) noteReported() {
 	var heard []clock.Span
 	for _, a := range s.accounts {
 		for i := range a.Reports {
-			if r := &a.Reports[i]; len(r.Sent) > 0 {
+			if r := &a.Reports[i]; len(r.Sent) > 0 && !allOffAfterHang(a, i) {
 				blur := min(int64(r.At.Err), window.Blur)
 				heard = appendSpan(heard, r.Interval().Widen(VagueErrMs+blur, blur))
 			}
@@ -170,6 +172,9 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 			if i > 0 && a.Reports[i-1].Seq != r.Seq-1 && isLive(find(&a.Reports[i-1])) {
 				// Nothing says that it went off in the missing reports, so no error of the clocks may excuse their time.
 				surelyAfter = interval.From + 2*(slack-switchMs)
+			}
+			if hang := hangIn(a, i); !hang.Empty() && wasOn(a, i, find) {
+				surelyAfter = max(surelyAfter, hang.To-slack)
 			}
 			switch {
 			case t == nil || t.EverMuted():

@@ -20,6 +20,8 @@ type SenderStats struct {
 	Reported, Complete bool
 	// SentUnknown says that its reports are here, and do not say what it sent.
 	SentUnknown bool
+	// Disputed says that another of their devices sent the same streams, and had no trouble.
+	Disputed bool
 	// Vague says that its clock is too far off to tell which of its reports are of the episode.
 	Vague bool
 	// Slept says that its device stood still for most of the episode, or that its clock seems to.
@@ -336,7 +338,7 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	}
 	from = s.Source(from)
 	blur := max(0, s.ErrMs-VagueErrMs/2)
-	said := from.Stats(span, blur, s.Outage, s.Cut, s.Midway)
+	said := s.ofTroubledDevice(from, func(device *Sender) SenderStats { return device.Stats(span, blur, s.Outage, s.Cut, s.Midway) })
 	if s.Coarse {
 		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
 		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})

@@ -25,6 +25,7 @@ type trackTimes struct {
 	// framesUnknown says that the sender lists the picture, and never counts its frames.
 	framesUnknown bool
 	pauses        pauses
+	unsure        unsureSwitches
 	output        []output
 }
 
@@ -67,7 +68,7 @@ func (s *Sender) timesOf(stream window.Stream) trackTimes {
 			times.cut, times.framesUnknown = s.findCutBack(stream), s.neverCountsFrames(stream)
 		}
 		times.off, times.opening, times.sparse = s.findIdle(stream, timesWhen(times.output, (*output).starved))
-		times.dead = s.findDead(stream)
+		times.dead, times.unsure = s.findDead(stream), s.findUnsureSwitches(stream)
 		s.tracks.times[key] = times
 	}
 	return times

@@ -75,7 +75,7 @@ func judgeCase(t *testing.T, dir string) (verdicts []*verdict.Verdict) {
 }
 
 func TestRecordedCases(t *testing.T) {
-	for _, dir := range slices.Concat(casesIn(t, "testdata/cases"), casesIn(t, "../../../testdata/cases")) {
+	for _, dir := range slices.Concat(casesIn(t, "testdata/cases"), casesIn(t, "testdata/scripted"), casesIn(t, "../../../testdata/cases")) {
 		t.Run(filepath.Base(dir), func(t *testing.T) {
 			t.Parallel()
 			verdicts := judgeCase(t, dir)

@@ -7,6 +7,13 @@ var unshownBlame = slices.Concat(unclearedParts, absentFields)
 
 // unclearedParts is for a part with marks of a fault that are too slight for the first table to blame it.
 var unclearedParts = table{
+	{all{anyOf(blamesSender, blamesRelay), not(restsOnOtherRooms)}, []row{
+		{"either-device", all{senderDisputed, not(lostOtherSenders), nobodyGotItWhole}, suspect(sendersUplink, sharedRelay), ruleEitherDevice},
+	}},
+	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
+		{"one-persons-sessions", all{onePersonHit, noPeerSpared}, suspect(viewersDownlink, blamed), ruleOnlyViewerHit},
+		{"few-peoples-sessions", all{anyOf(onePersonHit, tooFewPeopleHit)}, suspect(viewersDownlink, blamed), rulePartOfRelay},
+	}},
 	{all{anyOf(blamesAnyDownlink, blamesRelay), not(restsOnOtherRooms), not(lostOtherSenders), not(viewersOwnWayFailed)}, []row{
 		{"top-layer-unheard", all{senderAwaited, onlyPictureFroze, fromOwnReports, anyOf(oneTrackStopped, slideshow)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"top-layer-or-later", all{onlyPictureFroze, pictureStopped, senderSentFarLess, anyOf(oneTrackIntact, not(everybodyHit))}, suspect(sendersUplink, blamed), ruleLayerStopped},

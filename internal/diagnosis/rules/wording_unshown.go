@@ -68,6 +68,11 @@ var (
 		sentence: "Inconclusive: a second or more of speech did not reach {viewer}, too close to its sender's pauses to compare with anybody else.",
 		missing:  ruleFaint.missing,
 	}
+	ruleEitherDevice = rule{
+		name:     "two-causes",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, which {sender} sent from several devices, and only some of those had trouble.",
+		missing:  "track ids that tell a person's devices apart",
+	}
 	ruleSentLossy = rule{
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: {viewer}'s uplink lost a tenth or more of their speech or picture for a while, and their audience's reports show too little harm to compare.",

@@ -1,0 +1,65 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// unsureSwitches is when a sender's reports neither excuse a stream's silence nor rule out that it was off.
+type unsureSwitches struct {
+	// moments is the hangs in which it went off, and when one of several devices switched it off.
+	moments spans
+	// offOnOne is all the time in which one of those had it off.
+	offOnOne spans
+}
+
+func (s *Sender) findUnsureSwitches(stream window.Stream) unsureSwitches {
+	var moments, offs []clock.Span
+	find, devices := s.finder(stream), slices.Concat(s.accounts, s.bystanders)
+	for _, a := range devices {
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			t := find(r)
+			if t != nil && !t.EverMuted() {
+				continue
+			}
+			switched := wasOn(a, i, find)
+			if t == nil && !switched {
+				continue
+			}
+			if hang := hangIn(a, i); switched && !hang.Empty() {
+				moments = append(moments, hang)
+			}
+			if len(devices) > 1 {
+				slack := switchMs + report.DefaultDur + min(int64(r.At.Err), window.Blur)
+				if offs = appendSpan(offs, r.Interval().Widen(slack, slack)); switched || r.Seq == 0 {
+					moments = append(moments, r.Interval().Widen(slack, slack))
+				}
+			}
+		}
+	}
+	return unsureSwitches{unite(moments), unite(offs)}
+}
+
+// maySwitchOff reports whether a silence of a stream, which the sender's reports do not excuse, may be a switch all the same.
+// Older says that the stream was not seen to flow before it. The sender may be nil.
+func (s *Sender) maySwitchOff(stream window.Stream, silence clock.Span, older bool) bool {
+	if s == nil {
+		return false
+	}
+	unsure, opening := s.timesOf(stream).unsure, clock.Span{From: silence.From, To: min(silence.To, silence.From+keyFrameMs)}
+	return unsure.moments.Overlap(opening) > 0 || older && unsure.offOnOne.Overlap(silence) > 0
+}
+
+// doubtSwitches marks those of an audience's episodes that are a silence, and may be a switch. The grid's time begins at origin.
+func (q *Search) doubtSwitches(episodes []*Episode, origin int64) []*Episode {
+	for _, s := range episodes {
+		s.Doubtful = s.Doubtful || !slices.ContainsFunc(s.streams, func(stream window.Stream) bool {
+			return !q.Senders[s.From].maySwitchOff(stream, s.Span, s.Span.From < origin+LullMs)
+		}) && (s.Outage && !s.LossFirst || slices.Contains(s.Dark[:], true))
+	}
+	return episodes
+}
