@@ -37,6 +37,15 @@ func hangIn(a *account.Account, i int) clock.Span {
 	return hang
 }
 
+func hungDuring(a *account.Account, span clock.Span) bool {
+	for i := range a.Reports {
+		if hang := hangIn(a, i); !hang.Empty() && hang.Overlaps(span) {
+			return true
+		}
+	}
+	return false
+}
+
 // wasOn reports whether a track was on as the report at an index began. Of the first that is read, only its packets tell.
 func wasOn(a *account.Account, i int, find finder) bool {
 	if i > 0 {

@@ -174,7 +174,7 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 				surelyAfter = interval.From + 2*(slack-switchMs)
 			}
 			if hang := hangIn(a, i); !hang.Empty() && wasOn(a, i, find) {
-				surelyAfter = max(surelyAfter, hang.To-slack)
+				surelyAfter = max(surelyAfter, hang.To-switchMs+2*(slack-switchMs))
 			}
 			switch {
 			case t == nil || t.EverMuted():
@@ -258,8 +258,12 @@ func (s *Sender) absences(senders []*account.Account, live spans) (gone []clock.
 	for _, a := range senders {
 		last := &a.Reports[len(a.Reports)-1]
 		absence := clock.Span{From: clock.Always.To, To: clock.Always.To}
-		if last.Last.On() {
-			absence.From = last.At.End - min(int64(last.At.Err), window.Blur)
+		if errMs := min(int64(last.At.Err), window.Blur); last.Last.On() {
+			absence.From = last.At.End - errMs
+			if !hangIn(a, len(a.Reports)-1).Empty() {
+				// No error of the clocks may excuse the time of a hang.
+				absence.From = last.At.End + 2*errMs
+			}
 		}
 		if later := live.since(last.At.End); len(later) > 0 {
 			absence.To = later[0].From

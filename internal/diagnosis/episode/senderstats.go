@@ -24,6 +24,8 @@ type SenderStats struct {
 	Disputed bool
 	// Vague says that its clock is too far off to tell which of its reports are of the episode.
 	Vague bool
+	// Hung says that its page hung meanwhile, so that one report blurs all of that time.
+	Hung bool
 	// Slept says that its device stood still for most of the episode, or that its clock seems to.
 	Slept bool
 	// RejoinedElsewhere says that a new session of theirs carried on through another relay.
@@ -107,7 +109,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	t.Complete = s.ReportedOn(clock.Span{From: span.From, To: min(span.To, shown)}) && unbroken(p.until, shown)
 	t.Reported = t.Reported || t.Complete
 	t.Complete = t.Complete && (!outage || !cut) && deafEndings(a, 1).Overlap(span) == 0
-	t.Slept = sleptThrough(a, span)
+	t.Slept, t.Hung = sleptThrough(a, span), hungDuring(a, span)
 	for _, later := range s.accounts {
 		if later != a && len(later.Reports) > 0 && span.Widen(0, trailMs).Contains(later.Reports[0].Interval().From) {
 			relay := later.Reports[0].Relay

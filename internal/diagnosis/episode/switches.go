@@ -30,11 +30,12 @@ func (s *Sender) findUnsureSwitches(stream window.Stream) unsureSwitches {
 			if t == nil && !switched {
 				continue
 			}
+			errMs := min(int64(r.At.Err), window.Blur)
 			if hang := hangIn(a, i); switched && !hang.Empty() {
-				moments = append(moments, hang)
+				moments = append(moments, hang.Widen(2*errMs, 2*errMs))
 			}
 			if len(devices) > 1 {
-				slack := switchMs + report.DefaultDur + min(int64(r.At.Err), window.Blur)
+				slack := switchMs + report.DefaultDur + errMs
 				if offs = appendSpan(offs, r.Interval().Widen(slack, slack)); switched || r.Seq == 0 {
 					moments = append(moments, r.Interval().Widen(slack, slack))
 				}

@@ -472,6 +472,23 @@ func blamedRelayLooksHealthy(f *facts) bool { return f.blamedRooms().Standing ==
 // someRoomsAlike: over a fifth of the other rooms on the viewer's relay, and two or more, suffered for the same seconds.
 func someRoomsAlike(f *facts) bool { return f.fifthAlike(f.Link.Relay) }
 
+// tooManyAlikeToClear reports whether more of a relay's rooms suffered for the same seconds than chance gives.
+// That the rest were fine then says little: it may have failed in part, and rooms in trouble are the last to report.
+func (f *facts) tooManyAlikeToClear(relay string) bool {
+	rooms := f.severalRoomsOn(relay)
+	return rooms.Alike > 1 && alikeShare(rooms) >= doubtingAlikePercent
+}
+
+// sendersRelayUncleared: the room has one or two viewers and shows nothing of it, and its other rooms do not clear it.
+func sendersRelayUncleared(f *facts) bool {
+	return f.audience().hit < episode.Several && !sendersRelayServedOthers(f) && f.tooManyAlikeToClear(f.sender.Relay)
+}
+
+// viewersRelayUncleared: the same of the relay of a viewer who has no peer, and no queue.
+func viewersRelayUncleared(f *facts) bool {
+	return !hasPeers(f) && !viewerQueued(f) && f.tooManyAlikeToClear(f.Link.Relay)
+}
+
 func someOfSendersRoomsAlike(f *facts) bool { return f.fifthAlike(f.sender.Relay) }
 
 // severalWentDarkAlike: the same outage is in other rooms on the viewer's relay, however few of them.

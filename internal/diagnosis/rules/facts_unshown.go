@@ -58,6 +58,8 @@ func senderShowsNoQueue(f *facts) bool { return f.sender.RTT == 0 && !f.sender.S
 
 func senderSlept(f *facts) bool { return f.sender.Slept }
 
+func senderHung(f *facts) bool { return f.sender.Hung }
+
 func senderRanLate(f *facts) bool { return f.sender.TimerLate }
 
 func viewerRanLate(f *facts) bool { return f.Link.TimerLate }

@@ -73,6 +73,8 @@ const (
 	// Each witness that the relay served in the ticket's own room asks for as much again, up to mostAlikePercent.
 	alikePercent     = 10
 	mostAlikePercent = 35
+	// doubtingAlikePercent of them, and two, are too many to clear it.
+	doubtingAlikePercent = 15
 	// crossingPercent of a relay's rooms hit at one time may be all that cross one of its links.
 	crossingPercent = 4
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.

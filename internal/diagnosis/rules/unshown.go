@@ -69,6 +69,7 @@ var unclearedParts = table{
 var absentFields = table{
 	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
 		{"sender-slept", all{senderSlept, anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
+		{"sender-hung", all{senderHung, anyOf(blamesRelay, blamesUplink), not(senderClean), not(senderLostPackets), not(senderQueued), not(senderUnanswered), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
 		{"maybe-silence", all{senderMayBeSilent, not(sourceFailed), mostlySpeechLost, anyOf(lossIsStray, allOf(not(lostPackets), not(senderLostPackets))), not(viewerQueued)}, suspect(sendersDevice, blamed), ruleMaybeSilent},
 		{"undecodable-uncounted", all{not(blamesSender), not(blamesDecoder), cameAndWasNotPlayed}, suspect(sendersDevice, viewersDevice), ruleUndecodable},
 		{"decoder-or-held-up", all{blamesDecoder, not(deviceFellBehind), anyOf(framesShownUnknown, lostUnderASecond)}, suspect(blamed, viewersRelay), ruleLinkClean},
