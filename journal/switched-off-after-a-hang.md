@@ -6,11 +6,11 @@
 A page that closes as it wakes has no counts, and called a hang of over 10 s a sleep. Any hang of over 90 s was called one too.
 
 **Fix.** A stream that is off at a hang's end is excused only from then on, and its silence in the hang is in doubt, since a mute just before the hang gives the same. A viewer whose streams are all off then has the hang missing from their reports. That mends the clients of every release.
-The browser client keeps a hang of up to an hour if the page was in view and half the usual packets came.
+The browser client gives up a hang of over 90 s as a dropped report, so that its time is missing.
 
-**Tests.** The four cases named `*-as-a-hang-ends` and `*-behind-a-dialog`, and the hangs of 95 and 600 s in `hang.test.ts`.
+**Failed try.** Sending such a hang as one report. A second tester showed that sums over minutes then counted for every moment of them, also in other people's verdicts.
 
-The test "no interval covers a sleep through which the steady clock ran" had packets arriving all through its sleep. They now stop, as they do in a real one.
+**Tests.** The four cases named `*-as-a-hang-ends` and `*-behind-a-dialog`, and "two minutes of a hang" in `hang.test.ts`.
 
 **Failed try.** Dropping the whole report lost its `last` and the counts of the tracks that stayed on. A tester found a plain goodbye `inconclusive` for ever after.
 That is the case `host-leaves-after-a-dialog`, with `host-mutes-microphone-after-a-dialog` and four rooms in `testdata/scripted`.

@@ -26,7 +26,7 @@ var (
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
-	roomHeading = regexp.MustCompile(`^(?:\pL*(?:room|raum)|meeting|webinar|event|class|course|call|conference|session|stream|sala|salle|r[ée]uni[oó]n|veranstaltung|kurs)(?:id|name|title|number|no|nr|nummer|code|link|url)?$`)
+	roomHeading = regexp.MustCompile(`room|raum|meeting|webinar|sala|salle|r[ée]uni[oó]n|veranstaltung|^(?:event|class|course|call|conference|session|stream|kurs)(?:id|name|title|number|no|nr|nummer|code|link|url)?$`)
 	textHeading = regexp.MustCompile(`detail|descri|beschreib|text|body|message|nachricht|problem$|issue$|comment|notes?$`)
 	// lengthHeading is that of how long something took, or of who did it.
 	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
@@ -70,7 +70,7 @@ func (s *Sheet) checkUnusedColumns() error {
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
 				field = "firstname"
 			}
-		case roomHeading.MatchString(plain(heading)) && !s.columns.has("room") && s.differs(i, "room"):
+		case s.mayBeRoom(i):
 			field, holds = "room", "rooms or meetings, and may say where the trouble was"
 		case s.tellsOfTrouble(i):
 			field, holds = "text", "text, and may say where and when the trouble was"
@@ -95,6 +95,15 @@ func (s *Sheet) checkUnusedColumns() error {
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
+}
+
+// mayBeRoom reports whether a column may name the room of a row that has none. "Channel" is mostly how a ticket came, unless it has numbers.
+func (s *Sheet) mayBeRoom(column int) bool {
+	heading := plain(s.header[column])
+	numbered := heading == "channel" && s.mostly(column, func(cell string) bool { return strings.ContainsAny(cell, "0123456789") })
+	return (roomHeading.MatchString(heading) || numbered) && slices.ContainsFunc(s.rows, func(r row) bool {
+		return s.columns.of(&r, "room") == "" && !noValue.MatchString(r.value(column))
+	})
 }
 
 // tellsOfTrouble reports whether a column may hold a part of the tickets: by its heading, or as prose in a sheet with only subjects.

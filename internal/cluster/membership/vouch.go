@@ -19,12 +19,17 @@ const namedGroups = 5
 // if some group stays down because the word does not cover a loss. The others go on all the same.
 func (h *Host) vouch(_ context.Context, request *dispatch.Vouch) (waiting []uint32, _ error) {
 	groups := h.node.Groups()
-	var refused []uint32
+	var refused, unreadable []uint32
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		g := groups[number]
 		vouch := g.Vouch
 		if request.AcceptLoss {
 			vouch = g.AcceptLoss
+		}
+		if g.Wait().Unreadable {
+			vouch()
+			unreadable = append(unreadable, number)
+			continue
 		}
 		if !vouch() {
 			continue
@@ -35,13 +40,19 @@ func (h *Host) vouch(_ context.Context, request *dispatch.Vouch) (waiting []uint
 		waiting = append(waiting, number)
 	}
 	switch {
+	case len(unreadable) > 0 && !request.AcceptLoss:
+		return nil, apierr.New(apierr.Conflict, "node %s %s", h.addr, describeUnreadable(unreadable))
 	case len(refused) == 0:
-		return waiting, nil
+		return append(waiting, unreadable...), nil
 	case request.AcceptLoss:
 		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet: it hears no majority of the copies, or another copy has more and needs a vouch first", h.addr, listGroups(refused))
 	}
 	return nil, apierr.New(apierr.Conflict, "node %s has lost data of %s, which an absent node may be alone in holding. Start that node. If it is gone for good, give that data up with --accept-loss",
 		h.addr, listGroups(refused))
+}
+
+func describeUnreadable(numbers []uint32) string {
+	return "cannot read its log of " + listGroups(numbers) + ". Nothing is lost, and it goes on once the disk works"
 }
 
 func listGroups(numbers []uint32) string {
@@ -58,11 +69,14 @@ func listGroups(numbers []uint32) string {
 // describeTrouble adds what an operator must know of the node's copies.
 func (h *Host) describeTrouble(d *dispatch.Description) {
 	groups := h.node.Groups()
-	var lossy []uint32
+	var lossy, unreadable []uint32
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		wait := groups[number].Wait()
 		if d.NeedsVouch = d.NeedsVouch || wait.Long; wait.Long && wait.Lossy {
 			lossy = append(lossy, number)
+		}
+		if wait.Unreadable {
+			unreadable = append(unreadable, number)
 		}
 		if cause := groups[number].Halted(); cause != nil {
 			d.Halted++
@@ -71,6 +85,9 @@ func (h *Host) describeTrouble(d *dispatch.Description) {
 	}
 	if d.LostData = len(lossy) > 0; d.LostData {
 		d.Warnings = append(d.Warnings, "it has lost data of "+listGroups(lossy)+", and waits for the nodes that may hold it")
+	}
+	if len(unreadable) > 0 {
+		d.Warnings = append(d.Warnings, "it "+describeUnreadable(unreadable))
 	}
 	for _, dir := range h.node.SetAside() {
 		d.Warnings = append(d.Warnings, "a copy that a vouch left out is set aside in "+dir+". It may hold reports that no other has. Delete it if they are not wanted")

@@ -197,7 +197,7 @@ func (g *Group) names(peers []placement.ReplicaID, nodes []string) string {
 func (g *Group) weigh() {
 	r := g.recovery
 	if g.unreadable() {
-		r.waiting = "cannot read its log, and goes on once the disk works. If it never will, give up what only it has with: " + g.vouchCommand() + " --accept-loss"
+		r.waiting = "cannot read its log, and goes on once the disk works"
 		return
 	}
 	if r.waiting = g.doubt(); r.waiting != "" && r.declared && g.raft == nil && g.mayOverrule(false) {

@@ -40,6 +40,9 @@ func TestFailedReadsOnEveryNodeLoseNothingAndNeedNoOperator(t *testing.T) {
 		if a.group().Vouch(); a.group().state.Lossy {
 			s.t.Fatal("a copy has given up its log")
 		}
+		if wait := a.group().Wait(); wait != (Wait{Unreadable: true}) {
+			s.t.Errorf("an operator is told %+v", wait)
+		}
 		a.unreadable, b.unreadable, c.unreadable = false, false, false
 		s.expectProgress()
 	})

@@ -132,19 +132,23 @@ type Wait struct {
 	Curable bool
 	// Lossy means that it has lost data which an absent peer may hold, so that only AcceptLoss ends the wait.
 	Lossy bool
+	// Unreadable means that it waits for its disk alone. It has lost nothing.
+	Unreadable bool
 }
 
 // Wait returns the zero Wait if the copy waits for no one.
 func (g *Group) Wait() Wait {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.stranded() {
+	if g.unreadable() {
+		return Wait{Unreadable: true}
+	} else if g.stranded() {
 		return Wait{Long: true, Curable: true}
 	} else if !g.waitsForPeers() {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole || g.unreadable()}
+	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
 }
 
 // NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.

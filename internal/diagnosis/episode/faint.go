@@ -95,10 +95,19 @@ func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
 	return ms >= LongMs
 }
 
+// undatedIn reports whether a long report that reaches into the span books a loss, which may have come at any moment of it.
+func (v *viewing) undatedIn(span clock.Span) bool {
+	return slices.ContainsFunc(v.samples, func(b sample) bool {
+		inside := b.span.Intersect(span).Length()
+		return b.Dur > LongMs && !b.excused && b.lostMs >= 2*NoticeMs && inside >= 2*NoticeMs && inside < b.span.Length()
+	})
+}
+
 // noteDoubts looks at what is left of the measured viewings of a person who has no episode.
 func (q *Search) noteDoubts(sessions [][]*viewing) {
 	for _, v := range slices.Concat(sessions...) {
 		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
+		q.Undated = q.Undated || v.undatedIn(q.Span)
 		q.MissedSpeech = q.MissedSpeech || v.missedSpeech(q.Span, q.Senders[v.From])
 	}
 }

@@ -28,6 +28,8 @@ type Search struct {
 	Faint bool
 	// MissedSpeech says that they got nothing of some speech between two pauses, which is too little to date an episode by.
 	MissedSpeech bool
+	// Undated says that a long report of theirs has a loss that may lie in the span or outside it.
+	Undated bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
 	ExcusedMs int64
 	Senders   map[string]*Sender
@@ -107,7 +109,8 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 			suspected = append(suspected, edgeLosses(sessions[i], q.Span)...)
 		}
 	}
-	if !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
+	undated := slices.ContainsFunc(slices.Concat(sessions...), func(v *viewing) bool { return v.undatedIn(q.Span) })
+	if !undated && !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
 		q.noteDoubts(sessions)
 		return nil
 	}

@@ -56,6 +56,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleIllegible, counselInconclusive
 	case q.FrozeUnbooked():
 		r, c = ruleFreezesUncounted, counselInconclusive
+	case q.Undated:
+		r, c = ruleUndated, counselInconclusive
 	case q.Faint:
 		r, c = ruleFaint, counselInconclusive
 	case q.MissedSpeech:

@@ -108,6 +108,11 @@ var (
 		sentence: "Inconclusive: either relay {home} or one viewer's own link, because the only viewer on it lost {sender}'s {media}, and nothing else shows whether it was working.",
 		missing:  ruleOnlyViewer.missing,
 	}
+	ruleUndated = rule{
+		name:     "undated-loss",
+		sentence: "Inconclusive: {viewer} lost picture or speech in one long report, which does not say whether that was in this span. Ask about a wider one.",
+		missing:  "when in that report the loss came",
+	}
 	ruleFaint = rule{
 		name:     "brief-losses",
 		sentence: "Inconclusive: {viewer} lost picture or speech again and again, each time too briefly to compare with anybody else.",

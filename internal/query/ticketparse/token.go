@@ -161,7 +161,7 @@ func abbreviated(t *token, rest string) bool {
 	if isNumber(t.text) && len(t.text) <= 2 { // 3. Januar
 		return inAnyLanguage(keyOf(first), month)
 	}
-	if word.is(meridiem) && strings.Contains(t.text, ".") && namesOnlyAZone(keyOf(first)) { // 2 p.m. ET
+	if word.is(meridiem) && strings.Contains(t.text, ".") && startsWithAZone(rest) { // 2 p.m. ET
 		return true
 	}
 	short := word.is(month, weekday, at, idLabel, roomLabel, unit) && len(t.key) <= 4 || word.is(meridiem) && strings.Contains(t.text, ".") || t.key == "approx" || t.key == "ver"

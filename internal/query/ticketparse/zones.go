@@ -35,9 +35,17 @@ var abbreviations = func() map[string][]Zone {
 	return all
 }()
 
-// namesOnlyAZone reports whether a word after a time can hardly be anything but its zone.
-func namesOnlyAZone(key string) bool {
-	return abbreviations[key] != nil || slices.Contains([]string{"eastern", "central", "mountain", "pacific"}, key)
+// loneWord is one that ends its clause, or that a small word of grammar follows. In "CT scan" it opens a sentence.
+var loneWord = regexp.MustCompile(`(?i)^([a-z]+)(?:[^\pL\pN\s\pZ]|[\pZ\t]*(?:$|[\r\n,;(])|\pZ+(?:on|in|and|but|when|for|during|today|yesterday|time)\b)`)
+
+// startsWithAZone reports whether the text after "p.m." can hardly begin with anything but that time's zone.
+func startsWithAZone(text string) bool {
+	word := loneWord.FindStringSubmatch(text)
+	return word != nil && (abbreviations[strings.ToLower(word[1])] != nil || isAmericanZone(strings.ToLower(word[1])))
+}
+
+func isAmericanZone(key string) bool {
+	return slices.Contains([]string{"eastern", "central", "mountain", "pacific"}, key)
 }
 
 var places = sync.OnceValue(func() map[string]string {
@@ -52,7 +60,8 @@ var (
 	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
 	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
 	// oddOffset is one such as UTC+5.5, which is not read.
-	oddOffset = regexp.MustCompile(`(?i)^(?:utc|gmt)[+−-]\d`)
+	oddOffset     = regexp.MustCompile(`(?i)^(?:utc|gmt)[+−-]\d`)
+	dottedLetters = regexp.MustCompile(`^(?:\pL\.){1,3}\pL$`)
 	// shiftedZone is one such as CET+1, which people use both ways round.
 	shiftedZone = regexp.MustCompile(`(?i)^([a-z]{2,4})[+−-]\d\d?$`)
 	westOffset  = regexp.MustCompile(`^(?:0\d|1[0-2]):?[03]0$`)
@@ -74,9 +83,17 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 		return nil
 	}
 	typed := t.text
+	// "E.T." and "Eastern/US" are not read, and so are asked about.
+	letters := strings.ReplaceAll(t.key, " ", "")
+	if first, _, _ := strings.Cut(t.key, " "); dottedLetters.MatchString(typed) && abbreviations[letters] != nil || strings.Contains(typed, "/") && isAmericanZone(first) {
+		return found
+	}
 	switch follows := m.token(i + 1); {
 	case (t.key == "utc" || t.key == "gmt") && follows.pause <= dash && zoneOffset.MatchString(withSign(follows)) && !follows.used && (follows.opener == '+' || follows.text[0] == '+' || len(follows.text) <= 2 || westOffset.MatchString(follows.text)):
 		typed, found.end = typed+withSign(follows), i+2
+	case (t.key == "utc" || t.key == "gmt") && follows.pause <= dash && oddOffset.MatchString(typed+withSign(follows)) && strings.Contains(follows.text, ".") && !follows.used && follows.pause != dash:
+		found.end++
+		return found
 	case afterTime && t.pause == dash && westOffset.MatchString(typed):
 		typed = "-" + typed
 	}
@@ -96,7 +113,7 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 		(!m.foreign || t.meaning == nil) && (afterTime && (!m.foreign || !small(typed)) || allCapitals(typed) && len(typed) > 2 || t.key == "utc" || t.key == "gmt") {
 		return found
 	}
-	if place := m.placeAt(i, afterTime); place != nil || len(typed) != 2 || found.zones == nil || m.foreign || m.cased && !allCapitals(typed) {
+	if place := m.placeAt(i, afterTime); place != nil || len(typed) != 2 || found.zones == nil || m.foreign || m.cased && !allCapitals(typed) && (!small(typed) || m.next(i+1).text != "") {
 		return place
 	}
 	// Away from a time, "PT" and "CT" may as well be initials or a state.
@@ -194,6 +211,10 @@ func (m *message) takeZones() (unknown string) {
 		found := m.zoneAt(i, afterTime)
 		if found == nil {
 			continue
+		}
+		// After "p.m." a new sentence may have begun: "CT scan slides".
+		if lead, follows := m.token(i-1), m.next(found.end); lead.dotted && lead.is(meridiem) && follows.text != "" && !follows.used && !follows.is(on, in, daysAgo, conjunction, forWord) && found.zones != nil {
+			found.hint = true
 		}
 		switch {
 		case found.zones == nil && !m.tokens[i].signature:

@@ -66,6 +66,14 @@ export class Outbox {
     this.dropWhile(() => this.bytes > this.maxBytes && this.queue.length > 1);
   }
 
+  /** Gives up on the next report before it is made. */
+  skip(): void {
+    const seq = this.counts.made++;
+    this.counts.dropped++;
+    this.gaps = joined([...this.gaps, [seq, seq]]);
+    this.onDrop([seq, seq]);
+  }
+
   /** The next item to send, which is then under way. */
   take(): Item | undefined {
     const item = this.gaps.shift() ?? this.queue.shift();

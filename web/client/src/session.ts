@@ -8,7 +8,7 @@ import { INTERVAL_MS, type SeqRange, showsTrouble } from "./report.js";
 import { Roster } from "./roster.js";
 import { Sampler } from "./sampler.js";
 import { Stash, roomInStash } from "./stash.js";
-import { type Interval, Timekeeper } from "./timekeeper.js";
+import { type Interval, LONGEST_HIDDEN_MS, Timekeeper } from "./timekeeper.js";
 import { within } from "./wait.js";
 import { Wakefulness } from "./wakefulness.js";
 
@@ -211,8 +211,12 @@ export class Session {
 
   /** Over a sleep, counters have changed in some other time than the interval's, so they are left out. */
   private conclude(interval: Interval, hidden: boolean, parts: Part[], last: boolean): void {
-    const slept = this.wakefulness.slept(interval, hidden, parts);
-    this.record(slept ? { ...interval, dur: 0 } : interval, hidden, slept ? [] : parts, last);
+    const slept = this.wakefulness.slept(interval, parts);
+    // Counts over minutes date nothing, and may span a sleep too. Yet that time must not pass for one.
+    const unreported = !slept && interval.dur > LONGEST_HIDDEN_MS;
+    if (unreported && !this.ended) this.outbox.skip();
+    if (slept || unreported) this.record({ ...interval, dur: 0 }, hidden, [], last);
+    else this.record(interval, hidden, parts, last);
   }
 
   private record({ t, dur, clock }: Interval, hidden: boolean, parts: Part[], last: boolean): void {

@@ -3,7 +3,7 @@
 import { max, sum } from "./counters.js";
 import type { Part } from "./link.js";
 import { INTERVAL_MS } from "./report.js";
-import { type Interval, LONGEST_HIDDEN_MS } from "./timekeeper.js";
+import type { Interval } from "./timekeeper.js";
 
 /** The usual rate is the median of so many intervals, which neither a quiet second nor a burst moves. */
 const REMEMBERED = 10;
@@ -15,14 +15,12 @@ const AWAKE_SHARE = 0.5;
 const WAKING_MS = 4000;
 /** A relay answers a check every 2.5 s, and a few more just after a sleep. */
 const WAKING_RESPONSES = 4;
-/** The longest interval that a server takes. */
-const LONGEST_MS = 3_600_000;
 
 export class Wakefulness {
   private rates: number[] = [];
 
-  /** Says whether the device may have slept in an interval. It is to see each one. */
-  slept({ dur, overlong }: Interval, hidden: boolean, parts: Part[]): boolean {
+  /** Says whether an interval shows no sign of a call that went on. It is to see each one. */
+  slept({ dur, overlong }: Interval, parts: Part[]): boolean {
     const tracks = parts.flatMap((part) => [...(part.sent ?? []), ...(part.received ?? [])]);
     const packets = sum(tracks.map((track) => track.packets)) ?? 0;
     const rate = (packets * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
@@ -30,8 +28,6 @@ export class Wakefulness {
     if (overlong) {
       const flowed = rate >= Math.max(LEAST_RATE, AWAKE_SHARE * usual);
       const flowedLong = usual >= LEAST_RATE && packets * INTERVAL_MS > usual * WAKING_MS;
-      // A hidden tab may run for a minute before it sleeps.
-      if (dur > LONGEST_HIDDEN_MS) return hidden || dur > LONGEST_MS || !flowed;
       return !(flowed || flowedLong || parts.some(ranWithoutPackets));
     }
     this.rates = [rate, ...this.rates].slice(0, REMEMBERED);

@@ -44,7 +44,7 @@ function assertTrue(world: World) {
 }
 
 for (const counted of ["before", "after"] as const) {
-  for (const hangs of [[600], [2000], [6000], [12_000], [60_000], [95_000], [600_000], [12_000, 2000]]) {
+  for (const hangs of [[600], [2000], [6000], [12_000], [60_000], [12_000, 2000]]) {
     test(`hangs of ${hangs.join(" and ")} ms in getStats(), which counts ${counted} them`, async (t) => {
       const { world, hang } = viewer(t, counted, [...hangs]);
       await hang();
@@ -163,5 +163,16 @@ for (const [sign, outageMs, stats] of [
     const { dur = 0, received } = world.reports[3] ?? {};
     assert.ok(dur >= 14_000);
     assert.equal(received?.[0]?.packets, (dur - outageMs) / 20);
+  });
+}
+
+for (const awake of [true, false]) {
+  test(`two minutes ${awake ? "of a hang are given up as missing" : "of sleep leave nothing missing"}`, async (t) => {
+    const { world, session, hang } = viewer(t, "after", [120_000], awake);
+    await hang();
+    await world.pass(3000);
+    const woken = world.reports.find((report) => report.dur === 0);
+    assert.deepEqual([woken?.seq, session.stats.dropped], awake ? [3, 1] : [2, 0]);
+    assert.ok(world.reports.every(({ dur = 0 }) => dur <= 1000));
   });
 }

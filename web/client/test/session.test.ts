@@ -46,12 +46,9 @@ test("the tightest exchanges are kept, also on a link slower than the questions"
 
 test("no interval covers a sleep through which the steady clock ran", async (t) => {
   const world = new World(t);
-  let asleep = 0;
-  const packets = () => Math.floor((performance.now() - asleep) / 20);
-  const stats = () => [{ id: "in", type: "inbound-rtp", mid: "0", packetsReceived: packets() }];
-  world.start().attach(connection([transceiver("0", "audio", "recvonly")], stats), labels);
+  world.start().attach(listener(1), labels);
   await world.pass(3500);
-  world.clock.jump((asleep = 600_000));
+  world.clock.jump(600_000);
   await world.pass(3000);
   const [woken, , next] = world.reports.slice(3);
   assert.deepEqual([woken?.dur, woken?.received, woken?.clock], [0, undefined, []]);
