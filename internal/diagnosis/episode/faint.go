@@ -99,7 +99,8 @@ func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
 func (v *viewing) undatedIn(span clock.Span) bool {
 	return slices.ContainsFunc(v.samples, func(b sample) bool {
 		inside := b.span.Intersect(span).Length()
-		return b.Dur > LongMs && !b.excused && b.lostMs >= 2*NoticeMs && inside >= 2*NoticeMs && inside < b.span.Length()
+		lost := b.lostMs >= 2*NoticeMs || b.Kind == report.Video && !b.Frozen.Known() && b.deficit() >= LongMs
+		return b.Dur > LongMs && !b.excused && lost && inside >= 2*NoticeMs && inside < b.span.Length()
 	})
 }
 
