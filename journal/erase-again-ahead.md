@@ -18,4 +18,5 @@ From cluster version 4 it takes that name and leaves the session, also where rel
 Tests: `TestARepeatedErasureOfARoomTakesTheNameOfASessionRegisteredAhead`, `TestARepeatTakesTheNamesThatAnEarlierReleasesRepeatLeft`.
 
 **Failed try.** Taking every such name also took those of a next meeting that the backend had registered again, which the erasure would have let through.
-When a session was last heard cannot tell, as a report with the old token counts too. So a restored lane notes those renewals: `TestARepeatedErasureOfARoomSparesOnlyTheNamesThatWereGivenAgain`.
+A tester found the same after a restore by 3.0.0, which noted no renewals: there, any word of the session since the erasure spares its name.
+Otherwise, when a session was last heard cannot tell, as a report with the old token counts too. So a restored lane notes those renewals: `TestARepeatedErasureOfARoomSparesOnlyTheNamesThatWereGivenAgain`.

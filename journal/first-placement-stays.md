@@ -11,4 +11,4 @@
 **Cost.** A pass over a session's waiting reports when one moves.
 
 **Spans that were widened before.** A review found that they stayed so, as only their reports can tell. From cluster version 4, a shard's leader reads each lane of that age as it passes it to judge its incidents again, and puts the true spans in the log.
-`TestASessionsEndThatRelease2WidenedIsPutRight`. Those lanes are read twice in that pass. A session that saves a report between the reading and the command keeps its span, as too narrow a one would hide reports from verdicts.
+`TestASessionsEndThatRelease2WidenedIsPutRight`. A tester found that a report which still waited kept its place when it moved later, so the command also has the span of the settled ones. Those lanes are read twice in that pass. A session that saves a report between the reading and the command keeps its span, as too narrow a one would hide reports from verdicts.

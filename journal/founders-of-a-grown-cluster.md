@@ -11,6 +11,9 @@ Away from loopback, `status` also asks for a `--peers` that cannot found.
 
 **Not chosen.** Refusing joiners until the founders' flags have changed, as for a lone one: every cluster's growth would fail as it is documented. Having a new cluster step back when another's member polls it: a node that is left over would stop a restored cluster.
 
+**Restores.** A tester found that founders now always join an old node that still runs, and said nothing of their `--restore`. They warn of it: `TestANodeThatJoinsSaysThatItsBackupWasNotRestored`.
+A second restore under the same path waits for the old members until `DIR.peers` is deleted, as the log and the runbook say. Going by the backup's content would drop the guard whenever the regular job replaces the file.
+
 **What remains.** Founders whose whole machines are replaced together, with the warning unheeded, while no other member reaches them for 1.2 s. Nothing that they have tells that from a first start.
 
 **Cost.** Founding takes 1.2 s longer.

@@ -17,4 +17,6 @@ From cluster version 4 such a report gets a 400 that names it: `TestAPastStayTha
 A 400 ends a client's stream, so only a past stay is refused: one that joined before that time ended and was registered after, and has no earlier report beyond it.
 A wrong clock or a backlog costs a live client nothing: `TestALongerRetentionRefusesNoLiveClient`. The backlog's oldest reports have expired, as they would have if they had come in time.
 
-**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Until it has built up, each report takes two more comparisons.
+A tester found that the first version saved a refused request's other parts. The command is now looked through first: `TestNoneOfARequestIsSavedThatHasAReportWhichCannotBeKept`.
+
+**Cost.** Such rooms can be loaded only into a cluster that was founded with the longer retention. Until it has built up, each report's head is decoded twice.

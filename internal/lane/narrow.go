@@ -8,6 +8,8 @@ type Narrowed struct {
 	Slot    uint32
 	Reports int64
 	Ends    clock.Span
+	// Settled covers those that can no longer move.
+	Settled clock.Span
 }
 
 // Narrow takes out of a session's extent, in a whole lane, the places that its reports have left. Release 2.0.0 kept those.
@@ -18,6 +20,6 @@ func (l *Lane) Narrow(n *Narrowed) {
 	seat := l.seatOf(n.Slot)
 	s := &l.sessions[seat]
 	if s.ledger.Ends = s.ledger.Ends.Intersect(n.Ends); s.loose != nil {
-		s.loose.Fixed = s.loose.Fixed.Intersect(n.Ends)
+		s.loose.Fixed = n.Settled
 	}
 }

@@ -1,24 +1,12 @@
 package lane
 
-import (
-	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/report"
-)
-
-// Unkept reports whether a row is a new one of a past stay, and ends in a span from which nothing is kept.
+// Unkept reports whether a report that ends before the time from which they are kept is a new one of a past stay.
 //
-// A refusal ends a client's stream, so it spares those that are live: a session that was registered before the span's end,
-// and a report whose session has got beyond the span already, which only a wrong clock can put there.
-func (l *Lane) Unkept(slot uint32, encoded []byte, span clock.Span) (seq int64, unkept bool) {
+// A refusal ends a client's stream, so it spares those that are live: a session that was registered before that time,
+// and a report whose session has got beyond it already, which only a wrong clock can put there.
+func (l *Lane) Unkept(slot uint32, seq, keptFrom int64) bool {
 	seat := l.seatOf(slot)
 	s := &l.sessions[seat]
-	if s.registered < span.To || l.roster.Stay(l.numberOf(seat)).JoinedAt >= span.To {
-		return 0, false
-	}
-	var head report.Head
-	if _, err := head.Decode(encoded); err != nil || s.ledger.Has(head.Seq) || s.ledger.EndBefore(head.Seq) >= span.To {
-		return 0, false
-	}
-	at, _ := clock.Place([]clock.Stamp{clock.StampOf(&head)}, 0)
-	return head.Seq, span.Contains(at.End)
+	past := s.registered >= keptFrom && l.roster.Stay(l.numberOf(seat)).JoinedAt < keptFrom
+	return past && !s.ledger.Has(seq) && s.ledger.EndBefore(seq) < keptFrom
 }

@@ -119,7 +119,7 @@ func (s *Shard) toUnname(c *command.Erase, h *held) []uint32 {
 	takesAhead := c.Participant != "" && s.guarding() || s.takesRoomsAhead(c)
 	return slices.DeleteFunc(slices.Sorted(slices.Values(slots)), func(slot uint32) bool {
 		stay := roster.Stay(slot)
-		ahead := takesAhead && h.lane.Registered(slot) <= c.Repeats && (c.Participant != "" || h.head.Renewed[slot] <= c.Repeats)
+		ahead := takesAhead && h.lane.Registered(slot) <= c.Repeats && (c.Participant != "" || !s.renewedSince(c.Repeats, h, slot))
 		return c.Repeats != 0 && stay.JoinedAt > c.Repeats && !ahead || c.Only == command.ClosedEarlier && !closing(*stay)
 	})
 }

@@ -44,6 +44,11 @@ func (s *Shard) noteRenewed(h *held, sessions []report.Session, places []command
 	}
 }
 
+// renewedSince reports whether the backend has given a session's name again since a time. Where an earlier release kept no note of that, any word of the session counts.
+func (s *Shard) renewedSince(at int64, h *held, slot uint32) bool {
+	return h.head.Renewed[slot] > at || at < s.counters.Settings.RenewalsFrom && h.lane.Heard(slot) > at
+}
+
 func (s *Shard) tellsCovered(c *command.Erase) bool {
 	return c.Repeats != 0 && c.OfNames() && s.ClusterVersion() >= AheadVersion
 }

@@ -12,22 +12,26 @@ import (
 func TestARepeatTakesTheNamesThatAnEarlierReleasesRepeatLeft(t *testing.T) {
 	r := weekLong(t, shard.AheadVersion-1)
 	r.register("weekly", report.Session{ID: "ahead", Participant: "u-1", Name: "Ahead", JoinedAt: r.now + 60_000})
+	renewed := report.Session{ID: "renewed", Participant: "u-3", Name: "Renewed", JoinedAt: r.now + 60_000}
+	r.register("weekly", renewed)
 	r.runTo(r.now + 1000)
+	r.raiseTo(shard.AheadVersion - 1) // as the first entry of a restored log does
 	repeat := &command.Erase{Lane: command.LaneName{Room: "weekly"}, Only: command.AllEarlier, Repeats: r.now}
 	r.runTo(r.now + 1000)
 	r.register("weekly", report.Session{ID: "later", Participant: "u-2", Name: "Later"})
+	r.register("weekly", renewed)
 
 	for _, step := range []struct {
 		version  int
 		repeated bool
 		names    string
 	}{
-		{shard.AheadVersion - 1, false, "AheadLater"},
-		{shard.AheadVersion, false, "Later"},
-		{shard.AheadVersion, true, "Later"},
+		{shard.AheadVersion - 1, false, "AheadLaterRenewed"},
+		{shard.AheadVersion, false, "LaterRenewed"},
+		{shard.AheadVersion, true, "LaterRenewed"},
 	} {
 		result, names := r.raiseTo(step.version).shards[0].do(command.KindErase, repeat), ""
-		for _, m := range must(rigRoom{r, "weekly"}.Ask(t.Context(), &scan.Question{People: []string{"u-1", "u-2"}})).People {
+		for _, m := range must(rigRoom{r, "weekly"}.Ask(t.Context(), &scan.Question{People: []string{"u-1", "u-2", "u-3"}})).People {
 			names += m.Name
 		}
 		if result.Repeated != step.repeated || names != step.names {

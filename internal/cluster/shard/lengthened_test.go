@@ -136,3 +136,17 @@ func TestAnEarlierClusterVersionAppliesAPastStayAsItsReleaseDid(t *testing.T) {
 		t.Errorf("the report gets the status %d", status)
 	}
 }
+
+func TestNoneOfARequestIsSavedThatHasAReportWhichCannotBeKept(t *testing.T) {
+	r := weekLong(t, placement.LatestClusterVersion)
+	r.retain(30 * oneDay)
+	joined := r.now - 20*oneDay
+	for room, test := range map[string]struct{ oldSeq, saved int }{"past": {0, 0}, "a clock that goes back": {2, 2}} {
+		at := r.register(room, report.Session{ID: "a", Participant: "a", JoinedAt: joined})
+		old := reports(at, spoken(joined, test.oldSeq, true, 0))[len(command.NewReports(nil)):]
+		r.shards[0].apply(append(reports(at, spoken(r.now-5000, 1, false, 0)), old...))
+		if saved := len(r.lines(room)) - 1; saved != test.saved {
+			t.Errorf("%s: %d reports are saved", room, saved)
+		}
+	}
+}

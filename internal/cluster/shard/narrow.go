@@ -33,7 +33,8 @@ func (s *Shard) Narrowing(ctx context.Context, id uint64) (*command.Narrow, erro
 	} else if err != nil {
 		return nil, err
 	}
-	found := make([]lane.Narrowed, len(stored))
+	found, waiting := make([]lane.Narrowed, len(stored)), c.waiting
+	c.waiting = nil
 	err = s.eachBatch(ctx, &c, func(reports []exported) error {
 		for i := range reports {
 			n := &found[reports[i].slot]
@@ -43,11 +44,16 @@ func (s *Shard) Narrowing(ctx context.Context, id uint64) (*command.Narrow, erro
 	})
 	narrow, expired := &command.Narrow{Lane: id}, s.LogTime().Expired
 	for slot, n := range stored {
-		ends := found[slot].Ends
-		if found[slot].Reports != n.Reports { // the others have expired, or else this copy lacks them
-			ends = ends.Cover(clock.Span{From: n.Ends.From, To: min(n.Ends.To, expired)})
+		whole := found[slot].Reports+int64(len(waiting[slot])) == n.Reports
+		if n.Settled = found[slot].Ends; !whole { // the others have expired, or else this copy lacks them
+			n.Settled = n.Settled.Cover(clock.Span{From: n.Ends.From, To: min(n.Ends.To, expired)})
 		}
-		if (found[slot].Reports == n.Reports || n.Ends.From < expired) && !ends.Empty() && ends != n.Ends {
+		ends := n.Settled
+		for i := range waiting[slot] {
+			ends = ends.Cover(clock.Instant(waiting[slot][i].At.End))
+		}
+		// A waiting report's place would stay once it has moved.
+		if (whole || n.Ends.From < expired) && !ends.Empty() && (ends != n.Ends || ends != n.Settled) {
 			n.Ends = ends
 			narrow.Sessions = append(narrow.Sessions, n)
 		}

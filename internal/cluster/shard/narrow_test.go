@@ -59,3 +59,22 @@ func TestASessionsEndThatRelease2WidenedIsPutRight(t *testing.T) {
 		t.Errorf("the room has %d lines", len(lines))
 	}
 }
+
+func TestAReportThatWaitedInRelease2LeavesItsPlaceAfterTheUpgrade(t *testing.T) {
+	const fast = 2 * oneDay
+	r := weekLong(t, 2)
+	s, opened := r.shards[0], r.now
+	at := r.register("room", report.Session{ID: "a", Participant: "a", JoinedAt: opened})
+	r.send(at, &report.Report{Seq: 0, T: opened + 1000 + fast})
+	r.raiseTo(placement.LatestClusterVersion)
+	if narrow := must(s.Narrowing(t.Context(), at.Lane)); narrow != nil {
+		s.do(command.KindNarrow, narrow)
+	}
+	r.sealAndPurge(s)
+	r.restart(s)
+	end := opened + 2000
+	r.send(at, &report.Report{Seq: 1, T: end + fast, Clock: []report.Exchange{{Sent: end + fast - 20, Server: end - 10, Received: end + fast}}})
+	if got := must(rigRoom{r, "room"}.Ask(t.Context(), &scan.Question{People: []string{"a"}})).People[0].To; got != end+1 {
+		t.Errorf("the session ends at %+d", got-opened)
+	}
+}

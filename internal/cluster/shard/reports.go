@@ -6,7 +6,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
@@ -37,8 +36,8 @@ type saver struct {
 	late    int
 	// bounded says that the cluster has reached WaitingVersion.
 	bounded bool
-	// unkept is that of the shard, from UnkeptVersion.
-	unkept clock.Span
+	// unkept is that of the command.
+	unkept unkeptReports
 	body   []byte // of the last compressed command
 	// recent spares most parts the shard's lock and its map. It is emptied when lanes are evicted.
 	recent [recentLanes]*held
@@ -61,9 +60,7 @@ func (s *Shard) saveReports(body []byte) (result []byte, err error) {
 	result = make([]byte, 0, 16+len(body)/32)
 	v, saved := &s.saver, 0
 	v.bounded = s.ClusterVersion() >= WaitingVersion
-	if v.unkept = (clock.Span{}); s.ClusterVersion() >= UnkeptVersion {
-		v.unkept = s.unkept()
-	}
+	v.unkept = s.findUnkept(body)
 	for v.late = 0; len(body) > 0; {
 		count := 0
 		for ; count < groupSize && len(body) > 0; count++ {
@@ -159,6 +156,9 @@ func (s *Shard) advance(logTime watermark.LogTime) {
 }
 
 func (v *saver) save(l *lane.Lane, part *command.Part) (outcome command.Outcome) {
+	if refusal, refused := v.unkept.refuse(l, part.Address); refused {
+		return refusal
+	}
 	slot := part.Address.Slot
 	scattered := l.Scattered(slot)
 	if scattered && (len(part.Dropped) > 0 || !fillHoles(l, slot, part.Rows)) {
@@ -177,12 +177,6 @@ func (v *saver) save(l *lane.Lane, part *command.Part) (outcome command.Outcome)
 		if v.bounded && l.Overfills(slot, row) {
 			outcome.Status = command.Scattered
 			return outcome
-		}
-		if !v.unkept.Empty() {
-			if seq, unkept := l.Unkept(slot, row, v.unkept); unkept {
-				outcome.Status, outcome.Seq, outcome.KeptFrom = command.Unkept, seq, v.unkept.To
-				return outcome
-			}
 		}
 		did, err := l.Save(slot, row, &v.row)
 		if cut != nil || err != nil {

@@ -19,6 +19,8 @@ type settings struct {
 	RestoredAt, ResumedAt int64 `cbor:",omitempty"`
 	// FirstRestoredAt is the RestoredAt of the first, if there were several. It needs AheadVersion.
 	FirstRestoredAt int64 `cbor:",omitempty"`
+	// RenewalsFrom is the log time at which a shard that had been restored reached AheadVersion, and began to note them.
+	RenewalsFrom int64 `cbor:",omitempty"`
 	// Splits is Restores, if the last was at SparingVersion or later.
 	Splits int `cbor:",omitempty"`
 	// ThinBackupAt is the log time of the last backup that may leave reports to the archive. It needs GuardVersion.
@@ -55,6 +57,9 @@ func (s *Shard) publishSettings() {
 }
 
 func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
+	if known := &s.counters.Settings; known.Restores > 0 && s.counters.Version < AheadVersion && c.ClusterVersion >= AheadVersion {
+		known.RenewalsFrom = s.counters.Timekeeper.LogTime.Now
+	}
 	if s.counters.Version < GuardVersion && c.ClusterVersion >= GuardVersion {
 		s.counters.Settings.ThinBackupAt = s.counters.Timekeeper.LogTime.Now // as every earlier one may be
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
@@ -36,4 +37,73 @@ func (s *Shard) beforeKept(home *held, sessions []report.Session) *apierr.Error 
 		return nil
 	}
 	return apierr.New(apierr.Invalid, "these sessions joined %s; register a stay that is still going on by itself", command.BeforeKept(unkept.To))
+}
+
+// unkeptReports has, by session, the seqs of a command's reports that end in that time and follow none of its kept ones.
+// They are found before any is saved, as a request is refused whole.
+type unkeptReports struct {
+	seqs     map[command.Address][]int64
+	keptFrom int64
+}
+
+func (s *Shard) findUnkept(body []byte) (found unkeptReports) {
+	unkept := s.unkept()
+	if unkept.Empty() || s.ClusterVersion() < UnkeptVersion {
+		return found
+	}
+	found = unkeptReports{map[command.Address][]int64{}, unkept.To}
+	eachEnd(body, func(at command.Address, seq, end int64) {
+		if unkept.Contains(end) {
+			found.seqs[at] = append(found.seqs[at], seq)
+		}
+	})
+	if len(found.seqs) == 0 {
+		return found
+	}
+	firstKept := map[command.Address]int64{}
+	eachEnd(body, func(at command.Address, seq, end int64) {
+		if first, seen := firstKept[at]; end >= unkept.To && (!seen || seq < first) {
+			firstKept[at] = seq
+		}
+	})
+	for at, first := range firstKept {
+		found.seqs[at] = slices.DeleteFunc(found.seqs[at], func(seq int64) bool { return seq > first })
+	}
+	return found
+}
+
+// eachEnd visits a Reports command's reports, each placed by itself. What is malformed is left to the saving.
+func eachEnd(body []byte, visit func(at command.Address, seq, end int64)) {
+	var part command.Part
+	var head report.Head
+	var stamp [1]clock.Stamp
+	for len(body) > 0 {
+		var err error
+		if body, err = part.Decode(body); err != nil {
+			return
+		}
+		for rows := part.Rows; len(rows) > 0; {
+			var row []byte
+			row, rows, _ = command.NextRow(rows)
+			if _, err := head.Decode(row); err == nil {
+				stamp[0].Set(&head)
+				at, _ := clock.Place(stamp[:], 0)
+				visit(part.Address, head.Seq, at.End)
+			}
+		}
+	}
+}
+
+// refuse returns the outcome of each part of a session that has a report which cannot be kept.
+func (u *unkeptReports) refuse(l *lane.Lane, at command.Address) (command.Outcome, bool) {
+	if len(u.seqs) == 0 {
+		return command.Outcome{}, false
+	}
+	for _, seq := range u.seqs[at] {
+		if l.Unkept(at.Slot, seq, u.keptFrom) {
+			return command.Outcome{Status: command.Unkept, Seq: seq, KeptFrom: u.keptFrom}, true
+		}
+	}
+	delete(u.seqs, at) // so that its other parts pass too
+	return command.Outcome{}, false
 }

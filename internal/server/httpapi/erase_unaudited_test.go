@@ -5,8 +5,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/lib/bubble"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
 )
@@ -27,4 +31,17 @@ func TestAnErasureFailsWhoseAuditEntryIsLost(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnErasureOfSomebodyWhoHasExpiredCanBeRepeated(t *testing.T) {
+	if knownbug.Expect(t, "leaves nothing to repeat") {
+		return
+	}
+	b := newRig(t)
+	b.want(http.StatusNotFound, "DELETE /v1/people/u-1/name", b.as(auth.Operator), "")
+	b.Audit.Drain(time.Minute)
+	var e audit.Entry
+	if err := json.Unmarshal(b.log.Bytes(), &e); err != nil || !e.Erased() {
+		t.Errorf("the entry %s leaves nothing to repeat: %v", &b.log, err)
+	}
 }

@@ -108,3 +108,17 @@ func TestAFounderThatCouldForgetItsClusterIsWarnedOf(t *testing.T) {
 		return slices.Equal(warned, []string{c.configs[0].Address})
 	})
 }
+
+func TestANodeThatJoinsSaysThatItsBackupWasNotRestored(t *testing.T) {
+	t.Parallel()
+	backup := start(t, 1, node.Config{}).backupFile()
+	c := start(t, 1, node.Config{Restore: backup})
+	c.join(node.Config{Restore: backup})
+	c.eventually("only the node that has joined is warned of", func() bool {
+		nodes := c.status().Nodes
+		unused := func(n dispatch.NodeStatus) bool {
+			return strings.Contains(strings.Join(n.Warnings, " "), "--restore was not used")
+		}
+		return len(nodes) == 2 && nodes[0].Reachable && !unused(nodes[0]) && unused(nodes[1])
+	})
+}

@@ -187,6 +187,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		},
 	}
 	defer config.offerBackup(&hosting, n.Watch)()
+	unrestored := config.watchRestore(&hosting)
 	lone, err := newLoneFounder(&config)
 	if lone != nil && err == nil {
 		hosting.BeforeJoin = lone.beforeJoin
@@ -209,6 +210,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if m, _ := host.Route().Map(); lone != nil {
 		n.warnings.lasting = lone.check(m)
 	}
+	n.warnings.ofRestore = unrestored()
 	n.warnings.serve(server, host)
 	if founder != nil {
 		n.running.Go(func() { founder.follow(running, host, n.warnings.setLasting) })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/ingest/presence"
@@ -28,6 +29,26 @@ func (c *Config) offerBackup(hosting *membership.Config, watch *presence.Watch) 
 		return from.Snapshot(shard)
 	}
 	return func() { _ = from.Close() }
+}
+
+// watchRestore returns a function that warns, after the start, if an empty node has joined a cluster and so left its backup unused.
+func (c *Config) watchRestore(hosting *membership.Config) (warnings func() []string) {
+	var unused atomic.Bool
+	if seed := hosting.Seed; seed != nil {
+		unused.Store(peersNote{dir: c.Dir}.emptied())
+		hosting.Seed = func(shard uint32) (io.ReadCloser, error) {
+			unused.Store(false)
+			return seed(shard)
+		}
+	}
+	return func() []string {
+		if !unused.Load() {
+			return nil
+		}
+		warning := "its --restore was not used, as it has joined a cluster that still runs. To restore the backup instead, vouch for nothing, stop and empty every node, and start the founders again"
+		slog.Warn(warning, "node", c.Address)
+		return []string{warning}
+	}
 }
 
 func (c *Config) openBackup() (*backup.File, error) {

@@ -27,7 +27,9 @@ type warnings struct {
 	mu      sync.Mutex
 	host    *membership.Host
 	lasting []string
-	current map[string]*string
+	// ofRestore is set before serve.
+	ofRestore []string
+	current   map[string]*string
 }
 
 // Warn has the cluster's status show a warning about this process for some seconds, or with an empty text takes it back.
@@ -85,7 +87,7 @@ func (w *warnings) setLasting(texts []string) {
 }
 
 func (w *warnings) publish() {
-	all := slices.Clone(w.lasting)
+	all := slices.Concat(w.ofRestore, w.lasting)
 	for _, source := range slices.Sorted(maps.Keys(w.current)) {
 		all = append(all, *w.current[source])
 	}
