@@ -13,4 +13,7 @@ Pardoning hiccups whatever the sender said blamed relays for an unheard sender's
 
 **Test.** `TestRecordedCases/chromium-busy-*`, which are those runs' recordings.
 
-**Left.** On so busy a machine a healthy call can really freeze, and a ticket that wants `none` then fails. That was so in two of 119 tickets.
+**A real freeze.** In two of nine runs `sfu-viewer-reloads` failed too, and rightly. The reload took so much CPU that the host's browser thought its link full, and dropped its top layer.
+The scenes on mediasoup now give the sender's estimate a floor. Their faults and tickets are the same.
+
+**Left.** On so busy a machine a healthy call can still freeze, and a ticket that wants `none` then fails. That was so once in twelve runs.

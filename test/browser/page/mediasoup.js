@@ -7,6 +7,8 @@ const LAYERS = [
   { scaleResolutionDownBy: 2, maxBitrate: 100_000 },
   { scaleResolutionDownBy: 1, maxBitrate: 300_000 },
 ];
+// A busy machine's delays look like a full link, and the sender would drop its top layer: a real freeze that no scene asks for.
+const FLOOR = { videoGoogleMinBitrate: 600, videoGoogleStartBitrate: 600 };
 
 /** Passes a microphone through a track that can end as one does when its device goes away. */
 function pluggable(track) {
@@ -56,7 +58,8 @@ export async function join(session, { url, port, id, sends, ignoreDtx, headset }
     microphone = headset ? pluggable(track) : { track };
     const transport = await open("createSendTransport");
     producers.push(await transport.produce({ track: microphone.track, codecOptions: { opusDtx: true } }));
-    producers.push(await transport.produce({ track: stream.getVideoTracks()[0], encodings: LAYERS }));
+    const [camera] = stream.getVideoTracks();
+    producers.push(await transport.produce({ track: camera, encodings: LAYERS, codecOptions: FLOOR }));
   }
 
   const cameras = () => consumers.filter(({ kind }) => kind === "video");
