@@ -17,6 +17,8 @@ const (
 	// Both are below what a lane refuses to read, so a cluster and a recording leave out the same people.
 	mostTracks     = 1 << 19
 	mostSessionsMs = 50_000_000
+	// mostStreamsOfAKind of one sender are named in an episode. A witness who lost another is still matched by its kind.
+	mostStreamsOfAKind = 32
 	// reportTracks is what a report weighs beside its tracks, in tracks.
 	reportTracks = 4
 )

@@ -16,6 +16,7 @@ import (
 type Episode struct {
 	From    string
 	streams []window.Stream
+	ofKind  [report.Screen + 1]int
 	Losses  []Loss
 	// Span is the whole episode. core leaves out the lulls, and the wait for a key frame after the fault.
 	Span clock.Span
@@ -205,7 +206,8 @@ func bridged(lull clock.Span, lossy spans) bool {
 func (s *Episode) add(l Loss) {
 	s.Losses = append(s.Losses, l)
 	s.Span = s.Span.Cover(l.Span)
-	if !slices.Contains(s.streams, l.Stream) {
+	if s.ofKind[l.Kind] < mostStreamsOfAKind && !slices.Contains(s.streams, l.Stream) {
+		s.ofKind[l.Kind]++
 		s.streams = append(s.streams, l.Stream)
 	}
 }

@@ -1,0 +1,11 @@
+# Invented lossy tracks held up other rooms' incidents
+
+**How it showed.** A tester had 12 sessions in each of 8 rooms post 16 reports of 256 lossy tracks, each with a new id. An honest room's incident then did not open in 85 s, and those rooms' timelines were refused after 13 to 18 s.
+
+**Cause.** An episode named all 49,152 streams. Its list was searched for each new one, and again for each track of the room.
+
+**Fix.** An episode names 32 streams of each kind. A witness who lost another is still matched by its kind. Judging such a room takes 12 s of CPU, where it was stopped after 230.
+
+**Test.** `TestInventedTracksNeitherSwellAnEpisodeNorCrowdOutItsSpeech`.
+
+**Cost.** None for a sender with up to 32 tracks of a kind.
