@@ -78,3 +78,20 @@ func TestAVerdictServesNoExpiredName(t *testing.T) {
 		t.Errorf("the reading has the name %q, as it has expired, and the sentence is %q", v.Reading.Name, v.Sentence)
 	}
 }
+
+func TestReportsThatWaitForANeighbourAreNotExportedPastTheRetention(t *testing.T) {
+	r := newRig(1, 8192, start, 20_000, shortRetention)
+	defer r.close()
+	r.send(r.register("room", report.Session{ID: "crashed", Participant: "u-1"}), &report.Report{T: start + 1000})
+	r.runTo(start + shortRetention/2)
+	r.send(r.register("room", report.Session{ID: "slow", Participant: "u-2"}), &report.Report{T: start + 1000})
+	for _, step := range []struct {
+		until int64
+		want  int
+	}{{start + shortRetention, 2}, {start + shortRetention + 60_000, 1}} {
+		r.runTo(step.until)
+		if lines := r.lines("room"); strings.Count(strings.Join(lines, ""), `"seq"`) != step.want {
+			t.Errorf("at %+d the room has %q", step.until-start, lines)
+		}
+	}
+}

@@ -107,6 +107,7 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 	if err != nil {
 		return err
 	}
+	c.dropExpiredWaiting(s.LogTime().Expired - expiryMargin)
 	lines := recording.NewWriter(w)
 	for slot := range c.sessions {
 		if c.sessions[slot].ID == "" {
@@ -134,6 +135,16 @@ func (s *Shard) Export(ctx context.Context, name command.LaneName, ends clock.Sp
 		}
 		return lines.Flush()
 	})
+}
+
+// dropExpiredWaiting does for the waiting reports what the expiry of blocks does for the rest.
+// Those of a session that joined later are so old only by a wrong clock, and may yet move.
+func (c *contents) dropExpiredWaiting(expired int64) {
+	for slot := range c.waiting {
+		if c.sessions[slot].JoinedAt < expired {
+			c.waiting[slot] = slices.DeleteFunc(c.waiting[slot], func(saved lane.Saved) bool { return saved.At.End < expired })
+		}
+	}
 }
 
 func placedByNeighbour(row *report.Row, at clock.Placement) bool {
