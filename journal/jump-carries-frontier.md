@@ -8,6 +8,8 @@
 
 **A second try.** A tester then showed the same where no exchange lay just before the jump. A session that has made none is now bounded by its clock from before the jump. A run that follows a hole is bounded by the run before, with a second for each missing report.
 
-**Tests.** `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` and `TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark` in `internal/lane`.
+**A third.** A tester showed the same for a clock that is fast from the start, as `joined_at` bounded only the first report. From cluster version 4 it bounds the first minute's, until an exchange places them.
+
+**Tests.** `TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports`, `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` and `TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark` in `internal/lane`.
 
 **Cost.** A device that wakes holds its room until its first exchange, which both clients make at once.

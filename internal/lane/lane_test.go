@@ -262,6 +262,22 @@ func TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt(t *testing.T) {
 	}
 }
 
+func TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports(t *testing.T) {
+	for _, fast := range []int64{10_000, 60_000, 3_600_000} {
+		for _, release3 := range []bool{false, true} {
+			l := lane.New(0, start)
+			l.AsInRelease3(release3)
+			slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+			for seq := range int64(5) {
+				save(t, l, slot, &report.Report{Seq: seq, T: start + (seq+1)*1000 + fast})
+			}
+			if got := l.Watermark(watermark.LogTime{Now: start + 45_000, Overdue: start - 75_000}) - start; got < 5000 || (got > 7000) != release3 {
+				t.Errorf("%d ms fast, as in release 3: %v: the watermark is at %+d", fast, release3, got)
+			}
+		}
+	}
+}
+
 // The reports end with seq 12, and those from 10 on have no exchange.
 func TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark(t *testing.T) {
 	for _, dropped := range []bool{false, true} {

@@ -32,6 +32,7 @@ func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
 			}
 			s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{id}})
 		}
+		r.send(r.register("names no relay", report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}), &report.Report{T: opened + 1000})
 		for _, c := range []struct {
 			after int64
 			held  bool

@@ -10,8 +10,8 @@ import "example.com/freezeframe/report"
 const (
 	// driftPerMillion widens an exchange with its age. NTP assumes 15; phones and laptops are worse.
 	driftPerMillion = 200
-	// unsyncedErr is the error of a client's own clock, in ms, when nothing corrects it.
-	unsyncedErr = 3000
+	// UnsyncedErr is the error of a client's own clock, in ms, when nothing corrects it.
+	UnsyncedErr = 3000
 	// stepTolerance is how far, in ms, t may disagree with dur between two reports before the clock is taken to have stepped or slept.
 	stepTolerance = 250
 
@@ -106,9 +106,9 @@ func Place(stamps []Stamp, i int) (at Placement, settled bool) {
 	case back.anchor != nil:
 		return acrossStep(s, back), settled
 	case ahead.anchor != nil:
-		return placed(ahead.anchor.Own.End-ahead.elapsed, int64(ahead.anchor.Own.Err)+unsyncedErr), settled
+		return placed(ahead.anchor.Own.End-ahead.elapsed, int64(ahead.anchor.Own.Err)+UnsyncedErr), settled
 	}
-	return placed(s.T, unsyncedErr), settled
+	return placed(s.T, UnsyncedErr), settled
 }
 
 // Unslept returns the earliest that a loose report after a jump of the clock can end: if the jump was a step, and no sleep.
@@ -123,7 +123,7 @@ func Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
 	case back.anchor != nil:
 		return back.anchor.Own.End - int64(back.anchor.Own.Err) + back.elapsed, true
 	}
-	return back.unsyncedEnd - unsyncedErr, true
+	return back.unsyncedEnd - UnsyncedErr, true
 }
 
 // AfterHole returns, for a loose report with no exchange since a missing one just before, how long the reports since then have lasted.
@@ -187,8 +187,8 @@ func acrossStep(s Stamp, back search) Placement {
 	switch {
 	case jump <= 0:
 		return placed(own.End+back.elapsed, int64(own.Err)+stepTolerance)
-	case jump <= 2*unsyncedErr:
+	case jump <= 2*UnsyncedErr:
 		return placed(own.End+back.elapsed, int64(own.Err)+jump)
 	}
-	return placed(own.End+back.elapsed+jump, int64(own.Err)+unsyncedErr)
+	return placed(own.End+back.elapsed+jump, int64(own.Err)+UnsyncedErr)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 
@@ -23,19 +24,19 @@ const (
 // A last report may be of any length, so one that has left owes it until its others surely go all the way to left_at.
 // A left_at that is the very ms at which they are well placed to end is taken to have been read off them.
 func (l *Ledger) Frontier(s *report.Session) int64 {
-	p := l.prefix(s)
+	p := l.prefix(s, true)
 	return l.frontier(s, p, s.LeftAt <= p.sure || s.LeftAt == p.earliest)
 }
 
 // FrontierAsInRelease3 is Frontier while copies of that release may apply the log.
 func (l *Ledger) FrontierAsInRelease3(s *report.Session) int64 {
-	p := l.prefix(s)
+	p := l.prefix(s, false)
 	return l.frontier(s, p, s.LeftAt <= p.earliest+leftRounding)
 }
 
 // FrontierAsInRelease2 is Frontier while copies of that release may apply the log.
 func (l *Ledger) FrontierAsInRelease2(s *report.Session) int64 {
-	p := l.prefix(s)
+	p := l.prefix(s, false)
 	return l.frontier(s, p, s.LeftAt < p.end+release2Slack)
 }
 
@@ -44,6 +45,11 @@ func (l *Ledger) frontier(s *report.Session, p prefix, reachesLeft bool) int64 {
 		return Settled
 	}
 	return p.reach
+}
+
+// awaitsExchange reports whether a session's first reports may have nothing but its own clock to place them. After a minute that counts.
+func (r *Run) awaitsExchange() bool {
+	return r.First == 0 && r.End-r.Reach >= clock.UnsyncedErr && r.End-r.Start <= clock.LookBack
 }
 
 // prefix is the seqs before next, which are all saved or dropped.
@@ -55,7 +61,8 @@ type prefix struct {
 	sure, earliest int64
 }
 
-func (l *Ledger) prefix(s *report.Session) prefix {
+// doubtsStart is false for releases up to 3.0.0, in which joined_at bounds only the first report.
+func (l *Ledger) prefix(s *report.Session, doubtsStart bool) prefix {
 	p := prefix{reach: s.JoinedAt, end: s.JoinedAt, sure: s.JoinedAt, earliest: s.JoinedAt}
 	dropped := l.Dropped
 	var run *Run
@@ -68,7 +75,7 @@ func (l *Ledger) prefix(s *report.Session) prefix {
 		}
 		run = l.run(i)
 		p.next, p.reach, p.end = max(p.next, run.Next), run.Reach, run.End
-		if run.Next == 1 {
+		if run.Next == 1 || doubtsStart && run.awaitsExchange() {
 			p.reach = reachAfter(s.JoinedAt, run.End-run.Start, p.reach)
 		}
 	}

@@ -190,7 +190,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 			continue
 		}
 		for r, until := range h.relays {
-			if h.owes(until, logTime) {
+			if h.owes(r, until, logTime) {
 				r.limit = min(r.limit, limit)
 			}
 		}
@@ -227,8 +227,9 @@ func (h *laneHold) holdsAnyRelay(logTime watermark.LogTime) bool {
 }
 
 // owes reports whether the lane owes reports to a relay on which its pages end at a second. One that was replayed long after it stopped is not silent.
-func (h *laneHold) owes(until int64, logTime watermark.LogTime) bool {
-	return until*1000+holdMargin > h.Watermark && (h.changed > logTime.Overdue || until*1000 > logTime.Overdue-silentFor)
+// Silence holds only the relays that were named, or one crash would hold them all.
+func (h *laneHold) owes(r *relay, until int64, logTime watermark.LogTime) bool {
+	return until*1000+holdMargin > h.Watermark && (h.changed > logTime.Overdue || r.name != anyRelay && until*1000 > logTime.Overdue-silentFor)
 }
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
@@ -241,8 +242,8 @@ func (b *Book) prune(logTime watermark.LogTime) {
 			return !awaited
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
-			r.held = r.held || h.owes(until, logTime)
-			return !h.owes(until, logTime)
+			r.held = r.held || h.owes(r, until, logTime)
+			return !h.owes(r, until, logTime)
 		})
 		return false
 	})
