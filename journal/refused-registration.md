@@ -12,11 +12,14 @@ So was one that only waited 2 s in a gateway's queue. A tester saw the same in a
 - A gateway that is cut off can tell nobody. So the start of any pause holds the shard's watermarks, for at most 30 s. The earlier try held them throughout, which let a dead edge stop all finals for 10 minutes.
 - A lane's standstill is part of its claim.
 
+**A second try.** A tester showed three gaps. A full gateway refused before the route could tell anybody, so it now serves registrations on the connections that it takes in to refuse.
+A restarting gateway paused nothing, and one that was lost during another pause started no wait. Each gateway that falls silent or says goodbye now has all rooms wait, for up to 30 s.
+
 **Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
 Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
 
 **Tests.** `TestARefusedRegistrationIsNotLateWhileItsShardRuns`, `TestARoomWaitsForARegistrationThatAGatewayHoldsUp`, `TestALanesStandstillHoldsItsRelay` and `TestNoWaitForARegistrationTurnsAWatermarkBack` in `internal/cluster/shard`,
 `TestWhichRegistrationsAreAwaited`, `TestWhichRefusedRegistrationsAreAwaited`, and `TestARoomWaitsForARegistrationThatAnEdgeHasRefused` on real processes.
 
-**Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s, and a run of them for as long as it lasts. The start of a pause delays all of a shard's by up to 30 s. Each registration sets two timers.
-A backend that keeps to one cut-off gateway for over 30 s is still late: nothing that the cluster can hear tells it from no backend.
+**Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s, and a run of them for as long as it lasts. The start of a pause, or a gateway's restart or loss, delays all by up to 30 s. Each registration sets two timers.
+A backend that keeps to one cut-off gateway for over 30 s is still late: nothing that the cluster can hear tells it from no backend. So is one that a new gateway refuses before its first signal.

@@ -128,7 +128,9 @@ func (b Beacon) tellAll(ctx context.Context, s signal) {
 		s.Trouble.Patience = 0
 	}
 	if b.Watch != nil {
-		s.Edges, s.Left, s.dates = b.Watch.expectedEdges(upgraded)
+		if s.Edges, s.Left, s.dates = b.Watch.expectedEdges(upgraded); s.Goodbye {
+			b.Watch.stop()
+		}
 	}
 	body := cborenc.Marshal(s)
 	// A node that does not answer must not delay the next signal to the others.

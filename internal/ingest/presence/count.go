@@ -58,7 +58,7 @@ func (w *Watch) learnGoodbyes(s signal, now time.Time) {
 }
 
 func (w *Watch) noteGoodbye(edge string, now time.Time) {
-	w.gateways[edge] = &gateway{signal: signal{Gateway: edge, Stateless: true, Goodbye: true}, heard: now}
+	w.gateways[edge] = &gateway{signal: signal{Gateway: edge, Stateless: true, Goodbye: true}, heard: now, hearsay: true}
 }
 
 // noteFull dates the count by the edge that was heard longest ago, which may have left since.
@@ -84,6 +84,16 @@ func (w *Watch) told() dates {
 }
 
 func (w *Watch) keep() { w.memo.store(w.edges, w.told()) }
+
+// stop must come last. If all the edges have just left, the whole cluster is being stopped, and the node's next run expects them back.
+// That count has no dates, so the word of any node that stays up outdates it.
+func (w *Watch) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.dated && w.edges == 0 && w.now().Sub(w.lastLeftAt) < restartTime {
+		w.memo.store(w.places, dates{})
+	}
+}
 
 func (w *Watch) recount(now time.Time) {
 	left := len(w.leftEdges())

@@ -160,10 +160,26 @@ func (w *Watch) HandleJoining(_ context.Context, body []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// Joining returns the rooms whose registrations any gateway holds up.
-func (w *Watch) Joining() (joining watermark.Joining) {
+// awaitAbsent has every room wait for the registrations that fail at a gateway which is silent or restarting, and so cannot tell of them.
+// That lasts while it is away and as long again, but ends within a limit of when it was last heard.
+func (w *Watch) awaitAbsent(now time.Time, limit time.Duration) {
+	for _, f := range w.gateways {
+		silence := now.Sub(f.heard)
+		again := silence
+		if f.Goodbye {
+			again = max(again, reconnectTime)
+		}
+		if silence < limit && !f.hearsay && (f.Goodbye || silence > overdueAfter) {
+			w.awaited.add(watermark.EveryRoom, wait{f.heard.Add(-beaconEvery).UnixMilli(), now.Add(min(again, limit-silence))})
+		}
+	}
+}
+
+// Joining returns the rooms whose registrations any gateway may be holding up.
+func (w *Watch) Joining(allowance time.Duration) (joining watermark.Joining) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.awaitAbsent(w.now(), min(refusedFor, allowance))
 	for _, t := range w.awaited.earliest(w.now()) {
 		if joining == nil {
 			joining = watermark.Joining{}

@@ -31,7 +31,7 @@ func (j *joiners) Call(ctx context.Context, node, method string, body []byte) ([
 func (j *joiners) after(ms time.Duration, want watermark.Joining) {
 	j.Helper()
 	time.Sleep(ms * time.Millisecond)
-	if got := j.watch.Joining(); !maps.Equal(got, want) {
+	if got := j.watch.Joining(time.Hour); !maps.Equal(got, want) {
 		j.Fatalf("the node awaits %v, want %v", got, want)
 	}
 }
@@ -75,7 +75,7 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 			j.Begin("a", 9, time.Hour)(true)
 			j.after(19_000, watermark.Joining{a: 7})
 			for range 200 {
-				if time.Sleep(10 * time.Millisecond); len(j.watch.Joining()) == 0 {
+				if time.Sleep(10 * time.Millisecond); len(j.watch.Joining(time.Hour)) == 0 {
 					j.Fatal("nothing is awaited between the two")
 				}
 			}
@@ -86,7 +86,7 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 				j.Begin(fmt.Sprint(i), int64(2000-i), time.Hour)(true)
 			}
 			time.Sleep(time.Second)
-			if got := j.watch.Joining(); len(got) > 100 || got[watermark.EveryRoom] != 1001 {
+			if got := j.watch.Joining(time.Hour); len(got) > 100 || got[watermark.EveryRoom] != 1001 {
 				j.Fatalf("the node lists %d rooms, and awaits the rest from %d", len(got), got[watermark.EveryRoom])
 			}
 		},

@@ -117,6 +117,32 @@ func TestNoStaleCountOfEdgesIsImposed(t *testing.T) {
 	}
 }
 
+func TestANodeWithANewDiskLearnsOfTheEdgesHoweverLongItWaitsForItsPeers(t *testing.T) {
+	f := newFleet(t, 0, 2)
+	f.up, f.nodes = nil, [3]*Watch{2: NewWatch("", f.nodes[2].now)}
+	f.pass(60)
+	if f.nodes[2].Joined(); f.nodes[2].Paused(0) != Starting {
+		t.Error("the allowance runs before it has heard anybody")
+	}
+	f.pass(60)
+	f.startNode(0)
+	f.startNode(1)
+	f.pass(10)
+	f.expect(t, "in the end", 2, NoWayIn)
+}
+
+// The last edge has retired, and one node alone restarts.
+func TestANodeThatRestartsAloneExpectsNoRetiredEdge(t *testing.T) {
+	f := newFleet(t, 0, 1)
+	f.pass(2, 0)
+	f.signal("n1", f.nodes[1], true)
+	f.nodes[1] = nil
+	f.pass(200)
+	f.startNode(1)
+	f.pass(10)
+	f.expect(t, "in the end", 0, "")
+}
+
 func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {
 	f := newFleet(t, 0, 0)
 	w := NewWatch(f.dir+"/earlier", f.nodes[0].now)

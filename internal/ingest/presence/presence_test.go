@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/bubble"
 )
 
@@ -250,6 +251,41 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(32, runs)
 			w.restart(w.path)
 			w.after(6, runs)
+		},
+		"a clean stop of everything remembers the edges": func(w *world) {
+			w.drain("e0", "e1", "e2")
+			w.after(2, presence.NoWayIn)
+			w.drain("n0", "n1", "n2")
+			time.Sleep(time.Minute)
+			w.restart(w.path)
+			w.say(idle, "n0")
+			w.after(30*minute, presence.NoWayIn)
+			w.start("e0", "e1", "e2")
+			w.after(1, runs)
+		},
+		"a gateway that is lost or restarts has every room wait, also in another pause": func(w *world) {
+			waits := func(seconds time.Duration, want bool) {
+				w.Helper()
+				for range 4 * seconds {
+					time.Sleep(time.Second / 4)
+					w.watch.Joining(time.Hour) // as each tick does
+				}
+				if _, got := w.watch.Joining(time.Hour)[watermark.EveryRoom]; got != want {
+					w.Fatalf("every room waits: %v", got)
+				}
+			}
+			waits(5, false)
+			for _, name := range []string{"e0", "e1", "n1"} {
+				w.kill(name)
+				waits(2, true)
+				waits(26, true)
+				waits(4, false)
+			}
+			w.drain("n2")
+			waits(1, true)
+			w.start("n2")
+			waits(4, true)
+			waits(2, false)
 		},
 		"dead edges are given up once clients report at the nodes": func(w *world) {
 			w.kill("e0", "e1", "e2")

@@ -35,6 +35,8 @@ const (
 type gateway struct {
 	signal
 	heard time.Time
+	// hearsay says that another node has told of its goodbye, which may be long past.
+	hearsay bool
 	// awaySince is when it began to send away the clients of each shard, and of allShards.
 	awaySince map[int64]time.Time
 }
@@ -43,13 +45,14 @@ const allShards = -1
 
 // Watch is what one node knows of the gateways.
 type Watch struct {
-	now     func() time.Time
-	started time.Time
-	memo    memo
+	now  func() time.Time
+	memo memo
 
 	mu       sync.Mutex
+	started  time.Time
 	gateways map[string]*gateway
 	awaited  awaited
+	met      map[string]bool // the nodes that it has heard since it started
 	// places is the most stateless edges seen at once. It is a count, not names, so that any edge can replace a dead one.
 	// One that says goodbye keeps its place while it is remembered, so hearing of that twice, or of its return, adds nothing.
 	places int
@@ -67,10 +70,17 @@ type Watch struct {
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
 // a restart of everything no window closes before they are back. An empty path keeps nothing.
 func NewWatch(path string, now func() time.Time) *Watch {
-	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}, awaited: awaited{}}
+	w := &Watch{now: now, started: now(), memo: memo(path), gateways: map[string]*gateway{}, awaited: awaited{}, met: map[string]bool{}}
 	w.edges, w.dates = w.memo.load()
 	w.places, w.dated = w.edges, w.dates != w.dates.asInRelease3()
 	return w
+}
+
+// Joined says that the node has become a member, which may take any time. Gateways signal only to members.
+func (w *Watch) Joined() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.started = w.now()
 }
 
 // Handle takes a Beacon's signal. Register it for Method.
@@ -97,7 +107,8 @@ func (w *Watch) hear(s signal) {
 	w.gateways[s.Gateway] = f
 
 	switch {
-	case !s.Stateless && now.Sub(w.started) < reconnectTime:
+	case !s.Stateless && (now.Sub(w.started) < reconnectTime || !w.met[s.Gateway]):
+		w.met[s.Gateway] = true
 		w.learnEdges(s, now)
 	case !s.Stateless:
 		w.learnGoodbyes(s, now)

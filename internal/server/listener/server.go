@@ -208,6 +208,9 @@ var (
 	errUpgrade  = apierr.New(apierr.Invalid, "%s is a WebSocket: send GET with Upgrade: websocket", wire.Path)
 )
 
+// registerSuffix ends the path of a registration.
+const registerSuffix = "/sessions"
+
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	from := socketOf(r.Context())
 	post := r.Method == http.MethodPost && r.URL.Path == postPath
@@ -215,6 +218,10 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		from.forgetRhythm()
 	}
 	switch {
+	case from.excess && r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, registerSuffix):
+		// A refusal here would make the sessions late: only the route can check the key, and have their room wait.
+		w.Header().Set("Connection", "close")
+		s.config.Handler.ServeHTTP(w, r)
 	case from.excess:
 		s.turnAway(w, errFull)
 	case post && !from.answered.IsZero() && isPlainPost(r): // the second in a row

@@ -128,6 +128,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err := n.join(ctx, background, config); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.Watch.Joined()
 	host := n.host.Load()
 	n.Route = host.Route()
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)

@@ -19,7 +19,7 @@ import (
 const tickEvery = 250 * time.Millisecond
 
 // tick puts the time, any change of the cluster's settings, and the registrations that are held up in the log of each shard that this node leads.
-func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, joining func() watermark.Joining, config Config) {
+func tick(ctx context.Context, host *membership.Host, serving func(shard uint32) bool, joining func(allowance time.Duration) watermark.Joining, config Config) {
 	var inFlight sync.Map // a shard that is stuck gets no pile of ticks
 	for {
 		if !sleep.For(ctx, skew.UntilNext(tickEvery)) {
@@ -27,7 +27,7 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 		}
 		now := host.Route().TrustedNow()
 		m, _ := host.Route().Map()
-		awaited := command.Await{Joining: joining()}
+		awaited := command.Await{Joining: joining(lateness(m))}
 		for _, id := range host.Leading() {
 			machine, current := host.Machine(id)
 			replica, open := machine.(*shard.Shard)
@@ -52,6 +52,14 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			host.Submit(id, command.Encode(command.KindTick, &t), multiraft.Shared, func([]byte, error) { inFlight.Delete(id) })
 		}
 	}
+}
+
+// lateness is 0 until the cluster has its settings.
+func lateness(m *placement.Map) time.Duration {
+	if m == nil {
+		return 0
+	}
+	return m.Settings.Lateness
 }
 
 // expiresSteadily guards expiry at cluster version 1, where a shard does whatever its ticks say.
