@@ -271,7 +271,7 @@ func TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports(t *testing.T)
 			for seq := range int64(5) {
 				save(t, l, slot, &report.Report{Seq: seq, T: start + (seq+1)*1000 + fast})
 			}
-			if got := l.Watermark(watermark.LogTime{Now: start + 45_000, Overdue: start - 75_000}) - start; got < 5000 || (got > 7000) != release3 {
+			if got := l.Watermark(watermark.LogTime{Now: start + 45_000, Overdue: start - 75_000}) - start; (got == 5000) == release3 {
 				t.Errorf("%d ms fast, as in release 3: %v: the watermark is at %+d", fast, release3, got)
 			}
 		}

@@ -75,7 +75,9 @@ func (l *Ledger) prefix(s *report.Session, doubtsStart bool) prefix {
 		}
 		run = l.run(i)
 		p.next, p.reach, p.end = max(p.next, run.Next), run.Reach, run.End
-		if run.Next == 1 || doubtsStart && run.awaitsExchange() {
+		if doubtsStart && run.awaitsExchange() {
+			p.reach = min(p.reach, s.JoinedAt+run.End-run.Start)
+		} else if run.Next == 1 {
 			p.reach = reachAfter(s.JoinedAt, run.End-run.Start, p.reach)
 		}
 	}
