@@ -16,10 +16,11 @@ Some 300,000 final and 1,100,000 provisional verdicts were graded, with every fa
 | A relay's blip or overload blamed a sender on it | Its viewers' freezes on another sender were taken for a camera that came back on, and a grazed sender for one that got out | Both now need witnesses who lost nothing |
 | With the clients of 1.0.0, an uplink's outage blamed the relay, and a link's a downlink | A round trip that stood still was taken for no answer, and a steady link's often does | Without `responses` it takes six missed changes, and other rooms that went dark outweigh it |
 | Under a backlog, a relay's loss blamed a sender or a viewer on it | The rooms that it hit are the last to report, so the rest cleared it | Two rooms and 15% that were hit for the same seconds leave it in doubt, in a room of one or two viewers. Doubting larger rooms too cost five of the recorded Firefox tickets, whose faults all began together |
+| In the wide mix, a sender's outage that began in their relay's was blamed on the relay, by tickets on its end | The two are one episode, and the witnesses were compared on all of it | Other senders who were back before the span take the blame back |
 | A stuck microphone was "no episode" | Every report without speech lay near one of the sender's pauses | A second of speech of which no packet came is no health |
 | Some senders' true answer was `none` during their own outage | An error of the simulator's truth: the viewer who stood for the audience had left | That viewer is one who stays |
 
-**Tests.** `internal/tools/grade/doubts_test.go`.
+**Tests.** `internal/tools/grade/doubts_test.go`, and `TestATicketOnTheEndOfTwoFaultsDoesNotBlameTheEarlier`.
 
 **Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the brief's scenes theirs.
 

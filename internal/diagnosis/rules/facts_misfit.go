@@ -259,6 +259,19 @@ func mostlyAfterTheSpan(f *facts) bool {
 	return 2*f.Span.Intersect(f.search.Span).Length() < f.Span.Length() && f.search.Span.Contains(f.Span.From)
 }
 
+// othersWereBackBeforeTheSpan: the ticket asks about the end of the episode only. By then the viewer had got back another sender
+// whom their whole relay had lost, and this one's packets were still missing.
+func othersWereBackBeforeTheSpan(f *facts) bool {
+	asked := f.search.Span
+	if f.Viewer == nil || f.Span.From+lingersMs > asked.From || f.CoreSpan().Intersect(asked).Length() < firstMomentMs {
+		return false
+	}
+	return f.anyOther(func(from string) bool {
+		watched := from != f.viewer && !slices.Contains(f.Intact, from)
+		return watched && f.concurrent(from) == nil && f.count(from, on(f.Link.Relay)).most()
+	})
+}
+
 func senderLostInTheSpan(f *facts) bool {
 	return f.sender.LostUntil > f.Span.From && f.sender.LostUntil+stoppedWithinMs < f.Span.To
 }

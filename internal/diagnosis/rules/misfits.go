@@ -98,6 +98,7 @@ var misfits = table{
 		{"unheard-and-nobody-whole", all{senderAwaited, not(viewersOwnWayFailed), anyOf(allOf(nobodyGotItWhole, anyOf(senderUnplaced, not(lostOtherSenders))), allOf(senderUnplaced, fewHit))}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"only-the-sender-moved", all{restsOnSendersMove}, suspect(sendersUplink, blamed), ruleOneMoved},
 		{"earlier-loss-in-the-span", all{mostlyAfterTheSpan, senderLostInTheSpan}, suspect(sendersUplink, blamed), ruleSenderTroubled},
+		{"later-loss-in-the-span", all{blamesSendersRelay, senderLostHeavily, othersWereBackBeforeTheSpan}, suspect(sendersUplink, blamed), ruleSenderApart},
 		{"few-on-unknown-clocks", all{fewMayNotCoincide, senderVague}, suspect(blamed, viewersDownlink), ruleUnaligned},
 		{"sender-strained", all{restsOnSendersCount, not(outage), senderShowsStrain}, suspect(sendersUplink, blamed), ruleStrained},
 		{"witnesses-got-the-packets", all{restsOnSendersCount, viewerQueued, witnessesGotThePackets}, suspect(sendersDevice, blamed, viewersDownlink), ruleNoTrace},

@@ -47,3 +47,18 @@ func TestTwoFaultsAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestATicketOnTheEndOfTwoFaultsDoesNotBlameTheEarlier(t *testing.T) {
+	const cast = "host sam relay=a sends=mic,cam\nlee relay=b sends=mic,cam\nv1..12 relay=a\nw1..12 relay=b\n"
+	tail := wholeSpan
+	tail.From = at(31)
+	for faults, want := range map[string]string{
+		"15..28 whole-relay a\n26..35 uplink host": "inconclusive",
+		"15..35 whole-relay a":                     "relay a",
+	} {
+		v := must(rules.Judge(newRoom(t, parseScene(t, cast+faults).play(), nil), "w1", tail, rules.Options{}))(t)
+		if got := blame(v.Blame); got != want {
+			t.Errorf("%q: got [%s] %s; want %s", faults, v.Branch, v.Sentence, want)
+		}
+	}
+}
