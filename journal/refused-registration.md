@@ -15,6 +15,8 @@ So was one that only waited 2 s in a gateway's queue. A tester saw the same in a
 **A second try.** A tester showed three gaps. A full gateway refused before the route could tell anybody, so it now serves registrations on the connections that it takes in to refuse.
 A restarting gateway paused nothing, and one that was lost during another pause started no wait. Each gateway that falls silent or says goodbye now has all rooms wait, for up to 30 s.
 
+A backend that loaded past rooms also stopped every live room, as its calls were slow. A `joined_at` of over 10 minutes ago no longer counts, and rooms that are not named wait for the allowance at most.
+
 **Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
 Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
 

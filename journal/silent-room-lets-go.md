@@ -6,7 +6,7 @@
 
 **Fix.** From cluster version 4, the claim of a lane with a session that has neither ended nor left lasts 15 minutes longer.
 
-**A second try.** A tester showed that a client which crashed before it named a relay then held them all. Only named relays are held for longer.
+**A second try.** A tester showed that a client which crashed before it named a relay then held them all. So did a session that was registered hours ahead, for its room's relay. Only named relays are held for longer, and only for sessions that have joined.
 
 **Not chosen.** To keep it for as long as the lane. A client that crashed is silent for good, so one would keep its relay an allowance behind for days, and every ended room would stay in the shard's claims.
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
 )
@@ -32,10 +31,10 @@ func (l *Lane) Claim(logTime watermark.LogTime) votes.Claim {
 	return c
 }
 
-// Unended reports whether any session has neither ended nor left.
+// Unended reports whether any session has joined, and has neither ended nor left. It must directly follow Advance.
 func (l *Lane) Unended() bool {
 	for seat, frontier := range l.frontiers {
-		if frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].leftAt == 0) {
+		if frontier <= l.logTime && (!l.irregular[seat] || l.sessions[seat].leftAt == 0) {
 			return true
 		}
 	}

@@ -56,13 +56,14 @@ func (r *rig) watermarkOf(room string) int64 {
 	return must(rigRoom{r, room}.Ask(context.Background(), new(scan.Question))).Watermark
 }
 
-// The allowance runs throughout, and ends long before the refusals do. The room has a lane on each shard, and Anna gets the second.
+// The allowance runs throughout. The room has a lane on each shard, and Anna gets the second.
 func TestARoomWaitsForARegistrationThatAGatewayHoldsUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		key         watermark.RoomKey
+		allowance   int64
 		othersAlike bool
-	}{"it is named": {key: watermark.KeyOf("room")}, "too many are": {key: watermark.EveryRoom, othersAlike: true}} {
-		r := newRig(2, 2, start, 20_000, 1<<32).raiseTo(command.AwaitVersion)
+	}{"it is named": {watermark.KeyOf("room"), 20_000, false}, "too many are": {watermark.EveryRoom, 120_000, true}} {
+		r := newRig(2, 2, start, c.allowance, 1<<32).raiseTo(command.AwaitVersion)
 		defer r.close()
 		r.shards[0].do(command.KindStartRelays, &command.StartRelays{Relays: []string{"ams-1"}})
 		r.meet("room", "", 5, "u-0", "u-1", "u-2")
@@ -95,7 +96,11 @@ func TestARegistrationThatNeverComesIsNotAwaitedForEver(t *testing.T) {
 	r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(command.AwaitVersion)
 	defer r.close()
 	r.meet("room", "", 5, "u-0")
-	r.runAwaiting(r.now+watermark.LongestJoining+60_000, watermark.Joining{watermark.KeyOf("room"): r.now})
+	r.meet("other", "", 1, "u-0")
+	r.runAwaiting(r.now+watermark.LongestJoining+60_000, watermark.Joining{watermark.KeyOf("room"): r.now, watermark.EveryRoom: r.now})
+	if behind := r.now - r.watermarkOf("other"); behind != 20_000 {
+		t.Errorf("a room that is not named is %d ms behind", behind)
+	}
 	if behind := r.now - r.watermarkOf("room"); behind != watermark.LongestJoining {
 		t.Errorf("while it is refused, the watermark is %d ms behind", behind)
 	}

@@ -21,6 +21,7 @@ func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
 			switch i {
 			case left:
 				session.LeftAt = opened + 9000
+				r.register(id, report.Session{ID: "ahead", Participant: "u-2", JoinedAt: opened + 6*3_600_000})
 			case replayed:
 				session.JoinedAt -= 3_600_000
 			}

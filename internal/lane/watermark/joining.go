@@ -69,13 +69,19 @@ func (j *Joiners) on(logTime LogTime, room RoomKey) LogTime {
 	}
 	for _, key := range [...]RoomKey{room, EveryRoom} {
 		if o, waits := j.Rooms[key]; waits {
-			logTime = logTime.awaiting(o)
+			logTime = logTime.awaiting(key, o)
 		}
 	}
 	return logTime
 }
 
-func (t LogTime) awaiting(o outage) LogTime { return t.heldAt(max(o.Horizon, t.Now-LongestJoining)) }
+// awaiting holds rooms that may have no joiner at all for no longer than the allowance.
+func (t LogTime) awaiting(room RoomKey, o outage) LogTime {
+	if room == EveryRoom {
+		o.Horizon = max(o.Horizon, t.Overdue)
+	}
+	return t.heldAt(max(o.Horizon, t.Now-LongestJoining))
+}
 
 // InRoom returns the log time as a room's lanes have it.
 func (t LogTime) InRoom(room string) LogTime {
@@ -88,8 +94,8 @@ func (t LogTime) InRoom(room string) LogTime {
 // OnRelays returns the log time as the relays have it. A session that is not registered could be on any.
 func (t LogTime) OnRelays() LogTime {
 	if t.Joiners != nil {
-		for _, o := range t.Joiners.Rooms {
-			t = t.awaiting(o)
+		for room, o := range t.Joiners.Rooms {
+			t = t.awaiting(room, o)
 		}
 	}
 	return t
