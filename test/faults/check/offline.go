@@ -30,11 +30,23 @@ func (c *checker) digests() error {
 		}
 	}
 	byBinary := map[string][]*record.Event{}
+	var overturning []*record.Event
 	for _, r := range c.rooms {
 		for _, e := range r.tickets {
 			if r.audited && !e.Restored {
 				byBinary[c.binaryOf(e)] = append(byBinary[c.binaryOf(e)], e)
+				if c.OldBinary != "" && e.Verdict.Earlier.Digest != "" {
+					overturning = append(overturning, e)
+				}
 			}
+		}
+	}
+	// A verdict may show a final that the release before the upgrade gave, by its own rules.
+	var beforeUpgrade map[record.Question]string
+	if len(overturning) > 0 {
+		var err error
+		if beforeUpgrade, err = c.diagnose(c.OldBinary, filepath.Join(c.Dir, onTimeFile), overturning); err != nil {
+			return err
 		}
 	}
 	for binary, tickets := range byBinary {
@@ -47,7 +59,7 @@ func (c *checker) digests() error {
 			return err
 		}
 		for _, e := range tickets {
-			c.digest(e, onTime[e.Question], all[e.Question])
+			c.digest(e, onTime[e.Question], all[e.Question], beforeUpgrade[e.Question])
 		}
 	}
 	return nil
@@ -64,7 +76,7 @@ func (c *checker) binaryOf(e *record.Event) string {
 	return c.Binary
 }
 
-func (c *checker) digest(e *record.Event, onTime, all string) {
+func (c *checker) digest(e *record.Event, onTime, all, beforeUpgrade string) {
 	r, q, v := c.rooms[roomKey(e)], e.Question, e.Verdict
 	complete, mustBeLate, mayBeLate := r.reading(e)
 	othersComplete, othersMayBeLate, mayBeErased := c.othersReading(r, e)
@@ -84,7 +96,8 @@ func (c *checker) digest(e *record.Event, onTime, all string) {
 	least, most := r.lateIn(e)
 	c.hold(FinalStands, least <= v.Late && v.Late <= most, e, "%+v has late = %d, and must have from %d to %d", q, v.Late, least, most)
 	if v.Earlier.Digest != "" {
-		c.hold(FinalStands, v.Earlier.Digest == onTime, e, "%+v overturns %s, and diagnose gives %q on what was on time", q, v.Earlier.Digest, onTime)
+		c.hold(FinalStands, v.Earlier.Digest == onTime || v.Earlier.Digest == beforeUpgrade, e,
+			"%+v overturns %s, and diagnose gives %q on what was on time", q, v.Earlier.Digest, onTime)
 		c.Counts["revised verdicts that show the final one"]++
 	}
 }
