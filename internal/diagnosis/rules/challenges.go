@@ -11,7 +11,7 @@ var awaitedReports = table{
 		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
 		{"senders-relay-unknown", all{senderUnplaced, anyOf(blamesSender, allOf(blamesRelay, nobodyGotItWhole, restsOnOtherRooms, someRoomsSpared))}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
 		{"own-account-missing", all{ownTicket, blamesRelay}, suspect(blamed, sendersUplink), ruleSenderUnheard},
-		{"sender-by-elimination", all{blamesSender, not(senderStoppedWithIt), anyOf(witnessesGotThePackets, allOf(fewHit, not(hitOnSeveralRelays)))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"sender-by-elimination", all{blamesSender, not(senderStoppedWithIt), anyOf(witnessesGotThePackets, not(hitOnSeveralRelays))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"one-sender-of-several", all{blamesDownlink, gotOtherSenders, not(viewersOwnWayFailed)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"beyond-the-senders-relay", all{blamesRelay, not(blamesSendersRelay), not(senderAtSameRelay), anyOf(nobodyGotItWhole, justBegun), not(lostOtherSenders), not(viewersOwnWayFailed), fewHit}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"few-spared-by-senders-relay", all{blamesSendersRelay, restsOnSpared, fewServedBySendersRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},

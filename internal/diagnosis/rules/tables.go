@@ -147,7 +147,7 @@ var upstream = table{
 		{"one-relay-backed-off-uncounted", all{backedOffWithoutCount}, blame(sendersUplink), ruleUplink},
 	}},
 	{all{everybodyHit, not(pointsAtViewersEnd), not(senderCleared)}, []row{
-		{"one-sender-only", all{severalHit, wholeAudienceHit, not(oneTrackStopped), anyOf(noRelayNamed, neighbourGotThrough)}, blame(sendersUplink), ruleOneSender},
+		{"one-sender-only", all{severalHit, wholeAudienceHit, not(oneTrackStopped), not(lossNotYetBooked), anyOf(noRelayNamed, neighbourGotThrough)}, blame(sendersUplink), ruleOneSender},
 		{"sender-or-relay", all{severalHit, wholeAudienceHit}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"sender-or-relay-alone", all{not(severalHit), gotOtherSenders}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"sender-or-viewer", all{not(severalHit)}, suspect(sendersUplink, viewersDownlink), ruleSenderUnheard},

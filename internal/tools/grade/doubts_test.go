@@ -66,6 +66,7 @@ func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
 		{"an uplink's outage while the others' round trips stand still by chance", "uplink-blackout", 2200053, 0, old},
 		{"speech that is stuck between two pauses", "stuck-producer", 2200413, 0, backlog},
 		{"a relay's loss, while most of the rooms that it hit have yet to report", "shared-mixed", 2300013, 17, backlog},
+		{"a feed's loss to many, whose sender was behind already", "one-feed", 9920004, 0, backlog},
 		{"a sender's outage, in a room that some leave early", "uplink-throughout", 2000271, 0, scenario.Options{}},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
