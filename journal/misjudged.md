@@ -12,7 +12,7 @@ Some 300,000 final and 1,100,000 provisional verdicts were graded, with every fa
 | A sender was told "no episode" while their relay failed one of two viewers | Their pauses in speech cut the loss into pieces that were each too short, and what was left passed for a pause | The loss is bridged over pauses, and 4 s running are no pause |
 | An outage of a second, or an uplink's brief loss, was "no episode" with no freeze counter | One late batch of frames was too little, and only lost speech counted against a sender's health | Late frames beside lost speech count, and so does heavy loss of any track |
 | A dropped top layer blamed the relay if no report had time exchanges | A sender's cutting back was seen in its packets, which can stay as many, or in its bitrate within 1.5 s | A fall in bitrate at any time in the episode counts |
-| Under a backlog, a sender was blamed because others were cleared, or a later part because the sender was not asked | A few witnesses, or other rooms, stood in for the sender's missing account | They do so only if the sender's reports stop with the fault, or something shows the later part failing |
+| Under a backlog, a sender was blamed because others were cleared, or a later part because the sender was not asked | A few witnesses, or other rooms, stood in for the sender's missing account | They do so only if the sender's reports stop with the fault or several relays lost them, or something shows the later part failing |
 | A relay's blip or overload blamed a sender on it | Its viewers' freezes on another sender were taken for a camera that came back on, and a grazed sender for one that got out | Both now need witnesses who lost nothing |
 | With the clients of 1.0.0, an uplink's outage blamed the relay, and a link's a downlink | A round trip that stood still was taken for no answer, and a steady link's often does | Without `responses` it takes six missed changes, and other rooms that went dark outweigh it |
 | Under a backlog, a relay's loss blamed a sender or a viewer on it | The rooms that it hit are the last to report, so the rest cleared it | Two rooms and 15% that were hit for the same seconds leave it in doubt, in a room of one or two viewers. Doubting larger rooms too cost five of the recorded Firefox tickets, whose faults all began together |
@@ -21,6 +21,16 @@ Some 300,000 final and 1,100,000 provisional verdicts were graded, with every fa
 | Some senders' true answer was `none` during their own outage | An error of the simulator's truth: the viewer who stood for the audience had left | That viewer is one who stays |
 
 **Tests.** `internal/tools/grade/doubts_test.go`, and `TestATicketOnTheEndOfTwoFaultsDoesNotBlameTheEarlier`.
+
+**Open.** New seeds still show a few wrong verdicts. These two kinds have tests that are expected to fail.
+
+| how it shows | tried | test |
+| --- | --- | --- |
+| In a small room, a person's own fault begins with their relay's, and the relay is blamed though theirs cost more | Other rooms date the relay's, but only to the second, and a call has no neighbour to compare with | `TestAViewersOutageThatBeginsWithTheirRelaysIsNotBlamedOnIt` |
+| A few viewers' own brief outages, one after another, blame their relay in a provisional verdict | Mended for a sender's ticket, and for a blip of under 2 s | `TestViewersOutagesInTurnBlameNoRelayWhileReportsAreComing` |
+
+A dead microphone that sends no packet for under 3 s, or in a browser that is not seen to trickle through pauses, can also be "no episode". Doubting that would doubt every pause of a sender who sends nothing in one.
+With a field taken out of every report, only the dropped layer was mended: 0.05 to 0.7% were wrong before, mostly [twins](twin-worlds.md), and that was not measured again.
 
 **Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the brief's scenes theirs.
 
