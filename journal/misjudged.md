@@ -43,5 +43,6 @@ With a field taken out of every report, only the dropped layer was mended: 0.05 
 
 Reading other rooms for every lone viewer would make the commonest ticket wait for every shard. A relay that fails half of its clients spares ten in a room once in a thousand times.
 
-**Cost.** On the same 88,419 tickets, 9 right answers became `inconclusive`. Up to 0.4% fewer provisional verdicts name the right side once the episode is over.
+**Cost.** On the same 35,231 tickets of single rooms and fleets, 35,012 were right before and 35,011 after. Under 0.1% fewer provisional verdicts name the right side once the episode is over,
+and up to 0.4% fewer under a backlog or with old clients, which was measured before the last changes.
 A lone viewer's ticket with six to nine others on their relay now waits for that relay's watermark.
