@@ -164,7 +164,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	case !d.Upgraded():
 		n.Warnings = append(n.Warnings, fmt.Sprintf("it holds the cluster at version %d until it runs this release, or is removed", m.ClusterVersion()))
 	case d.OldClientsSilentFor < 2*pollIdle:
-		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of an earlier release")
+		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of an earlier release, or misses an edge that may run one")
 	}
 }
 

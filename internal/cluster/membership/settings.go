@@ -17,7 +17,7 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 		return nil, err
 	}
 	d := &dispatch.Description{
-		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.config.Server.OldClientsSilentFor(),
+		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.oldClientsSilentFor(),
 		Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{},
 	}
 	if warnings := h.warnings.Load(); warnings != nil {

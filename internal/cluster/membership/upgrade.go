@@ -18,7 +18,17 @@ const (
 	// oldEdgesGoneAfter is how long no node may have heard from an earlier release before the cluster version rises.
 	// The map does not list edges, but each one polls some nodes every second.
 	oldEdgesGoneAfter = 5 * time.Second
+	// oldEdgesLostAfter takes its place while an edge is missing, which may be an old one that is only cut off.
+	oldEdgesLostAfter = 10 * time.Minute
 )
+
+func (h *Host) oldClientsSilentFor() time.Duration {
+	silence := h.config.Server.OldClientsSilentFor()
+	if silence < oldEdgesLostAfter && h.config.EdgeMissing != nil && h.config.EdgeMissing() {
+		return 0
+	}
+	return silence
+}
 
 // leaveOldRelease reports whether the cluster version may rise, because no process runs an earlier release.
 // Every node first marks its directory, so that none can go back to one between the check and the new map.

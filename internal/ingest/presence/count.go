@@ -2,6 +2,13 @@ package presence
 
 import "time"
 
+// EdgeMissing reports whether fewer edges are heard than should be serving.
+func (w *Watch) EdgeMissing() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.liveEdges(w.now()) < w.edges
+}
+
 func (w *Watch) liveEdges(now time.Time) (n int) {
 	for _, f := range w.gateways {
 		if f.Stateless && f.live(now) {

@@ -128,6 +128,10 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	f.api.Patient, f.api.Now = listener.Rested, clock.now
 	f.api.Session = func(token string) (command.Address, time.Time, error) { return clock.session(f.api.Keys, token) }
 	f.api.Extended = func() bool { return member.Route.ClusterVersion() >= 2 }
+	f.api.Retention = func() time.Duration {
+		m, _ := member.Route.Map()
+		return m.Settings.Retention
+	}
 	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
 	f.api.SignIn.Cluster = member.Route.Cluster()
 	registrations := presence.NewRegistrations()

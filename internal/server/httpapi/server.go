@@ -82,6 +82,9 @@ type Config struct {
 	// Registering, if set, is told of each registration and its earliest joined_at, so that watermarks can wait for one that is slow or refused.
 	Registering func(room string, joinedAt int64) (end func(refused bool))
 
+	// Retention, if set, returns how long the cluster keeps data, or 0 if it has none.
+	Retention func() time.Duration
+
 	// Session, if set, checks a session's token in place of Keys.
 	Session func(token string) (at command.Address, expires time.Time, err error)
 

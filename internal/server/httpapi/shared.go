@@ -60,6 +60,9 @@ func (s *Server) share(w http.ResponseWriter, c *call) error {
 	if life < time.Minute.Milliseconds() || life > longestShareLife.Milliseconds() {
 		return apierr.New(apierr.Invalid, "life must be from a minute to 30 days, in milliseconds")
 	}
+	if s.Retention != nil && s.Retention() > 0 {
+		life = min(life, max(s.Retention(), time.Minute).Milliseconds()) // the view is kept no longer
+	}
 	return s.judgeSpan(c, query.Options{}, func(_ context.Context, a answer) error {
 		ctx, cancel := context.WithTimeout(c.Context(), longWait+writeWait)
 		defer cancel()

@@ -27,3 +27,13 @@ func TestACustomersLinkNamesNobodyElseAndEnds(t *testing.T) {
 	b.Now = func() time.Time { return later }
 	b.want(http.StatusUnauthorized, "GET /v1/shared", token, "")
 }
+
+func TestALinkPromisesNoMoreThanTheRetention(t *testing.T) {
+	b := newRig(t)
+	b.fillRoom()
+	b.Retention = func() time.Duration { return 24 * time.Hour }
+	made := b.want(http.StatusOK, "POST /v1/rooms/7731/shared?participant=u-4&"+span, b.as(auth.Agent), "")
+	if life := time.UnixMilli(int64(made.json["expires_at"].(float64))).Sub(b.Now()); life > 24*time.Hour || life < 23*time.Hour {
+		t.Errorf("the link is said to last %v", life)
+	}
+}

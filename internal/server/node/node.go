@@ -181,7 +181,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards,
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
-		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
+		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, EdgeMissing: n.Watch.EdgeMissing,
 		Machines: machines{
 			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
