@@ -26,7 +26,9 @@ var (
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
-	roomHeading = regexp.MustCompile(`room|raum|meeting|webinar|sala|salle|r[ée]uni[oó]n|veranstaltung|^(?:event|class|course|call|conference|session|stream|kurs)(?:id|name|title|number|no|nr|nummer|code|link|url)?$`)
+	// roomHeading has a word for a room or a meeting, and ofMeeting one that makes it about something else.
+	roomHeading = regexp.MustCompile(`(?i)(?:^|\PL)(?:\pL*(?:room|raum)|meeting|webinar|event|class|course|call|conference|session|stream|sala|salle|r[ée]uni[oó]n|veranstaltung|kurs)(?:id|name|title|num|number|no|nr|nummer|code|link|url|ref)?(?:$|\PL)`)
+	ofMeeting   = regexp.MustCompile(`(?i)type|host|owner|organi[sz]er|length|duration|size|quality|rating|status|date|time|start|\bend`)
 	textHeading = regexp.MustCompile(`detail|descri|beschreib|text|body|message|nachricht|problem$|issue$|comment|notes?$`)
 	// lengthHeading is that of how long something took, or of who did it.
 	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
@@ -70,19 +72,20 @@ func (s *Sheet) checkUnusedColumns() error {
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
 				field = "firstname"
 			}
-		case s.mayBeRoom(i):
-			field, holds = "room", "rooms or meetings, and may say where the trouble was"
 		case s.tellsOfTrouble(i):
 			field, holds = "text", "text, and may say where and when the trouble was"
 		default:
 			continue
 		}
-		if _, chosen := s.named[field]; !chosen {
-			other := ""
-			if s.columns.has(field) {
-				other = s.header[s.columns[field]]
+		if err := s.unlessChosen(field, heading, holds); err != nil {
+			return err
+		}
+	}
+	for i, heading := range s.header {
+		if !slices.Contains(used, i) && s.mayBeRoom(i) {
+			if err := s.unlessChosen("room", heading, "rooms or meetings, and may say where the trouble was"); err != nil {
+				return err
 			}
-			return fmt.Errorf("the column %q holds %s: use it with --column %q, or pass over it with --column %q", heading, holds, field+"="+heading, field+"="+other)
 		}
 	}
 	for part, other := range map[string]string{"firstname": "surname", "surname": "firstname"} {
@@ -97,11 +100,23 @@ func (s *Sheet) checkUnusedColumns() error {
 	return nil
 }
 
+// unlessChosen refuses a column that may hold a field, if the user has not said which one does.
+func (s *Sheet) unlessChosen(field, heading, holds string) error {
+	if _, chosen := s.named[field]; chosen {
+		return nil
+	}
+	other := ""
+	if s.columns.has(field) {
+		other = s.header[s.columns[field]]
+	}
+	return fmt.Errorf("the column %q holds %s: use it with --column %q, or pass over it with --column %q", heading, holds, field+"="+heading, field+"="+other)
+}
+
 // mayBeRoom reports whether a column may name the room of a row that has none. "Channel" is mostly how a ticket came, unless it has numbers.
 func (s *Sheet) mayBeRoom(column int) bool {
-	heading := plain(s.header[column])
-	numbered := heading == "channel" && s.mostly(column, func(cell string) bool { return strings.ContainsAny(cell, "0123456789") })
-	return (roomHeading.MatchString(heading) || numbered) && slices.ContainsFunc(s.rows, func(r row) bool {
+	heading := s.header[column]
+	numbered := plain(heading) == "channel" && s.mostly(column, func(cell string) bool { return strings.ContainsAny(cell, "0123456789") })
+	return (roomHeading.MatchString(heading) && !ofMeeting.MatchString(heading) || numbered) && slices.ContainsFunc(s.rows, func(r row) bool {
 		return s.columns.of(&r, "room") == "" && !noValue.MatchString(r.value(column))
 	})
 }
