@@ -11,7 +11,7 @@ func TestNoTicketIsMisreadForWhatStandsAroundItsComplaint(t *testing.T) {
 
 // A zone may follow "p.m." or stand apart from its time, and a length may have several parts.
 func TestNoZoneOrLengthIsReadInPart(t *testing.T) {
-	expectNoMisreading(t, "testdata/tickets/overlapping", "passing/[zl]*.jsonl")
+	expectNoMisreading(t, "testdata/tickets/overlapping", "passing/[zlu]*.jsonl")
 }
 
 func TestATownInPassingIsAskedAbout(t *testing.T) {
