@@ -8,4 +8,4 @@
 
 **Test.** `TestAPastRoomOnAnAddedShardHasItsRelayJudgedAgain` in `internal/cluster/shard`.
 
-**Cost.** None to speak of. An incident that an earlier release left so is judged again only at the next change of its time.
+**Cost.** None to speak of. An incident that an earlier release left so is mended as [the upgrade judges all again](incidents-across-new-rules.md): `TestAnUpgradeMendsAnIncidentThatAnAddedShardLeftWrong`.

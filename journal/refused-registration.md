@@ -24,4 +24,10 @@ Or to end a room's wait when the retry succeeds. It may come through another gat
 `TestWhichRegistrationsAreAwaited`, `TestWhichRefusedRegistrationsAreAwaited`, and `TestARoomWaitsForARegistrationThatAnEdgeHasRefused` on real processes.
 
 **Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s, and a run of them for as long as it lasts. The start of a pause, or a gateway's restart or loss, delays all by up to 30 s. Each registration sets two timers.
-A backend that keeps to one cut-off gateway for over 30 s is still late: nothing that the cluster can hear tells it from no backend. So is one that a new gateway refuses before its first signal.
+
+**Still open.** In both cases nothing that the cluster can hear tells the backend from no backend.
+
+| a registration is late | tried | test, expected to fail |
+| --- | --- | --- |
+| if the backend keeps to one cut-off gateway for over 30 s | Waiting for a silent gateway for the whole allowance. That mends a cut of 45 s, but each dead gateway then stops every room's finals for 2 minutes | `TestARegistrationOutlastsALongCutOfItsGateway` |
+| if a new gateway refuses it before its first signal | A wait from when the gateway is first heard. The watermark has passed `joined_at` by then, and never goes back | `TestARegistrationThatANewGatewayRefusesIsNotLate` |

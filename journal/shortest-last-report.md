@@ -8,7 +8,8 @@ So a held-up last report was late if it was shorter than 5 ms plus the amount by
 **Fix.** From cluster version 4 the reports must surely reach `left_at`: by their end less its error, or by their length from `joined_at`. The length is exact for a replay, whatever its exchanges say.
 
 **What is left.** A `left_at` at the very millisecond of the placed end still settles the session, as the contract says that nothing is owed after it. A last report is then missed only if its length is exactly the placement's error.
-Nothing tells that from a crash.
+Nothing tells that from a crash: without the exception, a crashed client that began to report 700 ms after `joined_at` was awaited for the whole allowance.
+`TestALastReportAsLongAsThePlacementsErrorIsAwaited` shows it, and is expected to fail.
 
 **Tests.** `TestASessionThatLeftOwesItsLastReport` in `internal/lane/ledger`, and `TestALastReportOfThreeMillisecondsIsNotLate` in `internal/cluster/shard`.
 

@@ -10,6 +10,8 @@
 
 **Not chosen.** To keep it for as long as the lane. A client that crashed is silent for good, so one would keep its relay an allowance behind for days, and every ended room would stay in the shard's claims.
 
+**Still open.** A room that comes back later than that is late for its relay: `TestARoomThatIsSilentForLongStillHoldsItsRelay` is expected to fail. A hold of 7 days mended it, but a replayed room with no last report then held its relay too.
+
 **Test.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs` in `internal/cluster/shard`.
 
 **Cost.** After a crash with no `left_at`, the relay stays an allowance behind for 15 minutes more. Those lanes' claims are kept and gone through for as long.

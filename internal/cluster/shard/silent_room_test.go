@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 )
 
@@ -52,4 +53,22 @@ func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The room's own watermark still waits for what its client sends after 20 minutes.
+func TestARoomThatIsSilentForLongStillHoldsItsRelay(t *testing.T) {
+	if knownbug.Expect(t, "ahead of the room's") {
+		return
+	}
+	r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(4)
+	defer r.close()
+	opened, s := r.now, r.shards[0]
+	s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"fra-3"}})
+	at := r.register("room", report.Session{ID: "s", Participant: "u-1", JoinedAt: opened})
+	r.runTo(opened + 1000)
+	r.send(at, spoken(opened, 0, false, 0))
+	r.runTo(opened + 20*60_000)
+	if ahead := evidence(s.Shard, "fra-3").Watermark - r.watermarkOf("room"); ahead > 0 {
+		t.Errorf("the relay's watermark is %d ms ahead of the room's", ahead)
+	}
 }

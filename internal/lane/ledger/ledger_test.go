@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 )
 
@@ -104,6 +105,20 @@ func TestOneWildTimestampDoesNotMoveTheFrontierFar(t *testing.T) {
 }
 
 // Ten reports are saved, the last of which really ends at end(9).
+// The reports are placed 40 ms too late, and so at the left_at of a session whose last report is of 40 ms.
+func TestALastReportAsLongAsThePlacementsErrorIsAwaited(t *testing.T) {
+	if knownbug.Expect(t, "is settled") {
+		return
+	}
+	var l ledger.Ledger
+	for seq := range int64(10) {
+		l.Add(clock.Stamp{Seq: seq, Dur: 1000}, clock.Placement{End: end(seq) + 40, Err: 120})
+	}
+	if l.Frontier(&report.Session{JoinedAt: joined - 700, LeftAt: end(9) + 40}) == ledger.Settled {
+		t.Error("the session is settled before its last report")
+	}
+}
+
 func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
 	for name, c := range map[string]struct {
 		// ahead is how much too late the reports are placed, from the seq stepsAt on, and left is left_at less end(9).
