@@ -6,6 +6,8 @@
 
 **Fix.** From cluster version 4, a node that stops within 30 s of the last edge expects them all back, unless a node that stayed up says otherwise. The 5 s run from the joining, and each node's first signal counts whenever it comes.
 
-**Tests.** `TestWhenTheAllowanceRuns`, `TestANodeWithANewDiskLearnsOfTheEdgesHoweverLongItWaitsForItsPeers` and `TestANodeThatRestartsAloneExpectsNoRetiredEdge` in `internal/ingest/presence`.
+**A second try.** A tester showed that an edge which had been replaced in the last 2 minutes was then expected too, and paused the allowance. Now it is the most that ran together since 30 s last passed with no goodbye.
 
-**Cost.** A cluster that drops all its edges in such a stop waits for them as for dead ones.
+**Tests.** `TestACleanStopRemembersOnlyTheEdgesThatItStopped`, `TestWhenTheAllowanceRuns`, `TestANodeWithANewDiskLearnsOfTheEdgesHoweverLongItWaitsForItsPeers` and `TestANodeThatRestartsAloneExpectsNoRetiredEdge` in `internal/ingest/presence`.
+
+**Cost.** A cluster that drops all its edges in such a stop waits for them as for dead ones. So does one that retires an edge under 30 s before it.

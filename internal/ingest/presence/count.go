@@ -98,14 +98,25 @@ func (w *Watch) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.dated && w.edges == 0 && w.now().Sub(w.lastLeftAt) < restartTime {
-		w.memo.store(w.places, dates{})
+		w.memo.store(w.beforeFalls, dates{})
 	}
+}
+
+// noteFall must come before the count falls. An edge that left over restartTime before the next has retired.
+func (w *Watch) noteFall(now time.Time) {
+	if now.Sub(w.fellAt) > restartTime {
+		w.beforeFalls = 0
+	}
+	w.beforeFalls, w.fellAt = max(w.beforeFalls, w.edges), now
 }
 
 func (w *Watch) recount(now time.Time) {
 	left := len(w.leftEdges())
 	w.places = max(w.places, w.liveEdges(now)+left)
 	if edges := w.places - left; edges != w.edges {
+		if edges < w.edges {
+			w.noteFall(now)
+		}
 		w.edges, w.fullKept = edges, false
 		w.keep()
 	}

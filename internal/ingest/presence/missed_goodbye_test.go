@@ -2,6 +2,7 @@ package presence
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 
@@ -141,6 +142,30 @@ func TestANodeThatRestartsAloneExpectsNoRetiredEdge(t *testing.T) {
 	f.startNode(1)
 	f.pass(10)
 	f.expect(t, "in the end", 0, "")
+}
+
+// Edges 0 and 1 run at first. In the end the nodes stop cleanly, and start before any edge.
+func TestACleanStopRemembersOnlyTheEdgesThatItStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(*fleet)
+		edges int
+	}{
+		"both leave, one after the other": {func(f *fleet) { f.pass(25, 0); f.pass(20, 1) }, 2},
+		"one was replaced":                {func(f *fleet) { f.pass(2, 0); f.up = append(f.up, true); f.pass(5); f.pass(2, 1, 2) }, 2},
+		"its successor came first":        {func(f *fleet) { f.up = append(f.up, true); f.pass(2); f.pass(40, 0); f.pass(2, 1, 2) }, 2},
+		"one had retired":                 {func(f *fleet) { f.pass(40, 0); f.pass(2, 1) }, 1},
+		"one is back for a moment":        {func(f *fleet) { f.pass(2, 0, 1); f.up[0] = true; f.pass(2); f.pass(2, 0) }, 2},
+	} {
+		f := newFleet(t, 0, 2)
+		c.story(f)
+		for i, node := range f.nodes {
+			f.signal(fmt.Sprint("n", i), node, true)
+			f.startNode(i)
+		}
+		f.sent = nil
+		f.pass(10)
+		f.expect(t, name, c.edges, NoWayIn)
+	}
 }
 
 func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {

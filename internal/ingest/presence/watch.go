@@ -65,6 +65,9 @@ type Watch struct {
 	shortSince time.Time
 	lastLive   int
 	lastLeftAt time.Time // when the last edge said goodbye
+	// beforeFalls is the most edges that were expected in the latest run of falls of that count, which ended at fellAt.
+	beforeFalls int
+	fellAt      time.Time
 }
 
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
