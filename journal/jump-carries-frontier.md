@@ -10,6 +10,8 @@
 
 **A third.** A tester showed the same for a clock that is fast from the start, as `joined_at` bounded only the first report. From cluster version 4 it bounds the first minute's, until an exchange places them.
 
-**Tests.** `TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports`, `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` and `TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark` in `internal/lane`.
+**A fourth.** A tester showed that a dropped seq 0 undid that, and so did any dropped seq in that minute. The bound now goes across them, and those before the first saved report count at its pace.
+
+**Tests.** `TestDroppedSeqsLetNoFastClockMoveTheWatermarkPastItsReports`, `TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports`, `TestAJumpAheadMovesNoWatermarkUntilAnExchangeConfirmsIt` and `TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark` in `internal/lane`.
 
 **Cost.** A device that wakes holds its room until its first exchange, which both clients make at once.

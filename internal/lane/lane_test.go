@@ -278,6 +278,25 @@ func TestAFastClockWithNoExchangeYetMovesNoWatermarkPastItsReports(t *testing.T)
 	}
 }
 
+// The reports end with seq 9, and none has an exchange.
+func TestDroppedSeqsLetNoFastClockMoveTheWatermarkPastItsReports(t *testing.T) {
+	for _, dropped := range []report.SeqRange{{0, 0}, {0, 8}, {1, 2}, {4, 8}} {
+		for _, fast := range []int64{10_000, 60_000, 3_600_000} {
+			l := lane.New(0, start)
+			slot, _ := l.Register(report.Session{ID: "s", Participant: "u", JoinedAt: start}, start)
+			l.Drop(slot, dropped)
+			for seq := range int64(10) {
+				if seq < dropped.First() || seq > dropped.Last() {
+					save(t, l, slot, &report.Report{Seq: seq, T: start + (seq+1)*1000 + fast})
+				}
+			}
+			if got := l.Watermark(watermark.LogTime{Now: start + 45_000, Overdue: start - 75_000}) - start; got < 9000 || got > 10_000 {
+				t.Errorf("%d ms fast, without %v: the watermark is at %+d", fast, dropped, got)
+			}
+		}
+	}
+}
+
 // The reports end with seq 12, and those from 10 on have no exchange.
 func TestAJumpAheadWithNoExchangeJustBeforeItMovesNoWatermark(t *testing.T) {
 	for _, dropped := range []bool{false, true} {

@@ -48,9 +48,15 @@ func (l *Ledger) frontier(s *report.Session, p prefix, reachesLeft bool) int64 {
 }
 
 // awaitsExchange reports whether a session's first reports may have nothing but its own clock to place them. After a minute that counts.
-func (r *Run) awaitsExchange() bool {
-	return r.First == 0 && r.End-r.Reach >= clock.UnsyncedErr && r.End-r.Start <= clock.LookBack
+func (r *Run) awaitsExchange(first *Run) bool {
+	return r.End-r.Reach >= clock.UnsyncedErr && r.End-first.Start <= clock.LookBack
 }
+
+// pace is how long a dropped report beside the run is taken to have lasted.
+func (r *Run) pace() int64 { return min(max(0, r.End-r.Start)/(r.Next-r.First), report.DefaultDur) }
+
+// spared leaves a tenth of a time that goes by pace to spare.
+func spared(ms int64) int64 { return ms - ms/10 }
 
 // prefix is the seqs before next, which are all saved or dropped.
 type prefix struct {
@@ -75,8 +81,9 @@ func (l *Ledger) prefix(s *report.Session, doubtsStart bool) prefix {
 		}
 		run = l.run(i)
 		p.next, p.reach, p.end = max(p.next, run.Next), run.Reach, run.End
-		if doubtsStart && run.awaitsExchange() {
-			p.reach = min(p.reach, s.JoinedAt+run.End-run.Start)
+		first := l.run(0)
+		if doubtsStart = doubtsStart && run.awaitsExchange(first); doubtsStart {
+			p.reach = min(p.reach, s.JoinedAt+spared(first.First*first.pace())+run.End-first.Start)
 		} else if run.Next == 1 {
 			p.reach = reachAfter(s.JoinedAt, run.End-run.Start, p.reach)
 		}
@@ -94,9 +101,9 @@ func (l *Ledger) prefix(s *report.Session, doubtsStart bool) prefix {
 		p.sure = p.reach
 	}
 	if p.next > run.Next {
-		// No later report dates these dropped seqs, so the run's own pace does, with a tenth to spare.
-		gone := (p.next - run.Next) * min(max(0, run.End-run.Start)/(run.Next-run.First), report.DefaultDur)
-		p.reach, p.end, p.sure, p.earliest = p.reach+gone-gone/10, p.end+gone, p.sure+gone, p.earliest+gone
+		// No later report dates these dropped seqs, so the run's own pace does.
+		gone := (p.next - run.Next) * run.pace()
+		p.reach, p.end, p.sure, p.earliest = p.reach+spared(gone), p.end+gone, p.sure+gone, p.earliest+gone
 	}
 	return p
 }
