@@ -14,6 +14,9 @@ import (
 // hungMs is longer than any interval of a page in view that is running.
 const hungMs = 3 * report.DefaultDur
 
+// undatedMs of a hang outside an episode are enough for a fault of their own.
+const undatedMs = 15_000
+
 // hangIn returns the time of the report at an index if it covers a hang, and otherwise an empty span.
 func hangIn(a *account.Account, i int) clock.Span {
 	r := &a.Reports[i]
@@ -44,6 +47,14 @@ func hungDuring(a *account.Account, span clock.Span) bool {
 		}
 	}
 	return false
+}
+
+// lostOnlyInLongReports reports whether each of the reports that book a loss of what was sent has room for another fault beside the span.
+func lostOnlyInLongReports(reports []*account.Placed, span clock.Span) bool {
+	return !slices.ContainsFunc(reports, func(r *account.Placed) bool {
+		lost := slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Lost) >= leastExplainPackets })
+		return lost && r.Interval().Length()-r.Interval().Intersect(span).Length() < undatedMs
+	})
 }
 
 // wasOn reports whether a track was on as the report at an index began. Of the first that is read, only its packets tell.

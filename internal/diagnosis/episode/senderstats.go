@@ -35,7 +35,9 @@ type SenderStats struct {
 	Lost, LossPercent int64 // beyond the usual; the share is of the worst track
 	// LostUntil is the end of its last report with more than stray loss.
 	LostUntil int64
-	HasVoice  bool
+	// LossUndated says that all of that loss is in reports of hangs that reach far beyond the episode.
+	LossUndated bool
+	HasVoice    bool
 	// MayBeSilent says that its reports cannot show that it spoke: they count no packets of speech, or are vaguely placed and have a pause.
 	MayBeSilent bool
 
@@ -110,6 +112,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	t.Reported = t.Reported || t.Complete
 	t.Complete = t.Complete && (!outage || !cut) && deafEndings(a, 1).Overlap(span) == 0
 	t.Slept, t.Hung = sleptThrough(a, span), hungDuring(a, span)
+	t.LossUndated = t.Hung && lostOnlyInLongReports(p.until, span)
 	for _, later := range s.accounts {
 		if later != a && len(later.Reports) > 0 && span.Widen(0, trailMs).Contains(later.Reports[0].Interval().From) {
 			relay := later.Reports[0].Relay

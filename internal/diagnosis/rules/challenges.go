@@ -8,12 +8,12 @@ var challengeTable = slices.Concat(awaitedReports, rivalCauses, twins, misfits, 
 // awaitedReports is for a blame that reports which have not come could overturn.
 var awaitedReports = table{
 	{all{senderAwaited}, []row{
-		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
+		{"sender-may-have-stopped", all{anyOf(blamesSender, blamesSendersRelay), not(otherRoomsSufferedTheSame), anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, not(lostOtherSenders)))}, suspect(sendersUplink), ruleMaybeOff},
 		{"senders-relay-unknown", all{senderUnplaced, anyOf(blamesSender, allOf(blamesRelay, nobodyGotItWhole, restsOnOtherRooms, someRoomsSpared))}, suspect(sendersUplink, sendersRelay), ruleSenderUnheard},
-		{"own-account-missing", all{ownTicket, blamesRelay}, suspect(blamed, sendersUplink), ruleSenderUnheard},
+		{"own-account-missing", all{ownTicket, blamesRelay, not(otherRoomsSufferedTheSame)}, suspect(blamed, sendersUplink), ruleSenderUnheard},
 		{"sender-by-elimination", all{blamesSender, not(senderStoppedWithIt), anyOf(witnessesGotThePackets, not(hitOnSeveralRelays))}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},
 		{"one-sender-of-several", all{blamesDownlink, gotOtherSenders, not(viewersOwnWayFailed)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
-		{"beyond-the-senders-relay", all{blamesRelay, not(blamesSendersRelay), not(senderAtSameRelay), anyOf(nobodyGotItWhole, justBegun), not(lostOtherSenders), not(viewersOwnWayFailed), fewHit}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"beyond-the-senders-relay", all{blamesRelay, not(blamesSendersRelay), not(senderAtSameRelay), anyOf(nobodyGotItWhole, justBegun), not(lostOtherSenders), not(viewersOwnWayFailed), fewHit, not(otherRoomsSufferedTheSame)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"few-spared-by-senders-relay", all{blamesSendersRelay, restsOnSpared, fewServedBySendersRelay}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"healthy-relay-or-uplink", all{blamesSendersRelay, everybodyHit, not(lostOtherSenders), blamedRelayServedOtherRooms}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"sender-began-well", all{blamesSender, senderBeganWell}, suspect(sendersUplink, sharedRelay), ruleSenderUnheard},

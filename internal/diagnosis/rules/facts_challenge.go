@@ -164,6 +164,16 @@ func blamedRelayServedOtherRooms(f *facts) bool { return f.otherRoomsClear(f.fou
 // someRoomsSpared: the blamed relay failed only in part, so this room may have been spared too.
 func someRoomsSpared(f *facts) bool { return hitShare(f.otherRoomsOn(f.found.Culprit)) < wholePercent }
 
+// otherRoomsSufferedTheSame: several on the blamed relay, and next to all, did so for the same seconds, and went dark if and only if this one did.
+// That leaves nothing for a second fault to explain.
+func otherRoomsSufferedTheSame(f *facts) bool {
+	if !restsOnOtherRooms(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.found.Culprit)
+	return rooms.Alike >= episode.Several && alikeShare(rooms) >= wholePercent && f.Outage == (2*rooms.Dark > rooms.Rooms)
+}
+
 // fewRoomsConvict: most of the blamed relay's other rooms were fine.
 func fewRoomsConvict(f *facts) bool {
 	return !f.troubled(f.found.Culprit) && alikeShare(f.otherRoomsOn(f.found.Culprit)) < troubledPercent

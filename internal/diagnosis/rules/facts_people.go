@@ -19,6 +19,7 @@ func (f *facts) repeats(among filter) (n int) {
 		if !among.passes(turnout.Relay, "") || f.count(f.From, on(turnout.Relay)).hit == 0 {
 			continue
 		}
+		n += f.successors(turnout.Relay)
 		for _, p := range f.peersOn(turnout.Relay) {
 			if who := p.Session.Participant; seen[who] {
 				n++
@@ -28,6 +29,20 @@ func (f *facts) repeats(among filter) (n int) {
 		}
 	}
 	return n
+}
+
+// successors counts the sessions that were hit on a relay beyond as many as were there at one time.
+// A reload's two sessions follow each other, so the sample, which is of one moment, never has both.
+func (f *facts) successors(relay string) int {
+	here, sampled := f.count(f.From, on(relay)), len(f.peersOn(relay))
+	if f.waits.own || sampled >= here.hit {
+		return 0
+	}
+	before := f.viewersBefore(relay).Here
+	if before == 0 {
+		return 0
+	}
+	return max(0, here.hit-max(sampled, before-here.spared, 1))
 }
 
 // onePersonHit: all of the audience's sessions that were hit are one person's.

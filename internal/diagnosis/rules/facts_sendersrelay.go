@@ -351,10 +351,19 @@ func peersUnanswered(f *facts) bool {
 		// In less than the time between two checks, even clockwork is a matter of chance.
 		due = briefConvictingAnswers
 	}
-	if !slices.ContainsFunc(f.peerLinks(f.sender.Relay), func(p episode.PeerLink) bool { return p.CountsChecks }) {
+	if !slices.ContainsFunc(f.peerLinks(f.sender.Relay), func(p episode.PeerLink) bool { return p.CountsChecks }) && !f.peersWavered() {
 		due = max(due, uncountedConvictingAnswers)
 	}
 	return !answered(all) && all.Due >= 1000*due && peers > 1 && throughout
+}
+
+// peersWavered reports whether their round trips used to change at most checks, and so seldom stand still by chance.
+func (f *facts) peersWavered() bool {
+	var due, ms int64
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		due, ms = due+p.Due, ms+p.Ms
+	}
+	return due*waveringMs >= 1000*ms
 }
 
 // roundTripsCannotTell: there are others on the relay who time it, but too few changes were due for their absence to mean anything.

@@ -60,6 +60,8 @@ func senderSlept(f *facts) bool { return f.sender.Slept }
 
 func senderHung(f *facts) bool { return f.sender.Hung }
 
+func sendersLossUndated(f *facts) bool { return f.sender.LossUndated }
+
 func senderRanLate(f *facts) bool { return f.sender.TimerLate }
 
 func viewerRanLate(f *facts) bool { return f.Link.TimerLate }

@@ -111,7 +111,7 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	}
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
-		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff || f.rule == ruleOnlyViewerHit)
+		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff || f.rule == ruleUnsureSwitch || f.rule == ruleOnlyViewerHit)
 	})
 	if q.Person != "" && len(findings) > 0 {
 		findings[0].heedRivals(findings[1:], q.Span)
@@ -187,7 +187,8 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		return f.suspected(verdict.Sender) || (f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit) && slices.Contains(f.suspects, sendersRelay(t))
+		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit
+		return f.suspected(verdict.Sender) || weighty && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
 }

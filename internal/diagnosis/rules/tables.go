@@ -126,6 +126,7 @@ var upstream = table{
 		{"uplink-bandwidth", all{encoderSaysBandwidth, not(lostInTransit), senderStrained}, blame(sendersUplink), ruleUplink},
 		{"bandwidth-unstrained", all{encoderSaysBandwidth, anyOf(not(lostInTransit), senderStarved)}, suspect(sendersUplink, sendersRelay), ruleThrottled},
 		{"encoder-fell", all{senderMadeFewerFrames, not(lostInTransit)}, blame(sendersDevice), ruleEncoder},
+		{"maybe-off-as-reported", all{maybeSwitchedOff, senderReported}, suspect(sendersUplink), ruleUnsureSwitch},
 		{"maybe-off", all{maybeSwitchedOff}, suspect(sendersUplink), ruleMaybeOff},
 		{"no-trace", all{severalHit, senderReported, nothingMissingInTransit}, suspect(sendersUplink, sharedRelay), ruleNoTrace},
 	}},

@@ -102,6 +102,8 @@ const (
 	briefConvictingAnswers = 6
 	// A steady link's round trip stays the same far more often, and only a count of responses tells that from no answer.
 	uncountedConvictingAnswers = 6
+	// A round trip that changes every waveringMs does so at two checks in three, and is not steady.
+	waveringMs = 3750
 	// Up to one in strayAnswerShare of those due may be measured at an outage's very edge.
 	strayAnswerShare = 5
 	// With usualAnswersPercent of those due, no large part of the relay had stopped.

@@ -10,6 +10,9 @@ var unclearedParts = table{
 	{all{anyOf(blamesSender, blamesRelay), not(restsOnOtherRooms)}, []row{
 		{"either-device", all{senderDisputed, not(lostOtherSenders), nobodyGotItWhole}, suspect(sendersUplink, sharedRelay), ruleEitherDevice},
 	}},
+	{all{blamesUplink, senderLostPackets, sendersLossUndated}, []row{
+		{"loss-at-any-time-in-a-hang", all{not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay)}, suspect(sendersUplink, sendersRelay), ruleSendersLossUndated},
+	}},
 	{all{blamesRelay, not(restsOnOtherRooms)}, []row{
 		{"one-persons-sessions", all{onePersonHit, noPeerSpared}, suspect(viewersDownlink, blamed), ruleOnlyViewerHit},
 		{"few-peoples-sessions", all{anyOf(onePersonHit, tooFewPeopleHit)}, suspect(viewersDownlink, blamed), rulePartOfRelay},

@@ -17,6 +17,16 @@ var (
 		sentence: "Inconclusive: {sender}'s speech either failed to reach {audience} or had a pause, and {sender}'s reports do not tell which.",
 		missing:  "time exchanges and a count of packets in the sender's reports",
 	}
+	ruleUnsureSwitch = rule{
+		name:     ruleMaybeOff.name,
+		sentence: "Inconclusive: {sender}'s {media} either failed or was switched off, and {sender}'s reports do not tell which, as they come from several devices or from a page that hung.",
+		missing:  "which of the sender's devices was watched, or when in the hang the track went off",
+	}
+	ruleSendersLossUndated = rule{
+		name:     ruleUndated.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {sender}'s loss is in one long report, which does not say whether it came then.",
+		missing:  ruleUndated.missing,
+	}
 	ruleLossUncounted = rule{
 		name:     "link-clean",
 		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media} while their link carried the rest, and their reports do not count lost packets.",
@@ -107,6 +117,11 @@ var (
 		name:     ruleOnlyViewer.name,
 		sentence: "Inconclusive: either relay {home} or one viewer's own link, because the only viewer on it lost {sender}'s {media}, and nothing else shows whether it was working.",
 		missing:  ruleOnlyViewer.missing,
+	}
+	ruleTwoViewersHit = rule{
+		name:     rulePartOfRelay.name,
+		sentence: "Inconclusive: either relay {home} or two viewers' own links, because {audience} lost {sender}'s {media} while it served {sender} well.",
+		missing:  rulePartOfRelay.missing,
 	}
 	ruleUndated = rule{
 		name:     "undated-loss",
