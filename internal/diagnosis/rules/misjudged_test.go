@@ -55,7 +55,7 @@ func TestABrieflyDeadMicrophoneIsNoHealth(t *testing.T) {
 	if knownbug.Expect(t, "No episode") {
 		return
 	}
-	accounts := parseScene(t, "host relay=a sends=mic,cam\nv1..4 relay=a\n10..13 quiet host\n17..20 quiet host\n20..22 dead host\n22..25 quiet host").play()
+	accounts := parseScene(t, "v1..4 relay=a\nhost relay=a sends=mic,cam\n10..13 quiet host\n17..20 quiet host\n20..22 dead host\n22..25 quiet host").play()
 	if v := judgeEveryWay(t, accounts, "v1", wholeSpan); v.Side == verdict.None {
 		t.Error(v.Sentence)
 	}
