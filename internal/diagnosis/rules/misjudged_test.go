@@ -60,3 +60,9 @@ func TestABrieflyDeadMicrophoneIsNoHealth(t *testing.T) {
 		t.Error(v.Sentence)
 	}
 }
+
+func TestASenderIsNotToldOfHealthInABriefLossWithoutExchanges(t *testing.T) {
+	if !knownbug.Expect(t, "got No episode") {
+		expectRightOrInconclusive(t, "testdata/misjudged/brief-loss-without-exchanges")
+	}
+}
