@@ -1,9 +1,15 @@
-# An erasure that got 404 is not repeated after a restore
+# An erasure that got 404 was not repeated after a restore
 
 **How it showed.** A tester took a backup, let a person's sessions expire, and erased their name, which failed as there was no such participant. After a restore, `erase again` found nothing to repeat, and the name was served.
 
-**Cause.** An unknown id may be a mistyped name, so a refusal's audit entry leaves it out.
+**Cause.** An unknown id may be a mistyped name, so a refusal's audit entry left it out.
 
-**Not chosen.** Logging the id would put names in a log that promises none. A hash of it would do, but the repeat needs the id to find the rooms, so it takes a new kind of command. That is not made yet.
+**Fix.** The entry has hashes of the ids. `DELETE /v1/hashed` has the restored shards turn them back into ids, and then makes the ordinary repeat.
+A hash starts with that of the people index, so a person costs one look-up for each day. A room costs a pass over the lanes' names.
+If only notes are left of a person, no id can be had, and the rooms that quote the hash lose their notes.
 
-**Test.** `TestAnErasureOfSomebodyWhoHasExpiredCanBeRepeated` shows it, and is expected to fail.
+**Not chosen.** Logging the id would put names in a log that promises none. A command that erases by hash would have doubled every step of an erasure.
+
+**Tests.** `TestErasuresThatFoundNothingAreRepeatedAfterARestore`, `TestARepeatByHashReachesANoteThatOutlivedTheSession`, `TestAnErasureOfSomebodyWhoHasExpiredCanBeRepeated`.
+
+**Cost.** A 404 waits for its entry to be synced. Whoever has the log can confirm a guess of a mistyped name, as with a tombstone.

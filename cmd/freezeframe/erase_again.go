@@ -58,7 +58,13 @@ func eraseAgain(ctx context.Context, client *apiclient.Client, erasures []audit.
 	for i := 0; i < len(queue); i++ {
 		e, first := queue[i], i < len(erasures)
 		// From is when it took effect. Releases up to 2.0.0 gave that only for a repeat, and otherwise just the request's end.
-		repeat := func() error { return client.EraseAgain(ctx, e.Room, e.Participant, cmp.Or(e.From, e.Time.UnixMilli())) }
+		at := cmp.Or(e.From, e.Time.UnixMilli())
+		repeat := func() error {
+			if e.Hashed() {
+				return client.EraseHashed(ctx, e.RoomHash, e.ParticipantHash, at)
+			}
+			return client.EraseAgain(ctx, e.Room, e.Participant, at)
+		}
 		var err error
 		if first {
 			err = repeat()

@@ -3,6 +3,7 @@ package apiclient
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strconv"
 )
 
@@ -16,6 +17,13 @@ func (c *Client) EraseAgain(ctx context.Context, room, participant string, at in
 		path += "/participants/" + segment(participant) + "/name"
 	}
 	_, err := c.Operate(ctx, http.MethodDelete, path+"?repeats="+strconv.FormatInt(at, 10), nil)
+	return err
+}
+
+// EraseHashed is EraseAgain for an erasure that found nothing, by the hashes in its audit entry.
+func (c *Client) EraseHashed(ctx context.Context, roomHash, participantHash string, at int64) error {
+	query := url.Values{"room_hash": {roomHash}, "participant_hash": {participantHash}, "repeats": {strconv.FormatInt(at, 10)}}
+	_, err := c.Operate(ctx, http.MethodDelete, "/v1/hashed?"+query.Encode(), nil)
 	return err
 }
 

@@ -76,6 +76,7 @@ func Serve(on *rpc.Server, gate Gate, replicas Replicas, logs Logs) {
 	on.Handle(standingMethod, answering(gate, replicas.standing))
 	on.Handle(siftingMethod, answering(gate, replicas.sifting))
 	on.Handle(leftoversMethod, answering(gate, replicas.leftovers))
+	on.Handle(identifyMethod, answering(gate, replicas.identify))
 	on.Handle(notesMethod, answering(gate, replicas.notes))
 	on.Handle(signedOutMethod, answering(gate, replicas.signedOut))
 	on.Handle(staysMethod, answering(gate, eachShardWhileWanted(replicas, staysOn)))

@@ -40,11 +40,13 @@ func (s *Shard) Leftovers(ctx context.Context, q *LeftoversQuestion) (found Left
 	return found, err
 }
 
+// Where the parts of a nameKey start.
+const numberInNameKey, roomInNameKey = len(namePrefix) + 8, len(namePrefix) + 12
+
 func (s *Shard) furtherLanesOf(ctx context.Context, room string) (lanes []command.LaneName, err error) {
-	const numberAt, roomAt = len(namePrefix) + 8, len(namePrefix) + 12
 	err = s.eachUnlocked(ctx, namePrefix, laneKey(namePrefix, 1), func(key string, _ []byte) bool {
-		if key[roomAt:] == room {
-			name := command.LaneName{Room: room, Home: laneOfKey([]byte(key)), Number: int(binary.BigEndian.Uint32([]byte(key[numberAt:])))}
+		if key[roomInNameKey:] == room {
+			name := command.LaneName{Room: room, Home: laneOfKey([]byte(key)), Number: int(binary.BigEndian.Uint32([]byte(key[numberInNameKey:])))}
 			if !slices.Contains(lanes, name) {
 				lanes = append(lanes, name)
 			}

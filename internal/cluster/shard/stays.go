@@ -23,6 +23,8 @@ const (
 	unknownJoin  = math.MaxInt64
 )
 
+var errIndexing = apierr.New(apierr.Unavailable, "the index of people is still being built; name the room, or try again later")
+
 // place is where a session is.
 type place struct {
 	lane uint64
@@ -32,7 +34,7 @@ type place struct {
 // Stays finds a person's sessions in this shard's lanes.
 func (s *Shard) Stays(ctx context.Context, q *scan.StaysQuestion) (found scan.Stays, err error) {
 	if !s.indexed.Load() {
-		return found, apierr.New(apierr.Unavailable, "the index of people is still being built; name the room, or try again later")
+		return found, errIndexing
 	}
 	err = s.read(func() error {
 		joined, err := s.candidates(ctx, q)
@@ -142,25 +144,31 @@ func (s *Shard) eachPosting(d uint16, term string, unsealed edits, visit func(at
 
 // stayAt confirms a posting by its roster.
 func (s *Shard) stayAt(q *scan.StaysQuestion, at place) (stay scan.Stay, fits bool, err error) {
+	err = s.readLane(at.lane, func(h *held) {
+		stay, fits = q.Stay(h.head.Name.Room, &view{shard: s, held: h, logTime: s.LogTime()}, at.slot)
+		if name := h.head.Name; name.Number > 0 {
+			stay.Further = &scan.FurtherLane{Shard: s.id, Home: name.Home, Number: name.Number}
+		}
+	})
+	return stay, fits, err
+}
+
+// readLane visits a whole lane under its read lock, unless it is gone or hidden.
+func (s *Shard) readLane(id uint64, visit func(*held)) error {
 	s.mu.Lock()
-	h, err := s.hold(at.lane)
+	h, err := s.hold(id)
 	s.mu.Unlock()
 	if h == nil {
-		return stay, false, err
+		return err
 	}
 	if err := s.readWhole(h); errors.Is(err, ErrNoLane) {
-		return stay, false, nil
+		return nil
 	} else if err != nil {
-		return stay, false, err
+		return err
 	}
 	defer h.mu.RUnlock()
-	v := &view{shard: s, held: h, logTime: s.LogTime()}
-	if h.head.Erasing || h.head.expired(v.logTime) {
-		return stay, false, nil
+	if !h.head.Erasing && !h.head.expired(s.LogTime()) {
+		visit(h)
 	}
-	stay, fits = q.Stay(h.head.Name.Room, v, at.slot)
-	if name := h.head.Name; name.Number > 0 {
-		stay.Further = &scan.FurtherLane{Shard: s.id, Home: name.Home, Number: name.Number}
-	}
-	return stay, fits, nil
+	return nil
 }

@@ -21,9 +21,11 @@ const personTombstonePrefix = "Y"
 // everyone stands among a lane's erased names for an erasure of the room that its tombstone does not cover. No participant's id is empty.
 var everyone = idHash("")
 
+const tombstoneHashBytes = 16
+
 func hashedKey(prefix, id string) string {
 	sum := sha256.Sum256([]byte(id))
-	return prefix + string(sum[:16])
+	return prefix + string(sum[:tombstoneHashBytes])
 }
 
 func tombstoneKey(room string) string { return hashedKey(tombstonePrefix, room) }

@@ -42,12 +42,20 @@ type Entry struct {
 	From        int64     `json:"from,omitzero"`
 	To          int64     `json:"to,omitzero"`
 	Detail      string    `json:"detail,omitzero"`
+	// RoomHash and ParticipantHash stand for the ids of an erasure that found nothing.
+	RoomHash        string `json:"room_hash,omitzero"`
+	ParticipantHash string `json:"participant_hash,omitzero"`
 	// Outcome is "ok", or the code of the refusal.
 	Outcome string `json:"outcome"`
 }
 
-// Erased reports whether the entry is of an erasure that was made. After a restore, such entries are all that tells of it.
-func (e *Entry) Erased() bool { return strings.HasPrefix(e.Action, "erase_") && e.Outcome == "ok" }
+// Erased reports whether the entry is of an erasure that was made, even if it found nothing. After a restore, such entries are all that tells of it.
+func (e *Entry) Erased() bool {
+	return strings.HasPrefix(e.Action, "erase_") && (e.Outcome == "ok" || e.Hashed())
+}
+
+// Hashed reports whether an erasure must be repeated by its hashes.
+func (e *Entry) Hashed() bool { return e.RoomHash != "" || e.ParticipantHash != "" }
 
 // Log is safe for concurrent use.
 type Log struct {

@@ -56,18 +56,19 @@ func (s *Server) eraseIn(w http.ResponseWriter, c *call, room, participant strin
 	}
 	return s.change(w, c, func(ctx context.Context) error {
 		if err := erase(ctx); err != nil {
-			return err
+			return s.recordUnfound(c, err)
 		}
 		return s.recordErasure(c)
 	})
 }
 
+const eraseElsewhere = "erase it again at another process, or once this one's log works"
+
 // recordErasure audits a call's erasure, after any parts of it, and before it is answered. A restore would undo one that has no entry.
 func (s *Server) recordErasure(c *call, parts ...audit.Entry) error {
 	for _, e := range append(parts, c.subject) {
 		if e.Outcome = "ok"; s.record(c, e) {
-			return apierr.New(apierr.Unavailable, "this is erased, but the audit log cannot be written, so a restore would bring it back; "+
-				"erase it again at another process, or once this one's log works")
+			return apierr.New(apierr.Unavailable, "this is erased, but the audit log cannot be written, so a restore would bring it back; "+eraseElsewhere)
 		}
 	}
 	c.recorded = true

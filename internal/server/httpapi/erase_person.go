@@ -32,6 +32,10 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
+	return s.eraseEverywhere(w, c, participant)
+}
+
+func (s *Server) eraseEverywhere(w http.ResponseWriter, c *call, participant string) error {
 	repeats, err := c.repeats()
 	if err != nil {
 		return err
@@ -50,7 +54,7 @@ func (s *Server) erasePerson(w http.ResponseWriter, c *call) error {
 			return err
 		}
 		if len(rooms) == 0 && !quoted {
-			return unknownPerson(participant)
+			return s.recordUnfound(c, unknownPerson(participant))
 		}
 		times, err := s.eraseInRooms(ctx, rooms, participant, repeats)
 		var parts []audit.Entry

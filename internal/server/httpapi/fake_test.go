@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
@@ -136,6 +137,12 @@ func (f *fake) EraseBarredName(ctx context.Context, room, participant string, at
 	}
 	return f.EraseName(ctx, room, participant)
 }
+
+func (f *fake) Identify(context.Context, shard.Hashes) (shard.Identified, error) {
+	return shard.Identified{}, nil
+}
+
+func (f *fake) EraseQuotesAgain(context.Context, string, shard.Hash, int64) error { return nil }
 
 func (f *fake) EraseRoom(_ context.Context, room string) error { return f.note("erase " + room) }
 func (f *fake) EraseRoomSince(ctx context.Context, room string, _ int64) (int64, error) {

@@ -708,6 +708,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/hashed:
+    delete:
+      tags: [operations]
+      operationId: erase_hashed
+      summary: After a restore, repeat an erasure that got 404, by the hashes in its audit entry
+      security: [{operatorKey: []}]
+      parameters:
+        - {name: repeats, in: query, required: true, description: The entry's from., schema: {type: integer}}
+        - {name: room_hash, in: query, description: "Without it, the name is erased in every room.", schema: {type: string}}
+        - {name: participant_hash, in: query, description: "Without it, the room is erased.", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /debug/pprof/{profile}:
     get:
       tags: [operations]

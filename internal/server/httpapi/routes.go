@@ -71,6 +71,7 @@ func (s *Server) endpoints() []endpoint {
 		{method: remove, path: room, name: "erase_room", who: operators, handle: s.eraseRoom, audited: true},
 		{method: remove, path: room + "/participants/{participant}/name", name: eraseNameAction, who: operators, handle: s.eraseName, audited: true},
 		{method: remove, path: "/v1/people/{participant}/name", name: "erase_person", who: operators, handle: s.erasePerson, audited: true},
+		{method: remove, path: "/v1/hashed", name: "erase_hashed", who: operators, handle: s.eraseHashed, audited: true},
 		{method: post, path: "/v1/settings", name: "change_settings", who: operators, handle: s.changeSettings, audited: true},
 		{method: post, path: "/v1/nodes/{node}/{action}", name: "change_node", who: operators, handle: s.changeNode, audited: true},
 		{method: get, path: "/debug/pprof/{profile}", name: "profile", who: operators, handle: profile, audited: true},

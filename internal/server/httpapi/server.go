@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/lane/clock"
@@ -39,6 +40,9 @@ type Rooms interface {
 	BarName(ctx context.Context, participant string, at int64) (quoted bool, err error)
 	// EraseBarredName follows that in each of their rooms.
 	EraseBarredName(ctx context.Context, room, participant string, at int64) error
+	// Identify and EraseQuotesAgain are for the repeat of an erasure that found nothing.
+	Identify(ctx context.Context, hashes shard.Hashes) (shard.Identified, error)
+	EraseQuotesAgain(ctx context.Context, room string, participant shard.Hash, at int64) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
 	PutGist(ctx context.Context, room, key string, value []byte) error

@@ -80,10 +80,13 @@ func TestARepeatSparesWhatBeganBeforeTheErasuresRequestEnded(t *testing.T) {
 	}
 }
 
-// entryOf makes an erasure through the API, and returns its audit entry.
+// entryOf makes an erasure through the API, and returns its audit entry, which must be the only one.
 func entryOf(c *cluster, path string, rooms httpapi.Rooms) audit.Entry {
 	entries := entriesOf(c, path, rooms)
-	return entries[len(entries)-1]
+	if len(entries) != 1 {
+		c.t.Fatalf("the audit log has %+v", entries)
+	}
+	return entries[0]
 }
 
 // entriesOf returns those of the erasure's parts too, which come first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -56,6 +57,30 @@ func TestALinkIsFoundByEveryNameInIt(t *testing.T) {
 		room := fmt.Sprint("room-", who)
 		if quoted := must(d.Router.BarName(c.ctx, fmt.Sprint("u-", who), time.Now().UnixMilli()+1000)); !quoted || len(must(d.Router.Notes(c.ctx, room, "issued/"))) > 0 {
 			t.Errorf("the issued verdict is not found by the name of u-%d", who)
+		}
+	}
+}
+
+func TestARepeatByHashReachesANoteThatOutlivedTheSession(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	router := c.nodes[0].Router
+	c.staysOfAnna() // which waits for the index
+	for room, quoted := range map[string]string{"a": "u-gone", "b": "u-gone", "c": "u-stays"} {
+		must(router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays", Name: "Ben"}}))
+		ctx := fanout.WithSources(c.ctx)
+		must(c.service(0).Names(ctx, room))
+		fanout.Quote(ctx, room, quoted)
+		check(t, router.PutNote(ctx, room, "issued/1", []byte("Anna Kowalska")))
+	}
+	repeat := fmt.Sprintf("/v1/hashed?repeats=%d&participant_hash=%s", time.Now().UnixMilli()+30_000, shard.HashOf("u-gone"))
+	for _, step := range []struct{ path, noted string }{{repeat + "&room_hash=" + shard.HashOf("a").String(), "bc"}, {repeat, "c"}} {
+		entryOf(c, step.path, router)
+		for _, room := range []string{"a", "b", "c"} {
+			notes, lines := must(router.Notes(c.ctx, room, "")), strings.Join(must(c.export(room)), "")
+			if len(notes) != strings.Count(step.noted, room) || !strings.Contains(lines, "Ben") {
+				t.Errorf("after %s room %s has the notes %q, and %s", step.path, room, notes, lines)
+			}
 		}
 	}
 }

@@ -1,0 +1,49 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const identifyMethod = "identify.v1"
+
+// Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has.
+func (r *Router) Identify(ctx context.Context, hashes shard.Hashes) (all shard.Identified, err error) {
+	if r.cluster.ClusterVersion() < shard.IdentifyVersion {
+		return all, apierr.New(apierr.Conflict, "an erasure that found nothing can be repeated only once every node has been upgraded")
+	}
+	var mu sync.Mutex
+	err = forEachShard(r.cluster.Shards(), func(id uint32) error {
+		found, err := readShard[shard.Identified](ctx, r, id, identifyMethod, hashes)
+		mu.Lock()
+		defer mu.Unlock()
+		all.Room, all.Participant = cmp.Or(all.Room, found.Room), cmp.Or(all.Participant, found.Participant)
+		all.Quoting = append(all.Quoting, found.Quoting...)
+		return err
+	})
+	return all, err
+}
+
+// EraseQuotesAgain is the repeat in one room for a participant who has no session left, so that their id is not to be had.
+// The erasure of any name takes all of a room's notes, so the hash serves as the id.
+func (r *Router) EraseQuotesAgain(ctx context.Context, room string, participant shard.Hash, at int64) error {
+	home, err := r.locate(ctx, room)
+	if err != nil {
+		return err
+	}
+	c := &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant.String(), Repeats: at, Now: r.cluster.TrustedNow()}
+	return done(r.proposeThawed(ctx, home, command.KindErase, c))
+}
+
+func (replicas Replicas) identify(ctx context.Context, request *shardRequest[shard.Hashes]) (shard.Identified, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return shard.Identified{}, err
+	}
+	return replica.Identify(ctx, &request.Question)
+}
