@@ -11,9 +11,12 @@ Away from loopback, `status` also asks for a `--peers` that cannot found.
 
 **Not chosen.** Refusing joiners until the founders' flags have changed, as for a lone one: every cluster's growth would fail as it is documented. Having a new cluster step back when another's member polls it: a node that is left over would stop a restored cluster.
 
-**Restores.** A tester found that founders now always join an old node that still runs, and said nothing of their `--restore`. They warn of it: `TestANodeThatJoinsSaysThatItsBackupWasNotRestored`.
-A second restore under the same path waits for the old members until `DIR.peers` is deleted, as the log and the runbook say. Going by the backup's content would drop the guard whenever the regular job replaces the file.
+**Restores.** A tester found two bugs that this left. Founders always joined an old node that still ran, and the `vouch` that `status` then advised lost rooms that the backup had. And a second restore under the same path waited for ever for the old members.
+A warning and a step in the runbook were tried first, and mended neither. Now the founders ask the members that they had. They restore if those are empty, or if the backup was replaced and nothing listens there for 15 s. If the old cluster runs and cannot take them back whole, or may be cut off, they refuse to start.
+Going by the backup's content alone would drop the guard whenever the regular job replaces the file.
+Tests: `TestALaterBackupIsRestoredUnderTheSamePath`, `TestTheSameBackupIsRestoredOnceEveryNodeIsEmpty`, `TestFoundersRefuseARestoreWhileAnOldNodeRuns`, `TestFoundersThatKeptTheirRestoreFoundNoSecondCluster`, `TestFoundersThatKeptTheirRestoreFindTheirCluster`, `TestANodeThatJoinsSaysThatItsBackupWasNotRestored`.
 
 **What remains.** Founders whose whole machines are replaced together, with the warning unheeded, while no other member reaches them for 1.2 s. Nothing that they have tells that from a first start.
+Likewise founders that all lose their disks with a kept `--restore` whose file has been replaced, while every other member's process is down for 15 s: those are the very steps of a restore.
 
 **Cost.** Founding takes 1.2 s longer.

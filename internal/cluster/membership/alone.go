@@ -22,10 +22,7 @@ func (h *Host) unheard(heard []string) (addrs []string) {
 		if len(want.Members) > 1 {
 			continue
 		}
-		addrs = slices.Clone(h.config.Seeds)
-		for _, n := range m.Nodes {
-			addrs = append(addrs, n.Addr)
-		}
+		addrs = slices.Concat(h.config.Seeds, addresses(m))
 		break
 	}
 	slices.Sort(addrs)

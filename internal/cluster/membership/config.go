@@ -51,6 +51,8 @@ type Config struct {
 	// Seed, if set, gives the snapshot that a shard starts from when the
 	// cluster is founded. It must give the same bytes on every founder.
 	Seed func(shard uint32) (io.ReadCloser, error)
+	// Restoring, if set, keeps a founder with a Seed from mistaking a restore for the loss of its disk, or the reverse.
+	Restoring *Restoring
 	// CannotFound, if set, is the error of a start that would found a cluster.
 	CannotFound error
 	// Flags are the settings that the node was given. They count only toward the cluster's first.

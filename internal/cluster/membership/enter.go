@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
@@ -106,6 +107,7 @@ func (h *Host) enter(ctx context.Context) error {
 	if e.shards < 1 || e.shards > placement.MaxShards {
 		return fmt.Errorf("a cluster has 1 to %d shards, not %d", placement.MaxShards, e.shards)
 	}
+	e.mayFound.Store(h.config.Restoring == nil || len(h.config.Restoring.Former) == 0)
 	h.config.Server.Handle(methodHello, rpc.Answer(e.greet))
 	h.config.Server.Handle(dispatch.MethodPoll, rpc.Answer(e.overhear))
 	m, known := h.identity.Load().Map, true
@@ -139,10 +141,15 @@ type entry struct {
 	seeds   []string
 	shards  int
 	callers chan string // members of a running cluster that have polled this address
+	// mayFound is false while former members may have a cluster. No other founder must write its first state meanwhile.
+	mayFound atomic.Bool
 }
 
 func (e *entry) greet(context.Context, *struct{}) (hello, error) {
 	id := e.host.identity.Load()
+	if id.Map == nil && !e.mayFound.Load() {
+		return hello{}, apierr.New(apierr.Unavailable, "node %s is looking for the cluster that it belonged to", e.host.addr)
+	}
 	return hello{Zone: e.host.config.Zone, Founders: e.seeds, Shards: e.shards, Nonce: id.Nonce, Map: id.Map, ClusterVersion: placement.LatestClusterVersion}, nil
 }
 
@@ -157,18 +164,25 @@ func (e *entry) overhear(_ context.Context, poll *dispatch.Poll) (*dispatch.Heal
 }
 
 func (e *entry) find(ctx context.Context) (*placement.Map, error) {
+	former, err := e.awaitFormer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var refusal error
 	start, logged := time.Now(), time.Now()
-	for asked := slices.Clone(e.seeds); ; {
+	for asked := slices.Concat(e.seeds, former); ; {
 		answers, silence := e.host.greetAll(ctx, asked)
-		var newest *placement.Map
-		for _, a := range answers {
-			if a != nil && a.Map != nil && (newest == nil || a.Map.Version > newest.Version) {
-				newest = a.Map
+		founders := answers[:len(e.seeds)]
+		if newest := newestMap(answers); newest != nil {
+			if refusal = e.againstJoining(newest, founders); refusal == nil {
+				return newest, nil
 			}
 		}
 		switch {
-		case newest != nil:
-			return newest, nil
+		case refusal != nil && (!slices.Contains(founders, nil) || time.Since(start) > restorePatience):
+			return nil, refusal
+		case refusal != nil:
+			silence = refusal // a founder that has its data may be starting
 		case silence != nil:
 		case !slices.Contains(e.seeds, e.host.addr) || len(asked) > len(e.seeds):
 			silence = errors.New("no seed belongs to a cluster yet")
@@ -192,6 +206,15 @@ func (e *entry) find(ctx context.Context) (*placement.Map, error) {
 		case <-time.After(helloEvery * time.Duration(len(asked))):
 		}
 	}
+}
+
+func newestMap(answers []*hello) (newest *placement.Map) {
+	for _, a := range answers {
+		if a != nil && a.Map != nil && (newest == nil || a.Map.Version > newest.Version) {
+			newest = a.Map
+		}
+	}
+	return newest
 }
 
 // greetAll returns nil for each node that does not answer, and why.

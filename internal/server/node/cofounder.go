@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -23,33 +24,45 @@ type cofounder struct {
 	address  string
 	founders []string
 	// restore is the --restore that the note holds for. With another, the operator means to found a cluster.
+	// taken is when the backup there was taken, or zero if it cannot be used.
 	restore string
+	taken   time.Time
 }
 
-// restoreMark starts the line of a note that has the --restore.
+// restoreMark starts the line of a note that has the --restore: the time of its backup, a space and its path.
 const restoreMark = "--restore="
 
 // newCofounder returns nil for any other node.
-func newCofounder(config *Config) (*cofounder, error) {
+func newCofounder(config *Config, taken time.Time) (*cofounder, error) {
 	if !slices.Contains(config.Peers, config.Address) || !namesOthers(config) {
 		return nil, nil
 	}
 	note, err := newPeersNote(config.Dir)
-	return &cofounder{peersNote: note, address: config.Address, founders: config.Peers, restore: config.Restore}, err
+	return &cofounder{peersNote: note, address: config.Address, founders: config.Peers, restore: config.Restore, taken: taken}, err
 }
 
-// seeds returns the founders, unless the node must look for the cluster that has outgrown them.
-func (f *cofounder) seeds() ([]string, error) {
+// direct has an empty node look for the cluster that has outgrown the founders, unless it is to restore a backup.
+func (f *cofounder) direct(hosting *membership.Config) error {
 	if !f.emptied() {
-		return f.founders, nil
+		return nil
 	}
 	members, restore, err := f.read()
-	if err != nil || len(members) == 0 || f.restore != "" && f.restore != restore {
-		return f.founders, err
+	taken, path, _ := strings.Cut(restore, " ")
+	asked := len(members) > 0 && f.restore != "" && f.restore != path
+	switch {
+	case err != nil:
+	case hosting.Seed != nil && asked:
+		hosting.Restoring = &membership.Restoring{Asked: true}
+	case hosting.Seed != nil:
+		hosting.Restoring = &membership.Restoring{Former: members, Note: f.file, Replaced: taken != stamp(f.taken) && taken != stamp(time.Time{})}
+	case len(members) > 0 && !asked:
+		f.warnIfWaiting()
+		hosting.Seeds = slices.DeleteFunc(slices.Concat(f.founders, members), func(peer string) bool { return peer == f.address })
 	}
-	f.warnIfWaiting()
-	return slices.DeleteFunc(slices.Concat(f.founders, members), func(peer string) bool { return peer == f.address }), nil
+	return err
 }
+
+func stamp(taken time.Time) string { return taken.UTC().Format(time.RFC3339Nano) }
 
 // follow keeps the note and the warning up to date with the map.
 func (f *cofounder) follow(ctx context.Context, host *membership.Host, warn func([]string)) {
@@ -73,7 +86,7 @@ func (f *cofounder) note(later []string) (warnings []string) {
 	}
 	lines := later
 	if f.restore != "" {
-		lines = append(slices.Clip(later), restoreMark+f.restore)
+		lines = append(slices.Clip(later), restoreMark+stamp(f.taken)+" "+f.restore)
 	}
 	if err := f.remember(lines); err == nil && onLoopback(f.address) {
 		return nil

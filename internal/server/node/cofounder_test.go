@@ -19,8 +19,8 @@ import (
 const founders = 2
 
 // outgrown returns a cluster that has so many members beside its founders, and a room.
-func outgrown(t *testing.T, members int) *cluster {
-	c := start(t, founders, node.Config{})
+func outgrown(t *testing.T, members int, restore string) *cluster {
+	c := start(t, founders, node.Config{Restore: restore})
 	must(c.nodes[0].Router.Register(c.ctx, "saved", []report.Session{{ID: "s", Participant: "u"}}))
 	for range members {
 		c.join(node.Config{})
@@ -43,7 +43,7 @@ func (c *cluster) emptyFounders() {
 
 func TestTheEmptiedFoundersOfAGrownClusterFindIt(t *testing.T) {
 	t.Parallel()
-	c := outgrown(t, 3)
+	c := outgrown(t, 3, "")
 	for _, founder := range c.configs[:founders] {
 		check(t, c.nodes[founders].Route.Change(c.ctx, placement.Change{Action: placement.Drain, Addr: founder.Address}))
 	}
@@ -81,7 +81,7 @@ func TestTheEmptiedFoundersOfAGrownClusterFindIt(t *testing.T) {
 
 func TestTheFoundersOfAGrownClusterCanStillRestoreABackup(t *testing.T) {
 	t.Parallel()
-	c := outgrown(t, 1)
+	c := outgrown(t, 1, "")
 	backup := c.backupFile()
 	c.emptyFounders()
 	c.configs = c.configs[:founders]

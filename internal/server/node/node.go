@@ -187,7 +187,8 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}
-	defer config.offerBackup(&hosting, n.Watch)()
+	taken, closeBackup := config.offerBackup(&hosting, n.Watch)
+	defer closeBackup()
 	unrestored := config.watchRestore(&hosting)
 	lone, err := newLoneFounder(&config)
 	if lone != nil && err == nil {
@@ -197,9 +198,9 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	founder, err := newCofounder(&config)
+	founder, err := newCofounder(&config, taken)
 	if founder != nil && err == nil {
-		hosting.Seeds, err = founder.seeds()
+		err = founder.direct(&hosting)
 	}
 	if err != nil {
 		return err
