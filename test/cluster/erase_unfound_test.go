@@ -42,7 +42,7 @@ func TestErasuresThatFoundNothingAreRepeatedAfterARestore(t *testing.T) {
 			t.Errorf("an erased name is served: %s", out)
 		}
 		if text := next.recording(); !strings.Contains(other.recording(), "Kowalska") || !strings.Contains(text, "Kowalska") || !strings.Contains(text, "Lena After") {
-			t.Errorf("too much was erased: %s", out)
+			t.Errorf("too much was erased: %s%s", out, text)
 		}
 		check(t, refusedAs(apierr.UnknownRoom, restored.patiently(func() error { return errorOf(restored.Export(ctx, gone.id, clock.Always)) })))
 	}

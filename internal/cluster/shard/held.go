@@ -25,6 +25,8 @@ type head struct {
 	LastExpiry int64 `cbor:"Weeded"` // when it was made, or last rid of expired names and notes
 	// Created is the shard's time then, and 0 in a lane of release 1.0.0.
 	Created int64 `cbor:",omitempty"`
+	// Began is the proposer's time, if Created is that of a backup, as the restored shard had had no tick.
+	Began int64 `cbor:",omitempty"`
 	// PausedUntil is the log time before which the lane refuses reports. It needs GuardVersion.
 	PausedUntil int64 `cbor:",omitempty"`
 	// Lingers says that a home lane waits for word of its further lanes before it expires.
@@ -192,6 +194,9 @@ func (s *Shard) newLane(name command.LaneName, floor, now int64) *held {
 	h := &held{id: s.counters.LastLane, lane: lane.New(floor, now), head: head{
 		Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now, Salted: s.guarding(), Restores: s.counters.Settings.Restores,
 	}}
+	if made := h.head.Created; made != 0 && made == s.counters.Settings.RestoredAt && s.ClusterVersion() >= AheadVersion {
+		h.head.Began = now
+	}
 	h.lane.Salt(h.head.salt())
 	return h
 }

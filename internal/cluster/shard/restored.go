@@ -96,7 +96,7 @@ func (h *head) began() int64 {
 	if h.Home != 0 {
 		return 0
 	}
-	return h.Created
+	return max(h.Created, h.Began)
 }
 
 // eraseRestored returns the room as far as it was restored, as the proposer must still erase those further lanes.
