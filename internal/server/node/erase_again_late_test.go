@@ -64,20 +64,39 @@ func TestALateRepeatOfAnErasureSparesTheNextMeeting(t *testing.T) {
 	}
 }
 
-// The backup has a session that was registered ahead, and that the backend has given again since.
+// The backup has a session that was registered ahead. It stays, but keeps its name only if the backend has given that again.
 func TestALateRepeatPartsTwoMeetingsInOneLane(t *testing.T) {
 	t.Parallel()
-	source := start(t, 1, node.Config{})
-	m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
-	source.hold(m)
-	erasedAt := time.Now().UnixMilli() + 1
-	next := report.Session{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + 3_600_000}
-	must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{next}))
-	c := start(t, 1, node.Config{Restore: source.backupFile()})
-	must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{next, {ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}))
-	check(t, c.erase(m.id, "", erasedAt))
-	if lines := must(c.export(m.id)); len(lines) != 2 || !strings.Contains(lines[0], `"later"`) || !strings.Contains(lines[1], "Anew") {
-		t.Errorf("the repeat leaves %.400q", lines)
+	for name, test := range map[string]struct {
+		ahead   int64
+		renewed bool
+	}{
+		"it has joined since":            {ahead: 1000},
+		"it has joined, and is renewed":  {ahead: 1000, renewed: true},
+		"it is yet to join":              {ahead: 3_600_000},
+		"it is yet to join, and renewed": {ahead: 3_600_000, renewed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// The old cluster's clock is behind, so that a second after the erasure is past at the restore, and yet after the backup.
+			source := start(t, 1, node.Config{Now: func() time.Time { return time.Now().Add(-20 * time.Minute) }})
+			m := call{id: "weekly", relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 2}
+			source.hold(m)
+			erasedAt := time.Now().Add(-10 * time.Minute).UnixMilli()
+			next := report.Session{ID: "next", Participant: "u-9", Name: "Anew", JoinedAt: erasedAt + test.ahead}
+			must(source.nodes[0].Router.Register(source.ctx, m.id, []report.Session{next}))
+			c := start(t, 1, node.Config{Restore: source.backupFile()})
+			sessions := []report.Session{{ID: "later", Participant: "u-8", JoinedAt: erasedAt + 2000}}
+			if test.renewed {
+				sessions = append(sessions, next)
+			}
+			must(c.nodes[0].Router.Register(c.ctx, m.id, sessions))
+			check(t, c.erase(m.id, "", erasedAt))
+			lines := must(c.export(m.id))
+			if len(lines) != 2 || !strings.Contains(lines[0], `"later"`) || !strings.Contains(lines[1], `"next"`) || strings.Contains(lines[1], "Anew") != test.renewed {
+				t.Errorf("the repeat leaves %.400q", lines)
+			}
+		})
 	}
 }
 
