@@ -34,3 +34,4 @@ From cluster version 4 a restored lane takes a new id in history at its first re
 Dropping one id's blocks by time was not chosen: a pack can take blocks of both meetings between the check and the command.
 
 **What remains.** If the earlier meeting also reports into that lane after the restore, the later one must still be moved, and the limit holds: `TestASiftThatWouldKeepTooMuchIsRefused`.
+`TestAnErasedMeetingThatReportsAfterARestoreIsPartedAtAnySize` is expected to fail for that, and `TestALateRepeatTakesAMeetingOutOfABlockThatAThinBackupNeeds` for a part of a pack that holds both meetings.

@@ -16,7 +16,7 @@ A warning and a step in the runbook were tried first, and mended neither. Now th
 Going by the backup's content alone would drop the guard whenever the regular job replaces the file.
 Tests: `TestALaterBackupIsRestoredUnderTheSamePath`, `TestTheSameBackupIsRestoredOnceEveryNodeIsEmpty`, `TestFoundersRefuseARestoreWhileAnOldNodeRuns`, `TestFoundersThatKeptTheirRestoreFoundNoSecondCluster`, `TestFoundersThatKeptTheirRestoreFindTheirCluster`, `TestANodeThatJoinsSaysThatItsBackupWasNotRestored`.
 
-**What remains.** Founders whose whole machines are replaced together, with the warning unheeded, while no other member reaches them for 1.2 s. Nothing that they have tells that from a first start.
+**What remains.** Founders whose whole machines are replaced together, with the warning unheeded, while no other member reaches them for 1.2 s. Nothing that they have tells that from a first start. `TestFoundersOnNewMachinesFoundNoSecondCluster` is expected to fail.
 Likewise founders that all lose their disks with a kept `--restore` whose file has been replaced, while every other member's process is down for 15 s: those are the very steps of a restore.
 
 **Cost.** Founding takes 1.2 s longer.

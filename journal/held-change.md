@@ -17,6 +17,6 @@ The commands take the version from `/v1/status`, and ask again if that node was 
 From cluster version 4 the map keeps, for 10 minutes, which settings and nodes a change with a version has named, and one without cannot alter those. So today's commands can call any held change off.
 `TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne`, `TestAHeldRequestWithoutAVersionShortensNoRetention`.
 
-**Left.** Two requests that both lack a version cannot be ordered, nor can one that is held for longer. A vouch is not ordered: it changes no map, and no command undoes it.
+**Left.** Two requests that both lack a version cannot be ordered, nor can one that is held for longer: `TestAHeldRequestUndoesNoOtherWithoutAVersion` is expected to fail. A vouch is not ordered: it changes no map, and no command undoes it.
 
 **Cost.** Each command first asks for the status, which takes a second while a node is away.

@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
 )
@@ -196,6 +197,20 @@ func TestASiftThatWouldKeepTooMuchIsRefused(t *testing.T) {
 	if _, err := r.shards[0].Sifting(t.Context(), &shard.SiftQuestion{Lane: command.LaneName{Room: "room"}, At: start}); !apierr.Is(err, apierr.Conflict) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAnErasedMeetingThatReportsAfterARestoreIsPartedAtAnySize(t *testing.T) {
+	if knownbug.Expect(t, "the earlier meeting stays") {
+		return
+	}
+	r, earlier, later := restoredWithAMeetingAhead(t)
+	r.send(earlier, spoken(start, 1, true, 0))
+	r.sendTooMuchToMove(later, start+60_000)
+	_, err := r.shards[0].Sifting(t.Context(), &shard.SiftQuestion{Lane: command.LaneName{Room: "room"}, At: start + 30_000})
+	if apierr.Is(err, apierr.Conflict) {
+		t.Fatalf("the earlier meeting stays: %v", err)
+	}
+	must(0, err)
 }
 
 // restoredWithAMeetingAhead has a lane whose earlier meeting has reported, and whose later one begins a minute after the restore.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -41,6 +42,24 @@ func (c *cluster) emptyFounders() {
 	}
 }
 
+// wantNoFounding starts the founders alone.
+func (c *cluster) wantNoFounding(wait time.Duration) {
+	unheard, cancel := context.WithTimeout(c.ctx, wait)
+	defer cancel()
+	var starting errgroup.Group
+	for _, founder := range c.configs[:founders] {
+		starting.Go(func() error {
+			n, err := node.Start(unheard, founder)
+			if err != nil {
+				return nil //nolint:nilerr // it has waited, as it should
+			}
+			c.t.Error("it founded a second cluster")
+			return n.Close()
+		})
+	}
+	check(c.t, starting.Wait())
+}
+
 func TestTheEmptiedFoundersOfAGrownClusterFindIt(t *testing.T) {
 	t.Parallel()
 	c := outgrown(t, 3, "")
@@ -60,23 +79,24 @@ func TestTheEmptiedFoundersOfAGrownClusterFindIt(t *testing.T) {
 	})
 	c.emptyFounders()
 
-	unheard, cancel := context.WithTimeout(c.ctx, 3*time.Second)
-	defer cancel()
-	var starting errgroup.Group
-	for _, founder := range c.configs[:founders] {
-		starting.Go(func() error {
-			n, err := node.Start(unheard, founder)
-			if err != nil {
-				return nil //nolint:nilerr // it has waited, as it should
-			}
-			t.Error("it founded a second cluster")
-			return n.Close()
-		})
-	}
-	check(t, starting.Wait())
+	c.wantNoFounding(3 * time.Second)
 	if c.up(); len(must(c.export("saved"))) != 1 {
 		t.Error("the room has lost its session")
 	}
+}
+
+// The other member is down, and the founders' machines are new.
+func TestFoundersOnNewMachinesFoundNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "it founded a second cluster") {
+		return
+	}
+	c := outgrown(t, 1, "")
+	c.emptyFounders()
+	for _, founder := range c.configs[:founders] {
+		check(t, os.Remove(founder.Dir+".peers"))
+	}
+	c.wantNoFounding(patience)
 }
 
 func TestTheFoundersOfAGrownClusterCanStillRestoreABackup(t *testing.T) {

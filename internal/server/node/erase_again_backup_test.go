@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/internal/storage/backup"
 	"example.com/freezeframe/report"
@@ -91,9 +92,8 @@ func TestALateRepeatPartsTwoMeetingsThatAThinBackupHolds(t *testing.T) {
 	}
 }
 
-// Both meetings' reports are in one block, as nothing is sealed between them.
-func TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup(t *testing.T) {
-	t.Parallel()
+// inOneArchivedBlock has both meetings' reports there, as nothing is sealed between them. The config restores a thin backup that needs it.
+func inOneArchivedBlock(t *testing.T) (*cluster, node.Config, call, int64) {
 	archive := t.TempDir()
 	config := node.Config{SealEvery: time.Hour, Archive: "file://" + archive, KeepLocal: time.Second}
 	past := config
@@ -109,6 +109,21 @@ func TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup(t *testing.T) {
 	c.thinBackupFile() // which has it sealed
 	c.eventually("the blocks have left the disk", func() bool { return c.segmentBytes() == 0 })
 	config.Restore = c.thinBackupFile()
+	return c, config, m, erasedAt
+}
+
+func TestALateRepeatTakesAMeetingOutOfABlockThatAThinBackupNeeds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "stay there until they expire") {
+		return
+	}
+	c, _, m, erasedAt := inOneArchivedBlock(t)
+	check(t, c.erase(m.id, "", erasedAt))
+}
+
+func TestALateRepeatSaysWhatTheArchiveKeepsForAThinBackup(t *testing.T) {
+	t.Parallel()
+	c, config, m, erasedAt := inOneArchivedBlock(t)
 	for range 2 {
 		if err := c.erase(m.id, "", erasedAt); !apierr.Is(err, apierr.Conflict) || !strings.Contains(err.Error(), "stay there until they expire") {
 			t.Errorf("the repeat gives %v", err)

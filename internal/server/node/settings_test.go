@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -163,4 +164,20 @@ func TestAHeldRequestWithoutAVersionShortensNoRetention(t *testing.T) {
 		t.Errorf("the held request gives %v", err)
 	}
 	check(t, keep(time.Hour, c.status().Version))
+}
+
+// As before, but the later request has no version either.
+func TestAHeldRequestUndoesNoOtherWithoutAVersion(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the held request has shortened the retention") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	held := placement.Change{Action: placement.Configure, Settings: placement.Settings{Retention: time.Hour}, DeleteOlder: true}
+	c.eventually("the retention is lengthened", func() bool {
+		return c.nodes[0].Change(c.ctx, placement.Change{Action: placement.Configure, Settings: placement.Settings{Retention: 30 * day}}) == nil
+	})
+	if c.nodes[0].Change(c.ctx, held) == nil {
+		t.Error("the held request has shortened the retention")
+	}
 }
