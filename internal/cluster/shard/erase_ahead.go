@@ -22,7 +22,7 @@ func (s *Shard) takesRoomsAhead(c *command.Erase) bool {
 // noteRenewed follows a registration, under the lane's lock.
 func (s *Shard) noteRenewed(h *held, sessions []report.Session, places []command.Place, now int64) {
 	known := &s.counters.Settings
-	if known.Restores == 0 || s.ClusterVersion() < AheadVersion {
+	if known.Restores == 0 || h.head.Created > known.RestoredAt || s.ClusterVersion() < AheadVersion {
 		return
 	}
 	roster, renewed := h.lane.Roster(), map[uint32]int64{}
@@ -32,7 +32,7 @@ func (s *Shard) noteRenewed(h *held, sessions []report.Session, places []command
 			continue
 		}
 		number, _ := roster.Slot(again.ID)
-		if first := roster.Session(number); first.Name == again.Name && h.lane.Registered(slot) <= known.RestoredAt && first.JoinedAt > known.RestoredAt {
+		if first := roster.Session(number); first.Name == again.Name && first.JoinedAt > known.RestoredAt {
 			renewed[slot] = now
 		}
 	}
