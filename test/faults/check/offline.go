@@ -35,7 +35,7 @@ func (c *checker) digests() error {
 		for _, e := range r.tickets {
 			if r.audited && !e.Restored {
 				byBinary[c.binaryOf(e)] = append(byBinary[c.binaryOf(e)], e)
-				if c.OldBinary != "" && e.Verdict.Earlier.Digest != "" {
+				if c.OldBinary != "" && e.Verdict.Earlier.Digest != "" && e.Question.To+readsAfter < c.upgraded+clockSlack {
 					overturning = append(overturning, e)
 				}
 			}
