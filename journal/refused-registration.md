@@ -17,6 +17,9 @@ A restarting gateway paused nothing, and one that was lost during another pause 
 
 A backend that loaded past rooms also stopped every live room, as its calls were slow. A `joined_at` of over 10 minutes ago no longer counts, and rooms that are not named wait for the allowance at most.
 
+A tester then showed that a backend which keeps repeating a large roster stopped its room for up to 10 minutes, though each call got 200. In its first second, a call now holds the room one allowance back at most.
+Repeats that each take longer still stop it, as the gateway cannot tell them from a registration that is stuck.
+
 **Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
 Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
 

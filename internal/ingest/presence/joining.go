@@ -21,6 +21,9 @@ const (
 	tellEvery = 250 * time.Millisecond
 	// slowFor is how long a registration is awaited after it was last seen to be under way.
 	slowFor = time.Second
+	// stuckAfter is how long one that is under way holds its room for no more than the allowance. It may be a roster that the backend keeps repeating.
+	// The wait for a refused one outlasts refusedFor by longer.
+	stuckAfter = time.Second
 	// refusedFor is how long the backend has for its next try, unless the allowance is shorter.
 	refusedFor = 30 * time.Second
 	// mostRooms keeps a command.Await so small that an overloaded leader lets it pass.
@@ -82,16 +85,21 @@ func NewRegistrations() *Registrations {
 	return &Registrations{awaited: awaited{}, added: make(chan struct{}, 1)}
 }
 
-// Begin follows a registration whose earliest session joined at a time, until end is called.
-func (r *Registrations) Begin(room string, joinedAt int64, allowance time.Duration) (end func(refused bool)) {
+// Begin follows a registration until end is called. Its earliest session joined at one time, and it came at the other.
+func (r *Registrations) Begin(room string, joinedAt, came int64, allowance time.Duration) (end func(refused bool)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	began := time.Now()
 	var slow *time.Timer
 	slow = time.AfterFunc(slowAfter, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if slow != nil {
-			r.await(room, joinedAt, slowFor)
+			from := joinedAt
+			if time.Since(began) < stuckAfter {
+				from = max(from, came-allowance.Milliseconds())
+			}
+			r.await(room, from, slowFor)
 			slow.Reset(slowFor / 2)
 		}
 	})

@@ -140,7 +140,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		if m.ClusterVersion() < command.AwaitVersion {
 			return func(bool) {}
 		}
-		return registrations.Begin(room, joinedAt, cmp.Or(m.Settings.Lateness, node.DefaultLateness))
+		return registrations.Begin(room, joinedAt, clock.now().UnixMilli(), cmp.Or(m.Settings.Lateness, node.DefaultLateness))
 	}
 	routes := httpapi.New(f.api)
 	defer routes.Close()
