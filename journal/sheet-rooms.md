@@ -6,7 +6,7 @@
 
 **Fix.** "Room number" is read. Any other heading for a room or a meeting stops the run until `--column room=` says whether it counts, as its values may be titles. So does text in a sheet that seemed to have only subjects.
 
-Two more testers found headings that were missed, and others that hid a column of text. A heading is now read word by word, and a column is checked both as text and as rooms.
+Three more testers found headings that were missed, and others that hid a column of text. A heading is now read word by word, and a column is checked both as text and as rooms.
 
 **Test.** The last rows of `TestASheetsDatesAndZonesAreUsedOrAskedAbout`.
 

@@ -26,9 +26,10 @@ var (
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
-	// roomHeading has a word for a room or a meeting, and ofMeeting one that makes it about something else.
-	roomHeading = regexp.MustCompile(`(?i)(?:^|\PL)(?:\pL*(?:room|raum)|meeting|webinar|event|class|course|call|conference|session|stream|sala|salle|r[ée]uni[oó]n|veranstaltung|kurs)(?:id|name|title|num|number|no|nr|nummer|code|link|url|ref)?(?:$|\PL)`)
-	ofMeeting   = regexp.MustCompile(`(?i)type|host|owner|organi[sz]er|length|duration|size|quality|rating|status|date|time|start|\bend`)
+	// roomHeading has a word for a room or a meeting, and ofMeeting follows that only with what a meeting has.
+	roomHeading = regexp.MustCompile(`(?i)(?:^|\PL)(?:\pL*(?:room|raum)|meeting|webinar|event|class|course|call|conference|session|stream|sala|salle|r[ée]uni[oó]n|veranstaltung|kurs)(?:s|id|name|title|num|number|no|nr|nummer|code|link|url|ref)?(?:$|\PL)`)
+	ofMeeting   = regexp.MustCompile(`(?i)^\pL+(?:\PL+(?:type|host|owner|organi[sz]er|length|duration|size|quality|rating|status|date|time|start|end))+\PL*$`)
+	camelCase   = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	textHeading = regexp.MustCompile(`detail|descri|beschreib|text|body|message|nachricht|problem$|issue$|comment|notes?$`)
 	// lengthHeading is that of how long something took, or of who did it.
 	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
@@ -114,7 +115,7 @@ func (s *Sheet) unlessChosen(field, heading, holds string) error {
 
 // mayBeRoom reports whether a column may name the room of a row that has none. "Channel" is mostly how a ticket came, unless it has numbers.
 func (s *Sheet) mayBeRoom(column int) bool {
-	heading := s.header[column]
+	heading := camelCase.ReplaceAllString(s.header[column], "$1 $2")
 	numbered := plain(heading) == "channel" && s.mostly(column, func(cell string) bool { return strings.ContainsAny(cell, "0123456789") })
 	return (roomHeading.MatchString(heading) && !ofMeeting.MatchString(heading) || numbered) && slices.ContainsFunc(s.rows, func(r row) bool {
 		return s.columns.of(&r, "room") == "" && !noValue.MatchString(r.value(column))
