@@ -13,3 +13,5 @@ If only notes are left of a person, no id can be had, and the rooms that quote t
 **Tests.** `TestErasuresThatFoundNothingAreRepeatedAfterARestore`, `TestARepeatByHashReachesANoteThatOutlivedTheSession`, `TestAnErasureOfSomebodyWhoHasExpiredCanBeRepeated`.
 
 **Cost.** A 404 waits for its entry to be synced. Whoever has the log can confirm a guess of a mistyped name, as with a tombstone.
+
+**A gap.** A second tester loaded a finished meeting under such an id after the erasure, and the repeat took its names and issued verdicts. A room that was made after the erasure is now left alone, as `TestErasuresThatFoundNothingAreRepeatedAfterARestore` shows.

@@ -36,12 +36,13 @@ func TestErasuresThatFoundNothingAreRepeatedAfterARestore(t *testing.T) {
 	named.cluster, other.cluster = restored, restored
 	next := restored.openRoom("next", 2)
 	check(t, next.register(report.Session{ID: "back", Participant: "u-left", Name: "Lena After"}))
+	check(t, next.register(report.Session{ID: "loaded", Participant: "u-loaded", Name: "Lou Loaded", JoinedAt: next.opened, LeftAt: next.opened + 1000}))
 	for range 2 {
 		out := mustRun(t, append([]string{"erase", "again", backup, "--data", restored.Dir}, logs...)...)
 		if text := named.recording(); strings.Contains(text, "Kowalska") || strings.Contains(text+other.recording(), "Lena") {
 			t.Errorf("an erased name is served: %s", out)
 		}
-		if text := next.recording(); !strings.Contains(other.recording(), "Kowalska") || !strings.Contains(text, "Kowalska") || !strings.Contains(text, "Lena After") {
+		if text := next.recording(); !strings.Contains(other.recording(), "Kowalska") || !strings.Contains(text, "Kowalska") || !strings.Contains(text, "Lena After") || !strings.Contains(text, "Lou") {
 			t.Errorf("too much was erased: %s%s", out, text)
 		}
 		check(t, refusedAs(apierr.UnknownRoom, restored.patiently(func() error { return errorOf(restored.Export(ctx, gone.id, clock.Always)) })))

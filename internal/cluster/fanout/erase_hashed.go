@@ -12,8 +12,9 @@ import (
 
 const identifyMethod = "identify.v1"
 
-// Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has.
-func (r *Router) Identify(ctx context.Context, hashes shard.Hashes) (all shard.Identified, err error) {
+// Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has,
+// and a room that was made after the erasure's time, which left no tombstone.
+func (r *Router) Identify(ctx context.Context, hashes shard.Hashes, at int64) (all shard.Identified, err error) {
 	if r.cluster.ClusterVersion() < shard.IdentifyVersion {
 		return all, apierr.New(apierr.Conflict, "an erasure that found nothing can be repeated only once every node has been upgraded")
 	}
@@ -26,6 +27,17 @@ func (r *Router) Identify(ctx context.Context, hashes shard.Hashes) (all shard.I
 		all.Quoting = append(all.Quoting, found.Quoting...)
 		return err
 	})
+	if err != nil || all.Room == "" {
+		return all, err
+	}
+	home, err := r.locate(ctx, all.Room)
+	if err != nil {
+		return all, err
+	}
+	standing, err := readShard[shard.Standing](ctx, r, home, standingMethod, shard.StandingQuestion{Room: all.Room})
+	if standing.Created >= at {
+		all.Room = ""
+	}
 	return all, err
 }
 

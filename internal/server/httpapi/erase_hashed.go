@@ -38,7 +38,7 @@ func (s *Server) eraseHashed(w http.ResponseWriter, c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), erasePersonWait)
 	defer cancel()
 	err = s.gates.upkeep.pass(ctx, "change", func() (err error) {
-		found, err = s.Rooms.Identify(ctx, hashes)
+		found, err = s.Rooms.Identify(ctx, hashes, repeats)
 		return err
 	})
 	switch c.subject.Room, c.subject.Participant = found.Room, found.Participant; {
@@ -46,7 +46,7 @@ func (s *Server) eraseHashed(w http.ResponseWriter, c *call) error {
 		c.subject.Room, c.subject.Participant = "", ""
 		return err
 	case room != none && found.Room == "":
-		return apierr.New(apierr.UnknownRoom, "no room's id has that hash")
+		return apierr.New(apierr.UnknownRoom, "no room from before that time has an id with that hash")
 	case participant != none && found.Participant == "":
 		return s.change(w, c, func(ctx context.Context) error { return s.eraseQuotes(ctx, c, hashes, &found, repeats) })
 	case room == none:

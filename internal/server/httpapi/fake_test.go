@@ -138,7 +138,7 @@ func (f *fake) EraseBarredName(ctx context.Context, room, participant string, at
 	return f.EraseName(ctx, room, participant)
 }
 
-func (f *fake) Identify(context.Context, shard.Hashes) (shard.Identified, error) {
+func (f *fake) Identify(context.Context, shard.Hashes, int64) (shard.Identified, error) {
 	return shard.Identified{}, nil
 }
 

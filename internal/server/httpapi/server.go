@@ -41,7 +41,7 @@ type Rooms interface {
 	// EraseBarredName follows that in each of their rooms.
 	EraseBarredName(ctx context.Context, room, participant string, at int64) error
 	// Identify and EraseQuotesAgain are for the repeat of an erasure that found nothing.
-	Identify(ctx context.Context, hashes shard.Hashes) (shard.Identified, error)
+	Identify(ctx context.Context, hashes shard.Hashes, at int64) (shard.Identified, error)
 	EraseQuotesAgain(ctx context.Context, room string, participant shard.Hash, at int64) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
