@@ -15,3 +15,5 @@ If only notes are left of a person, no id can be had, and the rooms that quote t
 **Cost.** A 404 waits for its entry to be synced. Whoever has the log can confirm a guess of a mistyped name, as with a tombstone.
 
 **A gap.** A second tester loaded a finished meeting under such an id after the erasure, and the repeat took its names and issued verdicts. A room that was made after the erasure is now left alone, as `TestErasuresThatFoundNothingAreRepeatedAfterARestore` shows.
+
+The same tester showed that 3.0.0's `erase again` took the entry of a repeat on notes for a whole room's erasure, as it had no participant. It now has the hash there, as `TestARepeatByHashReachesANoteThatOutlivedTheSession` checks.

@@ -20,3 +20,5 @@ Tests: `TestALaterBackupIsRestoredUnderTheSamePath`, `TestTheSameBackupIsRestore
 Likewise founders that all lose their disks with a kept `--restore` whose file has been replaced, while every other member's process is down for 15 s: those are the very steps of a restore.
 
 **Cost.** Founding takes 1.2 s longer.
+
+**A gap.** A third tester cut the members off by a proxy that closed each connection, and any quick failure counted as gone. Now only a refused connection does: `TestAMemberWhoseConnectionsAreClosedIsNotTakenForGone`.

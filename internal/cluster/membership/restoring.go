@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -44,9 +46,8 @@ func (e *entry) awaitFormer(ctx context.Context) ([]string, error) {
 		if founders, _ := e.host.greetAll(ctx, e.seeds); newestMap(founders) != nil {
 			return r.Former, nil
 		}
-		asking := time.Now()
 		answers, silence := e.host.greetAll(ctx, r.Former)
-		if time.Since(asking) >= helloPatience {
+		if slices.ContainsFunc(r.Former, func(addr string) bool { return mayListen(ctx, addr) }) {
 			silentAt = time.Now()
 		}
 		switch {
@@ -63,6 +64,15 @@ func (e *entry) awaitFormer(ctx context.Context) ([]string, error) {
 	}
 	return nil, fmt.Errorf("this node's directory is empty, and the cluster that it belonged to may live on at %v, where no member answers. "+
 		"To rejoin it, start this node again once they run. If it is gone for good, delete %s on every founder, and they restore the backup", r.Former, r.Note)
+}
+
+// mayListen is false only if the address's machine refuses a connection. Any other failure may be a cut.
+func mayListen(ctx context.Context, addr string) bool {
+	conn, err := (&net.Dialer{Timeout: helloPatience}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // againstJoining says why a founder that may be restoring must not join the cluster of a map, given the founders' answers.

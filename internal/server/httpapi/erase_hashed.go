@@ -71,5 +71,7 @@ func (s *Server) eraseQuotes(ctx context.Context, c *call, hashes shard.Hashes, 
 		return apierr.New(apierr.UnknownParticipant, "no participant's id has that hash")
 	}
 	c.subject.RoomHash, c.subject.ParticipantHash = hashes.Room.String(), hashes.Participant.String()
+	// Release 3.0.0 would repeat an entry with no participant as the erasure of its room.
+	c.subject.Participant = c.subject.ParticipantHash
 	return s.recordErasure(c)
 }

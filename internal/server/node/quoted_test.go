@@ -75,7 +75,10 @@ func TestARepeatByHashReachesANoteThatOutlivedTheSession(t *testing.T) {
 	}
 	repeat := fmt.Sprintf("/v1/hashed?repeats=%d&participant_hash=%s", time.Now().UnixMilli()+30_000, shard.HashOf("u-gone"))
 	for _, step := range []struct{ path, noted string }{{repeat + "&room_hash=" + shard.HashOf("a").String(), "bc"}, {repeat, "c"}} {
-		entryOf(c, step.path, router)
+		// Release 3.0.0 takes an entry with no participant for the erasure of its room.
+		if e := entryOf(c, step.path, router); e.Participant == "" || !e.Hashed() {
+			t.Errorf("the audit log has %+v", e)
+		}
 		for _, room := range []string{"a", "b", "c"} {
 			notes, lines := must(router.Notes(c.ctx, room, "")), strings.Join(must(c.export(room)), "")
 			if len(notes) != strings.Count(step.noted, room) || !strings.Contains(lines, "Ben") {

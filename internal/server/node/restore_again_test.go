@@ -72,6 +72,20 @@ func TestFoundersThatKeptTheirRestoreFoundNoSecondCluster(t *testing.T) {
 	}
 }
 
+// A proxy that has lost its way to a member accepts each connection, and closes it.
+func TestAMemberWhoseConnectionsAreClosedIsNotTakenForGone(t *testing.T) {
+	t.Parallel()
+	c := restoredAndGrown(t, true)
+	proxy := must(new(net.ListenConfig).Listen(c.ctx, "tcp", c.configs[founders].Address))
+	defer proxy.Close()
+	go func() {
+		for conn, err := proxy.Accept(); err == nil; conn, err = proxy.Accept() {
+			_ = conn.Close()
+		}
+	}()
+	c.wantRefusal(c.configs[:founders], ".peers on every founder")
+}
+
 func TestFoundersThatKeptTheirRestoreFindTheirCluster(t *testing.T) {
 	t.Parallel()
 	c := outgrown(t, 1, start(t, 1, node.Config{}).backupFile())
