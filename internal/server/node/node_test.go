@@ -207,13 +207,9 @@ func TestErasure(t *testing.T) {
 	check(t, router.EraseRoom(c.ctx, s.room))
 	c.down()
 	c.up()
-	c.eventually("the restarted shards answer", func() bool {
-		_, err := c.export(s.room)
-		if !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.Unavailable) {
-			t.Fatalf("exporting an erased room: %v", err)
-		}
-		return apierr.Is(err, apierr.UnknownRoom)
-	})
+	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
+		t.Errorf("exporting an erased room: %v", err)
+	}
 	must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:9]))
 	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
 		t.Errorf("exporting it after its sessions' left_at: %v", err)
