@@ -9,3 +9,5 @@
 **Test.** `TestInventedTracksNeitherSwellAnEpisodeNorCrowdOutItsSpeech`.
 
 **Cost.** None for a sender with up to 32 tracks of a kind.
+
+**Left.** The work is now linear, and still large. With eight such rooms, another tester saw the honest incident after 23 s, against 1 s.
