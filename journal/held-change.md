@@ -17,6 +17,11 @@ The commands take the version from `/v1/status`, and ask again if that node was 
 From cluster version 4 the map keeps, for 10 minutes, which settings and nodes a change with a version has named, and one without cannot alter those. So today's commands can call any held change off.
 `TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne`, `TestAHeldRequestWithoutAVersionShortensNoRetention`.
 
-**Left.** Two requests that both lack a version cannot be ordered, nor can one that is held for longer: `TestAHeldRequestUndoesNoOtherWithoutAVersion` is expected to fail. A vouch is not ordered: it changes no map, and no command undoes it.
+**Two without a version.** A review: nothing orders those, nor one that is held for longer, so a held one could still shorten the retention.
+From cluster version 4 a shorter retention needs a version. That breaks the `settings` command of 2.0.0 for this one change, with a message, and it is the only change that loses data.
+`TestAHeldRequestUndoesNoOtherWithoutAVersion`, `TestAShorterRetentionNeedsNoVersionDuringAnUpgrade`.
+
+**Not chosen.** A version for every change. It would break every earlier script, and a held change of anything else is seen in `status` and can be made again.
+Refusing only a change that undoes an earlier one: a script would pass its trial, and fail on the day. A vouch is not ordered: it changes no map, and no command undoes it.
 
 **Cost.** Each command first asks for the status, which takes a second while a node is away.

@@ -44,13 +44,16 @@ const orderedVersion = 3
 // Apply returns the map after the change.
 func (m *Map) Apply(c Change) (*Map, error) {
 	next, err := m.changed(c)
-	switch {
-	case c.Action == Join, c.Action == Rezone, m.ClusterVersion() < orderedVersion:
+	if c.Action == Join || c.Action == Rezone || m.ClusterVersion() < orderedVersion {
 		return next, err
-	case err == nil && c.Guessed && m.undoesDecision(next, c.Now):
-		return nil, errMayBeHeld
+	}
+	if err == nil && c.Guessed {
+		if err := m.againstUnversioned(next, c.Now); err != nil {
+			return nil, err
+		}
+	}
 	// One that alters nothing may be a second copy, or may call off a change that is still on its way.
-	case c.Seen == 0 || c.Seen >= m.Commanded, err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes):
+	if c.Seen == 0 || c.Seen >= m.Commanded || err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes) {
 		if err == nil {
 			next.Commanded, next.Decided = next.Version, m.decidedAfter(&c)
 		}

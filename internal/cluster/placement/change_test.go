@@ -49,7 +49,7 @@ func TestACallOffCountsThoughItsSenderIsBehind(t *testing.T) {
 }
 
 func TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne(t *testing.T) {
-	const now = 1_799_093_520_000
+	const now, month = 1_799_093_520_000, 30 * 24 * time.Hour
 	m := Genesis(founders(5, 1), 12)
 	m.Settings = FirstSettings(Settings{}, Settings{})
 	set := func(s Settings) Change { return Change{Action: Configure, Settings: s, DeleteOlder: true} }
@@ -61,16 +61,21 @@ func TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne(t *testing.T) {
 		after       time.Duration
 		refused     bool
 	}{
-		"a longer retention":       {later: keep(30 * 24 * time.Hour), held: keep(time.Hour), refused: true},
-		"a call-off":               {later: keep(DefaultRetention), held: keep(time.Hour), after: heldFor, refused: true},
+		"a shorter retention":      {later: keep(time.Hour), held: keep(month), refused: true},
+		"a call-off":               {later: keep(DefaultRetention), held: keep(month), after: heldFor, refused: true},
 		"a lateness":               {later: set(Settings{Lateness: time.Hour}), held: set(Settings{Lateness: time.Second}), refused: true},
 		"a lane size":              {later: set(Settings{LaneSize: 9}), held: set(Settings{LaneSize: 8}), refused: true},
 		"a resume":                 {later: do(Resume, 0), held: do(Remove, 0), refused: true},
 		"the same again":           {later: keep(time.Hour), held: keep(time.Hour)},
-		"another setting":          {later: set(Settings{LaneSize: 9}), held: keep(time.Hour)},
+		"another setting":          {later: set(Settings{LaneSize: 9}), held: keep(month)},
 		"another node":             {later: do(Resume, 0), held: do(Remove, 1)},
-		"long after":               {later: keep(DefaultRetention), held: keep(time.Hour), after: heldFor + time.Second},
-		"two of an earlier client": {later: keep(DefaultRetention), held: keep(time.Hour), guessed: true},
+		"long after":               {later: keep(DefaultRetention), held: keep(month), after: heldFor + time.Second},
+		"two of an earlier client": {later: keep(DefaultRetention), held: keep(month), guessed: true},
+
+		"a longer retention":            {later: keep(month), held: keep(time.Hour), refused: true},
+		"a longer one without one":      {later: keep(month), held: keep(time.Hour), guessed: true, refused: true},
+		"a longer one, long before":     {later: keep(month), held: keep(time.Hour), after: month, refused: true},
+		"no change of retention at all": {later: do(Resume, 0), held: keep(time.Hour), refused: true},
 	} {
 		c.later.Seen, c.later.Guessed, c.later.Now = m.Version, c.guessed, now
 		after := apply(t, m, c.later)
@@ -79,5 +84,15 @@ func TestAChangeWithoutAVersionUndoesNoRecentOneThatHadOne(t *testing.T) {
 		if _, err := after.Apply(c.held); (err != nil) != c.refused {
 			t.Errorf("after %s, the change without a version gives %v", name, err)
 		}
+	}
+}
+
+// An edge of release 2.0.0 drops the version, so nothing could shorten the retention there.
+func TestAShorterRetentionNeedsNoVersionDuringAnUpgrade(t *testing.T) {
+	m := Genesis(founders(3, 1), 12)
+	m.Settings, m.Upgraded = FirstSettings(Settings{}, Settings{}), decidedVersion-1
+	after := apply(t, m, Change{Action: Configure, Settings: Settings{Retention: time.Hour}, DeleteOlder: true, Seen: m.Version, Guessed: true})
+	if after.Settings.Retention != time.Hour {
+		t.Errorf("the retention is %v", after.Settings.Retention)
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // Nothing says when a request without a version was sent, and a proxy or a stopped node may have held it. So for a while
-// it cannot undo what a change with a version has decided. Two without one cannot be ordered, and both are taken.
+// it cannot undo what a change with a version has decided. Two without one cannot be ordered, and both are taken,
+// unless they would lose data: none shortens the retention.
 
 const (
 	// decidedVersion is the cluster version from which a map has Decided.
@@ -19,6 +20,21 @@ const (
 
 var errMayBeHeld = apierr.New(apierr.Invalid, "this would undo a change of the last %s, and may have been sent before it, so it was not made; "+
 	"give the map_version of /v1/status, as the commands do from release 3.0.0, or send it again later", FormatDuration(heldFor))
+
+var errUnorderedLoss = apierr.New(apierr.Invalid, "a shorter retention needs the map_version of /v1/status, so that a request that was held up on its way deletes nothing; "+
+	"give it, or use the settings command of release 3.0.0 or later")
+
+// againstUnversioned says why a change without a version must not make the next map.
+func (m *Map) againstUnversioned(next *Map, now int64) error {
+	switch {
+	case m.ClusterVersion() < decidedVersion: // an earlier process may have dropped the version
+	case next.Settings.Retention < m.Settings.Retention:
+		return errUnorderedLoss
+	case m.undoesDecision(next, now):
+		return errMayBeHeld
+	}
+	return nil
+}
 
 // Decision is what a change was about: some settings, or the node at Addr.
 type Decision struct {

@@ -623,7 +623,7 @@ paths:
         - {name: lateness_ms, in: query, schema: {type: integer, minimum: 1}}
         - {name: lane_size, in: query, description: The sessions in each lane of a new room., schema: {type: integer, minimum: 1, maximum: 65536}}
         - {$ref: "#/components/parameters/mapVersion"}
-        - {name: delete_older, in: query, description: "Confirms a shorter retention, which deletes what is older for good.", schema: {type: boolean}}
+        - {name: delete_older, in: query, description: "Confirms a shorter retention, which deletes what is older for good. That also needs map_version.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

@@ -15,7 +15,6 @@ import (
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -64,7 +63,7 @@ func TestOnlyACommandChangesRetention(t *testing.T) {
 	if err := c.nodes[1].Route.Change(c.ctx, shorten); !apierr.Is(err, apierr.Invalid) {
 		t.Fatalf("shortening with no confirmation: %v", err)
 	}
-	shorten.DeleteOlder = true
+	shorten.DeleteOlder, shorten.Seen = true, c.status().Version
 	check(t, c.nodes[1].Route.Change(c.ctx, shorten))
 	c.eventually("the room has expired", func() bool { return apierr.Is(c.ask(old, time.Now), apierr.Expired) })
 }
@@ -169,9 +168,6 @@ func TestAHeldRequestWithoutAVersionShortensNoRetention(t *testing.T) {
 // As before, but the later request has no version either.
 func TestAHeldRequestUndoesNoOtherWithoutAVersion(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the held request has shortened the retention") {
-		return
-	}
 	c := start(t, 1, node.Config{})
 	held := placement.Change{Action: placement.Configure, Settings: placement.Settings{Retention: time.Hour}, DeleteOlder: true}
 	c.eventually("the retention is lengthened", func() bool {
