@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
-	"syscall"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -17,11 +15,7 @@ import (
 // A founder keeps its --restore for good. So when it starts empty with one, either its operator is restoring the backup, or
 // it has only lost its disk and must find its cluster. Where what the other nodes say fits both, it refuses to start.
 
-const (
-	// formerGoneAfter outlasts the restart of a member's process.
-	formerGoneAfter = 15 * time.Second
-	restorePatience = 30 * time.Second
-)
+const restorePatience = 30 * time.Second
 
 // Restoring describes one of several founders that has an empty directory and a backup to found from.
 type Restoring struct {
@@ -30,31 +24,26 @@ type Restoring struct {
 	// Former, if not Asked, are the other members that it had beside the founders. Note is the file that names them.
 	Former []string
 	Note   string
-	// Replaced says that the backup is another than its path had then.
-	Replaced bool
 }
 
-// awaitFormer returns those of the former members that must still be asked, which is none once their cluster is gone:
-// they are all empty, or the backup has been replaced and nothing listens at their addresses. One that is silent may be cut off.
+// awaitFormer returns those of the former members that must still be asked, which is none once they have all said that they are empty.
+// One that is silent may be down or cut off, and a newer backup tells nothing, as a regular job replaces the file.
 func (e *entry) awaitFormer(ctx context.Context) ([]string, error) {
 	r := e.host.config.Restoring
 	if r == nil || len(r.Former) == 0 {
 		return nil, nil
 	}
 	slog.Warn("this node's directory is empty, and it looks for the cluster that it belonged to before it uses its --restore", "node", e.host.addr, "members", r.Former)
-	for start, silentAt := time.Now(), time.Now(); time.Since(start) < restorePatience; {
+	for start := time.Now(); time.Since(start) < restorePatience; {
 		if founders, _ := e.host.greetAll(ctx, e.seeds); newestMap(founders) != nil {
 			return r.Former, nil
 		}
 		answers, silence := e.host.greetAll(ctx, r.Former)
-		if slices.ContainsFunc(r.Former, func(addr string) bool { return mayListen(ctx, addr) }) {
-			silentAt = time.Now()
-		}
 		switch {
 		case ctx.Err() != nil:
 		case newestMap(answers) != nil:
 			return r.Former, nil
-		case silence == nil || r.Replaced && time.Since(silentAt) > formerGoneAfter:
+		case silence == nil:
 			e.mayFound.Store(true)
 			return nil, nil
 		}
@@ -64,15 +53,6 @@ func (e *entry) awaitFormer(ctx context.Context) ([]string, error) {
 	}
 	return nil, fmt.Errorf("this node's directory is empty, and the cluster that it belonged to may live on at %v, where no member answers. "+
 		"To rejoin it, start this node again once they run. If it is gone for good, delete %s on every founder, and they restore the backup", r.Former, r.Note)
-}
-
-// mayListen is false only if the address's machine refuses a connection. Any other failure may be a cut.
-func mayListen(ctx context.Context, addr string) bool {
-	conn, err := (&net.Dialer{Timeout: helloPatience}).DialContext(ctx, "tcp", addr)
-	if err == nil {
-		_ = conn.Close()
-	}
-	return !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // againstJoining says why a founder that may be restoring must not join the cluster of a map, given the founders' answers.

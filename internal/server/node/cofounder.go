@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -24,21 +23,19 @@ type cofounder struct {
 	address  string
 	founders []string
 	// restore is the --restore that the note holds for. With another, the operator means to found a cluster.
-	// taken is when the backup there was taken, or zero if it cannot be used.
 	restore string
-	taken   time.Time
 }
 
-// restoreMark starts the line of a note that has the --restore: the time of its backup, a space and its path.
+// restoreMark starts the line of a note that has the path of the --restore.
 const restoreMark = "--restore="
 
 // newCofounder returns nil for any other node.
-func newCofounder(config *Config, taken time.Time) (*cofounder, error) {
+func newCofounder(config *Config) (*cofounder, error) {
 	if !slices.Contains(config.Peers, config.Address) || !namesOthers(config) {
 		return nil, nil
 	}
 	note, err := newPeersNote(config.Dir)
-	return &cofounder{peersNote: note, address: config.Address, founders: config.Peers, restore: config.Restore, taken: taken}, err
+	return &cofounder{peersNote: note, address: config.Address, founders: config.Peers, restore: config.Restore}, err
 }
 
 // direct has an empty node look for the cluster that has outgrown the founders, unless it is to restore a backup.
@@ -47,22 +44,19 @@ func (f *cofounder) direct(hosting *membership.Config) error {
 		return nil
 	}
 	members, restore, err := f.read()
-	taken, path, _ := strings.Cut(restore, " ")
-	asked := len(members) > 0 && f.restore != "" && f.restore != path
+	asked := len(members) > 0 && f.restore != "" && f.restore != restore
 	switch {
 	case err != nil:
 	case hosting.Seed != nil && asked:
 		hosting.Restoring = &membership.Restoring{Asked: true}
 	case hosting.Seed != nil:
-		hosting.Restoring = &membership.Restoring{Former: members, Note: f.file, Replaced: taken != stamp(f.taken) && taken != stamp(time.Time{})}
+		hosting.Restoring = &membership.Restoring{Former: members, Note: f.file}
 	case len(members) > 0 && !asked:
 		f.warnIfWaiting()
 		hosting.Seeds = slices.DeleteFunc(slices.Concat(f.founders, members), func(peer string) bool { return peer == f.address })
 	}
 	return err
 }
-
-func stamp(taken time.Time) string { return taken.UTC().Format(time.RFC3339Nano) }
 
 // follow keeps the note and the warning up to date with the map.
 func (f *cofounder) follow(ctx context.Context, host *membership.Host, warn func([]string)) {
@@ -86,7 +80,7 @@ func (f *cofounder) note(later []string) (warnings []string) {
 	}
 	lines := later
 	if f.restore != "" {
-		lines = append(slices.Clip(later), restoreMark+stamp(f.taken)+" "+f.restore)
+		lines = append(slices.Clip(later), restoreMark+f.restore)
 	}
 	if err := f.remember(lines); err == nil && onLoopback(f.address) {
 		return nil

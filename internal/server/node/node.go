@@ -187,7 +187,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 			Windows: shard.NewWindowCache(windowCacheBytes), Now: config.Now, Damaged: n.damaged,
 		},
 	}
-	taken, closeBackup := config.offerBackup(&hosting, n.Watch)
+	closeBackup := config.offerBackup(&hosting, n.Watch)
 	defer closeBackup()
 	unrestored := config.watchRestore(&hosting)
 	lone, err := newLoneFounder(&config)
@@ -198,7 +198,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	founder, err := newCofounder(&config, taken)
+	founder, err := newCofounder(&config)
 	if founder != nil && err == nil {
 		err = founder.direct(&hosting)
 	}

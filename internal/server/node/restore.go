@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/ingest/presence"
@@ -14,22 +13,22 @@ import (
 
 // offerBackup has the cluster start from the backup, if it is founded now. A node keeps its command line
 // long after that, so a backup that is gone or unfit stops nothing else. Call done once the node has joined.
-func (c *Config) offerBackup(hosting *membership.Config, watch *presence.Watch) (taken time.Time, done func()) {
+func (c *Config) offerBackup(hosting *membership.Config, watch *presence.Watch) (done func()) {
 	if c.Restore == "" {
-		return taken, func() {}
+		return func() {}
 	}
 	from, err := c.openBackup()
 	if err != nil {
 		slog.Warn("cannot use the backup of --restore, which matters only if the cluster is to be founded", "error", err)
 		hosting.CannotFound = err
-		return taken, func() {}
+		return func() {}
 	}
 	hosting.Shards, hosting.FoundingShards = from.Shards, from.FoundingShards
 	hosting.Seed = func(shard uint32) (io.ReadCloser, error) {
 		watch.Expect(from.Edges) // so no window closes before they have been restarted
 		return from.Snapshot(shard)
 	}
-	return from.Taken, func() { _ = from.Close() }
+	return func() { _ = from.Close() }
 }
 
 // watchRestore returns a function that warns, after the start, if an empty node has joined a cluster and so left its backup unused.

@@ -39,10 +39,24 @@ func (c *cluster) wantRefusal(configs []node.Config, text string) {
 	starting.Wait()
 }
 
-func TestALaterBackupIsRestoredUnderTheSamePath(t *testing.T) {
+// The regular job may have replaced the file, and the third node may only be down. Only the operator knows.
+func TestALaterBackupUnderTheSamePathIsRestoredOnlyOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := restoredAndGrown(t, true)
 	c.configs = c.configs[:founders]
+	c.wantRefusal(c.configs, ".peers on every founder")
+	for _, founder := range c.configs {
+		check(t, os.Remove(founder.Dir+".peers"))
+	}
+	if c.up(); len(must(c.export("saved"))) != 1 {
+		t.Error("the room has lost its session")
+	}
+}
+
+func TestALaterBackupIsRestoredOnceEveryNodeIsEmpty(t *testing.T) {
+	t.Parallel()
+	c := restoredAndGrown(t, true)
+	check(t, os.RemoveAll(c.configs[founders].Dir))
 	if c.up(); len(must(c.export("saved"))) != 1 {
 		t.Error("the room has lost its session")
 	}
