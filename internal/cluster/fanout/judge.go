@@ -45,6 +45,8 @@ func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
 	on.Handle(judgeMethod, answering(gate, func(ctx context.Context, request *judgeRequest) (query.Judgement, error) {
 		ctx, repay := memory.Lend(ctx)
 		defer repay()
+		// The monitor gives up a case that keeps running out of time, and has few turns for all cases.
+		ctx = context.WithValue(ctx, noWaitForArchive{}, true)
 		return query.New(r, func() time.Time { return time.UnixMilli(request.Now) }).JudgeCase(ctx, request.Case, request.MayClose)
 	}))
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/lib/stack"
 )
@@ -29,7 +31,12 @@ type spread[Item, Reply any] struct {
 	mu sync.Mutex
 	// failing has the nodes whose calls have failed before their time ran out.
 	failing []string
+	// unread is the archive's failure, once a copy has met it.
+	unread error
 }
+
+// noWaitForArchive marks the context of a caller that will ask again anyway. Once each copy has been asked, the archive's failure is its answer.
+type noWaitForArchive struct{}
 
 // target is a node, and the shard plus one that is asked there apart from the others, if any.
 type target struct {
@@ -73,7 +80,7 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
 		a.probes = s.probes
 		first := func(ctx context.Context) (*Reply, error) { return s.try(ctx, t.addr, items) }
-		second := func(ctx context.Context) (*Reply, error) { return s.gather(ctx, items, attempt+1) }
+		second := func(ctx context.Context) (*Reply, error) { return s.again(ctx, items, attempt+1) }
 		done := func(got *Reply, err error) {
 			defer calls.Done()
 			if err != nil && attempt == 0 {
@@ -103,12 +110,24 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	return all, failure
 }
 
+func (s *spread[Item, Reply]) again(ctx context.Context, items []Item, attempt int) (*Reply, error) {
+	s.mu.Lock()
+	unread := s.unread
+	s.mu.Unlock()
+	if unread != nil && attempt >= placement.Copies && ctx.Value(noWaitForArchive{}) != nil {
+		return nil, unread
+	}
+	return s.gather(ctx, items, attempt)
+}
+
 func (s *spread[Item, Reply]) try(ctx context.Context, addr string, items []Item) (_ *Reply, err error) {
 	defer func() {
 		if outOfOrder(err) && ctx.Err() == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.failing = promote(s.failing, addr)
+			if s.failing = promote(s.failing, addr); shard.ArchiveFailed(err) {
+				s.unread = err
+			}
 		}
 	}()
 	defer panics.Panic("a call to a copy", &err)

@@ -116,6 +116,11 @@ func (s *Shard) warnOfInherited(cluster uint64, status *history.ArchiveStatus, n
 	}
 }
 
+// ArchiveFailed reports whether an error, which may have come from another node, is the archive's and not the copy's.
+func ArchiveFailed(err error) bool {
+	return apierr.Is(err, errArchive.Code) && apierr.From(err).Message == errArchive.Message
+}
+
 // explainArchive keeps the cause, which names objects and addresses, for the operator.
 func (s *Shard) explainArchive(err error) error {
 	archiveUnread.Inc()

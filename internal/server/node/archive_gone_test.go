@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
@@ -65,5 +66,43 @@ func TestATicketOnALostPackGetsThatAsItsReason(t *testing.T) {
 			t.Fatalf("without its reports, a ticket got: %s", v.Sentence)
 		}
 		return apierr.Is(err, apierr.Unavailable) && strings.Contains(err.Error(), "archive")
+	})
+}
+
+// The monitor gives up a case whose judgements keep running out of time, and asks again for one that is refused.
+func TestACaseIsRefusedWhileTheArchiveIsDownAndJudgedOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	mounted, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
+	c := start(t, 3, node.Config{SealEvery: 200 * time.Millisecond, Archive: "file://" + mounted, KeepLocal: time.Second})
+	slice := time.Now().Add(-time.Hour).UnixMilli() / incident.SliceMs
+	m := call{id: "room", relay: "fra-3", opened: slice*incident.SliceMs - 30_000, people: 6, hit: true, uplink: true}
+	c.hold(m)
+	c.archived()
+	c.down()
+	check(t, os.Rename(mounted, away))
+	c.up()
+	judge := func() (query.Judgement, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		defer cancel()
+		judged, err := c.nodes[0].Router.JudgeCase(ctx, incident.Case{Subject: incident.Subject{Room: m.id}, Slice: slice}, true)
+		if ctx.Err() != nil {
+			t.Fatalf("the judgement has run out of time: %v", err)
+		}
+		return judged, err
+	}
+	c.eventually("the refusal names the archive", func() bool {
+		judged, err := judge()
+		if err == nil {
+			t.Fatalf("without its reports, the case is judged: %+v", judged)
+		}
+		return apierr.Is(err, apierr.Unavailable) && strings.Contains(err.Error(), "archive")
+	})
+
+	c.down()
+	check(t, errors.Join(os.RemoveAll(mounted), os.Rename(away, mounted)))
+	c.up()
+	c.eventually("the case has its incident", func() bool {
+		judged, _ := judge()
+		return len(judged.Incidents) == 1
 	})
 }
