@@ -35,3 +35,10 @@ Dropping one id's blocks by time was not chosen: a pack can take blocks of both 
 
 **What remains.** If the earlier meeting also reports into that lane after the restore, the later one must still be moved, and the limit holds: `TestASiftThatWouldKeepTooMuchIsRefused`.
 `TestAnErasedMeetingThatReportsAfterARestoreIsPartedAtAnySize` is expected to fail for that, and `TestALateRepeatTakesAMeetingOutOfABlockThatAThinBackupNeeds` for a part of a pack that holds both meetings.
+
+**Why the large lane stays.** Every copy must hold the later meeting under its new id before any drops the old one. One command makes that atomic, and its size is bounded by the log and by the 5 s pause.
+Several commands need a half-moved lane that seals, snapshots, backups, expiry and a second erasure all understand. A fault there loses a live meeting's reports. The present limit only keeps unnamed reports until they expire, and says so.
+
+**Why the shared part stays.** A thin backup is a file that the cluster cannot change. It names the part by its offset and the checksum of its index, and it holds both meetings' sessions with their counts of reports.
+The sessions of a page are coded against each other, so the later meeting cannot be decoded without the earlier one's bytes. Overwriting them loses acknowledged reports from that backup, and keeping them keeps erased ones.
+The cluster does not know whether the backup is still wanted, so it keeps them, unserved.
