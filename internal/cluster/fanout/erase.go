@@ -92,8 +92,9 @@ func (r *Router) BarName(ctx context.Context, participant string, at int64) (boo
 	}
 	noteErasureTime(ctx, at)
 	var quoted atomic.Bool
+	c := shard.PersonErasure(r.cluster.ClusterVersion(), participant, at)
 	err := forEachShard(r.cluster.Shards(), func(shard uint32) error {
-		result, err := r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Participant: participant, At: at})
+		result, err := r.propose(ctx, shard, command.KindErasePerson, c)
 		quoted.CompareAndSwap(false, result.Quoted)
 		return done(result, err)
 	})

@@ -14,7 +14,18 @@ import (
 // Erased is the log index of the last erasure. Only the goroutine that applies may ask.
 func (s *Shard) Erased() uint64 { return s.counters.Erased }
 
+// discreetVersion is the cluster version from which no log keeps the ids of an erasure that finds nothing. They may be mistyped names.
+const discreetVersion = 4
+
+// scrubIDs has the command of an erasure leave the log soon, whatever it finds.
+func (s *Shard) scrubIDs() {
+	if s.ClusterVersion() >= discreetVersion {
+		s.scrubLog()
+	}
+}
+
 func (s *Shard) erase(c *command.Erase) (command.Result, error) {
+	s.scrubIDs()
 	h, result, stop, err := s.guard(&intent{lane: c.Lane, basis: c.Basis})
 	switch {
 	case stop:

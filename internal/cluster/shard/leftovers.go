@@ -108,7 +108,9 @@ func (s *Shard) sweepAfterErasure(c *command.Sweep) (result command.Result, err 
 	if !s.guarding() {
 		return command.Result{Outdated: true}, nil
 	}
-	s.counters.Swept = s.Begun()
+	if s.counters.Swept = s.Begun(); c.Participant != "" {
+		s.scrubIDs()
+	}
 	for _, id := range c.Homes {
 		quoted, failed := s.removeUnlisted(id, c.Participant, c.By)
 		result.Quoted, err = result.Quoted || quoted, errors.Join(err, failed)

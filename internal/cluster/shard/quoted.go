@@ -56,9 +56,10 @@ func (s *Shard) noteQuoted(participants []string, home uint64, date int64) error
 	return nil
 }
 
-// eraseQuoted removes the notes of the rooms that had one with a participant's name by a time. It reports whether any room has had one.
-func (s *Shard) eraseQuoted(participant string, by int64) (found bool, err error) {
-	homes, found, err := s.takeQuoting(participant, by)
+// eraseQuoted removes the notes of the rooms that had one with a participant's name by a time, given the hash of their id.
+// It reports whether any room has had one.
+func (s *Shard) eraseQuoted(hash string, by int64) (found bool, err error) {
+	homes, found, err := s.takeQuoting(hash, by)
 	for _, home := range homes {
 		s.purgeSoon()
 		err = errors.Join(err, s.removeQuotes(home))
@@ -66,10 +67,10 @@ func (s *Shard) eraseQuoted(participant string, by int64) (found bool, err error
 	return found, err
 }
 
-func (s *Shard) takeQuoting(participant string, by int64) (homes []*held, found bool, err error) {
+func (s *Shard) takeQuoting(hash string, by int64) (homes []*held, found bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	prefix := hashedKey(quotedPrefix, participant)
+	prefix := quotedPrefix + hash
 	all, err := s.table.under(prefix)
 	if err != nil {
 		return nil, false, err

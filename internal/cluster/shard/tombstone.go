@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -61,6 +62,14 @@ func (s *Shard) raiseTombstone(key string, at int64) (before int64, err error) {
 	return before, err
 }
 
+// PersonErasure returns the command that erases a participant's name. It goes to every shard, which need not all drop their logs for it.
+func PersonErasure(clusterVersion int, participant string, at int64) *command.ErasePerson {
+	if clusterVersion < discreetVersion {
+		return &command.ErasePerson{Participant: participant, At: at}
+	}
+	return &command.ErasePerson{Hash: []byte(hashedKey("", participant)), At: at}
+}
+
 func (s *Shard) erasePerson(c *command.ErasePerson) (command.Result, error) {
 	if !s.guarding() {
 		return command.Result{Outdated: true}, nil
@@ -68,12 +77,13 @@ func (s *Shard) erasePerson(c *command.ErasePerson) (command.Result, error) {
 	if c.Inherited != nil {
 		return command.Result{}, s.inherit(c.Inherited)
 	}
-	for _, key := range []string{personTombstoneKey(c.Participant), personTombstonePrefix} {
+	hash := cmp.Or(string(c.Hash), hashedKey("", c.Participant))
+	for _, key := range []string{personTombstonePrefix + hash, personTombstonePrefix} {
 		if _, err := s.raiseTombstone(key, c.At); err != nil {
 			return command.Result{}, err
 		}
 	}
-	quoted, err := s.eraseQuoted(c.Participant, c.At)
+	quoted, err := s.eraseQuoted(hash, c.At)
 	return command.Result{Quoted: quoted}, err
 }
 

@@ -2,11 +2,18 @@ package httpapi
 
 import (
 	"context"
+	"net/http"
 	"net/url"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -36,5 +43,28 @@ func TestATicketThatIsAskedBackLeavesNoNameInTheAuditLog(t *testing.T) {
 	b.Audit.Drain(time.Minute)
 	for _, entry := range regexp.MustCompile(`(?i).*(anna|kowalska|chemotherapy).*`).FindAllString(b.log.String(), -1) {
 		t.Errorf("the audit log has %s", entry)
+	}
+}
+
+// shardDown fails every erasure, as a sweep does that cannot reach one shard.
+type shardDown struct{ Rooms }
+
+var errShardDown = apierr.New(apierr.Unavailable, "a shard is out of reach")
+
+func (shardDown) EraseRoom(context.Context, string) error              { return errShardDown }
+func (shardDown) EraseName(context.Context, string, string) error      { return errShardDown }
+func (shardDown) BarName(context.Context, string, int64) (bool, error) { return false, errShardDown }
+
+func TestAnErasureThatFailsLeavesNoNameInTheAuditLog(t *testing.T) {
+	for _, path := range []string{"/v1/people/Kowalska/name", "/v1/rooms/7731/participants/Kowalska/name", "/v1/rooms/Kowalska"} {
+		b := newRig(t)
+		b.Rooms = shardDown{b.Rooms}
+		b.want(http.StatusServiceUnavailable, "DELETE "+path, b.as(auth.Operator), "")
+		b.Audit.Drain(time.Minute)
+		var e audit.Entry
+		err := json.Unmarshal(b.log.Bytes(), &e)
+		if err != nil || strings.Contains(b.log.String(), "Kowalska") || !strings.Contains(e.Detail, shard.HashOf("Kowalska").String()) || e.Erased() {
+			t.Errorf("%s leaves %s: %v", path, &b.log, err)
+		}
 	}
 }

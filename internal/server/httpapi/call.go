@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -80,7 +81,11 @@ func (s *Server) record(c *call, e audit.Entry) (lost bool) {
 	e.Time, e.Who, e.Role, e.Address = s.Now().UTC(), c.who.Name, string(c.who.Role), c.RemoteAddr
 	// What was given as an id and is none is most often a name, which no erasure would reach here. A refusal seldom shows which it was.
 	switch code := apierr.Code(e.Outcome); {
-	case code == "ok", c.judged, c.who.Role == auth.Operator && code == apierr.Unavailable: // which may have erased a part
+	case code == "ok", c.judged:
+	case code == apierr.Unavailable && strings.HasPrefix(e.Action, "erase_"):
+		// A part may have been erased. In their own fields the hashes would have it repeated after a restore.
+		e.Detail = url.Values{"room_hash": {shard.HashOf(e.Room).String()}, "participant_hash": {shard.HashOf(e.Participant).String()}}.Encode()
+		e.Room, e.Participant = "", ""
 	case code == apierr.UnknownParticipant:
 		e.Participant = ""
 	default:

@@ -68,7 +68,9 @@ const KindErasePerson Kind = 21
 // the notes that had it by then. It needs cluster version 3.
 type ErasePerson struct {
 	Participant string
-	At          int64
+	// Hash, from cluster version 4, stands in for Participant, which may be a mistyped name. It is that of their tombstone.
+	Hash []byte `cbor:",omitempty"`
+	At   int64
 	// Inherited, in place of those, is what another shard remembers, for one that was added since.
 	Inherited map[string]int64 `cbor:",omitempty"`
 }
