@@ -22,19 +22,7 @@ Some 300,000 final and 1,100,000 provisional verdicts were graded, with every fa
 
 **Tests.** `internal/tools/grade/doubts_test.go`, and `TestATicketOnTheEndOfTwoFaultsDoesNotBlameTheEarlier`.
 
-**Open.** New seeds still show a few wrong verdicts. These kinds have tests that are expected to fail. A tester's scripted rooms showed the last three.
-
-| how it shows | tried | test |
-| --- | --- | --- |
-| In a small room, a person's own fault begins with their relay's, and the relay is blamed though theirs cost more | Other rooms date the relay's, but only to the second, and a call has no neighbour to compare with | `TestAViewersOutageThatBeginsWithTheirRelaysIsNotBlamedOnIt` |
-| A few viewers' own brief outages, one after another, blame their relay in a provisional verdict | Mended for a sender's ticket, and for a blip of under 2 s | `TestViewersOutagesInTurnBlameNoRelayWhileReportsAreComing` |
-| A microphone that is dead for under 3 s between two pauses in speech is "no episode" | Doubting that would doubt every pause of a sender who sends nothing in one | `TestABrieflyDeadMicrophoneIsNoHealth` |
-| A relay with no other rooms loses packets both ways for up to 5 s, and the sender's uplink is blamed: 27 of 800 scripted tickets on such relays | Comparing the two ends' losses. As measured over so few reports they are alike: 40% against 35%, and 51% against 53% | `TestARelaysBriefLossBothWaysIsNotBlamedOnTheSender` |
-| A relay with no other rooms fails two in a call of three, and a viewer's ticket blames their downlink | The sender's ticket is now `inconclusive`. The viewer's was not changed: two people on one line leave the same marks | `TestARelayThatFailsTwoInACallOfThreeIsNotTakenForTheirDownlink` |
-| A sender's ticket is "no episode" for a loss of 2 or 3 s, if the reports lack time exchanges or most optional fields: 7 of 800 scripted rooms | Nothing yet | `TestASenderIsNotToldOfHealthInABriefLossWithoutExchanges` |
-
-A dead microphone can also be "no episode" in a browser that is not seen to trickle through pauses.
-With a field taken out of every report, only the dropped layer was mended: 0.05 to 0.7% were wrong before, mostly [twins](twin-worlds.md), and that was not measured again.
+Six kinds that this left open [were mended later](last-misjudged.md).
 
 **Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the brief's scenes theirs.
 

@@ -25,6 +25,8 @@ type spike struct {
 	slideshow bool
 	// lone says that it was the only viewer's on the relay.
 	lone bool
+	// shared says that it lasted for several seconds, and that more than one viewer was hit in the average one.
+	shared bool
 	// peak says that it is the part of a longer one in which several of a relay's few viewers were hit.
 	peak bool
 	// minority says that too few were hit for a spike of the whole audience.
@@ -142,9 +144,11 @@ func MayHoldSpike(c window.Cell, seconds int64) bool {
 func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike {
 	lost := func(c window.Cell) int64 { return min(1000, c.LostMs*1000/c.WatchedMs) }
 	s := spike{Loss: Loss{Stream: series.Stream}, relay: series.Relay}
+	var hitMs int64
 	for _, c := range run {
-		s.LostMs += lost(c)
+		s.LostMs, hitMs = s.LostMs+lost(c), hitMs+c.HitMs+c.QuietMs
 	}
+	s.shared = len(run) >= Several && hitMs >= leastSharedMs*int64(len(run))
 	s.quiet = slices.ContainsFunc(run[:min(len(run), 3)], func(c window.Cell) bool { return c.QuietMs > c.HitMs })
 	s.lone = !slices.ContainsFunc(run, func(c window.Cell) bool { return c.WatchedMs >= leastSharedMs })
 	first, last := run[0], run[len(run)-1]
@@ -194,7 +198,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 			if !s.Speech {
 				s.core = nil
 			}
-			s.Speech = true
+			s.Speech, s.sharedSpeech = true, s.sharedSpeech || g.shared
 			s.HarmPercent = max(s.HarmPercent, g.harmPercent)
 			s.Outage = s.Outage || g.harmPercent >= 100-deficitPercent
 		}
@@ -203,6 +207,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 			s.core = unite(append(s.core, g.Span))
 		}
 	}
+	q.AudienceGrazed = slices.ContainsFunc(episodes, q.grazes)
 	episodes = costliest(slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() }), q.Span)
 	episodes = withoutSamePeaks(episodes)
 	for _, s := range episodes {

@@ -40,6 +40,8 @@ type Episode struct {
 	Surrounds bool
 	// lone says that an audience's episode is that of a relay's only viewer, or of a minority.
 	lone bool
+	// sharedSpeech says that more than one of an audience lost speech, for several seconds running.
+	sharedSpeech bool
 	// older says that an audience's episode was under way where its counts begin. The reports before that do not show what is usual.
 	older bool
 

@@ -54,9 +54,11 @@ func (q *Search) SenderUnattached() bool {
 		var without []clock.Span
 		for i := range a.Reports {
 			r := &a.Reports[i]
-			if len(r.Sent) > 0 || showsLink(r) {
+			// An app may have a connection for each way, and keep the one on which it receives.
+			receivesOnly := len(r.Sent) == 0 && len(r.Received) > 0 && r.Connection != 0
+			if len(r.Sent) > 0 || showsLink(r) && !receivesOnly {
 				sentOnALink = showsLink(r) && slices.ContainsFunc(r.Sent, isOn)
-			} else if sentOnALink && len(r.Received) == 0 {
+			} else if sentOnALink && (len(r.Received) == 0 || receivesOnly) {
 				without = appendSpan(without, r.Interval())
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -78,6 +79,71 @@ func speechIn(a *account.Account, from string, span clock.Span) (packets int64, 
 		}
 	}
 	return packets, ms+VagueErrMs >= span.Length()
+}
+
+// SpeechLostBeyond reports whether a viewer counts clearly more of a sender's speech as lost than the sender does, around a brief episode.
+// Speech is not sent again, so an uplink costs each viewer just the packets that it lost. Counts show that where shares of so few reports do not.
+func (s *Episode) SpeechLostBeyond(from *Sender, p *PeerLink) bool {
+	if from == nil || s.Span.Length() > lossyLullMs {
+		return false
+	}
+	var sent, received int64
+	counted, around := false, s.Span.Widen(promptFeedbackMs, feedbackMs+report.DefaultDur)
+	for _, r := range from.SessionAt(s.Span).Reports {
+		for _, t := range r.Sent {
+			if t.Kind == report.Audio && blurred(&r).Overlaps(around) {
+				sent, counted = sent+max(0, count(t.Lost)), counted || t.Lost.Known()
+			}
+		}
+	}
+	for _, r := range p.account.Reports {
+		for _, t := range r.Received {
+			if t.From == s.From && t.Kind == report.Audio && r.Interval().Overlaps(s.Span) {
+				received += count(t.Lost)
+			}
+		}
+	}
+	return counted && received >= sent+max(leastExplainPackets, sent*UnmistakablePercent/100)
+}
+
+// Delays returns those of the peer in the episode, and before it.
+func (p *PeerLink) Delays() (during, before Delays) {
+	for i := range p.account.Reports {
+		r := &p.account.Reports[i]
+		way, tally := Link{UsualRTT: p.UsualRTT, RTT: count(r.RTT)}, &during
+		switch {
+		case !r.RTT.Known():
+			continue
+		case blurred(r).To+leadGapMs <= p.span.From:
+			tally = &before
+		case !r.Interval().Overlaps(p.span.Widen(0, promptFeedbackMs)):
+			continue
+		}
+		*tally = tally.Plus(Delays{one(way.Delayed()), 1, way.RTT - way.UsualRTT})
+	}
+	return during, before
+}
+
+// Delays counts the reports with a round trip that rose, of all that have one, and has the greatest rise.
+type Delays struct{ Some, Of, MostMs int64 }
+
+// Plus returns those of both.
+func (d Delays) Plus(o Delays) Delays {
+	return Delays{d.Some + o.Some, d.Of + o.Of, max(d.MostMs, o.MostMs)}
+}
+
+// Outlasts reports whether the viewer lost the sender's speech for far longer than a peer did, wherever their clocks put that.
+func (s *Episode) Outlasts(p *PeerLink) bool {
+	hurtMs := func(a *account.Account, span clock.Span) (ms int64) {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; r.Interval().Overlaps(span) && speechSign(r, s.From) >= symptom.Light {
+				ms += r.Interval().Length()
+			}
+		}
+		return ms
+	}
+	own, theirs := min(p.span.Length(), hurtMs(s.Viewer, s.Span)), hurtMs(p.account, p.span.Widen(2*window.Blur, 2*window.Blur))
+	return own >= theirs+LongMs && 2*own >= 3*theirs
 }
 
 // ViewersAnswers is of the viewer's own reports in which they got no media at all.

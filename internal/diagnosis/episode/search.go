@@ -24,10 +24,14 @@ type Search struct {
 	Crowded bool
 	// Unwitnessed says that the person's uplink lost packets while none of their audience reported.
 	Unwitnessed bool
+	// AudienceGrazed says that many of the person's viewers lost some of their speech for seconds on end, if too little for an episode.
+	AudienceGrazed bool
 	// Faint says that the person lost a little of one track again and again, which comes close to an episode.
 	Faint bool
 	// MissedSpeech says that they got nothing of some speech between two pauses, which is too little to date an episode by.
 	MissedSpeech bool
+	// BesideSwitch says that they lost more of a stream than its sender's switching it off and on explains.
+	BesideSwitch bool
 	// Undated says that a long report of theirs has a loss that may lie in the span or outside it.
 	Undated bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
@@ -41,6 +45,8 @@ type Search struct {
 	audience *pendingGrid
 	// unshown says that something was not taken for a loss only for want of a counter.
 	unshown bool
+	// silentMicrophone says that one which the person listened to may have been dead for a moment.
+	silentMicrophone bool
 	// edges is what the person lost as their sessions began or ended.
 	edges []Loss
 	// watched is the person's cameras and microphones that had viewers.
@@ -103,7 +109,10 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 				return err
 			}
 			v.measure(nil, true, true)
-			suspected = append(suspected, v.lossesOf(false)...)
+			if suspected = append(suspected, v.lossesOf(false)...); v.hearsUncounted(q.Span) {
+				// Only its sender's account can show that it had pauses, or stopped.
+				suspected = append(suspected, Loss{Stream: v.Stream, Span: v.reach.Intersect(q.Span)})
+			}
 		}
 		if !audienceNext {
 			suspected = append(suspected, edgeLosses(sessions[i], q.Span)...)

@@ -160,7 +160,7 @@ func (s *Sender) findIdle(stream window.Stream, starved spans) (off, opening, sp
 		if !carries(a, find) {
 			continue
 		}
-		senders, dead = append(senders, a), append(dead, deadIn(a, find)...)
+		senders, dead = append(senders, a), append(dead, deadIn(a, find, Several)...)
 		var switched, opened []clock.Span
 		surelyAfter := clock.Always.From
 		for i := range a.Reports {
@@ -215,7 +215,7 @@ func (s *Sender) findDead(stream window.Stream) spans {
 	var dead []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {
-		dead = append(dead, deadIn(a, find)...)
+		dead = append(dead, deadIn(a, find, Several)...)
 		for i := range a.Reports {
 			if t := find(&a.Reports[i]); t != nil && gaveNothing(t, &a.Reports[i]) {
 				dead = append(dead, a.Reports[i].Interval())
@@ -225,8 +225,8 @@ func (s *Sender) findDead(stream window.Stream) spans {
 	return unite(dead).bridge(VagueErrMs)
 }
 
-// deadIn returns when a microphone sent no packet for several reports, though it is of a kind that trickles through a pause.
-func deadIn(a *account.Account, find finder) (dead []clock.Span) {
+// deadIn returns when a microphone sent no packet for so many reports running, though it is of a kind that trickles through a pause.
+func deadIn(a *account.Account, find finder, reports int) (dead []clock.Span) {
 	trickles, trickled, silent := 0, false, 0
 	for i := range a.Reports {
 		t := find(&a.Reports[i])
@@ -236,8 +236,8 @@ func deadIn(a *account.Account, find finder) (dead []clock.Span) {
 		}
 		switch pps := rate(t.Packets, a.Reports[i].Interval().Length()); {
 		case pps == 0:
-			if trickles, silent = 0, silent+1; silent >= Several {
-				dead = append(dead, a.Reports[i+1-Several].Interval().Cover(a.Reports[i].Interval()))
+			if trickles, silent = 0, silent+1; silent >= reports {
+				dead = append(dead, a.Reports[i+1-reports].Interval().Cover(a.Reports[i].Interval()))
 			}
 		case pps <= pausePackets*1000:
 			trickles, silent = trickles+1, 0

@@ -3,6 +3,7 @@ package episode
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -63,4 +64,51 @@ func (q *Search) doubtSwitches(episodes []*Episode, origin int64) []*Episode {
 		}) && (s.Outage && !s.LossFirst || slices.Contains(s.Dark[:], true))
 	}
 	return episodes
+}
+
+// lostBesideSwitch reports whether a stream's excused damage is more than its sender's switches explain. A flick of a switch excuses
+// several seconds, and people do flick them when a call breaks. No switch loses packets, or holds back speech that was sent with it on.
+func (v *viewing) lostBesideSwitch(span clock.Span, from *Sender) bool {
+	if off, _ := from.idle(v.Stream); off.Overlap(span) == 0 {
+		return false
+	}
+	var dark, lossy []clock.Span
+	for i := range v.samples {
+		switch b := &v.samples[i]; {
+		case v.excuses.Overlap(b.span) == 0:
+		case b.Dark() && b.report.At.Err <= VagueErrMs:
+			dark = append(dark, b.span)
+		case b.Loss() == symptom.Lossy && count(b.Lost) >= leastExplainPackets:
+			lossy = append(lossy, b.span)
+		}
+	}
+	watched := spans{span}.minus(unite(slices.Concat(v.away, v.starting)))
+	sent, silences := from.sendingOf(v.Stream), unite(dark).bridge(switchMs/2).within(watched)
+	return unite(lossy).within(watched).within(sent.on).Overlap(span) >= twoReportsMs || slices.ContainsFunc(silences, func(silence clock.Span) bool {
+		return sent.spoken.Overlap(silence) >= LullMs || sent.on.Overlap(silence) >= twoReportsMs && sent.losing.Overlap(silence.Widen(0, feedbackMs)) > 0
+	})
+}
+
+// sending is the time of a sender's reports that end with a stream on, that have speech and no switch, and that book heavy loss.
+type sending struct{ on, spoken, losing spans }
+
+func (s *Sender) sendingOf(stream window.Stream) sending {
+	var on, spoken, losing []clock.Span
+	find := s.finder(stream)
+	for _, a := range s.accounts {
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			t := find(r)
+			if t != nil && lostHeavily(*t) {
+				losing = appendSpan(losing, r.Interval())
+			}
+			if !isLive(t) {
+				continue
+			}
+			if on = appendSpan(on, r.Interval()); t.Kind == report.Audio && !t.EverMuted() && wasOn(a, i, find) && spokenIn(t) > 0 && r.At.Err <= VagueErrMs {
+				spoken = appendSpan(spoken, r.Interval())
+			}
+		}
+	}
+	return sending{unite(on), unite(spoken), unite(losing)}
 }

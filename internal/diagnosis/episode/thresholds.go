@@ -39,6 +39,8 @@ const (
 	buildUpMs = 8000
 	// switchMs is allowed on either side of a mute, for the trip through the relay and the player's buffer.
 	switchMs = 700
+	// twoReportsMs is more than one report, which may straddle a switch, holds.
+	twoReportsMs = 1500
 	// keyFrameMs is how long a picture may take to appear.
 	keyFrameMs = symptom.KeyFrameMs
 	// sparseFreezeMs is the longest pause that is normal on a screen that changes a few times a second.
@@ -51,6 +53,8 @@ const (
 	// it sends in speech are more than the count wavers.
 	pausePackets      = 10
 	leastPausePercent = 10
+	// speechKbps is more than a microphone sends through a pause.
+	speechKbps = 16
 	// deficitPercent of the usual frames missing is more than a frame rate wavers. With no freeze counter,
 	// lossyDeficitPercent is taken for a freeze while the network is losing packets.
 	deficitPercent      = 30

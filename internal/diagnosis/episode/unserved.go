@@ -20,8 +20,8 @@ type Unserved struct {
 	Disconnected bool
 	// MaybeUntried says that the client does not tell such a connection from one that waits for its answer.
 	MaybeUntried bool
-	// Unattached says that the app had given up its connection, and had no other in use. Resumed says that it got streams again.
-	Unattached, Resumed bool
+	// Unattached says that the app had given up its connection, and had no other in use. Missed says that there were streams to get, as it got them again or their senders went on.
+	Unattached, Missed bool
 	// Presents says that the session is one that an audience waits for.
 	Presents bool
 	// RelayServed says that others on the same relay got their streams well.
@@ -32,7 +32,11 @@ type Unserved struct {
 func (q *Search) FindUnserved() (*Unserved, error) {
 	var found *Unserved
 	for i := range q.Accounts {
-		for _, u := range append(unservedIn(&q.Accounts[i]), unattachedIn(&q.Accounts[i])...) {
+		sendingOnly, err := q.leftSendingOnly(&q.Accounts[i])
+		if err != nil {
+			return nil, err
+		}
+		for _, u := range slices.Concat(unservedIn(&q.Accounts[i]), unattachedIn(&q.Accounts[i]), sendingOnly) {
 			if err := q.Late(); err != nil {
 				return nil, err
 			}
@@ -60,7 +64,7 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 			}
 		}
 	}
-	if !found.Disconnected && !found.Resumed && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
+	if !found.Disconnected && !found.Missed && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
 		return nil, nil
 	}
 	found.RelayServed = 4*unite(here).Overlap(grid.Span) >= 3*grid.Span.Length()
@@ -111,7 +115,7 @@ func unattachedIn(a *account.Account) (runs []Unserved) {
 		switch last := len(runs) - 1; {
 		case served || r.Connection == report.Connected && len(r.Received) == 0:
 			if open {
-				runs[last].Resumed = true
+				runs[last].Missed = true
 			}
 			open, watchedOnALink = false, watchedOnALink || served && showsLink(r)
 		case r.Hidden.On():
@@ -123,6 +127,42 @@ func unattachedIn(a *account.Account) (runs []Unserved) {
 		}
 	}
 	return runs
+}
+
+// leftSendingOnly returns the longest time in the span for which all that a session was taking in was gone from its reports, while it went on sending
+// and so did one of those senders. An app may have a connection for each way, and give up one.
+func (q *Search) leftSendingOnly(a *account.Account) ([]Unserved, error) {
+	var longest, run clock.Span
+	var before, playing *account.Placed
+	for i := range a.Reports {
+		switch r := &a.Reports[i]; {
+		case len(r.Received) > 0:
+			playing, run = r, clock.Span{}
+		case playing == nil || len(r.Sent) == 0 || r.Connection == 0 || r.Hidden.On():
+			playing = nil
+		default:
+			if run = run.Cover(r.Interval()); run.Intersect(q.Span).Length() > longest.Length() {
+				longest, before = run.Intersect(q.Span), playing
+			}
+		}
+	}
+	if longest.Length() <= connectMs {
+		return nil, nil
+	}
+	var streams []window.Stream
+	var senders []string
+	for _, t := range before.Received {
+		if !t.Paused.On() && count(t.Packets) > 0 && t.From != q.Person && len(streams) < mostSentTracks {
+			streams, senders = append(streams, window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}), append(senders, t.From)
+		}
+	}
+	if err := q.read(slices.Compact(slices.Sorted(slices.Values(senders))), q.Reads); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(streams, func(s window.Stream) bool { return q.Senders[s.From].sendingOf(s).on.Overlap(longest) > connectMs }) {
+		return nil, nil
+	}
+	return []Unserved{{Span: longest, Session: &a.Session, Relay: before.Relay, Unattached: true, Missed: true}}, nil
 }
 
 func presents(a *account.Account) bool {

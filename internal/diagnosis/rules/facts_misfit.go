@@ -109,6 +109,15 @@ func onlyPeersHitToo(f *facts) bool {
 	return here[window.Together] > 0 && here[window.Clean] == 0 && fewPeersSpared(f) && f.elsewhere().cleared()
 }
 
+// mostOfFewLostOneSender: all the others on the viewer's relay lost a sender together with the viewer, and only that sender was seen to be spared.
+func mostOfFewLostOneSender(f *facts) bool {
+	lost := func(from string) bool {
+		here := f.fates(from, on(f.Link.Relay))
+		return here[window.Together] > 0 && here[window.Clean] == 0 && f.concurrent(from) != nil && f.cleanAccount(from)
+	}
+	return f.peers().spared == 1 && !gotOtherSenders(f) && (lost(f.From) || f.anyOther(lost))
+}
+
 func blamesViewersRelay(f *facts) bool { return f.Viewer != nil && f.found.Culprit == f.Link.Relay }
 
 // allPeers reports whether two or more others on the viewer's relay were sampled, and all pass the test but for the few who may have trouble of their own.
@@ -164,9 +173,9 @@ func twoTookTurns(f *facts) bool {
 	return f.Viewer == nil && f.audience().hit == 2 && f.Dark[report.Audio] && f.Dark[report.Video] && f.HarmPercent <= episode.MostPercent
 }
 
-// twoBesideSparedSender: two of an audience were hit, on a relay that was serving the sender well.
+// twoBesideSparedSender: two of an audience were hit, on a relay that was serving the sender well. It may hold back one stream, but then they lose no other.
 func twoBesideSparedSender(f *facts) bool {
-	return f.Viewer == nil && f.audience().hit == 2 && senderAtSameRelay(f) && senderReceivedWell(f) && !blamesOneStream(f)
+	return f.Viewer == nil && f.audience().hit == 2 && senderAtSameRelay(f) && senderReceivedWell(f) && (!blamesOneStream(f) || otherSendersTroubled(f))
 }
 
 // largePartHit: more were hit than share a home, and they are nearly half of those on the relay. Several who had no queue are too many if they are most.
@@ -369,6 +378,9 @@ func witnessesGotThePackets(f *facts) bool { return !f.witnessesStarved() }
 
 func blamesOffice(f *facts) bool { return f.found.rule == ruleOffice }
 
+// restsOnOneSender: what accuses the sender is that their relay delivered another well.
+func restsOnOneSender(f *facts) bool { return f.found.rule == ruleOneSender }
+
 func blamesWithheld(f *facts) bool { return f.found.rule == ruleRelayWithheld }
 
 // restsOnOwnStream: what accuses the relay is that the viewer's own stream was lost too.
@@ -471,6 +483,7 @@ func failedBriefly(f *facts) bool {
 func outageOutlastsFailure(f *facts) bool {
 	rooms, core := f.blamedRooms(), f.CoreSpan()
 	endedLater := rooms.Failure.To+sameStartMs < core.To && 2*rooms.Alike < rooms.RoomsHit
+	endedLater = endedLater || rooms.Failure.To+lingersMs < core.To && !severalHit(f) && !f.Link.Moved
 	return rooms.Standing == relayvote.Failed && !vaguelyPlaced(f) && (endedLater || stat.Percent(rooms.FailedMs, core.Length()) < doubtPercent)
 }
 

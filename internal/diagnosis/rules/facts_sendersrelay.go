@@ -95,7 +95,23 @@ func wayOutLostNothing(f *facts) bool {
 	partial := !f.Outage || f.LossFirst
 	// Of a heavier loss so little is left that losing as much again would not show.
 	wouldShow := f.sender.LossPercent <= comparableLossPercent || capShows(f)
-	return partial && wouldShow && senderOnSameRelay(f) && !f.elsewhere().any() && senderLostPackets(f) && 4*f.sender.LossPercent >= 3*f.HarmPercent
+	return partial && wouldShow && senderOnSameRelay(f) && !f.elsewhere().any() && senderLostPackets(f) && 4*f.sender.LossPercent >= 3*f.HarmPercent &&
+		(capShows(f) || !viewersCountMoreLost(f))
+}
+
+// viewersCountMoreLost: most of the sampled viewers on the sender's relay lost more packets of speech than the sender did.
+func viewersCountMoreLost(f *facts) bool {
+	var more votes
+	for _, p := range f.peersOn(f.sender.Relay) {
+		switch {
+		case p.Session.Participant == f.From:
+		case f.SpeechLostBeyond(f.Source(f.search.Senders[f.From]), &p):
+			more.hit++
+		default:
+			more.spared++
+		}
+	}
+	return more.most()
 }
 
 // othersMoved counts the viewers who left the sender's relay for another.
@@ -299,6 +315,16 @@ func (f *facts) sharesDelay(peer *episode.PeerLink) bool {
 func peersDelayed(f *facts) bool {
 	delays := f.peerDelays()
 	return delays.most() && (delays.hit > 1 || f.sender.Queued())
+}
+
+// peersDelaysAreUsual: their round trips rose now and then before the episode too, and not far more often or further in it. Over a long one, that touches most of them.
+func peersDelaysAreUsual(f *facts) bool {
+	var during, before episode.Delays
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		d, b := p.Delays()
+		during, before = during.Plus(d), before.Plus(b)
+	}
+	return during.MostMs <= 2*before.MostMs && stat.Percent(during.Some, during.Of) < settledHitPercent && during.Some*before.Of < unusualDelayShare*before.Some*during.Of
 }
 
 // fewPeersDelayed: most others' round trips stayed as they were, and no more rose than of those with trouble of their own.

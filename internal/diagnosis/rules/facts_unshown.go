@@ -231,3 +231,22 @@ func severalPeersDelayed(f *facts) bool {
 	delays := f.peerDelays()
 	return delays.hit > 1 && delays.atLeast(settledHitPercent)
 }
+
+// restsOnRoomsServed: all that clears the viewer's relay is that its other rooms were fine at that time.
+func restsOnRoomsServed(f *facts) bool { return f.found.rule == ruleRoomsServed }
+
+// witnessesOnlyGrazed: none of them lost picture or speech for long. A vague clock spreads a stray loss over many seconds.
+func witnessesOnlyGrazed(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	return fates[window.Grazed] > 0 && fates[window.Together]+fates[window.Later]+fates[window.Already] == 0
+}
+
+// lostForLongerThanPeers: a vague clock makes any witness of a part of the episode seem to have shared it, but leaves its length alone.
+func lostForLongerThanPeers(f *facts) bool { return f.allPeers(f.Outlasts) }
+
+// besideDoubtfulSilence: the viewer also got nothing of the sender about then, which is judged apart as it may have been a switch.
+func besideDoubtfulSilence(f *facts) bool {
+	return slices.ContainsFunc(f.outcomes.episodesOf(f.From), func(e *episode.Episode) bool {
+		return e.Doubtful && e.Viewer == f.Viewer && e.WorstMs > f.WorstMs && e.Span.Widen(0, episode.LullMs).Overlaps(f.Span)
+	})
+}

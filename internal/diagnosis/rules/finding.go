@@ -187,7 +187,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit
+		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit || f.rule == ruleUnaligned && noPeerSpared(t)
 		return f.suspected(verdict.Sender) || weighty && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender

@@ -2,11 +2,13 @@ package rules_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/report"
 )
 
 func expectRightOrInconclusive(t *testing.T, dir string) {
@@ -36,33 +38,52 @@ func TestASwitchInDoubtIsNotPutDownToMissingReports(t *testing.T) {
 	}
 }
 
-// journal/misjudged.md says what was tried for each of the rest.
-
 func TestARelaysBriefLossBothWaysIsNotBlamedOnTheSender(t *testing.T) {
-	if !knownbug.Expect(t, "got Host's uplink") {
-		expectRightOrInconclusive(t, "testdata/misjudged/brief-loss-both-ways")
-	}
+	expectRightOrInconclusive(t, "testdata/misjudged/brief-loss-both-ways")
 }
 
 func TestARelayThatFailsTwoInACallOfThreeIsNotTakenForTheirDownlink(t *testing.T) {
-	if !knownbug.Expect(t, "downlink") {
-		expectRightOrInconclusive(t, "testdata/misjudged/relay-fails-two-of-three")
-	}
+	expectRightOrInconclusive(t, "testdata/misjudged/relay-fails-two-of-three")
 }
 
 // It is dead for 2 s, between two pauses in speech.
 func TestABrieflyDeadMicrophoneIsNoHealth(t *testing.T) {
-	if knownbug.Expect(t, "No episode") {
-		return
-	}
 	accounts := parseScene(t, "v1..4 relay=a\nhost relay=a sends=mic,cam\n10..13 quiet host\n17..20 quiet host\n20..22 dead host\n22..25 quiet host").play()
+	for _, who := range []string{"v1", "host"} {
+		if v := judgeEveryWay(t, accounts, who, wholeSpan); v.Side == verdict.None {
+			t.Error(v.Sentence)
+		}
+	}
+}
+
+func TestASenderIsNotToldOfHealthInABriefLossWithoutExchanges(t *testing.T) {
+	expectRightOrInconclusive(t, "testdata/misjudged/brief-loss-without-exchanges")
+}
+
+// The first room is of real Chromium. In the second, each switch falls in one report.
+func TestAHostsSwitchesDoNotHideTheirOutage(t *testing.T) {
+	expectRightOrInconclusive(t, "testdata/misjudged/host-toggles-in-an-outage")
+	accounts := parseScene(t, "v1..4 relay=a\nhost relay=a sends=mic,cam\n20..30 uplink host loss=80").play()
+	host := accounts[slices.IndexFunc(accounts, func(a account.Account) bool { return a.Session.Participant == "host" })]
+	for _, seq := range []int{21, 24, 28} {
+		for i := range host.Reports[seq].Sent {
+			host.Reports[seq].Sent[i].WasMuted = report.FlagIf(true)
+		}
+	}
 	if v := judgeEveryWay(t, accounts, "v1", wholeSpan); v.Side == verdict.None {
 		t.Error(v.Sentence)
 	}
 }
 
-func TestASenderIsNotToldOfHealthInABriefLossWithoutExchanges(t *testing.T) {
-	if !knownbug.Expect(t, "got No episode") {
-		expectRightOrInconclusive(t, "testdata/misjudged/brief-loss-without-exchanges")
+// Both rooms are of real Chromium, whose apps have a connection for each way.
+func TestGivingUpOneOfTwoConnectionsIsNoHealth(t *testing.T) {
+	expectRightOrInconclusive(t, "testdata/misjudged/host-gives-up-sending")
+	expectRightOrInconclusive(t, "testdata/misjudged/speaker-gives-up-receiving")
+}
+
+// The first four rooms have one round trip in 25 some 100 ms too long, and as many reports with a tenth of the packets lost.
+func TestNoiseAndFewFieldsBlameNobody(t *testing.T) {
+	for _, room := range []string{"noisy-round-trips", "stray-losses-without-exchanges", "blip-among-rooms-without-exchanges", "mild-loss-with-few-fields", "brief-cap-with-few-fields"} {
+		t.Run(room, func(t *testing.T) { expectRightOrInconclusive(t, "testdata/misjudged/"+room) })
 	}
 }

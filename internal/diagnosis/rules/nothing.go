@@ -62,6 +62,12 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleFaint, counselInconclusive
 	case q.MissedSpeech:
 		r, c = ruleMissedSpeech, counselInconclusive
+	case q.BesideSwitch:
+		r, c = ruleBesideSwitch, counselInconclusive
+	case q.MicrophoneFellSilent():
+		r, c = ruleSilentMicrophone, counselInconclusive
+	case q.AudienceGrazed:
+		r, c = ruleAudienceGrazed, counselInconclusive
 	case q.SentLossy():
 		r, c = ruleSentLossy, counselInconclusive
 	case q.SentFaltering():

@@ -114,6 +114,8 @@ const (
 	tellingChecks      = 6
 	// One queue holds up all who are in it about as long. A rise of under 1/sameQueueShare of another's is not of the same queue.
 	sameQueueShare = 3
+	// An overload makes long round trips unusualDelayShare times as common as they were, or more.
+	unusualDelayShare = 6
 	// steadyChecksMs holds six checks of each peer, so that those at its edges are few of them.
 	steadyChecksMs = 15_000
 )

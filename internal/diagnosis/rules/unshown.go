@@ -24,6 +24,7 @@ var unclearedParts = table{
 	}},
 	{all{blamesDownlink, not(lostOtherSenders)}, []row{
 		{"moment-of-unheard-sender", all{maybeSwitchedOff, senderAwaited, not(lostForLong)}, suspect(sendersUplink, blamed), ruleSenderUnheard},
+		{"end-of-unheard-senders-silence", all{senderAwaited, not(lostForLong), besideDoubtfulSilence}, suspect(sendersUplink, blamed), ruleSenderUnheard},
 		{"downlink-and-encoder", all{senderMadeSlideshow}, suspect(sendersDevice, blamed), ruleSlowSender},
 		{"held-up-for-most", all{heldNotLost, not(viewersOwnWayFailed), mostOthersHit}, suspect(sendersUplink, blamed), ruleNoTrace},
 	}},
@@ -98,6 +99,9 @@ var absentFields = table{
 		{"stalled-or-queued-undated", all{blamesUplink, senderVague, not(senderLostPackets), senderMadeFewFramesUnlimited}, suspect(sendersDevice, blamed), ruleDeviceOrUplink},
 		{"blip-undated", all{blamesUplink, senderVague, withinClocksError, not(senderQueued), not(sendersRelayServedOthers), not(sendersRelayLetOthersOut)}, suspect(blamed, sendersRelay), ruleTwinUplink},
 		{"lone-outage-undated", all{blamesUplink, senderVague, not(severalHit), nearlyAllLost, senderLostUnderHalf, not(capShows)}, suspect(viewersDownlink, blamed), ruleLostMore},
+		{"blip-among-undated-rooms", all{restsOnRoomsServed, withinClocksError, not(viewerQueued)}, suspect(blamed, viewersRelay), ruleRoomsUndated},
+		{"grazed-at-any-time", all{blamesRelay, not(restsOnOtherRooms), fromOwnReports, senderClean, witnessesOnlyGrazed, somePeerGotItWhole}, suspect(blamed, viewersDownlink), ruleGrazedUndated},
+		{"longer-than-the-neighbours", all{blamesRelay, not(restsOnOtherRooms), vaguelyPlaced, lostForLongerThanPeers}, suspect(viewersDownlink, blamed), ruleOwnLinkToo},
 		{"link-or-downlink-undated", all{blamesDownlink, senderOnOtherRelay, not(hasPeers), not(neighbourGotThrough), not(viewersOwnWayFailed), not(lostOtherRelaysSenders)}, suspect(blamed, viewersRelay), ruleLinkUndated},
 	}},
 	{all{noRelayNamed}, []row{

@@ -7,6 +7,11 @@ var (
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} while {sender}'s own reports show trouble too.",
 		missing:  "the relay's own record of what it got from the sender",
 	}
+	ruleOwnQueueToo = rule{
+		name:     ruleOwnLossToo.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {viewer} waited in a queue that {sender}'s uplink does not explain.",
+		missing:  ruleOwnLossToo.missing,
+	}
 	ruleOwnLinkToo = rule{
 		name:     "two-causes",
 		sentence: "Inconclusive: either {suspects}, because {audience} lost {whose} {media}, and {viewer}'s own link shows a fault that the relay does not explain.",
@@ -73,6 +78,21 @@ var (
 		sentence: "Inconclusive: a sender's app closed its media connection, and their reports do not show that they had switched off the camera and microphone.",
 		missing:  "why the app closed its connection",
 	}
+	ruleBesideSwitch = rule{
+		name:     ruleMaybeSilent.name,
+		sentence: "Inconclusive: {viewer} lost picture or speech while its sender was switching it off and on, and more than that explains.",
+		missing:  "the exact times at which the sender had it off",
+	}
+	ruleSilentMicrophone = rule{
+		name:     ruleFaint.name,
+		sentence: "Inconclusive: a microphone that was on sent nothing for a second or two, too briefly to tell whether {viewer} missed anything by it.",
+		missing:  ruleFaint.missing,
+	}
+	ruleAudienceGrazed = rule{
+		name:     ruleFaint.name,
+		sentence: "Inconclusive: many of {viewer}'s viewers lost a little of their speech in the same seconds, and their reports show too little harm to compare.",
+		missing:  ruleFaint.missing,
+	}
 	ruleMissedSpeech = rule{
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: a second or more of speech did not reach {viewer}, too close to its sender's pauses to compare with anybody else.",
@@ -108,6 +128,16 @@ var (
 		sentence: "Inconclusive: either {viewer}'s device or their downlink, because it showed too little of {whose} {media}, and their reports do not count what arrived.",
 		missing:  ruleLossUncounted.missing,
 	}
+	ruleRoomsUndated = rule{
+		name:     ruleUnaligned.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media} for a moment, and the clocks do not show how other rooms fared just then.",
+		missing:  ruleUnaligned.missing,
+	}
+	ruleGrazedUndated = rule{
+		name:     ruleUnaligned.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media}, and the clocks do not show whether the others' slight losses were at the same time.",
+		missing:  ruleUnaligned.missing,
+	}
 	ruleLinkUndated = rule{
 		name:     ruleLinkOrDownlink.name,
 		sentence: "Inconclusive: either {viewer}'s downlink or the link from relay {home} to {here}, because nobody else in the room depends on that link, and the clocks are too unsure to compare other rooms.",
@@ -117,6 +147,16 @@ var (
 		name:     ruleOnlyViewer.name,
 		sentence: "Inconclusive: either relay {home} or one viewer's own link, because the only viewer on it lost {sender}'s {media}, and nothing else shows whether it was working.",
 		missing:  ruleOnlyViewer.missing,
+	}
+	ruleMostOfFew = rule{
+		name:     rulePartOfRelay.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media} while another on {here} was hit too, and only one was spared.",
+		missing:  rulePartOfRelay.missing,
+	}
+	ruleUsualDelays = rule{
+		name:     ruleUplinkOrRelay.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and the round trips on that relay rose about as often before.",
+		missing:  ruleUplinkOrRelay.missing,
 	}
 	ruleTwoViewersHit = rule{
 		name:     rulePartOfRelay.name,

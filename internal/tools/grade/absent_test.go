@@ -89,6 +89,11 @@ func TestRoomsWhoseReportsLackAField(t *testing.T) {
 		{"clock", "false-alignment", 1100000},
 		{"clock", "false-alignment", 1100004},
 		{"clock", "relay-blip", 1100002},
+		{"clock", "two-faults", 2400324},
+		{"clock", "two-faults", 2400328},
+		{"packets", "audio-only", 2400311},
+		{"packets", "dead-source", 2400314},
+		{"sent.packets", "audio-only", 2400311},
 	} {
 		t.Run(fmt.Sprint(c.kind, "-", c.seed, " without ", c.field), func(t *testing.T) {
 			t.Parallel()

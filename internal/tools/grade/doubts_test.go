@@ -29,6 +29,15 @@ func TestAStoppedTopLayerBlamesNoRelayInARoomWithoutExchanges(t *testing.T) {
 	holdWithout(t, "clock", "top-layer-stops", 9910003)
 }
 
+// The relay is out for 8.8 s, and the viewer's own link from 0.7 s later for 15 s, in a call of two.
+func TestAViewersOutageThatBeginsWithTheirRelaysIsNotBlamedOnIt(t *testing.T) {
+	holdRightOrInconclusive(t, oneRoomOf(t, "shared-partial", 2300011, 0, scenario.Options{Backlog: true}), &Plan{FinalOnly: true})
+}
+
+func TestViewersOutagesInTurnBlameNoRelayWhileReportsAreComing(t *testing.T) {
+	holdRightOrInconclusive(t, oneRoomOf(t, "false-alignment", 9920019, 0, scenario.Options{}), &Plan{})
+}
+
 // These are asked early too, while reports are still coming.
 func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
 	old, backlog := scenario.Options{OldClients: true}, scenario.Options{Backlog: true}
@@ -67,6 +76,11 @@ func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
 		{"speech that is stuck between two pauses", "stuck-producer", 2200413, 0, backlog},
 		{"a relay's loss, while most of the rooms that it hit have yet to report", "shared-mixed", 2300013, 17, backlog},
 		{"a feed's loss to many, whose sender was behind already", "one-feed", 9920004, 0, backlog},
+		{"the last moment of an unheard sender's outage", "sparse-fields", 2400111, 0, scenario.Options{}},
+		{"a viewer's cap among an uplink's outages", "flapping", 2400122, 0, scenario.Options{}},
+		{"a sender's cap that begins in their relay's blip", "shared-mixed", 2400201, 42, scenario.Options{}},
+		{"a relay's outage that so far took two of its three senders", "shared-partial", 2400200, 51, scenario.Options{}},
+		{"a viewer's outage just before a relay's, which spares their sender", "shared-partial", 2400203, 84, scenario.Options{}},
 		{"a sender's outage, in a room that some leave early", "uplink-throughout", 2000271, 0, scenario.Options{}},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
