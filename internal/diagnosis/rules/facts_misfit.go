@@ -378,9 +378,6 @@ func witnessesGotThePackets(f *facts) bool { return !f.witnessesStarved() }
 
 func blamesOffice(f *facts) bool { return f.found.rule == ruleOffice }
 
-// restsOnOneSender: what accuses the sender is that their relay delivered another well.
-func restsOnOneSender(f *facts) bool { return f.found.rule == ruleOneSender }
-
 func blamesWithheld(f *facts) bool { return f.found.rule == ruleRelayWithheld }
 
 // restsOnOwnStream: what accuses the relay is that the viewer's own stream was lost too.
