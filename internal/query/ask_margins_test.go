@@ -17,3 +17,8 @@ func TestNoZoneOrLengthIsReadInPart(t *testing.T) {
 func TestATownInPassingIsAskedAbout(t *testing.T) {
 	expectNoMisreading(t, "testdata/tickets/overlapping", "passing/towns.jsonl")
 }
+
+// Chats, forms, forwarded mails and agents' notes, with near misses of each rule that lets them through.
+func TestTicketsAsDesksGetThemAreReadWithFewQuestions(t *testing.T) {
+	expectNoMisreading(t, "testdata/tickets/overlapping", "desks/*.jsonl")
+}

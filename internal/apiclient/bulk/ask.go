@@ -120,8 +120,9 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		}
 	}
 	head.WriteString(s.locationHeaders(r))
+	zone, rival := zoneOfCell(field("tz"))
 	t = apiclient.Ticket{
-		Text: strings.TrimSpace(head.String() + "\n" + field("text")), Zone: cmp.Or(field("tz"), opt.Zone), Participant: field("participant"), Room: field("room"),
+		Text: strings.TrimSpace(head.String() + rival + "\n" + field("text")), Zone: cmp.Or(zone, opt.Zone), Participant: field("participant"), Room: field("room"),
 	}
 	if s.columns.has("at") {
 		at, err := s.writtenAt(field("at"), opt)
@@ -139,7 +140,7 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 // writtenAt reads a time of writing. A desk gives them all in one zone, whatever the customer's: that of the heading, or else of the options.
 func (s *Sheet) writtenAt(text string, opt Options) (time.Time, error) {
 	heading := s.header[s.columns["at"]]
-	name, said := opt.Zone, cmp.Or(zonesIn(heading)...)
+	name, said := opt.Zone, cmp.Or(append(zonesIn(heading), looseZoneIn(heading))...)
 	if abbreviated := inZone.FindStringSubmatch(heading); abbreviated != nil {
 		said = abbreviated[1]
 	}

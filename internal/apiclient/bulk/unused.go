@@ -21,9 +21,15 @@ const fewestWordsOfProse = 4
 
 const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 
+const (
+	attender  = `attendee|viewer|student|learner|pupil|patient|delegate|teilnehmer(?:in)?`
+	anyPerson = attender + `|participant|user|person|customer|client|contact|employee|member|guest|subscriber|kunde|benutzer`
+)
+
 var (
 	// afterwards are the headings of times that come after a ticket's writing.
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
+	ofTrouble   = regexp.MustCompile(`incident(?:date|time|on)|ofthe(?:problem|issue|incident)|unresolved`)
 	zoneHeading = regexp.MustCompile(`zone|zona|fuseau|fuso|^tz|tz$|offset`)
 	timeHeading = regexp.MustCompile(`date|datum|fecha|^data$|time|zeit|creat|submit|receiv|open|sent|logged|raised|written|when|eingang|erstellt|cré[ée]|дата|время|[日时時]`)
 	// roomHeading has a word for a room or a meeting, and ofMeeting follows that only with what a meeting has.
@@ -47,12 +53,15 @@ var (
 	regionalZone = regexp.MustCompile(`\b[A-Z]\w+/[A-Z][\w/-]+`)
 	// anyDay is a day with no year.
 	anyDay     = regexp.MustCompile(`(?i)^(?:(?:last )?(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|yesterday|today)(?:$|,? \d)|(?:\d\d?(?:\.|st|nd|rd|th)?[ -]` + monthName + `|` + monthName + ` \d\d?)\b|\d\d?\.\d\d?\.(?: |$))`)
-	dayHeading = regexp.MustCompile(`^(?:day|weekday|when|tag|wochentag|wann|jour|día|dia)$`)
-	looseDay   = regexp.MustCompile(`(?i)^\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
+	dayHeading = regexp.MustCompile(`^(?:tag|wochentag|jour|día|dia|reported|posted|started|ts)$|day$|daysago|dayofweek|^when|^wann|(?:happened|occurred)(?:on|at)?$`)
+	looseDay   = regexp.MustCompile(`(?i)^\d|^` + monthName + `\W?\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
 	noValue    = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
 	// forWhom are the headings of the person for whom another raised the ticket.
-	forWhom = regexp.MustCompile(`^(?:user|person|customer)?(?:affected|impacted)(?:user|person|customer|contact|participant|$)|^(?:attendee|viewer|student|learner|betroffener?)$|behalf|(?:requested|raised|reported|opened)for|enduser`)
-	anyDate = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
+	forWhom = regexp.MustCompile(`(?:affected|impacted|betroffene[nr]?)(?:` + anyPerson + `|$)|^who(?:had|was|is|saw|experienced)|^(?:nameof(?:the)?)?(?:` + attender + `)s?(?:(?:full)?names?|email)?$|behalf|(?:requested|raised|reported|opened)for|enduser`)
+	// otherPerson are headings that may be of the requester or of somebody else, and otherID those of their ids.
+	otherPerson = regexp.MustCompile(`^(?:` + anyPerson + `)(?:(?:full)?name)?$`)
+	otherID     = regexp.MustCompile(`^(?:` + anyPerson + `)id$`)
+	anyDate     = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
 // checkUnusedColumns refuses a sheet with a column that could change which time, room or person a ticket means, unless the user has said which counts.
@@ -63,12 +72,14 @@ func (s *Sheet) checkUnusedColumns() error {
 		switch {
 		case slices.Contains(used, i):
 			continue
-		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || s.headedAsTime(i)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading))):
+		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || s.headedAsTime(i)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading)) || ofTrouble.MatchString(plain(heading))):
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
-		case forWhom.MatchString(plain(heading)) && s.differs(i, "name"):
+		case (forWhom.MatchString(plain(heading)) || otherPerson.MatchString(plain(heading)) && !s.columns.has("participant")) && s.differs(i, "name"):
 			field, holds = "name", "people, and may say who had the trouble"
+		case otherID.MatchString(plain(heading)) && s.named["name"] == "" && s.differs(i, "participant"):
+			field, holds = "participant", "people's ids, and may say who had the trouble"
 		case partOfName.MatchString(plain(heading)) && !ofDesk.MatchString(heading) && !wholeNames(s.header, s.named):
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
 				field = "firstname"
@@ -127,6 +138,10 @@ func (s *Sheet) tellsOfTrouble(column int) bool {
 	if slices.Contains(answerColumns, s.header[column]) {
 		return false
 	}
+	// "Comments: sorry, I meant Monday"
+	if textHeading.MatchString(plain(s.header[column])) && slices.ContainsFunc(s.rows, func(r row) bool { return hasDay(r.value(column)) && r.value(column) != s.columns.of(&r, "text") }) {
+		return true
+	}
 	prose := s.mostly(column, func(cell string) bool { return len(strings.Fields(cell)) >= fewestWordsOfProse })
 	return !s.columns.has("text") && (prose || textHeading.MatchString(plain(s.header[column])) && s.differs(column, "subject"))
 }
@@ -168,20 +183,31 @@ func isRemark(cells []string) bool {
 	return len(filled) <= 1 || len(filled) == 2 && len(filled[0]) <= len("Report time zone:") && zoneTalk.MatchString(filled[0])
 }
 
-// checkTitlesDate refuses a sheet whose only date is in its title, as its tickets' days would count from now.
+// checkTitlesDate refuses a sheet whose only date is in its title or in a remark, as its tickets' days would count from now.
 func (s *Sheet) checkTitlesDate() error {
 	if _, chosen := s.named["at"]; chosen || s.columns.has("at") {
 		return nil
 	}
-	for _, r := range s.title {
-		words := strings.Fields(strings.Join(r.cells, " "))
-		for i := range words {
-			if anyDate.MatchString(strings.Join(words[i:min(i+5, len(words))], " ")) {
-				return fmt.Errorf(`line %d has a date, and "yesterday" would count from now: add a column "created", or confirm that with --column "at="`, r.line)
-			}
+	remarks := slices.DeleteFunc(slices.Clone(s.rows), func(r row) bool {
+		return !isRemark(r.cells) || s.columns.of(&r, "text")+s.columns.of(&r, "subject") != ""
+	})
+	for _, r := range slices.Concat(s.title, remarks) {
+		if hasDay(strings.Join(r.cells, " ")) {
+			return fmt.Errorf(`line %d has a date, and "yesterday" would count from now: add a column "created", or confirm that with --column "at="`, r.line)
 		}
 	}
 	return nil
+}
+
+// hasDay reports whether a text has a date, or ends in a day's name.
+func hasDay(text string) bool {
+	words := strings.Fields(strings.TrimRight(text, ".!"))
+	for i := range words {
+		if rest := strings.Join(words[i:min(i+5, len(words))], " "); anyDate.MatchString(rest) || anyDay.MatchString(rest) {
+			return true
+		}
+	}
+	return false
 }
 
 // zonesIn returns the zones that a heading or a title names.

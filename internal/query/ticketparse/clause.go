@@ -78,7 +78,7 @@ func (m *message) troubleIn(c extent) int {
 		case plainTrouble(*t), t.is(fails) && m.hasKind(c, perceives, media):
 			return i
 		case !t.is(halts):
-		case m.hasKind(c, media), t.is(trouble) && m.hasRoom(c):
+		case m.hasKind(c, media), t.is(trouble) && (m.hasRoom(c) || m.worsens(i)):
 			return i
 		// After "it kept freezing", "it stopped" is the end of the trouble.
 		case !m.namesTrouble && (t.is(trouble) || m.prev(i).key == "it" && m.next(i+1).is(at)):
@@ -86,6 +86,13 @@ func (m *message) troubleIn(c extent) int {
 		}
 	}
 	return -1
+}
+
+// worsens reports whether the verb at token i goes on from a trouble of the picture or the sound: "the stream lagged and then died".
+func (m *message) worsens(i int) bool {
+	first := m.phraseStart(i, func(t *token) bool { return t.key == "and" || t.key == "then" })
+	before := m.clauseAt(first - 1)
+	return first < i && m.tokens[first].pause <= comma && (m.hasKind(before, media, event) || m.hasRoom(before)) && m.token(first-1).is(trouble) && !m.hasKind(before, denies)
 }
 
 // frames reports whether the token at i is one of the words that stand with a time and tell of nothing.

@@ -39,7 +39,17 @@ func (m *message) takeDays() {
 	slices.SortFunc(m.days, func(a, b *day) int { return a.first - b.first })
 	for _, d := range m.days {
 		d.role = min(d.role, m.roleOfDay(d))
+		if len(m.days) > 1 && m.dayAsFirstName(d) {
+			d.role, d.orName = roleAside, true
+		}
 	}
+}
+
+// dayAsFirstName reports whether a weekday stands as the first of two names: "Friday Okon reported", "Name: Sunday Obi".
+func (m *message) dayAsFirstName(d *day) bool {
+	t, last, follows := &m.tokens[d.first], m.next(d.end), m.next(d.end+1)
+	return t.is(weekday) && properCase(t.text) && !t.owns && (t.pause >= stop || m.prev(d.first).is(label, intro) || m.token(d.first-1).is(signOff)) &&
+		last.unknown() && properCase(last.text) && (follows.text == "" || follows.is(says, reports, loses, here))
 }
 
 func (m *message) takeEach(readers ...func(int) *day) {
@@ -290,7 +300,10 @@ func (m *message) roleOfDay(d *day) role {
 		switch t := m.token(i); {
 		case t.is(trouble):
 			return roleFirm
-		case t.is(errand) && m.token(i+1).pause == colon && i+1 < d.first:
+		case t.is(errand) && m.token(i+1).pause == colon && i+1 < d.first, t.key == "writing" && m.next(i+1).key == "about":
+		// "She called about last night"
+		case t.is(errand) && t.is(reports) && i == d.first-2 && m.prev(d.first).key == "about" && len(m.days) == 1 && m.next(d.end).text == "":
+			return rolePlain
 		// "My ticket from Saturday" dates the ticket.
 		case t.is(reference) && m.prev(d.first).is(of, from) && every(extent{i + 1, d.first - 1}, func(j int) bool { return m.tokens[j].used || m.tokens[j].is(idLabel) }) && len(m.days) > 1:
 			return roleAside
@@ -319,7 +332,7 @@ func (m *message) offTopic(i int) (tells bool) {
 		t := &m.tokens[j]
 		switch {
 		case t.sentence != sentence:
-		case t.is(trouble, media, event, joined, roomLabel, perceives), t.used && ((hasDigit(t.text) || t.is(count)) && !slices.ContainsFunc(m.days, func(d *day) bool { return d.first <= j && j < d.end })):
+		case t.is(trouble, media, event, joined, roomLabel, perceives), (t.key == "i was in" || t.key == "about" && m.prev(j).key == "writing") && strings.ContainsAny(m.next(j+1).text, "-_"), t.used && ((hasDigit(t.text) || t.is(count)) && !slices.ContainsFunc(m.days, func(d *day) bool { return d.first <= j && j < d.end })):
 			return false
 		// "I am off" has only small words, and "That was" too.
 		case !t.used && !m.foreign && (t.is(writer) || small(t.text) && !t.is(grammar, at, on, dayPart, recent) && !strings.Contains(t.text, "-")):

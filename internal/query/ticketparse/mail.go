@@ -85,7 +85,7 @@ func splitThread(text string) []*message {
 		return last
 	}
 	lines, depths := unquote(text)
-	depth, passesOn := 0, false
+	depth, passesOn := 0, forwardMark.MatchString(strings.TrimSpace(text))
 	noHeadersUntil := 0 // the end of some lines that look like headers and are no mail's
 	for i := 0; i < len(lines); i++ {
 		line := lines[i]

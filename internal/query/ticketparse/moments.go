@@ -284,7 +284,7 @@ func (m *message) roleOf(o *moment) role {
 	first, lead, follows := m.token(o.first), m.prev(o.first), m.next(o.end)
 	scheduled := o.round()
 	switch {
-	case first.signature, m.stamps(o), o.clock != nil && (lead.is(forWord) || follows.is(present)):
+	case first.signature, m.stamps(o), m.datesErrand(o), o.clock != nil && (lead.is(forWord) || follows.is(present)):
 		return roleAside
 	case o.clock == nil:
 	case follows.is(trouble) && m.token(o.end+1).pause != colon:
@@ -318,6 +318,16 @@ func (m *message) roleOf(o *moment) role {
 	return found
 }
 
+// datesErrand reports whether a time ends a line such as "Opened: Jan 3, 2027 10:14".
+func (m *message) datesErrand(o *moment) bool {
+	i := o.first - 1
+	for i > o.first-longestNounPhrase && m.token(i).pause != newLine && (m.token(i).used || m.token(i).is(weekday, at)) {
+		i--
+	}
+	label := m.token(i)
+	return label.pause == newLine && label.labels && label.is(errand) && !label.is(reports) && m.token(o.end).pause == newLine
+}
+
 // stamps reports whether a time opens a line of a chat or a log, and so says when that was written.
 func (m *message) stamps(o *moment) bool {
 	first := o.first
@@ -326,6 +336,10 @@ func (m *message) stamps(o *moment) bool {
 	}
 	if o.clock == nil {
 		return false
+	}
+	// "[Chat 08:21] Visitor: ..."
+	if word := m.token(first - 1); word.pause == newLine && word.opener == '[' && m.token(o.end).opener == ']' && m.hasColon(o.end, o.end+3) {
+		return true
 	}
 	// A chat heads a message with its writer and its time.
 	head := first

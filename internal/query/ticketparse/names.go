@@ -42,7 +42,7 @@ type phrase struct {
 	shows, address, prose bool
 	// tells marks "Anna had", "Anna says" and "Anna hosted", which nobody who only watched her would write.
 	tells bool
-	// afterWriter says that the writer has told of their own trouble before it.
+	// afterWriter says that the writer has told of their own trouble before it, or does so in what it says.
 	afterWriter bool
 	// denied marks "not Anna".
 	denied bool
@@ -50,6 +50,8 @@ type phrase struct {
 	cleared, acts bool
 	// below says that it stands below the writer's name, where a title or a firm would.
 	below bool
+	// sited says that it stands where a place would.
+	sited bool
 }
 
 func (p *phrase) String() string { return p.words.String() }
@@ -148,6 +150,8 @@ func (m *message) phrases() (found []phrase, v voice) {
 		e := m.runFrom(i)
 		p := phrase{standing: m.standingOf(e, told, end, v), shows: m.tokens[e.end-1].owns && (e.end == i+1 || m.next(e.end).is(shown) || m.next(e.end+1).is(shown)), tells: m.next(e.end).is(loses, says, reports, attends, errand), address: strings.Contains(m.tokens[i].text, "@"), afterWriter: v.suffered}
 		p.shows = p.shows || m.stills(e.end)
+		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
+		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
 		p.denied = m.prev(i).key == "not"
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		p.cleared = scene.clears(e) && (p.standing > alone || p.standing == declared && !m.prev(i).is(label)) || p.denied
@@ -155,6 +159,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.cleared = p.cleared || i >= end && p.standing > trailing && signs
 		p.below = i >= end && signs && !m.token(i-1).is(greeting, footer, signOff) && (m.tokens[e.end-1].owns || !ofWork(m.token(e.end-1)) && !ofWork(m.next(e.end)))
 		p.acts = m.acts(e)
+		p.sited = m.standsAsPlace(i) || m.besideZone(i) || m.besideZone(e.end-1) || m.followsTime(i)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
 			if t := m.token(j); inside || !t.used && t.meaning != nil && m.token(max(j, e.first)).pause == space && !m.token(j-1).owns && (!t.is(grammar) || t.is(alsoName)) {
@@ -170,6 +175,16 @@ func (m *message) phrases() (found []phrase, v voice) {
 		found, i, signs = append(found, p), e.end-1, signs || p.standing == signed || p.standing == trailing
 	}
 	return found, v
+}
+
+// speaksOfWriter reports whether a name's sentence goes on to the writer's own trouble, with no colon or quotation mark between: "Mark says I froze".
+func (m *message) speaksOfWriter(name extent) bool {
+	for i := name.end; i < name.end+longestNounPhrase && m.next(i).text != "" && !quotes(m.tokens[i].opener); i++ {
+		if m.tokens[i].is(suffers) {
+			return m.next(name.end).is(says, reports)
+		}
+	}
+	return false
 }
 
 // unharmed reports whether the words from i are like "mine was fine".
@@ -221,11 +236,19 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return bystander
 	case contacted && !v.firstPerson:
 		return inProse
+	// "Your name?" and then, in a chat, "Visitor: Anna Kowalska"
+	case lead.is(person) && lead.labels && lead.pause == newLine && closes && m.token(first-2).asks && m.token(first-2).key == "name" &&
+		(m.prev(first-2).key == "your" || m.prev(first-2).key == "full" && m.prev(first-3).key == "your"):
+		return introduced
 	// "Hi, Anna Kowalska from Sales"
 	case before.is(greeting) && t.pause == comma && e.end > e.first+1 && follows.is(from):
 		return introduced
 	// "It froze, says Anna Kowalska"
 	case lead.key == "says" && before.opener == ',' && e.end > e.first+1 && first >= end && e.end == len(m.tokens) && !owns && !v.firstPerson && m.namesTrouble && !m.hasKind(m.all(), well, denies):
+		return declared
+	// "Our CFO, Katherine Doyle, could not hear"
+	case t.opener == ',' && before.is(presenter, relation, person) && m.prev(first-1).key == "our" && e.end > e.first+1 && m.token(e.end).opener == ',' &&
+		m.token(e.end).is(fails) && m.token(e.end).is(loses) && m.next(e.end+1).is(perceives) && !m.clauseHas(e.end, too, writer):
 		return declared
 	// "Host Mark Jensen lost the picture"
 	case lead.is(presenter) && !lead.is(grammar, errand, perceives) && m.token(first-1).pause >= stop && (follows.is(reports) || follows.key == "lost"):
@@ -255,6 +278,8 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	// "Owner: Grace Okafor" and "a friend of Anna's" do not say that she had the trouble.
 	case t.pause == colon && (lead.key == "by" || lead.unknown() && m.prev(first-1).text == "" && first > told), lead.is(of) && m.prev(first-1).is(relation):
 		return unplaced
+	case e.first == 0 && e.end > 1 && !owns && !v.firstPerson && m.ownsUpTo(e):
+		return inProse
 	case excused, follows.is(presents), follows.is(grammar) && m.next(e.end+1).is(presents):
 		return bystander
 	case follows.is(reports) && !lead.is(determiner), follows.is(says) && (m.clauseHas(e.end, trouble) || !follows.is(loses) && m.clauseHas(e.end, media)) && !lead.is(determiner), lead.is(relation) && m.clauseHas(e.end, trouble) && proper:
@@ -288,6 +313,25 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return unplaced
 	}
 	return bystander
+}
+
+// ownsUpTo reports whether the trouble is that of a note's subject, although their clause tells of something else:
+// "had the same problem again", "says that it was fine and then froze".
+func (m *message) ownsUpTo(name extent) bool {
+	c := m.clauseOf(name)
+	if m.hasKind(c, trouble) && m.hasKind(c, again) && m.next(name.end+2).key == "same" {
+		return true
+	}
+	turn := m.clauseAt(c.end)
+	if turn.end == turn.first+1 { // "and then"
+		turn = m.clauseAt(turn.end)
+	}
+	// "Hers was fine" sets her apart from somebody else.
+	apart := !every(c, func(i int) bool {
+		return !m.tokens[i].is(forOther, too, relation, others) && (!m.tokens[i].is(third) || !m.next(i+1).is(copula))
+	})
+	return !apart && (m.next(name.end).is(says) || m.next(name.end).key == "thinks") && m.hasKind(c, well) && m.next(c.end).is(conjunction) && m.troubleIn(turn) >= 0 &&
+		!m.hasKind(turn, forWord, forOther, here, third, crowd, others, relation, presenter) && !slices.ContainsFunc(m.tokens[turn.first:turn.end], func(t token) bool { return t.unknown() })
 }
 
 // senderPhrases returns the name and the address of a From header.

@@ -20,7 +20,7 @@ func (r *Reading) unsupported(p *Person, t *Times, stays []clock.Span, read Span
 	m, o := t.source.knowing(r.names(p, t.source.cased), r.rooms(p, read)), &t.options[0]
 	anyDay := sync.OnceValue(func() []Span { return t.offers(stays, true) })
 	for i := range t.options {
-		if word := cmp.Or(m.unbound(&t.options[i]), m.movesTime(&t.options[i])); word != "" {
+		if word := cmp.Or(m.unbound(&t.options[i]), m.movesTime(&t.options[i]), m.untranslated()); word != "" {
 			offers = t.offers(stays, false)
 			if m.otherOccasion(o) != "" {
 				for _, s := range anyDay() {
@@ -74,7 +74,7 @@ func (r *Reading) names(p *Person, cased bool) []string {
 	for _, phrase := range r.phrases {
 		switch place := slices.ContainsFunc(phrase.words, func(w Word) bool { return places()[keyOf(w.Typed)] != "" }) || gazetteer()[keyOf(phrase.String())] != nil; {
 		case phrase.standing <= signed, phrase.standing == trailing && phrase.offset == 0, phrase.standing == declared:
-		case phrase.prose:
+		case phrase.prose, phrase.sited:
 			continue
 		// If the agent has chosen the person, the roster was not searched.
 		case phrase.cleared && cased && !place && !allCapitals(phrase.String()), p.Fit.Words == 0 && phrase.standing < bystander:

@@ -23,6 +23,9 @@ func (m *message) otherOccasion(o *option) string {
 		if m.prev(d.first).key == "not" && d.first > stated[0].first && d.sameAs(stated[0]) {
 			return m.quote(extent{d.first - 1, d.end})
 		}
+		if d.orName && m.dayAsFirstName(d) && !m.token(d.end).name {
+			return m.quote(d.extent)
+		}
 		if !slices.Contains(stated, d) && !m.tokens[d.first].signature && !d.orName && !d.sameAs(stated[0]) && !m.explainsDay(d, stated[0], o) {
 			return m.quote(d.extent)
 		}
@@ -255,6 +258,9 @@ func (m *message) strayWithDay(c extent, o *option) string {
 		case t.is(says) && !t.is(loses) && m.prev(i).is(writer): // "as I said on Monday"
 			return t.text
 		case m.frames(i), m.modifies(i, o), t.is(event, attends, joined, during, media, manner):
+		case t.is(reports) && m.next(i+1).key == "about" && i+3 == c.end:
+		// "I wish to complain about the class on Saturday"
+		case t.is(plea) && m.hasKind(c, complains) && m.hasKind(extent{i, c.end}, event):
 		case m.hasKind(extent{c.first, i}, event) && !t.is(well), near && m.nominal(i) && !m.personal(c):
 		default:
 			return t.text
@@ -277,6 +283,9 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 	// A correction comes after what it corrects.
 	case m.prev(d.first).is(denies), m.prev(d.first-1).is(denies) && m.tokens[d.first].pause <= colon, d.first < stated.first && m.tokens[stated.first].sentence == sentence:
 		return true
+	// "But I am writing about Sunday"
+	case m.prev(d.first).key == "about" && m.hasKind(c, writer) && !m.hasKind(c, denies, irregular) && d.first > stated.first:
+		return false
 	// "Two days before I wrote"
 	case d.vague() && d.end > d.first+1 && m.tokens[d.first].sentence == sentence:
 		return false
@@ -333,6 +342,9 @@ func (m *message) datesText(d *day, o *option) bool {
 	switch {
 	case t.signature:
 		return len(d.dates) > 0 && (counted || o.instant == 0 && len(o.days) == 0)
+	// "Created: 3 Jan", below the text
+	case counted && len(d.dates) > 0 && lead.labels && lead.is(errand, filed):
+		return true
 	case !counted || d.orName || d.first > o.first:
 		return false
 	case len(d.back) == 0 && m.hasColon(d.end-1, d.end+1): // "Monday morning: ..."

@@ -144,6 +144,8 @@ func (s *scene) noteThirdParties(v *voice) {
 		t, lead, e := &s.tokens[i], s.prev(i), extent{i, i + 1}
 		switch {
 		case t.signature || t.used:
+		// "I was told that my video froze"
+		case t.is(forOther) && strings.HasSuffix(t.key, " told") && (s.next(i+1).is(suffers) || s.next(i+1).key == "that" && s.next(i+2).is(suffers)) && s.struck:
 		// "On behalf of", "her account", and "mine was fine"
 		case t.is(forOther), t.is(identity) && (lead.owns || lead.is(third)), t.is(suffers) && s.unharmed(i) && !s.struck:
 			v.pronoun, behalf = t.text, behalf || t.is(forOther)

@@ -36,6 +36,21 @@ func (m *message) movesTime(o *option) string {
 	return ""
 }
 
+// untranslated returns an unknown word of a message that tells of its trouble in one of the further languages.
+// Their words for a correction, a qualifier or another person are not listed, so any word may be one.
+func (m *message) untranslated() string {
+	further := languages()[len(languages())-1]
+	if !slices.ContainsFunc(m.tokens, func(t token) bool { return plainTrouble(t) && (&token{meaning: further[t.key]}).is(trouble) }) {
+		return ""
+	}
+	for i := range m.tokens {
+		if t := &m.tokens[i]; t.unknown() || t.signature && t.meaning == nil && small(t.text) && !strings.ContainsAny(t.text, "@.") {
+			return t.text
+		}
+	}
+	return ""
+}
+
 // ofClock reports whether the token at i is a number or a unit that may be part of a time: "more like ten past", "at minute 20".
 func (m *message) ofClock(i int, o *option) bool {
 	t, lead, follows := &m.tokens[i], m.prev(i), m.next(i+1)
@@ -59,7 +74,7 @@ func (m *message) repositions(i int, o *option, firm bool) bool {
 	sameSentence, earlier := t.sentence == here.sentence, i < o.first
 	switch {
 	// "At the end, 20:56"
-	case sameSentence && earlier && o.exact():
+	case sameSentence && earlier && (o.exact() || t.is(stage) && m.prev(o.first).key == "at" && m.tokens[o.first-1].pause == comma && !o.round()):
 		return false
 	// "12:15 before the end" is a length.
 	case i == o.end+2 && m.next(o.end).is(before) && !m.prev(o.first).is(at) && !here.is(at):
@@ -141,21 +156,46 @@ func (m *message) lasting(i int) bool {
 
 // mayBePlace reports whether the token at i is a name that we do not know, where a place would stand.
 func (m *message) mayBePlace(i int, o *option) bool {
-	t, lead, before := &m.tokens[i], m.prev(i), m.token(i-1)
+	t, first := &m.tokens[i], m.placeStart(i)
+	before := m.token(first - 1)
 	if !t.unknown() || everyday(t.key) {
 		return false
 	}
 	if zone, _ := m.placeFrom(i); zone != "" {
 		return false
 	}
-	if lead.key == "the" || m.cased && small(lead.text) && lead.meaning == nil {
-		lead = m.prev(i - 1)
-	}
 	proper := capital(t.text) || !m.cased
 	// "19:14 (Whitby)"
-	if before.used && !before.room && !before.name && i >= o.end && t.sentence == m.tokens[o.first].sentence && t.pause > space {
-		return t.opener == '(' || proper && m.next(i+1).text == ""
+	if before.used && !before.room && !before.name && i >= o.end && t.sentence == m.tokens[o.first].sentence && (t.pause > space || first < i) {
+		return m.tokens[first].opener == '(' || proper && m.next(i+1).text == ""
 	}
-	locates := lead.is(in) && !lead.is(label) || m.cased && (lead.key == "to" || lead.key == "at") && !m.prev(i-1).is(errand, reports)
+	return m.standsAsPlace(i)
+}
+
+// placeStart returns where the name of a place with the word at token i begins, which may be at a common word: New Hampshire, Long Island.
+func (m *message) placeStart(i int) int {
+	lead := m.prev(i)
+	common := m.cased && properCase(lead.text) && lead.pause < stop && (lead.is(filler, manner, well) || everyday(lead.key)) && !lead.is(grammar)
+	if m.tokens[i].pause == space && !lead.used && (isRegion(lead) || lead.key == "long" || common) {
+		return i - 1
+	}
+	return i
+}
+
+// followsTime reports whether the word at token i, or the place that it is part of, comes right after a time in its sentence.
+func (m *message) followsTime(i int) bool {
+	first := m.placeStart(i)
+	return m.tokens[first].pause < stop && slices.ContainsFunc(m.moments, func(o *moment) bool { return o.end == first })
+}
+
+// standsAsPlace reports whether the word at token i follows one such as "in".
+func (m *message) standsAsPlace(i int) bool {
+	t, first := &m.tokens[i], m.placeStart(i)
+	lead := m.prev(first)
+	if lead.key == "the" || m.cased && small(lead.text) && lead.meaning == nil {
+		lead = m.prev(first - 1)
+	}
+	proper := capital(t.text) || !m.cased
+	locates := lead.is(in) && !lead.is(label) || m.cased && (lead.key == "to" || lead.key == "at") && !m.prev(first-1).is(errand, reports)
 	return lead.is(livesIn) || locates && proper && !t.owns && !m.foreign && !m.next(i+1).is(event)
 }

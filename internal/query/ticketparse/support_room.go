@@ -96,11 +96,13 @@ func (m *message) furtherMeeting(i int, room extent) bool {
 // onlyThere reports whether the token at i may stand in a clause that tells of no more than being in a room.
 func (m *message) onlyThere(i int) bool {
 	switch t, follows := &m.tokens[i], m.next(i+1); {
+	case t.is(instance) && follows.is(copula): // "The latest was in room 7731"
+		return true
 	case t.is(occasion, well), t.key == "another", t.key == "instead", t.is(says) && !t.is(loses) && follows.room, t.key == "from" && follows.room && m.personal(m.clauseAt(i)):
 		return false
 	case t.is(to), t.key == "went": // "I went to room 7731" may come after the trouble.
 		return !slices.ContainsFunc(m.tokens[:i], plainTrouble)
 	default:
-		return m.frames(i) || t.is(joined, attends, event, plea, during, presenter, figure) || follows.is(event) || t.is(starts) && !m.personal(m.clauseAt(i)) || m.nominal(i) && !t.is(manner)
+		return m.frames(i) || t.is(joined, attends, event, plea, during, presenter, figure, stage) || follows.is(event) || t.is(starts) && !m.personal(m.clauseAt(i)) || m.nominal(i) && !t.is(manner)
 	}
 }

@@ -124,8 +124,8 @@ func (m *message) diverts(i int, how telling, o *option) bool {
 	// "The lag stopped", and "it stopped freezing"
 	case t.is(halts):
 		return lead.is(trouble) && !lead.is(halts) || t.is(trouble) && follows.is(trouble) && strings.HasSuffix(follows.key, "ing")
-	// "I reported the freeze at 20:50"
-	case t.is(reports) && t.is(errand) && (lead.is(writer) || follows.is(determiner)):
+	// "I reported the freeze at 20:50", and "she called at 20:50 about a freeze"
+	case t.is(reports) && t.is(errand) && (lead.is(writer) || follows.is(determiner) && !follows.is(third) || i < o.first && o.first < how.told):
 		return true
 	// "At 20:50 I said that it froze"
 	case t.is(says, reports) && !t.is(loses, fails), t.key == "told":
@@ -196,7 +196,7 @@ func (m *message) strayInBare(c extent, o *option) string {
 // A ticket is about a trouble. So if it names none, that is the one thing that it tells of.
 func (m *message) mustBeTrouble(own extent, o *option) bool {
 	switch {
-	case m.onlyNews(own):
+	case m.onlyNews(own), m.picksInstance(own, o):
 		return true
 	case !o.exact():
 		return false
@@ -206,6 +206,20 @@ func (m *message) mustBeTrouble(own extent, o *option) bool {
 	// "It kept pausing, the longest at 20:39"
 	goesOn := m.troubleIn(m.clauseAt(own.first-1)) >= 0 && m.hasKind(own, starts, manner) && !m.personal(own) && !m.hasKind(own, copula, event)
 	return goesOn || m.nothingElse(own, trouble)
+}
+
+// picksInstance reports whether a clause only dates one occurrence of the trouble that the clause before it tells of: "it kept freezing, worst at 20:15".
+func (m *message) picksInstance(own extent, o *option) bool {
+	before := m.clauseAt(own.first - 1)
+	if m.troubleIn(before) < 0 || m.hasKind(before, denies, aside) || m.hasKind(own, writer) {
+		return false
+	}
+	// A meeting starts too, but at a planned time. In a new sentence, "it" is the trouble only if no meeting has been spoken of.
+	earlier := extent{0, own.first}
+	goesOn := m.token(own.first).pause < stop || m.tokens[own.first].key == "it" && !m.hasKind(earlier, event) && !m.hasRoom(earlier)
+	picks := func(t *token) bool { return t.is(instance) || t.is(starts) && !o.quarter() && goesOn }
+	return slices.ContainsFunc(m.tokens[own.first:o.first], func(t token) bool { return picks(&t) }) &&
+		every(own, func(i int) bool { return m.frames(i) || picks(&m.tokens[i]) || m.tokens[i].key == "one" })
 }
 
 // fronts reports whether a time that stands alone belongs to the clause after it: "and at 20:14, the video froze".

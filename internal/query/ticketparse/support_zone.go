@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -16,8 +17,12 @@ func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) 
 		return t.elsewhere(&there, stays, read)
 	}
 	local := func(z Zone) bool { return sameClock(t.zones[z], read) }
+	if word := t.source.changesZone(m); word != "" {
+		return fmt.Sprintf("%q may change the time zone", word), append([]Span{read}, in(everyZone)...)
+	}
 	signs := slices.DeleteFunc(slices.Clone(t.signs), func(s sign) bool {
-		return m.token(s.word).name || m.token(s.word).room
+		// "EST (US)" says the same twice.
+		return m.token(s.word).name || m.token(s.word).room || !t.options[0].ownZone && slices.ContainsFunc(s.zones, local)
 	})
 	// "New York" says which of the zones of +1 is the writer's.
 	located := slices.ContainsFunc(signs, func(s sign) bool { return !s.passing && len(s.zones) == 1 && local(s.zones[0]) })
@@ -42,6 +47,36 @@ func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) 
 	distance := func(s Span) int64 { return max(s.From-read.From, read.From-s.From) }
 	slices.SortStableFunc(other, func(a, b Span) int { return int(distance(a) - distance(b)) })
 	return fmt.Sprintf("%q may be in another time zone", anywhere), append([]Span{read}, other...)
+}
+
+// regions are words that make one place or zone into another: New Mexico, Mountain View, East European.
+var regions = strings.Fields("north south east west northern southern eastern western central new city view coast state baja indo asia africa europe aus")
+
+func isRegion(t *token) bool { return slices.Contains(regions, t.key) }
+
+// besideZone reports whether no more than "here in" parts the token at i from a zone in its sentence.
+func (m *message) besideZone(i int) bool {
+	first := m.phraseStart(i, func(t *token) bool { return !t.zone && (t.is(in, here, timeWord) || t.key == "the") })
+	return m.token(first-1).zone && m.token(first).pause <= comma || m.token(i+1).zone && m.token(i+1).pause <= space
+}
+
+// changesZone returns a word beside a zone that may make it another: "CET +1", "Jersey City time", "London, Ontario".
+// A known place is weighed as a sign instead. known is the message once its names and room are marked.
+func (m *message) changesZone(known *message) string {
+	for i := range m.tokens {
+		t := &m.tokens[i]
+		if t.used || t.signature || known.tokens[i].name || known.tokens[i].room || !m.besideZone(i) {
+			continue
+		}
+		place, _ := m.countryOrPlaceFrom(i)
+		strange := t.unknown() && !everyday(t.key) && !m.foreign && place == nil &&
+			(capital(t.text) || !m.cased && (t.pause <= space || !m.next(i+1).is(trouble)))
+		shifts := t.key == "plus" || strings.Trim(t.text, "+0123456789") == "" && (t.text[0] == '+' || len(t.text) <= 2 && (m.token(i-1).zone && t.pause <= dash || m.token(i+1).zone))
+		if strange || shifts || isRegion(t) && (place == nil || m.token(i+1).zone) {
+			return t.text
+		}
+	}
+	return ""
 }
 
 // offAnyClock reports whether a time depends on a zone that the text does not give.

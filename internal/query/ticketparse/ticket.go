@@ -44,6 +44,8 @@ type Ticket struct {
 
 	// roomGiven says that the room does not come from the text.
 	roomGiven bool
+	// quotes says that it has several messages.
+	quotes bool
 }
 
 // Reading is one way to divide a ticket into a room and names.
@@ -69,12 +71,12 @@ func Parse(typed string) (*Ticket, error) {
 	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
 		text = inJapanese.ReplaceAllString(text, " $1 $2")
 	}
-	thread := splitThread(withoutDeskNumbers(text))
+	thread := splitThread(withoutDeskNumbers(withEmoji(text)))
 	named := make([][]roomGuess, len(thread))
 	for i, m := range thread {
 		named[i] = m.takeNamedRooms()
 	}
-	t := &Ticket{}
+	t := &Ticket{quotes: len(thread) > 1}
 	var source int
 	t.When, source = readWhen(thread)
 	t.Anywhere.cast = castOf(thread, source)
@@ -142,7 +144,7 @@ func (t *Ticket) reading(g roomGuess, thread []*message, source int) Reading {
 
 // OnlyNames reports whether the ticket has nothing but the reading's room: no name, no day and no time.
 func (t *Ticket) OnlyNames(r *Reading) bool {
-	return len(t.When.options)+len(t.When.asides)+len(t.When.days) == 0 && !slices.ContainsFunc(r.phrases, func(p phrase) bool { return p.standing < unplaced })
+	return !t.quotes && len(t.When.options)+len(t.When.asides)+len(t.When.days) == 0 && !slices.ContainsFunc(r.phrases, func(p phrase) bool { return p.standing < unplaced })
 }
 
 // InRoom returns the ticket as it reads if the room is known, whatever rooms it names.
@@ -152,7 +154,7 @@ func (t *Ticket) InRoom(room string) *Ticket {
 		r = t.Readings[i]
 	}
 	r.Room, r.Rank = room, Named
-	return &Ticket{Readings: []Reading{r}, Anywhere: t.Anywhere, When: t.When, roomGiven: true}
+	return &Ticket{Readings: []Reading{r}, Anywhere: t.Anywhere, When: t.When, roomGiven: true, quotes: t.quotes}
 }
 
 // NoRoom returns the refusal for a ticket in which no word is a room.

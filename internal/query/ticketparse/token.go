@@ -36,6 +36,8 @@ type token struct {
 	sentence, clause int
 	// used says that it has been read as a room, a time, a day or a zone.
 	used bool
+	// zone says that it has been read as a zone.
+	zone bool
 	// room and name say that it is a word of the room's id or of somebody's name. That is known only once the roster has been searched.
 	room, name bool
 	// signature says that it stands below the writer's name.
@@ -67,7 +69,7 @@ func (t *token) unknown() bool {
 const (
 	pauses = `,;!?()[]{}<>"“”„«»|。、،—–•·¿¡`
 	// edges count only at the ends of a word.
-	edges = `.:'‘’*~@/-…_=+`
+	edges = ".:'‘’*~@/-…_=+`"
 	// longestWord bounds, in bytes, how far each word's end is sought. It is twice the longest name.
 	longestWord = 512
 )

@@ -44,6 +44,7 @@ const (
 	bound    kind = "bound"    // less than
 	offBy    kind = "offset"   // six hours behind
 	position kind = "position" // a time that no clock gives: near the end
+	stage    kind = "stage"    // such a time that is a part of the meeting: end, middle
 	dayPart  kind = "daypart"  // evening (3)
 )
 
@@ -77,6 +78,8 @@ const (
 	shown       kind = "shown"    // what somebody shows to others: slides, talk
 	aside       kind = "aside"    // joined, left, was fine: holds for its whole clause
 	errand      kind = "errand"   // wrote, paid: holds for the next few words
+	filed       kind = "filed"    // labels the time at which a form was sent
+	instance    kind = "instance" // picks one occurrence of a trouble: worst, first noticed
 	joined      kind = "joined"
 	figure      kind = "figure" // marks a number as a price, a version or a measure
 	starts      kind = "starts"
@@ -99,6 +102,7 @@ const (
 	frame     kind = "frame"     // may stand with a time, and tells of nothing
 	manner    kind = "manner"    // may do so in the trouble's clause: suddenly, kept, please check
 	plea      kind = "plea"      // asks us to look at it
+	complains kind = "complains" // does so for something that is past
 	irregular kind = "irregular" // a past tense that does not end in -ed
 	copula    kind = "copula"    // was
 	halts     kind = "halts"     // a trouble only if said of the picture or the sound: stopped, went

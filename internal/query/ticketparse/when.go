@@ -68,7 +68,10 @@ func readWhen(thread []*message) (w When, source int) {
 	}
 	source = max(0, slices.IndexFunc(thread, func(m *message) bool { return len(m.troubled()) > 0 }))
 	m := thread[source]
-	if w.sent = readSent(m.sent); w.sent != nil && len(w.sent.zones) > 0 && w.sent.zones[0].Name != "UTC" {
+	if w.sent = readSent(m.sent); m.sent == "" && !m.quoted {
+		w.sent = m.takeFiling()
+	}
+	if w.sent != nil && len(w.sent.zones) > 0 && w.sent.zones[0].Name != "UTC" {
 		m.hints = append(m.hints, w.sent.zones...)
 	}
 	troubled := m.troubled()
@@ -88,6 +91,8 @@ func readWhen(thread []*message) (w When, source int) {
 	if len(w.options) > 0 {
 		if w.source = m; w.options[0].offAnyClock() {
 			w.signs = whereabouts(thread, source)
+		} else {
+			w.signs = m.signsBesideZones()
 		}
 	}
 	return w, source
@@ -103,8 +108,13 @@ func readSent(text string) *option {
 	if m.readTimes(); len(m.moments) != 1 || m.moments[0].clock == nil {
 		return nil
 	}
-	sent := m.option(m.moments[0])
-	if sent.days = m.days; !slices.ContainsFunc(m.days, func(d *day) bool { return len(d.dates) > 0 }) {
+	return m.asSent(m.moments[0], m.days)
+}
+
+// asSent returns a time of day as that of the writing, if one of its days is a date.
+func (m *message) asSent(o *moment, days []*day) *option {
+	sent := m.option(o)
+	if sent.days = days; !slices.ContainsFunc(days, func(d *day) bool { return len(d.dates) > 0 }) {
 		return nil
 	}
 	if sent.clock.half < 0 {

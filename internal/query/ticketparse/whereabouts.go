@@ -55,6 +55,14 @@ func whereabouts(thread []*message, source int) []sign {
 	return append(found, own.townsInPassing()...)
 }
 
+// signsBesideZones returns the places that may say which zone of a name is meant: "EST (Sydney)", "PST here in Manila".
+func (m *message) signsBesideZones() []sign {
+	if !slices.ContainsFunc(m.tokens, func(t token) bool { return t.zone }) {
+		return nil
+	}
+	return slices.DeleteFunc(append(m.signs(), m.townsInPassing()...), func(s sign) bool { return s.word < 0 || !m.besideZone(s.word) })
+}
+
 // mayShareSender reports whether two messages may have one writer.
 func (m *message) mayShareSender(other *message) bool {
 	first := func(sender string) string {
@@ -84,7 +92,7 @@ func (m *message) signs() (found []sign) {
 		// "French class" and "Sofia Rossi" locate nobody.
 		lead, follows := m.prev(i), m.next(end)
 		firm := ofWork(follows) || follows.text != "" && ofWork(m.next(end+1))
-		if (!m.cased || !small(t.text)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text) || firm) || lead.is(in) {
+		if (!m.cased || !small(t.text)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text) || firm || isRegion(follows)) || lead.is(in) {
 			loose := firm || follows.unknown() || lead.is(grammar) && !lead.is(in) && !t.signature
 			found = append(found, sign{typed: m.quote(extent{i, end}), zones: zones, word: i, loose: loose})
 		}
@@ -201,7 +209,7 @@ func (m *message) countryOrPlaceFrom(i int) (zones []Zone, end int) {
 	if zones := countries()[t.key+" "+m.next(i+1).key]; zones != nil {
 		return zones, i + 2
 	}
-	if t.key == "us" && (t.text != "US" || !m.cased || allCapitals(m.prev(i).text) || allCapitals(m.next(i+1).text)) && m.prev(i).key != "the" && (t.pause < stop || !m.next(i+1).is(person)) {
+	if t.key == "us" && (t.text != "US" || !m.cased || allCapitals(m.prev(i).text) || allCapitals(m.next(i+1).text)) && m.prev(i).key != "the" && !isRegion(m.next(i+1)) && (t.pause < stop || !m.next(i+1).is(person)) {
 		return nil, i
 	}
 	return countries()[t.key], i + 1

@@ -56,6 +56,9 @@ var places = sync.OnceValue(func() map[string]string {
 	return all
 })
 
+// ZoneOfPlace returns the IANA name of a known place's zone, or "".
+func ZoneOfPlace(place string) string { return places()[keyOf(place)] }
+
 var (
 	ianaZone   = regexp.MustCompile(`(?i)^(?:africa|america|asia|atlantic|australia|europe|indian|pacific|us|etc)(?:/[a-z0-9_+-]+){1,2}$`)
 	zoneOffset = regexp.MustCompile(`(?i)^(utc|gmt)?([+−-])(\d\d?)(?:[:.]?(\d\d))?$`)
@@ -98,7 +101,10 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 		typed = "-" + typed
 	}
 	if g := zoneOffset.FindStringSubmatch(typed); g != nil && (g[1] != "" || afterTime) {
-		found.zones = fixedZone(g[2] == "+", number(g[3]), number(g[4]))
+		// "CET +1" may add an hour, or say what CET is.
+		if !m.token(i-1).zone || g[1]+g[4] != "" {
+			found.zones = fixedZone(g[2] == "+", number(g[3]), number(g[4]))
+		}
 		return found
 	}
 	if g := shiftedZone.FindStringSubmatch(typed); g != nil && afterTime && abbreviations[strings.ToLower(g[1])] != nil || oddOffset.MatchString(typed) {
@@ -230,6 +236,9 @@ func (m *message) takeZones() (unknown string) {
 		// A place that is only a hint may be a name or a room too.
 		if i = found.end - 1; !found.hint {
 			m.use(found.extent)
+			for j := found.first; j < found.end; j++ {
+				m.tokens[j].zone = true
+			}
 		}
 	}
 	return unknown

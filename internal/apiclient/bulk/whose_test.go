@@ -1,0 +1,55 @@
+package bulk
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
+	ask := func(sheet string, named map[string]string) string {
+		s, err := Read(strings.NewReader(sheet), nil, named)
+		if err == nil {
+			_, err = s.Ask(t.Context(), dating{}, Options{Zone: "Europe/Berlin", Now: time.Date(2027, 1, 6, 0, 0, 0, 0, time.UTC)})
+		}
+		if err != nil {
+			return err.Error()
+		}
+		return strings.Join(s.rows[0].answer, " ")
+	}
+	const asked = "Jan 1 00:00 Europe/Berlin"
+	for _, test := range []struct{ headings, cell, want string }{
+		{"Student name|Viewer name|Participant name|Affected employee|Name of affected user|Who was affected?|Betroffene Person|User|Customer", "Tom Lee", `--column "name=`},
+		{"User ID|Viewer ID|Attendee ID", "u-2", `--column "participant=`},
+		{"When did it happen?|Which day?", "on Monday", `--column "at=`},
+		{"Happened on", "Jan-04", `--column "at=`},
+		{"Happened on|Occurred", "4/1", `--column "at=`},
+		{"Reported", "2d ago", `--column "at=`},
+		{"Comments|Additional details", "Sorry I meant Monday", `--column "text=`},
+		{"User|Customer|Student name", "May Chen", asked},
+		{"Assignee|Reported by|User agent|Customer tier|Affected product|Comments", "Tom Lee", asked},
+	} {
+		for heading := range strings.SplitSeq(test.headings, "|") {
+			if got := ask("Requester,"+heading+",Description\nMay Chen,"+test.cell+",It froze\n", nil); !strings.Contains(got, test.want) {
+				t.Errorf("%q under %q gave %q, want %q", test.cell, heading, got, test.want)
+			}
+		}
+	}
+	for _, test := range []struct{ sheet, at, want string }{
+		{"Tickets of Monday 4 January\nname,text\nTom,a\n", "", "line 1 has a date"},
+		{"name,text\nTom,a\nTickets of 4 January 2027\n", "", "line 3 has a date"},
+		{"name,text\n,It froze on 4 January 2027\n", "", asked},
+		{"text,Time zone\na,EST\n", "", "America/New_York"},
+		{"text,Created (ET)\na,2027-01-04 14:30\n", "Created (ET)", "its heading says Eastern Time"},
+		{"text,created_at_est\na,2027-01-04 14:30\n", "created_at_est", "its heading says EST"},
+		{"text,Created (New York)\na,2027-01-04 14:30\n", "Created (New York)", "Jan 4 19:30"},
+	} {
+		named := map[string]string{}
+		if test.at != "" {
+			named["at"] = test.at
+		}
+		if got := ask(test.sheet, named); !strings.Contains(got, test.want) {
+			t.Errorf("%q gave %q, want %q", test.sheet, got, test.want)
+		}
+	}
+}

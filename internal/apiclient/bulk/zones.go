@@ -1,0 +1,40 @@
+package bulk
+
+import (
+	"regexp"
+	"strings"
+
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// zoneOfCell returns the zone that a row names, and a header for a place that it may stand for as well.
+// The IANA database has EST, MST and GMT as fixed offsets, while people write them all year round.
+func zoneOfCell(cell string) (zone, header string) {
+	switch strings.ToUpper(cell) {
+	case "EST":
+		return "America/New_York", ""
+	case "MST":
+		return "America/Denver", ticketparse.LocationHeader + ": City: Phoenix\n"
+	case "GMT":
+		return "UTC", ticketparse.LocationHeader + ": City: London\n"
+	}
+	return cell, ""
+}
+
+var (
+	americanLetters = regexp.MustCompile(`[ _(\[]([ECMP])T[)\]]?\s*$`)
+	bracketed       = regexp.MustCompile(`[(\[]([^)\]]+?)(?i: time)?[)\]]`)
+	americanZones   = map[string]string{"E": "Eastern Time", "C": "Central Time", "M": "Mountain Time", "P": "Pacific Time"}
+)
+
+// looseZoneIn returns a zone that a heading gives in small letters, in two letters or by a place: "created_at_est", "Created (ET)", "Created (New York)".
+func looseZoneIn(heading string) string {
+	upper := strings.ToUpper(heading)
+	if letters := americanLetters.FindStringSubmatch(upper); letters != nil {
+		return americanZones[letters[1]]
+	}
+	if place := bracketed.FindStringSubmatch(heading); place != nil && ticketparse.ZoneOfPlace(place[1]) != "" {
+		return ticketparse.ZoneOfPlace(place[1])
+	}
+	return namedZone.FindString(strings.ReplaceAll(upper, "_", " "))
+}

@@ -1,0 +1,17 @@
+# Unknown places, parts of zones and a sheet's other people were passed over
+
+**How it showed.** A tester got a final "No episode" on the wrong hour, day or person.
+
+| ticket or sheet | cause | now |
+| --- | --- | --- |
+| `My video froze at 2:14pm. I am in Ohio` | beside the writer's own trouble, any unknown word with a capital counted as a bystander's name | not where a place would stand |
+| `Mountain View time`, `East European time`, `CET +1`, `EST (Sydney)` | a listed word gave its zone whatever stood beside it | an unknown word, a point of the compass or a number there is asked about, and a known place is weighed as a sign |
+| `Georgia time` | it was listed as Tbilisi | it is not listed |
+| `Student name`, `User ID`, `When did it happen?`, a date in a footer | the headings were matched whole | the run stops at them |
+| `EST` in a column of zones | the IANA database has it as a fixed offset | it is New York's |
+| `Created (ET)` | only three letters were taken for a zone | it is checked against `--tz` |
+
+**Tests.** `passing/zones_in_part.jsonl` in `TestNoZoneOrLengthIsReadInPart`, and `TestASheetStopsAtWhatMayChangeThePersonOrTheDay`.
+
+**Cost.** Of the tester's 806 wordings of zones, 57 were misread and 650 asked back. Now 711 are asked back, and "my time" and "local time" are read in `tz`.
+A sheet with Customer beside Requester needs `--column name=` once. A column of ages, such as `2d`, is still passed over.
