@@ -10,4 +10,14 @@
 
 **Cost.** None for a sender with up to 32 tracks of a kind.
 
-**Left.** The work is now linear, and still large. With eight such rooms, another tester saw the honest incident after 23 s, against 1 s.
+## They still held all the monitor's turns
+
+**How it showed.** The work was now linear, and still large. With eight such rooms, another tester saw the honest incident after 23 s, against 1 s.
+
+**Cause.** Judgements took their turns in order, and each of those rooms' held one for 10 s.
+
+**Fix.** While no turn is free, a case gets one of two express turns of 0.5 s. If that is too short, it waits for a regular one. In one run each on a crowded machine, the tester's script saw the incident after 37 s without that, and after 2 s with it.
+
+**Test.** `TestCostlyCasesHoldUpNoCheapOne` in `internal/cluster/monitor`.
+
+**Cost.** Up to four more judgements at once, and 0.5 s wasted on each costly case that finds no turn. An honest case that takes over 0.5 s still waits behind them.

@@ -46,7 +46,7 @@ var errNoPulse = errors.New("the shard that keeps its incidents did not answer")
 type docket struct {
 	*monitor
 	all            map[incident.Case]*openCase
-	early, overdue chan struct{}
+	early, overdue turns
 	results        chan result
 	pending        int
 	// strained says that reports and tickets need the time. Notes of trouble keep, so only the weightiest cases are judged.
@@ -80,6 +80,8 @@ type openCase struct {
 	// strikes counts the failures in a row that were the case's own.
 	strikes int
 	wait    time.Duration
+	// slow says that its latest judgement would not have fitted in an express turn.
+	slow bool
 	// last is the latest judgement. It is kept to be sent again until its shard has stored it.
 	last   *result
 	stored bool
@@ -105,7 +107,7 @@ func newDocket(m *monitor) *docket {
 	atOnce := max(2, runtimetune.Cores()/2) // of each kind
 	return &docket{
 		monitor: m, all: map[incident.Case]*openCase{}, results: make(chan result, mostPending),
-		early: make(chan struct{}, atOnce), overdue: make(chan struct{}, atOnce),
+		early: newTurns(atOnce), overdue: newTurns(atOnce),
 	}
 }
 
@@ -224,13 +226,16 @@ func (d *docket) launch(ctx context.Context, now time.Time, pulses []*shard.Puls
 		}
 		o.judging, d.pending = true, d.pending+1
 		r := result{of: o, troubles: o.troubles, mayClose: now.Sub(o.first) >= startAfter, givenUp: o.strikes >= mostStrikes, wait: o.wait}
+		slow := o.slow
 		d.running.Go(func() {
-			select {
-			case turns <- struct{}{}:
-				d.judge(ctx, &r, pulses)
-				<-turns
-				d.results <- r
-			case <-ctx.Done():
+			var judged result
+			ran := turns.take(ctx, slow, func(ctx context.Context) error {
+				judged = r
+				d.judge(ctx, &judged, pulses)
+				return judged.err
+			})
+			if ran {
+				d.results <- judged
 			}
 		})
 	}
@@ -286,7 +291,7 @@ func (d *docket) collect(ctx context.Context, early int) {
 func (d *docket) take(ctx context.Context, r *result) {
 	o := r.of
 	o.judging, d.pending, o.pause = false, d.pending-1, min(max(2*o.pause, shortestPause), longestPause)
-	if o.outdated {
+	if o.slow = r.took >= expressWait; o.outdated {
 		o.outdated, r.troubles = false, nil
 	}
 	switch {
