@@ -10,8 +10,11 @@
 
 **Not chosen.** To keep it for as long as the lane. A client that crashed is silent for good, so one would keep its relay an allowance behind for days, and every ended room would stay in the shard's claims.
 
-**Still open.** A room that comes back later than that is late for its relay: `TestARoomThatIsSilentForLongStillHoldsItsRelay` is expected to fail. A hold of 7 days mended it, but a replayed room with no last report then held its relay too.
+**A third try.** A review showed that a room which came back after those 15 minutes was still late for its relay. A claim of 7 days mended that, but a replayed room with no last report then held its relay too.
+Now a claim that lapses leaves one time on each relay that it held, which stays an allowance behind for the 26 hours in which a token may work. Past 4,096 such relays, one time stands for all.
 
-**Test.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs` in `internal/cluster/shard`.
+**What the contract leaves late.** A session that is silent while others of its room go on, on other relays, holds its own only for the allowance. One that has moved meanwhile does not hold its new one.
 
-**Cost.** After a crash with no `left_at`, the relay stays an allowance behind for 15 minutes more. Those lanes' claims are kept and gone through for as long.
+**Tests.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs`, `TestARoomThatIsSilentForLongStillHoldsItsRelay` and `TestWhichRelaysAreHeldForADesertedRoom` in `internal/cluster/shard`. The first expected the hold to end after 16 minutes.
+
+**Cost.** After a crash that gets no `left_at` within 15 minutes, verdicts that wait for its relay are final an allowance later, for 26 hours. At the peak every relay is that far behind anyway.

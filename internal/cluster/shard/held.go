@@ -12,8 +12,8 @@ import (
 	"example.com/freezeframe/internal/storage/history"
 )
 
-// tokenLife, in ms, is how long a lane outlives its history. With the default life of a token, no session has one for longer.
-const tokenLife = 26 * 60 * 60 * 1000
+// tokenLife, in ms, is how long a lane outlives its history.
+const tokenLife = watermark.TokenLife
 
 // idleSeals is how many checkpoints a lane that nobody uses stays in memory.
 const idleSeals = 10

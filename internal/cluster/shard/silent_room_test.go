@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/report"
 )
 
@@ -38,7 +38,7 @@ func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
 		for _, c := range []struct {
 			after int64
 			held  bool
-		}{{30_000, true}, {100_000, true}, {900_000, true}, {960_000, false}} {
+		}{{30_000, true}, {100_000, true}, {900_000, true}, {1_000_000, true}} {
 			r.runTo(opened + c.after - 1000)
 			r.sealAndRestart(s)
 			r.runTo(opened + c.after)
@@ -57,9 +57,6 @@ func TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs(t *testing.T) {
 
 // The room's own watermark still waits for what its client sends after 20 minutes.
 func TestARoomThatIsSilentForLongStillHoldsItsRelay(t *testing.T) {
-	if knownbug.Expect(t, "ahead of the room's") {
-		return
-	}
 	r := newRig(1, 8192, start, 20_000, 1<<32).raiseTo(4)
 	defer r.close()
 	opened, s := r.now, r.shards[0]
@@ -70,5 +67,52 @@ func TestARoomThatIsSilentForLongStillHoldsItsRelay(t *testing.T) {
 	r.runTo(opened + 20*60_000)
 	if ahead := evidence(s.Shard, "fra-3").Watermark - r.watermarkOf("room"); ahead > 0 {
 		t.Errorf("the relay's watermark is %d ms ahead of the room's", ahead)
+	}
+}
+
+// leap has the shard down for some time, and then serving until the allowance has run out again.
+func (r *rig) leap(ms, allowance int64) {
+	r.now += ms
+	r.runTo(r.now + allowance + 32_000)
+}
+
+func TestWhichRelaysAreHeldForADesertedRoom(t *testing.T) {
+	const allowance, free = 20_000, 1500
+	for name, c := range map[string]struct {
+		relays       int
+		leaves       bool
+		own, another int64
+	}{
+		"its own":                           {relays: 1, own: allowance, another: free},
+		"none, if the backend says it left": {relays: 1, leaves: true, own: free, another: free},
+		"all, if it named too many to keep": {relays: 4097, own: allowance, another: allowance},
+	} {
+		r := newRig(1, 8192, start, allowance, 1<<32).raiseTo(4)
+		defer r.close()
+		opened, s := r.now, r.shards[0]
+		s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"0", "another"}})
+		session := report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}
+		at := r.register("room", session)
+		r.runTo(opened + 5000)
+		for i := range c.relays {
+			one := spoken(opened, 0, false, 0)
+			one.Seq, one.Relay = int64(i), fmt.Sprint(i)
+			r.send(at, one)
+		}
+		if r.leap(10*60_000, allowance); c.leaves {
+			session.LeftAt = opened + 9000
+			r.register("room", session)
+		}
+		expect := func(when string, own, another int64) {
+			r.sealAndRestart(s)
+			r.runTo(r.now + 1000)
+			if a, b := r.now-evidence(s.Shard, "0").Watermark, r.now-evidence(s.Shard, "another").Watermark; a != own || b != another {
+				t.Errorf("%s: %s, its relay is %d ms behind and another %d, want %d and %d", name, when, a, b, own, another)
+			}
+		}
+		r.leap(watermark.TokenLife-3_600_000, allowance)
+		expect("while its token may work", c.own, c.another)
+		r.leap(3_600_000, allowance)
+		expect("afterwards", free, free)
 	}
 }

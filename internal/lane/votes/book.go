@@ -31,6 +31,8 @@ type Book struct {
 	unflushed atomic.Bool
 	open      map[pageKey]*page
 	lanes     map[uint64]*laneHold
+	// deserted has the relays of rooms that have long been silent, and when the latest of those last changed.
+	deserted map[string]int64
 	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
 	lateLane, lateRelay Change
 	// advanced and pruned are the log time's times when the watermarks last moved, and when idle lanes were last dropped.
@@ -93,7 +95,7 @@ func (p *page) tally() relayvote.Tally {
 func NewBook() *Book {
 	return &Book{
 		furthest: progress{Watermark: clock.Always.To}, epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
-		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{}, erased: map[uint64]int64{},
+		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{}, erased: map[uint64]int64{}, deserted: map[string]int64{},
 	}
 }
 

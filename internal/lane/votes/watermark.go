@@ -17,7 +17,7 @@ const (
 	pruneEvery   = 30_000
 	// holdMargin is how long after its last page on a relay a lane's reports are still taken to be owed to it.
 	holdMargin = 10_000
-	// silentFor is how much longer than the allowance a room may be silent, and still hold its relays. A crash is silent for ever.
+	// silentFor is how much longer than the allowance a silent lane's claim is kept, so that its end can release its relays.
 	silentFor = 15 * 60_000
 	// startAllAfter the first relay's watermark was started, every other starts by itself.
 	startAllAfter = 3_600_000
@@ -166,6 +166,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 		return
 	}
 	b.advanced = logTime.Now
+	b.noteDeserted(logTime)
 	if logTime.Now/pruneEvery != b.pruned/pruneEvery {
 		b.prune(logTime)
 	}
@@ -174,6 +175,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 	for _, r := range b.relays {
 		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < logTime.Now-startAllAfter
 	}
+	b.holdDeserted(logTime)
 	for _, h := range b.lanes {
 		if at, found := h.nextJoin(logTime); found {
 			all = min(all, at)
@@ -252,7 +254,7 @@ func (b *Book) prune(logTime watermark.LogTime) {
 	b.pruneTroubles(logTime)
 	maps.DeleteFunc(b.erased, func(_ uint64, at int64) bool { return at < logTime.Expired })
 	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
-		used := r.held || len(r.open)+len(r.sealing) > 0
+		used := r.held || b.deserted[r.name] != 0 || len(r.open)+len(r.sealing) > 0
 		r.held = false
 		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= logTime.Overdue }
 		return !used && (r.progress == b.rest || r.Watermark == b.rest.Watermark && longStarted(r.progress) && longStarted(b.rest))

@@ -1,5 +1,8 @@
 package watermark
 
+// TokenLife, in ms, is for how long a session may come back. With the default life of a token, none has one for longer.
+const TokenLife = 26 * 60 * 60 * 1000
+
 // Hold is one session's claim on its lane's watermark.
 type Hold struct {
 	// Frontier is the time up to which the session has delivered.
