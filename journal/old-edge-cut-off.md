@@ -6,6 +6,8 @@
 
 **Fix.** While an edge is missing with no goodbye, it takes 10 minutes, as for the lateness allowance.
 
-**Test.** `TestAMissingEdgesSilenceDoesNotShowThatOldReleasesAreGone`.
+A review then saw that a new edge which started during the cut filled the count at once. A silent edge is now missing for 2 minutes whatever the count, by when it has let its clients go.
 
-**Cost.** An edge that is killed in an upgrade, and not replaced, delays the new version by 10 minutes.
+**Tests.** `TestAMissingEdgesSilenceDoesNotShowThatOldReleasesAreGone`, and a case of `TestWhenTheAllowanceRuns`.
+
+**Cost.** An edge that is killed in an upgrade, and not replaced, delays the new version by 10 minutes. One that is replaced under another name delays it by 2.

@@ -18,7 +18,6 @@ A restarting gateway paused nothing, and one that was lost during another pause 
 A backend that loaded past rooms also stopped every live room, as its calls were slow. A `joined_at` of over 10 minutes ago no longer counts, and rooms that are not named wait for the allowance at most.
 
 A tester then showed that a backend which keeps repeating a large roster stopped its room for up to 10 minutes, though each call got 200. In its first second, a call now holds the room one allowance back at most.
-Repeats that each take longer still stop it, as the gateway cannot tell them from a registration that is stuck.
 
 **Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
 Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.
@@ -28,9 +27,22 @@ Or to end a room's wait when the retry succeeds. It may come through another gat
 
 **Cost.** A refusal delays its room's finals, and those that wait for relays, by up to 33 s, and a run of them for as long as it lasts. The start of a pause, or a gateway's restart or loss, delays all by up to 30 s. Each registration sets two timers.
 
-**Still open.** In both cases nothing that the cluster can hear tells the backend from no backend.
+Later changes: [a gateway that is away for longer](long-cut-of-a-gateway.md), and [repeated rosters and short stays](repeated-roster.md).
 
-| a registration is late | tried | test, expected to fail |
-| --- | --- | --- |
-| if the backend keeps to one cut-off gateway for over 30 s | Waiting for a silent gateway for the whole allowance. That mends a cut of 45 s, but each dead gateway then stops every room's finals for 2 minutes | `TestARegistrationOutlastsALongCutOfItsGateway` |
-| if a new gateway refuses it before its first signal | A wait from when the gateway is first heard. The watermark has passed `joined_at` by then, and never goes back | `TestARegistrationThatANewGatewayRefusesIsNotLate` |
+## Still open: a new gateway
+
+A registration that a new gateway refuses before its first signal is late when it is retried. `TestARegistrationThatANewGatewayRefusesIsNotLate` shows it, and is expected to fail.
+A wait from when the gateway is first heard was tried. The watermark has passed `joined_at` by then.
+
+No rule can wait for it. Take two runs in which a room's sessions have all reported and ended by time T.
+
+| run | from T to T + D |
+| --- | --- |
+| 1 | nothing happens |
+| 2 | a gateway that no node has heard of starts, and reaches none. It refuses Anna's registration, with `joined_at` T, which gets through at T + D |
+
+The nodes get the same inputs in both until T + D, so they give the same answers. In run 1 nobody owes a report, and a watermark waits no longer than the allowance even for one who does (P20, P48).
+So for a D of over the allowance and 30 s, a verdict on T is `final` in both, and no watermark goes back (P17). In run 2 Anna's reports then change its digest, so it must be `revised` (P11, P12), against P19.
+
+A shorter D could be covered only by keeping every watermark D behind the clock at all times. For D up to the allowance that undoes P48: `left_at` and `dropped` would stop no wait.
+`/readyz` is 200 only once a gateway has joined, so a load balancer that heeds it never shows this.

@@ -11,6 +11,16 @@ So a held-up last report was late if it was shorter than 5 ms plus the amount by
 Nothing tells that from a crash: without the exception, a crashed client that began to report 700 ms after `joined_at` was awaited for the whole allowance.
 `TestALastReportAsLongAsThePlacementsErrorIsAwaited` shows it, and is expected to fail.
 
+No rule serves both of these runs. In each, the newest saved report has a round trip of 240 ms and is placed at T, and the backend gives `left_at` T.
+
+| run | the way there and back | the report really ends | then |
+| --- | --- | --- | --- |
+| 1 | 120 and 120 ms | at T | the client crashes. It has delivered everything up to `left_at` |
+| 2 | 160 and 80 ms | 40 ms before T | a last report of 40 ms is held up for a minute |
+
+An exchange does not show how its round trip was split, so the cluster gets the same bytes in both until that report comes. In run 1, P48 has `left_at` stop the wait. In run 2, P18 has the watermark wait.
+The contract decides for run 1: in corrected time that last report lies wholly after `left_at`, when nothing is owed. It is saved as late, and the verdicts that read it say `revised`.
+
 **Tests.** `TestASessionThatLeftOwesItsLastReport` in `internal/lane/ledger`, and `TestALastReportOfThreeMillisecondsIsNotLate` in `internal/cluster/shard`.
 
 **Cost.** A crashed client whose `left_at` lies within the error of its newest report's end now holds its room for the allowance, as one with a later `left_at` does.

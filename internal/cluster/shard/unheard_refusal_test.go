@@ -72,9 +72,8 @@ func refuseUnheard(t *testing.T, from, to int) {
 func TestARegistrationOutlastsAShortCutOfItsGateway(t *testing.T) { refuseUnheard(t, 19, 44) }
 
 func TestARegistrationOutlastsALongCutOfItsGateway(t *testing.T) {
-	if !knownbug.Expect(t, "the registration is late") {
-		refuseUnheard(t, 19, 64)
-	}
+	refuseUnheard(t, 19, 64)
+	refuseUnheard(t, 19, 130)
 }
 
 func TestARegistrationThatANewGatewayRefusesIsNotLate(t *testing.T) {

@@ -2,11 +2,17 @@ package presence
 
 import "time"
 
-// EdgeMissing reports whether fewer edges are heard than should be serving.
+// EdgeMissing reports whether fewer edges are heard than should be serving, or one that is silent may still have its clients.
 func (w *Watch) EdgeMissing() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.liveEdges(w.now()) < w.edges
+	now := w.now()
+	for _, f := range w.gateways {
+		if f.isLost(now) {
+			return true
+		}
+	}
+	return w.liveEdges(now) < w.edges
 }
 
 func (w *Watch) liveEdges(now time.Time) (n int) {

@@ -85,8 +85,8 @@ func NewRegistrations() *Registrations {
 	return &Registrations{awaited: awaited{}, added: make(chan struct{}, 1)}
 }
 
-// Begin follows a registration until end is called. Its earliest session joined at one time, and it came at the other.
-func (r *Registrations) Begin(room string, joinedAt, came int64, allowance time.Duration) (end func(refused bool)) {
+// Begin follows a registration that came at some time, until end is called.
+func (r *Registrations) Begin(room string, joins watermark.Joins, came int64, allowance time.Duration) (end func(refused bool)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	began := time.Now()
@@ -94,21 +94,22 @@ func (r *Registrations) Begin(room string, joinedAt, came int64, allowance time.
 	slow = time.AfterFunc(slowAfter, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if slow != nil {
-			from := joinedAt
-			if time.Since(began) < stuckAfter {
-				from = max(from, came-allowance.Milliseconds())
-			}
-			r.await(room, from, slowFor)
-			slow.Reset(slowFor / 2)
+		switch {
+		case slow == nil:
+			return
+		case time.Since(began) >= stuckAfter:
+			r.await(room, joins.Earliest, slowFor)
+		case joins.Likely != 0:
+			r.await(room, max(joins.Likely, came-allowance.Milliseconds()), slowFor)
 		}
+		slow.Reset(slowFor / 2)
 	})
 	return func(refused bool) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		slow.Stop()
 		if slow = nil; refused {
-			r.await(room, joinedAt, min(refusedFor, allowance))
+			r.await(room, joins.Earliest, min(refusedFor, allowance))
 		}
 	}
 }
@@ -168,26 +169,11 @@ func (w *Watch) HandleJoining(_ context.Context, body []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// awaitAbsent has every room wait for the registrations that fail at a gateway which is silent or restarting, and so cannot tell of them.
-// That lasts while it is away and as long again, but ends within a limit of when it was last heard.
-func (w *Watch) awaitAbsent(now time.Time, limit time.Duration) {
-	for _, f := range w.gateways {
-		silence := now.Sub(f.heard)
-		again := silence
-		if f.Goodbye {
-			again = max(again, reconnectTime)
-		}
-		if silence < limit && !f.hearsay && (f.Goodbye || silence > overdueAfter) {
-			w.awaited.add(watermark.EveryRoom, wait{f.heard.Add(-beaconEvery).UnixMilli(), now.Add(min(again, limit-silence))})
-		}
-	}
-}
-
 // Joining returns the rooms whose registrations any gateway may be holding up.
 func (w *Watch) Joining(allowance time.Duration) (joining watermark.Joining) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.awaitAbsent(w.now(), min(refusedFor, allowance))
+	w.awaitAbsent(w.now(), allowance)
 	for _, t := range w.awaited.earliest(w.now()) {
 		if joining == nil {
 			joining = watermark.Joining{}

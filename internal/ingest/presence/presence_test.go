@@ -100,6 +100,19 @@ func (w *world) after(seconds int, want presence.Reason) {
 	}
 }
 
+// waits ticks for some time, and checks whether every room then waits for registrations.
+func (w *world) waits(seconds int, allowance time.Duration, want bool) {
+	w.Helper()
+	var got bool
+	for range 4 * seconds {
+		time.Sleep(time.Second / 4)
+		_, got = w.watch.Joining(allowance)[watermark.EveryRoom]
+	}
+	if got != want {
+		w.Fatalf("every room waits: %v", got)
+	}
+}
+
 func TestWhenTheAllowanceRuns(t *testing.T) {
 	const runs, minute = "", 60
 	cutOff := presence.Trouble{Unreachable: []uint32{1}}
@@ -264,28 +277,48 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(1, runs)
 		},
 		"a gateway that is lost or restarts has every room wait, also in another pause": func(w *world) {
-			waits := func(seconds time.Duration, want bool) {
-				w.Helper()
-				for range 4 * seconds {
-					time.Sleep(time.Second / 4)
-					w.watch.Joining(time.Hour) // as each tick does
-				}
-				if _, got := w.watch.Joining(time.Hour)[watermark.EveryRoom]; got != want {
-					w.Fatalf("every room waits: %v", got)
-				}
-			}
-			waits(5, false)
-			for _, name := range []string{"e0", "e1", "n1"} {
-				w.kill(name)
-				waits(2, true)
-				waits(26, true)
-				waits(4, false)
-			}
+			w.waits(5, time.Hour, false)
+			w.kill("n1")
+			w.waits(2, time.Minute, true)
+			w.waits(56, time.Minute, true)
+			w.waits(4, time.Minute, false)
+			w.kill("e0")
+			w.waits(2, 5*time.Second, true)
+			w.waits(9*minute, 5*time.Second, true)
+			w.waits(65, 5*time.Second, false)
 			w.drain("n2")
-			waits(1, true)
+			w.waits(1, time.Hour, true)
 			w.start("n2")
-			waits(4, true)
-			waits(2, false)
+			w.waits(4, time.Hour, true)
+			w.waits(2, time.Hour, false)
+		},
+		"rooms wait for a dead node for no longer than the allowance, and for one that has shut down for 30 s": func(w *world) {
+			w.kill("n1")
+			w.waits(4, 5*time.Second, true)
+			w.waits(2, 5*time.Second, false)
+			w.waits(2*minute, time.Hour, false)
+			w.drain("e0")
+			w.waits(29, time.Hour, true)
+			w.waits(2, time.Hour, false)
+		},
+		"rooms wait for an edge that is cut off, also at a node that restarts, and then for a retry": func(w *world) {
+			w.change(func(f *gateway) { f.cut = true }, "e0")
+			w.waits(3*minute, time.Hour, true)
+			w.restart(w.path)
+			w.waits(3*minute, time.Hour, true)
+			w.change(func(f *gateway) { f.cut = false }, "e0")
+			w.waits(29, time.Hour, true)
+			w.waits(3, time.Hour, false)
+		},
+		"an edge that is cut off is missing, and rooms wait for it, though a new one fills the count": func(w *world) {
+			w.change(func(f *gateway) { f.cut = true }, "e0")
+			w.waits(4, time.Hour, true)
+			w.start("e3")
+			w.waits(110, time.Hour, true)
+			missing := w.watch.EdgeMissing()
+			if w.waits(8, time.Hour, false); !missing || w.watch.EdgeMissing() {
+				w.Errorf("it is missing while it keeps its clients: %v, and afterwards: %v", missing, w.watch.EdgeMissing())
+			}
 		},
 		"dead edges are given up once clients report at the nodes": func(w *world) {
 			w.kill("e0", "e1", "e2")

@@ -175,13 +175,12 @@ func (f *gateway) away(shard uint32, now time.Time) (away, moving bool) {
 // strands reports whether clients may be waiting at an edge that cannot get their reports to the shard.
 func (f *gateway) strands(shard uint32, now time.Time) bool {
 	since, lost := f.awaySince[int64(shard)]
-	switch {
-	case !f.Stateless || f.Goodbye:
-		return false
-	case !f.live(now):
-		return now.Sub(f.heard) < strandedTime
-	}
-	return lost && now.Sub(since) < shortfallMemory
+	return f.isLost(now) || f.Stateless && f.live(now) && lost && now.Sub(since) < shortfallMemory
+}
+
+// isLost reports whether an edge has fallen silent so lately that no other is a replacement for it.
+func (f *gateway) isLost(now time.Time) bool {
+	return f.Stateless && !f.Goodbye && !f.live(now) && now.Sub(f.heard) < strandedTime
 }
 
 // Serving reports whether the shard's lateness allowance may run, and counts the tick if not.

@@ -28,6 +28,12 @@ func KeyOf(room string) RoomKey { return RoomKey(xxhash.Sum64String(room)) }
 // Joining has, for some rooms, the earliest joined_at of the sessions that are yet to be registered.
 type Joining map[RoomKey]int64
 
+// Joins has the earliest joined_at of one registration's sessions, or 0 if none counts.
+type Joins struct {
+	// Likely leaves out those that it ends long after they began. They are new only if every earlier try has failed.
+	Earliest, Likely int64
+}
+
 // Joiners is the rooms that wait. It never changes, as readers and checkpoints share it. With none it is nil.
 type Joiners struct {
 	Rooms map[RoomKey]outage

@@ -19,6 +19,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/presence"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/console"
@@ -135,12 +136,12 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	f.api.SignIn.Upgrading = func() bool { return !f.api.Extended() }
 	f.api.SignIn.Cluster = member.Route.Cluster()
 	registrations := presence.NewRegistrations()
-	f.api.Registering = func(room string, joinedAt int64) func(bool) {
+	f.api.Registering = func(room string, joins watermark.Joins) func(bool) {
 		m, _ := member.Route.Map()
 		if m.ClusterVersion() < command.AwaitVersion {
 			return func(bool) {}
 		}
-		return registrations.Begin(room, joinedAt, clock.now().UnixMilli(), cmp.Or(m.Settings.Lateness, node.DefaultLateness))
+		return registrations.Begin(room, joins, clock.now().UnixMilli(), cmp.Or(m.Settings.Lateness, node.DefaultLateness))
 	}
 	routes := httpapi.New(f.api)
 	defer routes.Close()

@@ -52,7 +52,7 @@ func (s *Server) register(w http.ResponseWriter, c *call) error {
 		Sessions sessionList `json:"sessions"`
 	}
 	came, release := s.Now().UnixMilli(), func() {}
-	err = s.awaited(room, came-unreadJoin, func() (err error) {
+	err = s.awaited(room, watermark.Joins{Earliest: came - unreadJoin, Likely: came - unreadJoin}, func() (err error) {
 		release, err = s.rosters.decode(c.Request, maxBodyBytes, &body)
 		return err
 	})
@@ -63,42 +63,16 @@ func (s *Server) register(w http.ResponseWriter, c *call) error {
 	if body.Sessions == nil {
 		return apierr.New(apierr.Invalid, "sessions is required")
 	}
-	return s.awaited(room, earliestJoin(body.Sessions, came), func() error {
+	return s.awaited(room, s.registered.joinsOf(room, body.Sessions, came), func() error {
 		return s.gates.registrations.pass(c.Context(), room, func() error {
 			grants, err := s.grants(c.Context(), room, body.Sessions)
 			if err != nil {
 				return err
 			}
+			s.registered.add(room, body.Sessions, came)
 			return writeJSON(w, map[string][]grant{"sessions": grants})
 		})
 	})
-}
-
-// All in ms.
-const (
-	// unreadJoin is how long before a request its sessions are taken to have joined, until its body is read.
-	unreadJoin = 2000
-	// briefStay is the longest that one registration is taken to both open and close.
-	briefStay = 60_000
-)
-
-// earliestJoin returns the earliest joined_at that a delay could put behind the watermark, or 0. A session that has none joins when it is registered.
-func earliestJoin(sessions []report.Session, now int64) (earliest int64) {
-	for i := range sessions {
-		if s := &sessions[i]; s.JoinedAt > now-watermark.LongestJoining && (s.LeftAt == 0 || s.JoinedAt > now-briefStay) {
-			earliest = min(cmp.Or(earliest, s.JoinedAt), s.JoinedAt)
-		}
-	}
-	return earliest
-}
-
-// awaited runs a step of a registration. The room's watermark waits while it is slow, and after it if the backend should try again.
-func (s *Server) awaited(room string, joinedAt int64, step func() error) (err error) {
-	if s.Registering != nil && joinedAt != 0 {
-		end := s.Registering(room, joinedAt)
-		defer func() { end(err != nil && worthRetrying(err)) }()
-	}
-	return step()
 }
 
 func (s *Server) grants(ctx context.Context, room string, sessions []report.Session) ([]grant, error) {
@@ -116,9 +90,4 @@ func (s *Server) grants(ctx context.Context, room string, sessions []report.Sess
 		grants[i] = grant{sessions[i].ID, s.Keys.Token(at, now)}
 	}
 	return grants, nil
-}
-
-func worthRetrying(err error) bool {
-	status, known := statuses[apierr.From(err).Code]
-	return !known || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }

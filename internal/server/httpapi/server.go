@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
@@ -84,7 +85,7 @@ type Config struct {
 	Patient func(context.Context) bool
 
 	// Registering, if set, is told of each registration and its earliest joined_at, so that watermarks can wait for one that is slow or refused.
-	Registering func(room string, joinedAt int64) (end func(refused bool))
+	Registering func(room string, joins watermark.Joins) (end func(refused bool))
 
 	// Retention, if set, returns how long the cluster keeps data, or 0 if it has none.
 	Retention func() time.Duration
@@ -120,6 +121,7 @@ type Server struct {
 	// Registrations have a budget of their own, so that no flood of reports keeps people from joining.
 	bodies, rosters bodyBudget
 	unsent          unsent
+	registered      registered
 	memory          *query.Memory
 	finals          *finals
 }

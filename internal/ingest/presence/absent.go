@@ -1,0 +1,37 @@
+package presence
+
+import (
+	"time"
+
+	"example.com/freezeframe/internal/lane/watermark"
+)
+
+// whereTheyAre is a joined_at before any other, so the watermarks that await it stand still.
+const whereTheyAre = 1
+
+// awaitAbsent has every room wait for the registrations that fail at a gateway which is away, and so cannot tell of them.
+// That lasts while it is away and as long again, up to the time for a retry, but ends within a limit of when it was last heard.
+func (w *Watch) awaitAbsent(now time.Time, allowance time.Duration) {
+	retry := min(refusedFor, allowance)
+	await := func(joinedAt int64, away, least, limit time.Duration) {
+		if away < limit {
+			w.awaited.add(watermark.EveryRoom, wait{joinedAt, now.Add(min(max(away, least), retry, limit-away))})
+		}
+	}
+	for _, f := range w.gateways {
+		switch from, away := f.heard.Add(-beaconEvery).UnixMilli(), now.Sub(f.heard); {
+		case f.hearsay:
+		case f.Goodbye:
+			await(from, away, reconnectTime, retry)
+		case away <= overdueAfter:
+		case f.Stateless:
+			await(from, away, 0, strandedTime)
+		default:
+			await(from, away, 0, min(allowance, strandedTime))
+		}
+	}
+	// An edge is awaited for as long as it pauses the allowance, also by a node that has started since it was heard.
+	if !w.shortSince.IsZero() && w.liveEdges(now) < w.edges {
+		await(whereTheyAre, now.Sub(w.shortSince), beaconEvery, shortfallMemory)
+	}
+}

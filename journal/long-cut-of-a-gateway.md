@@ -1,0 +1,14 @@
+# A registration was late if its gateway stayed away for over 30 s
+
+**How it showed.** A review of [the wait for refused registrations](refused-registration.md) found it. A backend kept to one gateway through a cut of 45 s. The retry that got through was late, and could make a final verdict `revised`.
+
+**Cause.** Rooms waited for a silent gateway for 30 s at most, so that a dead one would not stop all finals. That put time before a right answer.
+
+**Fix.** Rooms wait for an edge for as long as it pauses the allowance, up to 10 minutes. That goes by the count of edges too, so a node that restarts meanwhile still waits.
+They wait for a node for the allowance, up to 2 minutes: one that is cut off fails `/readyz` and sends its clients away at once.
+
+**Tests.** `TestARegistrationOutlastsALongCutOfItsGateway` in `internal/cluster/shard`, and four cases of `TestWhenTheAllowanceRuns`. One of those held the limit of 30 s, and now holds the new ones.
+
+**Cost.** While an edge is dead, no later time is final in any room, for up to 10 minutes, or 2 if another replaces it. A dead node does that for up to 2 minutes, where it was 30 s. Verdicts are provisional meanwhile, and incidents still open and end.
+
+**Why there is a limit.** A dead gateway and one that is cut off give the nodes the same inputs. With no limit, one death would stop finals for good.
