@@ -13,8 +13,10 @@
 **A third try.** A review showed that a room which came back after those 15 minutes was still late for its relay. A claim of 7 days mended that, but a replayed room with no last report then held its relay too.
 Now a claim that lapses leaves one time on each relay that it held, which stays an allowance behind for the 26 hours in which a token may work. Past 4,096 such relays, one time stands for all.
 
-**What the contract leaves late.** A session that is silent while others of its room go on, on other relays, holds its own only for the allowance. One that has moved meanwhile does not hold its new one.
+A tester also showed that any change to the lane ended the hold, such as a repeated registration or a host who went on reporting elsewhere. A lane with a silent session now lets go of none of its relays, as it does not know which was that session's.
 
-**Tests.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs`, `TestARoomThatIsSilentForLongStillHoldsItsRelay` and `TestWhichRelaysAreHeldForADesertedRoom` in `internal/cluster/shard`. The first expected the hold to end after 16 minutes.
+**What the contract leaves late.** A session that has moved to another relay while it was silent does not hold the new one.
 
-**Cost.** After a crash that gets no `left_at` within 15 minutes, verdicts that wait for its relay are final an allowance later, for 26 hours. At the peak every relay is that far behind anyway.
+**Tests.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs`, `TestARoomThatIsSilentForLongStillHoldsItsRelay`, `TestASilentSessionHoldsItsRelayWhileItsRoomGoesOn` and `TestWhichRelaysAreHeldForADesertedRoom` in `internal/cluster/shard`. The first expected the hold to end after 16 minutes.
+
+**Cost.** After a crash that gets no `left_at` within 15 minutes, verdicts that wait for its room's relays are final an allowance later, for 26 hours. At the peak every relay is that far behind anyway.

@@ -116,3 +116,35 @@ func TestWhichRelaysAreHeldForADesertedRoom(t *testing.T) {
 		expect("afterwards", free, free)
 	}
 }
+
+// Anna's device sleeps on one relay while the host goes on reporting on another.
+func TestASilentSessionHoldsItsRelayWhileItsRoomGoesOn(t *testing.T) {
+	const allowance = 20_000
+	for _, leaves := range []bool{false, true} {
+		r := newRig(1, 8192, start, allowance, 1<<32).raiseTo(4)
+		defer r.close()
+		opened, s := r.now, r.shards[0]
+		s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"hers", "another"}})
+		anna := report.Session{ID: "anna", Participant: "u-1", JoinedAt: opened}
+		host, at := r.register("room", report.Session{ID: "host", Participant: "u-0", JoinedAt: opened}), r.register("room", anna)
+		want := int64(allowance)
+		for seq := range 1100 {
+			r.runTo(opened + int64(seq+1)*1000)
+			r.send(host, spoken(opened, seq, true, 0))
+			switch {
+			case seq < 5:
+				one := spoken(opened, seq, false, 0)
+				one.Relay = "hers"
+				r.send(at, one)
+			case seq == 350 && leaves:
+				anna.LeftAt, want = opened+9000, 1500
+				r.register("room", anna)
+			case seq%100 == 99:
+				if a, b := r.now-evidence(s.Shard, "hers").Watermark, r.now-evidence(s.Shard, "another").Watermark; a != want || b != 1500 {
+					t.Fatalf("leaves %v: after %d s, her relay is %d ms behind and another %d, want %d and 1500", leaves, seq, a, b, want)
+				}
+				r.sealAndRestart(s)
+			}
+		}
+	}
+}

@@ -31,7 +31,7 @@ type Book struct {
 	unflushed atomic.Bool
 	open      map[pageKey]*page
 	lanes     map[uint64]*laneHold
-	// deserted has the relays of rooms that have long been silent, and when the latest of those last changed.
+	// deserted has the relays of sessions that have long been silent, each with the time from which that counts.
 	deserted map[string]int64
 	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
 	lateLane, lateRelay Change

@@ -6,26 +6,26 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
-// A room whose clients fall silent without an end may come back for as long as their tokens work, and its own watermark stays an allowance behind.
-// Every crash leaves one, which is too many claims to keep. So after silentFor only its relays remember it, as deserted.
+// A session that falls silent without an end may come back for as long as its token works, and its room's watermark stays an allowance behind.
+// Every crash leaves one, which is too many claims to keep. So after silentFor only the room's relays remember it, as deserted.
 
 // mostDeserted bounds what invented names can cost. Beyond it all relays count as deserted.
 const mostDeserted = 4096
 
 // noteDeserted must come before the claims are pruned.
 func (b *Book) noteDeserted(logTime watermark.LogTime) {
-	maps.DeleteFunc(b.deserted, func(_ string, since int64) bool { return since+watermark.TokenLife <= logTime.Overdue })
 	for _, h := range b.lanes {
-		if !h.Unended || h.changed > logTime.Overdue {
+		if b.overdue == 0 || !h.hasSilent(logTime) { // nothing lapses as a new shard's allowance first runs out
 			continue
 		}
 		for r, until := range h.relays {
-			wasOwed := h.owes(r, until, watermark.LogTime{Overdue: h.changed})
-			if wasOwed && min(h.changed, until*1000) <= logTime.Overdue-silentFor && h.changed+watermark.TokenLife > logTime.Overdue {
+			// The claim of a room that was replayed long after it stopped had lapsed before it was made.
+			if lapses := min(h.changed, until*1000) + silentFor; r.name != anyRelay && b.overdue < lapses && lapses <= logTime.Overdue {
 				b.deserted[r.name] = max(b.deserted[r.name], h.changed)
 			}
 		}
 	}
+	maps.DeleteFunc(b.deserted, func(_ string, since int64) bool { return since+watermark.TokenLife <= logTime.Overdue })
 	if len(b.deserted) > mostDeserted {
 		var latest int64
 		for _, since := range b.deserted {

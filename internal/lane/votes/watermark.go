@@ -17,7 +17,7 @@ const (
 	pruneEvery   = 30_000
 	// holdMargin is how long after its last page on a relay a lane's reports are still taken to be owed to it.
 	holdMargin = 10_000
-	// silentFor is how much longer than the allowance a silent lane's claim is kept, so that its end can release its relays.
+	// silentFor is how much longer than the allowance a lane with a silent session keeps its claim on a relay, so that the session's end can release it.
 	silentFor = 15 * 60_000
 	// startAllAfter the first relay's watermark was started, every other starts by itself.
 	startAllAfter = 3_600_000
@@ -231,7 +231,13 @@ func (h *laneHold) holdsAnyRelay(logTime watermark.LogTime) bool {
 // owes reports whether the lane owes reports to a relay on which its pages end at a second. One that was replayed long after it stopped is not silent.
 // Silence holds only the relays that were named, or one crash would hold them all.
 func (h *laneHold) owes(r *relay, until int64, logTime watermark.LogTime) bool {
-	return until*1000+holdMargin > h.Watermark && (h.changed > logTime.Overdue || r.name != anyRelay && until*1000 > logTime.Overdue-silentFor)
+	return until*1000+holdMargin > h.Watermark && h.changed > logTime.Overdue ||
+		h.hasSilent(logTime) && r.name != anyRelay && until*1000 > logTime.Overdue-silentFor
+}
+
+// hasSilent reports whether a session may have been silent for the allowance. It could be on any of the lane's relays.
+func (h *laneHold) hasSilent(logTime watermark.LogTime) bool {
+	return h.Unended && h.Frontier <= logTime.Overdue
 }
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
