@@ -8,6 +8,7 @@
 They wait for a node for the allowance, up to 2 minutes: one that is cut off fails `/readyz` and sends its clients away at once.
 
 **Tests.** `TestARegistrationOutlastsALongCutOfItsGateway` in `internal/cluster/shard`, and four cases of `TestWhenTheAllowanceRuns`. One of those held the limit of 30 s, and now holds the new ones.
+Two tests in `test/cluster` took an idle room's watermark for the shards' clock while an edge was away. They now count paused ticks.
 
 **Cost.** While an edge is dead, no later time is final in any room, for up to 10 minutes, or 2 if another replaces it. A dead node does that for up to 2 minutes, where it was 30 s. Verdicts are provisional meanwhile, and incidents still open and end.
 
