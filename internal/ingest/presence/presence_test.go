@@ -221,11 +221,20 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(9*minute, presence.EdgeMissing)
 			w.after(minute, runs)
 		},
-		"one node that lost the shard, or one edge that is full, pauses it briefly": func(w *world) {
+		"one node that lost the shard pauses it briefly": func(w *world) {
 			w.say(cutOff, "n1")
-			w.say(presence.Trouble{TurningAway: true}, "e0")
 			w.after(2, presence.Reconnecting)
 			w.after(5, runs)
+		},
+		"one gateway that is full pauses it meanwhile, for up to ten minutes": func(w *world) {
+			w.say(presence.Trouble{TurningAway: true}, "n1")
+			w.after(30, presence.TurningAway)
+			w.say(presence.Trouble{}, "n1")
+			w.after(2, runs)
+			w.say(presence.Trouble{TurningAway: true}, "e0")
+			w.after(2, presence.Reconnecting)
+			w.after(9*minute, presence.TurningAway)
+			w.after(minute, runs)
 		},
 		"most edges that send clients away pause it for good": func(w *world) {
 			w.say(cutOff, "e0")

@@ -178,6 +178,12 @@ func (f *gateway) strands(shard uint32, now time.Time) bool {
 	return f.isLost(now) || f.Stateless && f.live(now) && lost && now.Sub(since) < shortfallMemory
 }
 
+// turnsAway reports whether the gateway is refusing new clients, who may have no other to go to.
+func (f *gateway) turnsAway(now time.Time) bool {
+	since, does := f.awaySince[allShards]
+	return does && now.Sub(since) < shortfallMemory
+}
+
 // isLost reports whether an edge has fallen silent so lately that no other is a replacement for it.
 func (f *gateway) isLost(now time.Time) bool {
 	return f.Stateless && !f.Goodbye && !f.live(now) && now.Sub(f.heard) < strandedTime
@@ -207,6 +213,7 @@ const (
 	NoWayIn      Reason = "no_way_in"    // most edges, or most nodes, take no reports for the shard
 	Unheard      Reason = "unheard"      // an edge, or all the gateways, hold open streams that nothing reaches
 	EdgeMissing  Reason = "edge_missing" // an edge is dead, or cut off from the shard with its clients
+	TurningAway  Reason = "turning_away" // a gateway is full
 )
 
 // Overloaded reports whether any gateway tells some shard's clients to wait.
@@ -226,7 +233,7 @@ func (w *Watch) Paused(shard uint32) Reason {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	var overloaded, moving, heard, stranded, hushedEdge bool
+	var overloaded, moving, heard, stranded, hushedEdge, turningAway bool
 	var usableEdges, usableNodes, nodes, waiting int
 	for _, f := range w.gateways {
 		moving = moving || f.isBeingLeft(now)
@@ -236,6 +243,7 @@ func (w *Watch) Paused(shard uint32) Reason {
 		// A node is hushed whenever its clients use the edges, so a few silent streams there mean nothing.
 		hushedEdge = hushedEdge || f.Stateless && f.Trouble.Waiting >= hushedCrowd
 		heard, waiting = heard || !f.Trouble.Hushed, waiting+f.Trouble.Waiting
+		turningAway = turningAway || f.turnsAway(now)
 		away, recently := f.away(shard, now)
 		overloaded, moving = overloaded || slices.Contains(f.Trouble.Overloaded, shard), moving || recently
 		switch {
@@ -260,6 +268,8 @@ func (w *Watch) Paused(shard uint32) Reason {
 		return Reconnecting
 	case stranded, w.liveEdges(now) < w.edges:
 		return EdgeMissing
+	case turningAway:
+		return TurningAway
 	}
 	return ""
 }
