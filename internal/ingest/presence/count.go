@@ -98,12 +98,12 @@ func (w *Watch) told() dates {
 
 func (w *Watch) keep() { w.memo.store(w.edges, w.told()) }
 
-// stop must come last. If all the edges have just left, the whole cluster is being stopped, and the node's next run expects them back.
+// stop must come last. If all the edges that it hears have just left, the whole cluster is being stopped, and the node's next run expects them back.
 // That count has no dates, so the word of any node that stays up outdates it.
 func (w *Watch) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.dated && w.edges == 0 && w.now().Sub(w.lastLeftAt) < restartTime {
+	if w.dated && w.liveEdges(w.now()) == 0 && w.now().Sub(w.lastLeftAt) < restartTime {
 		w.memo.store(w.beforeFalls, dates{})
 	}
 }
@@ -134,14 +134,15 @@ func (w *Watch) expectedEdges(dated bool) (edges int, left []string, _ dates) {
 	defer w.mu.Unlock()
 	now := w.now()
 	w.dated = w.dated || dated
+	live, memory := w.liveEdges(now), outageMemory
 	for name, f := range w.gateways {
-		if now.Sub(f.heard) > strandedTime {
+		// While one is missing, another that has left keeps its place. Its return must not be taken for a replacement.
+		if now.Sub(f.heard) > strandedTime && (!f.hasLeft() || live >= w.edges) {
 			if delete(w.gateways, name); f.hasLeft() {
 				w.places--
 			}
 		}
 	}
-	live, memory := w.liveEdges(now), outageMemory
 	for _, f := range w.gateways {
 		if f.takesClients(now) {
 			memory = shortfallMemory

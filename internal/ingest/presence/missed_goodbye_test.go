@@ -154,6 +154,7 @@ func TestACleanStopRemembersOnlyTheEdgesThatItStopped(t *testing.T) {
 		"one was replaced":                {func(f *fleet) { f.pass(2, 0); f.up = append(f.up, true); f.pass(5); f.pass(2, 1, 2) }, 2},
 		"its successor came first":        {func(f *fleet) { f.up = append(f.up, true); f.pass(2); f.pass(40, 0); f.pass(2, 1, 2) }, 2},
 		"one had retired":                 {func(f *fleet) { f.pass(40, 0); f.pass(2, 1) }, 1},
+		"one was cut off":                 {func(f *fleet) { f.up[0] = false; f.pass(10); f.pass(2, 1) }, 2},
 		"one is back for a moment":        {func(f *fleet) { f.pass(2, 0, 1); f.up[0] = true; f.pass(2); f.pass(2, 0) }, 2},
 	} {
 		f := newFleet(t, 0, 2)
@@ -166,6 +167,19 @@ func TestACleanStopRemembersOnlyTheEdgesThatItStopped(t *testing.T) {
 		f.pass(10)
 		f.expect(t, name, c.edges, NoWayIn)
 	}
+}
+
+func TestAnEdgesSlowRestartReplacesNoneThatIsCutOff(t *testing.T) {
+	f := newFleet(t, 0, 2)
+	f.up[0] = false
+	f.pass(10)
+	f.pass(130, 1)
+	f.up[1] = true
+	f.pass(10)
+	f.expect(t, "while one is cut off", 2, EdgeMissing)
+	f.up[0] = true
+	f.pass(10)
+	f.expect(t, "once it is back", 2, "")
 }
 
 func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {

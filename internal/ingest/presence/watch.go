@@ -64,7 +64,7 @@ type Watch struct {
 	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
 	shortSince time.Time
 	lastLive   int
-	lastLeftAt time.Time // when the last edge said goodbye
+	lastLeftAt time.Time // when the last edge that was heard said goodbye
 	// beforeFalls is the most edges that were expected in the latest run of falls of that count, which ended at fellAt.
 	beforeFalls int
 	fellAt      time.Time
@@ -119,7 +119,7 @@ func (w *Watch) hear(s signal) {
 		if s.Goodbye {
 			w.dates.lower(now, now, false)
 		}
-		if w.recount(now); s.Goodbye && w.edges == 0 {
+		if w.recount(now); s.Goodbye && w.liveEdges(now) == 0 {
 			w.lastLeftAt = now
 		}
 		if !s.Goodbye && w.liveEdges(now) == 1 {
