@@ -89,11 +89,30 @@ func (s *Shard) casesOf(subject incident.Subject) (prefix string, lane uint64, _
 	return casesOfLane(home.id), home.id, nil
 }
 
+// retellVersion is the cluster version from which a webhook hears of a later end, and no room takes an erased one's judgement.
+const retellVersion = 4
+
+// mayBeOfErasedRoom reports whether a judgement began before an earlier room of its id was erased.
+func (s *Shard) mayBeOfErasedRoom(judged *command.Judged) (bool, error) {
+	if judged.Case.Room == "" || s.counters.Version < retellVersion {
+		return false, nil
+	}
+	erasedAt, err := s.roomErasedAt(judged.Case.Room)
+	return erasedAt != 0 && judged.At <= erasedAt, err
+}
+
 // storeCase takes the nth case of a review.
 func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Audience, recent []recentChange) error {
 	prefix, lane, err := s.casesOf(judged.Case.Subject)
 	if prefix == "" {
 		return err
+	}
+	note := votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice}
+	if stale, err := s.mayBeOfErasedRoom(judged); err != nil {
+		return err
+	} else if stale {
+		s.votes.Reopen(note) // or else the monitor would settle it, if it was of the new room after all
+		return nil
 	}
 	key := newestFirst(prefix, judged.Case.Slice)
 	s.mu.Lock()
@@ -103,7 +122,6 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	if err != nil || before.At > judged.At {
 		return err
 	}
-	note := votes.TroubleKey{Lane: lane, Relay: judged.Case.Relay, Slice: judged.Case.Slice}
 	s.votes.Pin(note, len(judged.Incidents) > 0 && !judged.Closed)
 	switch {
 	case !s.exactNotes():
@@ -120,6 +138,9 @@ func (s *Shard) storeCase(judged *command.Judged, nth int, audience incident.Aud
 		judged.Incidents = incident.WithUndecided(judged.Incidents, before.Records)
 	}
 	records, events := incident.Replace(before.Records, judged.Incidents, audience)
+	if s.counters.Version >= retellVersion {
+		events = append(events, incident.Resumed(before.Records, judged.Incidents)...)
+	}
 	for _, old := range before.Records {
 		s.table.delete(incidentKey(&old.Incident))
 	}

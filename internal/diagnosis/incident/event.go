@@ -70,6 +70,18 @@ func Replace(before []Record, judged []Incident, audience Audience) (records []R
 	return records, events
 }
 
+// Resumed returns the events for announced incidents that had ended, and now end a lull or more later. Reports that were only slow do that.
+func Resumed(before []Record, judged []Incident) (events []Event) {
+	for _, i := range judged {
+		if slices.ContainsFunc(before, func(old Record) bool {
+			return old.ID == i.ID && old.Announced && old.End != 0 && i.End >= old.End+LullMs
+		}) {
+			events = append(events, Event{Type: Opened, Incident: i}, Event{Type: Ended, Incident: i})
+		}
+	}
+	return events
+}
+
 // WithUndecided adds, to what could be judged of a case, the rest of what it had. Those are neither withdrawn nor ever final.
 func WithUndecided(judged []Incident, before []Record) []Incident {
 	for _, old := range before {
