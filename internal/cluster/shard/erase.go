@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
@@ -172,15 +173,44 @@ func (s *Shard) endErasure(c *command.Erase, home *held) error {
 	home.head.ErasedNames = withErased(home.head.ErasedNames, begun, s.LogTime(), c.Unnamed...)
 	home.mu.Unlock()
 	s.purgeSoon()
+	if c.Repeats != 0 && c.Participant != "" && home.head.Salted && s.ClusterVersion() >= AheadVersion {
+		return s.removeQuotesAgain(home, c.Participant, c.Repeats)
+	}
 	return s.removeQuotes(home)
 }
 
-// removeQuotes removes the notes that may quote a name, and outdates those that are on their way.
-func (s *Shard) removeQuotes(h *held) error {
+// removeQuotesAgain spares the notes from after the erasure, unless any note has had the name. The lane's notes must all list whom they quote.
+func (s *Shard) removeQuotesAgain(home *held, participant string, at int64) error {
+	s.mu.Lock()
+	dates, _, err := s.quotedUnder(quotedKey(participant, home.id))
+	if s.mu.Unlock(); err != nil || dates.First != noNote {
+		return errors.Join(err, s.removeQuotes(home))
+	}
+	s.outdateNotes(home)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owner := laneKey(notePrefix, home.id)
+	earlier, err := s.expiredNotes(owner, "", at+1)
+	for _, key := range earlier {
+		if !strings.HasSuffix(key, command.Nameless) {
+			s.table.delete(owner + key)
+			s.table.delete(owner + datePrefix + key)
+		}
+	}
+	return err
+}
+
+// outdateNotes stops those that are on their way.
+func (s *Shard) outdateNotes(h *held) {
 	if s.change(h); s.guarding() {
 		h.head.NamesErased++
 	}
 	h.mu.Unlock()
+}
+
+// removeQuotes removes the notes that may quote a name, and outdates those that are on their way.
+func (s *Shard) removeQuotes(h *held) error {
+	s.outdateNotes(h)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.removeNotes(h.id, s.guarding())
