@@ -17,3 +17,7 @@ If only notes are left of a person, no id can be had, and the rooms that quote t
 **A gap.** A second tester loaded a finished meeting under such an id after the erasure, and the repeat took its names and issued verdicts. A room that was made after the erasure is now left alone, as `TestErasuresThatFoundNothingAreRepeatedAfterARestore` shows.
 
 The same tester showed that 3.0.0's `erase again` took the entry of a repeat on notes for a whole room's erasure, as it had no participant. It now has the hash there, as `TestARepeatByHashReachesANoteThatOutlivedTheSession` checks.
+
+**A second gap.** A third tester loaded the room at once, and the repeat deleted it with its reports. The erasure had the gateway's time, and the room that of its shard's last tick, up to 250 ms earlier. A second answer on an erased room did the same.
+An erasure that finds no room now takes that shard's time too, so no clocks are compared. It waits for a new shard's first tick: with the proposers' clocks until then, the test failed in 2 runs of 25.
+That is `TestARepeatSparesARoomThatWasMadeJustAfterAnErasureThatFoundNothing`.

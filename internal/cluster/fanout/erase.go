@@ -23,7 +23,10 @@ const (
 	lookAgain   = 20 * time.Millisecond
 )
 
-var errOutdated = apierr.New(apierr.Unavailable, "the room changed meanwhile; try again")
+var (
+	errOutdated = apierr.New(apierr.Unavailable, "the room changed meanwhile; try again")
+	errNoTick   = apierr.New(apierr.Unavailable, "the room's shard has no time yet by which to date the erasure; try again")
+)
 
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room may stay hidden, and a repeat finishes the job.
 func (r *Router) EraseRoom(ctx context.Context, room string) error {
@@ -161,13 +164,19 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 	if repeats != 0 && r.cluster.ClusterVersion() < 2 {
 		return apierr.New(apierr.Conflict, "an erasure can be repeated only once every node has been upgraded")
 	}
-	noteErasureTime(ctx, r.cluster.TrustedNow()) // in case it finds nothing
 	for meant := uint64(0); ; {
 		e := r.newErasure(room, participant, repeats)
 		standing, err := e.look(ctx)
 		if err != nil {
 			return err
 		}
+		if e.first.Basis != nil && standing.Room.Lanes == 0 && standing.Now == 0 {
+			if !sleep.For(ctx, lookAgain) {
+				return errNoTick
+			}
+			continue
+		}
+		noteErasureTime(ctx, r.timeIfNothingFound(&standing))
 		if spares != nil {
 			if spared, outcome := spares(&standing); spared {
 				return outcome
@@ -187,6 +196,15 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 			return err
 		}
 	}
+}
+
+// timeIfNothingFound dates an erasure that may leave no tombstone. A room is dated by its home's last tick, so
+// only by that time does a repeat know a room that is made next from the one that was meant.
+func (r *Router) timeIfNothingFound(standing *shard.Standing) int64 {
+	if standing.Now == 0 || standing.Room.Lanes > 0 {
+		return r.cluster.TrustedNow()
+	}
+	return max(standing.Now, standing.ErasedAt)
 }
 
 // look finds the room's home, and what the erasure is meant for.

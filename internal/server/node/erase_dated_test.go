@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/httpapi"
@@ -116,4 +118,28 @@ func entriesOf(c *cluster, path string, rooms httpapi.Rooms) (entries []audit.En
 		return len(entries) > 0
 	})
 	return entries
+}
+
+// A script erases a room's id, and at once loads a past meeting under it.
+func TestARepeatSparesARoomThatWasMadeJustAfterAnErasureThatFoundNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	router, past := c.nodes[0].Router, []report.Session{{ID: "a", Participant: "u-1", JoinedAt: time.Now().Add(-time.Hour).UnixMilli()}}
+	for i := range 8 {
+		room, erasedBefore := fmt.Sprint("room-", i), i%2 == 0
+		if erasedBefore {
+			must(router.Register(c.ctx, room, past))
+			check(t, c.erase(room, "", 0))
+			time.Sleep(5 * time.Millisecond)
+		}
+		e := entryOf(c, "/v1/rooms/"+room, router)
+		must(router.Register(c.ctx, room, past))
+		if e.Hashed() && must(router.Identify(c.ctx, shard.Hashes{Room: shard.HashOf(room)}, e.From)).Room != "" {
+			t.Errorf("%s is taken for the room that the erasure meant", room)
+		}
+		check(t, c.erase(room, "", e.From))
+		if lines, err := c.export(room); len(lines) != 1 {
+			t.Errorf("after the repeat, %s has %q, %v", room, lines, err)
+		}
+	}
 }
