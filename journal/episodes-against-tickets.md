@@ -35,6 +35,9 @@ Thirty more seeds, held against the true faults too, had four episodes that blam
 None of those seeds' 3,000 episodes now blames an innocent. Seven faults have a ticket and no episode, and five senders' have no incident.
 They are mild or brief losses, one viewer's stuck stream, faults on which the tickets themselves differ, and a crash that no single report shows.
 
+A third sweep held 2,406 right tickets on shared faults, in 583 rooms, against the episodes and incidents. Five tickets on one viewer's stuck stream, and one on a mild loss's second stretch, had no episode.
+Two senders' crashes had no incident. In the one that was traced, it came in a pause in speech, so that the audience's counts show only silence, as they do for a mute whose reports are late.
+
 **Tests.** `TestACallsEpisodeBlamesNoSenderWhomNeitherTicketDoes`, `TestAnEpisodeBlamesTheRelayThatItsTicketsBlame`, `TestAHostsHeavyLossThatTicketsBlameHasAnIncident` and `TestASharedEpisodeSaysWhatItsViewersTicketsSay`.
 
 **Not chosen.** A jury for every episode. It would add two tickets to each judgement of a keynote's incident, and turn 41 episodes `inconclusive` whose tickets are.

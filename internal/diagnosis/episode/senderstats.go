@@ -65,6 +65,8 @@ type SenderStats struct {
 	SourceFailed [report.Screen + 1]bool
 	// Halted says, by kind, that the app had stopped encoding a track that the user had on, for most of the episode.
 	Halted [report.Screen + 1]bool
+	// CountsGone says, by kind, that a track was still listed as on for most of the episode, and had none of the counts that it had before.
+	CountsGone [report.Screen + 1]bool
 	// HeardRelay says that something came from the relay all through the episode, by a client that tells.
 	HeardRelay bool
 	// Answers is of its reports in an outage, and CutOff says that its transport gave up on the relay.
@@ -140,6 +142,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 				t.readOutput(sent, &p, span)
 				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || mostly(sent.Track, &p, span, sourceFailed)
 				t.Halted[sent.Kind] = t.Halted[sent.Kind] || mostly(sent.Track, &p, span, halted)
+				t.CountsGone[sent.Kind] = t.CountsGone[sent.Kind] || mostly(sent.Track, &p, span, countsNothing) && p.counted(sent.Track)
 			}
 		}
 	}
@@ -210,6 +213,18 @@ func sourceFailed(t *report.Sent, r *account.Placed) bool {
 // halted reports whether all of a track's encodings were switched off, by the platform's control of layers or by an app's own way to mute.
 func halted(t *report.Sent, _ *account.Placed) bool {
 	return t.Limited == report.LimitOther && !t.SourceFailed.On() && (sendsNothing(t) || t.Frames.Known() && count(t.Frames) <= 0)
+}
+
+func countsNothing(t *report.Sent, _ *account.Placed) bool {
+	return !t.Packets.Known() && !t.Frames.Known() && !t.Kbps.Known()
+}
+
+// counted reports whether a track usually has counts.
+func (p *phases) counted(track string) bool {
+	return slices.ContainsFunc(p.usual, func(r *account.Placed) bool {
+		t := sentIn(r, track)
+		return t != nil && !countsNothing(t, r)
+	})
 }
 
 // mostly reports whether a track was on, and passed the test, for most of the span.

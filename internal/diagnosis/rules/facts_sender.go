@@ -172,6 +172,9 @@ func sourceFailed(f *facts) bool { return f.lostOnly(&f.sender.SourceFailed) }
 // encodingHalted: the same of a track that the sender's app had stopped encoding.
 func encodingHalted(f *facts) bool { return f.lostOnly(&f.sender.Halted) }
 
+// sendersCountsGone: the same of a track that the sender's browser no longer counts, as when it is being taken off the connection.
+func sendersCountsGone(f *facts) bool { return f.lostOnly(&f.sender.CountsGone) }
+
 func (f *facts) lostOnly(unsent *[report.Screen + 1]bool) bool {
 	lostWith := func(l episode.Loss) bool { return unsent[l.Kind] }
 	return slices.ContainsFunc(f.Losses, lostWith) && !senderLostPackets(f) && (unsent[report.Video] || !f.Dark[report.Video])

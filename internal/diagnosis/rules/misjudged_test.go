@@ -87,3 +87,8 @@ func TestNoiseAndFewFieldsBlameNobody(t *testing.T) {
 		t.Run(room, func(t *testing.T) { expectRightOrInconclusive(t, "testdata/misjudged/"+room) })
 	}
 }
+
+// The room is of real Chromium. The client lists the camera as on, with no counts, until the relay answers its offer.
+func TestATrackThatIsNoLongerCountedBlamesNoRelay(t *testing.T) {
+	expectRightOrInconclusive(t, "testdata/misjudged/camera-stopped-before-the-answer")
+}

@@ -72,6 +72,7 @@ var unclearedParts = table{
 // absentFields is for a part whose fault would have shown only in a field that the reports lack.
 var absentFields = table{
 	{all{blamesSomebody, not(restsOnOtherRooms)}, []row{
+		{"track-no-longer-counted", all{sendersCountsGone, nobodyGotItWhole, not(lostOtherSenders)}, suspect(sendersDevice, sharedRelay), ruleCountsGone},
 		{"sender-slept", all{senderSlept, anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
 		{"sender-hung", all{senderHung, anyOf(blamesRelay, blamesUplink), not(senderClean), not(senderLostPackets), not(senderQueued), not(senderUnanswered), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
 		{"maybe-silence", all{senderMayBeSilent, not(sourceFailed), mostlySpeechLost, anyOf(lossIsStray, allOf(not(lostPackets), not(senderLostPackets))), not(viewerQueued)}, suspect(sendersDevice, blamed), ruleMaybeSilent},

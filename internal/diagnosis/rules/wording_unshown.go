@@ -83,6 +83,11 @@ var (
 		sentence: "Inconclusive: {viewer} lost picture or speech while its sender was switching it off and on, and more than that explains.",
 		missing:  "the exact times at which the sender had it off",
 	}
+	ruleCountsGone = rule{
+		name:     ruleMaybeSilent.name,
+		sentence: "Inconclusive: {sender}'s {media} either failed or was switched off, and {sender}'s reports stopped counting what was sent of it just then.",
+		missing:  "muted, or a count of packets, in the sender's reports",
+	}
 	ruleSilentMicrophone = rule{
 		name:     ruleFaint.name,
 		sentence: "Inconclusive: a microphone that was on sent nothing for a second or two, too briefly to tell whether {viewer} missed anything by it.",
