@@ -86,6 +86,9 @@ func newDriveCommand() *cobra.Command {
 			if config.TLS, err = apiclient.Trust(caFile); err != nil {
 				return err
 			}
+			if config.BareEdge != "" {
+				urls = append(urls, config.BareEdge)
+			}
 			config.URLs = func() []string { return urls }
 			config.BackendKey, config.AgentKey, config.OperatorKey = keys["backend"], keys["agent"], keys["operator"]
 			return inDir(cmd, func(dir string) error {
@@ -100,7 +103,8 @@ func newDriveCommand() *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	f.StringSliceVar(&urls, "url", nil, "the `URLs` of the nodes and edges")
+	f.StringSliceVar(&urls, "url", nil, "the `URLs` of the nodes")
+	f.StringVar(&config.BareEdge, "edge", "", "the `URL` of an edge, which gets every call but the operator's")
 	f.StringVar(&keysFile, "keys", "", "the cluster's keys `file`")
 	f.StringVar(&caFile, "ca", "", "a PEM `file` with a private certificate to trust")
 	f.StringVar(&binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose")

@@ -50,10 +50,13 @@ func (c *cluster) archived() {
 
 func (c *cluster) digests(s *show) (digests []string, err error) {
 	for i := 0; i < len(s.sessions) && err == nil; i += 5 {
-		v, failed := c.service(i%len(c.nodes)).Verdict(c.ctx, s.room, s.sessions[i].Participant, s.span, query.Options{})
-		if err = failed; err == nil {
-			digests = append(digests, v.Digest)
-		}
+		err = c.inTurn(func() error {
+			v, err := c.service(i%len(c.nodes)).Verdict(c.ctx, s.room, s.sessions[i].Participant, s.span, query.Options{})
+			if err == nil {
+				digests = append(digests, v.Digest)
+			}
+			return err
+		})
 	}
 	return digests, err
 }

@@ -18,7 +18,6 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/internal/tools/launch"
@@ -114,14 +113,6 @@ func (c *cluster) eventually(what string, done func() bool) {
 
 func (c *cluster) service(i int) *query.Service { return query.New(c.nodes[i].Router, time.Now) }
 
-// inTurn repeats what finds the queue of questions full. All the nodes of this process share one, so the tests beside this one can fill it.
-func (c *cluster) inTurn(do func() error) (err error) {
-	for err = do(); apierr.Is(err, apierr.Overloaded) && c.ctx.Err() == nil; err = do() {
-		time.Sleep(20 * time.Millisecond)
-	}
-	return err
-}
-
 // erase erases a name, or else the room. With a time it is a repeat.
 func (c *cluster) erase(room, participant string, repeats int64) error {
 	return c.inTurn(func() error {
@@ -138,9 +129,13 @@ func (c *cluster) erase(room, participant string, repeats int64) error {
 
 // export returns a room's recording as sorted lines.
 func (c *cluster) export(room string) ([]string, error) {
-	var recording bytes.Buffer
-	err := c.inTurn(func() error { return c.nodes[0].Router.Export(c.ctx, room, clock.Always, &recording) })
+	recording, err := c.recording(room, clock.Always)
 	return slices.Sorted(strings.Lines(recording.String())), err
+}
+
+func (c *cluster) recording(room string, ends clock.Span) (*bytes.Buffer, error) {
+	var text bytes.Buffer
+	return &text, c.despiteStalls(func() error { return c.nodes[0].Router.Export(c.ctx, room, ends, &text) })
 }
 
 // show is a simulated room that ended a while ago.

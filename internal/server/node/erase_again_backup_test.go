@@ -70,10 +70,9 @@ func TestALateRepeatSparesALaneThatAThinBackupNeeds(t *testing.T) {
 			t.Errorf("%s, the repeat gives %v", when, err)
 		}
 		c.archived() // by when the archiver has had some rounds
-		var text bytes.Buffer
-		check(t, c.nodes[0].Router.Export(c.ctx, "weekly", clock.Always, &text))
+		text := must(c.recording("weekly", clock.Always))
 		if strings.Count(text.String(), `"session":"next"`) != 6 || strings.Count(text.String(), "\n") != 6 {
-			t.Errorf("%s, the room has %.400s", when, &text)
+			t.Errorf("%s, the room has %.400s", when, text)
 		}
 		c.down()
 		c = start(t, 1, config)

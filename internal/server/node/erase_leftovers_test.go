@@ -43,7 +43,7 @@ func TestErasingAPersonReachesALaneThatNoRoomLists(t *testing.T) {
 	t.Parallel()
 	c := withLeftoverLane(t)
 	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
-	status, body := d.request(c.ctx, http.MethodDelete, "/v1/people/u-1/name", d.keys.Secret(auth.Operator))
+	status, body := c.erasure(d, "/v1/people/u-1/name")
 	if stays := c.staysOfAnna(); status != http.StatusOK || strings.Contains(stays, "Kowalska") {
 		t.Errorf("the erasure gives %d %s, and leaves %s", status, body, stays)
 	}

@@ -27,7 +27,7 @@ func TestAnErasureThatFindsNothingReachesWhatIsSetAside(t *testing.T) {
 			check(t, os.MkdirAll(filepath.Join(aside, fmt.Sprint(shard, "-0-1"), "machine"), 0o700))
 		}
 		d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
-		if status, body := d.request(c.ctx, http.MethodDelete, path, d.keys.Secret(auth.Operator)); status != http.StatusNotFound {
+		if status, body := c.erasure(d, path); status != http.StatusNotFound {
 			t.Fatalf("%s gives %d %s", path, status, body)
 		}
 		c.eventually("no copy is set aside after "+path, func() bool { return len(must(os.ReadDir(aside))) == 0 })

@@ -37,11 +37,10 @@ func TestANarrowedExportGivesTheSameDigest(t *testing.T) {
 
 func expectDigest(c *cluster, m call, ends clock.Span, got *verdict.Verdict) {
 	t := c.t
-	var text bytes.Buffer
-	check(t, c.nodes[0].Router.Export(c.ctx, m.id, ends, &text))
+	text := must(c.recording(m.id, ends))
 	lines := bytes.Count(text.Bytes(), []byte("\n"))
 	rooms := offline.New(offline.Options{})
-	check(t, rooms.Load(c.ctx, "export", &text))
+	check(t, rooms.Load(c.ctx, "export", text))
 	if want := must(rooms.Service().Verdict(c.ctx, m.id, "u-1", m.span(), query.Options{})); want.Digest != got.Digest {
 		t.Errorf("the cluster says %q, and its export of %d lines %q", got.Sentence, lines, want.Sentence)
 	}

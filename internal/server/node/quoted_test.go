@@ -27,7 +27,7 @@ func TestErasingAPersonReachesANoteThatOutlivedTheirSession(t *testing.T) {
 		fanout.Quote(ctx, room, "of-"+room)
 		check(t, d.Router.PutNote(ctx, room, "issued/1", []byte("Anna Kowalska")))
 		for range 2 {
-			status, body := d.request(c.ctx, http.MethodDelete, path, d.keys.Secret(auth.Operator))
+			status, body := c.erasure(d, path)
 			if notes := must(d.Router.Notes(c.ctx, room, "")); status != http.StatusOK || len(notes) > 0 {
 				t.Errorf("%s gives %d %s, and leaves %q", path, status, body, notes)
 			}

@@ -2,8 +2,10 @@ package history_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -192,25 +194,40 @@ func fill(tb testing.TB, s *history.Store, from contents, commits int) contents 
 	return from
 }
 
-// files reads every file under path.
+// files reads every file under path. It begins again if one goes meanwhile, since a compaction has then put its bytes in another.
 func files(tb testing.TB, disk vfs.FS, path string) map[string][]byte {
-	found := map[string][]byte{}
+	for {
+		_, err := disk.Stat(path)
+		must(tb, err)
+		found := map[string][]byte{}
+		if err := readFiles(disk, path, found); !errors.Is(err, fs.ErrNotExist) {
+			must(tb, err)
+			return found
+		}
+	}
+}
+
+func readFiles(disk vfs.FS, path string, found map[string][]byte) error {
 	info, err := disk.Stat(path)
-	must(tb, err)
+	if err != nil {
+		return err
+	}
 	if !info.IsDir() {
 		f, err := disk.Open(path)
-		must(tb, err)
+		if err != nil {
+			return err
+		}
 		defer f.Close()
 		found[path], err = io.ReadAll(f)
-		must(tb, err)
-		return found
+		return err
 	}
 	names, err := disk.List(path)
-	must(tb, err)
 	for _, name := range names {
-		maps.Copy(found, files(tb, disk, disk.PathJoin(path, name)))
+		if err := readFiles(disk, disk.PathJoin(path, name), found); err != nil {
+			return err
+		}
 	}
-	return found
+	return err
 }
 
 func holders(tb testing.TB, disk vfs.FS, text string) []string {
