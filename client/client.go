@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/lib/outbox"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -98,11 +99,22 @@ func start(options Options, now func() instant) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	go c.run(ctx)
+	go c.watchClocks(ctx)
 	return c, nil
+}
+
+// watchClocks tells an app that hangs from a device that sleeps, also while there is no connection.
+func (c *Client) watchClocks(ctx context.Context) {
+	for sleep.For(ctx, watchEvery) {
+		c.mu.Lock()
+		c.time.observe(c.now())
+		c.mu.Unlock()
+	}
 }
 
 // Report queues what was sent and received since the previous call. It sets Seq, T and Clock, and Dur
 // if that is absent, and keeps no reference to r. An invalid report is refused, and takes no seq.
+// Time in which the device ran and that no report covers, as after a refusal or a hang of the app's, is given up as one dropped report.
 func (c *Client) Report(r report.Report) error {
 	lost, err := c.queue(&r)
 	c.nudge()
@@ -124,12 +136,24 @@ func (c *Client) queue(r *report.Report) (lost []report.SeqRange, err error) {
 	r.Seq = c.stats.Made
 	c.time.stamp(r, now)
 	if err := r.Validate(); err != nil {
+		c.time.refuse()
 		return nil, err
 	}
-	c.stats.Made++
+	uncovered, hung := c.time.take()
+	// Counts over minutes date nothing.
+	if hung {
+		*r = report.Report{Seq: r.Seq, T: r.T, Dur: report.N(0), Clock: r.Clock, Relay: r.Relay, Hidden: r.Hidden, Last: r.Last}
+	}
+	// With no gap in the seqs, that time would pass for a sleep.
+	if uncovered {
+		c.box.Skip(r.Seq)
+		lost = []report.SeqRange{{r.Seq, r.Seq}}
+		r.Seq++
+	}
+	c.stats.Made = r.Seq + 1
 	c.ended = r.Last.On()
 	c.box.Add(&c.scratch, r, now.steady)
-	lost = c.box.Trim(c.options.MaxBytes)
+	lost = append(lost, c.box.Trim(c.options.MaxBytes)...)
 	for _, seqs := range lost {
 		c.stats.Dropped += seqs.Last() - seqs.First() + 1
 	}

@@ -15,6 +15,13 @@ const (
 	// longestInterval is the longest believable interval, in ms. Throttled apps take a minute.
 	// A longer one means sleep on a system whose steady clock runs through it.
 	longestInterval = 90_000
+	// watchEvery is how often the clocks are read in any case. Up to wakingGap, in ms, between two readings is time awake.
+	watchEvery = time.Second
+	wakingGap  = 5000
+	// mostUncovered is the most waking time, in ms, that an interval may leave out, and so pass for a sleep.
+	mostUncovered = 10_000
+	// retryWithin is how soon, in ms, a report after a refused one is taken for its correction.
+	retryWithin = 100
 	// driftPerMillion is how fast an exchange loses its worth. The server assumes the same.
 	driftPerMillion = 200
 	// An exchange is asked for every eagerGap until there are enough to choose from, then every calmGap.
@@ -39,6 +46,11 @@ func systemClock() func() instant {
 type timekeeper struct {
 	seen      instant // the latest reading
 	lastEnd   int64   // the steady time at which the previous interval ended
+	awake     int64   // how much of the time since then the device is known to have run
+	overlong  bool    // the report just stamped has no dur of the app's, and its interval is not believable
+	refused   bool    // no report has been taken since one was refused, at refusedAt
+	refusedAt int64
+	uncovered bool    // some waking time before lastEnd is in no report, and no seq has been given up for it
 	lastAsked int64   // steady
 	asked     []int64 // the wall times of the open questions since the clock last jumped, newest last
 	exchanges []report.Exchange
@@ -54,18 +66,35 @@ func (k *timekeeper) observe(now instant) {
 	if max(jump, -jump) > stepTolerance || now.steady-k.seen.steady > longestInterval {
 		k.exchanges, k.asked = nil, nil
 	}
+	if gap := now.steady - k.seen.steady; gap <= wakingGap {
+		k.awake += gap
+	}
 	k.seen = now
 }
 
-// stamp ends the interval at now, and fills in the report's t, clock and, if absent, dur.
+// stamp fills in the report's t, clock and, if absent, dur, for an interval that ends at now. Either take or refuse follows.
 func (k *timekeeper) stamp(r *report.Report, now instant) {
 	k.observe(now)
+	if k.refused && now.steady-k.refusedAt > retryWithin {
+		k.lastEnd, k.awake, k.uncovered = k.refusedAt, 0, true
+	}
 	dur := now.steady - k.lastEnd
-	if dur > longestInterval {
+	if k.overlong = dur > longestInterval && r.Dur == 0; k.overlong {
 		dur = report.DefaultDur
 	}
-	k.lastEnd = now.steady
 	r.T, r.Clock, r.Dur = now.wall, k.exchanges, cmp.Or(r.Dur, report.N(dur))
+}
+
+// refuse notes that the report just stamped is not sent. Its interval is lost, unless a correction follows at once.
+func (k *timekeeper) refuse() { k.refused, k.refusedAt = true, k.seen.steady }
+
+// take ends the interval of the report just stamped. uncovered says that time before it, in which the device ran, is in no report,
+// and hung that the report's own counts reach back over that time.
+func (k *timekeeper) take() (uncovered, hung bool) {
+	hung = k.overlong && k.awake > mostUncovered
+	uncovered = k.uncovered || hung
+	k.lastEnd, k.awake, k.refused, k.uncovered = k.seen.steady, 0, false, false
+	return uncovered, hung
 }
 
 // ask says whether an exchange is due, and if so opens it.

@@ -32,6 +32,7 @@ func (d *device) exchange(roundTrip int64) {
 
 func (d *device) report() (r report.Report) {
 	d.stamp(&r, d.now)
+	d.take()
 	return r
 }
 

@@ -110,6 +110,9 @@ func (o *Outbox) Trim(limit int) (lost []report.SeqRange) {
 	return lost
 }
 
+// Skip gives up on a seq for which no report is made. The server is told, as by Trim.
+func (o *Outbox) Skip(seq int64) { o.dropped = extend(o.dropped, report.SeqRange{seq, seq}) }
+
 func extend(ranges []report.SeqRange, r report.SeqRange) []report.SeqRange {
 	if n := len(ranges); n > 0 && ranges[n-1].Last()+1 == r.First() {
 		ranges[n-1][1] = r.Last()
