@@ -206,7 +206,7 @@ func (d *Service) checkOtherRooms(ctx context.Context, q *inquiry, o outcome) er
 	if _, searchable := d.rooms.(People); !searchable || !aside.Matters() {
 		return nil
 	}
-	stays, err := d.Stays(ctx, scan.StaysQuestion{Participant: s.participant, Span: s.span})
+	stays, err := d.allStays(ctx, scan.StaysQuestion{Participant: s.participant, Span: s.span})
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,9 @@ import (
 // daysSearched is how far back a ticket with neither a room nor a day is looked for.
 const daysSearched = 30
 
+// stayPages bounds the pages of one person's stays that a ticket reads. A line that keeps dropping makes a session each time.
+const stayPages = 20
+
 // anywhere finds the room of a ticket that names none, from the person's stays. unknown has the ids in it that are no room:
 // if one looks like a room all the same, the stays are only offered.
 func (d *Service) anywhere(ctx context.Context, q *inquiry, unknown []unknownRoom) (*subject, error) {
@@ -64,12 +67,11 @@ func (d *Service) chooseAnywhere(ctx context.Context, q *inquiry) (person ticket
 	more := false
 	for _, question := range questions {
 		question.Span = q.times.Within(daysSearched)
-		stays, err := d.Stays(ctx, question)
+		stays, err := d.allStays(ctx, question)
 		if err != nil {
 			return person, span, err
 		}
-		// One person's newest stays are the ones that count. With a name, the rest may be somebody else's.
-		people, more = addStays(people, stays.List), more || stays.More && question.Name != ""
+		people, more = addStays(people, stays.List), more || stays.More
 	}
 	found := people
 	if q.chosen == "" {
@@ -91,6 +93,25 @@ func (d *Service) chooseAnywhere(ctx context.Context, q *inquiry) (person ticket
 		return person, span, r.Ambiguous(likely, more)
 	}
 	return r.Choose(found, q.times)
+}
+
+// allStays returns every stay of one participant, or refuses. For a name it is the first page, as the rest may be anybody's.
+func (d *Service) allStays(ctx context.Context, q scan.StaysQuestion) (all scan.Stays, err error) {
+	for range stayPages {
+		page, err := d.Stays(ctx, q)
+		if err != nil {
+			return all, err
+		}
+		all.List, all.More = append(all.List, page.List...), page.More
+		if !page.More || q.Participant == "" {
+			return all, nil
+		}
+		if len(page.List) == 0 {
+			break
+		}
+		q.After = new(page.List[len(page.List)-1].Key())
+	}
+	return all, apierr.New(apierr.Invalid, "%s has too many sessions at about that time to search them all. Name the room in the clause that tells of the trouble.", q.Participant)
 }
 
 // addStays gives each stay to its person.

@@ -1,0 +1,41 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+)
+
+// A line that keeps dropping makes more sessions than a page of stays holds.
+func TestATicketWithNoRoomReadsAllOfAPersonsStaysOrRefuses(t *testing.T) {
+	for _, test := range []struct {
+		rejoins    int
+		text, want string
+	}{
+		{query.MaxStays + 10, "u-2 4 Jan 08:14", "room morning, Mon 4 Jan 2027 08:12"},
+		{query.MaxStays + 10, "u-2 4 Jan 8:14", "was in the room at both"},
+		{25 * query.MaxStays, "u-2 4 Jan 8:14", "too many sessions"},
+	} {
+		rooms := offline.New(offline.Options{})
+		enrol(t, rooms, "morning | u-2 | Tom Lee | 2027-01-04T08:00 | 2027-01-04T08:30\nevening | u-2 | Tom Lee | 2027-01-04T20:00 | 2027-01-04T20:30")
+		for i := range test.rejoins {
+			joined := mustTime(t, "2027-01-04T12:00").UnixMilli() + int64(i)*2000
+			if err := rooms.AddSession("noon", &report.Session{ID: fmt.Sprint(i), Participant: "u-2", Name: "Tom Lee", JoinedAt: joined, LeftAt: joined + 1000}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		v, err := query.New(rooms, func() time.Time { return mustTime(t, "2027-01-05T09:00") }).Ask(t.Context(), test.text, "", query.Options{})
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = v.Reading.Text
+		}
+		if !strings.Contains(got, test.want) {
+			t.Errorf("after %d rejoins, %q gave %q, want %q", test.rejoins, test.text, got, test.want)
+		}
+	}
+}
