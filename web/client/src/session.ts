@@ -37,12 +37,12 @@ export interface Options {
   keepUnsent?: boolean;
   /** Hears of reports that the client gave up on. The default is a warning in the console. */
   onDrop?: (seqs: SeqRange) => void;
-  /** Hears of failures. The default is a warning in the console for those that are fatal or the app's own. */
+  /** Hears of failures. The default is a warning in the console for those that are fatal, the app's own or a loss. */
   onError?: (problem: Problem) => void;
 }
 
 export interface Problem {
-  /** "network", "app" for a bad option, label or callback, or a server's code such as "unauthorized". */
+  /** "network", "app" for a bad option, label or callback, "stored" for an earlier session's lost reports, or a server's code such as "unauthorized". */
   code: string;
   message: string;
   /** The session has ended. After any other problem the client carries on by itself. */
@@ -84,7 +84,9 @@ export class Session {
   constructor(private readonly options: Options) {
     const { urls, token, renewToken, keepUnsent = true, maxBytes = DEFAULT_MAX_BYTES } = { ...options };
     this.outbox = new Outbox(maxBytes, (seqs) => this.tellDrop(seqs));
-    this.stash = new Stash(keepUnsent);
+    this.stash = new Stash(keepUnsent, () =>
+      this.tell({ code: "stored", message: "dropped stored reports", fatal: false }),
+    );
     try {
       if (!Array.isArray(urls) || !urls.length || !token) throw new Error("urls and token are required");
       if (!(maxBytes > 0)) throw new Error("maxBytes must be a positive number");
@@ -239,7 +241,7 @@ export class Session {
     this.outbox.add(report);
     this.ended ||= last;
     // After a long interval the next report may be a minute away, which no pace should wait for.
-    this.courier?.send(last || dur > 2 * INTERVAL_MS || showsTrouble(report));
+    this.courier?.send(last || !dur || dur > 2 * INTERVAL_MS || showsTrouble(report));
     this.storeIfHidden();
   }
 
@@ -312,7 +314,7 @@ export class Session {
   private tell(problem: Problem): void {
     const { onError } = { ...this.options };
     if (onError) shielded(() => onError(problem));
-    else if (problem.fatal || problem.code === "app") warn(problem.message);
+    else if (problem.fatal || problem.code === "app" || problem.code === "stored") warn(problem.message);
   }
 
   private tellDrop(seqs: SeqRange): void {

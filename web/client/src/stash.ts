@@ -57,7 +57,11 @@ export class Stash {
   private own?: string;
   private readonly couriers = new Map<string, Courier>();
 
-  constructor(enabled: boolean) {
+  constructor(
+    enabled: boolean,
+    /** Hears of an earlier session's entry that is removed unsaved. */
+    private readonly onLoss: () => void,
+  ) {
     if (enabled) this.storage = attempt(() => sessionStorage);
   }
 
@@ -92,7 +96,7 @@ export class Stash {
   deliver(): void {
     delivering.add(this);
     for (const key of attempt(() => this.prune(MAX_ENTRIES)) ?? []) {
-      if (!taken.has(key) && !attempt(() => this.start(key))) this.remove(key);
+      if (!taken.has(key) && !attempt(() => this.start(key))) this.remove(key, true);
     }
   }
 
@@ -126,7 +130,7 @@ export class Stash {
     );
     taken.add(key);
     this.couriers.set(key, courier);
-    const done = () => this.couriers.delete(key) && this.remove(key);
+    const done = () => this.couriers.delete(key) && this.remove(key, !outbox.empty);
     courier.run().then(done, done);
     return true;
   }
@@ -138,12 +142,14 @@ export class Stash {
     const ours = keys.filter((key) => key.startsWith(PREFIX)).sort();
     const fresh = ours.filter((key) => Math.abs(Date.now() - parseInt(key.slice(PREFIX.length))) < MAX_AGE_MS);
     const kept = fresh.slice(-keep);
-    for (const key of ours) if (!kept.includes(key)) this.remove(key);
+    // One that is taken is in memory too.
+    for (const key of ours) if (!kept.includes(key)) this.remove(key, !taken.has(key));
     return kept;
   }
 
-  private remove(key: string): void {
+  private remove(key: string, lost?: boolean): void {
     taken.delete(key);
     attempt(() => this.storage?.removeItem(key));
+    if (lost) this.onLoss();
   }
 }

@@ -7,7 +7,7 @@ const STEP_TOLERANCE_MS = 100;
  * means a hang, or sleep on a system whose steady clock runs through it.
  */
 export const LONGEST_HIDDEN_MS = 90_000;
-const LONGEST_VISIBLE_MS = 10_000;
+export const LONGEST_VISIBLE_MS = 10_000;
 /** How fast an exchange loses its worth. The server assumes the same. */
 const DRIFT = 200e-6;
 /** Exchanges are made at each report until there are enough to choose from, and then seldom. */

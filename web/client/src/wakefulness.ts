@@ -3,7 +3,7 @@
 import { max, sum } from "./counters.js";
 import type { Part } from "./link.js";
 import { INTERVAL_MS } from "./report.js";
-import type { Interval } from "./timekeeper.js";
+import { type Interval, LONGEST_VISIBLE_MS } from "./timekeeper.js";
 
 /** The usual rate is the median of so many intervals, which neither a quiet second nor a burst moves. */
 const REMEMBERED = 10;
@@ -25,7 +25,8 @@ export class Wakefulness {
     const packets = sum(tracks.map((track) => track.packets)) ?? 0;
     const rate = (packets * INTERVAL_MS) / Math.max(dur, INTERVAL_MS);
     const usual = [...this.rates].sort((a, b) => a - b)[this.rates.length >> 1] ?? 0;
-    if (overlong) {
+    // A hidden tab's slow timer gives a long interval too, but it stops no packets.
+    if (overlong || (dur > LONGEST_VISIBLE_MS && usual >= LEAST_RATE && tracks.length)) {
       const flowed = rate >= Math.max(LEAST_RATE, AWAKE_SHARE * usual);
       const flowedLong = usual >= LEAST_RATE && packets * INTERVAL_MS > usual * WAKING_MS;
       return !(flowed || flowedLong || parts.some(ranWithoutPackets));

@@ -148,3 +148,28 @@ test("a closing page's last report arrives wherever the browser cuts a listener 
     });
   }
 });
+
+test("stored reports that cannot be delivered are dropped aloud, once", async (t) => {
+  const { world, entries, network, visit } = offline(t);
+  const losses = () => world.problems.filter((problem) => problem.code === "stored").length;
+  await visit(2500);
+  network("up");
+  await visit(2500);
+  await world.pass(2000);
+  await visit(2500);
+  assert.equal(losses(), 0);
+
+  network("down");
+  await visit(2500);
+  world.a.token = world.b.token = "renewed";
+  network("up");
+  await visit(2500, { token: "renewed" });
+  assert.equal(losses(), 1, "its token had expired");
+
+  network("down");
+  await visit(2500, { token: "renewed" });
+  await world.pass(61 * MINUTE);
+  const warnings = t.mock.method(console, "warn", () => undefined);
+  world.start({ onError: undefined });
+  assert.deepEqual([entries.size, warnings.mock.callCount()], [0, 1], "it was too old");
+});
