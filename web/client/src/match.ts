@@ -2,8 +2,9 @@
 
 import type { Counters, Stat } from "./counters.js";
 
-export const flows = ({ currentDirection }: RTCRtpTransceiver, way: "send" | "recv") =>
-  !!currentDirection?.includes(way);
+/** stop() acts at once, while any other change of direction waits for the answer. */
+export const flows = ({ direction, currentDirection }: RTCRtpTransceiver, way: "send" | "recv") =>
+  direction !== "stopped" && !!currentDirection?.includes(way);
 
 /**
  * Some browsers give a stream no mid. Then the track's id decides, or the SSRC in

@@ -166,6 +166,7 @@ test("every way in which only the user switches a camera off is a mute", () => {
   const on = outbound("a", { active: true });
   const ways: Record<string, (only: ReturnType<typeof transceiver>) => unknown> = {
     disabled: ({ sender }) => Object.assign(sender.track ?? {}, { enabled: false }),
+    "stopped, with no answer yet": (only) => Object.assign(only, { direction: "stopped" }),
     stopped: ({ sender }) => Object.assign(sender.track ?? {}, { readyState: "ended" }),
     replaced: ({ sender }) => (sender.track = null),
     renegotiated: (only) => (only.currentDirection = "recvonly"),
