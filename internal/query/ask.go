@@ -98,6 +98,11 @@ func loadZone(z ticketparse.Zone) (*time.Location, error) {
 		return zone.(*time.Location), nil
 	}
 	typed := strings.TrimSpace(z.Name)
+	// A reading gives an offset in this form, and may come back as tz.
+	if at, err := time.Parse("UTC-07:00", typed); err == nil {
+		_, offset := at.Zone()
+		return time.FixedZone(typed, offset), nil
+	}
 	capitals := zoneWord.ReplaceAllStringFunc(strings.ToLower(typed), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
 	for _, name := range [...]string{typed, capitals, strings.ToUpper(typed)} {
 		// "Local" would make the answer depend on the node that was asked.

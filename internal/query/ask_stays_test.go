@@ -39,3 +39,19 @@ func TestATicketWithNoRoomReadsAllOfAPersonsStaysOrRefuses(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadingsZoneCanBeGivenAsTheZone(t *testing.T) {
+	rooms := offline.New(offline.Options{})
+	enrol(t, rooms, "7731 | u-2 | Tom Lee | 2027-01-04T15:00 | 2027-01-04T15:30")
+	agent := query.New(rooms, func() time.Time { return mustTime(t, "2027-01-05T09:00") })
+	for clock, zone := range map[string]string{"17:10": "UTC+2", "20:40": "GMT+5:30", "10:10": "UTC-5"} {
+		text := "Tom Lee, room 7731, 4 Jan " + clock
+		first, err := agent.Ask(t.Context(), text+" "+zone, "", query.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, err := agent.Ask(t.Context(), text, first.Reading.Zone, query.Options{}); err != nil || *again.Reading != *first.Reading {
+			t.Errorf("in %s, it gave %v, %v", first.Reading.Zone, again, err)
+		}
+	}
+}
