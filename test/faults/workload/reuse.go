@@ -52,7 +52,9 @@ func (w *Workload) awaitTraces(meeting string, traces []trace, shown bool, deadl
 					found = bytes.Contains(text, []byte(t.text))
 					return nil
 				})
-				if wrong = nil; found != shown || !e.OK() && e.Status != http.StatusNotFound {
+				// A link's own token ends with the retention.
+				gone := e.Status == http.StatusNotFound || e.Status == http.StatusUnauthorized && t.key != w.AgentKey
+				if wrong = nil; found != shown || !e.OK() && !gone {
 					wrong = fmt.Errorf("%s answers %d %s, and shows it: %v", node, e.Status, e.Error, found)
 				}
 			}
