@@ -15,7 +15,7 @@ import (
 )
 
 func (r *room) register(sessions ...report.Session) error {
-	return errorOf(r.Register(r.t.Context(), r.id, sessions))
+	return r.patiently(func() error { return errorOf(r.Register(r.t.Context(), r.id, sessions)) })
 }
 
 func TestAReusedSessionIDIsRefused(t *testing.T) {
@@ -118,11 +118,11 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	}
 }
 
-// patiently repeats an erasure that a stalled machine has timed out, as an operator would, and returns the first other outcome.
-func (c *cluster) patiently(erase func() error) (outcome error) {
+// patiently repeats a call that a stalled machine has timed out, as its caller would, and returns the first other outcome.
+func (c *cluster) patiently(call func() error) (outcome error) {
 	c.t.Helper()
-	eventually(c.t, "an erasure's outcome", func() error {
-		if outcome = erase(); outcome != nil && apiclient.Temporary(outcome) {
+	eventually(c.t, "an outcome", func() error {
+		if outcome = call(); outcome != nil && apiclient.Temporary(outcome) {
 			return outcome
 		}
 		return nil

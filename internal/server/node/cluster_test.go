@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -193,7 +192,7 @@ func (c *cluster) register(s *show) []command.Address {
 }
 
 func (c *cluster) post(addresses []command.Address, batches []batch) {
-	batcher := ingest.New(c.nodes[len(c.nodes)-1].Route, ingest.Options{})
+	batcher := c.batcher(len(c.nodes) - 1)
 	defer batcher.Close()
 	var group errgroup.Group
 	group.SetLimit(32)

@@ -16,7 +16,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
-	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -116,7 +115,7 @@ func TestALateRepeatLosesNoReportOfAMeetingThatGoesOn(t *testing.T) {
 	c.post(straggler, []batch{{0, held}}) // so the later meeting's reports must be moved
 	c.eventually("the archive has the lane", func() bool { return len(must(filepath.Glob(archive+"/*/*/*.pack"))) > 0 })
 
-	batcher := ingest.New(c.nodes[2].Route, ingest.Options{})
+	batcher := c.batcher(2)
 	defer batcher.Close()
 	var erased atomic.Bool
 	var repeating errgroup.Group

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -33,7 +32,7 @@ func TestATokenFromBeforeARestoreReportsToNoOtherRoom(t *testing.T) {
 	c := start(t, 1, node.Config{Restore: path})
 	must(c.nodes[0].Router.Register(c.ctx, backstage.id, backstage.sessions()))
 	must(c.nodes[0].Router.Register(c.ctx, stage.id, stage.sessions()))
-	batcher := ingest.New(c.nodes[0].Route, ingest.Options{})
+	batcher := c.batcher(0)
 	defer batcher.Close()
 	saved, _, _ := ingesttest.Save(c.ctx, batcher, token, stage.reports(0, 0, 10))
 	if own, other := len(must(c.export(stage.id)))-1, len(must(c.export(backstage.id)))-1; own != saved || other != 0 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/auth"
 )
@@ -62,4 +63,9 @@ func (c *cluster) backUpBy(write func(context.Context, io.Writer) error, w io.Wr
 		return !apierr.Is(err, apierr.Unavailable) || !strings.Contains(err.Error(), "cut together")
 	})
 	return err
+}
+
+// batcher sends reports through a node, and outwaits a stall as a client's retries would.
+func (c *cluster) batcher(node int) *ingest.Batcher {
+	return ingest.New(c.nodes[node].Route, ingest.Options{Timeout: patience})
 }

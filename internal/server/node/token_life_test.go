@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -18,7 +17,7 @@ func TestARoomIsKnownWhileItsReportsAreAcknowledged(t *testing.T) {
 	c := start(t, 1, node.Config{Now: now, LaneSize: 2, Retention: 3 * time.Second, Lateness: time.Second})
 	m := call{id: "control-room", relay: "fra-3", opened: now().UnixMilli(), people: 4}
 	staying := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))[3]
-	batcher := ingest.New(c.nodes[0].Route, ingest.Options{})
+	batcher := c.batcher(0)
 	defer batcher.Close()
 	for seq := range 4 {
 		ahead.Add(int64(8 * time.Hour))

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +19,7 @@ import (
 
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/objectstore"
+	"example.com/freezeframe/internal/tools/launch"
 )
 
 const (
@@ -80,15 +81,19 @@ func Start(ctx context.Context, weed, dir string) (*Server, error) {
 		"-s3.port.iceberg=0", "-master.peers=none", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 		"-volume.max=0", "-volume.minFreeSpace=0", "-master.volumeSizeLimitMB=1024",
 	}
-	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	ports, err := freePorts(len(flags))
-	if err != nil {
-		return nil, err
+	s := new(Server)
+	for _, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+		// The server opens some ports seconds after its start, when a connection could have taken one that was merely free.
+		address, release, err := launch.Reserve(netip.MustParseAddrPort("127.0.0.1:0"))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		if args = append(args, fmt.Sprintf("-%s=%d", flag, address.Port())); flag == "s3.port" {
+			s.URL = "http://" + address.String()
+		}
 	}
-	for i, flag := range flags {
-		args = append(args, fmt.Sprintf("-%s=%d", flag, ports[i]))
-	}
-	s := &Server{URL: fmt.Sprint("http://127.0.0.1:", ports[0]), process: exec.Command(weed, args...)}
+	s.process = exec.Command(weed, args...)
 	s.process.Dir, s.process.Env, s.process.Stdout, s.process.Stderr = dir, []string{"HOME=" + dir}, output, output
 	s.process.SysProcAttr = attributes
 	if err := s.process.Start(); err != nil {
@@ -104,18 +109,6 @@ func Start(ctx context.Context, weed, dir string) (*Server, error) {
 		}
 	}
 	return s, nil
-}
-
-func freePorts(n int) (ports []int, err error) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports, nil
 }
 
 // prepare makes the bucket, and tries a write.
