@@ -4,8 +4,8 @@
 
 **Cause.** The finished file is renamed over the name, and the check of what may be replaced passed anything of size 0.
 
-**Fix.** Links are followed, also to a file that is not there yet. Anything but a regular file is refused.
+**Fix.** Links are followed, also to a file that is not there yet. Anything but a regular file is refused. `ask --out` had the same fault, and has the same fix.
 
-**Test.** `TestABackupReplacesNoLinkOrPipe` in `cmd/freezeframe`.
+**Tests.** `TestABackupReplacesNoLinkOrPipe` in `cmd/freezeframe`, and `TestAnAnsweredSheetGoesThroughALink` in `test/cluster`.
 
 **Not chosen.** Streaming to a pipe. A backup is read back before it counts as whole.

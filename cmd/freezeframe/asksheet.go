@@ -82,7 +82,11 @@ func (s *sheetFlags) ask(cmd *cobra.Command, cluster bulk.Asker, zone string) er
 	if s.out == "-" || s.out == "" && s.path == "-" {
 		path = "standard output"
 	} else {
-		file, err := renameio.NewPendingFile(path)
+		target, err := resolve(path)
+		if err != nil {
+			return err
+		}
+		file, err := renameio.NewPendingFile(target)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -52,31 +50,6 @@ func newBackupCommand() *cobra.Command {
 		}
 	}
 	return cmd
-}
-
-// resolve follows links, also to a file that is yet to be made, as the rename would replace the link itself. It refuses pipes and devices.
-func resolve(path string) (string, error) {
-	switch info, err := os.Stat(path); {
-	case err == nil && !info.Mode().IsRegular():
-		return "", fmt.Errorf("%s is not a regular file; a backup is read back before it appears, so write it to one first", path)
-	case err == nil:
-		return filepath.EvalSymlinks(path)
-	case !errors.Is(err, fs.ErrNotExist):
-		return "", err // as for links in a circle
-	}
-	target, err := os.Readlink(path)
-	if err != nil {
-		return path, nil //nolint:nilerr // it is no link
-	}
-	if !filepath.IsAbs(target) {
-		dir, _ := filepath.Split(path) // not cleaned, as ".." may follow a link
-		target = dir + target
-	}
-	dir, name := filepath.Split(target)
-	if dir, err = filepath.EvalSymlinks(cmp.Or(dir, ".")); err != nil {
-		return "", err
-	}
-	return resolve(filepath.Join(dir, name))
 }
 
 // checkReplaceable keeps a slip such as "backup keys.json" from destroying that file. An earlier backup may go, even a damaged one.

@@ -93,3 +93,16 @@ func TestASheetOfTicketsIsAnsweredWithANodeDown(t *testing.T) {
 		t.Errorf("got %q", rows)
 	}
 }
+
+func TestAnAnsweredSheetGoesThroughALink(t *testing.T) {
+	c := start(t, launch.Config{Nodes: 1})
+	r, dir := c.openRoom("7731", 3), t.TempDir()
+	r.sendAll(roomSeconds)
+	sheet, link, target := filepath.Join(dir, "open.csv"), filepath.Join(dir, "link.csv"), filepath.Join(dir, "shared.csv")
+	check(t, os.WriteFile(sheet, fmt.Appendf(nil, "Description;Created at\n%s;%s\n", r.ticket(), time.Now().UTC().Format(time.RFC3339)), 0o600))
+	check(t, os.Symlink(target, link))
+	mustRun(t, "ask", sheet, "--tz", "UTC", "--out", link, "--data", filepath.Dir(c.Nodes[0].Dir))
+	if text, err := os.ReadFile(target); !strings.Contains(string(text), "viewer") {
+		t.Errorf("the link's target has %q (%v)", text, err)
+	}
+}
