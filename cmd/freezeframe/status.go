@@ -116,6 +116,8 @@ func vouchAdvice(status *dispatch.Status) string {
 	switch {
 	case len(waiting)+len(lossy) == 0:
 		return ""
+	case status.AgainstVouching() != "":
+		return "\n" + status.AgainstVouching() + ".\n"
 	case len(absent) == 0:
 		return "\nSome shards cannot tell whether they have lost reports. Unless a node is still starting, or cut off from the others, go on with what is left:\n" +
 			command + strings.Join(slices.Concat(waiting, lossy), " ") + "\n"

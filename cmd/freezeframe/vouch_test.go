@@ -40,3 +40,13 @@ func TestStatusAdvisesAPlainVouchOnlyForANodeThatHasLostNothing(t *testing.T) {
 		t.Errorf("with only the directory down, status advises:%s", vouchAdvice(status))
 	}
 }
+
+func TestStatusAdvisesNoVouchBesideAnotherCluster(t *testing.T) {
+	status := &dispatch.Status{
+		Nodes:  []dispatch.NodeStatus{{Node: dispatch.Node{Addr: "a"}, OtherCluster: true}, {Node: dispatch.Node{Addr: "b"}, Reachable: true, NeedsVouch: true}},
+		Shards: []dispatch.ShardStatus{{Replicas: []string{"a", "b"}}},
+	}
+	if advice := vouchAdvice(status); strings.Contains(advice, "member vouch") || !strings.Contains(advice, "empty their directories") {
+		t.Errorf("status advises:%s", advice)
+	}
+}

@@ -2,9 +2,11 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,6 +66,8 @@ type NodeStatus struct {
 	NeedsVouch bool `json:"needs_vouch,omitzero"`
 	// LostData means that some such copy has lost data which the absent peer may hold.
 	LostData bool `json:"lost_data,omitzero"`
+	// OtherCluster means that a node of another cluster answers at its address.
+	OtherCluster bool `json:"other_cluster,omitzero"`
 	// Halted counts the copies that a panic has stopped.
 	Halted int `json:"halted_copies,omitzero"`
 	// Warnings are what an operator should put right, though the node serves.
@@ -101,7 +105,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		polls.Go(func() {
 			health, err := c.poll(ctx, node.Addr)
 			if err != nil {
-				status.Nodes[i] = NodeStatus{Node: node, Problem: "no answer: " + err.Error()}
+				status.Nodes[i] = NodeStatus{Node: node, Problem: "no answer: " + err.Error(), OtherCluster: errors.As(err, new(strangerError))}
 				return
 			}
 			answers[i] = health
@@ -151,6 +155,21 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		status.Shards = append(status.Shards, shard)
 	}
 	return status, nil
+}
+
+// AgainstVouching says why a vouch may leave two clusters serving, if it may.
+func (s *Status) AgainstVouching() string {
+	var taken []string
+	for _, n := range s.Nodes {
+		if n.OtherCluster {
+			taken = append(taken, n.Addr)
+		}
+	}
+	if len(taken) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Another cluster runs at %s, and a vouch would bring this one up beside it. If that one was restored from a backup, "+
+		"stop this cluster's nodes, empty their directories and start them again, and they join it. If it is the mistake, stop its nodes first", strings.Join(taken, " and "))
 }
 
 // advise adds what a node's description shows.

@@ -206,6 +206,11 @@ func (c *Client) pollIfDue(addr string, now time.Time, every time.Duration) {
 	})
 }
 
+// strangerError is the failure of a poll that another cluster has answered.
+type strangerError struct{ error }
+
+func (e strangerError) Unwrap() error { return e.error }
+
 // poll asks one node how it is, and learns from the answer.
 func (c *Client) poll(ctx context.Context, addr string) (*Health, error) {
 	request := Poll{From: c.config.Self}
@@ -223,7 +228,7 @@ func (c *Client) poll(ctx context.Context, addr string) (*Health, error) {
 	c.learn(health.Map)
 	n := c.contact(addr)
 	if n.stranger = c.layout == nil || health.Cluster != c.layout.Cluster; n.stranger {
-		return nil, apierr.New(apierr.Unavailable, "node %s belongs to another cluster", addr)
+		return nil, strangerError{apierr.New(apierr.Unavailable, "node %s belongs to another cluster", addr)}
 	}
 	if addr != c.config.Self && c.layout.NodeAt(addr) != nil {
 		c.reached = true

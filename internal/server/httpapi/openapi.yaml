@@ -1190,6 +1190,7 @@ components:
               warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
               needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}
               lost_data: {type: boolean, description: "It also knows that it has lost data, so a vouch needs accept_loss."}
+              other_cluster: {type: boolean, description: "A node of another cluster answers at its address, as after a restore. A vouch for any node then needs accept_loss."}
               halted_copies: {type: integer, description: The copies that a panic has stopped.}
         directory_leaderless: {type: boolean}
         directory_moving: {type: boolean}

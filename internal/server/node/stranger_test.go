@@ -3,9 +3,11 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -52,5 +54,28 @@ func TestANodeOfAnotherClusterAnswersForNothing(t *testing.T) {
 		if got, err := c.export(s.room); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("the recording has %d lines of %d, with error %v", len(got), len(want), err)
 		}
+	}
+}
+
+// The founders have been restored, and a later member has kept its directory.
+func TestNoVouchRevivesAClusterBesideTheOneThatWasRestoredFromIt(t *testing.T) {
+	t.Parallel()
+	c := outgrown(t, 1, "")
+	backup, leftOver := c.backupFile(), c.configs[founders]
+	c.emptyFounders()
+	c.configs = c.configs[:founders]
+	for i := range c.configs {
+		c.configs[i].Restore = backup
+	}
+	c.up()
+	old := must(node.Start(c.ctx, leftOver))
+	defer old.Close()
+	c.eventually("its vouch is refused, with the way out", func() bool {
+		_, err := old.Route.Vouch(c.ctx, leftOver.Address)
+		return apierr.Is(err, apierr.Conflict) && strings.Contains(err.Error(), "empty their directories")
+	})
+	c.down()
+	if why := must(old.Route.Status(c.ctx)).AgainstVouching(); why != "" {
+		t.Errorf("once the other cluster has stopped, the status says %q", why)
 	}
 }
