@@ -6,6 +6,9 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
+// nodeAbsence outlasts the 50 s for which a node that hangs can keep its clients, and pause the allowance.
+const nodeAbsence = time.Minute
+
 // whereTheyAre is a joined_at before any other, so the watermarks that await it stand still.
 const whereTheyAre = 1
 
@@ -27,7 +30,7 @@ func (w *Watch) awaitAbsent(now time.Time, allowance time.Duration) {
 		case f.Stateless:
 			await(from, away, 0, strandedTime)
 		default:
-			await(from, away, 0, min(allowance, strandedTime))
+			await(from, away, 0, min(allowance, nodeAbsence))
 		}
 	}
 	// An edge is awaited for as long as it pauses the allowance, also by a node that has started since it was heard.

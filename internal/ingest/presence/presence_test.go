@@ -288,9 +288,9 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 		"a gateway that is lost or restarts has every room wait, also in another pause": func(w *world) {
 			w.waits(5, time.Hour, false)
 			w.kill("n1")
-			w.waits(2, time.Minute, true)
-			w.waits(56, time.Minute, true)
-			w.waits(4, time.Minute, false)
+			w.waits(2, time.Hour, true)
+			w.waits(56, time.Hour, true)
+			w.waits(4, time.Hour, false)
 			w.kill("e0")
 			w.waits(2, 5*time.Second, true)
 			w.waits(9*minute, 5*time.Second, true)
