@@ -95,7 +95,7 @@ func (w *world) after(seconds int, want presence.Reason) {
 	w.Helper()
 	time.Sleep(time.Duration(seconds) * time.Second)
 	synctest.Wait()
-	if got := w.watch.Paused(1); got != want || w.watch.Serving(1, false) != (want == "") || w.watch.Serving(1, true) != (want == "" || want == presence.Starting) {
+	if got := w.watch.Paused(1); got != want || w.watch.Serving(1, false) != (want == "") || want != presence.Starting && w.watch.Serving(1, true) != (want == "") {
 		w.Fatalf("paused for %q, want %q", got, want)
 	}
 }
@@ -412,4 +412,25 @@ func TestAnEdgeLearnsOfTheGatewaysThatTakeClients(t *testing.T) {
 			t.Errorf("got %v, want e1 and n0", others)
 		}
 	})
+}
+
+func TestAFirstRunWaitsOnlyForAGatewayInTrouble(t *testing.T) {
+	for name, fault := range map[string]func(w *world){
+		"an edge dies":          func(w *world) { w.kill("e0") },
+		"an edge is overloaded": func(w *world) { w.say(presence.Trouble{Overloaded: []uint32{1}}, "e0") },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := &world{T: t, watch: presence.NewWatch("", time.Now), gateways: map[string]*gateway{}}
+			t.Cleanup(w.running.Wait)
+			before := w.watch.Serving(1, true)
+			w.start("n0", "e0", "e1")
+			if w.after(1, presence.Starting); !before || !w.watch.Serving(1, true) {
+				t.Error("a first run waits with no reason")
+			}
+			fault(w)
+			if w.after(3, presence.Starting); w.watch.Serving(1, true) {
+				t.Errorf("the allowance runs though %s", name)
+			}
+		})
+	}
 }

@@ -190,11 +190,11 @@ func (f *gateway) isLost(now time.Time) bool {
 }
 
 // Serving reports whether the shard's lateness allowance may run, and counts the tick if not.
-// A node on its first run need not wait, since it has no clients on their way back.
+// A node on its first run need not wait to hear from the gateways, since it has no clients on their way back.
 func (w *Watch) Serving(shard uint32, firstRun bool) bool {
 	reason := w.Paused(shard)
 	if reason == Starting && firstRun {
-		return true
+		reason = w.trouble(shard)
 	}
 	if reason != "" {
 		pauses.WithLabelValues(string(reason)).Inc()
@@ -231,6 +231,17 @@ func (w *Watch) Overloaded() bool {
 // Paused says why the shard's allowance is paused, and is empty if it runs.
 func (w *Watch) Paused(shard uint32) Reason {
 	w.mu.Lock()
+	starting := w.now().Sub(w.started) < reconnectTime
+	w.mu.Unlock()
+	if starting {
+		return Starting
+	}
+	return w.trouble(shard)
+}
+
+// trouble is the reason that the gateways give, by their signals or their silence.
+func (w *Watch) trouble(shard uint32) Reason {
+	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
 	var overloaded, moving, heard, stranded, hushedEdge, turningAway bool
@@ -256,8 +267,6 @@ func (w *Watch) Paused(shard uint32) Reason {
 		}
 	}
 	switch {
-	case now.Sub(w.started) < reconnectTime:
-		return Starting
 	case overloaded:
 		return Overload
 	case 2*usableEdges < w.edges, 2*usableNodes < nodes, w.edges == 0 && now.Sub(w.lastLeftAt) < restartTime:
