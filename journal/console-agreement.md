@@ -13,6 +13,9 @@
 
 **Tests.** `TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages` asks about up to 40 people in each room of the simulator's shared kinds. `web/console/test/agreement.test.ts` walks the steps in Chromium.
 
+The steps were later repeated in Chromium on the simulator's rooms, and each gave what is expected. One thing reads oddly: where a viewer's own fault overlaps a relay's,
+her verdict says that no other viewer was hit, of her own seconds, above its note on the relay's episode.
+
 **Tried.** Judging a relay's lone rooms slice by slice, as incidents do. It missed the faults that show in no vote, and could differ from the room's own page.
 
 **Cost.** A relay's page searches up to eight rooms for episodes. A search at the edge of a timeline takes more rounds.

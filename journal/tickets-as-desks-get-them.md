@@ -10,7 +10,7 @@
 | a form's `Submitted:` | it is the time of writing, unless the form was added to or counts minutes back (`filed.go`) |
 | `FW:` as the first line | it is a forwarded mail, so its signer need not be in the room |
 | a clause that dates one occurrence: "worst at 8:14", "first noticed", "starting at 2:20" | it is the trouble's time |
-| "lagged and then died", "towards the end, at 16:50" | so is this |
+| "lagged and then died", "towards the end, at 16:50", "the 7pm class froze at 19:20" | so is this |
 | a note's subject who "asked why", "contacted us" or "says it was fine and then froze" | the ticket is theirs |
 | a first name that is a weekday | it is a name if the roster has it |
 | Italian, Portuguese, Dutch, Polish and Russian | a plain complaint is read if every word of it is listed |
@@ -22,6 +22,7 @@ A time such as "10:35" in a room that is open all day counts as a needless quest
 | --- | --- | --- |
 | 60 | 18 | 15 |
 | 60 more | 13 | 9 |
+| 50 more | 7 | 7 |
 
 **What went wrong.** The old sets caught two of the new words: "most recent" hid "recent", and "asking" made "I am asking about Sunday" harmless.
 A hundred near misses, written for the looser rules, found 13 more misreadings, so "Ticket created:", "has asked" and "had to leave because" were taken out again.

@@ -336,6 +336,9 @@ func (m *message) explains(other *moment, o *option) bool {
 		return false
 	}
 	// "The 7pm class froze at 20:14"
+	if other.round() && m.next(other.end).is(event) && m.next(other.end+1).is(freezes) && m.next(other.end+2).is(at) && other.end < o.first {
+		return every(extent{other.end + 2, o.first}, func(i int) bool { return m.next(i).is(at) })
+	}
 	near := extent{max(c.first, other.first-4), min(c.end, other.end+1)}
 	return !troubled || c.first <= o.first && o.end <= c.end && m.hasKind(near, errand, starts, event, determiner, aside) && !m.next(other.end+1).is(trouble)
 }
