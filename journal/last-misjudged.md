@@ -16,11 +16,12 @@ Each fix is a doubt, so a wrong verdict becomes `inconclusive`.
 | With no time exchanges, a viewer's long fault was put down to their relay's short one | Witnesses are widened by their clocks' error, and so seemed to share all of it | The lengths are compared, which no offset changes |
 | Without `packets`, an outage that began in a pause, or a dead microphone, was "no episode" | The decoder goes on playing the pause, so nothing is booked, and the sender was never read | The sender is read. If they pause, it is `no-counters`. A sender's bitrate stands in for their own count |
 
-Seven rarer ones each had a single room, and have a row in the tables.
+Eight rarer ones had a room or a few each, and have a row in the tables.
 
 **Tests.** `internal/diagnosis/rules/misjudged_test.go`, and `doubts_test.go` and `absent_test.go` in `internal/tools/grade`.
 
 **A failed try.** The first doubt of noisy round trips took back a real mediasoup's stop on a busy machine, whose late checks were few. They were 7 s long, so their length counts too.
+The first doubt of an uplink beside a viewer's queue needed only one slow round trip, as a tester showed. It now takes most of those of 10 s.
 
 **Left.** With no `relay` in any report, a relay's only viewer is still blamed for its fault. That has [the same reports](twin-worlds.md) as one viewer's loss, and so has a viewer's fault that matches their relay's to the second.
 

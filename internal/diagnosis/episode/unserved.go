@@ -138,8 +138,10 @@ func (q *Search) leftSendingOnly(a *account.Account) ([]Unserved, error) {
 		switch r := &a.Reports[i]; {
 		case len(r.Received) > 0:
 			playing, run = r, clock.Span{}
-		case playing == nil || len(r.Sent) == 0 || r.Connection == 0 || r.Hidden.On():
+		case playing == nil || len(r.Sent) == 0:
 			playing = nil
+		case r.Connection == 0 || r.Hidden.On():
+			run = clock.Span{}
 		default:
 			if run = run.Cover(r.Interval()); run.Intersect(q.Span).Length() > longest.Length() {
 				longest, before = run.Intersect(q.Span), playing
@@ -152,7 +154,7 @@ func (q *Search) leftSendingOnly(a *account.Account) ([]Unserved, error) {
 	var streams []window.Stream
 	var senders []string
 	for _, t := range before.Received {
-		if !t.Paused.On() && count(t.Packets) > 0 && t.From != q.Person && len(streams) < mostSentTracks {
+		if !t.Paused.On() && t.From != q.Person && len(streams) < mostSentTracks {
 			streams, senders = append(streams, window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}), append(senders, t.From)
 		}
 	}

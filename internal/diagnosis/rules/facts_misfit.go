@@ -27,17 +27,29 @@ func senderOnlyWaited(f *facts) bool {
 // sendersQueueStood reports whether nearly all of the sender's round trips were long, for longer than one check can stay on show.
 func (f *facts) sendersQueueStood() bool {
 	span := f.CoreSpan().Widen(-longestCheckGapMs/2, 0)
-	queued := f.sendersShare(span, func(r *account.Placed) bool {
-		way := episode.Link{UsualRTT: f.sender.UsualRTT, RTT: r.RTT.Int()}
-		return way.Queued()
-	})
+	queued := f.sendersShare(span, queuedAbove(f.sender.UsualRTT))
 	return span.Length() >= longestCheckGapMs && queued >= wholePercent
 }
 
 // sendersShare is the percentage of the sender's reports that end in a span and pass the test.
 func (f *facts) sendersShare(span clock.Span, test func(*account.Placed) bool) int {
+	return shareOf(f.Source(f.search.Senders[f.From]).SessionAt(f.CoreSpan()).Reports, span, test)
+}
+
+// viewersQueueStood: most of the viewer's round trips were long, in an episode that holds several checks.
+func viewersQueueStood(f *facts) bool {
+	return f.Viewer != nil && f.CoreSpan().Length() >= 2*longestCheckGapMs && shareOf(f.Viewer.Reports, f.CoreSpan(), queuedAbove(f.Link.UsualRTT)) > episode.MostPercent
+}
+
+func queuedAbove(usualRTT int64) func(*account.Placed) bool {
+	return func(r *account.Placed) bool {
+		way := episode.Link{UsualRTT: usualRTT, RTT: r.RTT.Int()}
+		return way.Queued()
+	}
+}
+
+func shareOf(reports []account.Placed, span clock.Span, test func(*account.Placed) bool) int {
 	var passed, all int
-	reports := f.Source(f.search.Senders[f.From]).SessionAt(f.CoreSpan()).Reports
 	for i := range reports {
 		if r := &reports[i]; span.Contains(r.At.End) {
 			if all++; test(r) {

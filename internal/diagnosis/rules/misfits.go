@@ -8,7 +8,7 @@ var misfits = table{
 		{"answered-through-the-outage", all{nearlyAllLost, not(viewerLostPacketsFirst), senderLostUnderHalf, senderAnsweredAsUsual, not(capShows), not(severalHit)}, suspect(viewersDownlink, blamed), ruleLostMore},
 		{"more-lost-further-on", all{lostTwiceTheSender, senderOnOtherRelay, anyOf(viewerQueued, viewersRelaySeenFailing)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},
 		{"viewers-queue-beside-the-loss", all{lostTwiceTheSender, viewerQueued, not(senderQueued)}, suspect(viewersDownlink, blamed), ruleLostMore},
-		{"viewers-queue-beside-outages", all{viewerQueued, not(senderQueued), not(capShows), outage}, suspect(viewersDownlink, blamed), ruleOwnQueueToo},
+		{"viewers-queue-beside-outages", all{viewersQueueStood, not(senderQueued), not(capShows), outage}, suspect(viewersDownlink, blamed), ruleOwnQueueToo},
 		{"one-of-several-so-far", all{unfinished, outage, not(senderLostPackets), not(capShows), severalLostAnotherSender}, suspect(blamed, sendersRelay), ruleUplinkOrRelay},
 		{"viewers-loss-beside-a-queue", all{senderClean, lostMoreThanWitnesses, severalHit, not(senderStarved)}, suspect(viewersDownlink, blamed), ruleOwnLossToo},
 		{"outage-beside-the-loss", all{speechStopped, lostThriceTheSender, anyOf(senderRecoveredEarly, not(capShows)), not(lostOtherSenders)}, suspect(viewersRelay, blamed, viewersDownlink), ruleLostMore},

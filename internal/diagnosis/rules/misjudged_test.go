@@ -64,7 +64,7 @@ func TestASenderIsNotToldOfHealthInABriefLossWithoutExchanges(t *testing.T) {
 func TestAHostsSwitchesDoNotHideTheirOutage(t *testing.T) {
 	expectRightOrInconclusive(t, "testdata/misjudged/host-toggles-in-an-outage")
 	accounts := parseScene(t, "v1..4 relay=a\nhost relay=a sends=mic,cam\n20..30 uplink host loss=80").play()
-	host := accounts[slices.IndexFunc(accounts, func(a account.Account) bool { return a.Session.Participant == "host" })]
+	host := accountOf(accounts, "host")
 	for _, seq := range []int{21, 24, 28} {
 		for i := range host.Reports[seq].Sent {
 			host.Reports[seq].Sent[i].WasMuted = report.FlagIf(true)
@@ -91,4 +91,33 @@ func TestNoiseAndFewFieldsBlameNobody(t *testing.T) {
 // The room is of real Chromium. The client lists the camera as on, with no counts, until the relay answers its offer.
 func TestATrackThatIsNoLongerCountedBlamesNoRelay(t *testing.T) {
 	expectRightOrInconclusive(t, "testdata/misjudged/camera-stopped-before-the-answer")
+}
+
+func accountOf(accounts []account.Account, participant string) *account.Account {
+	return &accounts[slices.IndexFunc(accounts, func(a account.Account) bool { return a.Session.Participant == participant })]
+}
+
+func TestASlowRoundTripOfAViewersDoesNotDoubtAnOutageThatTheSenderAccountsFor(t *testing.T) {
+	accounts := parseScene(t, "v1..9 relay=a responses=yes\nhost relay=a sends=mic,cam responses=yes\n20..32 uplink host").play()
+	accountOf(accounts, "v1").Reports[24].RTT = report.N(300)
+	if v := judgeEveryWay(t, accounts, "v1", wholeSpan); v.Side != verdict.Sender {
+		t.Error(v.Sentence)
+	}
+}
+
+// Nothing came in Anna's last report with tracks, and she was hidden in the next.
+func TestGivingUpAReceivingConnectionThatHadDiedIsNoHealth(t *testing.T) {
+	accounts := parseScene(t, "v1 relay=a\nhost relay=a sends=mic,cam\nanna relay=a sends=mic").play()
+	for i := range accountOf(accounts, "anna").Reports {
+		r := &accountOf(accounts, "anna").Reports[i]
+		if r.Connection, r.Hidden = report.Connected, report.FlagIf(i == 3); i > 1 {
+			r.Received = nil
+		}
+		for j := range r.Received {
+			r.Received[j].Packets = report.N(0)
+		}
+	}
+	if v := judgeEveryWay(t, accounts, "anna", wholeSpan); v.Rule != "connection-given-up" {
+		t.Error(v.Sentence)
+	}
 }

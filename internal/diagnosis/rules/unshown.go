@@ -84,6 +84,7 @@ var absentFields = table{
 		{"encoder-or-uplink", all{blamesEncoder, senderShowsNoQueue, not(senderShortOfCPU)}, suspect(blamed, sendersUplink), ruleDeviceOrUplink},
 		{"sender-stalled-uncounted", all{senderRanLate, anyOf(senderCountsNoFrames, allOf(blamesUplink, senderQueuedAlone)), not(senderLostPackets), anyOf(blamesRelay, blamesUplink), everybodyHit, not(lostOtherSenders)}, suspect(sendersDevice, blamed), ruleRanLate},
 		{"viewer-stalled-uncounted", all{viewerRanLate, lossUncounted, blamesDownlink}, suspect(viewersDevice, blamed), ruleRanLate},
+		{"neighbours-touched-uncounted", all{blamesDownlink, lossUncounted, anyOf(hasPeers, hasBystanders), noPeerGotItWhole, not(viewersOwnWayFailed), not(otherRoomsClearViewersRelay)}, suspect(blamed, viewersRelay), ruleNeighboursTouched},
 		{"link-uncounted", all{blamesDownlink, lossUncounted, not(lostOtherSenders), anyOf(gotOtherSenders, oneTrackIntact), not(viewerQueued)}, suspect(viewersRelay, blamed), ruleLossUncounted},
 		{"decoder-or-link-uncounted", all{blamesDownlink, lossUncounted, onlyPictureFroze, not(viewerQueued), not(framesFailedToArrive)}, suspect(viewersDevice, blamed), ruleShownUncounted},
 		{"picture-alone-uncounted", all{blamesDownlink, lossUncounted, onlyPictureFroze, senderHasVoice, not(viewersOwnWayFailed)}, suspect(viewersRelay, blamed), ruleLossUncounted},

@@ -83,6 +83,11 @@ var (
 		sentence: "Inconclusive: {viewer} lost picture or speech while its sender was switching it off and on, and more than that explains.",
 		missing:  "the exact times at which the sender had it off",
 	}
+	ruleNeighboursTouched = rule{
+		name:     ruleOthersTouched.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media}, and nobody else on {here} got any sender whole at that time.",
+		missing:  ruleLossUncounted.missing,
+	}
 	ruleCountsGone = rule{
 		name:     ruleMaybeSilent.name,
 		sentence: "Inconclusive: {sender}'s {media} either failed or was switched off, and {sender}'s reports stopped counting what was sent of it just then.",

@@ -81,6 +81,7 @@ func TestNobodyIsBlamedOnEvidenceThatFitsAnother(t *testing.T) {
 		{"a sender's cap that begins in their relay's blip", "shared-mixed", 2400201, 42, scenario.Options{}},
 		{"a relay's outage that so far took two of its three senders", "shared-partial", 2400200, 51, scenario.Options{}},
 		{"a viewer's outage just before a relay's, which spares their sender", "shared-partial", 2400203, 84, scenario.Options{}},
+		{"a relay's loss that neither of its two viewers counts", "sparse-fields", 9940044, 0, scenario.Options{}},
 		{"a sender's outage, in a room that some leave early", "uplink-throughout", 2000271, 0, scenario.Options{}},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
