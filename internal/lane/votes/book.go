@@ -31,6 +31,9 @@ type Book struct {
 	unflushed atomic.Bool
 	open      map[pageKey]*page
 	lanes     map[uint64]*laneHold
+	// holds and everyRelay have the values of lanes and relays. A walk through a map would wait for the memory of each in turn.
+	holds      []*laneHold
+	everyRelay []*relay
 	// deserted has the relays of sessions that have long been silent, each with the time from which that counts.
 	deserted map[string]int64
 	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
@@ -43,6 +46,8 @@ type Book struct {
 	// mu guards what follows, the pages' counts and the relays' fields, against readers.
 	mu     sync.Mutex
 	relays map[string]*relay
+	// opened and sealing have the pages of all relays, oldest first.
+	opened, sealing []datedPage
 	// rest is the watermark of every relay that is not in relays.
 	rest     progress
 	troubles map[TroubleKey]*Trouble
@@ -81,6 +86,12 @@ type page struct {
 	counts [pageSeconds]relayvote.Counts
 }
 
+// datedPage lets a reader pass over a page without a wait for its memory.
+type datedPage struct {
+	first int64
+	page  *page
+}
+
 type increment struct {
 	page   *page
 	second uint8
@@ -104,7 +115,7 @@ func (b *Book) relay(name string) *relay {
 	r := b.relays[name]
 	if r == nil {
 		r = &relay{name: name, progress: b.rest}
-		b.relays[name] = r
+		b.relays[name], b.everyRelay = r, append(b.everyRelay, r)
 	}
 	return r
 }
@@ -238,6 +249,7 @@ func (b *Book) openPage(key pageKey) *page {
 	if p == nil {
 		p = &page{pageKey: key}
 		b.open[key], key.relay.open = p, append(key.relay.open, p)
+		b.opened = append(b.opened, datedPage{key.first, p})
 	}
 	return p
 }

@@ -14,7 +14,7 @@ const mostDeserted = 4096
 
 // noteDeserted must come before the claims are pruned.
 func (b *Book) noteDeserted(logTime watermark.LogTime) {
-	for _, h := range b.lanes {
+	for _, h := range b.holds {
 		if b.overdue == 0 || !h.hasSilent(logTime) { // nothing lapses as a new shard's allowance first runs out
 			continue
 		}

@@ -21,10 +21,10 @@ func (b *Book) ReadEveryRelay(seconds relayvote.Seconds, lane uint64) *EveryRela
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all.Sealed = b.sealed
-	for name, r := range b.relays {
-		for _, pages := range [...][]*page{r.sealing, r.open} {
-			for _, p := range pages {
-				all.add(name, p.lane, p.tally())
+	for _, pages := range [...][]datedPage{b.sealing, b.opened} {
+		for _, dated := range pages {
+			if p := dated.page; dated.first < seconds.Next && dated.first+pageSeconds > seconds.First {
+				all.add(p.relay.name, p.lane, p.tally())
 			}
 		}
 	}

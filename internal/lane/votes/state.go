@@ -66,6 +66,7 @@ func (b *Book) Seal() *Sealed {
 			s.pages[name] = r.sealing
 		}
 	}
+	b.sealing, b.opened = b.opened, nil
 	s.State.Recount, s.State.Deferred = b.recount, b.deferred
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)
@@ -99,8 +100,8 @@ func (b *Book) Seal() *Sealed {
 func (b *Book) Stored(index uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sealed = index
-	for _, r := range b.relays {
+	b.sealed, b.sealing = index, nil
+	for _, r := range b.everyRelay {
 		r.sealing = nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/report"
 )
 
@@ -22,6 +23,9 @@ const (
 	// startAllAfter the first relay's watermark was started, every other starts by itself.
 	startAllAfter = 3_600_000
 )
+
+// holdsAhead is by how many claims Advance asks for their memory early.
+const holdsAhead = 8
 
 // progress is a relay's watermark on one shard. The relay's own is the least over all shards.
 //
@@ -73,7 +77,7 @@ func (b *Book) holdOf(lane uint64) *laneHold {
 	h := b.lanes[lane]
 	if h == nil {
 		h = &laneHold{relays: map[*relay]int64{}}
-		b.lanes[lane] = h
+		b.lanes[lane], b.holds = h, append(b.holds, h)
 	}
 	return h
 }
@@ -115,7 +119,12 @@ func (b *Book) Hold(lane uint64, claim Claim, logTime watermark.LogTime) {
 }
 
 // Release drops the claim of a lane that is gone.
-func (b *Book) Release(lane uint64) { delete(b.lanes, lane) }
+func (b *Book) Release(lane uint64) {
+	if h := b.lanes[lane]; h != nil {
+		b.holds = slices.DeleteFunc(b.holds, func(other *laneHold) bool { return other == h })
+		delete(b.lanes, lane)
+	}
+}
 
 // Permit lets the watermarks go up to a time, and starts some.
 //
@@ -172,11 +181,12 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 	}
 	all := min(logTime.Horizon(), b.lease)
 	startAll := false
-	for _, r := range b.relays {
+	for _, r := range b.everyRelay {
 		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < logTime.Now-startAllAfter
 	}
 	b.holdDeserted(logTime)
-	for _, h := range b.lanes {
+	for i, h := range b.holds {
+		prefetch.Of(b.holds[min(i+holdsAhead, len(b.holds)-1)]).Fetch()
 		if at, found := h.nextJoin(logTime); found {
 			all = min(all, at)
 		}
@@ -217,7 +227,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 	}
 	move(&b.rest, all)
 	b.furthest = b.rest
-	for _, r := range b.relays {
+	for _, r := range b.everyRelay {
 		move(&r.progress, min(all, r.limit))
 		b.furthest.Watermark = max(b.furthest.Watermark, r.Watermark)
 	}
@@ -255,6 +265,7 @@ func (b *Book) prune(logTime watermark.LogTime) {
 		})
 		return false
 	})
+	b.holds = slices.Collect(maps.Values(b.lanes))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pruneTroubles(logTime)
@@ -265,4 +276,5 @@ func (b *Book) prune(logTime watermark.LogTime) {
 		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= logTime.Overdue }
 		return !used && (r.progress == b.rest || r.Watermark == b.rest.Watermark && longStarted(r.progress) && longStarted(b.rest))
 	})
+	b.everyRelay = slices.Collect(maps.Values(b.relays))
 }
