@@ -40,6 +40,8 @@ type seriesKey struct {
 	lane, index uint64
 	slot        uint32
 	projected   bool
+	// mark makes it the key of an empty entry, which says that those reports have been read.
+	mark bool
 }
 
 type seriesCache = ttlcache.Cache[seriesKey, account.Rows]
@@ -75,7 +77,7 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 		return nil, v.flooded(slot)
 	}
 	err = v.eachBlock(ends, func(b history.Block) {
-		sealed = append(sealed, v.sealedSeries(b, seriesKey{b.Lane, b.Index, slot, projected}, reading))
+		sealed = append(sealed, v.sealedSeries(b, seriesKey{lane: b.Lane, index: b.Index, slot: slot, projected: projected}, reading))
 	})
 	if len(v.wanted) > 0 || err != nil {
 		return nil, err
@@ -207,11 +209,20 @@ func (v *view) loadSeries(l *seriesLoad) (err error) {
 	for slot, rows := range l.rows {
 		// A complainant who only watches is seldom asked about again. Senders, and the few who stand for a relay, are.
 		shared := l.projected || slices.ContainsFunc(*rows, func(r account.Row) bool { return len(r.Layout.Shape.Sent) > 0 })
-		if whole := l.reads[slot].tracks.Load() <= maxAccountTracks; err == nil && whole && shared && len(*rows) <= keptRows {
-			s.series.Put(seriesKey{l.block.Lane, l.block.Index, slot, l.projected}, *rows, bytesOf(*rows))
+		key := seriesKey{lane: l.block.Lane, index: l.block.Index, slot: slot, projected: l.projected}
+		if whole := l.reads[slot].tracks.Load() <= maxAccountTracks; err == nil && whole && len(*rows) <= keptRows && (shared || s.readBefore(key)) {
+			s.series.Put(key, *rows, bytesOf(*rows))
 		}
 	}
 	return err
+}
+
+// readBefore notes a read, and reports whether it repeats a recent one. Whoever waits for a final verdict asks again and again, and longest in an overload.
+func (s *Shard) readBefore(key seriesKey) bool {
+	key.mark = true
+	_, marked := s.series.Get(key)
+	s.series.Put(key, nil, bytesOf(nil))
+	return marked
 }
 
 func bytesOf(rows account.Rows) (n int) {

@@ -5,3 +5,6 @@ func (s *Shard) WaitForSeal() { s.sealer.running.Wait() }
 
 // WantSeal has the next tick cut a checkpoint.
 func (s *Shard) WantSeal() { s.sealer.wanted.Store(true) }
+
+// SeriesBytes is how much is kept of the sealed reports that were read.
+func (s *Shard) SeriesBytes() int { return s.series.Bytes() }
