@@ -46,7 +46,9 @@ func TestARefusedRegistrationIsNotLateWhileItsShardRuns(t *testing.T) {
 func (r *rig) runAwaiting(until int64, joining watermark.Joining) {
 	for r.now+500 <= until {
 		for _, s := range r.shards {
-			s.do(command.KindAwait, &command.Await{Joining: joining})
+			for _, await := range command.EncodeAwaits(joining) {
+				s.apply(await)
+			}
 		}
 		r.runTo(r.now + 500)
 	}
@@ -88,6 +90,36 @@ func TestARoomWaitsForARegistrationThatAGatewayHoldsUp(t *testing.T) {
 		r.register("room", anna)
 		if late := must(must(r.Open(t.Context(), "room")).Ask(t.Context(), &scan.Question{Late: new(clock.Always)})).Late; late != 0 {
 			t.Errorf("%s: %d registrations are late", name, late)
+		}
+	}
+}
+
+// At first they are too many to name. Then they are named, while the rest are awaited only from later.
+func TestManyRoomsWaitForTheirRegistrationsInSmallCommands(t *testing.T) {
+	r := newRig(1, 8192, start, 120_000, 1<<32).raiseTo(command.AwaitVersion)
+	defer r.close()
+	const rooms = 300
+	for i := range rooms + 1 {
+		r.meet(fmt.Sprint(i), "", 1, "u-0")
+	}
+	joined := r.now + 1000
+	r.runAwaiting(r.now+10_000, watermark.Joining{watermark.EveryRoom: joined})
+	joining := watermark.Joining{watermark.EveryRoom: joined + 5000}
+	for i := range rooms {
+		joining[watermark.KeyOf(fmt.Sprint(i))] = joined
+	}
+	r.runAwaiting(r.now+10_000, joining)
+	for i := range rooms {
+		if got := r.watermarkOf(fmt.Sprint(i)); got != joined {
+			t.Fatalf("room %d is %d ms after joined_at", i, got-joined)
+		}
+	}
+	if got := r.watermarkOf(fmt.Sprint(rooms)); got != joined+5000 {
+		t.Errorf("a room that is not named is %d ms after joined_at", got-joined)
+	}
+	for _, await := range command.EncodeAwaits(joining) {
+		if len(await) > 2<<10 {
+			t.Errorf("a command of %d bytes would queue behind reports", len(await))
 		}
 	}
 }

@@ -26,8 +26,8 @@ const (
 	stuckAfter = time.Second
 	// refusedFor is how long the backend has for its next try, unless the allowance is shorter.
 	refusedFor = 30 * time.Second
-	// mostRooms keeps a command.Await so small that an overloaded leader lets it pass.
-	mostRooms = 96
+	// mostRooms bounds what each tick puts in a log. An overload holds up hundreds, and beyond it all rooms wait.
+	mostRooms = 1536
 )
 
 // awaited is the registrations that are held up. Each room's are ordered by both their times, so the first is the earliest and lapses first.

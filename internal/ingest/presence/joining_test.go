@@ -108,12 +108,23 @@ func TestWhichRegistrationsAreAwaited(t *testing.T) {
 			}
 			j.after(0, watermark.Joining{a: 9})
 		},
-		"every room, if they are too many to list": func(j *joiners) {
+		"no other room, if they are as many as an overload holds up": func(j *joiners) {
+			want := watermark.Joining{}
 			for i := range 1000 {
-				j.Begin(fmt.Sprint(i), joinedAt(int64(2000-i)), 0, time.Hour)(true)
+				j.Begin(fmt.Sprint(i), joinedAt(7), 0, time.Hour)(true)
+				want[watermark.KeyOf(fmt.Sprint(i))] = 7
 			}
 			time.Sleep(time.Second)
-			if got := j.watch.Joining(time.Hour); len(got) > 100 || got[watermark.EveryRoom] != 1001 {
+			if got := j.watch.Joining(time.Hour); !maps.Equal(got, want) {
+				j.Fatalf("the node lists %d rooms, and awaits the rest from %d", len(got), got[watermark.EveryRoom])
+			}
+		},
+		"every room, if they are too many to list": func(j *joiners) {
+			for i := range 2000 {
+				j.Begin(fmt.Sprint(i), joinedAt(int64(3000-i)), 0, time.Hour)(true)
+			}
+			time.Sleep(time.Second)
+			if got := j.watch.Joining(time.Hour); len(got) > 1537 || got[watermark.EveryRoom] != 1001 {
 				j.Fatalf("the node lists %d rooms, and awaits the rest from %d", len(got), got[watermark.EveryRoom])
 			}
 		},

@@ -43,8 +43,8 @@ type Joiners struct {
 // An idle lane's watermark may have been served up to the horizon, so none waits further back.
 func (j *Joiners) With(joining Joining, logTime LogTime) *Joiners {
 	rooms := map[RoomKey]outage{}
-	if j != nil {
-		maps.Copy(rooms, j.Rooms)
+	if j != nil && j.Rooms != nil {
+		rooms = maps.Clone(j.Rooms)
 	}
 	for room, from := range joining {
 		rooms[room] = outage{Horizon: max(1, from, j.on(logTime, room).Horizon()), Wait: joiningLease}
@@ -57,7 +57,7 @@ func (j *Joiners) After(passed int64) *Joiners {
 	if j == nil || passed <= 0 {
 		return j
 	}
-	rooms := map[RoomKey]outage{}
+	rooms := make(map[RoomKey]outage, len(j.Rooms))
 	for room, o := range j.Rooms {
 		if o = o.after(passed); o.Wait > 0 {
 			rooms[room] = o

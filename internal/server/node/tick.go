@@ -27,7 +27,7 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 		}
 		now := host.Route().TrustedNow()
 		m, _ := host.Route().Map()
-		awaited := command.Await{Joining: joining(lateness(m))}
+		awaits := command.EncodeAwaits(joining(lateness(m)))
 		for _, id := range host.Leading() {
 			machine, current := host.Machine(id)
 			replica, open := machine.(*shard.Shard)
@@ -40,8 +40,10 @@ func tick(ctx context.Context, host *membership.Host, serving func(shard uint32)
 			if wanted, behind := settingsFor(replica, m); behind {
 				host.Submit(id, command.Encode(command.KindSettings, &wanted), multiraft.Shared, func([]byte, error) {})
 			}
-			if len(awaited.Joining) > 0 && replica.ClusterVersion() >= command.AwaitVersion {
-				host.Submit(id, command.Encode(command.KindAwait, &awaited), multiraft.Shared, func([]byte, error) {})
+			if replica.ClusterVersion() >= command.AwaitVersion {
+				for _, await := range awaits {
+					host.Submit(id, await, multiraft.Shared, func([]byte, error) {})
+				}
 			}
 			allowances := m.Settings.Or(placement.FirstSettings(config.settings(), keptUnder(replica)))
 			t := watermark.Tick{Now: now, Serving: serving(id), Lateness: allowances.Lateness.Milliseconds(), Retention: watermark.KeepAll}
