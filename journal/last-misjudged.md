@@ -25,5 +25,12 @@ The first doubt of an uplink beside a viewer's queue needed only one slow round 
 
 **Left.** With no `relay` in any report, a relay's only viewer is still blamed for its fault. That has [the same reports](twin-worlds.md) as one viewer's loss, and so has a viewer's fault that matches their relay's to the second.
 
+**Open.** Held-out seeds still show a few wrong verdicts, each in a room or two. [Accuracy](../docs/accuracy.md) has the rates. Two have tests that are expected to fail.
+
+| how it shows | tried | test |
+| --- | --- | --- |
+| Where relays fail in part, or beside a second fault, a tiny room's ticket can blame the wrong side or say "no episode" | The doubts above and [before](misjudged.md), which mend the rooms that they were written for. Each new draw shows others | `TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink` |
+| If every report lacks `relay`, `packets` or time exchanges, 0.09 to 0.32% of verdicts are wrong | Mending the commonest causes of one draw. The next had others, such as a small layer whose fewer packets nothing shows | `TestASmallestLayerBlamesNoRelayInReportsWithoutPackets` |
+
 **Cost.** Of 25,826 tickets with all fields or those of 1.0.0, the first doubts took 7 right answers. Of 3,800 scripted tickets, 32 were wrong and now 4 are, for 12 right ones.
 If no report counts `packets`, a healthy viewer of a sender who pauses gets `inconclusive`, which is a quarter of such tickets.

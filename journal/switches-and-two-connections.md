@@ -16,3 +16,4 @@ A tester showed that its first form missed a connection that had died before it 
 **Tests.** `TestAHostsSwitchesDoNotHideTheirOutage`, `TestGivingUpOneOfTwoConnectionsIsNoHealth` and `TestATrackThatIsNoLongerCountedBlamesNoRelay`.
 
 **Cost.** One more round for somebody with no episode who sent, and took in nothing, for over 4 s after they had. An app that drops all its subscriptions instead of pausing them gets `inconclusive`.
+So do a speaker and their viewers if the app closes its sending connection before its client has seen the tracks go off, as those are the same reports.

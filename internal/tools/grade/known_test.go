@@ -1,0 +1,21 @@
+package grade
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
+)
+
+// journal/last-misjudged.md says what was tried for each.
+
+func TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink(t *testing.T) {
+	if !knownbug.Expect(t, "said viewer downlink u-120001000") {
+		holdOneRoom(t, "shared-partial", 9940013, 12)
+	}
+}
+
+func TestASmallestLayerBlamesNoRelayInReportsWithoutPackets(t *testing.T) {
+	if !knownbug.Expect(t, "relay-one-stream") {
+		holdWithout(t, "packets", "lowest-layer", 9950000)
+	}
+}
