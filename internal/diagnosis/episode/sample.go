@@ -66,9 +66,11 @@ func (q *Search) choose(s *peerSample) (chosen bool) {
 		if i < 0 {
 			return false
 		}
-		// A node of release 1.0.0 lists those on other relays too.
+		// A node of release 1.0.0 lists those on other relays too. A session with too many tracks to be a witness is also dear to read.
 		listed := q.suffering[i].sufferers
-		hit := slices.DeleteFunc(slices.Clone(listed), func(other window.Sufferer) bool { return other.Relay != s.Relay })
+		hit := slices.DeleteFunc(slices.Clone(listed), func(other window.Sufferer) bool {
+			return other.Relay != s.Relay || len(other.Streams) > window.MaxWitnessTracks
+		})
 		if len(hit) >= SampledPeers || len(listed) < s.moment.Limit {
 			s.hit = hit[:min(len(hit), SampledPeers)]
 			break

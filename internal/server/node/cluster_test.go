@@ -134,7 +134,10 @@ func (c *cluster) export(room string) ([]string, error) {
 
 func (c *cluster) recording(room string, ends clock.Span) (*bytes.Buffer, error) {
 	var text bytes.Buffer
-	return &text, c.despiteStalls(func() error { return c.nodes[0].Router.Export(c.ctx, room, ends, &text) })
+	return &text, c.despiteStalls(func() error {
+		text.Reset()
+		return c.nodes[0].Router.Export(c.ctx, room, ends, &text)
+	})
 }
 
 // show is a simulated room that ended a while ago.
