@@ -8,4 +8,4 @@
 
 **Test.** "every way in which only the user switches a camera off is a mute" in `web/client/test/sampler.test.ts`.
 
-**Cost.** Six bytes, gzipped.
+**Cost.** Six bytes, gzipped. A tester showed that an app which stops its transceivers within a report of its uplink dying now has them off, as with `track.stop()`, and so gets "No episode".

@@ -28,6 +28,9 @@ A time such as "10:35" in a room that is open all day counts as a needless quest
 A hundred near misses, written for the looser rules, found 13 more misreadings, so "Ticket created:", "has asked" and "had to leave because" were taken out again.
 They also found older ones, now mended: "she called at 19:20 about a freeze", "Mark says I froze", and "yesterday" above a form's date.
 
+A tester's next blind set had 17 questions in 100 ordinary tickets, and no misreading there or in 30 hard ones. Aimed at these changes, the tester then found one new misreading,
+"it froze in the class, which started at 20:05", and three old ones: a lone "Friday Okon" as the day, `Submitted: yesterday`, and a state named in passing. These now ask.
+
 **Tests.** `TestTicketsAsDesksGetThemAreReadWithFewQuestions`.
 
 **Left.** "Tom Lee's audio dropped" with no signature is still asked about, as a viewer who heard him writes the same.

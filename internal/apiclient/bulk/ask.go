@@ -120,6 +120,9 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 		}
 	}
 	head.WriteString(s.locationHeaders(r))
+	if anyOffset.MatchString(field("tz")) {
+		return t, fmt.Errorf("%q does not say whether it has summer time: give an IANA name, such as Europe/Berlin", field("tz"))
+	}
 	zone, rival := zoneOfCell(field("tz"))
 	t = apiclient.Ticket{
 		Text: strings.TrimSpace(head.String() + rival + "\n" + field("text")), Zone: cmp.Or(zone, opt.Zone), Participant: field("participant"), Room: field("room"),

@@ -22,7 +22,7 @@ const fewestWordsOfProse = 4
 const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 
 const (
-	attender  = `attendee|viewer|student|learner|pupil|patient|delegate|teilnehmer(?:in)?`
+	attender  = `attendee|viewer|student|learner|pupil|patient|delegate|registrant|candidate|child|teilnehmer(?:in)?`
 	anyPerson = attender + `|participant|user|person|customer|client|contact|employee|member|guest|subscriber|kunde|benutzer`
 )
 
@@ -57,7 +57,7 @@ var (
 	looseDay   = regexp.MustCompile(`(?i)^\d|^` + monthName + `\W?\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
 	noValue    = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
 	// forWhom are the headings of the person for whom another raised the ticket.
-	forWhom = regexp.MustCompile(`(?:affected|impacted|betroffene[nr]?)(?:` + anyPerson + `|$)|^who(?:had|was|is|saw|experienced)|^(?:nameof(?:the)?)?(?:` + attender + `)s?(?:(?:full)?names?|email)?$|behalf|(?:requested|raised|reported|opened)for|enduser`)
+	forWhom = regexp.MustCompile(`(?:affected|impacted|betroffene[nr]?)(?:` + anyPerson + `|$)|^which(?:` + anyPerson + `)|^who(?:had|was|is|saw|experienced)|^(?:nameof(?:the)?)?(?:` + attender + `)s?(?:(?:full)?names?|email)?$|behalf|(?:requested|raised|reported|opened|submitted)for|enduser`)
 	// otherPerson are headings that may be of the requester or of somebody else, and otherID those of their ids.
 	otherPerson = regexp.MustCompile(`^(?:` + anyPerson + `)(?:(?:full)?name)?$`)
 	otherID     = regexp.MustCompile(`^(?:` + anyPerson + `)id$`)
@@ -76,7 +76,7 @@ func (s *Sheet) checkUnusedColumns() error {
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
-		case (forWhom.MatchString(plain(heading)) || otherPerson.MatchString(plain(heading)) && !s.columns.has("participant")) && s.differs(i, "name"):
+		case (namesSufferer(heading) || otherPerson.MatchString(plain(heading)) && !s.columns.has("participant")) && s.differs(i, "name"):
 			field, holds = "name", "people, and may say who had the trouble"
 		case otherID.MatchString(plain(heading)) && s.named["name"] == "" && s.differs(i, "participant"):
 			field, holds = "participant", "people's ids, and may say who had the trouble"
@@ -110,6 +110,12 @@ func (s *Sheet) checkUnusedColumns() error {
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
+}
+
+// namesSufferer reports whether a heading, or its part within or outside brackets, is of the person for whom another raised the ticket.
+func namesSufferer(heading string) bool {
+	parts := strings.FieldsFunc(heading, func(r rune) bool { return strings.ContainsRune("()[]", r) })
+	return slices.ContainsFunc(append(parts, heading), func(part string) bool { return forWhom.MatchString(plain(part)) }) || plain(heading) == "participants"
 }
 
 // unlessChosen refuses a column that may hold a field, if the user has not said which one does.

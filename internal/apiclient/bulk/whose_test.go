@@ -19,7 +19,7 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 	}
 	const asked = "Jan 1 00:00 Europe/Berlin"
 	for _, test := range []struct{ headings, cell, want string }{
-		{"Student name|Viewer name|Participant name|Affected employee|Name of affected user|Who was affected?|Betroffene Person|User|Customer", "Tom Lee", `--column "name=`},
+		{"Student Name (required)|Custom field (Student)|Participant(s)|Which user had the problem?|Submitted for|Child's name|Student name|Viewer name|Participant name|Affected employee|Name of affected user|Who was affected?|Betroffene Person|User|Customer", "Tom Lee", `--column "name=`},
 		{"User ID|Viewer ID|Attendee ID", "u-2", `--column "participant=`},
 		{"When did it happen?|Which day?", "on Monday", `--column "at=`},
 		{"Happened on", "Jan-04", `--column "at=`},
@@ -40,6 +40,10 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 		{"name,text\nTom,a\nTickets of 4 January 2027\n", "", "line 3 has a date"},
 		{"name,text\n,It froze on 4 January 2027\n", "", asked},
 		{"text,Time zone\na,EST\n", "", "America/New_York"},
+		{"text,Time zone\na,UTC+01:00\n", "", "summer time"},
+		{"text,Created - New York\na,2027-01-04 14:30\n", "Created - New York", "Jan 4 19:30"},
+		{"text,Created Eastern\na,2027-01-04 14:30\n", "Created Eastern", "its heading says Eastern Time"},
+		{"text,Created (-05:00)\na,2027-01-04 14:30\n", "Created (-05:00)", "its heading says UTC-05:00"},
 		{"text,Created (ET)\na,2027-01-04 14:30\n", "Created (ET)", "its heading says Eastern Time"},
 		{"text,created_at_est\na,2027-01-04 14:30\n", "created_at_est", "its heading says EST"},
 		{"text,Created (New York)\na,2027-01-04 14:30\n", "Created (New York)", "Jan 4 19:30"},

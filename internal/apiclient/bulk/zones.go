@@ -23,7 +23,7 @@ func zoneOfCell(cell string) (zone, header string) {
 
 var (
 	americanLetters = regexp.MustCompile(`[ _(\[]([ECMP])T[)\]]?\s*$`)
-	bracketed       = regexp.MustCompile(`[(\[]([^)\]]+?)(?i: time)?[)\]]`)
+	bracketed       = regexp.MustCompile(`(?:[(\[]| - )([^)\]]+?)(?i: time)?(?:[)\]]|$)`)
 	americanZones   = map[string]string{"E": "Eastern Time", "C": "Central Time", "M": "Mountain Time", "P": "Pacific Time"}
 )
 
@@ -35,6 +35,12 @@ func looseZoneIn(heading string) string {
 	}
 	if place := bracketed.FindStringSubmatch(heading); place != nil && ticketparse.ZoneOfPlace(place[1]) != "" {
 		return ticketparse.ZoneOfPlace(place[1])
+	}
+	if bare := bareZone.FindStringSubmatch(heading[strings.LastIndex(heading, " ")+1:]); bare != nil {
+		return bare[1] + " Time"
+	}
+	if offset := bracketed.FindStringSubmatch(heading); offset != nil && anyOffset.MatchString(offset[1]) {
+		return "UTC" + strings.TrimLeft(offset[1], "UTCGM ")
 	}
 	return namedZone.FindString(strings.ReplaceAll(upper, "_", " "))
 }

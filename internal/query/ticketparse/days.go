@@ -39,7 +39,7 @@ func (m *message) takeDays() {
 	slices.SortFunc(m.days, func(a, b *day) int { return a.first - b.first })
 	for _, d := range m.days {
 		d.role = min(d.role, m.roleOfDay(d))
-		if len(m.days) > 1 && m.dayAsFirstName(d) {
+		if m.dayAsFirstName(d) {
 			d.role, d.orName = roleAside, true
 		}
 	}
@@ -49,7 +49,7 @@ func (m *message) takeDays() {
 func (m *message) dayAsFirstName(d *day) bool {
 	t, last, follows := &m.tokens[d.first], m.next(d.end), m.next(d.end+1)
 	return t.is(weekday) && properCase(t.text) && !t.owns && (t.pause >= stop || m.prev(d.first).is(label, intro) || m.token(d.first-1).is(signOff)) &&
-		last.unknown() && properCase(last.text) && (follows.text == "" || follows.is(says, reports, loses, here))
+		last.meaning == nil && !last.zone && !everyday(last.key) && properCase(last.text) && (follows.text == "" || follows.is(says, reports, loses, here))
 }
 
 func (m *message) takeEach(readers ...func(int) *day) {

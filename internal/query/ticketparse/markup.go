@@ -8,12 +8,12 @@ import (
 // shortcodes are emoji as a chat exports them: ":wave:", ":+1::skin-tone-2:".
 var shortcodes = regexp.MustCompile(`(?i)(?:^|\s)(?::(?:[a-z_]{3,30}|[+-]1|skin-tone-\d):)+`)
 
-var flagCode = regexp.MustCompile(`(?i):flag[-_][a-z]{2}:`)
+var flagCode = regexp.MustCompile(`(?i):(?:flag[-_][a-z]{2}|us|gb|jp|kr|cn|de|fr|es|it|ru):`)
 
 // withEmoji puts an emoji for each shortcode, but for those that may give a number, a time or a place.
 func withEmoji(text string) string {
 	text = flagCode.ReplaceAllStringFunc(text, func(found string) string {
-		return strings.Map(func(r rune) rune { return r - 'A' + '🇦' }, strings.ToUpper(found[len(":flag-"):len(found)-1]))
+		return strings.Map(func(r rune) rune { return r - 'A' + '🇦' }, strings.ToUpper(found[len(found)-3:len(found)-1]))
 	})
 	return shortcodes.ReplaceAllStringFunc(text, func(found string) string {
 		for word := range strings.FieldsSeq(keyOf(strings.ReplaceAll(found, "_", " "))) {

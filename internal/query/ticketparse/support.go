@@ -49,7 +49,7 @@ func (r *Reading) unsupported(p *Person, t *Times, stays []clock.Span, read Span
 	if d := m.otherToday(o, calendarDay(t.written), stays); d != nil {
 		return fmt.Sprintf("The ticket may count its days from %q", m.quote(d.extent)), anyDay()
 	}
-	if word := cmp.Or(m.movesDay(o), m.resent(o)); word != "" {
+	if word := cmp.Or(m.movesDay(o), m.resent(o), m.dayInName(o, p)); word != "" {
 		return fmt.Sprintf("%q may change the day", word), anyDay()
 	}
 	if word := m.otherOccasion(o); word != "" && len(anyDay()) > 1 {

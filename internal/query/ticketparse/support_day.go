@@ -23,9 +23,6 @@ func (m *message) otherOccasion(o *option) string {
 		if m.prev(d.first).key == "not" && d.first > stated[0].first && d.sameAs(stated[0]) {
 			return m.quote(extent{d.first - 1, d.end})
 		}
-		if d.orName && m.dayAsFirstName(d) && !m.token(d.end).name {
-			return m.quote(d.extent)
-		}
 		if !slices.Contains(stated, d) && !m.tokens[d.first].signature && !d.orName && !d.sameAs(stated[0]) && !m.explainsDay(d, stated[0], o) {
 			return m.quote(d.extent)
 		}
@@ -311,12 +308,29 @@ func (m *message) explainsDay(d, stated *day, o *option) bool {
 
 // movesDay returns a word that counts from the day that the ticket names: "the previous Sunday", "Monday a week ago".
 func (m *message) movesDay(o *option) string {
+	for _, d := range m.days {
+		// "Sunday Pilates" was taken for a name, and is none.
+		if m.dayAsFirstName(d) && !m.token(d.end).name && !m.tokens[d.first].signature {
+			return m.quote(d.extent)
+		}
+	}
 	for _, d := range o.days {
 		for _, i := range [...]int{d.first - 1, d.end, d.end + 1} {
 			t := m.token(i)
 			if len(d.dates) == 0 && !t.used && t.clause == m.tokens[d.first].clause && (t.is(period, ago) && t.key != "back" || t.meaning[unit] >= 7*86400 || t.is(previous) && i < d.first) {
 				return t.text
 			}
+		}
+	}
+	return ""
+}
+
+// dayInName returns a word that was read as the day, and stands as a part of the person's name: "friday okon".
+func (m *message) dayInName(o *option, p *Person) string {
+	for _, d := range o.days {
+		t := &m.tokens[d.first]
+		if t.is(weekday) && slices.Contains(strings.Fields(keyOf(p.Name)), t.key) && (m.next(d.end).name || m.prev(d.first).name) {
+			return t.text
 		}
 	}
 	return ""
@@ -343,7 +357,7 @@ func (m *message) datesText(d *day, o *option) bool {
 	case t.signature:
 		return len(d.dates) > 0 && (counted || o.instant == 0 && len(o.days) == 0)
 	// "Created: 3 Jan", below the text
-	case counted && len(d.dates) > 0 && lead.labels && lead.is(errand, filed):
+	case counted && (len(d.dates) > 0 || len(m.days) > 1 || o.relative) && lead.labels && lead.is(errand, filed):
 		return true
 	case !counted || d.orName || d.first > o.first:
 		return false

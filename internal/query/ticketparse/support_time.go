@@ -214,9 +214,9 @@ func (m *message) picksInstance(own extent, o *option) bool {
 	if m.troubleIn(before) < 0 || m.hasKind(before, denies, aside) || m.hasKind(own, writer) {
 		return false
 	}
-	// A meeting starts too, but at a planned time. In a new sentence, "it" is the trouble only if no meeting has been spoken of.
+	// A meeting starts too, so a start is the trouble's only if none has been spoken of.
 	earlier := extent{0, own.first}
-	goesOn := m.token(own.first).pause < stop || m.tokens[own.first].key == "it" && !m.hasKind(earlier, event) && !m.hasRoom(earlier)
+	goesOn := (m.tokens[own.first].key == "it" || m.tokens[own.first].key == "starting") && !m.hasKind(earlier, event) && !m.hasRoom(earlier)
 	picks := func(t *token) bool { return t.is(instance) || t.is(starts) && !o.quarter() && goesOn }
 	return slices.ContainsFunc(m.tokens[own.first:o.first], func(t token) bool { return picks(&t) }) &&
 		every(own, func(i int) bool { return m.frames(i) || picks(&m.tokens[i]) || m.tokens[i].key == "one" })
