@@ -9,6 +9,9 @@ or no longer expected a dead one, which makes its clients' reports late.
 **Fix.** From cluster version 4 a count also has the real time of its last fall, and when all its edges were last heard. It is out of date only if another fell after both.
 A running node that lacks edges takes the goodbyes that it missed. It takes no count from a node that gave an edge up, as that may be the one that was cut off.
 
+A tester then had a node hang through a goodbye. On waking it read the edge's earlier signals as new, and so refused the others' word. What a node hears within 3 s of waking now dates nothing: `TestANodeThatHungLearnsThatAnEdgeHasRetired`.
+After a hang of over 2 minutes the others no longer name the edge, and the node waits 2 minutes for it.
+
 **Not chosen.** To let running nodes take a higher count too. One that cannot hear an edge which the others do would then pause for good.
 
 **Tests.** `TestANodeThatWasCutOffLearnsThatAnEdgeHasRetired`, `TestANodeThatWasCutOffMakesNoOtherForgetAnEdge` and `TestNoStaleCountOfEdgesIsImposed` in `internal/ingest/presence`.

@@ -60,7 +60,7 @@ func (w *Watch) learnGoodbyes(s signal, now time.Time) {
 		return
 	}
 	for _, name := range s.Left {
-		if f := w.gateways[name]; f != nil && !f.Goodbye && !f.live(now) && f.heard.UnixMilli() <= s.Fell+sameEvent {
+		if f := w.gateways[name]; f != nil && !f.Goodbye && !f.live(now) && (f.heard.UnixMilli() <= s.Fell+sameEvent || w.mayBeStale(f.heard)) {
 			w.noteGoodbye(name, now)
 		}
 	}
@@ -69,6 +69,9 @@ func (w *Watch) learnGoodbyes(s signal, now time.Time) {
 	}
 	w.recount(now)
 }
+
+// mayBeStale reports whether a signal that was heard at some time may have waited in a socket while this node hung.
+func (w *Watch) mayBeStale(heard time.Time) bool { return heard.Sub(w.woke).Abs() < silentAfter }
 
 func (w *Watch) noteGoodbye(edge string, now time.Time) {
 	w.gateways[edge] = &gateway{signal: signal{Gateway: edge, Stateless: true, Goodbye: true}, heard: now, hearsay: true}
@@ -81,6 +84,9 @@ func (w *Watch) noteFull(now time.Time) {
 		if f.Stateless && f.live(now) && f.heard.Before(all) {
 			all = f.heard
 		}
+	}
+	if w.mayBeStale(all) {
+		return
 	}
 	if w.dates.Full = max(w.dates.Full, all.UnixMilli()); w.dated && !w.fullKept {
 		w.keep()
@@ -134,6 +140,10 @@ func (w *Watch) expectedEdges(dated bool) (edges int, left []string, _ dates) {
 	defer w.mu.Unlock()
 	now := w.now()
 	w.dated = w.dated || dated
+	if !w.counted.IsZero() && now.Sub(w.counted) > silentAfter {
+		w.woke = now
+	}
+	w.counted = now
 	live, memory := w.liveEdges(now), outageMemory
 	for name, f := range w.gateways {
 		// While one is missing, another that has left keeps its place. Its return must not be taken for a replacement.

@@ -193,3 +193,20 @@ func TestNoNewDateIsToldOrKeptBeforeTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+// On waking it reads a signal that the edge had sent before its goodbye. Once the others have forgotten the name, it waits out strandedTime.
+func TestANodeThatHungLearnsThatAnEdgeHasRetired(t *testing.T) {
+	for seconds, learns := range map[int]int{5: 15, 200: 130} {
+		f := newFleet(t, 0, 2)
+		hung := f.nodes[1]
+		f.nodes[1] = nil
+		f.pass(5)
+		f.pass(seconds, 1)
+		f.nodes[1] = hung
+		for _, edge := range []string{"e0", "e1"} {
+			hung.hear(signal{Gateway: edge, Stateless: true})
+		}
+		f.pass(learns)
+		f.expect(t, fmt.Sprint("after ", seconds, " s"), 1, "")
+	}
+}

@@ -68,6 +68,8 @@ type Watch struct {
 	// beforeFalls is the most edges that were expected in the latest run of falls of that count, which ended at fellAt.
 	beforeFalls int
 	fellAt      time.Time
+	// counted is when the edges last were, and woke when that last came after a hang of this node.
+	counted, woke time.Time
 }
 
 // NewWatch starts a watch. It keeps the number of edges in the file at path, so that after
