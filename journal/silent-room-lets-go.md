@@ -15,8 +15,11 @@ Now a claim that lapses leaves one time on each relay that it held, which stays 
 
 A tester also showed that any change to the lane ended the hold, such as a repeated registration or a host who went on reporting elsewhere. A lane with a silent session now lets go of none of its relays, as it does not know which was that session's.
 
+A tester of those fixes found two more. An end that came after the 15 minutes released nothing, so the times are now kept by lane, until a shard has over 4,096.
+And a fresh `left_at` released the relay while the room still waited for the reports before it. `TestASilentSessionsEndReleasesItsRelayOnceNothingIsOwed` has both.
+
 **What the contract leaves late.** A session that has moved to another relay while it was silent does not hold the new one.
 
 **Tests.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs`, `TestARoomThatIsSilentForLongStillHoldsItsRelay`, `TestASilentSessionHoldsItsRelayWhileItsRoomGoesOn` and `TestWhichRelaysAreHeldForADesertedRoom` in `internal/cluster/shard`. The first expected the hold to end after 16 minutes.
 
-**Cost.** After a crash that gets no `left_at` within 15 minutes, verdicts that wait for its room's relays are final an allowance later, for 26 hours. At the peak every relay is that far behind anyway.
+**Cost.** After a crash, verdicts that wait for its room's relays are final an allowance later, until its `left_at` or for 26 hours. At the peak every relay is that far behind anyway.

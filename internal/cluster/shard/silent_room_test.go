@@ -70,10 +70,10 @@ func TestARoomThatIsSilentForLongStillHoldsItsRelay(t *testing.T) {
 	}
 }
 
-// leap has the shard down for some time, and then serving until the allowance has run out again.
-func (r *rig) leap(ms, allowance int64) {
+// leap has the shard down for some time, and then serving until an allowance of 20 s has run out again.
+func (r *rig) leap(ms int64) {
 	r.now += ms
-	r.runTo(r.now + allowance + 32_000)
+	r.runTo(r.now + 52_000)
 }
 
 func TestWhichRelaysAreHeldForADesertedRoom(t *testing.T) {
@@ -99,7 +99,7 @@ func TestWhichRelaysAreHeldForADesertedRoom(t *testing.T) {
 			one.Seq, one.Relay = int64(i), fmt.Sprint(i)
 			r.send(at, one)
 		}
-		if r.leap(10*60_000, allowance); c.leaves {
+		if r.leap(10 * 60_000); c.leaves {
 			session.LeftAt = opened + 9000
 			r.register("room", session)
 		}
@@ -110,9 +110,9 @@ func TestWhichRelaysAreHeldForADesertedRoom(t *testing.T) {
 				t.Errorf("%s: %s, its relay is %d ms behind and another %d, want %d and %d", name, when, a, b, own, another)
 			}
 		}
-		r.leap(watermark.TokenLife-3_600_000, allowance)
+		r.leap(watermark.TokenLife - 3_600_000)
 		expect("while its token may work", c.own, c.another)
-		r.leap(3_600_000, allowance)
+		r.leap(3_600_000)
 		expect("afterwards", free, free)
 	}
 }
@@ -144,6 +144,52 @@ func TestASilentSessionHoldsItsRelayWhileItsRoomGoesOn(t *testing.T) {
 					t.Fatalf("leaves %v: after %d s, her relay is %d ms behind and another %d, want %d and 1500", leaves, seq, a, b, want)
 				}
 				r.sealAndRestart(s)
+			}
+		}
+	}
+}
+
+// Anna's device has slept for some time when her session gets its end.
+func TestASilentSessionsEndReleasesItsRelayOnceNothingIsOwed(t *testing.T) {
+	const allowance, free = 20_000, 1500
+	for name, c := range map[string]struct {
+		end    func(r *rig, anna report.Session, at command.Address)
+		atOnce int64
+	}{
+		"a left_at of long ago": {func(r *rig, anna report.Session, _ command.Address) {
+			anna.LeftAt = anna.JoinedAt + 2000
+			r.register("room", anna)
+		}, free},
+		"a left_at of just now": {func(r *rig, anna report.Session, _ command.Address) {
+			anna.LeftAt = r.now
+			r.register("room", anna)
+		}, allowance},
+		"her last report": {func(r *rig, anna report.Session, at command.Address) {
+			one := spoken(anna.JoinedAt, 1, false, 0)
+			one.Last = report.FlagIf(true)
+			r.send(at, one)
+		}, free},
+		"an erasure": {func(r *rig, _ report.Session, _ command.Address) {
+			r.shards[0].do(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "room"}})
+		}, free},
+	} {
+		for _, slept := range []int64{100_000, 20 * 60_000} {
+			r := newRig(1, 8192, start, allowance, 1<<32).raiseTo(4)
+			defer r.close()
+			s, anna := r.shards[0], report.Session{ID: "s", Participant: "u-1", JoinedAt: r.now}
+			s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"fra-3"}})
+			at := r.register("room", anna)
+			r.runTo(r.now + 1000)
+			r.send(at, spoken(anna.JoinedAt, 0, false, 0))
+			r.runTo(r.now + 30_000)
+			r.leap(slept)
+			r.sealAndRestart(s)
+			c.end(r, anna, at)
+			for _, want := range []int64{c.atOnce, free} {
+				r.runTo(r.now + 15_000)
+				if behind := r.now - evidence(s.Shard, "fra-3").Watermark; behind != want {
+					t.Errorf("%s, after %d ms: the relay is %d ms behind, want %d", name, slept, behind, want)
+				}
 			}
 		}
 	}

@@ -110,6 +110,7 @@ func (s *Shard) advanceRelays(logTime watermark.LogTime, now bool) {
 		if logTime.Now > s.LogTime().Now { // or else it may be from before an outage
 			s.votes.Begin(s.beginning(logTime))
 		}
+		s.votes.AwaitSilent(s.counters.Version >= silenceVersion)
 		s.votes.Advance(logTime.OnRelays(), now)
 		s.votes.blocks.Age(logTime.Now, unusedLife)
 	}

@@ -34,8 +34,9 @@ type Book struct {
 	// holds and everyRelay have the values of lanes and relays. A walk through a map would wait for the memory of each in turn.
 	holds      []*laneHold
 	everyRelay []*relay
-	// deserted has the relays of sessions that have long been silent, each with the time from which that counts.
-	deserted map[string]int64
+	deserted   deserted
+	// awaitsSilent is set by AwaitSilent.
+	awaitsSilent bool
 	// lateLane and lateRelay gather the changes of a run of late reports, such as one client's backlog, until Flush.
 	lateLane, lateRelay Change
 	// advanced and pruned are the log time's times when the watermarks last moved, and when idle lanes were last dropped.
@@ -106,7 +107,7 @@ func (p *page) tally() relayvote.Tally {
 func NewBook() *Book {
 	return &Book{
 		furthest: progress{Watermark: clock.Always.To}, epoch: 1, open: map[pageKey]*page{}, lanes: map[uint64]*laneHold{}, relays: map[string]*relay{},
-		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{}, erased: map[uint64]int64{}, deserted: map[string]int64{},
+		troubles: map[TroubleKey]*Trouble{}, changes: map[Source]Change{}, erased: map[uint64]int64{}, deserted: deserted{},
 	}
 }
 

@@ -26,8 +26,8 @@ type State struct {
 	// Standstills has those of the Claims that have one.
 	Standstills map[uint64]watermark.Standstill `cbor:",omitempty"`
 	// Unended has a bit for each of Lanes, set if its Claim is so.
-	Unended  []byte           `cbor:",omitempty"`
-	Deserted map[string]int64 `cbor:",omitempty"`
+	Unended  []byte   `cbor:",omitempty"`
+	Deserted deserted `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -74,7 +74,7 @@ func (b *Book) Seal() *Sealed {
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
 	s.State.Erased, s.State.Exact = maps.Clone(b.erased), b.exact
 	b.mu.Unlock()
-	s.State.Deserted = maps.Clone(b.deserted)
+	s.State.Deserted = b.deserted.clone()
 	s.State.Ahead, s.State.Standstills = map[uint64][]int64{}, map[uint64]watermark.Standstill{}
 	for lane, h := range b.lanes {
 		if len(h.Ahead) > 0 {
@@ -113,7 +113,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	b.overdue, b.serial, b.exact = s.Overdue, s.Serial, s.Exact
 	b.recount, b.deferred = s.Recount, s.Deferred
 	maps.Copy(b.erased, s.Erased)
-	maps.Copy(b.deserted, s.Deserted)
+	b.deserted = s.Deserted.clone()
 	for _, c := range s.Changes {
 		b.changes[b.placeOf(c.Source, c.Span)] = c
 	}

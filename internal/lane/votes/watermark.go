@@ -18,7 +18,7 @@ const (
 	pruneEvery   = 30_000
 	// holdMargin is how long after its last page on a relay a lane's reports are still taken to be owed to it.
 	holdMargin = 10_000
-	// silentFor is how much longer than the allowance a lane with a silent session keeps its claim on a relay, so that the session's end can release it.
+	// silentFor is how much longer than the allowance a lane with a silent session keeps its claim on a relay.
 	silentFor = 15 * 60_000
 	// startAllAfter the first relay's watermark was started, every other starts by itself.
 	startAllAfter = 3_600_000
@@ -68,6 +68,7 @@ func (c *Claim) nextJoin(logTime watermark.LogTime) (at int64, found bool) {
 // laneHold is a recently used lane's claim on the watermarks. The book keeps it, as the lane itself may not be in memory.
 type laneHold struct {
 	Claim
+	lane    uint64
 	changed int64
 	// relays has, for each that the lane has reported on, the second after its latest page.
 	relays map[*relay]int64
@@ -76,7 +77,7 @@ type laneHold struct {
 func (b *Book) holdOf(lane uint64) *laneHold {
 	h := b.lanes[lane]
 	if h == nil {
-		h = &laneHold{relays: map[*relay]int64{}}
+		h = &laneHold{lane: lane, relays: map[*relay]int64{}}
 		b.lanes[lane], b.holds = h, append(b.holds, h)
 	}
 	return h
@@ -120,11 +121,15 @@ func (b *Book) Hold(lane uint64, claim Claim, logTime watermark.LogTime) {
 
 // Release drops the claim of a lane that is gone.
 func (b *Book) Release(lane uint64) {
+	delete(b.deserted, lane)
 	if h := b.lanes[lane]; h != nil {
 		b.holds = slices.DeleteFunc(b.holds, func(other *laneHold) bool { return other == h })
 		delete(b.lanes, lane)
 	}
 }
+
+// AwaitSilent says whether a silent session holds its lane's relays. It must come before each Advance.
+func (b *Book) AwaitSilent(does bool) { b.awaitsSilent = does }
 
 // Permit lets the watermarks go up to a time, and starts some.
 //
@@ -184,7 +189,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 	for _, r := range b.everyRelay {
 		r.limit, startAll = all, startAll || r.Started != 0 && r.Started < logTime.Now-startAllAfter
 	}
-	b.holdDeserted(logTime)
+	b.eachDeserted(func(r *relay) { r.limit = min(all, logTime.Overdue) })
 	for i, h := range b.holds {
 		prefetch.Of(b.holds[min(i+holdsAhead, len(b.holds)-1)]).Fetch()
 		if at, found := h.nextJoin(logTime); found {
@@ -202,7 +207,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 			continue
 		}
 		for r, until := range h.relays {
-			if h.owes(r, until, logTime) {
+			if b.owes(h, r, until, logTime) {
 				r.limit = min(r.limit, limit)
 			}
 		}
@@ -240,14 +245,15 @@ func (h *laneHold) holdsAnyRelay(logTime watermark.LogTime) bool {
 
 // owes reports whether the lane owes reports to a relay on which its pages end at a second. One that was replayed long after it stopped is not silent.
 // Silence holds only the relays that were named, or one crash would hold them all.
-func (h *laneHold) owes(r *relay, until int64, logTime watermark.LogTime) bool {
+func (b *Book) owes(h *laneHold, r *relay, until int64, logTime watermark.LogTime) bool {
 	return until*1000+holdMargin > h.Watermark && h.changed > logTime.Overdue ||
-		h.hasSilent(logTime) && r.name != anyRelay && until*1000 > logTime.Overdue-silentFor
+		b.hasSilent(h, logTime) && r.name != anyRelay && until*1000 > logTime.Overdue-silentFor
 }
 
 // hasSilent reports whether a session may have been silent for the allowance. It could be on any of the lane's relays.
-func (h *laneHold) hasSilent(logTime watermark.LogTime) bool {
-	return h.Unended && h.Frontier <= logTime.Overdue
+// One that has left is awaited for no longer than the allowance after the change that said so.
+func (b *Book) hasSilent(h *laneHold, logTime watermark.LogTime) bool {
+	return b.awaitsSilent && (h.Unended || h.changed > logTime.Overdue) && h.Frontier <= logTime.Overdue
 }
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
@@ -260,18 +266,19 @@ func (b *Book) prune(logTime watermark.LogTime) {
 			return !awaited
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
-			r.held = r.held || h.owes(r, until, logTime)
-			return !h.owes(r, until, logTime)
+			r.held = r.held || b.owes(h, r, until, logTime)
+			return !b.owes(h, r, until, logTime)
 		})
 		return false
 	})
 	b.holds = slices.Collect(maps.Values(b.lanes))
+	b.eachDeserted(func(r *relay) { r.held = true })
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pruneTroubles(logTime)
 	maps.DeleteFunc(b.erased, func(_ uint64, at int64) bool { return at < logTime.Expired })
 	maps.DeleteFunc(b.relays, func(_ string, r *relay) bool {
-		used := r.held || b.deserted[r.name] != 0 || len(r.open)+len(r.sealing) > 0
+		used := r.held || len(r.open)+len(r.sealing) > 0
 		r.held = false
 		longStarted := func(p progress) bool { return p.Started != 0 && p.Started <= logTime.Overdue }
 		return !used && (r.progress == b.rest || r.Watermark == b.rest.Watermark && longStarted(r.progress) && longStarted(b.rest))
