@@ -6,6 +6,8 @@
 
 **Fix.** It pauses the allowance for as long as it turns clients away, up to 10 minutes on end, as an edge that is cut off does. That goes for nodes too.
 
-**Test.** A case of `TestWhenTheAllowanceRuns` in `internal/ingest/presence`. It had the brief pause as its expectation.
+A tester then showed that one refusal every 15 s stopped the allowance for good, as each is told of for 10 s. A lone one now gives only the 5 s that it always did.
+
+**Tests.** Two cases of `TestWhenTheAllowanceRuns` in `internal/ingest/presence`. One had the brief pause as its expectation.
 
 **Cost.** While a gateway is full, rooms with a crashed client stay provisional, though a load balancer may have found everybody another.

@@ -8,4 +8,4 @@
 
 **Test.** `TestARestoredClusterWaitsForItsEdges` in `test/cluster`.
 
-**Cost.** A backup that is restored without its edges, as for a trial, gives up on silent sessions only after 10 minutes of reports at the nodes, or a day without any. Rooms that ended before the backup are not held up.
+**Cost.** A backup that is restored without its edges, as for a trial, gives up on silent sessions only after 10 minutes of reports at the nodes, or a day without any. Rooms whose sessions have all ended are not held up.

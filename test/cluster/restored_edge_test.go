@@ -37,9 +37,14 @@ func TestARestoredClusterWaitsForItsEdges(t *testing.T) {
 			check(t, c.Restart(0))
 
 			eventually(t, "the node to be ready", func() error { return c.Ready(t.Context(), c.Nodes[0].URL) })
-			r := c.openRoom("7731", 3)
+			r, until := c.openRoom("7731", 3), time.Now().Add(25*time.Second).UnixMilli()
 			r.sendAll(freezeAt - 10)
-			c.pauseFor(25 * time.Second)
+			eventually(t, "the shards' time to pass", func() error {
+				if v := over.verdictAt(c.Client); v.Watermark < until {
+					return fmt.Errorf("it has %d ms to go", until-v.Watermark)
+				}
+				return nil
+			})
 			if v := r.verdictAt(c.Client); v.Status != verdict.Provisional {
 				t.Errorf("before the edge is back, the verdict is %s: %s", v.Status, v.Sentence)
 			}

@@ -9,9 +9,6 @@ import (
 // nodeAbsence outlasts the 50 s for which a node that hangs can keep its clients, and pause the allowance.
 const nodeAbsence = time.Minute
 
-// whereTheyAre is a joined_at before any other, so the watermarks that await it stand still.
-const whereTheyAre = 1
-
 // awaitAbsent has every room wait for the registrations that fail at a gateway which is away, and so cannot tell of them.
 // That lasts while it is away and as long again, up to the time for a retry, but ends within a limit of when it was last heard.
 func (w *Watch) awaitAbsent(now time.Time, allowance time.Duration) {
@@ -28,13 +25,9 @@ func (w *Watch) awaitAbsent(now time.Time, allowance time.Duration) {
 			await(from, away, reconnectTime, retry)
 		case away <= overdueAfter:
 		case f.Stateless:
-			await(from, away, 0, strandedTime)
+			await(from, away, 0, min(allowance, strandedTime))
 		default:
 			await(from, away, 0, min(allowance, nodeAbsence))
 		}
-	}
-	// An edge is awaited for as long as it pauses the allowance, also by a node that has started since it was heard.
-	if !w.shortSince.IsZero() && w.liveEdges(now) < w.edges {
-		await(whereTheyAre, now.Sub(w.shortSince), beaconEvery, shortfallMemory)
 	}
 }

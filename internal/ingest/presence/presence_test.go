@@ -236,6 +236,15 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.after(9*minute, presence.TurningAway)
 			w.after(minute, runs)
 		},
+		"a lone refusal pauses it only while that client moves": func(w *world) {
+			for range 3 {
+				w.say(presence.Trouble{TurningAway: true}, "e0")
+				w.after(2, presence.Reconnecting)
+				w.after(8, runs)
+				w.say(presence.Trouble{}, "e0")
+				w.after(5, runs)
+			}
+		},
 		"most edges that send clients away pause it for good": func(w *world) {
 			w.say(cutOff, "e0")
 			w.say(presence.Trouble{TurningAway: true}, "e1")
@@ -292,9 +301,10 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.waits(56, time.Hour, true)
 			w.waits(4, time.Hour, false)
 			w.kill("e0")
-			w.waits(2, 5*time.Second, true)
-			w.waits(9*minute, 5*time.Second, true)
-			w.waits(65, 5*time.Second, false)
+			w.waits(2, 20*time.Second, true)
+			w.waits(16, 20*time.Second, true)
+			w.waits(4, 20*time.Second, false)
+			w.waits(2*minute, time.Hour, false)
 			w.drain("n2")
 			w.waits(1, time.Hour, true)
 			w.start("n2")
@@ -310,14 +320,24 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 			w.waits(29, time.Hour, true)
 			w.waits(2, time.Hour, false)
 		},
-		"rooms wait for an edge that is cut off, also at a node that restarts, and then for a retry": func(w *world) {
+		"rooms wait for an edge that is cut off, and then for a retry": func(w *world) {
 			w.change(func(f *gateway) { f.cut = true }, "e0")
-			w.waits(3*minute, time.Hour, true)
-			w.restart(w.path)
-			w.waits(3*minute, time.Hour, true)
+			w.waits(minute, time.Hour, true)
 			w.change(func(f *gateway) { f.cut = false }, "e0")
 			w.waits(29, time.Hour, true)
 			w.waits(3, time.Hour, false)
+		},
+		"no restart renews the rooms' wait for a dead edge": func(w *world) {
+			w.kill("e0")
+			w.waits(115, time.Hour, true)
+			w.waits(10, time.Hour, false)
+			w.drain("e1")
+			w.waits(2, time.Hour, true)
+			w.start("e1")
+			w.waits(10, time.Hour, false)
+			w.restart(w.path)
+			w.waits(10, time.Hour, false)
+			w.after(0, presence.EdgeMissing)
 		},
 		"an edge that is cut off is missing, and rooms wait for it, though a new one fills the count": func(w *world) {
 			w.change(func(f *gateway) { f.cut = true }, "e0")

@@ -27,6 +27,8 @@ const (
 	shortfallMemory = 10 * time.Minute
 	// outageMemory is the same when no gateway gets any. After it, the cluster is taken to have no edges any more.
 	outageMemory = 24 * time.Hour
+	// loneRefusal is a little longer than a gateway tells of one refusal. That client got in elsewhere: one that is shut out keeps trying.
+	loneRefusal = 12 * time.Second
 	// hushedCrowd is how many open streams must fall silent together before the network is the likelier cause.
 	// A gateway closes a silent stream in the end, which bounds the pause.
 	hushedCrowd = 8
@@ -183,7 +185,7 @@ func (f *gateway) strands(shard uint32, now time.Time) bool {
 // turnsAway reports whether the gateway is refusing new clients, who may have no other to go to.
 func (f *gateway) turnsAway(now time.Time) bool {
 	since, does := f.awaySince[allShards]
-	return does && now.Sub(since) < shortfallMemory
+	return does && now.Sub(since) > loneRefusal && now.Sub(since) < shortfallMemory
 }
 
 // isLost reports whether an edge has fallen silent so lately that no other is a replacement for it.
