@@ -14,4 +14,4 @@ And for an edge, the whole 10 minutes of its pause, by the count of edges. A tes
 
 **Cost.** While an edge is dead, no later time is final in any room, for up to 2 minutes. A dead node does that for up to a minute, where it was 30 s. Verdicts are provisional meanwhile, and incidents still open and end.
 
-**Why there is a limit.** A dead gateway and one that is cut off give the nodes the same inputs. With no limit, one death would stop finals for good.
+**Why there is a limit.** A dead gateway and one that is cut off give the nodes the same inputs. With no limit, one death would stop finals for good. `TestARegistrationOutlastsACutOfOverTwoMinutes` shows what is left, and is expected to fail.

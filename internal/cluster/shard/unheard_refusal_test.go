@@ -81,3 +81,9 @@ func TestARegistrationThatANewGatewayRefusesIsNotLate(t *testing.T) {
 		refuseUnheard(t, 0, 24)
 	}
 }
+
+func TestARegistrationOutlastsACutOfOverTwoMinutes(t *testing.T) {
+	if !knownbug.Expect(t, "the registration is late") {
+		refuseUnheard(t, 19, 160)
+	}
+}

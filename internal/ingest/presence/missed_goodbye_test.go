@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 func (f *fleet) expect(t *testing.T, when string, edges int, want Reason) {
@@ -209,4 +210,18 @@ func TestANodeThatHungLearnsThatAnEdgeHasRetired(t *testing.T) {
 		f.pass(learns)
 		f.expect(t, fmt.Sprint("after ", seconds, " s"), 1, "")
 	}
+}
+
+// In a rolling deployment e2 takes the place of e1, while some clients keep to e0.
+func TestAnEdgeOfANewNameReplacesNoneThatIsCutOff(t *testing.T) {
+	if knownbug.Expect(t, `and pauses for ""`) {
+		return
+	}
+	f := newFleet(t, 0, 2)
+	f.up[0] = false
+	f.pass(10)
+	f.up = append(f.up, true)
+	f.pass(5)
+	f.pass(170, 1)
+	f.expect(t, "while one is cut off", 2, EdgeMissing)
 }
