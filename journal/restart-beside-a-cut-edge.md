@@ -6,7 +6,7 @@
 
 **Fix.** A clean stop keeps the earlier count if every edge that was heard has just left. A goodbye keeps its place for as long as an edge is missing.
 
-**Not chosen.** To let no edge of a new name replace a silent one. It cannot be told from the successor of one that died, and each such death would then pause the allowance for 10 minutes, not 2. By then the silent one has sent its clients elsewhere.
+**Not chosen.** To let no edge of a new name replace a silent one. It cannot be told from the successor of one that died, and each such death would then pause the allowance for 10 minutes, not 2. By then the silent one has sent its clients elsewhere. Those that have no other way in are late: `TestAnEdgeOfANewNameReplacesNoneThatIsCutOff`, expected to fail.
 
 **Tests.** `TestACleanStopRemembersOnlyTheEdgesThatItStopped` and `TestAnEdgesSlowRestartReplacesNoneThatIsCutOff` in `internal/ingest/presence`.
 

@@ -17,4 +17,4 @@ Other runs on a crowded machine showed two more. A test took a refused registrat
 **Fix.** The node tests repeat an export, a backup or an erasure's request that has run into the node's deadline. A refusal that comes sooner still fails them, and so does one that lasts for two minutes. No limit, workload or seed changed.
 CI also runs eight packages at once, not one for each core.
 
-**Cost.** A node that stalls once for over 2 s by its own fault no longer fails these tests. The fault harness times its answers.
+**Cost.** A node that stalls by its own fault, for between 2 s and two minutes, no longer fails these tests. The fault harness times its answers.
