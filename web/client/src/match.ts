@@ -2,9 +2,8 @@
 
 import type { Counters, Stat } from "./counters.js";
 
-/** stop() acts at once, while any other change of direction waits for the answer. */
-export const flows = ({ direction, currentDirection }: RTCRtpTransceiver, way: "send" | "recv") =>
-  direction !== "stopped" && !!currentDirection?.includes(way);
+export const flows = ({ currentDirection }: RTCRtpTransceiver, way: "send" | "recv") =>
+  !!currentDirection?.includes(way);
 
 /**
  * Some browsers give a stream no mid. Then the track's id decides, or the SSRC in

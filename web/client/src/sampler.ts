@@ -143,6 +143,8 @@ export class Sampler {
   }
 
   private sent(transceiver: RTCRtpTransceiver, layers: Stat[], dur: number): Sent | undefined {
+    // Until stop() is answered it may be a mute or an app that gives up. Its zeros would look like a stalled encoder.
+    if (transceiver.direction === "stopped") layers = [];
     if (layers.length && flows(transceiver, "send") && !this.sources.has(transceiver)) {
       this.sources.set(transceiver, new Source(transceiver));
     }

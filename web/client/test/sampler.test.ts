@@ -49,7 +49,7 @@ function camera(names: Labels = labels, kind = "video") {
   const sampler = new Sampler(connection([only]), names, (error) => errors.push(error));
   const next = (...stats: Stat[]) => plain(sampler.sample(snapshot(stats), 1000));
   next();
-  return { only, next, errors };
+  return { only, next, errors, sampler };
 }
 
 const outbound = (id: string, fields: object): Stat => ({ id, type: "outbound-rtp", mid: "0", ...fields });
@@ -166,7 +166,6 @@ test("every way in which only the user switches a camera off is a mute", () => {
   const on = outbound("a", { active: true });
   const ways: Record<string, (only: ReturnType<typeof transceiver>) => unknown> = {
     disabled: ({ sender }) => Object.assign(sender.track ?? {}, { enabled: false }),
-    "stopped, with no answer yet": (only) => Object.assign(only, { direction: "stopped" }),
     stopped: ({ sender }) => Object.assign(sender.track ?? {}, { readyState: "ended" }),
     replaced: ({ sender }) => (sender.track = null),
     renegotiated: (only) => (only.currentDirection = "recvonly"),
@@ -179,6 +178,14 @@ test("every way in which only the user switches a camera off is a mute", () => {
     assert.deepEqual(next().sent, sent({ muted: true }), `${name}, and gone from the stats`);
   }
   assert.deepEqual(camera().next({ ...on, active: false }).sent, sent({ limited: "other" }));
+});
+
+test("a stop that is not answered has no counts, and is no mute or hang-up, as an app that gives up does it too", () => {
+  const { only, next, sampler } = camera();
+  next(outbound("a", {}));
+  Object.assign(only, { direction: "stopped" });
+  assert.deepEqual(next(outbound("a", { packetsSent: 0, framesEncoded: 0 })).sent, sent({}));
+  assert.deepEqual(sampler.farewell(), {});
 });
 
 test("labels say what the browser cannot know", () => {
