@@ -15,3 +15,5 @@
 
 **Cost.** Of the tester's 806 wordings of zones, 57 were misread and 650 asked back. Now 711 are asked back, and "my time" and "local time" are read in `tz`.
 A sheet with Customer beside Requester needs `--column name=` once. A column of ages, such as `2d`, is still passed over.
+
+**`--tz EST` in summer.** A tester's sheet got a final "No episode" an hour off, as only a cell's `EST` had summer time. Now `--tz` is read as a cell is, and a time of writing that depends on the reading is refused, with both zones named (`TestASheetInESTHasSummerTimeOrAsks`). The same holds for `MST` and `GMT`.

@@ -123,9 +123,9 @@ func (s *Sheet) ticket(r *row, opt Options) (t apiclient.Ticket, _ error) {
 	if anyOffset.MatchString(field("tz")) {
 		return t, fmt.Errorf("%q does not say whether it has summer time: give an IANA name, such as Europe/Berlin", field("tz"))
 	}
-	zone, rival := zoneOfCell(field("tz"))
+	zone, rival := zoneOfCell(cmp.Or(field("tz"), opt.Zone))
 	t = apiclient.Ticket{
-		Text: strings.TrimSpace(head.String() + rival + "\n" + field("text")), Zone: cmp.Or(zone, opt.Zone), Participant: field("participant"), Room: field("room"),
+		Text: strings.TrimSpace(head.String() + rival + "\n" + field("text")), Zone: zone, Participant: field("participant"), Room: field("room"),
 	}
 	if s.columns.has("at") {
 		at, err := s.writtenAt(field("at"), opt)
@@ -160,6 +160,9 @@ func (s *Sheet) writtenAt(text string, opt Options) (time.Time, error) {
 	at, err := parseTime(text, opt.Dates, zone)
 	if err == nil && said != "" && !shows(at, said) {
 		err = fmt.Errorf("its heading says %s, and %s is not in that zone then: give its zone with --tz", said, opt.Zone)
+	}
+	if err == nil && name == opt.Zone {
+		err = checkSummerTime(text, at, opt)
 	}
 	return at, err
 }

@@ -57,3 +57,23 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 		}
 	}
 }
+
+func TestASheetInESTHasSummerTimeOrAsks(t *testing.T) {
+	for sheet, want := range map[string]string{
+		"text\na\n":                           "America/New_York",
+		"text,created\na,2027-01-04 14:30\n":  "Jan 4 19:30 America/New_York",
+		"text,created\na,2026-07-06T14:30Z\n": "Jul 6 14:30 America/New_York",
+		"text,created\na,2026-07-06 14:30\n":  "give --tz America/New_York, or --tz Etc/GMT+5",
+	} {
+		s, err := Read(strings.NewReader(sheet), nil, nil)
+		if err == nil {
+			_, err = s.Ask(t.Context(), dating{}, Options{Zone: "EST"})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := strings.Join(s.rows[0].answer, " "); !strings.Contains(got, want) {
+			t.Errorf("%q gave %q, want %q", sheet, got, want)
+		}
+	}
+}
