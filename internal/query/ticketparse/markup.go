@@ -8,7 +8,8 @@ import (
 // shortcodes are emoji as a chat exports them: ":wave:", ":+1::skin-tone-2:".
 var shortcodes = regexp.MustCompile(`(?i)(?:^|\s)(?::(?:[a-z_]{3,30}|[+-]1|skin-tone-\d):)+`)
 
-var flagCode = regexp.MustCompile(`(?i):(?:flag[-_][a-z]{2}|us|gb|jp|kr|cn|de|fr|es|it|ru):`)
+// flagCode is a flag's shortcode. One that is also a word must stand apart, unlike the field in "Dept:IT:Support".
+var flagCode = regexp.MustCompile(`(?i::flag[-_][a-z]{2}:|:(?:us|gb|jp|kr|cn|ru):)|\B:(?:de|fr|es|it):\B`)
 
 // withEmoji puts an emoji for each shortcode, but for those that may give a number, a time or a place.
 func withEmoji(text string) string {

@@ -35,7 +35,7 @@ func (r *Reading) unsupported(p *Person, t *Times, stays []clock.Span, read Span
 			return fmt.Sprintf("The ticket gives two times, %q and %q", o.typed, other.typed), t.offers(stays, false)
 		}
 	}
-	if why, offers := t.otherZone(m, p, stays, read); why != "" {
+	if why, offers := t.otherZone(m, p, r.rosterNames(p), stays, read); why != "" {
 		return why, offers
 	}
 	if meeting := t.source.find(event); meeting != nil && o.round() && o.lasts == 0 && o.shift == 0 && slices.ContainsFunc(merge(stays), func(s clock.Span) bool {
@@ -64,13 +64,18 @@ func (t *Times) elsewhere(o *option, stays []clock.Span, read Span) []Span {
 	return slices.DeleteFunc(spans, func(s Span) bool { return s.Overlaps(read.Span) })
 }
 
-// names returns the words that are known to be somebody's name or id.
-func (r *Reading) names(p *Person, cased bool) []string {
+// rosterNames returns the words of the person's name and id, and those that fit somebody in the room.
+func (r *Reading) rosterNames(p *Person) []string {
 	words := p.Fit.Words
 	for _, other := range p.company {
 		words |= other.Fit.Words
 	}
-	names := []string{p.Name, p.Participant, r.Mention.quote(words)}
+	return strings.Fields(keyOf(p.Name + " " + p.Participant + " " + r.Mention.quote(words)))
+}
+
+// names returns the words that are taken for somebody's name or id.
+func (r *Reading) names(p *Person, cased bool) []string {
+	names := r.rosterNames(p)
 	for _, phrase := range r.phrases {
 		switch place := slices.ContainsFunc(phrase.words, func(w Word) bool { return places()[keyOf(w.Typed)] != "" }) || gazetteer()[keyOf(phrase.String())] != nil; {
 		case phrase.standing <= signed, phrase.standing == trailing && phrase.offset == 0, phrase.standing == declared:
@@ -103,18 +108,20 @@ func (r *Reading) rooms(p *Person, read Span) (words []string) {
 	return slices.Compact(words)
 }
 
+// within reports whether a key has words, and each is one of those given.
+func within(key string, words []string) bool {
+	for part := range strings.FieldsSeq(key) {
+		if !slices.Contains(words, part) {
+			return false
+		}
+	}
+	return key != ""
+}
+
 // knowing returns a copy of the message in which the names, the room and the harmless numbers are used too.
 func (m *message) knowing(names, room []string) *message {
 	known := *m
 	known.tokens = slices.Clone(m.tokens)
-	within := func(key string, words []string) bool {
-		for part := range strings.FieldsSeq(key) {
-			if !slices.Contains(words, part) {
-				return false
-			}
-		}
-		return key != ""
-	}
 	for i := range known.tokens {
 		t := &known.tokens[i]
 		mayBeName := t.meaning == nil || t.is(alsoName) || capital(t.text) && !t.is(grammar)

@@ -329,7 +329,10 @@ func (m *message) movesDay(o *option) string {
 func (m *message) dayInName(o *option, p *Person) string {
 	for _, d := range o.days {
 		t := &m.tokens[d.first]
-		if t.is(weekday) && slices.Contains(strings.Fields(keyOf(p.Name)), t.key) && (m.next(d.end).name || m.prev(d.first).name) {
+		// "Okon, Friday" has the word once, and "Friday Okon, Friday" twice.
+		once := !slices.ContainsFunc(m.days, func(other *day) bool { return other != d && m.tokens[other.first].key == t.key })
+		beside := m.next(d.end).name || m.prev(d.first).name || once && (m.token(d.first-1).name || m.token(d.end).name)
+		if t.is(weekday) && slices.Contains(strings.Fields(keyOf(p.Name)), t.key) && beside {
 			return t.text
 		}
 	}

@@ -215,8 +215,8 @@ func (m *message) picksInstance(own extent, o *option) bool {
 		return false
 	}
 	// A meeting starts too, so a start is the trouble's only if none has been spoken of.
-	earlier := extent{0, own.first}
-	goesOn := (m.tokens[own.first].key == "it" || m.tokens[own.first].key == "starting") && !m.hasKind(earlier, event) && !m.hasRoom(earlier)
+	earlier, opens := extent{0, own.first}, &m.tokens[own.first]
+	goesOn := (opens.key == "it" || opens.key == "starting" && opens.pause < stop) && !m.hasKind(earlier, event) && !m.hasRoom(earlier)
 	picks := func(t *token) bool { return t.is(instance) || t.is(starts) && !o.quarter() && goesOn }
 	return slices.ContainsFunc(m.tokens[own.first:o.first], func(t token) bool { return picks(&t) }) &&
 		every(own, func(i int) bool { return m.frames(i) || picks(&m.tokens[i]) || m.tokens[i].key == "one" })

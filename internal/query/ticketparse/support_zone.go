@@ -10,7 +10,7 @@ import (
 )
 
 // otherZone returns why the time may have been read off a clock elsewhere, and what it would then mean.
-func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) (why string, offers []Span) {
+func (t *Times) otherZone(m *message, p *Person, roster []string, stays []clock.Span, read Span) (why string, offers []Span) {
 	in := func(zones []Zone) []Span {
 		there := t.options[0]
 		there.ownZone, there.zones = false, zones
@@ -20,10 +20,19 @@ func (t *Times) otherZone(m *message, p *Person, stays []clock.Span, read Span) 
 	if word := t.source.changesZone(m); word != "" {
 		return fmt.Sprintf("%q may change the time zone", word), append([]Span{read}, in(everyZone)...)
 	}
-	signs := slices.DeleteFunc(slices.Clone(t.signs), func(s sign) bool {
+	var signs []sign
+	for _, s := range t.signs {
+		word := m.token(s.word)
 		// "EST (US)" says the same twice.
-		return m.token(s.word).name || m.token(s.word).room || !t.options[0].ownZone && slices.ContainsFunc(s.zones, local)
-	})
+		if word.room || word.name && within(keyOf(s.typed), roster) || !t.options[0].ownZone && slices.ContainsFunc(s.zones, local) {
+			continue
+		}
+		// "Ohio here" stands as a name would, but is nobody's in the room.
+		if word.name {
+			s.loose, s.passing = true, true
+		}
+		signs = append(signs, s)
+	}
 	// "New York" says which of the zones of +1 is the writer's.
 	located := slices.ContainsFunc(signs, func(s sign) bool { return !s.passing && len(s.zones) == 1 && local(s.zones[0]) })
 	for _, s := range signs {

@@ -45,7 +45,9 @@ func (m *message) unknownTown(known *message, p *Person, o *option, signs []sign
 		}
 		compass := slices.Contains([]string{"north", "south", "east", "west"}, m.prev(i).key)
 		field := (t.pause > space && t.pause != colon || compass || runsOn || oneLine && i == len(m.tokens)-1) && (follows.text == "" || hasDigit(follows.text) && !isNumber(follows.text))
-		if (signed && field || from || signed && m.inFirmName(i) || m.locatesWriter(i)) && !ofWork(t) || m.locatesWork(i) {
+		// A writer gives a name first, so "Whitby here" after the complaint is more likely a town.
+		closes := i >= o.end && t.pause >= stop && follows.is(here) && m.next(i+2).text == ""
+		if (closes || signed && field || from || signed && m.inFirmName(i) || m.locatesWriter(i)) && !ofWork(t) || m.locatesWork(i) {
 			return t.text
 		}
 	}

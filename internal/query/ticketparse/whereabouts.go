@@ -92,7 +92,7 @@ func (m *message) signs() (found []sign) {
 		// "French class" and "Sofia Rossi" locate nobody.
 		lead, follows := m.prev(i), m.next(end)
 		firm := ofWork(follows) || follows.text != "" && ofWork(m.next(end+1))
-		if (!m.cased || !small(t.text)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text) || firm || isRegion(follows)) || lead.is(in) {
+		if (!m.cased || !small(t.text) || t.pause > space && follows.is(here)) && !follows.is(event, presenter) && (!follows.unknown() || !capital(follows.text) || firm || isRegion(follows)) || lead.is(in) {
 			loose := firm || follows.unknown() || lead.is(grammar) && !lead.is(in) && !t.signature
 			found = append(found, sign{typed: m.quote(extent{i, end}), zones: zones, word: i, loose: loose})
 		}
