@@ -20,3 +20,4 @@ A review of the change before it found three more misreadings:
 
 **Costs.** A writer who is not in the room and is named like a town may get a question. The last blind set still has 83 of its 100 ordinary tickets right.
 An unknown word at the start, as in "Whitby here. Tom Lee froze", is still taken for a name: it has the shape of an agent's "Dave here".
+`TestATownThatOpensATicketIsNotTakenForAnAgentsName` shows that, and is expected to fail.

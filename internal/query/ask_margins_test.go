@@ -2,6 +2,8 @@ package query_test
 
 import (
 	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // What changes the reading stands in a header, a form's other fields, a signature, the lines below it, or another mail of the thread.
@@ -21,4 +23,10 @@ func TestATownInPassingIsAskedAbout(t *testing.T) {
 // Chats, forms, forwarded mails and agents' notes, with near misses of each rule that lets them through.
 func TestTicketsAsDesksGetThemAreReadWithFewQuestions(t *testing.T) {
 	expectNoMisreading(t, "testdata/tickets/overlapping", "desks/*.jsonl")
+}
+
+func TestATownThatOpensATicketIsNotTakenForAnAgentsName(t *testing.T) {
+	if !knownbug.Expect(t, "was misread as") {
+		expectNoMisreading(t, "testdata/tickets/overlapping", "misread/*.jsonl")
+	}
 }
