@@ -17,3 +17,17 @@
 A sheet with Customer beside Requester needs `--column name=` once. A column of ages, such as `2d`, is still passed over.
 
 **`--tz EST` in summer.** A tester's sheet got a final "No episode" an hour off, as only a cell's `EST` had summer time. Now `--tz` is read as a cell is, and a time of writing that depends on the reading is refused, with both zones named (`TestASheetInESTHasSummerTimeOrAsks`). The same holds for `MST` and `GMT`.
+
+## Headings in a wrapping
+
+**How it showed.** A tester got a final "No episode" on the requester beside `Student Name (required)`, and a verdict six hours off under `Created - New York`. A first fix mended those wordings. Variants written for its tests, such as `User (if not you)` and `ET created`, were still passed over.
+
+**Cause.** Headings of people were matched whole or by their brackets, and a zone counted only in brackets or at a heading's end.
+
+**Fix.** A heading is also matched without a form's words and remarks. An offset, a zone's word or a place anywhere in the heading of `at` must agree with `--tz`. `Participants` with only counts no longer stops the run.
+
+**Test.** `TestASheetStopsAtWhatMayChangeThePersonOrTheDay`.
+
+**Failed tries.** Dropping all that follows a colon would stop at `Contact: Account`, and a person's word anywhere at `Reviewer name`. Taking any small number for a count would pass over ids under `User`, so the heading must be a plural.
+
+**Cost.** The words for people are still a list. Ids of up to five digits under `Users` pass for counts.

@@ -88,7 +88,7 @@ func wholeNames(header []string, named map[string]string) bool {
 			return plain(h) != plain(named["name"]) && slices.Contains(headings[field], plain(h))
 		})
 	}
-	return named["name"] != "" && (besides("firstname") && besides("surname") || forWhom.MatchString(plain(named["name"])))
+	return named["name"] != "" && (besides("firstname") && besides("surname") || isForWhom(named["name"]))
 }
 
 func (c columns) has(field string) bool {

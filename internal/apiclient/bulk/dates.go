@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/freezeframe/internal/query/ticketparse"
 )
 
 // DateOrder says how to read a date such as 01/02/2027. The zero value leaves it to the sheet's other dates.
@@ -117,12 +119,17 @@ func parseTime(text string, order DateOrder, zone *time.Location) (time.Time, er
 	return time.Time{}, fmt.Errorf("%q is no date and time such as 2027-01-04 20:14", text)
 }
 
-// shows reports whether a time's zone goes by a name such as CET or UTC+1.
+// shows reports whether a time's zone goes by a name such as CET or UTC+1, or keeps a place's time.
 func shows(at time.Time, name string) bool {
 	// "Eastern Time" is EST or EDT.
 	if short := at.Format("MST"); strings.HasSuffix(name, " Time") {
 		return slices.Contains([]string{name[:1] + "ST", name[:1] + "DT"}, short)
 	}
 	_, seconds := at.Zone()
+	if place := ticketparse.ZoneOfPlace(name); place != "" {
+		if zone, err := time.LoadLocation(place); err == nil && at.In(zone).Format("-0700") == at.Format("-0700") {
+			return true
+		}
+	}
 	return slices.Contains([]string{at.Format("MST"), at.Format("UTC-07:00"), fmt.Sprintf("UTC%+g", float64(seconds)/3600)}, strings.Replace(name, "GMT", "UTC", 1))
 }

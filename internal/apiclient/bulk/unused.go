@@ -21,11 +21,6 @@ const fewestWordsOfProse = 4
 
 const monthName = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 
-const (
-	attender  = `attendee|viewer|student|learner|pupil|patient|delegate|registrant|candidate|child|teilnehmer(?:in)?`
-	anyPerson = attender + `|participant|user|person|customer|client|contact|employee|member|guest|subscriber|kunde|benutzer`
-)
-
 var (
 	// afterwards are the headings of times that come after a ticket's writing.
 	afterwards  = regexp.MustCompile(`updat|modif|chang|solved|closed|due|repl|respon|assigned`)
@@ -56,12 +51,7 @@ var (
 	dayHeading = regexp.MustCompile(`^(?:tag|wochentag|jour|día|dia|reported|posted|started|ts)$|day$|daysago|dayofweek|^when|^wann|(?:happened|occurred)(?:on|at)?$`)
 	looseDay   = regexp.MustCompile(`(?i)^\d|^` + monthName + `\W?\d|day|(?:tag|mittwoch|gestern|di|hier|dimanche|es|sábado|domingo|ayer)$`)
 	noValue    = regexp.MustCompile(`(?i)^(?:|-+|n/?a|none|null|unknown|\?)$`)
-	// forWhom are the headings of the person for whom another raised the ticket.
-	forWhom = regexp.MustCompile(`(?:affected|impacted|betroffene[nr]?)(?:` + anyPerson + `|$)|^which(?:` + anyPerson + `)|^who(?:had|was|is|saw|experienced)|^(?:nameof(?:the)?)?(?:` + attender + `)s?(?:(?:full)?names?|email)?$|behalf|(?:requested|raised|reported|opened|submitted)for|enduser`)
-	// otherPerson are headings that may be of the requester or of somebody else, and otherID those of their ids.
-	otherPerson = regexp.MustCompile(`^(?:` + anyPerson + `)(?:(?:full)?name)?$`)
-	otherID     = regexp.MustCompile(`^(?:` + anyPerson + `)id$`)
-	anyDate     = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
+	anyDate    = regexp.MustCompile(`^(?:\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(?:\pL+,? )?(?:\pL+\.? \d\d?|\d\d?\.? (?:de )?\pL+\.?(?: de)?),? 20\d\d)\b`)
 )
 
 // checkUnusedColumns refuses a sheet with a column that could change which time, room or person a ticket means, unless the user has said which counts.
@@ -76,9 +66,9 @@ func (s *Sheet) checkUnusedColumns() error {
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
-		case (namesSufferer(heading) || otherPerson.MatchString(plain(heading)) && !s.columns.has("participant")) && s.differs(i, "name"):
+		case s.namesPeople(i) && s.differs(i, "name"):
 			field, holds = "name", "people, and may say who had the trouble"
-		case otherID.MatchString(plain(heading)) && s.named["name"] == "" && s.differs(i, "participant"):
+		case headed(heading, otherID) && s.named["name"] == "" && s.differs(i, "participant"):
 			field, holds = "participant", "people's ids, and may say who had the trouble"
 		case partOfName.MatchString(plain(heading)) && !ofDesk.MatchString(heading) && !wholeNames(s.header, s.named):
 			if field, holds = "surname", "parts of names, and may say who wrote a ticket"; partOfName.FindStringSubmatch(plain(heading))[1] != "" {
@@ -105,17 +95,11 @@ func (s *Sheet) checkUnusedColumns() error {
 			return fmt.Errorf(`the column %q holds half of each name: give the other half with --column "%s=HEADING", or do without with --column "%[2]s="`, s.header[s.columns[part]], other)
 		}
 	}
-	if _, chosen := s.named["participant"]; !chosen && s.columns.has("participant") && forWhom.MatchString(plain(s.named["name"])) {
+	if _, chosen := s.named["participant"]; !chosen && s.columns.has("participant") && isForWhom(s.named["name"]) {
 		ids := s.header[s.columns["participant"]]
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
-}
-
-// namesSufferer reports whether a heading, or its part within or outside brackets, is of the person for whom another raised the ticket.
-func namesSufferer(heading string) bool {
-	parts := strings.FieldsFunc(heading, func(r rune) bool { return strings.ContainsRune("()[]", r) })
-	return slices.ContainsFunc(append(parts, heading), func(part string) bool { return forWhom.MatchString(plain(part)) }) || plain(heading) == "participants"
 }
 
 // unlessChosen refuses a column that may hold a field, if the user has not said which one does.

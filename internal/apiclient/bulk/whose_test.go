@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,13 +21,18 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 	const asked = "Jan 1 00:00 Europe/Berlin"
 	for _, test := range []struct{ headings, cell, want string }{
 		{"Student Name (required)|Custom field (Student)|Participant(s)|Which user had the problem?|Submitted for|Child's name|Student name|Viewer name|Participant name|Affected employee|Name of affected user|Who was affected?|Betroffene Person|User|Customer", "Tom Lee", `--column "name=`},
-		{"User ID|Viewer ID|Attendee ID", "u-2", `--column "participant=`},
+		{"Registrant name|Candidate name|Person affected|User name - as shown in the call|Student first and last name|cf_customer_name|Name of the user|User (if not you)|Student (Y9)|Requested for member|Participants", "Tom Lee", `--column "name=`},
+		{"User|Student", "42", `--column "name=`},
+		{"Student ID (required)|User ID|Viewer ID|Attendee ID", "u-2", `--column "participant=`},
 		{"When did it happen?|Which day?", "on Monday", `--column "at=`},
 		{"Happened on", "Jan-04", `--column "at=`},
 		{"Happened on|Occurred", "4/1", `--column "at=`},
 		{"Reported", "2d ago", `--column "at=`},
 		{"Comments|Additional details", "Sorry I meant Monday", `--column "text=`},
 		{"User|Customer|Student name", "May Chen", asked},
+		{"Participants|Users|Attendees|Custom field (Participants)", "12", asked},
+		{"Guest|Member (optional)", "yes", asked},
+		{"Agent|Agent name|Assignee (user)|Submitter|Creator|Watchers|Organization name|Project name|Project lead|Group|Submitted form|Custom field (Request participants)|Custom field (Customer Request Type)|Custom field (Epic Name)|Customer interactions|Child issues|Reviewer name|Contact: Account|Customer (tier)", "Tom Lee", asked},
 		{"Assignee|Reported by|User agent|Customer tier|Affected product|Comments", "Tom Lee", asked},
 	} {
 		for heading := range strings.SplitSeq(test.headings, "|") {
@@ -39,11 +45,15 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 		{"Tickets of Monday 4 January\nname,text\nTom,a\n", "", "line 1 has a date"},
 		{"name,text\nTom,a\nTickets of 4 January 2027\n", "", "line 3 has a date"},
 		{"name,text\n,It froze on 4 January 2027\n", "", asked},
+		{"text,Participant,Participants\na,u-3,Tom Lee\n", "", `--column "name=`},
 		{"text,Time zone\na,EST\n", "", "America/New_York"},
 		{"text,Time zone\na,UTC+01:00\n", "", "summer time"},
 		{"text,Created - New York\na,2027-01-04 14:30\n", "Created - New York", "Jan 4 19:30"},
 		{"text,Created Eastern\na,2027-01-04 14:30\n", "Created Eastern", "its heading says Eastern Time"},
 		{"text,Created (-05:00)\na,2027-01-04 14:30\n", "Created (-05:00)", "its heading says UTC-05:00"},
+		{"text,Created (-5)\na,2027-01-04 14:30\n", "Created (-5)", "its heading says UTC-05:00"},
+		{"text,Created New York\na,2027-01-04 14:30\n", "Created New York", "its heading says New York"},
+		{"text,ET created\na,2027-01-04 14:30\n", "ET created", "its heading says Eastern Time"},
 		{"text,Created (ET)\na,2027-01-04 14:30\n", "Created (ET)", "its heading says Eastern Time"},
 		{"text,created_at_est\na,2027-01-04 14:30\n", "created_at_est", "its heading says EST"},
 		{"text,Created (New York)\na,2027-01-04 14:30\n", "Created (New York)", "Jan 4 19:30"},
@@ -54,6 +64,12 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 		}
 		if got := ask(test.sheet, named); !strings.Contains(got, test.want) {
 			t.Errorf("%q gave %q, want %q", test.sheet, got, test.want)
+		}
+	}
+	usual := slices.Concat(headings["at"], strings.Split("CREATED_AT|Date et heure|Erstellt am|Créé le|Data de criação|Fecha de creación|Sent to us|Ticket created - Date|Start time|Opened on|Created +01:00|Created Paris|Created (Central European Time)", "|"))
+	for _, heading := range usual {
+		if got := ask("text,"+heading+"\na,2027-01-04 14:30\n", map[string]string{"at": heading}); !strings.Contains(got, "Jan 4 13:30") {
+			t.Errorf("a time under %q gave %q", heading, got)
 		}
 	}
 }

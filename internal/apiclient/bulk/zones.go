@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -27,7 +28,13 @@ var (
 	americanLetters = regexp.MustCompile(`[ _(\[]([ECMP])T[)\]]?\s*$`)
 	bracketed       = regexp.MustCompile(`(?:[(\[]| - )([^)\]]+?)(?i: time)?(?:[)\]]|$)`)
 	americanZones   = map[string]string{"E": "Eastern Time", "C": "Central Time", "M": "Mountain Time", "P": "Pacific Time"}
+	americanWord    = regexp.MustCompile(`^(?:[ECMP]T|(?i:eastern|central|mountain|pacific))$`)
+	europeanZones   = map[string]string{"central european": "Berlin", "eastern european": "Athens", "western european": "Lisbon"}
+	bareOffset      = regexp.MustCompile(`(?:^|[ _(\[])([+-])(\d\d?)(?::?(\d\d))?(?:$|[ )\]h])`)
 )
+
+// longestPlace is the most words in a place's name.
+const longestPlace = 3
 
 // looseZoneIn returns a zone that a heading gives in small letters, in two letters or by a place: "created_at_est", "Created (ET)", "Created (New York)".
 func looseZoneIn(heading string) string {
@@ -38,13 +45,31 @@ func looseZoneIn(heading string) string {
 	if place := bracketed.FindStringSubmatch(heading); place != nil && ticketparse.ZoneOfPlace(place[1]) != "" {
 		return ticketparse.ZoneOfPlace(place[1])
 	}
-	if bare := bareZone.FindStringSubmatch(heading[strings.LastIndex(heading, " ")+1:]); bare != nil {
-		return bare[1] + " Time"
+	return cmp.Or(namedZone.FindString(strings.ReplaceAll(upper, "_", " ")), hintedZoneIn(heading))
+}
+
+// hintedZoneIn returns what may be a zone anywhere in a heading: "Created (-05:00)", "Created Eastern", "Created - New York".
+// A place is returned as it is written, so that it is compared with the sheet's zone and never replaces it.
+func hintedZoneIn(heading string) string {
+	if offset := bareOffset.FindStringSubmatch(strings.ReplaceAll(heading, "−", "-")); offset != nil {
+		return fmt.Sprintf("UTC%s%02s:%s", offset[1], offset[2], cmp.Or(offset[3], "00"))
 	}
-	if offset := bracketed.FindStringSubmatch(heading); offset != nil && anyOffset.MatchString(offset[1]) {
-		return "UTC" + strings.TrimLeft(offset[1], "UTCGM ")
+	words := wordsOf(heading)
+	for length := longestPlace; length > 0; length-- {
+		for i := 0; i+length <= len(words); i++ {
+			run := strings.Join(words[i:i+length], " ")
+			if place := europeanZones[strings.ToLower(run)]; place != "" {
+				return place
+			}
+			if americanWord.MatchString(run) {
+				return americanZones[strings.ToUpper(run[:1])]
+			}
+			if ticketparse.ZoneOfPlace(run) != "" {
+				return run
+			}
+		}
 	}
-	return namedZone.FindString(strings.ReplaceAll(upper, "_", " "))
+	return ""
 }
 
 // summerPlaces are those for which people write a fixed offset's name.
