@@ -24,7 +24,7 @@ A sheet with Customer beside Requester needs `--column name=` once. A column of 
 
 **Cause.** Headings of people were matched whole or by their brackets, and a zone counted only in brackets or at a heading's end.
 
-**Fix.** A heading is also matched without a form's words and remarks. An offset, a zone's word or a place anywhere in the heading of `at` must agree with `--tz`. `Participants` with only counts no longer stops the run.
+**Fix.** A heading is also matched without a form's words and remarks. An offset, a zone's word or a place anywhere in the heading of `at` must agree with `--tz`. `Participants` with only counts no longer stops the run, nor does Jira's `Creator Id`, whose ids were taken for times.
 
 **Test.** `TestASheetStopsAtWhatMayChangeThePersonOrTheDay`.
 

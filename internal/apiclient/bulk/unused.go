@@ -33,7 +33,7 @@ var (
 	camelCase   = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	textHeading = regexp.MustCompile(`detail|descri|beschreib|text|body|message|nachricht|problem$|issue$|comment|notes?$`)
 	// lengthHeading is that of how long something took, or of who did it.
-	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|by$`)
+	lengthHeading = regexp.MustCompile(`spent|duration|dauer|resolution|wait|handl|minutes|hours|seconds|sla|(?:by|(?:creator|submitter)id)$`)
 	// someTime is a time in any form: several numbers, a long one, or a length that counts back.
 	someTime = regexp.MustCompile(`(?i)\d\D+\d|^\d{5,}$|\d ?\pL{3}|\pL{3}\.? \d|\b(?:ago|vor|hace|il y a)\b`)
 	// innerDate is a date that no heading needs to announce, though it cannot be read.

@@ -32,6 +32,7 @@ func TestASheetStopsAtWhatMayChangeThePersonOrTheDay(t *testing.T) {
 		{"User|Customer|Student name", "May Chen", asked},
 		{"Participants|Users|Attendees|Custom field (Participants)", "12", asked},
 		{"Guest|Member (optional)", "yes", asked},
+		{"Creator Id|Submitter ID|Assignee Id|Reporter Id", "5b10a2844c20165700ede21f", asked},
 		{"Agent|Agent name|Assignee (user)|Submitter|Creator|Watchers|Organization name|Project name|Project lead|Group|Submitted form|Custom field (Request participants)|Custom field (Customer Request Type)|Custom field (Epic Name)|Customer interactions|Child issues|Reviewer name|Contact: Account|Customer (tier)", "Tom Lee", asked},
 		{"Assignee|Reported by|User agent|Customer tier|Affected product|Comments", "Tom Lee", asked},
 	} {
