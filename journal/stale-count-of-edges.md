@@ -11,6 +11,8 @@ A running node that lacks edges takes the goodbyes that it missed. It takes no c
 
 A tester then had a node hang through a goodbye. On waking it read the edge's earlier signals as new, and so refused the others' word. What a node hears within 3 s of waking now dates nothing: `TestANodeThatHungLearnsThatAnEdgeHasRetired`.
 After a hang of over 2 minutes the others no longer name the edge, and the node waits 2 minutes for it.
+A tester showed the same when only the link to the node stalled, so that its own ticks had no gap. The first 3 s of signals from an edge that had been silent with no goodbye now date nothing either: `TestANodeWhoseLinkStalledLearnsThatAnEdgeHasRetired`.
+The root remains: a signal has no time of sending, so a backlog that takes over 3 s to arrive still counts as new.
 
 **Not chosen.** To let running nodes take a higher count too. One that cannot hear an edge which the others do would then pause for good.
 

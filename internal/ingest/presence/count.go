@@ -60,7 +60,7 @@ func (w *Watch) learnGoodbyes(s signal, now time.Time) {
 		return
 	}
 	for _, name := range s.Left {
-		if f := w.gateways[name]; f != nil && !f.Goodbye && !f.live(now) && (f.heard.UnixMilli() <= s.Fell+sameEvent || w.mayBeStale(f.heard)) {
+		if f := w.gateways[name]; f != nil && !f.Goodbye && !f.live(now) && (f.heard.UnixMilli() <= s.Fell+sameEvent || w.mayBeStale(f)) {
 			w.noteGoodbye(name, now)
 		}
 	}
@@ -70,8 +70,10 @@ func (w *Watch) learnGoodbyes(s signal, now time.Time) {
 	w.recount(now)
 }
 
-// mayBeStale reports whether a signal that was heard at some time may have waited in a socket while this node hung.
-func (w *Watch) mayBeStale(heard time.Time) bool { return heard.Sub(w.woke).Abs() < silentAfter }
+// mayBeStale reports whether a gateway's latest signal may have waited on its way, while this node hung or the link stalled.
+func (w *Watch) mayBeStale(f *gateway) bool {
+	return f.heard.Sub(w.woke).Abs() < silentAfter || f.heard.Sub(f.resumed) < silentAfter
+}
 
 func (w *Watch) noteGoodbye(edge string, now time.Time) {
 	w.gateways[edge] = &gateway{signal: signal{Gateway: edge, Stateless: true, Goodbye: true}, heard: now, hearsay: true}
@@ -81,12 +83,13 @@ func (w *Watch) noteGoodbye(edge string, now time.Time) {
 func (w *Watch) noteFull(now time.Time) {
 	all := now
 	for _, f := range w.gateways {
-		if f.Stateless && f.live(now) && f.heard.Before(all) {
+		switch {
+		case !f.Stateless || !f.live(now):
+		case w.mayBeStale(f):
+			return
+		case f.heard.Before(all):
 			all = f.heard
 		}
-	}
-	if w.mayBeStale(all) {
-		return
 	}
 	if w.dates.Full = max(w.dates.Full, all.UnixMilli()); w.dated && !w.fullKept {
 		w.keep()

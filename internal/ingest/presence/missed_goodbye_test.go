@@ -225,3 +225,22 @@ func TestAnEdgeOfANewNameReplacesNoneThatIsCutOff(t *testing.T) {
 	f.pass(170, 1)
 	f.expect(t, "while one is cut off", 2, EdgeMissing)
 }
+
+// The node runs on, and what the edges had sent before the goodbye arrives when its link is back.
+func TestANodeWhoseLinkStalledLearnsThatAnEdgeHasRetired(t *testing.T) {
+	for name, c := range map[string]struct {
+		leaving []int
+		edges   int
+		want    Reason
+	}{"it retires": {[]int{1}, 1, ""}, "it dies": {nil, 2, EdgeMissing}} {
+		f := newFleet(t, 0, 2)
+		f.cutOff(5)
+		f.up[1] = false
+		f.cutOff(7, c.leaving...)
+		for _, edge := range []string{"e0", "e1"} {
+			f.nodes[1].hear(signal{Gateway: edge, Stateless: true})
+		}
+		f.pass(15)
+		f.expect(t, name, c.edges, c.want)
+	}
+}

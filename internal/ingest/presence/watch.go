@@ -37,6 +37,8 @@ const (
 type gateway struct {
 	signal
 	heard time.Time
+	// resumed is when it was last heard again after a silence with no goodbye.
+	resumed time.Time
 	// hearsay says that another node has told of its goodbye, which may be long past.
 	hearsay bool
 	// awaySince is when it began to send away the clients of each shard, and of allShards.
@@ -108,7 +110,10 @@ func (w *Watch) hear(s signal) {
 	now, before := w.now(), w.gateways[s.Gateway]
 	f := &gateway{signal: s, heard: now}
 	if before != nil {
-		f.awaySince = before.awaySince
+		f.awaySince, f.resumed = before.awaySince, before.resumed
+		if !before.Goodbye && !before.live(now) {
+			f.resumed = now
+		}
 	}
 	f.noteAway(now)
 	w.gateways[s.Gateway] = f
