@@ -18,6 +18,8 @@ A tester also showed that any change to the lane ended the hold, such as a repea
 A tester of those fixes found two more. An end that came after the 15 minutes released nothing, so the times are now kept by lane, until a shard has over 4,096.
 And a fresh `left_at` released the relay while the room still waited for the reports before it. `TestASilentSessionsEndReleasesItsRelayOnceNothingIsOwed` has both.
 
+A tester then overturned a final with a `left_at` that was given ahead, as a scheduled end, and with one given just before the 15 minutes ran out. A claim now has the latest `left_at` that is still ahead, and a lane with one leaves its relays deserted like any other, until that is overdue: `TestASessionWithALeftAtHoldsItsRelayWhileItsRoomWaits`.
+
 **What the contract leaves late.** A session that has moved to another relay while it was silent does not hold the new one.
 
 **Tests.** `TestASilentRoomHoldsItsRelayWhereItsOwnWatermarkIs`, `TestARoomThatIsSilentForLongStillHoldsItsRelay`, `TestASilentSessionHoldsItsRelayWhileItsRoomGoesOn` and `TestWhichRelaysAreHeldForADesertedRoom` in `internal/cluster/shard`. The first expected the hold to end after 16 minutes.

@@ -194,3 +194,44 @@ func TestASilentSessionsEndReleasesItsRelayOnceNothingIsOwed(t *testing.T) {
 		}
 	}
 }
+
+// Anna's device sleeps after one report. The backend gives her left_at ahead, or just before her lane's claim would lapse.
+func TestASessionWithALeftAtHoldsItsRelayWhileItsRoomWaits(t *testing.T) {
+	const allowance, free = 20_000, 1500
+	for name, c := range map[string]struct {
+		given, left int64
+		last        bool
+	}{
+		"a scheduled end":             {given: 2000, left: 120_000},
+		"one after the claim's lapse": {given: 2000, left: 1_100_000},
+		"one that she does not await": {given: 2000, left: 120_000, last: true},
+		"given before the lapse":      {given: 915_000, left: 915_000},
+	} {
+		r := newRig(1, 8192, start, allowance, 1<<32).raiseTo(4)
+		defer r.close()
+		r.runTo((r.now/32_000+1)*32_000 + 25_000) // her page of votes ends 7 s later
+		opened, s := r.now, r.shards[0]
+		s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"fra-3"}})
+		anna := report.Session{ID: "s", Participant: "u-1", JoinedAt: opened}
+		at := r.register("room", anna)
+		r.runTo(opened + 1000)
+		one := spoken(opened, 0, false, 0)
+		one.Last = report.FlagIf(c.last)
+		r.send(at, one)
+		r.runTo(opened + c.given)
+		anna.LeftAt = opened + c.left
+		r.register("room", anna)
+		for _, after := range []int64{5000, 18_000, 22_000, 60_000} {
+			r.runTo(anna.LeftAt + after - 1000)
+			r.sealAndRestart(s)
+			r.runTo(anna.LeftAt + after)
+			want := int64(free)
+			if after < allowance && !c.last {
+				want = allowance
+			}
+			if relay, room := r.now-evidence(s.Shard, "fra-3").Watermark, r.now-r.watermarkOf("room"); relay != want || room > want {
+				t.Errorf("%s: %d ms after it, the relay is %d ms behind and the room %d, want %d", name, after, relay, room, want)
+			}
+		}
+	}
+}

@@ -97,7 +97,7 @@ func (s *Shard) holdRelays(h *held, logTime watermark.LogTime) {
 			claim.Ahead = h.lane.Ahead(clock.Span{From: logTime.Overdue + 1, To: 2*logTime.Now - logTime.Expired + tokenLife})
 		}
 		if s.counters.Version >= silenceVersion {
-			if claim.Unended = h.lane.Unended(); logTime.Now < h.head.Standstill.Until {
+			if claim.Unended, claim.Leaves = h.lane.Unended(), h.lane.Leaves(); logTime.Now < h.head.Standstill.Until {
 				claim.Standstill = h.head.Standstill
 			}
 		}

@@ -47,7 +47,7 @@ func (d deserted) merged(rename func(relay string) string) deserted {
 // noteDeserted must come before the claims are pruned.
 func (b *Book) noteDeserted(logTime watermark.LogTime) {
 	for _, h := range b.holds {
-		if b.overdue == 0 || !h.Unended || !b.hasSilent(h, logTime) { // nothing lapses as a new shard's allowance first runs out
+		if b.overdue == 0 || !b.hasSilent(h, logTime) { // nothing lapses as a new shard's allowance first runs out
 			continue
 		}
 		for r, until := range h.relays {

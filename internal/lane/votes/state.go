@@ -28,6 +28,8 @@ type State struct {
 	// Unended has a bit for each of Lanes, set if its Claim is so.
 	Unended  []byte   `cbor:",omitempty"`
 	Deserted deserted `cbor:",omitempty"`
+	// Leaves has those of the Claims that have one.
+	Leaves map[uint64]int64 `cbor:",omitempty"`
 }
 
 type relayState struct {
@@ -74,7 +76,7 @@ func (b *Book) Seal() *Sealed {
 	s.State.Changes, s.State.Serial = slices.Collect(maps.Values(b.changes)), b.serial
 	s.State.Erased, s.State.Exact = maps.Clone(b.erased), b.exact
 	b.mu.Unlock()
-	s.State.Deserted = b.deserted.clone()
+	s.State.Deserted, s.State.Leaves = b.deserted.clone(), map[uint64]int64{}
 	s.State.Ahead, s.State.Standstills = map[uint64][]int64{}, map[uint64]watermark.Standstill{}
 	for lane, h := range b.lanes {
 		if len(h.Ahead) > 0 {
@@ -82,6 +84,9 @@ func (b *Book) Seal() *Sealed {
 		}
 		if h.Standstill.Until != 0 {
 			s.State.Standstills[lane] = h.Standstill
+		}
+		if h.Leaves != 0 {
+			s.State.Leaves[lane] = h.Leaves
 		}
 		if n := len(s.State.Lanes); h.Unended {
 			s.State.Unended = append(s.State.Unended, make([]byte, n/8+1-len(s.State.Unended))...)
@@ -126,7 +131,7 @@ func Restore(s *State, index uint64) (*Book, error) {
 	for n, lane := range s.Lanes {
 		h := b.holdOf(lane.Lane)
 		h.Claim, h.changed = lane.Claim, lane.Changed
-		h.Ahead, h.Standstill = s.Ahead[lane.Lane], s.Standstills[lane.Lane]
+		h.Ahead, h.Standstill, h.Leaves = s.Ahead[lane.Lane], s.Standstills[lane.Lane], s.Leaves[lane.Lane]
 		h.Unended = n/8 < len(s.Unended) && s.Unended[n/8]>>(n%8)&1 == 1
 		for pair := range slices.Chunk(lane.Relays, 2) {
 			if len(pair) < 2 || uint64(pair[0]) >= uint64(len(s.Relays)) {

@@ -55,6 +55,13 @@ type Claim struct {
 	Standstill watermark.Standstill `cbor:"-"`
 	// Unended says that a session has neither ended nor left, so that it owes more as time passes. It is stored apart too.
 	Unended bool `cbor:"-"`
+	// Leaves is the latest left_at that was given ahead for a session that still owes reports. It is stored apart too.
+	Leaves int64 `cbor:"-"`
+}
+
+// goesOn reports whether a session is awaited however long ago the lane changed.
+func (c *Claim) goesOn(logTime watermark.LogTime) bool {
+	return c.Unended || c.Leaves != 0 && c.Leaves > logTime.Overdue
 }
 
 // nextJoin returns the earliest of Ahead whose allowance has not run out.
@@ -240,7 +247,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool) {
 
 // holdsAnyRelay is false once a lane's claim has lapsed, but for Ahead.
 func (h *laneHold) holdsAnyRelay(logTime watermark.LogTime) bool {
-	return h.changed > logTime.Overdue || h.Unended && len(h.relays) > 0 && h.changed > logTime.Overdue-silentFor
+	return h.changed > logTime.Overdue || h.goesOn(logTime) && len(h.relays) > 0 && h.changed > logTime.Overdue-silentFor
 }
 
 // owes reports whether the lane owes reports to a relay on which its pages end at a second. One that was replayed long after it stopped is not silent.
@@ -251,9 +258,9 @@ func (b *Book) owes(h *laneHold, r *relay, until int64, logTime watermark.LogTim
 }
 
 // hasSilent reports whether a session may have been silent for the allowance. It could be on any of the lane's relays.
-// One that has left is awaited for no longer than the allowance after the change that said so.
+// One that has left is awaited for no longer than the allowance after its left_at, or after the change that gave it.
 func (b *Book) hasSilent(h *laneHold, logTime watermark.LogTime) bool {
-	return b.awaitsSilent && (h.Unended || h.changed > logTime.Overdue) && h.Frontier <= logTime.Overdue
+	return b.awaitsSilent && (h.goesOn(logTime) || h.changed > logTime.Overdue) && h.Frontier <= logTime.Overdue
 }
 
 // prune forgets the claims that have lapsed, and the relays that differ in nothing from the rest.
@@ -263,7 +270,7 @@ func (b *Book) prune(logTime watermark.LogTime) {
 		if !h.holdsAnyRelay(logTime) {
 			clear(h.relays)
 			_, awaited := h.nextJoin(logTime)
-			return !awaited
+			return !awaited && (h.Unended || b.deserted[h.lane] == nil) // or it stays to release them after its left_at
 		}
 		maps.DeleteFunc(h.relays, func(r *relay, until int64) bool {
 			r.held = r.held || b.owes(h, r, until, logTime)
