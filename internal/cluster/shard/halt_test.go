@@ -74,6 +74,7 @@ func TestNoCheckpointFollowsOneThatFailed(t *testing.T) {
 // Its node may stay down for long. One that takes over five seconds is finished after the restart.
 func TestCloseWaitsAWhileForAPurge(t *testing.T) {
 	const relay = "Zq7#xW"
+	warmUp()
 	for slowBy, finishes := range map[time.Duration]bool{4 * time.Second: true, 6 * time.Second: false} {
 		bubble.Test(t, func(t *testing.T) {
 			var slow atomic.Bool
