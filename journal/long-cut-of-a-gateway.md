@@ -13,6 +13,8 @@ And for an edge, the whole 10 minutes of its pause, by the count of edges. A tes
 **Tests.** `TestARegistrationOutlastsALongCutOfItsGateway` in `internal/cluster/shard`, and five cases of `TestWhenTheAllowanceRuns`. One of those held the limit of 30 s, and now holds the new ones.
 
 **Cost.** While an edge is dead, no later time is final in any room, for up to 2 minutes. A dead node does that for up to a minute, where it was 30 s. Verdicts are provisional meanwhile, and incidents still open and end.
-A node that restarts meanwhile no longer waits for that edge's registrations.
 
 **Why there is a limit.** A dead gateway and one that is cut off give the nodes the same inputs. With no limit, one death would stop finals for good. `TestARegistrationOutlastsACutOfOverTwoMinutes` shows what is left, and is expected to fail.
+
+**A node that restarts.** A tester found that the bound on the wait had dropped this case: such a node never heard the silent edge, and registrations were late after 35 s.
+It now counts from when the other nodes last heard every edge, which no restart renews (`TestANodeThatRestartsWaitsForTheRegistrationsOfASilentEdge`). If no node ran on, it has only the time in its file, and may wait less.

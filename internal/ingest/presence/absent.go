@@ -30,4 +30,8 @@ func (w *Watch) awaitAbsent(now time.Time, allowance time.Duration) {
 			await(from, away, 0, min(allowance, nodeAbsence))
 		}
 	}
+	// A node that has started since an edge fell silent never heard it. Those that ran on know when none was missing.
+	if from := time.UnixMilli(w.toldFull); w.liveEdges(now) < w.edges && from.Before(w.started) && now.Sub(from) > silentAfter {
+		await(from.Add(-beaconEvery).UnixMilli(), now.Sub(from), 0, min(allowance, strandedTime))
+	}
 }

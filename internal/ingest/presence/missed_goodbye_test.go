@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/lib/knownbug"
 )
@@ -242,5 +244,20 @@ func TestANodeWhoseLinkStalledLearnsThatAnEdgeHasRetired(t *testing.T) {
 		}
 		f.pass(15)
 		f.expect(t, name, c.edges, c.want)
+	}
+}
+
+func TestANodeThatRestartsWaitsForTheRegistrationsOfASilentEdge(t *testing.T) {
+	f := newFleet(t, 0, 2)
+	f.pass(600)
+	f.up[0] = false
+	f.pass(5)
+	f.startNode(1)
+	for second := 6; second < 130; second++ {
+		f.pass(1)
+		_, waits := f.nodes[1].Joining(time.Hour)[watermark.EveryRoom]
+		if second < 115 && !waits || second > 125 && waits {
+			t.Fatalf("after %d s, every room waits: %v", second, waits)
+		}
 	}
 }

@@ -245,6 +245,17 @@ func TestWhenTheAllowanceRuns(t *testing.T) {
 				w.after(5, runs)
 			}
 		},
+		"refusals with short gaps pause it for ten minutes in all": func(w *world) {
+			for round := range 32 {
+				w.say(presence.Trouble{TurningAway: true}, "e0")
+				w.after(18, map[bool]presence.Reason{true: presence.TurningAway}[round < 28])
+				w.say(presence.Trouble{}, "e0")
+				w.after(3, runs)
+			}
+			w.after(30, runs)
+			w.say(presence.Trouble{TurningAway: true}, "e0")
+			w.after(18, presence.TurningAway)
+		},
 		"most edges that send clients away pause it for good": func(w *world) {
 			w.say(cutOff, "e0")
 			w.say(presence.Trouble{TurningAway: true}, "e1")

@@ -29,6 +29,8 @@ const (
 	outageMemory = 24 * time.Hour
 	// loneRefusal is a little longer than a gateway tells of one refusal. That client got in elsewhere: one that is shut out keeps trying.
 	loneRefusal = 12 * time.Second
+	// refusalsApart ends a run of refusals. A shorter gap may not outlast the clients' way back, and then lets no allowance run.
+	refusalsApart = 30 * time.Second
 	// hushedCrowd is how many open streams must fall silent together before the network is the likelier cause.
 	// A gateway closes a silent stream in the end, which bounds the pause.
 	hushedCrowd = 8
@@ -43,6 +45,8 @@ type gateway struct {
 	hearsay bool
 	// awaySince is when it began to send away the clients of each shard, and of allShards.
 	awaySince map[int64]time.Time
+	// fullSince and fullAt are when its latest run of refusals began, and last went on.
+	fullSince, fullAt time.Time
 }
 
 const allShards = -1
@@ -63,6 +67,8 @@ type Watch struct {
 	// edges is how many should be serving: the places, less those that have left.
 	edges int
 	dates dates
+	// toldFull is the latest Full of the nodes' signals.
+	toldFull int64
 	// dated says that the cluster has DatesVersion, and fullKept that the file has a time since which no edge has come or gone.
 	dated, fullKept bool
 	// shortSince is when the number of live edges, which was lastLive a second ago, last fell below that.
@@ -110,13 +116,13 @@ func (w *Watch) hear(s signal) {
 	now, before := w.now(), w.gateways[s.Gateway]
 	f := &gateway{signal: s, heard: now}
 	if before != nil {
-		f.awaySince, f.resumed = before.awaySince, before.resumed
+		f.awaySince, f.resumed, f.fullSince, f.fullAt = before.awaySince, before.resumed, before.fullSince, before.fullAt
 		if !before.Goodbye && !before.live(now) {
 			f.resumed = now
 		}
 	}
 	f.noteAway(now)
-	w.gateways[s.Gateway] = f
+	w.gateways[s.Gateway], w.toldFull = f, max(w.toldFull, s.Full)
 
 	switch {
 	case !s.Stateless && (now.Sub(w.started) < reconnectTime || !w.met[s.Gateway]):
@@ -154,7 +160,10 @@ func (f *gateway) noteAway(now time.Time) {
 		note(int64(shard))
 	}
 	if f.Trouble.TurningAway {
-		note(allShards)
+		if note(allShards); now.Sub(f.fullAt) > refusalsApart {
+			f.fullSince = now
+		}
+		f.fullAt = now
 	}
 }
 
@@ -190,7 +199,7 @@ func (f *gateway) strands(shard uint32, now time.Time) bool {
 // turnsAway reports whether the gateway is refusing new clients, who may have no other to go to.
 func (f *gateway) turnsAway(now time.Time) bool {
 	since, does := f.awaySince[allShards]
-	return does && now.Sub(since) > loneRefusal && now.Sub(since) < shortfallMemory
+	return does && now.Sub(since) > loneRefusal && now.Sub(f.fullSince) < shortfallMemory
 }
 
 // isLost reports whether an edge has fallen silent so lately that no other is a replacement for it.
