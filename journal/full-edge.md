@@ -11,3 +11,5 @@ A tester then showed that one refusal every 15 s stopped the allowance for good,
 **Tests.** Two cases of `TestWhenTheAllowanceRuns` in `internal/ingest/presence`. One had the brief pause as its expectation.
 
 **Cost.** While a gateway is full, rooms with a crashed client stay provisional, though a load balancer may have found everybody another.
+
+**Refusals in pairs.** A later tester sent two every 21 s. Each pair began the 10 minutes afresh, so the allowance never ran. A gap of up to 30 s now ends no run of refusals (`TestWhenTheAllowanceRuns`).
