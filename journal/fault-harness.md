@@ -282,3 +282,14 @@ Whether a liar can outvote honest witnesses, and how often a provisional verdict
 
 Seeds 301 to 307 ran on `9069d53` on 12 cores in all, beside the race detector's tests, at a load average over 55. Four broke a timed check: 503s and 429s where a ticket should have been prompt, or service normal again.
 No check of data or verdicts broke. The same four seeds broke nothing on an idle machine, on `5b65241`. The 503s have the words of [the large run's open fault](large-runs.md#what-they-found), so seed 302 on too few cores may be a cheap way to study it.
+
+## The mutants on 3.1.0
+
+One run of all 49, with seed 44 and eight at a time, was stopped after 15 minutes. 43 were caught by the check that is meant to.
+
+| mutant | result |
+| --- | --- |
+| `early-expiry` | broke `clear-refusal`, and not `expires`: reports of an expired time are now refused |
+| `fsync-error-ignored` | broke `clients` and `recovers`, and not `durable` |
+| `shard-of-people-skipped` | broke nothing. None of the 20 rooms that were searched had its home on the skipped shard |
+| `stale-disk-votes`, `vouch-ignored`, `webhook-tried-once` | had not finished |
