@@ -76,8 +76,11 @@ Stolen time is what the host took from the nodes' core during the overload.
 | the fix | none stolen | 173 | 102; 105 | 62,000 and 80,000 a second. Tickets' p99 was 549 and 688 ms |
 | `0b09cac` | none stolen | | 116; 108 | 96,000 a second, and 569 ms |
 | the fix, at `4d7d441` | none stolen | | **73**; 113 | 63,000 a second, and 782 ms |
+| `0b09cac`, in turn with the next row | quiet, not profiled | 159, 179, 128 | 132, 109, **89**; 101, **85, 80** | in the third `triple`, **memory grew** from 3,831 to 4,862 MiB |
+| `4cd38ae` | the same | 187, 135, 120 | 116, 116, **77**; 91, 93, 91 | in the second `triple`, **memory grew** from 4,042 to 5,305 MiB |
+| `94003d4`, the other eight cases | nearly idle, not profiled | | | all passed; `both` accepted 72% of capacity |
 
-**What is left.** `quarter` still has no margin: of two undisturbed runs of the fix one failed, and both saved less than the run of 3.0.0 between them. Both versions fail it where the host steals time. The whole trial was not run on the fix.
+**What is left.** `quarter` still has no margin: of two undisturbed runs of the fix one failed, and both saved less than the run of 3.0.0 between them. Both versions fail it where the host steals time. The whole trial was run on the fix only in the parts above. Why `triple`'s memory sometimes grows was not looked into.
 Two profiles differ in nothing large. The fix had a fifth more requests for verdicts, spent 1.3% on looking up whether a lane's room waits (`timeAt`), and as much more on compactions and on page faults.
 In an overload a few healthy rooms still wait 16 s or more for a final, which is not explained. All relays still wait while any registration does.
 
