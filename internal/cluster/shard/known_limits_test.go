@@ -1,0 +1,73 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/report"
+)
+
+// It comes back at the very end of an allowance of 20 s, whose margin is 5 s, and loses 11 s at a gateway that hangs.
+func TestAStragglerWithAShortAllowanceThatMeetsAHungGatewayIsNotLate(t *testing.T) {
+	if knownbug.Expect(t, "reports are late") {
+		return
+	}
+	if late := lateAfterSilence(t, 20_000, 31_000); late > 0 {
+		t.Errorf("%d reports are late", late)
+	}
+}
+
+// relayLagAfterAnUpgrade returns how far a relay's watermark is behind the clock just after an upgrade. The allowance
+// is 20 s, and the only session has been silent for some time since a report that named fra-3.
+func relayLagAfterAnUpgrade(t *testing.T, relay string, silence int64) int64 {
+	t.Helper()
+	r := newRigAt(placement.LeastClusterVersion-1, 1, 8192, start, 20_000, 1<<32)
+	defer r.close()
+	s := r.shards[0]
+	s.do(command.KindReview, &command.Review{Lease: clock.Always.To, Start: []string{"fra-3", "ams-1"}})
+	r.runTo(r.now + 40_000)
+	opened := r.now
+	at := r.register("another", report.Session{ID: "s", Participant: "a", JoinedAt: opened})
+	r.runTo(opened + 1000)
+	r.send(at, spoken(opened, 0, false, 0))
+	r.runTo(r.now + silence)
+	r.raiseTo(placement.LatestClusterVersion)
+	return r.now - evidence(s.Shard, relay).Watermark
+}
+
+// The earlier release let a silent session hold only the relay that it had last named, and no watermark may go back.
+func TestASessionThatMovedUnheardBeforeAnUpgradeHoldsItsNewRelay(t *testing.T) {
+	if knownbug.Expect(t, "has passed what the session owes") {
+		return
+	}
+	if lag := relayLagAfterAnUpgrade(t, "ams-1", 15_000); lag < 15_000 {
+		t.Errorf("the relay's watermark is %d ms behind, and so has passed what the session owes", lag)
+	}
+}
+
+func TestASessionThatWasSilentForLongBeforeAnUpgradeStillHoldsItsRelay(t *testing.T) {
+	for _, silence := range []int64{15_000, 30_000, 100_000, 400_000} {
+		if lag := relayLagAfterAnUpgrade(t, "fra-3", silence); lag < min(silence, 20_000) {
+			t.Errorf("after %d ms of silence the relay's watermark is only %d ms behind", silence, lag)
+		}
+	}
+}
+
+// The one copy that is left of another shard has fallen behind, and nobody has asked the relay's owner about that time before.
+func TestAnOwnerGivesSettledVotesThoughAnotherShardHasNoUsableCopy(t *testing.T) {
+	if knownbug.Expect(t, "the votes have a gap") {
+		return
+	}
+	m := newOwnersModel(t, 1, 4, map[string]int{})
+	m.startRelay("r1")
+	m.runTo(start + 200_000)
+	own := m.ownerOf("r1")
+	m.all[slices.IndexFunc(m.all, func(s *modelShard) bool { return s != own })].down = true
+	if got := must(m.keepers[0].Answer(t.Context(), questionOn("r1", false, 0), own.Board())); got.Gap != nil {
+		t.Errorf("the votes have a gap: %v", got.Gap)
+	}
+}
