@@ -195,6 +195,7 @@ func (s *Server) serve(c *conn) {
 			_ = in.out.add(0, kindFailure, f.id, "", bytesOf(encodeFailure(why)))
 			continue
 		}
+		countCall(f)
 		switch f.kind {
 		case kindCall, kindPatient:
 			in.start(f)
