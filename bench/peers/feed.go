@@ -29,6 +29,8 @@ type client struct {
 	layout *report.Layout
 	// alter, if set, changes each report before it is sent.
 	alter func(*report.Report)
+	// gathersUntil is when it next has something to send.
+	gathersUntil int64
 }
 
 func newFeed(seats, keynote int) (*feed, error) { return newFeedAt(opening, seats, keynote) }
@@ -101,5 +103,14 @@ func (c *client) deliver(now int64, a *arrival, visit func()) (done bool) {
 			a.newLayout, a.repeat = false, true
 			visit()
 		}
+	}
+}
+
+// gather has the client hold its healthy reports until its next turn, which comes once in pace seconds. Senders hold none.
+func (c *client) gather(now int64, pace int) {
+	if pace > 1 && c.Person.Role == report.Viewer {
+		period := int64(pace) * 1000
+		phase := int64(c.at.Slot) * 7919 // a prime, which spreads a lane's turns evenly
+		c.gathersUntil = min(now+period-(now+phase)%period, c.SteadyUntil())
 	}
 }

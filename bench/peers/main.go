@@ -30,9 +30,13 @@ var (
 	engineSeats  = flag.Int("engine-seats", 100_000, "sessions in the engine's minute of the mix")
 	sizeSeats    = flag.Int("size-seats", 10_000, "sessions in the five minutes of the mix that are stored")
 	viewers      = flag.Int("viewers", 60_000, "the size of the room that tickets and timelines ask about")
-	stormRate    = flag.Int("storm-rate", 20, "a storm's tickets a second. One of a lane's three copies gets 22 at the peak, and 89 at four times that")
-	stormOthers  = flag.Int("storm-others", 20_000, "sessions in the rooms beside a storm's keynote. Their tickets read the relays' votes")
-	stormAge     = flag.Int("storm-age", ticketSeconds/60, "the `minutes` for which the keynote has run, with its churn, when the storm begins")
+	stormRate    = flag.Int("storm-rate", 1660, "a storm's tickets a second: 83 at the customer's peak")
+	stormSeconds = flag.Int("storm-seconds", 2, "for how long a storm is measured, after a second that fills the caches")
+	stormOthers  = flag.Int("storm-others", 2000, "sessions in the rooms beside a storm's keynote. Their tickets read the relays' votes")
+	stormAge     = flag.Int("storm-age", 2, "the `minutes` for which the keynote has run, with its churn, when the storm begins")
+	stormRelays  = flag.Int("storm-relays", 0, "the keynote's relays (default: by its size). With 670, each lane is like one of a room of a million")
+	stormNodes   = flag.Int("storm-nodes", 3, "the nodes over which a storm's lanes are spread")
+	stormBeside  = flag.Int("storm-beside", 8000, "the size of a second keynote, to whose storm that on --viewers is compared, or 0 for none")
 	shapeTickets = flag.Int("tickets", 200, "how many tickets of each shape gallery, flood and reuse ask")
 	routeViewers = flag.Int("route-viewers", 2000, "the size of the largest room of routes")
 	routeQuirk   = flag.String("quirk", "", "run routes only on the quirks whose `name` has this")
@@ -69,11 +73,11 @@ func run(names []string) error {
 			return fmt.Errorf("--only: there is no part %q", name)
 		}
 	}
-	if *stormOthers < 0 {
-		return errors.New("--storm-others must not be negative")
+	if min(*stormOthers, *stormRelays, *stormBeside) < 0 {
+		return errors.New("--storm-others, --storm-relays and --storm-beside must not be negative")
 	}
-	if min(*repeats, *laneSize, *stormRate, *shapeTickets, *natsRate, *natsBatch, *natsStreams) < 1 {
-		return errors.New("--repeats, --lane-size, --storm-rate, --tickets, --nats-rate, --nats-batch and --nats-streams must be at least 1")
+	if min(*repeats, *laneSize, *stormRate, *stormSeconds, *stormAge, *stormNodes, *shapeTickets, *natsRate, *natsBatch, *natsStreams) < 1 {
+		return errors.New("--repeats, --lane-size, --storm-rate, --storm-seconds, --storm-age, --storm-nodes, --tickets, --nats-rate, --nats-batch and --nats-streams must be at least 1")
 	}
 	root, err := os.MkdirTemp(*scratch, "freezeframe-peers-")
 	if err != nil {

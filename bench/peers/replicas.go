@@ -39,8 +39,10 @@ type replicas struct {
 	shards          []*replica
 	rooms           map[string]command.Room
 	now             int64
-	queries         *query.Service
-	answered        []answered
+	// pace is how many healthy reports a viewer sends together.
+	pace     int
+	queries  *query.Service
+	answered []answered
 }
 
 type replica struct {
@@ -50,6 +52,8 @@ type replica struct {
 	// tail is the log since the last seal, which a restart replays.
 	tail    [][]byte
 	reports int
+	// arrived has the entries that are yet to be applied.
+	arrived [][]byte
 }
 
 // tap sees each report once, on the goroutine of its shard.
@@ -97,12 +101,33 @@ func (r *replicas) configure() error {
 
 // advance takes the feed's next second.
 func (r *replicas) advance(f *feed, see tap) error {
-	if err := r.register(f.joining(r.now + 1000)); err != nil {
+	if err := r.collect(f, 1000, see); err != nil {
 		return err
 	}
-	r.now += 1000
+	return r.saveArrived()
+}
+
+// collect moves the clock on by a part of a second, registers who joins meanwhile, and makes entries of the reports that arrive.
+func (r *replicas) collect(f *feed, stepMs int64, see tap) error {
+	if err := r.register(f.joining(r.now + stepMs)); err != nil {
+		return err
+	}
+	r.now += stepMs
 	return r.each(func(id int, s *replica) error {
-		if err := s.take(id, r.now, see); err != nil || (r.now-opening)/1000%sealSeconds != sealPhase {
+		s.collect(id, r.now, r.pace, see)
+		return nil
+	})
+}
+
+// saveArrived applies the collected entries and a tick, and seals if that is due.
+func (r *replicas) saveArrived() error {
+	return r.each(func(_ int, s *replica) (err error) {
+		for _, entry := range s.arrived {
+			err = errors.Join(err, s.save(entry))
+		}
+		s.arrived = nil
+		err = errors.Join(err, s.tick(r.now))
+		if err != nil || (r.now-opening)%(sealSeconds*1000) != sealPhase*1000 {
 			return err
 		}
 		return s.seal(r.now)
@@ -250,26 +275,43 @@ func (s *replica) tick(now int64) error {
 	return err
 }
 
-// take applies the reports that arrive before now, and a tick.
-func (s *replica) take(id int, now int64, see tap) (err error) {
+// collect makes entries of the reports that arrive before now. As at a gateway, those that a client sends together become runs.
+func (s *replica) collect(id int, now int64, pace int, see tap) {
 	var a arrival
 	var part command.Part
 	entry := command.NewReports(nil)
+	closeEntry := func() {
+		s.arrived = append(s.arrived, command.Compress(nil, entry))
+		entry = command.NewReports(entry)
+	}
+	closePart := func() {
+		if len(part.Rows) > 0 {
+			entry = command.AppendPart(entry, &part)
+		}
+		part = command.Part{Rows: part.Rows[:0]}
+		if len(entry) > entryBytes {
+			closeEntry()
+		}
+	}
 	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool {
-		return c.deliver(now, &a, func() {
-			part = command.Part{Address: c.at, LayoutHash: c.layout.Hash, Rows: command.AppendRow(part.Rows[:0], a.encoded)}
+		if now < c.gathersUntil {
+			return false
+		}
+		done := c.deliver(now, &a, func() {
 			if a.newLayout {
+				closePart()
 				part.Layout = []byte(c.layout.Encoded)
 			}
-			if entry = command.AppendPart(entry, &part); len(entry) > entryBytes {
-				err, entry = errors.Join(err, s.save(entry)), command.NewReports(nil)
-			}
+			part.Address, part.LayoutHash, part.Rows = c.at, c.layout.Hash, command.AppendRow(part.Rows, a.encoded)
 			if see != nil && !a.repeat {
 				see(id, c, &a)
 			}
 		})
+		closePart()
+		c.gather(now, pace)
+		return done
 	})
-	return errors.Join(err, s.save(entry), s.tick(now))
+	closeEntry()
 }
 
 func (s *replica) save(entry []byte) error {

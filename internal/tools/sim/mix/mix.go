@@ -37,6 +37,8 @@ type Config struct {
 	KeynoteStart int64
 	// KeynoteJoin is the time over which its first viewers join. The default is a second.
 	KeynoteJoin time.Duration
+	// KeynoteRelays, if set, is how many relays the keynote has in the standard mix, whatever its size.
+	KeynoteRelays int
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.

@@ -56,7 +56,11 @@ func (m *Mix) build(index, first, size int, gallery bool) *Room {
 		r.Backlog = world.AnyBacklog(r.key)
 	}
 	region := d.Int(0, 500)
-	for i := range min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay) {
+	relays := min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay)
+	if keynote {
+		relays = cmp.Or(m.config.KeynoteRelays, relays)
+	}
+	for i := range relays {
 		r.relays = append(r.relays, dice.Pick(d, "fra", "iad", "sin", "gru", "lhr")+"-"+strconv.Itoa(region+i))
 	}
 	// Three senders give the mean of six received tracks.
