@@ -21,7 +21,7 @@ const (
 	pollGap = 10 * time.Millisecond
 	// inUseFor is how long a shard counts as in use after it was last read, or a call to its leader was slow or failed.
 	inUseFor = 10 * time.Second
-	// suspectAfter is how long a poll may go unanswered before its node is ranked last.
+	// suspectAfter is how long a poll may go unanswered, beyond the round trip, before its node is ranked last.
 	suspectAfter = 200 * time.Millisecond
 	// clockPeers is how many live nodes a process compares clocks and maps with, even when idle.
 	clockPeers = 4
@@ -34,12 +34,14 @@ type contact struct {
 	heardAt time.Time
 	waiting bool
 	failed  bool
+	// roundTrip is as it was at the last poll.
+	roundTrip time.Duration
 	// stranger means that its last answer came from another cluster.
 	stranger bool
 }
 
 func (n *contact) suspect(now time.Time) bool {
-	return n.failed || n.waiting && now.Sub(n.askedAt) > suspectAfter
+	return n.failed || n.waiting && now.Sub(n.askedAt) > suspectAfter+n.roundTrip
 }
 
 func (c *Client) contact(addr string) *contact {
@@ -195,7 +197,7 @@ func (c *Client) pollIfDue(addr string, now time.Time, every time.Duration) {
 	if n.waiting || now.Sub(n.askedAt) < every-every/10 || c.ctx.Err() != nil {
 		return
 	}
-	n.waiting, n.askedAt = true, now
+	n.waiting, n.askedAt, n.roundTrip = true, now, c.config.Peers.RoundTrip(addr)
 	c.running.Go(func() {
 		_, err := c.poll(c.ctx, addr)
 		c.mu.Lock()

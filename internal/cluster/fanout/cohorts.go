@@ -51,7 +51,7 @@ func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*coh
 	}
 	life, patience := settledLife, searchWait
 	if q.Settled == 0 {
-		life, patience = openLife, 3*provisionalWait // a search has three rounds
+		life, patience = openLife, 3*(provisionalWait+r.trips(1)) // a search has three rounds
 	}
 	if known, _ := r.searches.recent.Get(q); time.Since(known.began) < life {
 		return known.found, nil

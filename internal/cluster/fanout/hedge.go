@@ -35,6 +35,8 @@ type attempt struct {
 	number int
 	// probes is how many the call has.
 	probes int
+	// distance is added to each wait for the call. It is the node's round trip, or half the next copy's if that is more: a far copy can only beat a call that is very slow.
+	distance time.Duration
 	// busy says that the node has been slow just now. It is then asked only if the other copies were too, so a hedge would not help.
 	busy   bool
 	budget *retrybudget.Budget
@@ -45,8 +47,8 @@ type attempt struct {
 
 // attempt describes a call that needs a node to have applied each of some shards up to an index, as in laneRef.
 func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64) attempt {
-	return attempt{number: number, busy: r.health.busy(addr), budget: &r.health.budget, stuck: func(ctx context.Context, lagging bool) bool {
-		ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	return attempt{number: number, distance: r.peers.RoundTrip(addr), busy: r.health.busy(addr), budget: &r.health.budget, stuck: func(ctx context.Context, lagging bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, hedgeAfter+r.peers.RoundTrip(addr))
 		defer cancel()
 		after, began := needs(), time.Now()
 		known, err := r.askKnown(ctx, addr, slices.Collect(maps.Keys(after)))
@@ -62,8 +64,8 @@ func (r *Router) attempt(number int, addr string, needs func() map[uint32]uint64
 	}}
 }
 
-// awaitHedge returns once a second copy may be asked too, and says whether that is because the first is stuck. It is called hedgeEarly
-// after the first. A node that is slow and at work is as a rule busy, as the others then are too, so that hedge needs the budget.
+// awaitHedge returns once a second copy may be asked too, and says whether that is because the first is stuck. It is called hedgeEarly and
+// the distance after the first. A node that is slow and at work is as a rule busy, as the others then are too, so that hedge needs the budget.
 func (a attempt) awaitHedge(ctx context.Context) (stuck bool) {
 	// Waiting longer each time bounds the extra work that a slow question causes.
 	wait := hedgeAfter << min(a.number, 6)
@@ -99,7 +101,7 @@ func hedge[T any](ctx context.Context, a attempt, first, second func(context.Con
 		defer cancel()
 		done(race(ctx, a, outcomes, second))
 	}
-	slow := time.AfterFunc(hedgeEarly, watch)
+	slow := time.AfterFunc(hedgeEarly+a.distance, watch)
 	value, err := first(ctx)
 	outcomes <- outcome[T]{value, err}
 	switch {

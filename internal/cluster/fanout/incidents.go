@@ -143,7 +143,7 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 		return known.found, nil
 	}
 	looked := r.links.looking.DoChan(fmt.Sprintf("%#v", c), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkLife)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkLife+r.trips(4))
 		defer cancel()
 		var found []incident.Incident
 		home, err := r.ShardOfIncidents(ctx, subject)

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,7 @@ import (
 	"example.com/freezeframe/internal/lib/panics"
 )
 
-// A question that runs out of time has either met copies that are out of reach, or copies that are well and have
+// A question that runs out of time has met copies that are out of reach, or far away, or well and with
 // too much to do. Those call for different remedies, so the copies are asked which it was.
 
 const conditionMethod = "condition.v1"
@@ -81,18 +82,11 @@ func (w *waits) lately(shard uint32) bool {
 	return w.pending[shard] > 0 || time.Since(w.outlasted[shard]) < waitMemory
 }
 
-type beganKey struct{}
-
-// Begin returns the context for a request that begins now. A node that has answered anything since then is not out of its reach.
-func Begin(ctx context.Context) context.Context {
-	return context.WithValue(ctx, beganKey{}, time.Now())
-}
-
 // inquiry is what the copies of a shard said of themselves.
 type inquiry struct {
 	copies  int
 	replies []reply
-	// starved counts the copies that did not answer in time, and have answered something else since the question began.
+	// starved counts the copies that did not answer in time, and have answered something else since the question began. Far ones are among them.
 	starved int
 	archive bool
 	// failed has the copies that have failed the question while it still had time.
@@ -129,7 +123,7 @@ func (r *Router) inquire(ctx context.Context, shards []uint32, failed []string) 
 			byNode[addr] = append(byNode[addr], shard)
 		}
 	}
-	since, dated := ctx.Value(beganKey{}).(time.Time)
+	request := journeyOf(ctx)
 	var adding sync.Mutex
 	var calls sync.WaitGroup
 	for addr, shards := range byNode {
@@ -142,7 +136,7 @@ func (r *Router) inquire(ctx context.Context, shards []uint32, failed []string) 
 			for _, shard := range shards {
 				if err == nil {
 					all[shard].add(addr, (*got)[shard])
-				} else if ctx.Err() != nil && dated && r.health.heardSince(addr, since) && !slices.Contains(failed, addr) {
+				} else if ctx.Err() != nil && request != nil && r.health.heardSince(addr, request.began) && !slices.Contains(failed, addr) {
 					all[shard].starved++
 				}
 			}
@@ -163,7 +157,7 @@ func (r *Router) whyLate(ctx context.Context, shards []uint32, failed []string, 
 	if i := slices.IndexFunc(shards, func(shard uint32) bool { return !all[shard].busy() }); i >= 0 {
 		return shards[i], err
 	}
-	return shards[0], errBusy
+	return shards[0], cmp.Or(journeyOf(ctx).tooFar(), error(errBusy))
 }
 
 // outOfOrder reports whether an error may be a copy's failure, and is neither its answer nor its refusal for overload.

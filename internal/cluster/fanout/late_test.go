@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
 )
@@ -40,7 +41,7 @@ func TestOnlyAShardThatCouldAnswerIsCalledBusy(t *testing.T) {
 func TestAPanicInACallOrInAddingUpEndsNoProcess(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := spread[uint32, int]{
-			router: new(Router), order: map[uint32][]string{0: {"bad", "a"}, 1: {"b"}},
+			router: &Router{peers: new(rpc.Client)}, order: map[uint32][]string{0: {"bad", "a"}, 1: {"b"}},
 			need: func(shard uint32) (uint32, uint64) { return shard, 1 },
 			call: func(_ context.Context, addr string, _ []uint32) (*int, error) {
 				if addr == "bad" {

@@ -74,7 +74,7 @@ func (r *Router) readQuorum(ctx context.Context, shards []uint32) *quorumRead {
 	if p.usual = usualCopies(p.copies); len(byNode) == 0 {
 		return p
 	}
-	patience := time.NewTimer(hedgeAfter)
+	patience := time.NewTimer(hedgeAfter + r.trips(1))
 	defer patience.Stop()
 	for extended := false; ; extended = true {
 		select {

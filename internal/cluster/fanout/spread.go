@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
@@ -57,6 +58,14 @@ func (s *spread[Item, Reply]) targets(items []Item, attempt int) map[target][]It
 	return targets
 }
 
+func (s *spread[Item, Reply]) distanceOfNext(item Item, attempt int) time.Duration {
+	shard, _ := s.need(item)
+	if order := s.order[shard]; attempt+1 < len(order) {
+		return s.router.peers.RoundTrip(order[attempt+1])
+	}
+	return 0
+}
+
 func (s *spread[Item, Reply]) needs(items []Item) map[uint32]uint64 {
 	needs := map[uint32]uint64{}
 	for _, item := range items {
@@ -78,7 +87,8 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 	)
 	for t, items := range s.targets(items, attempt) {
 		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
-		a.probes = s.probes
+		journeyOf(ctx).travel(a.distance)
+		a.probes, a.distance = s.probes, max(a.distance, s.distanceOfNext(items[0], attempt)/2)
 		first := func(ctx context.Context) (*Reply, error) { return s.try(ctx, t.addr, items) }
 		second := func(ctx context.Context) (*Reply, error) { return s.again(ctx, items, attempt+1) }
 		done := func(got *Reply, err error) {

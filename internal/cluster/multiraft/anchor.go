@@ -228,7 +228,7 @@ func (g *Group) holdFor(id placement.ReplicaID) []*pb.Entry {
 // The third is asked for a sign of life at once, as it may have testified already, and would then say no more.
 func (g *Group) inherit(peer placement.ReplicaID, inherited anchor) {
 	a := &g.anchoring
-	a.peer, a.anchor, a.phase, a.answerBy = peer, inherited, held, g.ticks+answerTicks
+	a.peer, a.anchor, a.phase, a.answerBy = peer, inherited, held, g.ticks+answerTicks+g.node.trips(4)
 	for _, id := range g.others(g.members.voters) {
 		if _, heard := a.heardAt[id]; !heard {
 			a.heardAt[id] = g.ticks - anchorTicks
@@ -262,7 +262,7 @@ func (g *Group) awaitsRelease() bool {
 // stranded reports whether the replica must ignore the only voter that it hears, as the peer that could release it is away.
 func (g *Group) stranded() bool {
 	a := &g.anchoring
-	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= leaderlessTicks
+	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= g.node.leaderless()
 }
 
 // leave has the copy anchor itself for good, and reports whether that is still under way.

@@ -66,15 +66,15 @@ func (g *Group) patience() int {
 	if (!g.node.fit.Load() || !g.apply.current) && g.follow.leader != 0 {
 		rank += 2
 	}
-	return campaignTicks + rank*staggerTicks
+	return campaignTicks + rank*g.node.stagger()
 }
 
 // sawElection waits longer after each election that gives no leader: on a slow disk, votes take that long to sync.
 func (g *Group) sawElection() {
-	g.follow.campaignAt = g.ticks + g.patience()<<min(g.follow.elections, 3)
+	g.follow.campaignAt = g.ticks + g.node.trips(1) + g.patience()<<min(g.follow.elections, 3)
 	g.follow.syncWait = voteSyncTicks << min(g.follow.elections, 3)
 	if g.follow.elections++; g.follow.elections > 1 {
-		g.follow.campaignAt += g.random.IntN(staggerTicks + 1) // two replicas may have the same patience
+		g.follow.campaignAt += g.random.IntN(g.node.stagger() + 1) // two replicas may have the same patience
 	}
 }
 
@@ -92,7 +92,7 @@ func (g *Group) tickFollower() {
 		g.follow.campaignAt = g.ticks + staggerTicks + g.random.IntN(staggerTicks+1)
 		_ = g.raft.Campaign() // a pre-vote, which disturbs no one if the others have a leader
 	}
-	if g.ticks-g.apply.ledAt > staggerTicks {
+	if g.ticks-g.apply.ledAt > staggerTicks+g.node.trips(handoverTrips) {
 		g.apply.abandon(g.notLeader)
 	}
 }

@@ -31,7 +31,7 @@ func (g *Group) steerLeadership() {
 	if to == 0 {
 		return
 	}
-	g.lead.handoverAt = g.ticks + quorumTicks + retryTicks
+	g.lead.handoverAt = g.ticks + quorumTicks + retryTicks + g.node.trips(1+handoverTrips)
 	if !pressing {
 		g.wariness.note(g.ticks)
 		g.follower(to).unfitAt = g.ticks // if this fails, it must prove itself again
@@ -42,7 +42,7 @@ func (g *Group) steerLeadership() {
 // successor returns who should lead instead, or 0. The more pressing the reason, the less is asked of a successor.
 func (g *Group) successor() (to placement.ReplicaID, pressing bool) {
 	least := fit
-	switch replaying := !g.apply.caughtUp && g.ticks-g.lead.since > lagTicks; {
+	switch replaying := !g.apply.caughtUp && g.ticks-g.lead.since > lagTicks+g.node.trips(3); {
 	case g.node.stopping.Load():
 		least = behind
 	case !slices.Contains(g.want.Members, g.id), g.node.stuck.Load(), g.apply.machine == nil, g.apply.halt.cause != nil:

@@ -128,7 +128,7 @@ func (g *Group) toLeader(m *message) {
 				g.raft.ReportUnreachable(uint64(m.from)) // makes Raft probe its log
 			}
 			// Raft follows this with an empty append, in case entries were lost. They are not, while acks keep coming.
-			quiet = g.ticks-f.ackedAt < retryTicks && g.progress(m.from).State == tracker.StateReplicate
+			quiet = g.ticks-f.ackedAt < retryTicks+g.node.trips(1) && g.progress(m.from).State == tracker.StateReplicate
 		case m.reject && m.index <= g.progress(m.from).Match:
 			g.renewTerm(m.from)
 			return
@@ -167,10 +167,10 @@ func (g *Group) tickLeader(beat bool) {
 	l := g.lead
 	g.apply.ledAt, g.follow.heardAt = g.ticks, g.ticks
 	g.follow.commit, g.follow.keep = max(g.state.Commit, l.start), g.state.Commit
-	if g.ticks%syncedTicks == 0 {
+	if g.ticks%(syncedTicks+g.node.trips(1)) == 0 {
 		l.overdue, l.due = l.due, g.state.Commit
 	}
-	if g.ticks%promptTicks == 0 {
+	if g.ticks%(promptTicks+g.node.trips(1)) == 0 {
 		l.awaited, l.appended = l.appended, g.last().index
 	}
 	hears, slack := 0, g.node.strain.slackTicks()
@@ -211,11 +211,11 @@ func (g *Group) tickLeader(beat bool) {
 		g.steerMembers()
 	}
 	g.steerLeadership()
-	// Raft's own check for a majority counts its ticks, so a strained leader sends some heartbeats without one.
+	// Raft's own check for a majority counts its ticks, as does its wait for a handover. So a leader that is strained or far away sends some heartbeats without one.
 	switch {
 	case !beat:
 	case g.ticks >= l.tickAt:
-		l.tickAt = g.ticks + 1 + heartbeatTicks*slack/quorumTicks
+		l.tickAt = g.ticks + 1 + heartbeatTicks*(slack+g.node.trips(handoverTrips))/quorumTicks
 		g.raft.Tick()
 	default:
 		g.heartbeat()
@@ -230,7 +230,7 @@ func (g *Group) steerMembers() {
 		return
 	}
 	propose := func(kind pb.ConfChangeType, id placement.ReplicaID) {
-		g.lead.changeAt = g.ticks + retryTicks
+		g.lead.changeAt = g.ticks + retryTicks + g.node.trips(1)
 		_ = g.raft.ProposeConfChange(have.change(kind, id, want.Epoch)) // tried again if it is dropped
 	}
 	unwanted := func(id placement.ReplicaID) bool { return !slices.Contains(want.Members, id) }

@@ -6,7 +6,7 @@ import "time"
 // process that was stalled does not take its own absence for its leader's.
 const tick = 50 * time.Millisecond
 
-// Times, in ticks.
+// Times, in ticks, within one site. See distance.go.
 const (
 	heartbeatTicks = 2
 	// A follower that has not heard its leader for doubtTicks will vote for another, and is not preferred for reads.
@@ -31,6 +31,8 @@ const (
 	promptTicks = 5
 	// A replica is not ready after leaderlessTicks without a leader, which is well over an election.
 	leaderlessTicks = 40
+	// longAgoTicks is beyond that at any distance.
+	longAgoTicks = 5 * leaderlessTicks
 	// handoverTicks is how long a stopping node waits for others to take over.
 	handoverTicks = 40
 	// retryTicks is the pause before a snapshot notice, a change of members or a handover is tried again.

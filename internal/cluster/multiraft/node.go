@@ -315,6 +315,7 @@ func (n *Node) Run(clockTrusted func() bool) {
 			}
 			if beat {
 				n.countTroubled()
+				n.measureDistance()
 			}
 			n.tickedAt.Store(int64(time.Since(n.born)))
 			n.flush(prompt)
@@ -377,9 +378,9 @@ func (n *Node) addrOf(id placement.ReplicaID) string {
 // HandOver prepares a stop. It gives away the node's leaderships, where others can take them, and then anchors its replicas.
 func (n *Node) HandOver() {
 	n.stopping.Store(true)
-	n.waitFor(handoverTicks, (*Group).mayHandOver)
-	time.Sleep(tick) // the last successor needs this node's vote
-	n.waitFor(anchorWaitTicks, (*Group).leave)
+	n.waitFor(handoverTicks+n.trips(handoverTrips), (*Group).mayHandOver)
+	time.Sleep(time.Duration(1+n.trips(1)) * tick) // the last successor needs this node's vote
+	n.waitFor(anchorWaitTicks+n.trips(3), (*Group).leave)
 }
 
 func (n *Node) waitFor(ticks int, busy func(*Group) bool) {

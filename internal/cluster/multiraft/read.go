@@ -54,7 +54,7 @@ func (g *Group) Barrier(ctx context.Context) (Machine, uint64, error) {
 // askRead starts the next round, or repeats one that may have been lost.
 func (g *Group) askRead() {
 	r := &g.reads
-	if r.asked != nil && g.ticks-r.askedAt < heartbeatTicks {
+	if r.asked != nil && g.ticks-r.askedAt < heartbeatTicks+g.node.trips(1) {
 		return
 	}
 	if r.asked == nil {
@@ -68,7 +68,7 @@ func (g *Group) askRead() {
 
 // askReadAgain does not wait for an answer from a leader that has been replaced.
 func (g *Group) askReadAgain() {
-	g.reads.askedAt = g.ticks - heartbeatTicks
+	g.reads.askedAt = g.ticks - heartbeatTicks - g.node.trips(1)
 	g.askRead()
 }
 

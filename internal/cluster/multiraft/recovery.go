@@ -32,7 +32,7 @@ type recovery struct {
 func (g *Group) quarantine() {
 	g.changeRole(false)
 	g.haste = prompt
-	g.raft, g.follow = nil, following{heardAt: g.ticks - leaderlessTicks}
+	g.raft, g.follow = nil, following{heardAt: g.ticks - longAgoTicks}
 	g.apply.restart()
 	g.knowledge = knowledge{}
 	clear(g.anchoring.holds) // they rest on a log that has forgotten nothing
@@ -68,7 +68,7 @@ func (g *Group) tickRecovery() {
 		return
 	}
 	// A fault that strikes every disk must cost nothing, so the entries go only once the others have a leader, which has all that counted.
-	if g.raft == nil && !g.log.Reread() && g.ticks-g.recovery.since >= 2*leaderlessTicks && g.audience().led {
+	if g.raft == nil && !g.log.Reread() && g.ticks-g.recovery.since >= 2*g.node.leaderless() && g.audience().led {
 		g.salvage()
 	}
 	for _, peer := range g.others(g.members.all(), g.want.Replicas()) {

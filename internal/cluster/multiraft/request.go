@@ -184,7 +184,7 @@ func (g *Group) Ready() error {
 		return g.unavailable("may work with no other copy until " + g.node.addrOf(g.anchoring.peer) + " is back. If that node is lost, run: " + g.vouchCommand())
 	case g.waitsForPeers():
 		return g.unavailable("has no leader, and must catch up with a peer that it no longer hears, or that cannot lead" + g.remedy())
-	case g.ticks-g.follow.heardAt >= leaderlessTicks && (g.apply.ledAt == 0 || g.ticks-g.apply.ledAt >= leaderlessTicks): // it may just have handed over
+	case g.ticks-g.follow.heardAt >= g.node.leaderless() && (g.apply.ledAt == 0 || g.ticks-g.apply.ledAt >= g.node.leaderless()): // it may just have handed over
 		return g.unavailable("has no leader")
 	case g.recovery != nil || !g.apply.caughtUp && g.apply.halt.cause == nil || g.awaitsRelease():
 		return g.unavailable("is catching up")

@@ -39,6 +39,8 @@ type strain struct {
 	lapse atomic.Int32
 	// traffic is the least slack.
 	traffic traffic
+	// distance is the ticks of a round trip. A packet that is lost holds up those behind it for that long.
+	distance atomic.Int32
 }
 
 // note is called at the end of a tick's work.
@@ -76,4 +78,6 @@ func (s *strain) narrow(window int64) int64 {
 }
 
 // slackTicks is what to add to each wait for a peer.
-func (s *strain) slackTicks() int { return int(max(s.slack.Load(), s.traffic.slack.Load())) }
+func (s *strain) slackTicks() int {
+	return int(min(max(s.slack.Load(), s.traffic.slack.Load())+s.distance.Load(), maxSlackTicks))
+}

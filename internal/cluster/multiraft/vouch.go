@@ -21,7 +21,7 @@ type audience struct {
 
 func (g *Group) audience() audience {
 	a := audience{present: maps.Clone(g.recovery.testimony), whole: len(g.unheardNodes()) == 0}
-	maps.DeleteFunc(a.present, func(_ placement.ReplicaID, t testimony) bool { return g.ticks-t.at >= leaderlessTicks })
+	maps.DeleteFunc(a.present, func(_ placement.ReplicaID, t testimony) bool { return g.ticks-t.at >= g.node.leaderless() })
 	voters, count := g.presumedVoters(), 0
 	for _, id := range voters {
 		if t, ok := a.present[id]; ok || id == g.id {
@@ -52,7 +52,7 @@ func (g *Group) waitsForPeers() bool {
 		return false
 	case g.raft == nil:
 		return true
-	case g.ticks-max(g.follow.heardAt, g.recovery.since) < leaderlessTicks:
+	case g.ticks-max(g.follow.heardAt, g.recovery.since) < g.node.leaderless():
 		return false
 	}
 	for id, t := range g.audience().present {
@@ -145,7 +145,7 @@ func (g *Group) Wait() Wait {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= leaderlessTicks, Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
+	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
 }
 
 // NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.

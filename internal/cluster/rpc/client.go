@@ -56,7 +56,8 @@ type Client struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	floor floor
+	floor     floor
+	distances distances
 
 	mu    sync.RWMutex
 	links map[linkKey]*link
@@ -78,7 +79,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	c := &Client{config: config, tls: secure, links: map[linkKey]*link{}}
+	c := &Client{config: config, tls: secure, links: map[linkKey]*link{}, distances: distances{peers: map[string]distance{}}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -179,7 +180,7 @@ func (c *Client) link(addr string, class Class) *link {
 	if l = c.links[key]; l != nil {
 		return l
 	}
-	l = &link{addr: addr, out: newQueue(), used: make(chan struct{}, 1), calls: map[uint32]chan frame{}}
+	l = &link{addr: addr, distances: &c.distances, out: newQueue(), used: make(chan struct{}, 1), calls: map[uint32]chan frame{}}
 	l.ctx, l.fail = context.WithCancelCause(c.ctx)
 	c.links[key] = l
 	go func() {
@@ -202,6 +203,9 @@ type link struct {
 	sent, heard atomic.Bool   // since the watchdog last looked
 	used        chan struct{} // wakes the watchdog
 
+	distances *distances
+	echoSent  atomic.Pointer[time.Time] // nil unless an echo is on its way
+
 	mu     sync.Mutex
 	lastID uint32
 	calls  map[uint32]chan frame
@@ -214,12 +218,16 @@ func (l *link) run(client *Client) error {
 	}
 	context.AfterFunc(l.ctx, c.close)
 	c.socket.onRead = func() { l.heard.Store(true) }
+	l.echo()
 	go func() { l.fail(l.out.drain(l.ctx, c)) }()
 	go l.watch()
 	for {
 		f, err := readFrame(c.tls)
 		if err != nil {
 			return err
+		}
+		if f.kind == kindEcho {
+			l.echoReturned()
 		}
 		if f.kind == kindReply || f.kind == kindFailure {
 			if waiter := l.forget(f.id); waiter != nil {
@@ -247,6 +255,9 @@ func (l *link) watch() {
 		} else if inUse {
 			silent++
 			l.out.signal(kindAlive, 0)
+		}
+		if inUse && l.distances.to(l.addr).wantsEcho() {
+			l.echo()
 		}
 		if !inUse {
 			select {

@@ -23,6 +23,7 @@ const (
 	kindChunk                   // some bytes of a stream
 	kindAlive                   // asks for, or gives, a sign of life
 	kindPatient                 // a call whose answer may wait for those of others
+	kindEcho                    // is sent back at once, to measure the round trip
 )
 
 const headerBytes = 4 + 4 + 1 + 1

@@ -199,6 +199,8 @@ func (s *Server) serve(c *conn) {
 		switch f.kind {
 		case kindCall, kindPatient:
 			in.start(f)
+		case kindEcho:
+			in.out.signal(kindEcho, 0)
 		case kindCancel:
 			in.cancel(f.id)
 		case kindMessage:

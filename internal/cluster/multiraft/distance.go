@@ -1,0 +1,31 @@
+package multiraft
+
+import "time"
+
+// The times in limits.go are for peers in one site. A wait that spans an exchange with peers adds its round trips, which
+// package rpc measures. A node takes the longest to any node that it shares a group with.
+
+// measureDistance is called every few ticks.
+func (n *Node) measureDistance() {
+	var farthest time.Duration
+	view := n.view.Load()
+	for number := range view.groups {
+		for _, id := range view.layout.Group(number).Replicas() {
+			farthest = max(farthest, n.config.Peers.RoundTrip(n.addrOf(id)))
+		}
+	}
+	n.strain.distance.Store(int32(farthest.Round(tick) / tick))
+}
+
+// trips returns how many ticks some round trips take.
+func (n *Node) trips(count int) int { return count * int(n.strain.distance.Load()) }
+
+// stagger is how much longer each follower waits than the one before. The earlier one has then had its pre-votes by the time
+// that the later one's request reaches it, even if it heard the old leader last, and refuses that.
+func (n *Node) stagger() int { return staggerTicks + n.trips(1) }
+
+// leaderless is well over an election, whose silence, stagger, pre-vote, vote and first heartbeat each grow by a round trip.
+func (n *Node) leaderless() int { return leaderlessTicks + n.trips(5) }
+
+// handoverTrips is for a successor to take the last entries, be told to stand, and win.
+const handoverTrips = 3

@@ -1,0 +1,102 @@
+package rpc
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Every wait for a peer is a time for its work plus some round trips, and this is the one place that measures those.
+//
+// A connection that is in use sends an echo now and then, which the server's reader returns at once. The round trip is the least of
+// the last few. Queues, pauses and a shortage of CPU only ever add to an echo's time, so the least is that of the network alone.
+
+const (
+	// sameSite is the round trip below which a peer counts as no distance away. The waits for work have that much to spare.
+	sameSite = 15 * time.Millisecond
+	// longestRoundTrip bounds what a link that is badly congested can add to a wait.
+	longestRoundTrip = time.Second
+	// echoesKept is how many echoes in a row must be slow before a peer is taken to be farther.
+	echoesKept = 8
+	// A peer gets an echo each second, or each steadyEchoes while the last one was about as quick as the least.
+	steadyEchoes = 5 * time.Second
+	// A peer that has returned no echo for forgetAfter no longer counts as the farthest.
+	forgetAfter = time.Minute
+)
+
+var farthestPeer = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "freezeframe_peer_round_trip_seconds", Help: "The round trip to the farthest node that this process calls, or 0 within one site. Waits for peers grow with it.",
+})
+
+// distances is what the echoes have shown, by address. It outlives the connections.
+type distances struct {
+	mu       sync.RWMutex
+	peers    map[string]distance
+	farthest atomic.Int64
+}
+
+type distance struct {
+	echoes    []time.Duration // the latest last
+	heardAt   time.Time
+	roundTrip time.Duration
+}
+
+// RoundTrip returns how long the network takes to a peer and back. It is 0 within one site, and before the peer has been reached.
+func (c *Client) RoundTrip(addr string) time.Duration { return c.distances.to(addr).roundTrip }
+
+// Farthest returns the longest RoundTrip of the peers that have been called of late.
+func (c *Client) Farthest() time.Duration { return time.Duration(c.distances.farthest.Load()) }
+
+func (d *distances) to(addr string) distance {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.peers[addr]
+}
+
+// note takes in an echo, and reports whether the peer has returned enough of them for their least to be trusted.
+func (d *distances) note(addr string, took time.Duration) (enough bool) {
+	const leastEchoes = 3
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	earlier := d.peers[addr].echoes
+	peer := distance{echoes: slices.Concat(earlier[max(0, len(earlier)+1-echoesKept):], []time.Duration{took}), heardAt: time.Now()}
+	if least := slices.Min(peer.echoes); least >= sameSite {
+		peer.roundTrip = min(least, longestRoundTrip)
+	}
+	d.peers[addr] = peer
+	var farthest time.Duration
+	for _, p := range d.peers {
+		if peer.heardAt.Sub(p.heardAt) < forgetAfter {
+			farthest = max(farthest, p.roundTrip)
+		}
+	}
+	d.farthest.Store(int64(farthest))
+	farthestPeer.Set(farthest.Seconds())
+	return len(peer.echoes) >= leastEchoes
+}
+
+func (p distance) wantsEcho() bool {
+	return time.Since(p.heardAt) >= steadyEchoes || p.echoes[len(p.echoes)-1] >= p.roundTrip+sameSite || len(p.echoes) < echoesKept && p.roundTrip > 0
+}
+
+// echo sends one, unless the last is still on its way.
+func (l *link) echo() {
+	if l.echoSent.CompareAndSwap(nil, new(time.Now())) {
+		l.out.signal(kindEcho, 0)
+	}
+}
+
+func (l *link) echoReturned() {
+	sent := l.echoSent.Swap(nil)
+	if sent == nil {
+		return
+	}
+	enough := l.distances.note(l.addr, time.Since(*sent))
+	if !enough {
+		l.echo()
+	}
+}

@@ -1,0 +1,37 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/lib/bubble"
+)
+
+func TestARoundTripIsTheLeastOfTheLastEchoes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		c := &Client{distances: distances{peers: map[string]distance{}}}
+		for _, step := range []struct {
+			what, addr     string
+			after, took    time.Duration
+			echoes         int
+			want, farthest time.Duration
+		}{
+			{"a peer in the same site", "a", 0, 2 * ms, 1, 0, 0},
+			{"a pause", "a", 0, 900 * ms, echoesKept - 1, 0, 0},
+			{"a longer route", "a", 0, 250 * ms, 1, 250 * ms, 250 * ms},
+			{"a nearer peer", "b", 0, 80 * ms, 1, 80 * ms, 250 * ms},
+			{"a jammed link", "a", 0, time.Minute, echoesKept, longestRoundTrip, longestRoundTrip},
+			{"its end", "a", 0, 250 * ms, 1, 250 * ms, 250 * ms},
+			{"the far peer's leaving", "b", forgetAfter, 80 * ms, 1, 80 * ms, 80 * ms},
+		} {
+			time.Sleep(step.after)
+			for range step.echoes {
+				c.distances.note(step.addr, step.took)
+			}
+			if got := c.RoundTrip(step.addr); got != step.want || c.Farthest() != step.farthest {
+				t.Errorf("after %s the round trip is %v, and the farthest %v", step.what, got, c.Farthest())
+			}
+		}
+	})
+}
