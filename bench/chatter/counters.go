@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/tools/launch"
@@ -20,6 +21,17 @@ import (
 
 // counters has the sum of each series of some processes' metrics.
 type counters map[string]float64
+
+// writes stands for the system calls that write. Calls can share a packet, and it is the packets that cost.
+const writes = "writes"
+
+func inputOutput(pid int) (procfs.ProcIO, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcIO{}, err
+	}
+	return process.IO()
+}
 
 func scrape(ctx context.Context, key string, processes []launch.Process) (counters, error) {
 	sums := counters{}
@@ -37,8 +49,13 @@ func scrape(ctx context.Context, key string, processes []launch.Process) (counte
 				return err
 			}
 			defer answer.Body.Close()
+			io, err := inputOutput(p.PID)
+			if err != nil {
+				return err
+			}
 			adding.Lock()
 			defer adding.Unlock()
+			sums[writes] += float64(io.SyscW)
 			lines := bufio.NewScanner(answer.Body)
 			for lines.Scan() {
 				series, text, _ := strings.Cut(lines.Text(), " ")
@@ -78,8 +95,8 @@ func count(ctx context.Context, cluster *launch.Cluster, state string, after, du
 		return err
 	}
 	const cpu, copies = "process_cpu_seconds_total", 3
-	fmt.Printf("%dx%d %s: nodes %.2f cores, edges %.2f; %.0f entries, %.0f batches, %.0f heartbeats, %.0f fsyncs\n ",
-		len(cluster.Nodes), len(cluster.Edges), state, nodes[cpu], edges[cpu], nodes["log_written_entries_total"]/copies,
+	fmt.Printf("%dx%d %s: nodes %.2f cores, edges %.2f; %.0f and %.0f writes, %.0f entries, %.0f batches, %.0f heartbeats, %.0f fsyncs\n ",
+		len(cluster.Nodes), len(cluster.Edges), state, nodes[cpu], edges[cpu], nodes[writes], edges[writes], nodes["log_written_entries_total"]/copies,
 		edges["ingest_entry_seconds_count"], edges["ingest_heartbeats_total"], nodes["log_sync_seconds_count"])
 	for _, series := range slices.SortedFunc(maps.Keys(nodes), func(a, b string) int { return cmp.Compare(nodes[b], nodes[a]) }) {
 		if method, isCall := strings.CutPrefix(series, `peer_calls_total{method="`); isCall && nodes[series] >= 10 {

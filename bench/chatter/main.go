@@ -1,5 +1,5 @@
 // Chatter counts what the processes of a local cluster say to each other, idle and under a thin load, at several sizes.
-// Whatever grows faster than the nodes and the edges themselves do would stop a large cluster.
+// Whatever grows faster than the nodes and the edges themselves do would stop a large cluster. It reads /proc, so it is Linux only.
 //
 //	go build ./cmd/freezeframe
 //	go run ./bench/chatter -sizes 3x4,3x60,12x4,12x60,30x4,30x60,60x4,60x60
