@@ -1,6 +1,6 @@
 // Package mix is the standard load: heavy-tailed rooms and a keynote, with churn,
 // stragglers, retries and a shared fault now and then. The wide mix adds shared
-// relays, galleries and reused room ids.
+// relays, galleries and reused room ids. The mix of calls has only rooms of two or three.
 //
 // The load is a row of seats. A seat holds one session after another, and each is a
 // pure function of the Config, so processes can share the seats without talking.
@@ -44,6 +44,8 @@ type Config struct {
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.
 	Wide   bool
 	Relays int
+	// Calls makes every room but the keynote a call of two or three, who all send.
+	Calls bool
 	// Failure, if set, is a time at which one of those relays fails, as one does every minute before and after.
 	Failure int64
 	// Backlog has the service behind with an arbitrary share of each room's sessions, by arbitrary amounts.
@@ -64,12 +66,15 @@ type Mix struct {
 	config Config
 	open   world.Span
 	firsts []int // each room's first seat, and then the number of seats
-	rooms  []func() *Room
+	// galleries has the indexes of the rooms that are such.
+	galleries map[int]bool
+	// built has, by index, only the rooms that this process has asked for.
+	built sync.Map
 	// platform is nil in the standard mix.
 	platform *platform
 }
 
-// New lays out the rooms. It takes a few ms for a million seats.
+// New lays out the rooms. It draws only their sizes, which takes a few ms for ten million seats.
 func New(c Config) (*Mix, error) {
 	if c.Length == 0 {
 		c.Length = time.Hour
@@ -85,15 +90,19 @@ func New(c Config) (*Mix, error) {
 		cmp.Or(c.KeynoteStart, c.Start)+c.KeynoteJoin.Milliseconds() > c.Start+(c.Length-shortestOpen).Milliseconds():
 		return nil, errors.New("every room must have filled at least 5s before the end")
 	}
-	m := &Mix{config: c, open: world.Span{From: c.Start, To: c.Start + c.Length.Milliseconds()}}
+	m := &Mix{config: c, galleries: map[int]bool{}, open: world.Span{From: c.Start, To: c.Start + c.Length.Milliseconds()}}
 	random := rand.New(rand.NewPCG(c.Seed, 0)) //nolint:gosec // a simulation must repeat
 	for seat, inGalleries := 0, 0; seat < c.Seats; {
-		size, gallery := c.Keynote, false
+		size := c.Keynote
 		switch {
 		case seat == 0 && size > 0:
+		case c.Calls && c.Seats-seat == 4:
+			size = 2 // as three would leave one person over
+		case c.Calls:
+			size = 2 + random.IntN(2)
 		// Galleries are spread evenly among the rooms beside the keynote.
 		case c.Wide && c.Seats-seat > largestGallery+1 && inGalleries*galleryShare*(c.Seats-c.Keynote) < (seat-c.Keynote)*c.Seats:
-			size, gallery = smallestGallery+random.IntN(largestGallery-smallestGallery+1), true
+			size, m.galleries[len(m.firsts)] = smallestGallery+random.IntN(largestGallery-smallestGallery+1), true
 			inGalleries += size
 		default:
 			size = min(max(2, int(medianSize*math.Exp(sizeSigma*random.NormFloat64()))), largestRoom, max(2, c.Seats/10))
@@ -101,9 +110,7 @@ func New(c Config) (*Mix, error) {
 		if c.Seats-seat-size < 2 {
 			size = c.Seats - seat
 		}
-		index, first := len(m.firsts), seat
 		m.firsts = append(m.firsts, seat)
-		m.rooms = append(m.rooms, sync.OnceValue(func() *Room { return m.build(index, first, size, gallery) }))
 		seat += size
 	}
 	m.firsts = append(m.firsts, c.Seats)
@@ -117,10 +124,16 @@ func New(c Config) (*Mix, error) {
 func (m *Mix) Seats() int { return m.config.Seats }
 
 // Rooms is the number of rooms.
-func (m *Mix) Rooms() int { return len(m.rooms) }
+func (m *Mix) Rooms() int { return len(m.firsts) - 1 }
 
 // Room returns the room with this index. The keynote is room 0.
-func (m *Mix) Room(index int) *Room { return m.rooms[index]() }
+func (m *Mix) Room(index int) *Room {
+	room, known := m.built.Load(index)
+	if !known {
+		room, _ = m.built.LoadOrStore(index, m.build(index))
+	}
+	return room.(*Room)
+}
 
 // RoomOf returns the room that a seat is in. A room's seats are neighbours.
 func (m *Mix) RoomOf(seat int) *Room { return m.Room(sort.SearchInts(m.firsts, seat+1) - 1) }

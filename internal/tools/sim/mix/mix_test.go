@@ -184,3 +184,30 @@ func TestTheStandardMixStaysAsInTheFirstRelease(t *testing.T) {
 		t.Errorf("its hash is %s", got)
 	}
 }
+
+// A keynote's shared faults reach every viewer, so its reports are the dearest to make.
+func BenchmarkKeynoteReport(b *testing.B) {
+	m := newMix(b, 1_050_000, 1_000_000)
+	var r report.Report
+	seat, stream := 3, m.Stream(3, 0)
+	for b.Loop() {
+		if d, ok := stream.Next(&r); !ok || d.End > start+130_000 {
+			seat++
+			stream = m.Stream(seat%1_000_000, 0)
+		}
+	}
+}
+
+func TestCallsHoldTwoOrThreeWhoAllSend(t *testing.T) {
+	for seats := 2; seats < 60; seats++ {
+		m, err := New(Config{Seed: uint64(seats), Start: start, Seats: seats, Calls: true, Wide: seats%2 == 0})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for seat := range seats {
+			if size, tracks := m.RoomOf(seat).Size, len(m.Stream(seat, 0).Person.Tracks); size < 2 || size > 3 || tracks != 2 {
+				t.Fatalf("seat %d of %d is in a room of %d, and sends %d tracks", seat, seats, size, tracks)
+			}
+		}
+	}
+}

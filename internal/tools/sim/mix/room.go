@@ -21,6 +21,8 @@ const (
 	roomFaultGap    = 900_000
 	stageJoins      = 200 // ms
 	seatsPerRelay   = 1500
+	// memoSeats is the size from which a room's viewers gain by sharing their physics.
+	memoSeats = 10_000
 )
 
 // Room is one room of the mix. It holds the seats from First to First+Size-1.
@@ -43,7 +45,8 @@ type Room struct {
 	kind string
 }
 
-func (m *Mix) build(index, first, size int, gallery bool) *Room {
+func (m *Mix) build(index int) *Room {
+	first, size := m.firsts[index], m.firsts[index+1]-m.firsts[index]
 	r := &Room{First: first, Size: size, key: m.key().With(int64(index)), Open: m.open, filling: 1000, kind: "mix"}
 	d, keynote := r.key.Roll(), index == 0 && m.config.Keynote > 0
 	if keynote {
@@ -54,6 +57,9 @@ func (m *Mix) build(index, first, size int, gallery bool) *Room {
 	r.Room = world.Room{ID: m.roomID(index), Software: world.AnySoftware(d), Present: r.present}
 	if m.config.Backlog {
 		r.Backlog = world.AnyBacklog(r.key)
+	}
+	if size >= memoSeats {
+		r.Memo = new(world.Memo)
 	}
 	region := d.Int(0, 500)
 	relays := min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay)
@@ -67,9 +73,12 @@ func (m *Mix) build(index, first, size int, gallery bool) *Room {
 	senders, gap := min(size, dice.Pick(d, 1, 2, 3, 3, 3, 4, 4, 5)), int64(roomFaultGap)
 	if keynote {
 		senders, gap = min(size, 3), keynoteFaultGap
+	} else if m.config.Calls {
+		senders = size
 	}
-	if r.stage = senders; m.platform != nil {
-		m.widen(r, index, gallery)
+	r.stage = senders
+	if m.platform != nil {
+		m.widen(r, index, m.galleries[index])
 	}
 	for nth := 0; nth == 0 || r.meeting > 0 && r.meetingStart(nth) < r.Open.To-shortestOpen.Milliseconds(); nth++ {
 		r.seatStage(d, nth)

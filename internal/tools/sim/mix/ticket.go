@@ -24,6 +24,9 @@ type Ticket struct {
 	room   *Room
 }
 
+// In returns the room that the ticket is about.
+func (t Ticket) In() *Room { return t.room }
+
 // Truth works out the answer, in about a ms. Clear is false for a borderline case, which should not be graded.
 func (t Ticket) Truth() (answer truth.Truth, clear bool) {
 	answer, clear = truth.Of(&t.room.Room, []*world.Person{t.Person}, world.Span{From: t.From, To: t.To})

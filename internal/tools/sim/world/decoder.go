@@ -42,6 +42,8 @@ type pipeline struct {
 	counts
 	// harm, if set, is told of picture or speech that the viewer lost.
 	harm func(lost Span)
+	// drewLuck says that the outcome may be this viewer's alone.
+	drewLuck bool
 }
 
 func (p *pipeline) run(s Span) {
@@ -118,13 +120,13 @@ func (p *pipeline) sound(t int64) {
 		return
 	}
 	// Forward error correction saves some single losses.
-	if cut || p.gap > 0 || !p.viewer.Key.With(t).Chance(300) {
+	if cut || p.gap > 0 || !p.luck().With(t).Chance(300) {
 		p.conceal(t, out.blank)
 	}
 }
 
 // fade is the ms of invented sound after which the decoder invents silence.
-func (p *pipeline) fade() int64 { return (p.viewer.Key ^ p.track.Key).With(keyFade).Between(100, 520) }
+func (p *pipeline) fade() int64 { return (p.luck() ^ p.track.Key).With(keyFade).Between(100, 520) }
 
 func (p *pipeline) conceal(t int64, blank bool) {
 	switch p.gap += tick; {
@@ -144,7 +146,7 @@ func (p *pipeline) picture(t int64) {
 	if low := p.viewer.spell(LowLayer, p.track, t); low != nil && !out.blank {
 		out.slow(1+int64(p.track.Key>>30&1), 220)
 		if t-low.From < tick || low.To-t <= tick {
-			p.blocked = max(p.blocked, t+p.viewer.Key.With(t).Between(0, 140))
+			p.blocked = max(p.blocked, t+p.luck().With(t).Between(0, 140))
 		}
 	}
 	if p.viewer.spell(LowestLayer, p.track, t) != nil && !out.blank {
@@ -164,7 +166,7 @@ func (p *pipeline) picture(t int64) {
 	}
 	frames, packets := out.emit(p.track, t)
 	if p.viewer.spell(Paused, p.track, t) != nil {
-		p.blocked = t + p.viewer.Key.With(keyWait).Between(40, 300)
+		p.blocked = t + p.luck().With(keyWait).Between(40, 300)
 		p.owe(t)
 		return
 	}
@@ -172,7 +174,7 @@ func (p *pipeline) picture(t int64) {
 	if p.hiddenAt(t) {
 		p.received += whole
 		// Some browsers go on decoding in the background, and some book the time as a freeze.
-		if p.viewer.Key>>40&1 == 0 && !stuck {
+		if p.luck()>>40&1 == 0 && !stuck {
 			p.show(t, frames, out.every)
 		}
 		p.owe(t)
@@ -265,7 +267,7 @@ func (p *pipeline) travel(t int64, frames *int64, packets int64) (whole int64, s
 func (p *pipeline) arrive(t, packets, sway int64) {
 	p.packets += packets
 	p.sway(sway)
-	if p.repairs > 0 && p.viewer.Key.With(t).Chance(150) {
+	if p.repairs > 0 && p.luck().With(t).Chance(150) {
 		p.lost, p.repairs = p.lost-int64(p.repairs), 0
 	}
 	switch backlog := int64(p.backlog); {
@@ -354,7 +356,7 @@ func (p *pipeline) show(t, frames, every int64) {
 	usual := min(every, 2) * 1000 / p.track.FPS
 	if gap := t - p.shown; gap > max(3*usual, usual+150) {
 		p.freezes++
-		p.freezeMs += gap + p.viewer.Key.With(t).Between(-9, 9)
+		p.freezeMs += gap + p.luck().With(t).Between(-9, 9)
 		p.owe(t)
 	}
 	p.shown, p.hurt, p.waiting = t, 0, 0

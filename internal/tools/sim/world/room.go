@@ -45,6 +45,8 @@ type Room struct {
 	Faults []*Fault
 	// Neighbours, if set, yields the other rooms on a relay. They hold the same Fault where one reaches them too.
 	Neighbours func(relay string) iter.Seq[*Room]
+	// Memo, if set, makes the reports of a large audience cheaper to write.
+	Memo *Memo
 }
 
 // Software is what differs between makes of relay.

@@ -249,7 +249,7 @@ func (s *Stream) disturbed(tr *Track, slot int, listed Span) (counts, bool) {
 			counted.From = max(counted.From, gap.To)
 		}
 	}
-	p.run(counted)
+	s.Room.Memo.run(&p, counted)
 	return p.counts, true
 }
 
