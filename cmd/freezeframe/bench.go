@@ -28,7 +28,7 @@ type benchFlags struct {
 	plan               plan.Plan
 	local              load.Local
 	part, cluster, out string
-	keys               string
+	keys, keepWrong    string
 	start              int64
 }
 
@@ -76,6 +76,9 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Loads the nodes as galleries and failing relays do; it has no gain to measure. Off, so that runs compare with the standard mix's.
 	// Turn it on to size a cluster for such rooms. See journal/other-rooms.md.
 	flags.BoolVar(&l.Wide, "wide", false, "use the wide mix: shared relays that fail, galleries, reused room ids, more tickets on small rooms")
+	// Shows what each room costs, which rooms of 50 hide; it has no gain to measure. Off, so that runs compare with the standard mix's.
+	// Turn it on to size a cluster for calls. See journal/what-a-room-costs.md.
+	flags.BoolVar(&l.Calls, "calls", false, "use the mix of calls: two or three to a room, and no keynote unless --keynote is given")
 	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
@@ -97,7 +100,8 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Measures the clients' fallback, and gains nothing: a report costs the servers 80 to 85 µs. Off, as clients prefer the WebSocket.
 	// Turn it on to size a cluster behind a proxy that passes none. See journal/json-posts.md.
 	flags.BoolVar(&l.JSON, "json-reports", false, "post reports as JSON over HTTP")
-	flags.IntVar(&l.CheckReports, "check-reports", 8_000_000, "the most reports of one room to judge again offline; 0 judges none")
+	flags.StringVar(&b.keepWrong, "keep-wrong", "", "keep each wrongly answered ticket in this `directory`, for diagnose to replay")
+	flags.IntVar(&l.CheckReports, "check-reports", 200_000_000, "the most reports of one room to judge again offline; 0 judges none")
 }
 
 func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
@@ -131,7 +135,7 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 
 func (b *benchFlags) run(cmd *cobra.Command) error {
 	p := &b.plan
-	if !cmd.Flags().Changed("keynote") {
+	if !cmd.Flags().Changed("keynote") && !p.Calls {
 		p.Keynote = min(p.Participants/4*2, largestKeynote)
 	}
 	own := b.cluster == "" && len(p.Target.ReportURLs()) == 0
@@ -142,7 +146,7 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr()}
+	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong}
 	if own {
 		result, err := load.RunLocal(cmd.Context(), p.Load, b.local, options)
 		return b.finish(cmd, result, err)

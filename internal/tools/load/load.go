@@ -10,10 +10,11 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"example.com/freezeframe/internal/apiclient"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
@@ -27,6 +28,8 @@ type Options struct {
 	Worker []string
 	// Progress hears of each stage.
 	Progress io.Writer
+	// KeepWrong, if set, is the directory in which wrongly answered tickets are kept.
+	KeepWrong string
 }
 
 // conductor runs everything of a part but its participants.
@@ -34,12 +37,15 @@ type conductor struct {
 	Options
 	plan  *plan.Plan
 	rooms *mix.Mix
-	api   *apiclient.Client
-	shown atomic.Int64
+	nodes *balancer.Nodes
+	// unanswered has a place for each ticket that is on its way.
+	unanswered *semaphore.Weighted
 
 	mu      sync.Mutex
 	result  *tally.Result
 	asked   []*ticket
+	wrong   []*wrongTicket
+	workers []io.Writer
 	delayed []crowd.Delayed
 }
 
@@ -60,8 +66,8 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (*tally.Result, err
 	if err != nil {
 		return nil, err
 	}
-	c := &conductor{Options: options, plan: p, rooms: rooms, api: apiclient.New(config), result: tally.New(p.Load)}
-	defer c.api.Close()
+	c := &conductor{Options: options, plan: p, rooms: rooms, nodes: balancer.NewNodes(config), unanswered: semaphore.NewWeighted(mostUnanswered), result: tally.New(p.Load)}
+	defer c.nodes.Close()
 	if err := c.reach(ctx); err != nil {
 		return nil, err
 	}
@@ -78,7 +84,7 @@ func (c *conductor) reach(ctx context.Context) error {
 	if c.plan.AckOnly {
 		return nil
 	}
-	_, err := c.api.Register(ctx, c.plan.Prefix()+"-probe", []report.Session{{ID: "s-1", Participant: "u-1", JoinedAt: c.plan.Start - 60_000, LeftAt: c.plan.Start - 60_000}})
+	_, err := c.nodes.Client().Register(ctx, c.plan.Prefix()+"-probe", []report.Session{{ID: "s-1", Participant: "u-1", JoinedAt: c.plan.Start - 60_000, LeftAt: c.plan.Start - 60_000}})
 	if err != nil {
 		return fmt.Errorf("the cluster takes no registration: %w", err)
 	}
@@ -88,9 +94,12 @@ func (c *conductor) reach(ctx context.Context) error {
 func (c *conductor) run(ctx context.Context) error {
 	p := c.plan
 	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
 	defer cancel()
 	c.say("%d workers; ramp from %s, measuring from %s to %s", p.Workers(),
 		time.UnixMilli(p.Start).Format(time.TimeOnly), p.Measured().Format(time.TimeOnly), p.End().Format(time.TimeOnly))
+	watching.Go(func() { c.nodes.Watch(ctx, balancer.CheckEvery, c.announce) })
 	var beside sync.WaitGroup
 	beside.Go(func() {
 		own := tally.MeterSelf(ctx, &p.Load)

@@ -3,10 +3,7 @@ package load
 import (
 	"context"
 	"io"
-	"runtime"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lane/clock"
@@ -34,20 +31,20 @@ func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, pun
 	if punctual {
 		evidence = apiclient.WithEvidence
 	}
-	export, err := c.api.ExportWith(ctx, room.ID, span, evidence)
+	export, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
 	// All parts ask for the keynote at once, and a node takes only a few exports of one room.
 	for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
-		export, err = c.api.ExportWith(ctx, room.ID, span, evidence)
+		export, err = c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer export.Close()
-	return rebuild(room, until, export, punctual)
+	return rebuild(ctx, room, until, export, punctual)
 }
 
 // rebuild takes from an export only the other rooms' votes, and which of the room's own reports were late.
-func rebuild(room *mix.Room, until int64, export io.Reader, punctual bool) (*query.Service, error) {
+func rebuild(ctx context.Context, room *mix.Room, until int64, export io.Reader, punctual bool) (*query.Service, error) {
 	rooms, omitted := offline.New(offline.Options{}), map[reportID]bool{}
 	err := recording.Read("the export of room "+room.ID, export, func(line *recording.Line) error {
 		switch {
@@ -58,34 +55,29 @@ func rebuild(room *mix.Room, until int64, export io.Reader, punctual bool) (*que
 		}
 		return nil
 	})
-	if err == nil {
-		err = regenerate(rooms, room, until, omitted)
+	if err != nil {
+		return nil, err
 	}
-	return rooms.Service(), err
+	return rooms.Replay(ctx, offline.Source{Room: room.ID, Seats: room.Size, Add: func(to *offline.Rooms, seat int) error {
+		return regenerate(to, room, seat, until, omitted)
+	}})
 }
 
-// regenerate adds all the room's sessions, and their reports that end before a time.
-func regenerate(rooms *offline.Rooms, room *mix.Room, until int64, omitted map[reportID]bool) error {
-	var seats errgroup.Group
-	seats.SetLimit(runtime.GOMAXPROCS(0))
-	for seat := range room.Size {
-		seats.Go(func() (err error) {
-			r := crowd.Blank()
-			for nth := 0; err == nil; nth++ {
-				p := room.Person(seat, nth)
-				if p == nil {
-					break
-				}
-				err = rooms.AddSession(room.ID, &p.Session)
-				stream := room.Stream(p)
-				for d, ok := stream.Next(&r); ok && d.End < until && err == nil; d, ok = stream.Next(&r) {
-					if !omitted[reportID{p.ID, r.Seq}] {
-						err = rooms.AddReport(room.ID, p.ID, &r)
-					}
-				}
+// regenerate adds all a seat's sessions, and their reports that end before a time.
+func regenerate(rooms *offline.Rooms, room *mix.Room, seat int, until int64, omitted map[reportID]bool) (err error) {
+	r := crowd.Blank()
+	for nth := 0; err == nil; nth++ {
+		p := room.Person(seat, nth)
+		if p == nil {
+			break
+		}
+		err = rooms.AddSession(room.ID, &p.Session)
+		stream := room.Stream(p)
+		for d, ok := stream.Next(&r); ok && d.End < until && err == nil; d, ok = stream.Next(&r) {
+			if !omitted[reportID{p.ID, r.Seq}] {
+				err = rooms.AddReport(room.ID, p.ID, &r)
 			}
-			return err
-		})
+		}
 	}
-	return seats.Wait()
+	return err
 }

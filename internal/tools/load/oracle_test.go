@@ -26,7 +26,7 @@ func TestOnlyAPunctualOracleLeavesOutLateReports(t *testing.T) {
 	_ = w.Flush()
 	span := clock.Span{From: room.Open.From, To: stream.Person.JoinedAt + 30_000}
 	reports := func(punctual bool) int {
-		service, err := rebuild(room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
+		service, err := rebuild(t.Context(), room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
 		if err != nil {
 			t.Fatal(err)
 		}

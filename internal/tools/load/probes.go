@@ -31,7 +31,7 @@ var errNever = errors.New("no such verdict came in time")
 // await asks about a person again and again, until the verdict is the one wanted.
 func (c *conductor) await(ctx context.Context, t truth.Ticket, poll, patience time.Duration, wanted func(*verdict.Verdict) bool) (*verdict.Verdict, error) {
 	for deadline := time.Now().Add(patience); ; {
-		v, err := c.api.Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, apiclient.Options{})
+		v, err := c.nodes.Client().Verdict(ctx, t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, apiclient.Options{})
 		if err == nil && wanted(v) || err != nil && !apiclient.Temporary(err) {
 			return v, err
 		}
@@ -56,9 +56,9 @@ func (c *conductor) probeFinality(ctx context.Context, n int64, due time.Time) {
 	for _, p := range room.Stage {
 		sessions = append(sessions, p.Session)
 	}
-	tokens, err := c.api.Register(ctx, id, sessions)
+	tokens, err := c.nodes.Client().Register(ctx, id, sessions)
 	for i := 0; i < len(tokens) && err == nil; i++ {
-		_, err = c.api.Report(ctx, tokens[i], reportsUntil(room.Stream(room.Stage[i]), due.UnixMilli()))
+		_, err = c.nodes.Client().Report(ctx, tokens[i], reportsUntil(room.Stream(room.Stage[i]), due.UnixMilli()))
 	}
 	acked := time.Now()
 	if err == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/plan"
 )
@@ -27,19 +28,32 @@ type assignment struct {
 }
 
 // Work is a worker process: it reads its assignment, plays it, and writes its result.
-// It gives up when in ends, so that it never outlives its conductor.
+// Meanwhile it reads which nodes are in turn. It gives up when in ends, so that it never outlives its conductor.
 func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	var a assignment
-	if err := json.UnmarshalDecode(jsontext.NewDecoder(in), &a, plan.JSON); err != nil {
+	decoder := jsontext.NewDecoder(in)
+	if err := json.UnmarshalDecode(decoder, &a, plan.JSON); err != nil {
 		return fmt.Errorf("reading the assignment: %w", err)
 	}
+	config, err := a.Plan.Target.ClientConfig()
+	if err != nil {
+		return err
+	}
+	nodes := balancer.NewNodes(config)
+	defer nodes.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		_, _ = io.Copy(io.Discard, in)
-		cancel()
+		defer cancel()
+		for {
+			var inTurn []string
+			if err := json.UnmarshalDecode(decoder, &inTurn); err != nil {
+				return
+			}
+			nodes.Use(inTurn)
+		}
 	}()
-	result, err := crowd.Run(ctx, a.Plan, a.Worker)
+	result, err := crowd.Run(ctx, a.Plan, a.Worker, nodes)
 	if err != nil {
 		return err
 	}
@@ -86,9 +100,20 @@ func (c *conductor) runWorker(ctx context.Context, i int) (*crowd.Result, error)
 		return nil, err
 	}
 	_, _ = in.Write(text) // if this fails, so does the worker, which says more
+	c.count(func() { c.workers = append(c.workers, in) })
 	if err := cmd.Wait(); err != nil {
 		return nil, err
 	}
 	var result crowd.Result
 	return &result, json.Unmarshal(out.Bytes(), &result, plan.JSON)
+}
+
+// announce tells the workers which nodes are now in turn, so that only one process of a part need check them.
+func (c *conductor) announce(inTurn []string) {
+	c.say("%d of %d nodes are in turn", len(inTurn), len(c.plan.Target.Nodes))
+	var workers []io.Writer
+	c.count(func() { workers = c.workers })
+	for _, in := range workers {
+		_ = json.MarshalWrite(in, inTurn) // a worker that has ended needs no news
+	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lib/outbox"
+	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/internal/tools/sim/mix"
@@ -78,7 +79,7 @@ type crowd struct {
 	plan     *plan.Plan
 	closes   int64
 	sessions []*session // in order of joining
-	api      *apiclient.Client
+	nodes    *balancer.Nodes
 	trust    *tls.Config
 
 	mu    sync.Mutex
@@ -86,7 +87,7 @@ type crowd struct {
 }
 
 // Run plays one worker's share of the plan. It returns when all is acknowledged, or the time to drain is over.
-func Run(ctx context.Context, p *plan.Plan, worker int) (*Result, error) {
+func Run(ctx context.Context, p *plan.Plan, worker int, nodes *balancer.Nodes) (*Result, error) {
 	rooms, err := p.Mix()
 	if err != nil {
 		return nil, err
@@ -95,8 +96,7 @@ func Run(ctx context.Context, p *plan.Plan, worker int) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &crowd{plan: p, closes: p.Closes().UnixMilli(), api: apiclient.New(config), trust: config.TLS, tally: tally.New(p.Load)}
-	defer c.api.Close()
+	c := &crowd{plan: p, closes: p.Closes().UnixMilli(), nodes: nodes, trust: config.TLS, tally: tally.New(p.Load)}
 	c.cast(rooms, p.Seats(worker))
 
 	timed, cancel := context.WithDeadline(ctx, p.Closes().Add(p.Drain))
@@ -178,11 +178,10 @@ func (c *crowd) tokens(ctx context.Context, room string, joiners []*session, due
 		sessions[i] = s.stream.Person.Session
 	}
 	for backoff := outbox.Backoff(0); ; {
-		tokens, err := c.api.Register(ctx, room, sessions)
+		tokens, err := c.nodes.Client().Register(ctx, room, sessions)
 		if err == nil {
-			if !due.Before(c.plan.Measured()) {
-				c.count(func() { c.tally.Registration.Add(time.Since(due)) })
-			}
+			now := time.Now()
+			c.count(func() { c.tally.Registered(len(sessions), due, now) })
 			return tokens
 		}
 		if !c.retry(ctx, &backoff, "registering", err) {

@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/socket"
 	"example.com/freezeframe/wire"
 )
@@ -20,10 +25,13 @@ const (
 )
 
 // dialer makes connections beside the loop, which must never wait.
+// Like a balancer, it sends nobody to a server that has failed a dial, until that server passes a check.
 type dialer struct {
-	targets []target
-	turns   chan struct{}
-	running sync.WaitGroup
+	// The first preferred of the targets take the connections, and the others only when all those are down.
+	targets   []*target
+	preferred int
+	turns     chan struct{}
+	running   sync.WaitGroup
 
 	mu   sync.Mutex
 	done []dialed
@@ -33,6 +41,7 @@ type dialer struct {
 type target struct {
 	url            *url.URL
 	full, resuming *tls.Config
+	down           atomic.Bool
 }
 
 type dialed struct {
@@ -41,14 +50,14 @@ type dialed struct {
 	err  error
 }
 
-func newDialer(urls []string, trust *tls.Config) (*dialer, error) {
-	d := &dialer{turns: make(chan struct{}, dialsAtOnce)}
-	for _, address := range urls {
+func newDialer(preferred, spare []string, trust *tls.Config) (*dialer, error) {
+	d := &dialer{preferred: len(preferred), turns: make(chan struct{}, dialsAtOnce)}
+	for _, address := range slices.Concat(preferred, spare) {
 		u, err := url.Parse(address)
 		if err != nil {
 			return nil, err
 		}
-		t, port := target{url: &url.URL{Path: wire.Path}}, "80"
+		t, port := &target{url: &url.URL{Path: wire.Path}}, "80"
 		if u.Scheme == "https" {
 			port = "443"
 			t.full = cmp.Or(trust, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
@@ -64,24 +73,61 @@ func newDialer(urls []string, trust *tls.Config) (*dialer, error) {
 }
 
 func (d *dialer) start(ctx context.Context, k *link, address int, resume bool) {
-	t := &d.targets[address%len(d.targets)]
-	config := t.full
-	if resume {
-		config = t.resuming
-	}
 	d.running.Go(func() {
 		d.turns <- struct{}{}
 		defer func() { <-d.turns }()
-		ctx, cancel := context.WithTimeout(ctx, dialPatience)
-		defer cancel()
-		conn, err := socket.Dial(ctx, t.url, config)
+		t := d.choose(address)
+		conn, err := t.dial(ctx, resume)
 		if err != nil {
-			err = cmp.Or(ctx.Err(), err)
+			d.takeOut(ctx, t)
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.done = append(d.done, dialed{k, conn, err})
 	})
+}
+
+// choose returns the target with this number, or any other if it is down. If all are down, it is tried all the same.
+func (d *dialer) choose(address int) *target {
+	wanted := d.targets[address%d.preferred]
+	for _, choices := range [][]*target{{wanted}, d.targets[:d.preferred], d.targets[d.preferred:]} {
+		if up := slices.DeleteFunc(slices.Clone(choices), func(t *target) bool { return t.down.Load() }); len(up) > 0 {
+			return up[rand.IntN(len(up))]
+		}
+	}
+	return wanted
+}
+
+// takeOut has a target count as down until it takes a connection again.
+func (d *dialer) takeOut(ctx context.Context, t *target) {
+	wasDown := t.down.Swap(true)
+	if wasDown {
+		return
+	}
+	d.running.Go(func() {
+		for sleep.For(ctx, balancer.CheckEvery) {
+			conn, err := t.dial(ctx, true)
+			if err == nil {
+				conn.Close()
+				t.down.Store(false)
+				return
+			}
+		}
+	})
+}
+
+func (t *target) dial(ctx context.Context, resume bool) (*socket.Conn, error) {
+	config := t.full
+	if resume {
+		config = t.resuming
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	defer cancel()
+	conn, err := socket.Dial(ctx, t.url, config)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return conn, nil
 }
 
 // finished returns the dials that have ended since the last call.

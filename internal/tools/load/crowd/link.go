@@ -96,7 +96,7 @@ func (l *loop) fail(k *link, err error, retryAfter int64) {
 	}
 	l.hangUp(k)
 	// Any other address, not the next: the clients of a dead edge must not all fall on one neighbour.
-	k.address += 1 + rand.IntN(max(len(l.dialer.targets)-1, 1))
+	k.address += 1 + rand.IntN(max(l.dialer.preferred-1, 1))
 	l.redials.add(l.ms+k.backoff.Fail(retryAfter), k)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/internal/tools/load/socket"
+	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -60,7 +61,7 @@ func (c *crowd) streamAll(ctx context.Context, arrivals <-chan *session) error {
 	start := time.Now().UnixMilli()
 	l := &loop{crowd: c, report: Blank(), alarms: newWheel[*session](start), redials: newWheel[*link](start)}
 	var err error
-	if l.dialer, err = newDialer(c.plan.Target.ReportURLs(), c.trust); err != nil {
+	if l.dialer, err = newDialer(c.plan.Target.ReportURLs(), c.plan.Target.SpareURLs(), c.trust); err != nil {
 		return err
 	}
 	if l.poller, err = socket.NewPoller[*link](); err != nil {
@@ -243,9 +244,6 @@ func (l *loop) talk(k *link) {
 	flushed, err := k.conn.Flush()
 	for flushed && err == nil && len(k.queue) > 0 {
 		if message := l.compose(k); len(message) > 0 {
-			if slice := l.tally.At(l.ms); slice != nil {
-				slice.Messages++
-			}
 			if err = k.conn.Send(&l.buffers, message); err == nil {
 				flushed, err = k.conn.Flush()
 			}
@@ -279,6 +277,9 @@ func (l *loop) compose(k *link) []byte {
 			message, s.resting = s.box.Hello(message, s.token, l.ms), 0
 		default:
 			message = s.box.Append(message, s.prompt(), l.ms)
+			if slice := l.tally.At(l.ms); slice != nil {
+				slice.Messages++
+			}
 			if s.askTime {
 				message, s.askTime = (&wire.Frame{Kind: wire.AskTime, Number: uint64(l.ms)}).Append(message), false
 			}
@@ -337,7 +338,7 @@ func (l *loop) handle(s *session, f *wire.Frame) error {
 		return err
 	}
 	if f.Kind == wire.Refusal {
-		l.tally.Complain("stream: %s: %s", f.Code, f.Bytes)
+		l.tally.Complain("stream: %s: %s", f.Code, tally.General(string(f.Bytes)))
 		switch f.Action {
 		case wire.Retry:
 			s.resting = l.ms + s.backoff.Fail(int64(f.Millis))

@@ -4,6 +4,7 @@ package plan
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ type Load struct {
 	// Wide chooses the wide mix, and Relays, if set, how many relays its rooms share.
 	Wide   bool `json:"wide"`
 	Relays int  `json:"relays"`
+	// Calls makes every room but the keynote a call of two or three.
+	Calls bool `json:"calls,omitzero"`
 	// Start is in Unix ms.
 	Start    int64         `json:"start"`
 	Ramp     time.Duration `json:"ramp_ns"`
@@ -148,7 +151,7 @@ func (l *Load) Mix() (*mix.Mix, error) {
 	return mix.New(mix.Config{
 		Seed: l.Seed, Start: l.Start, Length: l.Closes().Sub(time.UnixMilli(l.Start)), Seats: l.Participants, Keynote: l.Keynote, Prefix: l.Prefix(),
 		Ramp: l.Ramp, KeynoteStart: l.KeynoteStart().UnixMilli(), KeynoteJoin: l.JoinBurst,
-		Wide: l.Wide, Relays: l.Relays, Failure: l.Measured().Add(firstFailure).UnixMilli(),
+		Calls: l.Calls, Wide: l.Wide, Relays: l.Relays, Failure: l.Measured().Add(firstFailure).UnixMilli(),
 	})
 }
 
@@ -178,10 +181,19 @@ func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
 // ReportURLs returns where reports go.
 func (t *Target) ReportURLs() []string {
-	switch {
-	case len(t.Nearby) > 0:
+	if len(t.Nearby) > 0 {
 		return t.Nearby
-	case len(t.Edges) > 0:
+	}
+	return t.gateways()
+}
+
+// SpareURLs returns where reports go once all of ReportURLs are lost.
+func (t *Target) SpareURLs() []string {
+	return slices.DeleteFunc(slices.Clone(t.gateways()), func(url string) bool { return slices.Contains(t.ReportURLs(), url) })
+}
+
+func (t *Target) gateways() []string {
+	if len(t.Edges) > 0 {
 		return t.Edges
 	}
 	return t.Nodes

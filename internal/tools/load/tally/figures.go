@@ -81,11 +81,11 @@ func ratio(a, b float64) float64 {
 // Print writes the result for people: a table of the slices, and then the whole.
 func (r *Result) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "from\tconnections\toffered/s\tacked/s\tprompt ack p99\tanswer p50\tp99\tmax\tmisses\tnode cores\tedge cores\tserver GiB\t\n")
+	fmt.Fprint(table, "from\tconnections\toffered/s\tacked/s\ta message\tprompt ack p99\tanswer p50\tp99\tmax\tmisses\tnode cores\tedge cores\tserver GiB\t\n")
 	for i := range r.Slices {
 		f := r.figures(r.Slices[i : i+1])
-		fmt.Fprintf(table, "%.0f s\t%d\t%.0f\t%.0f\t%s\t%s\t%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t\n",
-			float64(i)*r.Load.Slice.Seconds(), f.Connections, f.OfferedPerSecond, f.AckedPerSecond, millis(f.PromptAcks.P99),
+		fmt.Fprintf(table, "%.0f s\t%d\t%.0f\t%.0f\t%.1f\t%s\t%s\t%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t\n",
+			float64(i)*r.Load.Slice.Seconds(), f.Connections, f.OfferedPerSecond, f.AckedPerSecond, f.ReportsPerMessage, millis(f.PromptAcks.P99),
 			millis(f.Answers.P50), millis(f.Answers.P99), millis(f.Answers.Max), f.Misses, f.Nodes.Cores, f.Edges.Cores, (f.Nodes.Memory+f.Edges.Memory)/gib)
 	}
 	fmt.Fprintln(table)
@@ -94,9 +94,10 @@ func (r *Result) Print(w io.Writer) error {
 	}
 	table = tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	line := func(name, format string, args ...any) { fmt.Fprintf(table, name+"\t"+format+"\n", args...) }
-	for _, reason := range slices.Sorted(maps.Keys(r.Complaints)) {
-		line("trouble", "%d times: %s", r.Complaints[reason], reason)
-	}
+	r.Complaints.print(line, "trouble")
+	r.Shortfalls.print(line, "not right")
+	r.Refusals.print(line, "no verdict")
+	r.printUnread(line)
 	f := r.Figures()
 	r.printLoad(line, &f)
 	if !r.Load.AckOnly {
@@ -111,17 +112,33 @@ func (r *Result) Print(w io.Writer) error {
 
 type printer func(name, format string, args ...any)
 
+// printUnread names the servers that some slices leave out. Those that were lost together share a line.
+func (r *Result) printUnread(line printer) {
+	servers := map[string][]string{}
+	for _, server := range slices.Sorted(maps.Keys(r.Unread)) {
+		missed, seconds := r.Unread[server], r.Load.Slice.Seconds()
+		when := fmt.Sprintf("in %d slices from %.0f s to %.0f s", len(missed), float64(missed[0])*seconds, float64(missed[len(missed)-1]+1)*seconds)
+		servers[when] = append(servers[when], server)
+	}
+	for _, when := range slices.Sorted(maps.Keys(servers)) {
+		line("not metered", "%s: %s", when, strings.Join(servers[when], ", "))
+	}
+}
+
 func (r *Result) printLoad(line printer, f *Figures) {
 	l := &r.Load
 	if !r.Whole() {
 		line("PARTIAL", "%d of %d parts: merge them all for true rates and costs", len(r.Parts), l.Parts)
 	}
 	line("cluster", "%s", r.Setting)
-	mix := "standard"
+	mix := "standard mix"
 	if l.Wide {
-		mix = "wide"
+		mix = "wide mix"
 	}
-	line("load", "the %s mix, %d participants, a keynote of %d, seed %d, measured for %s", mix, l.Participants, l.Keynote, l.Seed, l.Duration)
+	if l.Calls {
+		mix += " with calls for rooms"
+	}
+	line("load", "the %s, %d participants, a keynote of %d, seed %d, measured for %s", mix, l.Participants, l.Keynote, l.Seed, l.Duration)
 	kind := "WebSockets, one a participant"
 	if l.JSON {
 		kind = "HTTP connections with JSON, one a participant"
@@ -140,6 +157,8 @@ func (r *Result) printAnswers(line printer, f *Figures) {
 	for _, o := range []Outcome{Right, Undecided, Lesser, Ungraded, Wrong, Differs, Refused, Failed} {
 		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.Outcomes[o], o))
 	}
+	line("ramp", "%d sessions registered in %.1f s, %.0f a second; requests waited %s",
+		r.Ramp.Sessions, r.Ramp.Seconds, ratio(float64(r.Ramp.Sessions), r.Ramp.Seconds), r.Ramp.Waits.Spread())
 	line("registrations", "%s", r.Registration.Spread())
 	line("tickets", "%s, with %d misses as endless waits", f.Tickets, f.Misses)
 	line("answers alone", "%s", f.Answers)
@@ -148,7 +167,7 @@ func (r *Result) printAnswers(line printer, f *Figures) {
 	line("time to final", "%s", r.Finality.Spread())
 	line("time to right verdict", "%s", r.RightVerdict.Spread())
 	c := r.Checks
-	line("against diagnose", "%d digests (%d final), %d differ", c.Digests, c.Final, c.Different)
+	line("against diagnose", "%d digests (%d final, %d on the keynote), %d differ", c.Digests, c.Final, c.Keynote, c.Different)
 	line("saved once", "%d reports in exports, %d faulty; the keynote covers %d of %d acknowledged", c.Exported, c.Faulty, c.Covered, r.Keynote.Acked)
 	line("disk", "history %.1f MB, %.1f bytes a report for one copy; log %.1f MB", r.Disk.History/1e6, ratio(r.Disk.History, r.Disk.Sealed), r.Disk.Log/1e6)
 }

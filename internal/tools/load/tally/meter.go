@@ -2,6 +2,7 @@ package tally
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,31 +30,36 @@ func (r Reading) Add(family *dto.MetricFamily) {
 }
 
 // Meter reads a process at the edges of each slice, and returns what it used in each.
+// If it misses some readings and then gives one, its CPU in between is spread evenly. Slices that no two readings span are unread.
 func Meter(ctx context.Context, load *plan.Load, read func() Reading) []Usage {
-	used := make([]Usage, load.Slices())
+	used := slices.Repeat([]Usage{{Unread: 1}}, load.Slices())
 	var before Reading
-	for i := -1; i < len(used) && Sleep(ctx, load.Measured().Add(time.Duration(i+1)*load.Slice)); i++ {
+	since := 0 // the slice at whose start that was read
+	for end := 0; end <= len(used) && Sleep(ctx, load.Measured().Add(time.Duration(end)*load.Slice)); end++ {
 		now := read()
 		switch {
-		case i < 0:
-		case now == nil || before == nil:
-			used[i].Unread = 1
+		case now == nil:
+			continue
+		case before == nil:
 		case now[cpuMetric] < before[cpuMetric]: // it was started again
-			used[i] = Usage{CPUSeconds: now[cpuMetric], Memory: now[memoryMetric]}
+			used[end-1] = Usage{CPUSeconds: now[cpuMetric], Memory: now[memoryMetric]}
 		default:
-			used[i] = Usage{CPUSeconds: now[cpuMetric] - before[cpuMetric], Memory: now[memoryMetric]}
+			for i := since; i < end; i++ {
+				used[i] = Usage{CPUSeconds: (now[cpuMetric] - before[cpuMetric]) / float64(end-since), Memory: now[memoryMetric]}
+			}
 		}
-		if now != nil {
-			before = now
-		}
+		before, since = now, end
 	}
 	return used
 }
 
-// Charge adds a process's use to the group that of picks.
-func (r *Result) Charge(used []Usage, of func(*Slice) *Usage) {
+// Charge adds the use of a named process to the group that of picks.
+func (r *Result) Charge(process string, used []Usage, of func(*Slice) *Usage) {
 	for i := range used {
 		of(&r.Slices[i]).merge(used[i])
+		if used[i].Unread > 0 {
+			r.Unread[process] = append(r.Unread[process], i)
+		}
 	}
 }
 
@@ -73,7 +79,7 @@ func MeterSelf(ctx context.Context, load *plan.Load) *Result {
 		return reading
 	})
 	r := New(*load)
-	r.Charge(used, func(s *Slice) *Usage { return &s.Generator })
+	r.Charge("the generator", used, func(s *Slice) *Usage { return &s.Generator })
 	return r
 }
 

@@ -5,7 +5,7 @@ package tally
 import (
 	"errors"
 	"fmt"
-	"net"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,9 +14,6 @@ import (
 
 // Version is that of a Result in JSON.
 const Version = 1
-
-// maxComplaints bounds the distinct reasons that a result keeps.
-const maxComplaints = 30
 
 // Result is what one or more parts of a run counted.
 type Result struct {
@@ -31,6 +28,7 @@ type Result struct {
 	Reports Reports `json:"reports"`
 	Keynote Reports `json:"keynote"`
 	Dials   int64   `json:"dials"`
+	Ramp    Ramp    `json:"ramp"`
 	// Lag is how late the workers' ticks ran. If it is large, the generator was the limit.
 	Lag          Waits `json:"lag"`
 	Registration Waits `json:"registration"`
@@ -44,8 +42,21 @@ type Result struct {
 	Chores       []Chore  `json:"chores,omitzero"`
 	// Premature counts the refused tickets whose person was unknown because their registration had not been acknowledged yet.
 	Premature int64 `json:"premature,omitzero"`
-	// Complaints counts what went wrong, by reason.
-	Complaints map[string]int64 `json:"complaints,omitzero"`
+	// Refusals counts the tickets that got no verdict, Shortfalls those that were wrong or undecided, and Complaints all else that went wrong.
+	Refusals   Reasons `json:"refusals,omitzero"`
+	Shortfalls Reasons `json:"shortfalls,omitzero"`
+	Complaints Reasons `json:"complaints,omitzero"`
+	// Unread has, for each server that gave no reading at some time, the slices whose figures leave it out.
+	Unread map[string][]int `json:"unread,omitzero"`
+}
+
+// Ramp counts the registrations that were due while the rooms opened.
+type Ramp struct {
+	Sessions int64 `json:"sessions"`
+	// Seconds is the time from the start to the last one's acknowledgement.
+	Seconds float64 `json:"seconds"`
+	// Waits are those of the requests.
+	Waits Waits `json:"waits"`
 }
 
 // Reports counts distinct reports: the second copy of one that is sent twice is not counted.
@@ -59,7 +70,8 @@ type Reports struct {
 type Slice struct {
 	Reports Reports `json:"reports"`
 	// Timely counts the offered reports that were acknowledged by the time that the rooms had closed.
-	Timely      int64 `json:"timely"`
+	Timely int64 `json:"timely"`
+	// Messages counts a packed message once for each session with reports in it, so that reports a message show the pace.
 	Messages    int64 `json:"messages"`
 	Connections int64 `json:"connections"`
 	// Acks holds all reports' waits, and PromptAcks those of the sessions that ask the server not to put acks off.
@@ -105,9 +117,10 @@ type Outcomes map[Outcome]int64
 
 // Checks counts what was verified after the run.
 type Checks struct {
-	// Digests were compared with those of diagnose. Final of them were of final verdicts.
+	// Digests were compared with those of diagnose. Final of them were of final verdicts, and Keynote on the keynote.
 	Digests   int64 `json:"digests"`
 	Final     int64 `json:"final"`
+	Keynote   int64 `json:"keynote"`
 	Different int64 `json:"different"`
 	// Exported acknowledged reports were looked for in recordings. Faulty ones were absent, repeated or changed.
 	Exported int64 `json:"exported"`
@@ -135,7 +148,7 @@ type Chore struct {
 
 // New returns an empty result.
 func New(load plan.Load) *Result {
-	return &Result{Version: Version, Load: load, Slices: make([]Slice, load.Slices()), Outcomes: Outcomes{}}
+	return &Result{Version: Version, Load: load, Slices: make([]Slice, load.Slices()), Outcomes: Outcomes{}, Unread: map[string][]int{}}
 }
 
 // At returns the slice of a time in Unix ms, or nil outside the measured time.
@@ -148,27 +161,23 @@ func (r *Result) At(ms int64) *Slice {
 }
 
 // Complain notes one thing that went wrong.
-func (r *Result) Complain(format string, args ...any) { r.complain(fmt.Sprintf(format, args...), 1) }
-
-func (r *Result) complain(reason string, times int64) {
-	if r.Complaints == nil {
-		r.Complaints = map[string]int64{}
-	}
-	if _, known := r.Complaints[reason]; !known && len(r.Complaints) >= maxComplaints {
-		reason = "other reasons"
-	}
-	r.Complaints[reason] += times
+func (r *Result) Complain(format string, args ...any) {
+	r.Complaints.Add(fmt.Sprintf(format, args...), 1)
 }
 
-// Reason words an error without its addresses, so that like failures are counted together.
-func Reason(err error) string {
-	if failed, ok := errors.AsType[*net.OpError](err); ok {
-		return failed.Op + ": " + failed.Err.Error()
+// Registered counts a request that registered some sessions.
+func (r *Result) Registered(sessions int, due, acked time.Time) {
+	// A room's first sessions are registered a little over a second after it opens.
+	const trail = 2 * time.Second
+	start := time.UnixMilli(r.Load.Start)
+	switch {
+	case !due.Before(r.Load.Measured()):
+		r.Registration.Add(acked.Sub(due))
+	case due.Before(start.Add(r.Load.Ramp + trail)):
+		r.Ramp.Sessions += int64(sessions)
+		r.Ramp.Seconds = max(r.Ramp.Seconds, acked.Sub(start).Seconds())
+		r.Ramp.Waits.Add(acked.Sub(due))
 	}
-	for inner := err; inner != nil; inner = errors.Unwrap(inner) {
-		err = inner
-	}
-	return err.Error()
 }
 
 // Ticket counts a ticket that was due at a time in Unix ms.
@@ -216,11 +225,14 @@ func (r *Result) Merge(o *Result) error {
 		r.Outcomes[outcome] += n
 	}
 	c, d := &r.Checks, o.Checks
-	*c = Checks{c.Digests + d.Digests, c.Final + d.Final, c.Different + d.Different, c.Exported + d.Exported, c.Faulty + d.Faulty, c.Covered + d.Covered, c.Undone + d.Undone}
+	*c = Checks{c.Digests + d.Digests, c.Final + d.Final, c.Keynote + d.Keynote, c.Different + d.Different, c.Exported + d.Exported, c.Faulty + d.Faulty, c.Covered + d.Covered, c.Undone + d.Undone}
 	r.Disk = Disk{r.Disk.History + o.Disk.History, r.Disk.Sealed + o.Disk.Sealed, r.Disk.Log + o.Disk.Log}
-	for reason, n := range o.Complaints {
-		r.complain(reason, n)
-	}
+	r.Ramp.Sessions, r.Ramp.Seconds = r.Ramp.Sessions+o.Ramp.Sessions, max(r.Ramp.Seconds, o.Ramp.Seconds)
+	r.Ramp.Waits.Merge(o.Ramp.Waits)
+	r.Refusals.merge(o.Refusals)
+	r.Shortfalls.merge(o.Shortfalls)
+	r.Complaints.merge(o.Complaints)
+	maps.Copy(r.Unread, o.Unread)
 	return nil
 }
 

@@ -103,3 +103,51 @@ func TestAMeterOutlastsADeathAndARestart(t *testing.T) {
 		t.Errorf("got %+v", used)
 	}
 }
+
+func TestAMeterSpreadsAGapAndNamesAServerThatIsLost(t *testing.T) {
+	past := load
+	past.Start, past.Duration = 1, 4*past.Slice
+	readings := []Reading{{cpuMetric: 10}, nil, {cpuMetric: 16}, nil, nil}
+	used := Meter(t.Context(), &past, func() Reading {
+		defer func() { readings = readings[1:] }()
+		return readings[0]
+	})
+	if want := [...]Usage{{CPUSeconds: 3}, {CPUSeconds: 3}, {Unread: 1}, {Unread: 1}}; [4]Usage(used) != want {
+		t.Errorf("got %+v", used)
+	}
+	r := New(past)
+	r.Charge("https://n7", used, func(s *Slice) *Usage { return &s.Nodes })
+	r.Charge("https://e7", used, func(s *Slice) *Usage { return &s.Edges })
+	wantPrinted(t, "in 2 slices from 10 s to 20 s: https://e7, https://n7", r)
+}
+
+func TestRefusalsAndTheRampAddUpOverParts(t *testing.T) {
+	var parts []*Result
+	start := time.UnixMilli(load.Start)
+	for part, message := range []string{`shard 5 has no room "a b"`, `shard 11 has no room "c"`} {
+		r := New(load)
+		r.Refusals.Add(General(message), 2)
+		r.Registered(40, start, start.Add(time.Duration(part+1)*time.Second))
+		r.Registered(1, load.Measured(), load.End())
+		parts = append(parts, r)
+	}
+	wantPrinted(t, "4 times: shard N has no room N", parts...)
+	wantPrinted(t, "80 sessions registered in 2.0 s, 40 a second", parts...)
+}
+
+// wantPrinted merges results through their files, and looks for a text in what the sum prints.
+func wantPrinted(t *testing.T, want string, parts ...*Result) {
+	t.Helper()
+	var paths []string
+	for _, r := range parts {
+		paths = append(paths, write(t, r))
+	}
+	sum, err := ReadFiles(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := sum.Print(&text); err != nil || !strings.Contains(text.String(), want) {
+		t.Errorf("error %v, and no %q in:\n%s", err, want, &text)
+	}
+}

@@ -1,0 +1,81 @@
+// Package balancer stands in for the load balancer in front of a large cluster: it takes servers that have stopped answering out of turn.
+package balancer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/lib/sleep"
+)
+
+const (
+	// CheckEvery is the time between a server's health checks.
+	CheckEvery = time.Second
+	// A node that fails so many checks in a row is taken out.
+	failedChecks = 2
+)
+
+// Nodes hands out a client of the nodes that are in turn. It is safe for concurrent use.
+type Nodes struct {
+	config apiclient.Config
+	client atomic.Pointer[apiclient.Client]
+}
+
+// NewNodes begins with all the nodes in turn.
+func NewNodes(config apiclient.Config) *Nodes {
+	n := &Nodes{config: config}
+	n.client.Store(apiclient.New(config))
+	return n
+}
+
+// Client returns the client for the next call.
+func (n *Nodes) Client() *apiclient.Client { return n.client.Load() }
+
+// Close drops the idle connections.
+func (n *Nodes) Close() { n.Client().Close() }
+
+// Use puts just these nodes in turn.
+func (n *Nodes) Use(urls []string) {
+	config := n.config
+	config.URLs = urls
+	n.client.Swap(apiclient.New(config)).Close()
+}
+
+// Watch checks the nodes until ctx ends, and keeps those in turn that are ready. It tells of each change.
+// A cluster so small that a call tries all its nodes needs no balancer, and is left as it is.
+func (n *Nodes) Watch(ctx context.Context, every time.Duration, changed func(urls []string)) {
+	checker, all := apiclient.New(n.config), n.config.URLs
+	defer checker.Close()
+	if len(all) <= checker.Tries() {
+		return
+	}
+	inTurn, failures := all, make([]int, len(all))
+	for sleep.For(ctx, every) {
+		var checks sync.WaitGroup
+		for i, url := range all {
+			checks.Go(func() {
+				failures[i]++
+				if checker.Ready(ctx, url) == nil {
+					failures[i] = 0
+				}
+			})
+		}
+		checks.Wait()
+		var ready []string
+		for i, url := range all {
+			if failures[i] < failedChecks {
+				ready = append(ready, url)
+			}
+		}
+		// With none ready, the tickets go on and find out why.
+		if len(ready) > 0 && !slices.Equal(ready, inTurn) && ctx.Err() == nil {
+			inTurn = ready
+			n.Use(ready)
+			changed(ready)
+		}
+	}
+}
