@@ -37,7 +37,7 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Drive the standard mix at a cluster, check its answers, and print its speed and cost",
-		Long: `Drive the standard or the wide mix at a cluster, with a real connection for each participant, and ask tickets meanwhile.
+		Long: `Drive the standard mix, the wide mix or a mix of calls at a cluster, with a real connection for each participant, and ask tickets meanwhile.
 
 It starts a cluster of its own, unless --cluster, --node-url or --edge-url names one. It fails if
 a report is lost or never acknowledged, or a verdict differs from diagnose, but never for being slow.`,

@@ -62,7 +62,7 @@ func TestGrade(t *testing.T) {
 		{verdict.Blame{Side: verdict.Sender, Culprit: "u-2"}, verdict.Provisional, true, tally.Wrong},
 		{verdict.Blame{Side: verdict.None}, verdict.Provisional, true, tally.Wrong},
 		{verdict.Blame{Side: verdict.Inconclusive}, verdict.Provisional, true, tally.Undecided},
-		{verdict.Blame{Side: verdict.Inconclusive}, verdict.Final, true, tally.Wrong},
+		{verdict.Blame{Side: verdict.Inconclusive}, verdict.Final, true, tally.Unproven},
 		{verdict.Blame{Side: verdict.None}, verdict.Final, false, tally.Ungraded},
 	} {
 		if got := grade(&verdict.Verdict{Blame: c.blame, Status: c.status}, &answer, c.clear, false, nil); got != c.want {

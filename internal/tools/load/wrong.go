@@ -24,7 +24,7 @@ const (
 	keptReports = 100_000
 )
 
-// wrongTicket is all that is known of a ticket that was answered wrongly.
+// wrongTicket is all that is known of a ticket that was answered wrongly, or left unproven.
 type wrongTicket struct {
 	drawn mix.Ticket
 	// Text is what was typed, if it was a free-text ticket, and Due is when it was asked.

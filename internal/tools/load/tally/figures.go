@@ -154,7 +154,7 @@ func (r *Result) printLoad(line printer, f *Figures) {
 
 func (r *Result) printAnswers(line printer, f *Figures) {
 	var outcomes []string
-	for _, o := range []Outcome{Right, Undecided, Lesser, Ungraded, Wrong, Differs, Refused, Failed} {
+	for _, o := range []Outcome{Right, Undecided, Lesser, Ungraded, Unproven, Wrong, Differs, Refused, Failed} {
 		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.Outcomes[o], o))
 	}
 	line("ramp", "%d sessions registered in %.1f s, %.0f a second; requests waited %s",

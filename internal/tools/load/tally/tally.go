@@ -42,7 +42,7 @@ type Result struct {
 	Chores       []Chore  `json:"chores,omitzero"`
 	// Premature counts the refused tickets whose person was unknown because their registration had not been acknowledged yet.
 	Premature int64 `json:"premature,omitzero"`
-	// Refusals counts the tickets that got no verdict, Shortfalls those that were wrong or undecided, and Complaints all else that went wrong.
+	// Refusals counts the tickets that got no verdict, Shortfalls those that were wrong or inconclusive, and Complaints all else that went wrong.
 	Refusals   Reasons `json:"refusals,omitzero"`
 	Shortfalls Reasons `json:"shortfalls,omitzero"`
 	Complaints Reasons `json:"complaints,omitzero"`
@@ -97,14 +97,15 @@ type Usage struct {
 // Outcome is how a ticket ended.
 type Outcome string
 
-// The outcomes. The last four are misses.
+// The outcomes. The last five are misses.
 const (
 	Right     Outcome = "right"     // the true side and culprit
 	Undecided Outcome = "undecided" // provisional and inconclusive: reports were still on their way
 	Lesser    Outcome = "lesser"    // provisional, and true of a lesser episode: the reports on the worst were still on their way
 	Ungraded  Outcome = "ungraded"  // answered, but the truth is borderline or cannot be told from the reports
-	Wrong     Outcome = "wrong"
-	Differs   Outcome = "differs" // final, and not what diagnose finds
+	Unproven  Outcome = "unproven"  // inconclusive for good, though the reports can show the culprit
+	Wrong     Outcome = "wrong"     // another side or culprit
+	Differs   Outcome = "differs"   // final, and not what diagnose finds
 	Refused   Outcome = "refused"
 	Failed    Outcome = "failed"
 )

@@ -58,7 +58,7 @@ func TestPartsAddUpThroughTheirFiles(t *testing.T) {
 }
 
 func TestAQuickMissIsNoFastAnswer(t *testing.T) {
-	for _, miss := range []Outcome{Wrong, Differs, Refused, Failed} {
+	for _, miss := range []Outcome{Unproven, Wrong, Differs, Refused, Failed} {
 		r := New(load)
 		for i := range 100 {
 			outcome := Right
