@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,8 +28,6 @@ type room struct {
 	*replicas
 	id    string
 	lanes int
-	mu    sync.Mutex
-	idle  scan.IdleLanes
 }
 
 func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
@@ -42,19 +39,13 @@ func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
 // reply is one node's.
 type reply struct {
 	Answer scan.Answer
-	Idle   []int `cbor:",omitempty"`
 }
 
 func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	m.mu.Lock()
-	spared := m.idle.Spared(q)
-	m.mu.Unlock()
 	byNode := map[int][]int{}
 	for number := range m.lanes {
-		if _, idle := slices.BinarySearch(spared, number); !idle || number == 0 {
-			id, _ := m.lane(m.id, number)
-			byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
-		}
+		id, _ := m.lane(m.id, number)
+		byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
 	}
 	var all merged
 	var nodes errgroup.Group
@@ -63,15 +54,12 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 			stack.Grow()
 			got, err := m.askNode(ctx, q, lanes)
 			if err == nil {
-				all.add(&got.Answer, got.Idle...)
+				all.add(&got.Answer)
 			}
 			return err
 		})
 	}
 	err := nodes.Wait()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.idle.Note(q, all.Idle)
 	return &all.Answer, err
 }
 
@@ -85,9 +73,7 @@ func (m *room) askNode(ctx context.Context, q *scan.Question, lanes []int) (*rep
 	err = inturn.Each(ctx, lanes, lanesAtOnce, helpAfter, func(_ context.Context, number int) error {
 		id, name := m.lane(m.id, number)
 		answer, err := m.shards[id].Ask(name, asked)
-		if err == nil && answer.Idle {
-			all.add(answer, number)
-		} else if err == nil {
+		if err == nil {
 			all.add(answer)
 		}
 		return err
@@ -103,11 +89,10 @@ type merged struct {
 	reply
 }
 
-func (m *merged) add(answer *scan.Answer, idle ...int) {
+func (m *merged) add(answer *scan.Answer) {
 	m.Lock()
 	defer m.Unlock()
 	m.Answer.Merge(answer)
-	m.Idle = append(m.Idle, idle...)
 }
 
 func overTheWire[T any](sent *T) (*T, error) {

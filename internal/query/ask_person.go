@@ -102,7 +102,7 @@ func find(ctx context.Context, room Room, r *ticketparse.Split, times *ticketpar
 // suggest returns the refusal for a complainant who was not found, with the people to choose from. Near misses cost a search of
 // every name, so they get a round of their own. In a small room, everyone who was there then is offered if there is no near miss.
 func suggest(ctx context.Context, room Room, r *ticketparse.Split, times *ticketparse.Times, mentioned []ticketparse.Person, small bool) error {
-	answer, err := room.Ask(ctx, &scan.Question{Suggest: r.Sought(), Everyone: small})
+	answer, err := room.Ask(ctx, &scan.Question{Suggest: r.Sought(), Everyone: small, Focus: times.Focus()})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcou
 	if s.flooded || !s.Countable() {
 		return m, nil, nil
 	}
-	answer, err := v.ask(&scan.Question{Everyone: true, Reported: true})
+	answer, err := v.ask(&scan.Question{Everyone: true, Reported: true, During: rules.Reads(v.grid.Span)})
 	if err != nil {
 		return m, nil, err
 	}

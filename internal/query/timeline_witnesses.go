@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -35,7 +36,7 @@ func (d *Service) Seats(ctx context.Context, v *verdict.Verdict) (map[string]Sea
 			}
 		}
 	}
-	answer, err := room.Ask(ctx, &scan.Question{Everyone: true, Windows: q})
+	answer, err := room.Ask(ctx, &scan.Question{Everyone: true, Windows: q, During: clock.Span{From: v.Reading.From - readsBefore, To: v.Reading.To + readsAfter}})
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Once,
 	},
 	"lane-skipped": {
-		patch("cluster/fanout/round.go", "request.Lanes = append(request.Lanes, lane)", "if lane.Name.Number != 1 { request.Lanes = append(request.Lanes, lane) }"),
+		patch("cluster/shard/roomlanes.go", "case number < from || !room.Has(number):", "case number < from || !room.Has(number) || number == 1:"),
 		[]string{"kill"}, check.Whole,
 	},
 	"no-read-barrier": {
@@ -132,7 +132,7 @@ var mutants = map[string]mutant{
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {
-		patch("cluster/fanout/erase.go", "number < found.Room.Lanes;", `number < found.Room.Lanes && e.first.Participant == "";`),
+		patch("cluster/fanout/erase_further.go", "c := further", "if further.OfName() { return nil }\nc := further"),
 		[]string{rig.Calm}, check.Erased,
 	},
 	"expired-span-answered": {

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
@@ -272,21 +270,8 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 	if !further.OfName() {
 		further.Basis = nil // the room is hidden for good, so this cannot come too late
 	}
-	results := make([]command.Result, found.Room.Lanes)
-	group, ctx := errgroup.WithContext(ctx)
-	for number := 1 + found.Room.Retired; number < found.Room.Lanes; number++ {
-		c := further
-		c.Lane = laneName(e.room, found.Room, number)
-		group.Go(func() error {
-			result, err := e.proposeThawed(ctx, e.laneShard(e.room, found.Room, number), command.KindErase, &c)
-			results[number] = result
-			return done(result, err)
-		})
-	}
-	err = group.Wait()
-	for _, result := range results[min(1+found.Room.Retired, len(results)):] {
-		found.Unnamed = append(found.Unnamed, result.Unnamed...)
-	}
+	unnamed, err := e.eraseFurther(ctx, &found, further)
+	found.Unnamed = append(found.Unnamed, unnamed...)
 	return found, err
 }
 

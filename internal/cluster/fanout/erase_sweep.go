@@ -42,7 +42,7 @@ func (r *Router) sweep(ctx context.Context, room, participant string, repeats in
 	group, ctx := errgroup.WithContext(ctx)
 	for id, names := range lanes {
 		for _, lane := range names {
-			if lane.Home == standing.Room.Home && lane.Number > standing.Room.Retired {
+			if lane.Home == standing.Room.Home && (lane.Number > standing.Room.Retired || standing.Room.Has(lane.Number)) {
 				continue
 			}
 			group.Go(func() error {

@@ -30,7 +30,10 @@ func (r *Router) Export(ctx context.Context, id string, ends clock.Span, w io.Wr
 	if _, err := room.Ask(reach, &scan.Question{}); err != nil {
 		return err
 	}
-	for _, lane := range room.lanes(room.known(), 0) {
+	info := room.known()
+	for number := range info.Numbers(0) {
+		shard := info.ShardOf(number)
+		lane := laneRef{Shard: shard, Name: info.Lane(id, number), After: room.seen[shard]}
 		first := -1
 		err := relay(w, func() (io.ReadCloser, error) {
 			first++ // a copy that has failed on the way would most likely do so again

@@ -55,13 +55,6 @@ func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() t
 	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
 }
 
-func laneName(room string, info command.Room, number int) command.LaneName {
-	if number == 0 {
-		return command.LaneName{Room: room}
-	}
-	return command.LaneName{Room: room, Home: info.Home, Number: number}
-}
-
 func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
 	entry, propose := command.Encode(kind, body), r.cluster.Propose
 	if len(entry) >= urgentBytes || kind == command.KindNote { // a ticket waits for its note

@@ -34,12 +34,17 @@ func (r *Router) keyShard(key string) uint32 {
 	return placement.FoundingShard(key, r.cluster.FoundingShards())
 }
 
+// placed returns a room with the Runs that its home has left out.
+func (r *Router) placed(room string, info command.Room) *command.Room {
+	if info.Runs == nil {
+		info.Runs = []command.Run{{Shard: r.keyShard(room), Among: r.cluster.FoundingShards()}}
+	}
+	return &info
+}
+
 // laneShard returns the shard of one of a room's lanes.
 func (r *Router) laneShard(room string, info command.Room, number int) uint32 {
-	if info.Shards != nil {
-		return info.Shards[number]
-	}
-	return (r.keyShard(room) + uint32(number)) % uint32(max(1, r.cluster.FoundingShards()))
+	return r.placed(room, info).ShardOf(number)
 }
 
 // likelyHome returns where to look for a room first. settled says that no earlier home can have it, so that it may be made there.

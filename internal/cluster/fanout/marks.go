@@ -11,11 +11,9 @@ func (logs Logs) marking(ask asking) asking {
 		if err != nil {
 			return nil, err
 		}
-		for _, lane := range request.Lanes {
-			if index, seen := response.Seen[lane.Name.Number]; seen {
-				known, _ := logs(lane.Shard)
-				response.Seen[lane.Name.Number] = known.Mark(index)
-			}
+		for shard, index := range response.Seen {
+			known, _ := logs(shard)
+			response.Seen[shard] = known.Mark(index)
 		}
 		return response, nil
 	}

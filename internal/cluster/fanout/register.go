@@ -63,7 +63,7 @@ func (r *Router) registerAt(ctx context.Context, room string, sessions []report.
 			for j, i := range indexes {
 				share[j] = sessions[i]
 			}
-			places, err := r.register(ctx, room, assigned.Room, number, share, assign.Now)
+			places, err := r.register(ctx, room, assigned.Room, number, command.Register{Sessions: share, Now: assign.Now, Until: assigned.Until})
 			for j, place := range places {
 				addresses[indexes[j]] = place.Address
 			}
@@ -108,9 +108,8 @@ func (r *Router) awaitClock(ctx context.Context) int64 {
 	}
 }
 
-func (r *Router) register(ctx context.Context, room string, info command.Room, number int, sessions []report.Session, now int64) ([]command.Place, error) {
-	result, err := r.propose(ctx, r.laneShard(room, info, number), command.KindRegister, &command.Register{
-		Lane: laneName(room, info, number), Sessions: sessions, Now: now, Floor: info.Watermark,
-	})
+func (r *Router) register(ctx context.Context, room string, info command.Room, number int, c command.Register) ([]command.Place, error) {
+	c.Lane, c.Floor = info.Lane(room, number), info.Watermark
+	result, err := r.propose(ctx, r.laneShard(room, info, number), command.KindRegister, &c)
 	return result.Places, err
 }

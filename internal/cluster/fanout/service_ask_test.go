@@ -21,7 +21,7 @@ func TestARequestOnManyLanesCannotFillTheQueue(t *testing.T) {
 			return nil, ctx.Err()
 		})
 		go func() {
-			_, _ = stalled.ask(t.Context(), &askRequest{Question: &scan.Question{}, Lanes: make([]laneRef, 5000)})
+			_, _ = stalled.askLanes(t.Context(), &scan.Question{}, make([]laneRef, 5000))
 		}()
 		time.Sleep(helpAfter)
 		if synctest.Wait(); begun.Load() != lanesAtOnce {

@@ -27,6 +27,8 @@ const (
 	unkeptFrom = 4
 	// reuseFrom refuses the reports of a second stay under the id of a first.
 	reuseFrom = 5
+	// directoryFrom lifts the limit on a room's sessions, and has the lanes of a room that has many go round the shards.
+	directoryFrom = 5
 	// votelessHoldFrom has a session hold its relay's watermark though its reports cast no vote, and silentHoldFrom though it is silent.
 	votelessHoldFrom, silentHoldFrom = 3, 4
 )

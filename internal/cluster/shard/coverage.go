@@ -58,12 +58,3 @@ func (v *view) CountReports(ends clock.Span) (n int, err error) {
 	}
 	return n + summary.Count(append(sets, v.unsealedWindows(ends)...), ends), err
 }
-
-// Idle looks only at a lane that has not changed since before the span, which spares a live one the search.
-func (v *view) Idle(ends clock.Span) bool {
-	if v.held.head.Active >= ends.From || len(v.unsealedWindows(ends)) > 0 {
-		return false
-	}
-	blocks, err := v.held.blocks(v.shard.store, ends)
-	return err == nil && len(blocks) == 0
-}

@@ -43,11 +43,13 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	result.Room, result.ErasedAt = s.room(h), s.erasureTime(c, h)
 	if c.OfName() {
 		s.eraseNames(c, h, result.ErasedAt)
+		result.Joining = h.head.joining(s.LogTime().Now)
 		result.Unnamed, result.Quoted = s.noteUnnamed(c, h, result.ErasedAt), len(h.lane.Roster().Of(c.Participant)) > 0
 	} else {
 		h.head.Erasing = true
 		if !c.Begin {
 			s.unindex(h, h.lane.Roster().ByID(), true)
+			s.addUnsealed(h.lane.Len() * sessionPostingBytes)
 		}
 	}
 	h.mu.Unlock()
@@ -62,6 +64,16 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 		err = s.removeQuotes(h)
 	}
 	return result, err
+}
+
+// buried reports whether a further lane has been erased with its room.
+func (s *Shard) buried(name command.LaneName) (bool, error) {
+	erased, err := s.tombstones().Lane(nameKey(name))
+	if !erased.Gone {
+		return false, err
+	}
+	h, err := s.byName(name)
+	return h == nil, err
 }
 
 // purgeSoon takes what the command has removed off the disk.

@@ -64,9 +64,9 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	}
 	logTime := s.counters.Timekeeper.LogTime
 	logTime.Expired -= expiryMargin
-	retire := h.head.mayRetire(c.Retire, logTime.Expired)
-	if retire > h.head.Retired {
-		err = s.loadOverflow(h)
+	retire := h.head.retirable(c, logTime.Expired)
+	if len(retire) > 0 {
+		err = s.convertOverflow(h)
 	}
 	if err = errors.Join(err, s.lockAndRecall(h)); err != nil {
 		return result, err
@@ -75,9 +75,10 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	h.head.LastExpiry = logTime.Now
 	removed, remaining := h.lane.ExpireSessions(logTime, tokenLife)
 	s.renewJoinedBefore(h, logTime.Expired)
-	if result.Empty = remaining == 0; c.Lane.Number == 0 {
-		if retire > h.head.Retired && s.room(h).Home == c.Home {
-			h.retire(retire)
+	result.Empty, result.Young = remaining == 0, remaining > 0 && h.head.Created >= logTime.Expired
+	if c.Lane.Number == 0 {
+		if len(retire) > 0 && s.homeID(h) == c.Home {
+			h.head.retire(retire)
 		}
 		result.Room = s.room(h)
 	}

@@ -32,10 +32,20 @@ type head struct {
 	ErasedNames tombstone.Names `cbor:",omitempty"`
 	// A home lane takes LaneSize sessions, and has given Overflow more to further lanes.
 	LaneSize, Overflow int
-	// The further lanes up to Retired are gone, with the first Forgotten of the overflow. Assigned is when each other last got a session.
-	Retired, Forgotten int           `cbor:",omitempty"`
-	Assigned           map[int]int64 `cbor:",omitempty"`
-	Placed             []placedLane  `cbor:",omitempty"`
+	// The further lanes up to Retired are gone, but for those in Kept. They had the first Forgotten of the overflow.
+	Retired, Forgotten int   `cbor:",omitempty"`
+	Kept               []int `cbor:",omitempty"`
+	// Assigned is when each further lane last got a session, unless that is long ago.
+	Assigned map[int]int64 `cbor:",omitempty"`
+	// Among has, by number, the command.Run.Among of those of the Placed lanes that others follow.
+	Placed []placedLane `cbor:",omitempty"`
+	Among  map[int]int  `cbor:",omitempty"`
+	// Keyed says that the overflow is in the directory, and not in the pages of a release before 4.0.0.
+	Keyed bool `cbor:",omitempty"`
+
+	// A further lane has a Rest or is Stirring, unless it has not changed since a release before 4.0.0. Shard.mu guards both.
+	Rest     *rest `cbor:",omitempty"`
+	Stirring bool  `cbor:",omitempty"`
 
 	// Salted says that the checks of the lane's tokens depend on its room.
 	Salted bool `cbor:",omitempty"`
@@ -94,6 +104,7 @@ type held struct {
 	sealed  uint64
 
 	idle    int          // checkpoints since its last use; guarded by Shard.mu
+	usedAt  int64        // the log time of that use, likewise
 	unasked atomic.Int32 // checkpoints that it was in since the last question
 	// partOfRoom is that of the head, for those who read many lanes' votes and must not wait for their locks.
 	partOfRoom atomic.Bool
@@ -101,9 +112,7 @@ type held struct {
 	// debtors is nil until a large lane is asked for its coverage.
 	debtors atomic.Pointer[sharedDebtors]
 
-	// Only Apply uses these.
-	overflow overflow
-	erased   bool
+	erased bool // only Apply uses it
 }
 
 // timeAt returns the log time that the lane's watermark goes by, under the lane's lock.
@@ -118,7 +127,7 @@ func (s *Shard) hold(id uint64) (h *held, err error) {
 			return nil, err
 		}
 	}
-	h.idle = 0
+	h.idle, h.usedAt = 0, s.LogTime().Now
 	return h, nil
 }
 
@@ -170,6 +179,9 @@ func (s *Shard) load(id uint64) (_ *held, err error) {
 	h.lane.Salt(h.head.salt())
 	h.partOfRoom.Store(h.head.partOfRoom())
 	s.lanes[id] = h
+	if h.head.Rest != nil {
+		s.visited = append(s.visited, id)
+	}
 	return h, nil
 }
 
@@ -209,6 +221,7 @@ func (s *Shard) publish(h *held) {
 // evictIdle frees the lanes that history holds whole and that nobody has used of late. It runs under Shard.mu.
 func (s *Shard) evictIdle() {
 	clear(s.saver.recent[:])
+	s.rooms.evictIdle()
 	for id, h := range s.lanes {
 		if h.idle++; h.idle > idleSeals && !h.dirty {
 			delete(s.lanes, id)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -14,7 +15,7 @@ import (
 //
 // A room that has a later home gives its next sessions a new lane there. Its load follows as people come and go.
 
-// placedLane is a further lane that was opened after shards were added, or after a restore. Earlier ones are where command.Room says.
+// placedLane is a further lane that was opened after shards were added, or after a restore. It begins a command.Run.
 type placedLane struct {
 	_      struct{} `cbor:",toarray"`
 	Number int
@@ -86,12 +87,12 @@ func (s *Shard) passesOn(room string) (bool, error) {
 
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
-	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Watermark: home.lane.Watermark(home.timeAt(s.LogTime())), NamesErased: home.head.NamesErased}
+	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Kept: home.head.Kept, Watermark: home.lane.Watermark(home.timeAt(s.LogTime())), NamesErased: home.head.NamesErased}
 	if home.head.Overflow > 0 {
 		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
 	}
 	if s.wasAdded() || len(home.head.Placed) > 0 {
-		room.Shards = s.laneShards(&home.head, room.Lanes)
+		room.Runs = s.runs(&home.head)
 	}
 	return room
 }
@@ -113,35 +114,22 @@ func (s *Shard) homeID(home *held) uint64 {
 	return home.id
 }
 
-func (s *Shard) laneShards(home *head, lanes int) []uint32 {
-	shards := make([]uint32, lanes)
-	for number := range shards {
-		shards[number] = (s.id + uint32(number)) % uint32(s.Settings().FoundingShards)
-	}
-	shards[0] = s.id
+func (s *Shard) runs(home *head) []command.Run {
+	runs := []command.Run{{Shard: s.id, Among: s.Settings().FoundingShards}}
 	for _, placed := range home.Placed {
-		shards[placed.Number] = placed.Shard
+		runs = append(runs, command.Run{First: placed.Number, Shard: placed.Shard, Among: home.Among[placed.Number]})
 	}
-	return shards
+	return runs
 }
 
 // laneAt returns the lane of a place in the overflow.
 func (h *head) laneAt(place int) int {
 	for _, placed := range slices.Backward(h.Placed) {
 		if placed.First <= place {
-			return placed.Number
+			return placed.Number + (place-placed.First)/h.LaneSize
 		}
 	}
 	return 1 + place/h.LaneSize
-}
-
-// known returns the lane that a home lane has given to a session.
-func (h *held) known(session string) (number int, known bool) {
-	if h.lane.Has(session) {
-		return 0, true
-	}
-	place, known := h.overflow.place(session)
-	return h.head.laneAt(place), known
 }
 
 // homeTakes reports whether the home lane itself would take so many more sessions.
@@ -151,19 +139,25 @@ func (s *Shard) homeTakes(home *held, sessions int) bool {
 }
 
 // number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
-func (s *Shard) number(home *held, session string, joinedAt int64) int {
-	if number, known := home.known(session); known {
+func (s *Shard) number(a *assignment, session string, joinedAt int64) int {
+	home := a.home
+	if number, known := a.known(session); known {
 		return number
 	}
 	if s.homeTakes(home, 1) {
 		return 0
 	}
 	s.openLaneIfDue(&home.head, joinedAt)
-	home.overflow.add(idHash(session), home.head.Overflow)
+	number := home.head.laneAt(home.head.Overflow)
+	a.add(session, number)
 	home.head.Overflow++
 	home.partOfRoom.Store(true)
-	return home.head.laneAt(home.head.Overflow - 1)
+	return number
 }
+
+// evenedRounds is how many lanes for each shard a room places one by one. Later ones go round the shards: most of a
+// long-lived room's lanes are of past meetings, and evening those out would put all of today's on the added shards.
+const evenedRounds = 2
 
 // openLaneIfDue opens a lane for the next session if the last is full or was restored, or the room has a later home than it had then.
 func (s *Shard) openLaneIfDue(home *head, joinedAt int64) {
@@ -177,22 +171,35 @@ func (s *Shard) openLaneIfDue(home *head, joinedAt int64) {
 	if home.Overflow > 0 {
 		lanes += home.laneAt(home.Overflow - 1)
 	}
+	goesRound := false
 	if n := len(home.Placed); n > 0 {
-		full, openedFor = home.Overflow-home.Placed[n-1].First == home.LaneSize, home.Placed[n-1].Latest
+		last := home.Placed[n-1]
+		full, openedFor, goesRound = (home.Overflow-last.First)%home.LaneSize == 0, last.Latest, home.Among[last.Number] == shards
 	}
 	latest := s.latestHome(home.Name.Room)
 	if restored {
 		s.closeRestored(home, joinedAt)
-	} else if !full && latest == openedFor {
+	} else if (!full || goesRound) && latest == openedFor {
 		return
 	}
-	// It goes to the first shard, from that home on, that has the fewest of the room's lanes.
-	held := make([]int, shards)
-	for _, shard := range s.laneShards(home, lanes) {
-		held[shard]++
+	room, shard := command.Room{Lanes: lanes, Runs: s.runs(home)}, latest
+	if lanes < evenedRounds*shards || s.replaysBefore(directoryFrom) {
+		shard = leastUsed(&room, shards, latest)
+	} else {
+		among := map[int]int{lanes: shards}
+		maps.Copy(among, home.Among)
+		home.Among = among
 	}
-	held = slices.Concat(held[latest:], held[:latest])
-	shard := (int(latest) + slices.Index(held, slices.Min(held))) % shards
-	// A checkpoint may share the list.
-	home.Placed = append(slices.Clip(home.Placed), placedLane{Number: lanes, First: home.Overflow, Shard: uint32(shard), Latest: latest})
+	// A checkpoint may share that map, and this list.
+	home.Placed = append(slices.Clip(home.Placed), placedLane{Number: lanes, First: home.Overflow, Shard: shard, Latest: latest})
+}
+
+// leastUsed returns the first shard, from one on, that has the fewest of the lanes that a room has had.
+func leastUsed(room *command.Room, shards int, from uint32) uint32 {
+	held := make([]int, shards)
+	for number := range room.Lanes {
+		held[room.ShardOf(number)]++
+	}
+	held = slices.Concat(held[from:], held[:from])
+	return uint32((int(from) + slices.Index(held, slices.Min(held))) % shards)
 }

@@ -68,7 +68,7 @@ func (s *Shard) dropPages(commit *history.Commit, prefix string, id uint64) erro
 	})
 }
 
-// dropLane removes a lane's blocks and pages.
+// dropLane removes a lane's blocks, pages and directory.
 func (s *Shard) dropLane(commit *history.Commit, id uint64) error {
 	commit.DropLane(id)
 	for _, prefix := range [...]string{departedPrefix, overflowPrefix, rosterPrefix} {
@@ -76,5 +76,5 @@ func (s *Shard) dropLane(commit *history.Commit, id uint64) error {
 			return err
 		}
 	}
-	return nil
+	return s.dropDirectory(commit, id)
 }

@@ -23,6 +23,8 @@ const (
 	indexedDayPrefix = "Q" // a day that has postings: how many 256ths of them have been removed
 
 	termHashBytes = 6
+	// sessionPostingBytes is about the memory that the changes to one session's postings take until they are sealed.
+	sessionPostingBytes = 300
 	// peopleIndexVersion changes with the terms or the keys. A shard at a lower one indexes its rosters again.
 	peopleIndexVersion = 1
 	// indexStep is how many sessions a tick indexes meanwhile, and removeStep how many expired postings a checkpoint removes, roughly.
@@ -57,6 +59,15 @@ func appendTermKey(key []byte, day uint16, term string) []byte {
 func postingKey(day uint16, term string, lane uint64, slot uint32) string {
 	key := appendTermKey(make([]byte, 0, 32), day, term)
 	return string(binary.AppendUvarint(binary.AppendUvarint(key, lane), uint64(slot)))
+}
+
+// indexedDays lists the days that have stored postings.
+func (s *Shard) indexedDays() (days []uint16, err error) {
+	err = s.store.Scan([]byte(indexedDayPrefix), func(key, _ []byte) error {
+		days = append(days, binary.BigEndian.Uint16(key[1:]))
+		return nil
+	})
+	return days, err
 }
 
 // idTerm is no part of any name.

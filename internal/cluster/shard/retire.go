@@ -1,50 +1,77 @@
 package shard
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sort"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
 )
 
-// A room id in regular use gains lanes for ever, and each would cost every ticket. So its oldest further lanes retire once
-// they are empty: the room stops listing them, and forgets their sessions' ids. Lane numbers are never given out again.
+// A room id in regular use gains lanes for ever. So its further lanes retire once they are past the retention and empty:
+// the room stops listing them, and forgets their sessions' ids. Lane numbers are never given out again.
 
-// assignedStep, in ms, is how exactly head.Assigned is kept.
-const assignedStep = 1000
+// All in ms.
+const (
+	// assignedStep is how exactly head.Assigned is kept.
+	assignedStep = 1000
+	// A Register is refused once assignmentLife has passed since its Assign. The home reckons with one for twice as long.
+	assignmentLife = 30 * 60_000
+)
+
+// mostAssigned is the size from which head.Assigned drops the lanes that no Register can reach any more. No release before 4.0.0 had as many.
+const mostAssigned = 256
 
 // noteAssigned records that a session is on its way to a further lane, which must then not retire for being empty.
 func (h *head) noteAssigned(number int, now int64) {
-	if now >= h.Assigned[number]+assignedStep {
-		assigned := map[int]int64{} // a checkpoint may share the old one
-		maps.Copy(assigned, h.Assigned)
-		assigned[number], h.Assigned = now, assigned
+	last, listed := h.Assigned[number]
+	if !listed && len(h.Assigned) >= mostAssigned {
+		maps.DeleteFunc(h.Assigned, func(_ int, at int64) bool { return at < now-2*assignmentLife })
+	}
+	if h.Assigned == nil {
+		h.Assigned = map[int]int64{}
+	}
+	if now >= last+assignedStep {
+		h.Assigned[number] = now
 	}
 }
 
-// mayRetire returns how far lanes can retire, of those up to a number that were found empty. The last lane never does.
-func (h *head) mayRetire(upTo int, before int64) int {
-	number := h.Retired
-	for h.Overflow > 0 && number < min(upTo, h.laneAt(h.Overflow-1)-1) && h.Assigned[number+1]+assignedStep < before {
-		number++
-	}
-	return number
+// joining lists, in order, the further lanes to which a session may be on its way.
+func (h *head) joining(now int64) []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.Assigned)), func(number int) bool { return h.Assigned[number] < now-2*assignmentLife })
 }
 
-// retire runs under the lock of a home lane whose overflow is loaded.
-func (h *held) retire(upTo int) {
-	head := &h.head
-	head.Retired, head.Forgotten = upTo, sort.Search(head.Overflow, func(place int) bool { return head.laneAt(place) > upTo })
-	head.Assigned = maps.Clone(head.Assigned)
-	maps.DeleteFunc(head.Assigned, func(number int, _ int64) bool { return number <= upTo })
+func (h *head) hasRetired(number int) bool {
+	return number <= h.Retired && !slices.Contains(h.Kept, number)
+}
 
-	hashes, places := make([]byte, (head.Overflow-head.Forgotten)*idHashBytes), map[uint64]uint32{}
-	for hash, place := range h.overflow.places {
-		if at := int(place) - head.Forgotten; at >= 0 {
-			binary.LittleEndian.PutUint64(hashes[at*idHashBytes:], hash)
-			places[hash] = place
+// retirable returns, in order, those of the lanes that were found empty which nobody has been sent to since a time. The last lane never retires.
+func (h *head) retirable(c *command.Expire, before int64) (numbers []int) {
+	may := func(number int) bool {
+		return h.Overflow > 0 && !h.hasRetired(number) && number < h.laneAt(h.Overflow-1) && h.Assigned[number]+assignedStep < before
+	}
+	for number := h.Retired + 1; number <= c.Retire && may(number); number++ {
+		numbers = append(numbers, number)
+	}
+	for _, number := range c.Empty {
+		if may(number) {
+			numbers = append(numbers, number)
 		}
 	}
-	h.overflow.places = places
-	h.overflow.trail.Replace(slices.Clip(hashes))
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// retire runs under the lock of a home lane that is Keyed.
+func (h *head) retire(numbers []int) {
+	kept := slices.Clone(h.Kept) // answers and checkpoints share the old list
+	for _, number := range numbers {
+		for h.Retired < number {
+			h.Retired++
+			kept = append(kept, h.Retired)
+		}
+		delete(h.Assigned, number)
+	}
+	h.Kept = slices.DeleteFunc(kept, func(number int) bool { return slices.Contains(numbers, number) })
+	h.Forgotten = sort.Search(h.Overflow, func(place int) bool { return h.laneAt(place) > h.Retired })
 }

@@ -8,8 +8,8 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// MaxRoomSessions bounds the sessions that one room can have within the retention, and so what a ticket on it costs.
-const MaxRoomSessions = 2_000_000
+// oldRoomSessions is the most sessions that a room could have within the retention before directoryFrom.
+const oldRoomSessions = 2_000_000
 
 func refused(code apierr.Code, format string, args ...any) (command.Result, error) {
 	return command.Result{Refusal: apierr.New(code, format, args...)}, nil
@@ -36,9 +36,11 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	case home.head.Erasing:
 		return refused(apierr.Unavailable, "room %q is being erased", c.Room)
 	}
-	if err := s.loadOverflow(home); err != nil {
+	a, err := s.lookUp(home, c.Sessions)
+	if err != nil {
 		return result, err
 	}
+	defer s.saveAssignment(a)
 	s.change(home)
 	defer home.mu.Unlock()
 	if err := s.recallFor(home, c.Sessions); err != nil {
@@ -47,13 +49,13 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if home.head.LaneSize == 0 {
 		home.head.LaneSize = max(1, cmp.Or(s.Settings().LaneSize, c.LaneSize))
 	}
-	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(home, c.Sessions), s.beforeKept(home, c.Sessions)); why != nil {
+	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(a, c.Sessions), s.beforeKept(a, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
 	s.noteResumed(now)
 	for _, session := range c.Sessions {
-		_, known := home.known(session.ID)
-		place := command.Place{Number: s.number(home, session.ID, cmp.Or(session.JoinedAt, now))}
+		_, known := a.known(session.ID)
+		place := command.Place{Number: s.number(a, session.ID, cmp.Or(session.JoinedAt, now))}
 		if !known {
 			home.head.LatestJoin = max(home.head.LatestJoin, cmp.Or(session.JoinedAt, now))
 		}
@@ -65,21 +67,22 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		result.Places = append(result.Places, place)
 	}
 	home.head.Registered, home.head.Lingers = max(home.head.Registered, now), home.head.Overflow > 0
-	result.Room = s.room(home)
+	result.Room, result.Until = s.room(home), now+assignmentLife
 	return result, nil
 }
 
-func (s *Shard) cannotTake(home *held, sessions []report.Session) *apierr.Error {
+func (s *Shard) cannotTake(a *assignment, sessions []report.Session) *apierr.Error {
+	home := a.home
 	total := home.lane.Len() + home.head.Overflow - home.head.Forgotten
 	before := total
 	for _, session := range sessions {
-		if _, known := home.known(session.ID); !known {
+		if _, known := a.known(session.ID); !known {
 			total++
 		}
 	}
 	switch {
-	case total > MaxRoomSessions:
-		return apierr.New(apierr.Invalid, "a room takes up to %d sessions; use a new room id", MaxRoomSessions)
+	case total > oldRoomSessions && s.replaysBefore(directoryFrom):
+		return apierr.New(apierr.Invalid, "a room takes up to %d sessions; use a new room id", oldRoomSessions)
 	case total > before && s.frozen() && !s.homeTakes(home, total-before):
 		return apierr.New(apierr.Overloaded, "a backup is starting; large rooms take new sessions again in a moment")
 	}
@@ -128,6 +131,11 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 func (s *Shard) register(c *command.Register) (command.Result, error) {
 	if c.Lane.Number < 1 {
 		return refused(apierr.Invalid, "only a further lane takes a Register")
+	}
+	if c.Until != 0 && s.LogTime().Now > c.Until {
+		// An erasure may have passed this lane by, as the home no longer reckoned with the command.
+		s.scrubLog()
+		return refused(apierr.Unavailable, "the registration was held up for too long; try again")
 	}
 	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	h, result, stop, err := s.guard(&intent{lane: c.Lane, now: c.Now, registers: true, sessions: c.Sessions})

@@ -19,7 +19,7 @@ func (s *Shard) write(c *checkpoint) error {
 }
 
 func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
-	if err := errors.Join(s.removeExpired(commit, c), s.removeExpiredPostings(commit, c)); err != nil {
+	if err := errors.Join(s.removeExpired(commit, c), s.removeExpiredPostings(commit, c), s.weedDirectories(commit, c)); err != nil {
 		return err
 	}
 	for _, id := range c.erased {
@@ -48,8 +48,7 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 		id := l.held.id
 		put(laneKey(headPrefix, id), &l.head)
 		put(laneKey(statePrefix, id), l.state.State())
-		err := errors.Join(s.putTail(commit, rosterPrefix, id, l.state.Roster), s.putTail(commit, departedPrefix, id, l.state.Departed),
-			s.putTail(commit, overflowPrefix, id, l.overflow))
+		err := errors.Join(s.putTail(commit, rosterPrefix, id, l.state.Roster), s.putTail(commit, departedPrefix, id, l.state.Departed))
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,8 @@ type counters struct {
 	Swept  uint64      `cbor:",omitempty"`
 	People peopleIndex `cbor:",omitzero"`
 	LogAge logAge      `cbor:",omitzero"`
+	// Stirring is a queue of the further lanes that are not at rest. No entry is overwritten, as a checkpoint may share it.
+	Stirring []uint64 `cbor:",omitempty"`
 }
 
 // Shard is one replica.
@@ -91,6 +93,9 @@ type Shard struct {
 	lanes map[uint64]*held
 	ids   map[command.LaneName]uint64 // of lanes in memory, to spare the table
 	table table
+	// visited is a queue of the resting lanes that were loaded. Shard.mu guards it too.
+	visited []uint64
+	rooms   roomIndex
 
 	// Only Apply uses these.
 	counters counters
@@ -267,6 +272,10 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	if err := s.indexEarlier(); err != nil {
 		return err
 	}
+	if err := s.restQuietLanes(index); err != nil {
+		return err
+	}
+	s.evictVisited()
 	// Checkpoints are cut only here, where no lane is waiting for its tick.
 	return s.checkpointIfDue(index)
 }
@@ -274,15 +283,23 @@ func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 // change locks a lane for a command that changes it. The caller unlocks it.
 func (s *Shard) change(h *held) {
 	logTime := s.counters.Timekeeper.LogTime
+	if h.head.Name.Number > 0 && !h.touched {
+		s.stir(h)
+	}
 	h.mu.lockInApply()
 	if h.touched {
 		return
 	}
 	h.touched, s.touched = true, append(s.touched, h)
-	if !h.dirty {
-		h.dirty, s.changed.lanes = true, append(s.changed.lanes, h)
-	}
+	s.markDirty(h)
 	h.lane.Advance(h.timeAt(logTime))
 	h.lane.VoteAs(s.voterOf(h))
 	h.head.Active = max(h.head.Active, logTime.Now)
+}
+
+// markDirty has the next checkpoint store a lane.
+func (s *Shard) markDirty(h *held) {
+	if !h.dirty {
+		h.dirty, s.changed.lanes = true, append(s.changed.lanes, h)
+	}
 }

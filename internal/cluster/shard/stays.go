@@ -74,10 +74,10 @@ func (s *Shard) candidates(ctx context.Context, q *scan.StaysQuestion) (map[plac
 	for key := range unsealed {
 		days[binary.BigEndian.Uint16([]byte(key[1:]))] = true
 	}
-	err := s.store.Scan([]byte(indexedDayPrefix), func(key, _ []byte) error {
-		days[binary.BigEndian.Uint16(key[1:])] = true
-		return nil
-	})
+	stored, err := s.indexedDays()
+	for _, d := range stored {
+		days[d] = true
+	}
 	latest := q.Span.To - 1
 	if q.After != nil {
 		latest = min(latest, q.After.JoinedAt)

@@ -20,7 +20,7 @@ const (
 	headPrefix     = "h" // a lane's id: its head
 	statePrefix    = "s" // a lane's id: its lane.State
 	departedPrefix = "d" // a lane's id and a page's number: the records of its departed sessions
-	overflowPrefix = "o" // the same: its overflow
+	overflowPrefix = "o" // the same: its overflow, in releases before 4.0.0
 	rosterPrefix   = "r" // the same: the records of its roster
 	notePrefix     = "t" // a home lane's id and a note's key: the note
 )
@@ -64,11 +64,17 @@ func (t *table) set(key string, value []byte) {
 	}
 }
 
-func (t *table) get(key string, into any) (found bool, err error) {
-	value, edited := t.fresh[key[0]][key]
+// edited returns a key's value if it has an unsealed edit.
+func (t *table) edited(key string) (value []byte, edited bool) {
+	value, edited = t.fresh[key[0]][key]
 	if !edited {
 		value, edited = t.sealing[key[0]][key]
 	}
+	return value, edited
+}
+
+func (t *table) get(key string, into any) (found bool, err error) {
+	value, edited := t.edited(key)
 	if !edited {
 		value, err = t.stored(key)
 	}

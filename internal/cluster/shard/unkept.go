@@ -19,12 +19,12 @@ func (s *Shard) unkept() clock.Span {
 	return clock.Span{From: logTime.Now - s.Settings().Retention, To: logTime.Expired}
 }
 
-// beforeKept refuses new sessions that all lie in that time. home is nil for a new room.
-func (s *Shard) beforeKept(home *held, sessions []report.Session) *apierr.Error {
+// beforeKept refuses new sessions that all lie in that time. a is nil for a new room.
+func (s *Shard) beforeKept(a *assignment, sessions []report.Session) *apierr.Error {
 	unkept := s.unkept()
 	passes := func(session report.Session) (known bool) {
-		if home != nil {
-			_, known = home.known(session.ID)
+		if a != nil {
+			_, known = a.known(session.ID)
 		}
 		return known || session.JoinedAt == 0 || session.JoinedAt < unkept.From || max(session.JoinedAt, session.LeftAt) >= unkept.To
 	}

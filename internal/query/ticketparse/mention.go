@@ -121,6 +121,16 @@ func (m Mention) Find(r *roster.Roster, visit func(slot uint32, fit Fit)) {
 	}
 }
 
+// Terms returns the participant ids and the parts of names by which the mention can find somebody.
+func (m Mention) Terms() (ids, parts []string) {
+	for _, w := range m {
+		if !w.Filler {
+			ids, parts = append(ids, w.ids()...), append(parts, w.Parts...)
+		}
+	}
+	return ids, slices.DeleteFunc(parts, isInitial)
+}
+
 // ids returns the participant ids that the word may be. Phones put a capital on "u-4411".
 func (w *Word) ids() []string {
 	if lower := strings.ToLower(w.Typed); hasDigit(lower) && lower != w.Typed {

@@ -114,6 +114,25 @@ func (t *Times) Likely() Span {
 	return Span{Zone: t.written.Location()}
 }
 
+// Focus returns the times at which to look for the ticket's person in a room that is too large to search whole. They are what
+// it means for someone who was always there, or else its days.
+func (t *Times) Focus() []clock.Span {
+	written := t.written.UnixMilli()
+	days := t.Within(2)
+	var focus []clock.Span
+	for i := range t.options {
+		if o := &t.options[i]; !o.atJoin {
+			for _, meant := range t.spans(o, []clock.Span{days}, false) {
+				focus = append(focus, meant.Widen(backlog, 0))
+			}
+		}
+	}
+	if len(focus) == 0 {
+		return []clock.Span{t.Within(1).Intersect(clock.Span{To: written + fastClock})}
+	}
+	return focus
+}
+
 // Within returns a span outside which the ticket can mean nothing, going back no further than so many days if it names none.
 func (t *Times) Within(days int) (within clock.Span) {
 	all := clock.Span{From: t.written.UnixMilli() - int64(days)*oneDay, To: t.written.UnixMilli() + fastClock}

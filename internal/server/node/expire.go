@@ -15,10 +15,8 @@ import (
 const (
 	// A shard is searched so many times in its period of expiry.
 	expirySearches = 24
-	// expireWithin must stay under the shard's margin of 15 s, so that a lane that was found empty still is when it retires.
-	expireWithin  = 10 * time.Second
-	expiresAtOnce = 8
-	inheritEvery  = time.Hour
+	expiresAtOnce  = 8
+	inheritEvery   = time.Hour
 )
 
 // expireSessions has the room ids that stay in use, on the shards that this node leads, shed what is past the retention and keep their homes.
@@ -60,18 +58,11 @@ func (n *Node) expireLanes(ctx context.Context, id uint32, replica *shard.Shard)
 	}
 	var group errgroup.Group
 	group.SetLimit(expiresAtOnce)
-	begin := func(propose func(context.Context) error) {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, expireWithin)
-			defer cancel()
-			return propose(ctx)
-		})
-	}
 	for _, word := range inUse {
-		begin(func(ctx context.Context) error { return n.Router.KeepHome(ctx, &word) })
+		group.Go(func() error { return n.Router.KeepHome(ctx, &word) })
 	}
 	for _, lane := range due {
-		begin(func(ctx context.Context) error { return n.Router.Expire(ctx, id, lane) })
+		group.Go(func() error { return n.Router.Expire(ctx, id, lane) })
 	}
 	return group.Wait()
 }

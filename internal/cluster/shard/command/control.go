@@ -29,6 +29,8 @@ type Register struct {
 	Now      int64
 	// Floor is a watermark of the home lane, and so at least any that the room has served.
 	Floor int64
+	// Until, if set, is that of the Assign's result. After it the command is refused.
+	Until int64 `cbor:",omitempty"`
 }
 
 // Note stores a small record of a room on its home shard. The first value of a key stands.
@@ -54,19 +56,6 @@ type Freeze struct {
 	Until  int64
 }
 
-// Room is what the home lane knows of its room.
-type Room struct {
-	Home      uint64
-	Lanes     int
-	Watermark int64 // the home lane's
-	// Retired is the number up to which the further lanes have expired, and are no part of the room.
-	Retired int `cbor:",omitempty"`
-	// Shards has each lane's shard. Without it, lane k is k founding shards on from the one that the room's id hashes to.
-	Shards []uint32 `cbor:",omitempty"`
-	// NamesErased counts the erasures of names that have ended.
-	NamesErased int64 `cbor:",omitempty"`
-}
-
 // Place is where a session is registered. Address is set once the lane has taken it.
 type Place struct {
 	_       struct{} `cbor:",toarray"`
@@ -81,6 +70,10 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
+	// Until is, for an Assign, the log time up to which the further lanes may take the sessions.
+	Until int64 `cbor:",omitempty"`
+	// Joining lists, for an Erase in a home lane, the further lanes to which a session may be on its way.
+	Joining []int `cbor:",omitempty"`
 	// OthersServe tells a gateway whose Heartbeat says Refusing that it will lapse, and should send its clients to them.
 	OthersServe bool `cbor:",omitempty"`
 	// Later says that the command did nothing, as the room belongs on a shard that was added later.
@@ -91,8 +84,8 @@ type Result struct {
 	Outdated bool `cbor:",omitempty"`
 	// RoomShards is, for a Freeze, how many shards take rooms while it holds.
 	RoomShards int `cbor:",omitempty"`
-	// Empty says that the lane of an Expire has no sessions left.
-	Empty bool `cbor:",omitempty"`
+	// Empty says that the lane of an Expire has no sessions left, and Young that it has some and is younger than the retention.
+	Empty, Young bool `cbor:",omitempty"`
 	// Repeated says that an Erase found no room because it has been erased already.
 	Repeated bool `cbor:",omitempty"`
 	// ErasedAt says that an Assign did nothing, as its Now is before this erasure. A proposer that still waits can give a later one.

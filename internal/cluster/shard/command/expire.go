@@ -15,7 +15,9 @@ type KeepHome struct {
 // Expire removes a lane's expired sessions and notes, if that is due. Its Result has Empty, and for a home lane Room.
 type Expire struct {
 	Lane LaneName
-	// Retire, for a home lane, says that the further lanes up to this number have just been found empty, in the room with that Room.Home.
+	// Empty, for a home lane, lists further lanes that have just been found empty, in the room with that Room.Home.
+	// Releases before 4.0.0 gave Retire in its place, which stands for all up to that number.
+	Empty  []int  `cbor:",omitempty"`
 	Retire int    `cbor:",omitempty"`
 	Home   uint64 `cbor:",omitempty"`
 }

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+// This file keeps, for each room that is asked about, a list of its further lanes on this shard and of their rests.
+// The list is only in memory. It is read from the lanes' heads once, and setRest keeps it current.
+
+// roomIndex has a *roomLanes under the name of a room's further lanes, less their number.
+type roomIndex struct{ sync.Map }
+
+// roomLanes is guarded by Shard.mu, but for its atomic fields.
+type roomLanes struct {
+	// rests has every lane that the room places on this shard and numbers below upTo. One that is not at rest, or absent, has nil.
+	rests map[int]*rest
+	upTo  int
+	// listed is nil after a change.
+	listed atomic.Pointer[laneList]
+	// idle counts the checkpoints since the last question.
+	idle atomic.Int32
+}
+
+// note runs under Shard.mu.
+func (x *roomIndex) note(name command.LaneName, r *rest) {
+	if known, found := x.Load(command.LaneName{Room: name.Room, Home: name.Home}); found {
+		lanes := known.(*roomLanes)
+		lanes.rests[name.Number] = r
+		lanes.listed.Store(nil)
+	}
+}
+
+// evictIdle runs under Shard.mu.
+func (x *roomIndex) evictIdle() {
+	for key, known := range x.Range {
+		if lanes := known.(*roomLanes); lanes.idle.Add(1) > idleSeals {
+			lanes.listed.Store(nil)
+			x.Delete(key)
+		}
+	}
+}
+
+// laneList is a room's further lanes on one shard, from a number on. It never changes.
+type laneList struct {
+	from int
+	room command.Room
+	// awake has, in order, those that are not at rest or are absent.
+	awake []int
+	// resting is in order of their spans' ends, and total is their sum.
+	resting []restingLane
+	total   rest
+}
+
+type restingLane struct {
+	*rest
+	number int
+	// before is the sum of the lanes before it in the list, and earliest is the least start of its span and the later ones'.
+	before   scan.Unended
+	earliest int64
+}
+
+func (l *laneList) lists(room *command.Room, from int) bool {
+	return l.from == from && l.room.Lanes == room.Lanes && l.room.Retired == room.Retired && slices.Equal(l.room.Kept, room.Kept)
+}
+
+// listLanes returns the list as of some moment during the call.
+func (s *Shard) listLanes(id string, room *command.Room, from int) (list *laneList, err error) {
+	key, gone := command.LaneName{Room: id, Home: room.Home}, s.LogTime().Expired-tokenLife
+	if known, found := s.rooms.Load(key); found {
+		lanes := known.(*roomLanes)
+		if lanes.idle.Load() != 0 {
+			lanes.idle.Store(0)
+		}
+		if list := lanes.listed.Load(); list != nil && list.lists(room, from) && list.total.Active >= gone {
+			return list, nil
+		}
+	}
+	for list == nil && err == nil {
+		err = s.read(func() error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			known, _ := s.rooms.LoadOrStore(key, &roomLanes{rests: map[int]*rest{}, upTo: 1})
+			lanes := known.(*roomLanes)
+			if done, err := s.readRests(lanes, id, room); !done {
+				return err
+			}
+			if list = lanes.list(room, from, gone); from == 1 {
+				lanes.listed.Store(list)
+			}
+			return nil
+		})
+	}
+	return list, err
+}
+
+// headsAtOnce are read in about a millisecond, for which Apply may have to wait.
+const headsAtOnce = 64
+
+// readRests goes on through a room's lanes, under Shard.mu.
+func (s *Shard) readRests(lanes *roomLanes, id string, room *command.Room) (done bool, err error) {
+	read := 0
+	for number := range room.Numbers(lanes.upTo) {
+		if read == headsAtOnce {
+			return false, nil
+		}
+		if room.ShardOf(number) == s.id {
+			read++
+			if lanes.rests[number], err = s.restOf(room.Lane(id, number)); err != nil {
+				return false, err
+			}
+		}
+		lanes.upTo = number + 1
+	}
+	return true, nil
+}
+
+// restOf does not load the lane. It runs under Shard.mu.
+func (s *Shard) restOf(name command.LaneName) (*rest, error) {
+	var id uint64
+	if found, err := s.table.get(nameKey(name), &id); !found {
+		return nil, err
+	}
+	if h := s.lanes[id]; h != nil {
+		return h.head.Rest, nil
+	}
+	var stored head
+	_, err := s.table.get(laneKey(headPrefix, id), &stored)
+	return stored.Rest, err
+}
+
+// list takes the lanes that last changed before a time for absent, as they have expired.
+func (r *roomLanes) list(room *command.Room, from int, gone int64) *laneList {
+	l := &laneList{from: from, room: *room, total: rest{Frontier: ledger.Settled, Active: clock.Always.To}}
+	for _, number := range slices.Sorted(maps.Keys(r.rests)) {
+		switch rest := r.rests[number]; {
+		case number < from || !room.Has(number):
+		case rest == nil || rest.Active < gone:
+			l.awake = append(l.awake, number)
+		default:
+			l.resting = append(l.resting, restingLane{rest: rest, number: number})
+		}
+	}
+	slices.SortFunc(l.resting, func(a, b restingLane) int { return cmp.Compare(a.Span.To, b.Span.To) })
+	sum, earliest := &l.total, clock.Always.To
+	for i := range l.resting {
+		one, back := &l.resting[i], &l.resting[len(l.resting)-1-i]
+		one.before, sum.Unended = sum.Unended, sum.Plus(one.Unended)
+		sum.Extent, sum.Frontier, sum.Active = sum.Extent.Cover(one.Extent), min(sum.Frontier, one.Frontier), min(sum.Active, one.Active)
+		earliest = min(earliest, back.Span.From)
+		back.earliest = earliest
+	}
+	return l
+}
+
+// during returns the resting lanes in which something happened in a span, and the unended sessions of those that were over by then.
+func (l *laneList) during(span clock.Span) (numbers []int, earlier scan.Unended) {
+	first := sort.Search(len(l.resting), func(i int) bool { return l.resting[i].Span.To > span.From })
+	if first == len(l.resting) {
+		return nil, l.total.Unended
+	}
+	for i := first; i < len(l.resting) && l.resting[i].earliest < span.To; i++ {
+		if l.resting[i].Span.Overlaps(span) {
+			numbers = append(numbers, l.resting[i].number)
+		}
+	}
+	return numbers, l.resting[first].before
+}

@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+var errEveryone = apierr.New(apierr.TooLarge, "this room's id has had over two million sessions, which are too many to list; search for a person, or export the room")
+
+// LanesFor picks, of a room's lanes on this shard from a number on, those that a question must be put to. The absent ones
+// are among them. It answers for the others itself. The room must have Runs, and the caller must not change the numbers.
+func (s *Shard) LanesFor(id string, room *command.Room, from int, q *scan.Question) (numbers []int, others *scan.Answer, err error) {
+	if from == 0 && room.ShardOf(0) == s.id {
+		numbers = []int{0}
+	}
+	if room.Lanes <= 1 {
+		return numbers, new(scan.Answer), nil
+	}
+	if q.Everyone && room.Vast() && q.Time().Empty() {
+		return nil, nil, errEveryone
+	}
+	// The time is read first. A lane that stirs after the list is made has at least the watermark of that time.
+	v := view{shard: s, logTime: s.LogTime().InRoom(id)}
+	list, err := s.listLanes(id, room, max(1, from))
+	if err != nil {
+		return nil, nil, err
+	}
+	if numbers = append(numbers, list.awake...); len(list.resting) == 0 {
+		return numbers, new(scan.Answer), nil
+	}
+	concerned, earlier, err := s.concerned(list, q)
+	rest := scan.Rest{Lanes: len(list.resting) - len(concerned), Extent: list.total.Extent, Unended: earlier}
+	return append(numbers, concerned...), rest.Answer(q, watermark.Hold{Frontier: list.total.Frontier}.Limit(v.logTime), v.Now()), err
+}
+
+// concerned picks among the resting lanes.
+func (s *Shard) concerned(list *laneList, q *scan.Question) (numbers []int, earlier scan.Unended, err error) {
+	switch span := q.Time(); {
+	case !span.Empty():
+		numbers, earlier = list.during(span)
+	case list.room.Vast() && q.Focus != nil:
+		numbers, err = s.inFocus(list, q)
+	case q.Everyone || q.Suggest != nil || q.Find != nil:
+		numbers, _ = list.during(clock.Span{From: q.FindSince, To: clock.Always.To})
+	default:
+		numbers, err = s.withPeople(list, q.People)
+	}
+	return numbers, earlier, err
+}
+
+// rareTerm is the most sessions of one shard, in all its rooms, with a word that is still sought outside a vast room's focus.
+const rareTerm = 32
+
+// inFocus picks the lanes of the times that a ticket may mean. A Find of all times also gets those that have one of its rare words.
+func (s *Shard) inFocus(list *laneList, q *scan.Question) (numbers []int, err error) {
+	if q.Find != nil && q.FindSince == 0 {
+		ids, parts := q.Find.Terms()
+		numbers, err = s.withTerms(list, append(parts, idTerms(ids)...), rareTerm)
+	}
+	for _, span := range q.Focus {
+		during, _ := list.during(span)
+		numbers = append(numbers, during...)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers), err
+}
+
+func idTerms(participants []string) (terms []string) {
+	for _, participant := range participants {
+		terms = append(terms, idTerm(participant))
+	}
+	return terms
+}
+
+func (s *Shard) withPeople(list *laneList, participants []string) ([]int, error) {
+	return s.withTerms(list, idTerms(participants), 0)
+}
+
+// withTerms picks the resting lanes that may have one of some terms of the people index. Unless most is 0, it leaves out a term with more postings.
+func (s *Shard) withTerms(list *laneList, terms []string, most int) (numbers []int, err error) {
+	if len(terms) == 0 || len(list.resting) == 0 {
+		return nil, nil
+	}
+	// Only the stored postings are read, so a lane that has come to rest since the last checkpoint is always picked.
+	stored, indexed, found := s.Durable(), s.indexed.Load(), map[uint64]bool{}
+	err = s.read(func() error {
+		days, err := s.indexedDays()
+		for i := 0; i < len(terms) && err == nil; i++ {
+			err = s.addLanesWith(found, terms[i], days, most)
+		}
+		return err
+	})
+	for _, lane := range list.resting {
+		if found[lane.ID] || lane.Index > stored || !indexed {
+			numbers = append(numbers, lane.number)
+		}
+	}
+	return numbers, err
+}
+
+func (s *Shard) addLanesWith(found map[uint64]bool, term string, days []uint16, most int) error {
+	var lanes []uint64
+	few := func() bool { return most == 0 || len(lanes) <= most }
+	for _, day := range days {
+		prefix := termKey(day, term)
+		err := s.store.ScanFrom(prefix, prefix, func(key, _ []byte) bool {
+			lane, _ := binary.Uvarint(key[len(prefix):])
+			lanes = append(lanes, lane)
+			return few()
+		})
+		if err != nil || !few() {
+			return err
+		}
+	}
+	for _, lane := range lanes {
+		found[lane] = true
+	}
+	return nil
+}
+
+// ErasureQuestion names a room, and the participant whose name is erased in it, if any.
+type ErasureQuestion struct {
+	ID, Participant string
+	Room            command.Room
+	// Joining is as in the result of the erasure's first command.
+	Joining []int
+}
+
+// LanesToErase lists the further lanes on this shard that an erasure must reach. A name's spares the resting lanes
+// that do not have the participant, and that nobody is joining. A room's spares those that an earlier attempt has removed, so that repeats get further.
+func (s *Shard) LanesToErase(q *ErasureQuestion) (numbers []int, err error) {
+	list, err := s.listLanes(q.ID, &q.Room, 1)
+	if err != nil {
+		return nil, err
+	}
+	if q.Participant != "" {
+		numbers, err = s.withPeople(list, []string{q.Participant})
+		joining := slices.DeleteFunc(slices.Clone(q.Joining), func(number int) bool { return q.Room.ShardOf(number) != s.id })
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(numbers, list.awake, joining)))), err
+	}
+	for _, lane := range list.resting {
+		numbers = append(numbers, lane.number)
+	}
+	err = s.read(func() error {
+		for _, number := range list.awake {
+			buried, err := s.buried(q.Room.Lane(q.ID, number))
+			if err != nil {
+				return err
+			}
+			if !buried {
+				numbers = append(numbers, number)
+			}
+		}
+		return nil
+	})
+	return numbers, err
+}
