@@ -24,6 +24,8 @@ type relayVotes struct {
 	table   *relayvote.Table
 	// heardUntil, unless it is 0, is the second at which the table ends early because many reports are yet to come.
 	heardUntil int64
+	// gathering is the time on which healthy clients may not have reported yet. It is empty if the votes are final, or older.
+	gathering clock.Span
 	// asFirstClosed is the table without late reports and with erased rooms, if there are any.
 	asFirstClosed *relayvote.Table
 }
@@ -37,6 +39,9 @@ func (d *Service) readVotes(ctx context.Context, relay string, span clock.Span, 
 		return nil, err
 	}
 	v := &relayVotes{Evidence: votes.Evidence[0], span: span, expired: votes.Expired}
+	if now := d.now().UnixMilli(); v.Watermark < q.Until && now-gatheredLag < span.To {
+		v.gathering = clock.Span{From: now - gatheredLag, To: now - reportsLag}
+	}
 	if q.Until != 0 {
 		seconds.Next = max(seconds.First, min(seconds.Next, max(d.now().UnixMilli()-reportsLag, v.Watermark)/1000))
 		if recent := max(d.now().UnixMilli()-gatheredLag, v.Watermark) / 1000; recent < seconds.Next {
@@ -99,6 +104,7 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 		}
 		parts = append(parts, p.Judged(jury))
 	}
+	parts.HeedGatherers(c, q.votes.table, q.votes.gathering)
 	if err := q.heedControls(ctx, parts, clock.Span{From: reads.From, To: question.Until}); err != nil {
 		return nil, err
 	}
@@ -126,7 +132,7 @@ func (q *inquest) heedControls(ctx context.Context, parts incident.Parts, reads 
 		if p.Rooms == 0 || q.votes.table.FailedOutright(relayvote.SecondsOver(p.Span())) {
 			continue
 		}
-		controls, err := o.Compare(relayvote.Question{Relay: p.Culprit, Episode: p.Span()})
+		controls, err := o.Compare(relayvote.Question{Relay: p.Culprit, Episode: p.Span(), Gathering: q.votes.gathering})
 		if err = cmp.Or(err, o.gap); err != nil {
 			return err
 		}

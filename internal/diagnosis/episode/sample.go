@@ -171,14 +171,8 @@ type Viewers struct{ Here, Anywhere int }
 // It looks some way back, as the reports of those who are furthest behind end earliest.
 func (q *Search) AskViewersBefore(s Subject) func() (map[string]Viewers, error) {
 	until := min(max(s.Group.Episodes[0].Span.From-leadGapMs, q.Reads.From+report.DefaultDur), q.Reads.To-window.Reach-report.DefaultDur)
-	grid := window.Grid{Span: clock.Span{From: max(until-baselineMs, q.Reads.From+report.DefaultDur), To: until + 1}, Relay: q.narrowedTo(s.Relay)}
-	for _, e := range s.Group.Episodes {
-		grid.From = append(grid.From, e.From)
-		for _, stream := range e.streams {
-			grid.Tracks = append(grid.Tracks, stream.Track)
-		}
-	}
-	slices.Sort(grid.Tracks)
+	grid := q.gridOn(s.Group, clock.Span{From: until - baselineMs, To: until + 1})
+	grid.Relay = q.narrowedTo(s.Relay)
 	pending := q.askSoon(grid)
 	return func() (map[string]Viewers, error) {
 		series, err := q.await(pending)

@@ -43,6 +43,8 @@ type Search struct {
 	pending    []*pendingGrid
 	// audience is how the person's streams fared, or everybody's, once that is asked for.
 	audience *pendingGrid
+	// audienceHeard is the start of the last second on which any of the audience has reported.
+	audienceHeard int64
 	// unshown says that something was not taken for a loss only for want of a counter.
 	unshown bool
 	// silentMicrophone says that one which the person listened to may have been dead for a moment.
@@ -186,6 +188,11 @@ func (q *Search) FindInAudience() error {
 	series, err := q.audienceSeries()
 	if err != nil {
 		return err
+	}
+	for _, s := range series {
+		if n := len(s.Cells); n > 0 {
+			q.audienceHeard = max(q.audienceHeard, (grid.Span.From/1000+s.Cells[n-1].Step)*1000)
+		}
 	}
 	if q.Person == "" {
 		suspected := q.everyPicture(series)

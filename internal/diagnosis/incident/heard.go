@@ -1,6 +1,11 @@
 package incident
 
-import "example.com/freezeframe/internal/diagnosis/relayvote"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+)
 
 // heardPercent of a relay's sessions must have reported on a recent second before it is judged.
 const heardPercent = 75
@@ -21,4 +26,22 @@ func HeardUntil(tallies []relayvote.Tally, recent relayvote.Seconds) int64 {
 		}
 	}
 	return 0
+}
+
+// HeedGatherers turns those of a relay's parts into sequels that the votes would not show had all who may still be gathering reports been fine.
+// A failure of the whole relay must stay one, as no jury has heard it.
+func (parts Parts) HeedGatherers(c Case, votes *relayvote.Table, gathering clock.Span) {
+	if gathering.Empty() || len(parts) == 0 {
+		return
+	}
+	filled, _ := relayvote.WithGatherers(votes.Rooms, relayvote.SecondsOver(gathering))
+	spared := relayvote.Count(filled, votes.Seconds)
+	whole, stillWhole, stillPartial := RelayParts(c, votes), RelayParts(c, spared), Partials(c, spared)
+	for i, p := range parts {
+		overlaps := func(other Incident) bool { return other.Span().Overlaps(p.Span()) }
+		inPart := !slices.Contains(whole, p) && slices.ContainsFunc(stillPartial, func(other Partial) bool { return overlaps(other.Part) })
+		if !inPart && !slices.ContainsFunc(stillWhole, overlaps) {
+			parts[i] = p.AsSequel()
+		}
+	}
 }

@@ -162,10 +162,23 @@ func (c *course) beganApart(o *course) bool {
 
 // Compare answers a question from the totals and pieces of the seconds that it Reads. The ticket's own room is among them.
 func Compare(q Question, reads Seconds, tallies []Tally) Control {
+	totals := AddUp(tallies, reads)
+	control := compareTotals(q, reads, totals)
+	if control >= Echoed || q.Gathering.Empty() {
+		return control
+	}
+	// Until their spared rooms report, the other relays seem to have failed themselves, and are then taken for no control.
+	if filled, differs := WithGatherers(totals, q.recent()); differs && compareTotals(q, reads, filled) >= Echoed {
+		return Echoed
+	}
+	return control
+}
+
+func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	episode := SecondsOver(q.Episode).Intersect(reads)
 	var own course
 	var others []course
-	for _, total := range AddUp(tallies, reads) {
+	for _, total := range totals {
 		if c := courseOf(total.Counts, reads, episode); total.Room == TotalID(q.Relay) {
 			own = c
 		} else if !c.outright() || 2*c.troubled < c.rooms { // a relay that has failed itself is no control

@@ -41,6 +41,8 @@ type Question struct {
 	Episode clock.Span
 	// Cut says that the episode was not seen to end, so that other rooms need not have recovered with it.
 	Cut bool
+	// Gathering is the time on which healthy clients may not have reported yet. It is empty unless the episode is recent.
+	Gathering clock.Span
 }
 
 // Reads returns the seconds that the question needs, of the time that its verdict may read.
@@ -70,6 +72,8 @@ type Finding struct {
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
+	// IfSpared is the finding if all who may still be gathering reports were fine. It is nil if there are none.
+	IfSpared *Finding
 }
 
 // Acquitted returns the finding of a relay whose rooms were hit by something that was everywhere. They then say nothing against it.
@@ -80,6 +84,18 @@ func (f *Finding) Acquitted() *Finding {
 // Judge answers a question from the tallies of the seconds that it Reads. The ticket's own room must not be among them.
 func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 	table := Count(tallies, reads)
+	f := judgeTable(q, table)
+	if q.Gathering.Empty() {
+		return f
+	}
+	if filled, differs := WithGatherers(table.Rooms, q.recent()); differs {
+		f.IfSpared = new(judgeTable(q, Count(filled, reads)))
+	}
+	return f
+}
+
+func judgeTable(q Question, table *Table) Finding {
+	reads := table.Seconds
 	episode := SecondsOver(q.Episode).Intersect(reads)
 	f := Finding{SinglesOut: table.singlesOut(episode)}
 	for _, run := range table.Failures(0) {

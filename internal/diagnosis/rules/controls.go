@@ -87,11 +87,12 @@ func blamedRelayHasNoControl(f *facts) bool {
 	return f.control(f.found.Culprit) == relayvote.Uncontrolled
 }
 
-func (e *furtherEvidence) fetchControls() error {
+func (q *evaluation) fetchControls() error {
+	e := &q.further
 	if len(e.wantedControls) == 0 {
 		return nil
 	}
-	answers, err := e.everyRelay.Compare(questionsOn(e.wantedControls)...)
+	answers, err := e.everyRelay.Compare(q.questionsOn(e.wantedControls)...)
 	for i, control := range answers {
 		key := e.wantedControls[i]
 		if e.controls[key] = control; control == relayvote.Widespread && e.rooms[key] != nil {

@@ -96,7 +96,7 @@ func (f *facts) decide() result {
 	f.waits = waits{}
 	found := f.byTables()
 	f.askControls(found)
-	return f.heedControls(found)
+	return f.heedGatherers(f.heedControls(found))
 }
 
 func (f *facts) byTables() result {

@@ -22,8 +22,9 @@ type furtherEvidence struct {
 	controls   map[subject]relayvote.Control
 	peers      map[subject][]episode.PeerLink
 	viewers    map[subject]map[string]episode.Viewers
+	attendance map[*episode.Group]map[episode.Audience]episode.Attendance
 
-	wantedRooms, wantedControls, wantedPeers, wantedViewers []subject
+	wantedRooms, wantedControls, wantedPeers, wantedViewers, wantedAttendance []subject
 }
 
 type subject = episode.Subject
@@ -71,7 +72,7 @@ func want(wanted []subject, key subject) []subject {
 func (q *evaluation) decideAll(findings []*finding) error {
 	e := &q.further
 	for pending := slices.Clone(findings); len(pending) > 0; {
-		e.wantedRooms, e.wantedControls, e.wantedPeers, e.wantedViewers = nil, nil, nil, nil
+		e.wantedRooms, e.wantedControls, e.wantedPeers, e.wantedViewers, e.wantedAttendance = nil, nil, nil, nil, nil
 		for _, f := range pending {
 			if err := q.Late(); err != nil {
 				return err
@@ -79,12 +80,12 @@ func (q *evaluation) decideAll(findings []*finding) error {
 			f.decide()
 		}
 		pending = slices.DeleteFunc(pending, func(f *finding) bool { return f.facts.waits == waits{} })
-		fetch := e.fetchControls
+		fetch := q.fetchControls
 		switch {
-		case len(e.wantedPeers)+len(e.wantedViewers) > 0:
+		case len(e.wantedPeers)+len(e.wantedViewers)+len(e.wantedAttendance) > 0:
 			fetch = q.fetchFromOwnRoom
 		case len(e.wantedRooms) > 0:
-			fetch = e.fetchRooms
+			fetch = q.fetchRooms
 		default:
 			// A control changes what other rooms show, and so bears on the episodes that did not ask for it too.
 			pending = slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool {
@@ -104,10 +105,17 @@ func (q *evaluation) fetchFromOwnRoom() error {
 	for _, s := range e.wantedViewers {
 		counts = append(counts, q.AskViewersBefore(s))
 	}
+	var attendances []func() (map[episode.Audience]episode.Attendance, error)
+	for _, s := range e.wantedAttendance {
+		attendances = append(attendances, q.AskAttendance(s.Group))
+	}
 	peers, err := q.PeersOn(e.wantedPeers)
 	maps.Copy(e.peers, peers)
 	for i := 0; i < len(counts) && err == nil; i++ {
 		e.viewers[e.wantedViewers[i]], err = counts[i]()
+	}
+	for i := 0; i < len(attendances) && err == nil; i++ {
+		e.attendance[e.wantedAttendance[i].Group], err = attendances[i]()
 	}
 	return err
 }
@@ -131,15 +139,16 @@ func (q *evaluation) likelyPeers(groups []*episode.Group) (likely []subject) {
 	return likely
 }
 
-func questionsOn(subjects []subject) (questions []relayvote.Question) {
+func (q *evaluation) questionsOn(subjects []subject) (questions []relayvote.Question) {
 	for _, key := range subjects {
-		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time(), Cut: key.Group.MayGoOn()})
+		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time(), Cut: key.Group.MayGoOn(), Gathering: q.Gathering(key.Group)})
 	}
 	return questions
 }
 
-func (e *furtherEvidence) fetchRooms() error {
-	answers, err := e.others.Ask(questionsOn(e.wantedRooms)...)
+func (q *evaluation) fetchRooms() error {
+	e := &q.further
+	answers, err := e.others.Ask(q.questionsOn(e.wantedRooms)...)
 	for i := range answers {
 		e.rooms[e.wantedRooms[i]] = &answers[i]
 	}

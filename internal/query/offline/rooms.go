@@ -25,6 +25,8 @@ type Options struct {
 	LaneSize int
 	// RawClocks believes each report's own t, to show what clock correction is worth.
 	RawClocks bool
+	// RelaysLag, if set, keeps the relays' watermarks so many ms behind the End, so that recent incidents are judged as in a live cluster.
+	RelaysLag int64
 }
 
 // defaultLaneSize gives a keynote enough lanes to be built on every core.

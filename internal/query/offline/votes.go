@@ -17,6 +17,9 @@ func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 	votes := new(query.Votes)
 	for _, want := range q.Wants {
 		evidence := relayvote.Evidence{Watermark: clock.Always.To}
+		if rs.options.RelaysLag > 0 {
+			evidence.Watermark = rs.End().UnixMilli() - rs.options.RelaysLag
+		}
 		if want.Relay == relayvote.AllRelays {
 			evidence.Tallies = rs.totals(want.Seconds)
 		} else {

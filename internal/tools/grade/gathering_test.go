@@ -11,7 +11,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -24,6 +23,8 @@ import (
 // Finds rarer cases, for about 100 s of CPU a seed. Off, to keep the tests quick.
 // Turn it on after a change to what the rules make of missing reports. See journal/waking.md.
 var gatheringSeeds = flag.Int("gathering-seeds", 0, "play this many seeds of every kind with clients that gather their reports")
+
+var gatheringFirstSeed = flag.Int("gathering-first-seed", 1, "the first of those seeds")
 
 // gatheringKinds are those in which a missing healthy report has misled, or could.
 var gatheringKinds = []string{"provider", "provider-in-one-room", "release-no-picture", "mute", "camera-off", "hidden-camera", "viewer-crash", "shared-own-faults"}
@@ -45,7 +46,7 @@ type gatherer struct {
 }
 
 func newGathering(s *scenario.Scenario, pace uint64) *gathering {
-	r := newReplay(s, offline.Options{})
+	r := newReplay(s, offline.Options{RelaysLag: 12_000})
 	g := &gathering{replay: r, clients: make([]gatherer, len(r.streams)), crash: func(*world.Person) int64 { return math.MaxInt64 }}
 	for i, stream := range r.streams {
 		c := &g.clients[i]
@@ -109,7 +110,7 @@ func playAtTwoPaces(t *testing.T, play func(*twoPaces) error) {
 		kinds = scenario.AllKinds
 	}
 	err = inParallel(len(kinds)*max(*gatheringSeeds, 1), func(i int) error {
-		room := kinds[i%len(kinds)].Build(uint64(1+i/len(kinds)), scenario.Options{}) //nolint:gosec // not negative
+		room := kinds[i%len(kinds)].Build(uint64(*gatheringFirstSeed+i/len(kinds)), scenario.Options{}) //nolint:gosec // not negative
 		return play(&twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: &counts})
 	})
 	summary := fmt.Sprintf("of %d tickets, %d blame somebody, and %d with gathering, which has %d incidents",
@@ -182,7 +183,9 @@ func (p *twoPaces) compareIncidents(now int64) error {
 	prompt, err := p.prompt.incidents(p.t.Context())
 	for _, i := range gathered {
 		same := func(other incident.Incident) bool { return other.Blame == i.Blame && other.Span().Overlaps(i.Span()) }
-		if !slices.ContainsFunc(prompt, same) && !slices.ContainsFunc(sharedFaultsOf(p.room), func(f truth.Shared) bool { return names(&i, &f) }) {
+		planted := slices.ContainsFunc(sharedFaultsOf(p.room), func(f truth.Shared) bool { return names(&i, &f) }) ||
+			slices.ContainsFunc(cohortFaultsOf(p.room), func(f truth.CohortFault) bool { return namesCohort(&i, &f) })
+		if !planted && !slices.ContainsFunc(prompt, same) {
 			p.t.Errorf("room %s, %d ms into the event, has a false incident: %s", p.room.Room.ID, min(now, p.room.Open.To)-p.room.Event, i.Sentence)
 		}
 	}
@@ -214,17 +217,20 @@ func TestTheHealthyReportsThatACrashLosesBlameNobodyInnocent(t *testing.T) {
 	})
 }
 
+// In each of these, a provider's fault was once blamed on a sender or a relay, by a verdict or an incident.
 func TestTwoHitViewersWhoReportFirstConvictNoSender(t *testing.T) {
-	if knownbug.Expect(t, "ms into the event") {
-		return
-	}
-	kinds, err := scenario.Select("provider")
-	if err != nil {
-		t.Fatal(err)
-	}
-	room := kinds[0].Build(2, scenario.Options{})
-	p := twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
-	if err := p.compare(room.Event + 7000); err != nil {
-		t.Fatal(err)
+	for kind, seed := range map[string]uint64{"provider": 2, "country": 2, "provider-in-one-room": 2, "provider-both-ways": 3, "provider-fills-relay": 4} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			kinds, err := scenario.Select(kind)
+			if err != nil {
+				t.Fatal(err)
+			}
+			room := kinds[0].Build(seed, scenario.Options{})
+			p := twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
+			if err := p.compare(room.Event + 7000); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }

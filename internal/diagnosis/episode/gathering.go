@@ -1,0 +1,91 @@
+package episode
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+const (
+	// promptMs before the newest report, every client that sends each report at once has reported.
+	promptMs = 1500
+	// gatheredMs before it, so has every client that gathers ten healthy reports.
+	gatheredMs = promptMs + 10*report.DefaultDur
+)
+
+// Gathering returns the time on which the troubled have reported and the healthy may not have. It is empty if that is after the group's episode.
+// The present is taken from the reports that were read and not from a clock, so that the same reports always give the same verdict.
+func (q *Search) Gathering(g *Group) clock.Span {
+	var newest int64
+	note := func(a *account.Account) {
+		if n := len(a.Reports); n > 0 {
+			newest = max(newest, a.Reports[n-1].At.End-int64(a.Reports[n-1].At.Err))
+		}
+	}
+	for i := range q.Accounts {
+		note(&q.Accounts[i])
+	}
+	for _, sender := range q.Senders {
+		for _, a := range sender.accounts {
+			note(a)
+		}
+	}
+	core := g.Episodes[0].CoreSpan()
+	newest = max(newest, core.To, q.audienceHeard)
+	if newest-gatheredMs >= core.To || newest+2*report.DefaultDur >= q.Reads.To {
+		return clock.Span{}
+	}
+	return clock.Span{From: newest - gatheredMs, To: newest - promptMs}
+}
+
+// Audience is a sender's viewers on one relay.
+type Audience struct{ From, Relay string }
+
+// Attendance counts an audience at the start of the time in which reports may be gathered, and those of it who have reported since.
+type Attendance struct{ Present, Heard int }
+
+// AskAttendance has the next round count the audiences of a group's senders while reports may be gathered. The result awaits that.
+func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error) {
+	gathering := q.Gathering(g)
+	until := min(gathering.To, g.Episodes[0].CoreSpan().To, q.Reads.To-window.Reach-report.DefaultDur)
+	grid := q.gridOn(g, clock.Span{From: gathering.From - report.DefaultDur, To: until})
+	pending := q.askSoon(grid)
+	return func() (map[Audience]Attendance, error) {
+		series, err := q.await(pending)
+		return attendanceIn(grid.WithoutFlood(series), (until-1)/1000-grid.Span.From/1000), err
+	}
+}
+
+// gridOn is the grid of the streams that a group lost.
+func (q *Search) gridOn(g *Group, span clock.Span) window.Grid {
+	grid := window.Grid{Span: span}
+	grid.Span.From = max(span.From, q.Reads.From+report.DefaultDur)
+	for _, e := range g.Episodes {
+		grid.From = append(grid.From, e.From)
+		for _, stream := range e.streams {
+			grid.Tracks = append(grid.Tracks, stream.Track)
+		}
+	}
+	slices.Sort(grid.Tracks)
+	return grid
+}
+
+func attendanceIn(all []window.Series, last int64) map[Audience]Attendance {
+	counts := map[Audience]Attendance{}
+	for _, series := range all {
+		audience := Audience{series.From, series.Relay}
+		a := counts[audience]
+		for _, c := range series.Cells {
+			viewers := int((c.WatchedMs + 500) / 1000)
+			a.Present = max(a.Present, viewers)
+			if c.Step == last {
+				a.Heard = max(a.Heard, viewers)
+			}
+		}
+		counts[audience] = a
+	}
+	return counts
+}

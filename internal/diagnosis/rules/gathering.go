@@ -1,0 +1,110 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// A client sends trouble at once, and gathers healthy reports for up to ten seconds. So the witnesses of a recent episode
+// are not a fair sample: two who share a provider can be all that has been heard of a room of twenty.
+//
+// A sender or a relay is therefore blamed for a recent episode only if it would also be blamed had all who may still be
+// gathering been spared, in this room and in the relay's others. That takes no rule of its own: the same tables decide twice.
+
+// heedGatherers takes back a blame that the reports which may still be gathered could overturn.
+func (f *facts) heedGatherers(found result) result {
+	if found.Side != verdict.Sender && found.Side != verdict.Relay || f.search.Gathering(f.group).Empty() {
+		return found
+	}
+	attendance, known := f.further.attendance[f.group]
+	if !known {
+		f.waits.own, f.further.wantedAttendance = true, want(f.further.wantedAttendance, f.subject(""))
+		return found
+	}
+	if f.waits != (waits{}) {
+		return found // it will be decided again
+	}
+	spared := f.withGatherers(attendance)
+	if !senderMayBeGathering(f, found) && spared.heedControls(spared.byTables()).Culprit == found.Culprit {
+		return found
+	}
+	f.found = found
+	return sparedUnheard.decide(f)
+}
+
+// senderMayBeGathering: a sender is blamed without their own account, and has not been silent for longer than a healthy one may be.
+// That is harmless if several lost their packets: no one provider takes all of those, and a failing relay would have made the sender report.
+func senderMayBeGathering(f *facts, found result) bool {
+	if found.Side != verdict.Sender || !senderAwaited(f) || found.Cause == verdict.Uplink && f.audience().hit >= episode.Several {
+		return false
+	}
+	return f.search.Senders[f.From].ReportedOn(clock.Instant(f.search.Gathering(f.group).From))
+}
+
+var sparedUnheard = table{{nil, []row{
+	{"spared-may-be-gathering", nil, either(blamed, viewersDownlink), ruleSparedGathering},
+}}}
+
+var ruleSparedGathering = rule{
+	name:     rulePeersMissing.name,
+	sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and those who were spared may not have reported yet.",
+	missing:  "the reports of the other viewers",
+}
+
+// withGatherers returns the facts as they will be if all who are unheard were spared. They ask for no further evidence.
+func (f *facts) withGatherers(attendance map[episode.Audience]episode.Attendance) *facts {
+	further := *f.further
+	further.others, further.wantedPeers, further.wantedViewers = nil, nil, nil
+	further.rooms = maps.Clone(further.rooms)
+	for key, rooms := range further.rooms {
+		if rooms.IfSpared != nil {
+			further.rooms[key] = rooms.IfSpared
+		}
+	}
+	spared := *f
+	spared.further, spared.settled, spared.served = &further, map[string]bool{}, map[string]int{}
+	spared.outcomes = &outcomes{bySender: maps.Clone(f.outcomes.bySender), senders: f.outcomes.senders}
+	for audience, a := range attendance {
+		unheard := a.Present - max(a.Heard, f.witnessesIn(audience))
+		if unheard <= 0 {
+			continue
+		}
+		more := window.Outcome{From: audience.From, Relay: audience.Relay}
+		more.Classes[window.Clean] = unheard
+		s := *spared.outcomes.bySender[audience.From]
+		s.each, s.summed = withOutcome(s.each, more), withOutcome(s.summed, more)
+		spared.outcomes.bySender[audience.From] = &s
+	}
+	return &spared
+}
+
+// witnessesIn counts those of an audience who have reported on the episode, the viewer included.
+func (f *facts) witnessesIn(audience episode.Audience) (n int) {
+	for _, o := range f.outcomes.of(audience.From, anywhere) {
+		if o.Relay != audience.Relay {
+			continue
+		}
+		for _, witnesses := range &o.Classes {
+			n += witnesses
+		}
+	}
+	if f.Viewer != nil && f.Link.Relay == audience.Relay {
+		n++
+	}
+	return n
+}
+
+func withOutcome(all []window.Outcome, more window.Outcome) []window.Outcome {
+	all = slices.Clone(all)
+	at := slices.IndexFunc(all, func(o window.Outcome) bool { return o.Relay == more.Relay && o.By == "" })
+	if at < 0 {
+		return append(all, more)
+	}
+	all[at].Add(&more)
+	return all
+}
