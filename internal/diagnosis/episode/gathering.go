@@ -12,8 +12,8 @@ import (
 const (
 	// promptMs before the newest report, every client that sends each report at once has reported.
 	promptMs = 1500
-	// gatheredMs before it, so has every client that gathers ten healthy reports.
-	gatheredMs = promptMs + 10*report.DefaultDur
+	// GatheredMs before it, so has every client that gathers ten healthy reports.
+	GatheredMs = promptMs + 10*report.DefaultDur
 )
 
 // Gathering returns the time on which the troubled have reported and the healthy may not have. It is empty if that is after the group's episode.
@@ -35,10 +35,10 @@ func (q *Search) Gathering(g *Group) clock.Span {
 	}
 	core := g.Episodes[0].CoreSpan()
 	newest = max(newest, core.To, q.audienceHeard)
-	if newest-gatheredMs >= core.To || newest+2*report.DefaultDur >= q.Reads.To {
+	if newest-GatheredMs >= core.To || newest+2*report.DefaultDur >= q.Reads.To {
 		return clock.Span{}
 	}
-	return clock.Span{From: newest - gatheredMs, To: newest - promptMs}
+	return clock.Span{From: newest - GatheredMs, To: newest - promptMs}
 }
 
 // Audience is a sender's viewers on one relay.

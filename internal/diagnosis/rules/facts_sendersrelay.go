@@ -40,7 +40,12 @@ func sendersRelayWorked(f *facts) bool { return f.signOfWork() != noSign }
 // onlySenderStoppedReporting: its reports are missing, while the others on its relay who were hit did report, and could reach it.
 // Reports do not pass through the relay, so a relay's fault does not hold up one person's. A bad uplink does, from its first second.
 func onlySenderStoppedReporting(f *facts) bool {
-	return senderAwaited(f) && senderStoppedWithIt(f) && !othersAwaited(f) && f.count(f.From, on(f.sender.Relay)).hit > 0 && (!f.Outage || roundTripsCannotTell(f))
+	return onlySenderMayHaveStopped(f) && senderStoppedWithIt(f)
+}
+
+// onlySenderMayHaveStopped allows for the healthy reports that a sender still held when it was cut off.
+func onlySenderMayHaveStopped(f *facts) bool {
+	return senderAwaited(f) && (senderStoppedWithIt(f) || senderStoppedWhileGathering(f)) && !othersAwaited(f) && f.count(f.From, on(f.sender.Relay)).hit > 0 && (!f.Outage || roundTripsCannotTell(f))
 }
 
 // sign is what shows that the sender's relay worked.

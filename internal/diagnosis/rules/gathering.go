@@ -46,6 +46,20 @@ func senderMayBeGathering(f *facts, found result) bool {
 	return f.search.Senders[f.From].ReportedOn(clock.Instant(f.search.Gathering(f.group).From))
 }
 
+// senderStoppedWhileGathering: the sender's reports go on until those that it may have been gathering as the episode began.
+func senderStoppedWhileGathering(f *facts) bool {
+	return f.search.Senders[f.From].ReportedOn(clock.Instant(f.Span.From - episode.GatheredMs))
+}
+
+// roomsUnheard: a few neighbours are blamed for a fault that goes on, and most of their relay's other rooms have yet to vote on it.
+func roomsUnheard(f *facts) bool {
+	if !blamesOffice(f) || !unfinished(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	return rooms != nil && rooms.IfSpared != nil && 2*rooms.Rooms < rooms.IfSpared.Rooms && !otherRoomsClearViewersRelay(f)
+}
+
 var sparedUnheard = table{{nil, []row{
 	{"spared-may-be-gathering", nil, either(blamed, viewersDownlink), ruleSparedGathering},
 }}}

@@ -12,7 +12,7 @@ func clearedWithoutAccount(f *facts) truth {
 	var open bool
 	switch {
 	case restsOnOtherRooms(f):
-		fits := !someRoomsSpared(f) && (sendersLostTogether(f) || !unfinished(f) && !onlySenderStoppedReporting(f))
+		fits := !someRoomsSpared(f) && (sendersLostTogether(f) || !unfinished(f) && !onlySenderMayHaveStopped(f))
 		open = everybodyHit(f) && !lostOthers && !fits || senderAwaited(f) && (ownTicket(f) ||
 			senderUnplaced(f) && nobodyGotItWhole(f) && someRoomsSpared(f) || !lostOthers && blamesSendersRelay(f) && !blamedRelayFitsClosely(f) ||
 			!lostOthers && !ownWay && !blamesSendersRelay(f) && nobodyGotItWhole(f) && fewHit(f))

@@ -7,7 +7,7 @@ var suspects = []*suspect{&uplinkSuspect, &encoderSuspect, &nearRelaySuspect, &s
 var alone = not(lostOtherSenders)
 
 // An uplink's fault shows in its sender's own reports, and nobody gets the stream whole.
-var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSufferedTheSame, not(someRoomsSpared), not(onlySenderStoppedReporting)), marks: []mark{
+var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSufferedTheSame, not(someRoomsSpared), not(onlySenderMayHaveStopped)), marks: []mark{
 	// A bad link holds reports up, but so does a service that is behind. So a missing account neither accuses nor clears.
 	{"sender-may-have-stopped", ruleMaybeOff, senderSide | anyRelay, hidden(senderAwaited, anyOf(blamesSender, blamesSendersRelay),
 		anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, alone)))},
@@ -72,7 +72,7 @@ var nearRelaySuspect = suspect{part: rival, marks: []mark{
 	{"relay-singles-people-out", ruleContested, ownLink, seen(anyOf(blamesDownlink, allOf(senderLostOthers, not(senderReceivedWell))), nearRelaySinglesOut)},
 	{"relay-failed-many-rooms", ruleContested, ownLink, seen(nearRelayFailedManyRooms)},
 	{"rooms-suffered-alike", ruleContested, ownLink, seen(nearRelaysRoomsSufferedAlike)},
-	{"rooms-yet-to-report", ruleContested, ownLink, hidden(nearRelaysRoomsMayYetConvict)},
+	{"rooms-yet-to-report", ruleContested, ownLink, hidden(anyOf(nearRelaysRoomsMayYetConvict, roomsUnheard))},
 }}
 
 // The sender's relay takes the stream from all who are behind it, and delays or cuts off the others on it.
