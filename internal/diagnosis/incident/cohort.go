@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"cmp"
+
 	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -68,7 +70,12 @@ func (i *Incident) Explains(v *verdict.Verdict, s *report.Session) bool {
 	span.From = max(span.From, s.JoinedAt)
 	beganWith := span.From-meetsMs <= v.Start && v.Start <= max(i.Start, s.JoinedAt+cohort.JoiningMs)+meetsMs
 	within := span.From-meetsMs <= v.Start && v.End <= span.To+recoversMs
-	// Under a long fault, a picture comes and goes.
-	lasted := max(i.End, i.Through) - span.From
-	return beganWith && (within || 2*shared >= v.End-v.Start) || within && (2*shared >= lasted || lasted > 2*SliceMs)
+	// Under a long fault, a picture comes and goes. A shorter one lasts for as long for each member, as far as they stayed and the ticket asks.
+	until := max(i.End, i.Through)
+	lasted := until - span.From
+	if lasted > 2*SliceMs {
+		return within || beganWith && 2*shared >= v.End-v.Start
+	}
+	endedEarly := v.End+recoversMs < min(until, v.Reading.To, cmp.Or(s.LeftAt, until)) && 2*shared < lasted
+	return !endedEarly && (beganWith && (within || 2*shared >= v.End-v.Start) || within && 2*shared >= lasted)
 }

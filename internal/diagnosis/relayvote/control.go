@@ -36,15 +36,17 @@ const (
 	// leastControlRooms make a relay a control by itself. leastPooledRooms make one of all the other relays together,
 	// and are more than the relays that one room is spread over.
 	leastControlRooms, leastPooledRooms = 3, 10
-	// A relay has failed outright if outrightPercent of its people are troubled in one second.
-	outrightPercent = 90
+	// A relay has failed outright if outrightPercent of its people are troubled in one second. A provider that takes the hosts too often reaches nine in ten.
+	outrightPercent = 96
 	// A provider that fails both ways takes whole rooms with their hosts, and so can hit all of a few rooms. If it is
 	// surePercent of sureRooms or more, no control is read.
 	surePercent, sureRooms = 96, 40
 	// heavyPercent of a relay's people in trouble are more than spill over from one other relay, as a rule.
 	heavyPercent = 25
 	// Not even a relay that fails outright costs several others beyondSpillPercent of their people.
-	beyondSpillPercent = 40
+	beyondSpillPercent = 45
+	// The private trouble of a large fleet outnumbers one relay's rooms, but beyondPrivatePercent of its people do not begin it together.
+	beyondPrivatePercent = 15
 	// standingPercent of a relay's people in trouble are a fault, even if it is older than all that is read.
 	standingPercent = 10
 	// widespreadRelays that are hit alike do not each have a fault of their own.
@@ -129,7 +131,13 @@ func (c *course) singledOut() bool {
 	return c.beside-c.usualBeside >= max(chanceUnits+c.rooms*chancePermille/1000, c.rooms*leastSingledPercent/100)
 }
 
-// singlesOut reports whether that is so of the table's own rooms, in some of its seconds.
+// touched reports whether a few were, and not only at the fringe of rooms that lost another relay's senders.
+func (c *course) touched() bool {
+	singled := c.beside - c.usualBeside
+	return stat.Percent(singled, c.rooms) >= leastSingledPercent && (2*singled >= c.rise() || c.risePercent() >= heavyPercent)
+}
+
+// singlesOut reports whether people were singled out in the table's own rooms, in some of its seconds.
 func (t *Table) singlesOut(episode Seconds) bool {
 	total := make([]Counts, t.Seconds.Len())
 	for _, room := range t.Rooms {
@@ -146,12 +154,17 @@ func (c *course) standing() bool {
 	return stat.Percent(c.usualBeside, c.rooms) >= standingPercent
 }
 
-// risePercent is the share of its people who were troubled beyond the usual.
-func (c *course) risePercent() int64 { return stat.Percent(c.troubled-c.usualTroubled, c.rooms) }
+// rise is how many were troubled beyond the usual, and risePercent their share.
+func (c *course) rise() int64 { return c.troubled - c.usualTroubled }
+
+func (c *course) risePercent() int64 { return stat.Percent(c.rise(), c.rooms) }
 
 func (c *course) isControl() bool { return c.hasRooms(leastControlRooms) }
 
-func (c *course) outright() bool { return c.isControl() && c.peak >= outrightPercent }
+// failed reports whether it failed outright, and not only for a small part of the episode.
+func (c *course) failed() bool {
+	return c.isControl() && c.peak >= outrightPercent && 2*c.troubled >= c.rooms
+}
 
 func (c *course) hasRooms(n int64) bool { return 2*c.rooms > (2*n-1)*shareUnits }
 
@@ -181,16 +194,49 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	for _, total := range totals {
 		if c := courseOf(total.Counts, reads, episode); total.Room == TotalID(q.Relay) {
 			own = c
-		} else if !c.outright() || 2*c.troubled < c.rooms { // a relay that has failed itself is no control
+		} else {
 			others = append(others, c)
 		}
 	}
-	s := surveyOf(others)
-	// A few relays whose trouble began at another time had faults of their own. If most did, that may be the very fault in question.
-	if rest := surveyOf(slices.DeleteFunc(others, func(c course) bool { return c.isControl() && own.beganApart(&c) })); 2*rest.controls >= s.controls {
-		s = rest
+	s := surveyBeside(&own, others)
+	control := s.controlOf(&own)
+	if control != Widespread && own.outnumberedBy(others) {
+		return Echoed
 	}
-	return s.controlOf(&own)
+	return control
+}
+
+// outnumberedBy reports whether more rooms began to suffer with this relay's, on the others, than its fault could reach.
+// A fault spills over only through the relay's senders, and a relay has about as many rooms' senders as rooms' viewers.
+// So it costs the others fewer rooms than it costs the relay itself. That also holds against a provider which takes whole rooms, and singles nobody out.
+func (c *course) outnumberedBy(others []course) bool {
+	reach := c.rise()
+	var with, rooms int64
+	for _, o := range others {
+		if c.failed() && o.failed() {
+			reach += o.rise() // Relays that share a site fail together, and each spills over.
+			continue
+		}
+		rooms += o.rooms
+		if stat.Distance(c.onset, o.onset) <= edgeSeconds {
+			with += o.rise()
+		}
+	}
+	share := stat.Percent(with, rooms)
+	// If there is only one other relay, it may hold all the viewers of this one's senders.
+	return len(others) > 1 && (with > max(reach, shareUnits) && share >= beyondPrivatePercent || share >= beyondSpillPercent)
+}
+
+// surveyBeside leaves out the relays that had faults of their own.
+func surveyBeside(own *course, others []course) survey {
+	others = slices.DeleteFunc(slices.Clone(others), func(c course) bool { return c.failed() })
+	all := surveyOf(others)
+	rest := surveyOf(slices.DeleteFunc(others, func(c course) bool { return c.isControl() && own.beganApart(&c) }))
+	// If most began at another time, that may be the very fault in question, unless this relay then lost everybody.
+	if 2*rest.controls >= all.controls || stat.Percent(own.troubled, own.rooms) >= outrightPercent {
+		return rest
+	}
+	return all
 }
 
 // survey is how the other relays fared.
@@ -217,7 +263,7 @@ func surveyOf(others []course) (s survey) {
 			s.echoes.add(c)
 		}
 		s.controls, s.echoed, s.standing = s.controls+1, s.echoed+one(c.singledOut()), s.standing+one(c.standing())
-		s.touched += one(stat.Percent(c.beside-c.usualBeside, c.rooms) >= leastSingledPercent)
+		s.touched += one(c.touched())
 	}
 	return s
 }
@@ -228,14 +274,14 @@ func (s *survey) controlOf(own *course) Control {
 	if pooled && s.echoed < widespreadRelays {
 		echoes = s.pool
 	}
-	if own.outright() {
-		if 2*s.echoed > s.controls && s.echoes.risePercent() >= heavyPercent || s.controls > 1 && s.pool.risePercent() >= beyondSpillPercent {
+	if own.failed() {
+		if 2*s.echoed > s.controls && s.echoes.risePercent() >= heavyPercent {
 			return Echoed
 		}
 		return Confined
 	}
 	// Rooms that are hit as a whole, on one relay far more than on the others, share nothing but that relay.
-	if rise := own.troubled - own.usualTroubled; wholeShare*(own.beside-own.usualBeside) < rise && spillShare*max(echoes.risePercent(), s.pool.risePercent()) < own.risePercent() {
+	if wholeShare*(own.beside-own.usualBeside) < own.rise() && spillShare*max(echoes.risePercent(), s.pool.risePercent()) < own.risePercent() {
 		return Confined
 	}
 	// One relay of several is the likeliest to stand out by chance, so it takes more.
@@ -252,7 +298,7 @@ func (s *survey) controlOf(own *course) Control {
 
 // withoutEcho is the control of a relay beside which nobody was newly singled out.
 func (s *survey) withoutEcho(own *course) Control {
-	older := own.standing() && own.risePercent() < stat.Percent(own.usualTroubled, own.rooms)
+	older := own.rise() < own.usualTroubled
 	switch {
 	case older && (s.standing > 0 || s.pool.standing()):
 		return Echoed

@@ -65,6 +65,9 @@ type Finding struct {
 	// Alike counts the rooms whose trouble began with the episode and lasted for most of it.
 	// They show a fault that hit only some of a relay's rooms. A few of very many are alike by chance.
 	Alike int
+	// InStep counts the rooms in which some people, however few, were troubled for just the seconds of the episode.
+	// In DarkInStep of them, those people got nothing at all.
+	InStep, DarkInStep int
 	// Dark counts the rooms that were hit and, in some second of the episode or of the Failure before it, got nothing at all. It tells an outage from partial loss.
 	Dark int
 	// SinglesOut says that more people were hit beside spared neighbours than private trouble explains.
@@ -117,6 +120,12 @@ func judgeTable(q Question, table *Table) Finding {
 		first := int(episode.First - reads.First)
 		if alike(table.Votes[r], first, episode.Len(), q.Cut) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len(), q.Cut) {
 			f.Alike, vote = f.Alike+1, WasHit
+		}
+		if inStep(table.Rooms[r].Counts, first, first+episode.Len(), q.Cut) {
+			f.InStep++
+			if wentDark(table.Rooms[r].Within(episode).Counts) {
+				f.DarkInStep++
+			}
 		}
 		if vote == WasHit && wentDark(table.Rooms[r].Within(Seconds{First: min(judged.First, episode.First), Next: episode.Next}).Counts) {
 			f.Dark++

@@ -31,11 +31,20 @@ func (f *facts) askControls(r result) {
 // audienceMayBeACohort reports whether a sender who asks is in doubt only because some of their viewers were hit.
 // If those viewers shared a fault with people in other rooms, it is no episode of the sender's. No cohort has all of a large audience by chance.
 func (f *facts) audienceMayBeACohort(r result) bool {
-	if r.Side != verdict.Inconclusive || f.Viewer != nil || !ownTicket(f) || f.Link.Relay == "" || f.sender.Session == nil || f.sender.Session.Tags == "" {
+	if r.Side != verdict.Inconclusive || f.Viewer != nil || !ownTicket(f) || f.Link.Relay == "" || f.sender.Session == nil {
 		return false
 	}
 	audience := f.audience()
-	return senderClean(f) && !senderMadeFewerFrames(f) && (audience.spared > 0 && !audience.atLeast(wholePercent) || audience.hit <= episode.Several)
+	some := audience.spared > 0 && !audience.atLeast(wholePercent) || audience.hit <= episode.Several
+	if !senderClean(f) || senderMadeFewerFrames(f) || !some {
+		return false
+	}
+	// Without tags, the relay's other rooms must show some trouble first, so that a room which has its relays to itself depends on no other.
+	if f.sender.Session.Tags != "" || troubleWasWidespread(f) {
+		return true
+	}
+	rooms := f.roomsOn(f.Link.Relay)
+	return rooms != nil && (rooms.SinglesOut || rooms.InStep+rooms.RoomsHit+rooms.Alike > 0)
 }
 
 // cohortFits reports whether this room's marks on a relay are those of a provider too, however few of the relay's other rooms were hit.
@@ -54,7 +63,7 @@ func needsControl(rooms *relayvote.Finding, blamed bool) bool {
 	if rooms == nil || rooms.Rooms < 2 || rooms.Outright() {
 		return false
 	}
-	hit := max(rooms.RoomsHit, rooms.Alike)
+	hit := max(rooms.RoomsHit, rooms.Alike, rooms.InStep)
 	return rooms.SinglesOut || (blamed || hit > 1) && stat.Percent(hit, rooms.Rooms) >= alikePercent
 }
 

@@ -96,7 +96,5 @@ func restsOnSenderAlone(f *facts) bool {
 	return blamesRelay(f) && onOneSender && !lostOtherSenders(f) && nobodyGotItWhole(f) && !f.elsewhere().cleared() && !viewerQueued(f) && !blamedRelayTroubled(f)
 }
 
-func blamesLinksRelay(f *facts) bool { return f.found.Culprit == f.Link.Relay }
-
 // restsOnSendersPace: all that clears the viewer's relay is that a sender on it has not backed off.
 func restsOnSendersPace(f *facts) bool { return f.found.branch == branchKeptPace }

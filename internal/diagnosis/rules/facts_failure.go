@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -90,6 +88,12 @@ func blamedRelayFitsClosely(f *facts) bool {
 	return 2*rooms.Alike > rooms.Rooms
 }
 
+// blamedRelayKeptStep: in several of its other rooms, and most, somebody was hit for just the seconds that this viewer was. A fault of their own would not fit so well.
+func blamedRelayKeptStep(f *facts) bool {
+	rooms := f.roomsInStep(f.found.Culprit)
+	return f.Viewer != nil && rooms.hit > episode.Several && rooms.atLeast(doubtPercent)
+}
+
 func blamedRelayTroubled(f *facts) bool { return f.troubled(f.found.Culprit) }
 
 // sendersRelayHasNoVotes: no other room takes in a stream on it, as on one that only senders are attached to.
@@ -167,13 +171,33 @@ func halfHit(rooms *relayvote.Finding) bool {
 	return rooms.RoomsHit >= episode.Several && hitShare(rooms) > episode.MostPercent || rooms.RoomsHit > episode.Several && hitShare(rooms) >= spilloverPercent
 }
 
+// roomsInStep counts a relay's other rooms in which somebody suffered the same as here, an outage or partial loss, for just the same seconds.
+func (f *facts) roomsInStep(relay string) votes {
+	rooms := f.otherRoomsOn(relay)
+	if rooms == nil {
+		return votes{}
+	}
+	alike := rooms.InStep - rooms.DarkInStep
+	if f.HarmPercent >= wholePercent {
+		alike = rooms.DarkInStep
+	}
+	return votes{alike, rooms.Rooms - alike}
+}
+
+func beyondChance(inStep votes) bool { return inStep.hit > 1 && inStep.atLeast(inStepPercent) }
+
 func sendersRelayHalfHit(f *facts) bool { return halfHit(f.severalRoomsOn(f.sender.Relay)) }
 
 // sendersRelayIsWorse: other rooms show it failing, and not the viewer's, whose few rooms may only have lost its senders.
 func sendersRelayIsWorse(f *facts) bool {
 	failing := func(rooms *relayvote.Finding) bool { return rooms.FailedMs > 0 || halfHit(rooms) }
 	here := f.blamedRooms()
-	return here.Rooms > 0 && !failing(here) && f.fates(f.From, on(f.sender.Relay))[window.Clean] < 2 && failing(f.severalRoomsOn(f.sender.Relay))
+	if here.Rooms == 0 || failing(here) {
+		return false
+	}
+	// A relay that fails some of its clients may spare its own viewers, and fail the next relay.
+	return f.fates(f.From, on(f.sender.Relay))[window.Clean] < 2 && failing(f.severalRoomsOn(f.sender.Relay)) ||
+		!beyondChance(f.roomsInStep(f.found.Culprit)) && beyondChance(f.roomsInStep(f.sender.Relay))
 }
 
 // otherRoomsKeptSome: the blamed relay's rooms were hit, and few had a second with nothing at all.
@@ -304,13 +328,34 @@ func relayHadNoQueue(f *facts) truth {
 	return given(f.peerDelays().any(), !peersDelayed(f))
 }
 
-// otherRelaysSparedInRoom is the room's own control: on no other relay were some viewers hit along with this one's, and their neighbours spared.
-// If this relay spared nobody, only the sender's matters, as the stream came through that.
-func otherRelaysSparedInRoom(f *facts) truth {
+// otherRelaysSingledOutInRoom is the room's own control: on another relay, some viewers were hit along with the accused one's, and their neighbours spared.
+// A sender whom everybody lost shows nothing of that, so a crowd, whose other rooms are not read, is then compared on the other senders.
+// If the relay spared nobody, only the sender's matters, as the stream came through that.
+func otherRelaysSingledOutInRoom(f *facts) bool {
+	if everybodyHit(f) {
+		crowded := !restsOnOtherRooms(f) && f.count(f.From, on(f.found.Culprit)).hit >= beyondProvider
+		return crowded && f.anyOther(func(from string) bool {
+			return f.singledOutBeside(from, func(_ string, there votes) bool { return !there.atLeast(wholePercent) })
+		})
+	}
+	if f.found.Culprit != f.Link.Relay {
+		return false
+	}
 	here := f.frozeTogether(f.From, on(f.Link.Relay))
 	outright := here.spared == 0 || here.atLeast(100-privatePercent)
-	return given(true, !slices.ContainsFunc(f.group.Answer.Turnouts, func(t window.Turnout) bool {
-		there := f.frozeTogether(f.From, on(t.Relay))
-		return t.Relay != f.Link.Relay && (!outright || t.Relay == f.sender.Relay && !restsOnOtherRooms(f)) && there.hit >= episode.Several && there.spared > 0 && there.atLeast(2*privatePercent)
-	}))
+	return f.singledOutBeside(f.From, func(relay string, _ votes) bool { return !outright || relay == f.sender.Relay && !restsOnOtherRooms(f) })
+}
+
+// singledOutBeside reports whether several lost a sender together, and not all, on some relay that counts and is not the accused one.
+func (f *facts) singledOutBeside(from string, counts func(relay string, there votes) bool) bool {
+	byRelay := map[string]votes{}
+	for _, o := range f.outcomes.of(from, anywhere) {
+		byRelay[o.Relay] = byRelay[o.Relay].plus(votes{o.Classes[window.Together], o.Classes[window.Clean]})
+	}
+	for relay, there := range byRelay {
+		if relay != f.found.Culprit && there.hit >= episode.Several && there.spared > 0 && there.atLeast(2*privatePercent) && counts(relay, there) {
+			return true
+		}
+	}
+	return false
 }

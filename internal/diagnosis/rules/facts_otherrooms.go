@@ -160,7 +160,7 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 		return false
 	case senderLostPackets(f):
 		return true
-	case senderOnOtherRelay(f) && viewerQueued(f) && f.failedAsAWhole(f.Link.Relay):
+	case senderOnOtherRelay(f) && (viewerQueued(f) || viewerLostOwnPackets(f)) && f.failedAsAWhole(f.Link.Relay):
 		return false
 	case f.failedAsAWhole(home) && hitOnSeveralRelays(f) && everybodyHit(f):
 		return true

@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
@@ -147,3 +150,33 @@ func viewerKeptWaiting(f *facts) bool {
 }
 
 func viewerRanLate(f *facts) bool { return f.Link.TimerLate }
+
+// viewersLineFailedToo: what accuses the sender's line is in the viewer's own account as well. One provider can fail both ends of a call.
+func viewersLineFailedToo(f *facts) bool {
+	if f.Viewer == nil {
+		return false
+	}
+	if restsOnStall(f) {
+		return f.hearing(f.viewer) != yes && (f.self.BackedOff || troubleWasWidespread(f))
+	}
+	return viewerLostOwnPackets(f) && 3*f.self.LossPercent >= 2*f.sender.LossPercent
+}
+
+// pictureOutlastedSendersTrouble: for longer than any wait for a key frame, the sender made frames and lost none, and their packets came and gave no picture.
+func pictureOutlastedSendersTrouble(f *facts) bool {
+	blank := shareOf(f.Viewer.Reports, f.Span, func(r *account.Placed) bool {
+		return slices.ContainsFunc(r.Received, func(t report.Received) bool {
+			return t.From == f.From && t.FramesDecoded.Known() && t.FramesDecoded.Int() == 0 && t.Packets.Int() > 0 && !lostMany(t.Lost, t.Packets)
+		})
+	})
+	sound := shareOf(f.reportsOf(f.From), f.Span, func(r *account.Placed) bool {
+		return slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return t.Frames.Int() > symptom.SlideshowFPS }) &&
+			!slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return lostMany(t.Lost, t.Packets) }) && !queuedAbove(f.sender.UsualRTT)(r)
+	})
+	both := int64(blank + sound - 100)
+	return f.sender.CountsLoss && both >= settledHitPercent && both*f.Span.Length()/100 > 2*symptom.KeyFrameMs
+}
+
+func lostMany(lost, packets report.Num) bool {
+	return stat.Percent(lost.Int(), lost.Int()+packets.Int()) >= episode.PathLossPercent
+}

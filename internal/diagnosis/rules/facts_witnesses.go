@@ -40,6 +40,8 @@ func senderLostOthers(f *facts) bool {
 	return f.anyOther(func(from string) bool { return f.count(from, by(f.From)).most() })
 }
 
+func senderFailedBothWays(f *facts) bool { return senderLostOthers(f) && !senderReceivedWell(f) }
+
 // nobodyWatchesOnSendersRelay: this room has no witness on it, and no other stream came out of it.
 func nobodyWatchesOnSendersRelay(f *facts) bool {
 	return senderOnOtherRelay(f) && !f.count(f.From, on(f.sender.Relay)).any() && !sendersRelayLetOthersOut(f)
@@ -357,7 +359,7 @@ func senderSentThePicture(f *facts) truth {
 
 // othersGotNoPictureEither: a viewer who got packets and no frame at all fared like the others. If those got frames, the viewer had a fault of their own too.
 func othersGotNoPictureEither(f *facts) truth {
-	if blamesEncoder(f) && packetsGaveNoPicture(f) && !pictureNeverLeft(f) {
+	if blamesEncoder(f) && packetsGaveNoPicture(f) && !pictureNeverLeft(f) || pictureOutlastedSendersTrouble(f) {
 		return no // the frames were made
 	}
 	return given(true, !f.Undecoded || !f.allPeers(func(p *episode.PeerLink) bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -271,6 +272,9 @@ func (f *finding) covers(other *finding) bool {
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
 		sameDoubt := f.facts.found.Side == verdict.Relay && f.facts.found.Blame == other.facts.found.Blame
 		return sameDoubt || f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
+	case f.Side == verdict.Relay && other.facts.control(f.Culprit) >= relayvote.Echoed && other.span.From+lingersMs < f.span.From:
+		// A relay that fails later does not settle what began on other relays too.
+		return false
 	case f.Side == verdict.Relay && f.facts.search.Person == "" && f.hitOthersAtAnotherTime(other):
 		// A room's list would blame this relay for as long as the next one failed.
 		return false

@@ -100,6 +100,16 @@ func nearRelaySinglesOut(f *facts) bool {
 	return rooms != nil && rooms.SinglesOut
 }
 
+// nearRelaysRoomsWereInStep: people in its other rooms were hit for just these seconds.
+// This room is one more of them if its trouble has a relay's shape: several people at once, or both of a sender's ways.
+func nearRelaysRoomsWereInStep(f *facts) bool {
+	rooms := f.roomsInStep(f.nearRelay())
+	if blamesOffice(f) || blamesUplink(f) && senderFailedBothWays(f) {
+		rooms.hit++
+	}
+	return beyondChance(rooms)
+}
+
 // nearRelayFailedManyRooms: about half of its other rooms were hit, and not only in a blip. A fifth will do if that outlasts private trouble.
 func nearRelayFailedManyRooms(f *facts) bool {
 	relay := f.nearRelay()

@@ -21,7 +21,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// A line that stands still loses nothing, so no count of lost packets clears it.
 	{"sender-held-up", ruleNoTrace, localRelay, hidden(alone, anyOf(allOf(heldNotLost, speechLost, everybodyHit, not(restsOnDelays), not(viewerQueued)),
 		allOf(restsOnSendersCount, fromOwnReports, lossUncounted, not(packetsLost), witnessesGotThePackets)))},
-	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, restsOnSenderAlone)},
+	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, anyOf(restsOnSenderAlone, allOf(restsOnItsViewers, sendersRelayServedOthers)))},
 	{"call-held-up", ruleHeldUp, localRelay, hidden(restsOnOneCall, anyOf(heldNotLost, allOf(lossUncounted, not(outage))))},
 
 	// Trouble that is too slight to accuse the uplink still cannot come from further on.
@@ -69,7 +69,8 @@ var encoderSuspect = suspect{part: sendersDevice, cleared: lostMoreThanOneDevice
 var nearRelaySuspect = suspect{part: rival, marks: []mark{
 	{"first-moment", ruleTooSoon, inRoom, hidden(firstMoment, anyOf(allOf(anyOf(blamesViewer, not(severalHit)), not(senderLostPackets)),
 		allOf(blamesUplink, outage, not(capShows), not(otherRoomsClearSendersRelay))))},
-	{"relay-singles-people-out", ruleContested, ownLink, seen(anyOf(blamesDownlink, allOf(senderLostOthers, not(senderReceivedWell))), nearRelaySinglesOut)},
+	{"relay-singles-people-out", ruleContested, ownLink, seen(anyOf(blamesDownlink, senderFailedBothWays), nearRelaySinglesOut)},
+	{"rooms-in-step", ruleContested, ownLink, seen(nearRelaysRoomsWereInStep)},
 	{"relay-failed-many-rooms", ruleContested, ownLink, seen(nearRelayFailedManyRooms)},
 	{"rooms-suffered-alike", ruleContested, ownLink, seen(nearRelaysRoomsSufferedAlike)},
 	{"rooms-yet-to-report", ruleContested, ownLink, hidden(anyOf(nearRelaysRoomsMayYetConvict, roomsUnheard))},
@@ -129,10 +130,11 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"lost-more-than-the-sender", ruleLostMore, uplink, seen(anyOf(lostMoreThanTheSender, heardLessThanPeers))},
 	{"more-than-the-encoder-lost", ruleFewerFrames, encoder, seen(blamesEncoder, fromOwnReports, pictureStopped, lostForLong, not(pictureNeverLeft), fewOthersHit)},
+	{"only-witness-cut-off-too", ruleOwnLinkToo, uplink, seen(not(severalHit), not(gotOtherSenders), viewersLineFailedToo)},
 	{"own-queue", ruleOwnLinkToo, uplink | anyRelay, seen(viewerQueued, queueIsTheViewers)},
 	{"fared-apart-from-peers", ruleOwnLinkToo, anyRelay, seen(fromOwnReports, viewerFaredApartFromPeers)},
 	{"own-trouble-came-first", ruleOwnLinkToo, senderSide | localRelay, seen(ownTroubleCameWellBefore)},
-	{"alone-in-this-room", ruleContested, failedRelay, seen(failureMayHaveSparedViewer)},
+	{"alone-in-this-room", ruleContested, failedRelay, seen(not(blamedRelayKeptStep), failureMayHaveSparedViewer)},
 	{"viewers-line-stood-still", ruleMayHaveStalled, anyRelay, unless(viewersLineMoved, fromOwnReports, not(severalHit), not(gotOtherSenders), not(blamedRelayTroubled))},
 	{"only-the-viewer-moved", ruleOneMoved, localRelay, seen(restsOnOneMove, not(blamesAbandonedRelay))},
 
@@ -144,7 +146,7 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"one-persons-sessions", ruleOnlyViewerHit, localRelay, seen(onePersonHit, noPeerSpared)},
 	{"few-people", rulePartOfRelay, localRelay, seen(anyOf(onePersonHit, tooFewPeopleHit, allOf(twoTookTurns, senderClean), allOf(blamedRelayServedOtherRooms, fewQueuedAlone)))},
 	{"two-beside-a-spared-sender", ruleTwoViewersHit, localRelay, seen(twoBesideSparedSender, senderClean)},
-	{"some-on-other-relays-too", ruleEchoed, anyRelay, unless(otherRelaysSparedInRoom, blamesLinksRelay, not(everybodyHit))},
+	{"some-on-other-relays-too", ruleEchoed, anyRelay, seen(otherRelaysSingledOutInRoom)},
 	{"only-this-call", ruleOneCall, localRelay, seen(restsOnOneCall, otherRoomsClearViewersRelay)},
 	{"clocks-unsure", ruleUnaligned, localRelay, hidden(vaguelyTimed, anyOf(allOf(fewMayNotCoincide, senderVague),
 		allOf(fromOwnReports, senderClean, witnessesOnlyGrazed, somePeerGotItWhole), allOf(vaguelyPlaced, lostForLongerThanPeers)))},

@@ -20,3 +20,24 @@ func TestCohortsFaultsAreNamedAndNoOthers(t *testing.T) {
 		t.Errorf("%#v", total)
 	}
 }
+
+func TestFaultsThatManyShareBlameNobodyElse(t *testing.T) {
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+		room            int
+	}{
+		{"a provider takes nine in ten people on every relay", "provider-and-relay", 2200015, 1},
+		{"a provider takes nearly all of one relay, and whole rooms elsewhere", "provider-fills-relay", 2200015, 0},
+		{"a provider fails both ends of a call", "provider-both-ways", 2200011, 13},
+		{"both ends of a call hear nothing", "provider", 2200017, 24},
+		{"a relay fails just after a provider has", "provider-and-relay", 2200002, 8},
+		{"a host's brief loss while a release shows no picture", "release-no-picture", 2200008, 2},
+		{"a relay with three rooms fails a sender and spares their neighbours", "relay-hits-some", 2400040, 10},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			holdRightOrInconclusive(t, oneRoomOf(t, c.kind, c.seed, c.room, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
+		})
+	}
+}

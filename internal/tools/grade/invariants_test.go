@@ -48,7 +48,7 @@ var invariants = map[string]func(*trial) (flaws []string, applied int){
 	"no party is cleared during its own incident":      noneIsClearedInItsIncident,
 	"a span of one fault never gets another's culprit": noSpanGetsAnotherFault,
 	"lost counts only people whose reports show it":    onlyTheHitAreCounted,
-	"tickets on one fault never name two culprits":     oneFaultOfAllHasOneCulprit,
+	"tickets on one fault never name two culprits":     oneFaultHasOneCulprit,
 }
 
 func TestInvariantsHoldInEveryKindOfRoom(t *testing.T) {
@@ -208,16 +208,6 @@ func (h *hearing) plainlyWell(p *world.Person) bool {
 		}
 	}
 	return len(fps) > 0 && wellMs == episode.Intersect(p.Stay()).Length()
-}
-
-// failInPart are the kinds in which a relay fails only some of its people, or does so beside a provider. They are a known issue: see known_test.go.
-var failInPart = []string{"shared-partial", "relay-hits-some", "two-relays-hit-some", "provider-and-relay"}
-
-func oneFaultOfAllHasOneCulprit(held *trial) (flaws []string, applied int) {
-	if slices.Contains(failInPart, held.Kind) {
-		return nil, 0
-	}
-	return oneFaultHasOneCulprit(held)
 }
 
 func oneFaultHasOneCulprit(held *trial) (flaws []string, applied int) {

@@ -6,7 +6,7 @@ import (
 	"example.com/freezeframe/internal/lib/knownbug"
 )
 
-// journal/controls.md and journal/premises.md say what was tried for those that still fail.
+// journal/timing.md says why the one that still fails is left so.
 
 func TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink(t *testing.T) {
 	holdOneRoom(t, "shared-partial", 9940013, 12)
@@ -14,10 +14,7 @@ func TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink(t *testing.T) {
 
 // In a fleet of 18 rooms, so few are hit that each looks like a fault of its own.
 func TestTicketsOnARelayThatFailsInPartNameOneCulprit(t *testing.T) {
-	if knownbug.Expect(t, "two culprits") {
-		return
-	}
-	for _, kind := range failInPart {
+	for _, kind := range []string{"shared-partial", "relay-hits-some", "two-relays-hit-some", "provider-and-relay"} {
 		if flaws, _ := oneFaultHasOneCulprit(holdTrial(t, kindsOf(t, kind)[0], 1)); len(flaws) > 0 {
 			t.Errorf("%s has two culprits: %v", kind, flaws)
 		}
