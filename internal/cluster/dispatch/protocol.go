@@ -12,6 +12,7 @@ const (
 	MethodPoll       = "cluster.poll"        // Poll gives Health
 	MethodPropose    = "cluster.propose"     // a cluster, a shard and a command give the command's result
 	MethodProposeNow = "cluster.propose-now" // the same, with an fsync of its own
+	MethodCommit     = "cluster.commit"      // the same, but it gives the entry's mark once that is committed
 	MethodChange     = "cluster.change"      // placement.Change gives placement.Map
 	MethodDescribe   = "cluster.describe"    // a cluster's id gives Description
 	MethodVouch      = "cluster.vouch"       // Vouch gives the numbers of the groups that were waiting

@@ -117,8 +117,8 @@ func TestAHugeRoomUsesTheNodesThatThereAre(t *testing.T) {
 func TestAReadWaitsALittleForTheUsualCopies(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for takes, want := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond, time.Second: usualGrace} {
-			p := &quorumRead{usual: map[uint32]string{0: "a"}, answered: map[string]chan struct{}{"a": make(chan struct{}), "b": nil}}
-			began, answer := time.Now(), time.AfterFunc(takes, func() { close(p.answered["a"]) })
+			p := &quorumRead{usual: map[uint32]string{0: "a"}, moment: &moment{polls: map[string]*poll{"a": {done: make(chan struct{})}, "b": {}}}}
+			began, answer := time.Now(), time.AfterFunc(takes, func() { close(p.moment.polls["a"].done) })
 			if p.awaitUsual(); time.Since(began) != want {
 				t.Errorf("for a copy that takes %v, it waited %v", takes, time.Since(began))
 			}

@@ -60,7 +60,10 @@ func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*coh
 		defer panics.Panic("a search for cohorts", &err)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchWait)
 		defer cancel()
-		s := search{began: time.Now()}
+		if q.Settled != 0 || asOfIn(ctx) == nil {
+			ctx = r.AsOfNow(ctx) // The marks must have all that the votes had, and those may have been read after the ticket's moment.
+		}
+		s := search{began: r.momentFor(ctx).made}
 		if s.found, err = r.searchCohorts(ctx, q); err == nil {
 			r.searches.recent.Add(q, s)
 		}

@@ -44,15 +44,23 @@ type Router struct {
 	links    *links
 	searches *searches
 	// stranded is when a shard was last found to have no majority.
-	stranded atomic.Pointer[time.Time]
-	health   health
+	stranded    atomic.Pointer[time.Time]
+	health      health
+	moments     *moments
+	noteBatches *noteBatches
+	// erasuresHeard has when this process first heard of each count. See heedErasures.
+	erasuresHeard *lru.Cache[namesErased, time.Time]
 }
 
 // New returns a router that gives new rooms lanes of laneSize sessions, until the cluster has its own setting.
 func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() time.Time) *Router {
 	large, _ := lru.New[string, command.Room](largeRooms)
 	located, _ := lru.New[string, uint32](locatedRooms)
-	return &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
+	r := &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
+	r.moments = newMoments(cluster.Replicas, r.pollNode)
+	r.noteBatches = newNoteBatches(r.commitNotes)
+	r.erasuresHeard, _ = lru.New[namesErased, time.Time](largeRooms)
+	return r
 }
 
 func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
@@ -61,6 +69,7 @@ func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, b
 		propose = r.cluster.ProposeNow
 	}
 	encoded, err := propose(ctx, shard, entry)
+	r.catchUp(ctx, time.Now()) // a caller reads what it has written
 	if err != nil {
 		return result, err
 	}

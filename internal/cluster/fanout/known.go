@@ -32,3 +32,19 @@ func (r *Router) askKnown(ctx context.Context, addr string, shards []uint32) (_ 
 	r.health.noteHeard(addr)
 	return *known, nil
 }
+
+// pollNode asks a node about all the shards that the map gives it.
+func (r *Router) pollNode(addr string) (map[uint32]multiraft.Known, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), pollWait+r.trips(1))
+	defer cancel()
+	var held []uint32
+	m, _ := r.cluster.Map()
+	if node := m.NodeAt(addr); node != nil {
+		for shard := range m.Shards {
+			if m.Shards[shard].On(node.ID) != 0 {
+				held = append(held, uint32(shard))
+			}
+		}
+	}
+	return r.askKnown(ctx, addr, held)
+}

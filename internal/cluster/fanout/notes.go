@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
@@ -87,8 +89,8 @@ func editSource(ctx context.Context, room string, edit func(*source)) {
 	edit(known.rooms[room])
 }
 
-// PutNote stores a note. The first value of a key stands. Whatever the value quotes must have been read under WithSources.
-func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) error {
+// sourced returns a note that says what it was made from.
+func sourced(ctx context.Context, room, key string, value []byte) *command.Note {
 	note := &command.Note{Room: room, Key: key, Value: value}
 	editSource(ctx, room, func(s *source) {
 		switch {
@@ -99,6 +101,12 @@ func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) er
 			note.Basis, note.Quotes = new(s.basis), slices.Sorted(maps.Keys(s.named))
 		}
 	})
+	return note
+}
+
+// PutNote stores a note. The first value of a key stands. Whatever the value quotes must have been read under WithSources.
+func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) error {
+	note := sourced(ctx, room, key, value)
 	err := done(atHome(ctx, r, room, func(home uint32) (command.Result, error) {
 		return r.propose(ctx, home, command.KindNote, note)
 	}))
@@ -108,16 +116,33 @@ func (r *Router) PutNote(ctx context.Context, room, key string, value []byte) er
 	return err
 }
 
-// PutGist stores, beside a key's note, what it says without any name. That stays when a name is erased.
-func (r *Router) PutGist(ctx context.Context, room, key string, value []byte) error {
-	return r.PutNote(ctx, room, key+command.Nameless, value)
+// KeepNote stores a note and, beside it, its gist: what it says without any name, which stays when a name is erased.
+// It returns the Notes that then stand under the key. Those may be earlier ones, and lack any that an erasure has overtaken.
+func (r *Router) KeepNote(ctx context.Context, room, key string, value, gist []byte) ([]Note, error) {
+	return atHome(ctx, r, room, func(home uint32) ([]Note, error) {
+		mark, err := r.noteBatches.put(ctx, home, sourced(ctx, room, key, value), sourced(ctx, room, key+command.Nameless, gist))
+		if err != nil {
+			return nil, err
+		}
+		return r.notesFrom(ctx, home, mark, room, key)
+	})
 }
 
-// Notes returns a room's notes whose keys start with prefix, in order of key.
+// commitNotes outlasts the tickets that wait for it.
+func (r *Router) commitNotes(shard uint32, entry []byte) (uint64, error) {
+	const wait, electionAndWrite = 2 * time.Second, 8
+	ctx, cancel := context.WithTimeout(context.Background(), wait+r.trips(electionAndWrite))
+	defer cancel()
+	return r.cluster.Commit(ctx, shard, entry)
+}
+
+// Notes is shard.Shard's, for any room.
 func (r *Router) Notes(ctx context.Context, room, prefix string) ([]Note, error) {
-	return atHome(ctx, r, room, func(home uint32) ([]Note, error) {
-		return readCopies[[]Note](ctx, r, home, notesMethod, func(after uint64) any {
-			return notesRequest{Shard: home, After: after, Room: room, Prefix: prefix}
-		})
+	return atHome(ctx, r, room, func(home uint32) ([]Note, error) { return r.notesFrom(ctx, home, 0, room, prefix) })
+}
+
+func (r *Router) notesFrom(ctx context.Context, home uint32, floor uint64, room, prefix string) ([]Note, error) {
+	return readCopies[[]Note](ctx, r, home, notesMethod, func(after uint64) any {
+		return notesRequest{Shard: home, After: multiraft.AtLeast(after, floor), Room: room, Prefix: prefix}
 	})
 }

@@ -14,6 +14,8 @@ type staysReply struct {
 	Stays scan.Stays
 	// RoomShards shows whether the asker has left out a shard that was added.
 	RoomShards int
+	// Seen is how far the copy had got, so that the rooms which it lists are then found.
+	Seen uint64
 }
 
 // Stays asks every shard for a person's sessions.
@@ -29,6 +31,7 @@ func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Sta
 		case got.reply.RoomShards > shards:
 			return scan.Stays{}, errShardsAdded
 		default:
+			saw(ctx, got.shard, got.reply.Seen)
 			all.Add(got.reply.Stays, q.Limit)
 		}
 	}
@@ -38,5 +41,6 @@ func (r *Router) Stays(ctx context.Context, q *scan.StaysQuestion) (all scan.Sta
 func staysOn(ctx context.Context, replica *shard.Shard, q *scan.StaysQuestion) (reply *staysReply, err error) {
 	reply = &staysReply{RoomShards: replica.Settings().RoomShards}
 	reply.Stays, err = replica.Stays(ctx, q)
+	reply.Seen = replica.Begun()
 	return reply, err
 }

@@ -4,29 +4,20 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
-	"example.com/freezeframe/internal/lib/stack"
 )
 
-// quorumRead asks every copy of some shards how far its log is committed. Any majority of a shard's copies gives an index
-// that covers all that was acknowledged or read before, so no ticket waits for one node, not even for the leader.
-// The order of the replies also shows which nodes are quick just now.
+// quorumRead is one read's use of a moment. It gives the index that the read must include, and which copies are near and quick.
+// Any majority of a shard's copies will do, so no ticket waits for one node, not even for the leader.
 type quorumRead struct {
 	router *Router
-	// copies and usual are by shard, and answered has a channel for each node that is closed once it has.
-	copies   map[uint32][]string
-	usual    map[uint32]string
-	answered map[string]chan struct{}
-
-	mu      sync.Mutex
-	replies map[uint32][]reply // by shard, in order of arrival
-	awaited map[uint32]int
-	// settled is closed once no shard is unsettled, which is to lack a majority that may still come.
-	unsettled map[uint32]bool
-	settled   chan struct{}
+	moment *moment
+	asOf   *asOf
+	// These are by shard.
+	tallies map[uint32]*tally
+	usual   map[uint32]string
 }
 
 type reply struct {
@@ -46,83 +37,64 @@ const (
 // prompt reports whether the copy can soon answer a read that must include an index.
 func (r reply) prompt(index uint64) bool { return r.Applied >= index || r.Lag <= promptLag }
 
-// readQuorum returns once each shard has a majority with a prompt copy, or cannot get one soon. Later replies come in until ctx ends.
+// readQuorum returns once each shard has a majority with a prompt copy, or cannot get one soon. Later replies still come in.
 func (r *Router) readQuorum(ctx context.Context, shards []uint32) *quorumRead {
-	p := &quorumRead{
-		router: r, copies: map[uint32][]string{}, answered: map[string]chan struct{}{},
-		replies: map[uint32][]reply{}, awaited: map[uint32]int{}, unsettled: map[uint32]bool{}, settled: make(chan struct{}),
+	p := &quorumRead{router: r, asOf: asOfIn(ctx), moment: new(moment)}
+	if len(shards) > 0 {
+		p.moment = r.momentFor(ctx)
+		p.tallies = p.moment.tallies(shards)
 	}
-	byNode := map[string][]uint32{}
-	for _, shard := range shards {
-		if _, listed := p.awaited[shard]; listed {
-			continue
-		}
-		p.copies[shard] = r.cluster.Replicas(shard)
-		for _, addr := range p.copies[shard] {
-			byNode[addr] = append(byNode[addr], shard)
-			p.awaited[shard], p.unsettled[shard] = p.awaited[shard]+1, true
+	for _, t := range p.tallies {
+		// The time runs from the first read of the shard at this moment, so that a ticket waits only once for one that is down.
+		if since := t.asked.Add(r.trips(1)); !await(ctx, t.settled, since.Add(hedgeAfter)) && p.starved() {
+			await(ctx, t.settled, since.Add(starvedPatience))
 		}
 	}
-	for addr, shards := range byNode {
-		answered := make(chan struct{})
-		p.answered[addr] = answered
-		go func() {
-			defer close(answered)
-			p.ask(ctx, addr, shards)
-		}()
+	return p
+}
+
+// await reports whether a channel is closed in time.
+func await(ctx context.Context, done <-chan struct{}, until time.Time) bool {
+	select {
+	case <-done:
+		return true
+	default:
 	}
-	if p.usual = usualCopies(p.copies); len(byNode) == 0 {
-		return p
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+	case <-time.After(time.Until(until)):
 	}
-	patience := time.NewTimer(hedgeAfter + r.trips(1))
-	defer patience.Stop()
-	for extended := false; ; extended = true {
-		select {
-		case <-p.settled:
-			return p
-		case <-ctx.Done():
-			return p
-		case <-patience.C:
-			if extended || !p.starved() {
-				return p
-			}
-			patience.Reset(starvedPatience - hedgeAfter)
+	return false
+}
+
+// usualCopies returns those among each shard's nearest, so that each region has its own.
+func (p *quorumRead) usualCopies() map[uint32]string {
+	if p.usual == nil && len(p.tallies) > 1 {
+		near := map[uint32][]string{}
+		for shard := range p.tallies {
+			near[shard] = p.nearCopies(shard)
 		}
+		p.usual = usualCopies(near)
 	}
+	return p.usual
+}
+
+func (p *quorumRead) nearCopies(shard uint32) []string {
+	return p.router.peers.Nearest(p.tallies[shard].copies)
 }
 
 // awaitUsual gives the usual copies a little longer to answer. Some node is always the last, and if its
 // tickets went to others for that alone, every copy would come to do and hold the work that they share.
 // On starved nodes it does not wait, as a timer's end would wait for a core too.
 func (p *quorumRead) awaitUsual() {
-	if len(p.usual) == 0 || p.starved() {
+	if p.starved() {
 		return
 	}
-	late := time.After(usualGrace)
-	for _, addr := range p.usual {
-		select {
-		case <-p.answered[addr]:
-		case <-late:
-			return
-		}
-	}
-}
-
-func (p *quorumRead) ask(ctx context.Context, addr string, shards []uint32) {
-	stack.Grow()
-	known, err := p.router.askKnown(ctx, addr, shards)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, shard := range shards {
-		p.awaited[shard]--
-		if k, ok := known[shard]; ok && err == nil {
-			p.replies[shard] = append(p.replies[shard], reply{addr, k})
-		}
-		if p.unsettled[shard] && (p.awaited[shard] == 0 || suffice(p.replies[shard])) {
-			if delete(p.unsettled, shard); len(p.unsettled) == 0 {
-				close(p.settled)
-			}
-		}
+	late := time.Now().Add(usualGrace)
+	for _, addr := range p.usualCopies() {
+		await(context.Background(), p.moment.answered(addr), late)
 	}
 }
 
@@ -133,11 +105,19 @@ func suffice(replies []reply) bool {
 	return index != 0 && slices.ContainsFunc(replies, func(r reply) bool { return r.Index >= index && r.prompt(index) })
 }
 
+// replies returns those that have come so far.
+func (p *quorumRead) replies(shard uint32) []reply {
+	p.moment.mu.Lock()
+	defer p.moment.mu.Unlock()
+	if t := p.tallies[shard]; t != nil {
+		return slices.Clip(t.replies)
+	}
+	return nil
+}
+
 func (p *quorumRead) starved() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, replies := range p.replies {
-		if slices.ContainsFunc(replies, func(r reply) bool { return r.Lag > promptLag }) {
+	for shard := range p.tallies {
+		if slices.ContainsFunc(p.replies(shard), func(r reply) bool { return r.Lag > promptLag }) {
 			return true
 		}
 	}
@@ -146,9 +126,7 @@ func (p *quorumRead) starved() bool {
 
 // index returns the log index that a read of a shard must include, or 0 if only a read barrier can tell. It may fall as replies come in.
 func (p *quorumRead) index(shard uint32) uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return readIndex(p.replies[shard])
+	return p.asOf.raise(shard, cmp.Or(p.moment.handedMark(shard), readIndex(p.replies(shard))))
 }
 
 // need is a spread's, for items that are shards.
@@ -165,22 +143,50 @@ func readIndex(replies []reply) uint64 {
 
 // order returns each shard's copies in the order in which to ask them.
 func (p *quorumRead) order() map[uint32][]string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	order, quick := map[uint32][]string{}, map[uint32][]string{}
-	for shard := range p.awaited {
-		order[shard] = p.copies[shard]
+	for shard, t := range p.tallies {
+		order[shard] = t.copies
+		if p.moment.handedMark(shard) != 0 && len(t.copies) > 0 {
+			quick[shard] = p.nearCopies(shard)
+		}
 		// Without an index the leader is best, as a barrier goes through it.
-		if replies := p.replies[shard]; readIndex(replies) != 0 {
-			quick[shard] = p.router.health.current(shard, replies)
+		if replies := p.replies(shard); readIndex(replies) != 0 {
+			quick[shard] = p.router.health.current(shard, p.router.nearReplies(shard, replies))
+			for _, r := range slices.Backward(replies) {
+				if p.router.peers.RoundTrip(r.addr) > 0 { // of the far copies, the nearer has answered first
+					order[shard] = promote(order[shard], r.addr)
+				}
+			}
 		}
 	}
-	for shard, first := range choose(p.usual, quick) {
+	for shard, first := range choose(p.usualCopies(), quick) {
 		for _, addr := range slices.Backward(promote(quick[shard], first)) {
 			order[shard] = promote(order[shard], addr)
 		}
 	}
 	return order
+}
+
+// nearReplies returns those of the nearest copies, unless those are so far behind that a few long round trips would be quicker.
+// A near copy always seems a little behind, as it answered earlier.
+func (r *Router) nearReplies(shard uint32, replies []reply) []reply {
+	spared := r.trips(2)
+	if spared == 0 {
+		return replies
+	}
+	index := readIndex(replies)
+	lag := r.health.lagEntries(shard, index) * uint64(2+spared/maxLag)
+	var able []string
+	for _, got := range replies {
+		if got.Applied != 0 && got.Applied+lag >= index && got.Lag <= promptLag+spared {
+			able = append(able, got.addr)
+		}
+	}
+	if len(able) == 0 {
+		return replies
+	}
+	near := r.peers.Nearest(able)
+	return slices.DeleteFunc(slices.Clone(replies), func(got reply) bool { return !slices.Contains(near, got.addr) })
 }
 
 // current returns the copies that are not behind with applying, nor busy if others are not.

@@ -29,10 +29,7 @@ type shardReply[Reply any] struct {
 // scatter puts a question to every shard, with one request for each node that it takes. An answer includes all
 // that was acknowledged before the call. The channel gives one reply for each shard, at the latest when ctx ends.
 func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method string, question Q) <-chan shardReply[Reply] {
-	all, replies := make([]uint32, shards), make(chan shardReply[Reply], shards)
-	for i := range all {
-		all[i] = uint32(i)
-	}
+	all, replies := firstShards(shards), make(chan shardReply[Reply], shards)
 	quorum := r.readQuorum(ctx, all)
 	// A shard's first answer is passed on at once, so that one that is out of reach holds up none that shares its nodes.
 	answered := make([]sync.Once, shards)

@@ -41,7 +41,7 @@ func (all allShards) Gather(ctx context.Context, q *query.VotesQuestion) (*owner
 	if q.Until == 0 || q.Passive || votes.Gap != nil || len(unstarted) == 0 {
 		return votes, nil
 	}
-	starting, cancel := context.WithTimeout(ctx, startWait)
+	starting, cancel := context.WithTimeout(ctx, startWait+r.trips(3))
 	defer cancel()
 	var group errgroup.Group
 	for id, relays := range unstarted {
@@ -73,7 +73,7 @@ func (r *Router) gatherVotes(ctx context.Context, q *query.VotesQuestion) (all *
 
 // awaitShards reports whether the map comes to have so many shards soon.
 func (r *Router) awaitShards(ctx context.Context, shards int) bool {
-	ctx, cancel := context.WithTimeout(ctx, provisionalWait)
+	ctx, cancel := context.WithTimeout(ctx, provisionalWait+r.trips(1))
 	defer cancel()
 	for {
 		m, changed := r.cluster.Map()
@@ -97,7 +97,7 @@ func (r *Router) gatherVotesFrom(ctx context.Context, q *query.VotesQuestion, sh
 	for i := range all.Evidence {
 		all.Evidence[i].Watermark = clock.Always.To
 	}
-	patience := time.NewTimer(provisionalWait)
+	patience := time.NewTimer(provisionalWait + r.trips(2))
 	defer patience.Stop()
 	running, uncounted := shards, int64(0)
 	var fromSurvivor atomic.Bool

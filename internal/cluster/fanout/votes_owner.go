@@ -27,6 +27,13 @@ const (
 	gatherProbes = 25
 )
 
+// ownerQuestion is a ticket's question to an owner.
+type ownerQuestion struct {
+	query.VotesQuestion
+	// Marks spare the owner a round trip to other regions, if it must gather. See handedMarks.
+	Marks []uint64 `cbor:",omitempty"`
+}
+
 // ownedVotes is a query.Votes as it travels.
 type ownedVotes struct {
 	Evidence []relayvote.Evidence
@@ -112,19 +119,20 @@ func (r *Router) votesOfOneOwner(ctx context.Context, id uint32, q *query.VotesQ
 }
 
 func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion) (*ownedVotes, error) {
-	ctx, cancel := context.WithTimeout(ctx, ownerWait)
+	ctx, cancel := context.WithTimeout(ctx, ownerWait+r.trips(2))
 	defer cancel()
 	quorum := r.readQuorum(ctx, []uint32{id})
 	if quorum.index(id) == 0 {
 		return nil, apierr.New(apierr.Unavailable, "no majority of shard %d has answered", id)
 	}
-	// Each copy keeps what it has gathered, so every process asks the same one while that is quick.
-	copies := slices.Sorted(slices.Values(quorum.copies[id]))
+	// Each copy keeps what it has gathered, so every process of a region asks the same one while that is quick.
+	copies := slices.Sorted(slices.Values(quorum.nearCopies(id)))
 	quorum.usual = map[uint32]string{id: copies[int(id)%len(copies)]}
 	quorum.awaitUsual()
 	s := spread[uint32, ownedVotes]{router: r, order: quorum.order(), need: quorum.need, probes: gatherProbes}
+	question := ownerQuestion{*q, r.handedMarks(ctx)}
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*ownedVotes, error) {
-		return rpc.Ask[ownedVotes](ctx, r.peers, addr, ownedVotesMethod, r.address(shardRequest[*query.VotesQuestion]{id, quorum.index(id), q}))
+		return rpc.Ask[ownedVotes](ctx, r.peers, addr, ownedVotesMethod, r.address(shardRequest[ownerQuestion]{id, quorum.index(id), question}))
 	}
 	return s.gather(ctx, []uint32{id}, 0)
 }
@@ -132,12 +140,14 @@ func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion
 // ServeOwners lets a node answer for the owners that it has copies of, and announce its copies' changes to theirs.
 func (r *Router) ServeOwners(on *rpc.Server, gate Gate, replicas Replicas) *owner.Keeper {
 	keeper := owner.NewKeeper(allShards{r}, time.Now)
-	on.Handle(ownedVotesMethod, answering(gate, func(ctx context.Context, request *shardRequest[query.VotesQuestion]) (*ownedVotes, error) {
+	on.Handle(ownedVotesMethod, answering(gate, func(ctx context.Context, request *shardRequest[ownerQuestion]) (*ownedVotes, error) {
 		replica, err := replicas(ctx, request.Shard, request.After)
 		if err != nil {
 			return nil, err
 		}
-		votes, err := keeper.Answer(ctx, &request.Question, replica.Board())
+		// The board may be newer than the marks, and a page must hold every change that its stamp counts.
+		board := replica.Board()
+		votes, err := keeper.Answer(r.asOfMarks(ctx, request.Question.Marks, board.Floors), &request.Question.VotesQuestion, board)
 		if err != nil {
 			return &ownedVotes{Refusal: apierr.From(err)}, nil
 		}
@@ -167,7 +177,7 @@ func (r *Router) ServeOwners(on *rpc.Server, gate Gate, replicas Replicas) *owne
 
 // Watermark makes allShards an owner.Shards.
 func (all allShards) Watermark(ctx context.Context, id uint32, relay string) (int64, bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter+all.trips(2))
 	defer cancel()
 	mark, err := readShard[shard.RelayMark](ctx, all.Router, id, relayMarkMethod, relay)
 	return mark.Watermark, mark.Started, err

@@ -69,7 +69,7 @@ func scatterSettled[Reply, Q any](ctx context.Context, r *Router, shards int, me
 	}
 	go func() {
 		defer cancel()
-		answered, slow := make([]bool, shards), time.After(hedgeAfter)
+		answered, slow := make([]bool, shards), time.After(hedgeAfter+r.trips(1))
 		var usual <-chan shardReply[Reply]
 		for awaited := shards; awaited > 0; {
 			var got shardReply[Reply]
@@ -98,7 +98,7 @@ func scatterSettled[Reply, Q any](ctx context.Context, r *Router, shards int, me
 
 // losesMajority waits until a shard's copies give no read index, or ctx ends. One that is merely slow is not given more work.
 func (r *Router) losesMajority(ctx context.Context, id uint32) bool {
-	for r.readQuorum(ctx, []uint32{id}).index(id) != 0 {
+	for r.readQuorum(asOfEachRead(ctx), []uint32{id}).index(id) != 0 {
 		if !sleep.For(ctx, provisionalWait) {
 			return false
 		}

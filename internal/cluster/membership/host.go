@@ -102,6 +102,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	config.Server.Handle(dispatch.MethodVouch, rpc.Answer(h.vouch))
 	config.Server.HandleInline(dispatch.MethodPropose, h.serveProposals(multiraft.Shared))
 	config.Server.HandleInline(dispatch.MethodProposeNow, h.serveProposals(multiraft.Own))
+	config.Server.HandleInline(dispatch.MethodCommit, h.serveProposals(multiraft.OwnUnapplied))
 	ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.running.Go(func() { h.followMap(ctx) })
 	h.running.Go(func() { h.hearOthers(ctx) })

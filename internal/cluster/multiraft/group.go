@@ -304,6 +304,7 @@ func (g *Group) keep(by *raft.RawNode, promises []*pb.Message) {
 func (g *Group) commit(m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		if e.GetType() != pb.EntryConfChange {
+			g.answerUnapplied(position{e.GetTerm(), e.GetIndex()})
 			continue
 		}
 		if change, next := decodeChange(e); next.seq == g.members.seq+1 {

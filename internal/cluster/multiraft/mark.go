@@ -39,3 +39,13 @@ func (g *Group) stamp(k *Known) {
 func (g *Group) hasTag(tag uint64) bool {
 	return g.eras.failed == nil && (tag == 0 || tag == eraTag(g.era()) || tag == eraTag(era(g.last().term)))
 }
+
+// AtLeast returns a mark that includes two others. If the first is 0 or their eras differ, that is 0, which asks for a read barrier.
+func AtLeast(mark, floor uint64) uint64 {
+	tag, index := splitMark(mark)
+	floorTag, floorIndex := splitMark(floor)
+	if mark == 0 || floorTag != 0 && floorTag != tag {
+		return 0
+	}
+	return tag<<markIndexBits | max(index, floorIndex)
+}

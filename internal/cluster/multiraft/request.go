@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -13,6 +14,8 @@ import (
 type proposal struct {
 	term   uint64
 	answer func(result []byte, err error)
+	// unapplied says that it is answered as soon as it is committed.
+	unapplied bool
 }
 
 func (g *Group) unavailable(why string) error {
@@ -52,6 +55,9 @@ type Fsync uint64
 const (
 	Shared Fsync = iota
 	Own
+	// OwnUnapplied is Own for a proposer who wants no result. Its answer is the entry's mark as a varint, and acknowledges
+	// nothing: later readers are sure to see the entry only once some copy has applied it.
+	OwnUnapplied
 )
 
 // CheckCommand returns why no group would take a command, or nil.
@@ -102,15 +108,23 @@ func (g *Group) append(c queued) error {
 	if g.raft.Propose(c.command) != nil {
 		return g.unavailable("is handing over its leadership")
 	}
-	if g.haste = withSync; c.fsync == Own {
+	if g.haste = withSync; c.fsync != Shared {
 		g.haste = rushed
 		defer g.node.wal.Rush()
 	}
 	g.pump()
 	g.haste = prompt
 	last := g.last()
-	g.apply.expect(last.index, proposal{last.term, c.answer}, g.notLeader)
+	g.apply.expect(last.index, proposal{last.term, c.answer, c.fsync == OwnUnapplied}, g.notLeader)
 	return nil
+}
+
+// answerUnapplied is called for each entry as it is committed.
+func (g *Group) answerUnapplied(at position) {
+	if p := g.apply.proposals[at.index]; p.unapplied && p.term == at.term {
+		delete(g.apply.proposals, at.index)
+		p.answer(binary.AppendUvarint(nil, eraTag(era(at.term))<<markIndexBits|at.index), nil)
+	}
 }
 
 func (g *Group) mayPropose() error {

@@ -51,6 +51,20 @@ func (c *Client) RoundTrip(addr string) time.Duration { return c.distances.to(ad
 // Farthest returns the longest RoundTrip of the peers that have been called of late.
 func (c *Client) Farthest() time.Duration { return time.Duration(c.distances.farthest.Load()) }
 
+// Nearest returns, in their order, the peers that are in the nearest site of any.
+func (c *Client) Nearest(addrs []string) []string {
+	if c.Farthest() == 0 {
+		return addrs
+	}
+	c.distances.mu.RLock()
+	defer c.distances.mu.RUnlock()
+	least := longestRoundTrip
+	for _, addr := range addrs {
+		least = min(least, c.distances.peers[addr].roundTrip)
+	}
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return c.distances.peers[addr].roundTrip >= least+sameSite })
+}
+
 func (d *distances) to(addr string) distance {
 	d.mu.RLock()
 	defer d.mu.RUnlock()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
@@ -60,6 +62,15 @@ func (s *Shard) note(c *command.Note) (command.Result, error) {
 	return command.Result{}, err
 }
 
+func (s *Shard) notes(batch *[]command.Note) (none command.Result, _ error) {
+	for i := range *batch {
+		if _, err := s.note(&(*batch)[i]); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
+}
+
 // removeNotes runs under Shard.mu.
 func (s *Shard) removeNotes(id uint64, spareNameless bool) error {
 	owner := laneKey(notePrefix, id)
@@ -87,7 +98,7 @@ func (s *Shard) expireNotes(id uint64, before int64) (removed bool, err error) {
 
 // expiredNotes lists the keys, with a prefix, of the notes that were stored before a time. It runs under Shard.mu.
 func (s *Shard) expiredNotes(owner, prefix string, before int64) (keys []string, err error) {
-	dates, err := s.table.under(owner + datePrefix + prefix)
+	dates, err := s.notesNamed(owner+datePrefix, prefix)
 	for key, value := range dates {
 		var date int64
 		// What is no date is a note that an earlier release took under such a key. It has a date of its own.
@@ -98,7 +109,27 @@ func (s *Shard) expiredNotes(owner, prefix string, before int64) (keys []string,
 	return keys, err
 }
 
-// Notes returns the notes of a room whose keys start with prefix, in order of key.
+// notesNamed returns the records that Notes means by a prefix. It runs under Shard.mu.
+func (s *Shard) notesNamed(owner, prefix string) (edits, error) {
+	if prefix == "" || strings.HasSuffix(prefix, "/") {
+		return s.table.under(owner + prefix)
+	}
+	// A list would go through every note since the last seal, and a storm leaves a hundred thousand.
+	found := edits{}
+	for _, key := range []string{owner + prefix, owner + prefix + command.Nameless} {
+		var value cbor.RawMessage
+		has, err := s.table.get(key, &value)
+		if err != nil {
+			return nil, err
+		}
+		if has {
+			found[key] = value
+		}
+	}
+	return found, nil
+}
+
+// Notes returns, in order of key, a room's note with a key and its gist. A prefix that is empty or ends with a slash gives all under it.
 func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 	err = s.read(func() error {
 		home, err := s.home(room)
@@ -107,7 +138,7 @@ func (s *Shard) Notes(room, prefix string) (notes []Note, err error) {
 		}
 		owner := laneKey(notePrefix, home.id)
 		s.mu.Lock()
-		found, err := s.table.under(owner + prefix)
+		found, err := s.notesNamed(owner, prefix)
 		expired, undated := s.expiredNotes(owner, prefix, s.LogTime().Expired)
 		s.mu.Unlock()
 		for _, key := range expired {

@@ -219,6 +219,8 @@ func (s *Shard) apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.register)
 	case command.KindNote:
 		return control(body, s.note)
+	case command.KindNotes:
+		return control(body, s.notes)
 	case command.KindSignOut:
 		return control(body, s.signOut)
 	case command.KindExpire:

@@ -162,7 +162,6 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		return registrations.Begin(room, joins, clock.now().UnixMilli(), allowance())
 	}
 	routes := httpapi.New(f.api)
-	defer routes.Close()
 	cut := &cut{gateway: name, contact: &state.contact}
 	sleepers := waking.NewSleepers()
 	port := listener.New(listener.Config{

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -28,6 +29,8 @@ type fake struct {
 	onOpen     func(context.Context) error
 	onExport   func(io.Writer) error
 	distrusted bool
+	// roundTrip is that to the other regions.
+	roundTrip time.Duration
 	// noWrites and noNotes make PutNote and Notes fail.
 	noWrites, noNotes atomic.Bool
 
@@ -99,9 +102,20 @@ func (f *fake) PutNote(_ context.Context, room, key string, value []byte) error 
 	return nil
 }
 
-func (f *fake) PutGist(ctx context.Context, room, key string, value []byte) error {
-	return f.PutNote(ctx, room, key+command.Nameless, value)
+func (f *fake) KeepNote(ctx context.Context, room, key string, value, gist []byte) ([]fanout.Note, error) {
+	if err := cmp.Or(f.PutNote(ctx, room, key, value), f.PutNote(ctx, room, key+command.Nameless, gist)); err != nil {
+		return nil, err
+	}
+	time.Sleep(2 * f.roundTrip)
+	return f.Notes(ctx, room, key)
 }
+
+func (f *fake) AsOfNow(ctx context.Context) context.Context {
+	time.Sleep(f.roundTrip)
+	return ctx
+}
+
+func (f *fake) Farthest() time.Duration { return f.roundTrip }
 
 func (f *fake) Notes(_ context.Context, room, prefix string) (notes []fanout.Note, _ error) {
 	if f.noNotes.Load() {

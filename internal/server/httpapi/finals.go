@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -22,7 +21,7 @@ import (
 )
 
 const (
-	// sentenceWait is how long a ticket waits for its sentence to be stored too. It is sent with the gist, so as a rule it has been.
+	// sentenceWait is how long a ticket waits to store again a sentence that an erasure has taken.
 	sentenceWait = 200 * time.Millisecond
 	storeAgain   = 100 * time.Millisecond
 
@@ -50,13 +49,9 @@ type finding struct {
 
 // finals holds every answer to the first final verdict that was given on its question.
 //
-// A final is stored as two notes. Its gist, which has no sentence, decides, as it outlasts the erasure of a name.
+// A final is stored as two notes, in one entry. Its gist, which has no sentence, decides, as it outlasts the erasure of a name.
 // No final is given before its gist is stored: were the process to die, nothing could tell later answers of it.
-type finals struct {
-	rooms Rooms
-	// sentences are being stored, perhaps after their tickets have been answered.
-	sentences sync.WaitGroup
-}
+type finals struct{ rooms Rooms }
 
 type question struct{ room, key string }
 
@@ -68,11 +63,12 @@ func questionUnder(rulesVersion int, r *verdict.Reading) question {
 
 func newFinals(rooms Rooms) *finals { return &finals{rooms: rooms} }
 
-func (f *finals) close() { f.sentences.Wait() }
-
 // judge hears a ticket, and settles its verdict. One that another ticket's final or an erasure has overtaken is heard once more.
 func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finding, err error) {
-	for range 2 {
+	for hearing := range 2 {
+		if hearing > 0 {
+			ctx = f.rooms.AsOfNow(ctx)
+		}
 		if v, err = hear(ctx); err != nil {
 			return nil, nil, err
 		}
@@ -91,8 +87,15 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 	}
 	q := questionOf(v)
 	given, has, err := f.read(ctx, q)
-	if err == nil && v.Status == verdict.Final && (given == nil || given.Digest == v.Digest && has != parts{true, true}) {
-		given, err = f.keep(ctx, q, has, finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest})
+	final := finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest}
+	switch {
+	case err != nil, v.Status != verdict.Final, given != nil && given.Digest != v.Digest:
+	case !has.gist:
+		given, err = f.keep(ctx, q, final)
+	case !has.sentence:
+		briefly, cancel := context.WithTimeout(ctx, sentenceWait)
+		_, _ = f.keep(briefly, q, final) // or else the next ticket on the question does
+		cancel()
 	}
 	if err == nil && given == nil && v.Status == verdict.Revised {
 		given, err = f.underEarlierRules(ctx, v)
@@ -146,6 +149,10 @@ func (f *finals) read(ctx context.Context, q question) (_ *finding, has parts, _
 	if err != nil {
 		return nil, has, err
 	}
+	return finalIn(notes, q)
+}
+
+func finalIn(notes []fanout.Note, q question) (_ *finding, has parts, err error) {
 	var worded, gist *finding
 	for _, note := range notes {
 		switch {
@@ -169,48 +176,31 @@ func (f *finals) read(ctx context.Context, q question) (_ *finding, has parts, _
 	return gist, has, nil
 }
 
-// keep stores a final, and returns the one that stands: another process may have been first.
-func (f *finals) keep(ctx context.Context, q question, has parts, final finding) (*finding, error) {
-	worded := make(chan struct{})
-	f.sentences.Go(func() {
-		defer close(worded)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeWait)
-		defer cancel()
-		_ = store(ctx, f.rooms.PutNote, q, final) // or else the next ticket on the question does
-	})
-	if gist := final; !has.gist {
-		gist.Sentence = ""
-		if err := store(ctx, f.rooms.PutGist, q, gist); err != nil {
-			return nil, err
-		}
+// keep tries until a final is stored, and returns the one that stands: another process may have been first.
+func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
+	worded, badWorded := json.Marshal(final, encoding)
+	final.Sentence = ""
+	gist, badGist := json.Marshal(final, encoding)
+	if err := errors.Join(badWorded, badGist); err != nil {
+		return nil, err
 	}
-	select {
-	case <-worded:
-	case <-time.After(sentenceWait):
-	case <-ctx.Done():
-	}
-	given, _, err := f.read(ctx, q)
-	if given == nil && err == nil {
-		return nil, errOvertaken
-	}
-	return given, err
-}
-
-// store tries until a note is stored, or an erasure has made that needless.
-func store(ctx context.Context, put func(ctx context.Context, room, key string, value []byte) error, q question, final finding) error {
-	text, err := json.Marshal(final, encoding)
-	if err != nil {
-		return err
-	}
+	endTurn(ctx)
 	for {
-		switch err := put(ctx, q.room, q.key, text); {
-		case err == nil || errors.Is(err, fanout.ErrErasedSince) || apierr.Is(err, apierr.UnknownRoom):
-			return nil
+		notes, err := f.rooms.KeepNote(ctx, q.room, q.key, worded, gist)
+		switch {
+		case err == nil:
+			given, _, err := finalIn(notes, q)
+			if given == nil && err == nil {
+				return nil, errOvertaken
+			}
+			return given, err
+		case apierr.Is(err, apierr.UnknownRoom):
+			return nil, errOvertaken
 		case sleep.For(ctx, storeAgain):
 		case apierr.Is(err, apierr.Overloaded):
-			return err
+			return nil, err
 		default:
-			return errNotStored
+			return nil, errNotStored
 		}
 	}
 }

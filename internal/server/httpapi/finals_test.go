@@ -118,7 +118,6 @@ func TestAFinalOutlivesAProcessThatDiesWhileNothingCanBeStored(t *testing.T) {
 		if refusal := b.askTicket(http.StatusServiceUnavailable); !strings.Contains(fmt.Sprint(refusal), "takes no writes") || time.Since(began) >= 2*time.Second {
 			t.Errorf("after %v comes %v", time.Since(began), refusal)
 		}
-		b.finals.close()
 		b.cluster.noWrites.Store(false)
 		final := b.askTicket(http.StatusOK)
 		b.cluster.noWrites.Store(true)
@@ -133,15 +132,11 @@ type erasing struct {
 	refusals atomic.Int32
 }
 
-func (e *erasing) PutNote(context.Context, string, string, []byte) error {
-	return fanout.ErrErasedSince
-}
-
-func (e *erasing) PutGist(ctx context.Context, room, key string, value []byte) error {
+func (e *erasing) KeepNote(ctx context.Context, room, key string, _, gist []byte) ([]fanout.Note, error) {
 	if e.refusals.Add(1) == 1 {
-		return fanout.ErrErasedSince
+		return nil, nil
 	}
-	return e.fake.PutGist(ctx, room, key, value)
+	return e.fake.KeepNote(ctx, room, key, nil, gist)
 }
 
 func TestAFinalThatAnErasureOvertookIsHeardAgain(t *testing.T) {
@@ -173,7 +168,6 @@ func TestAFinalThatHasLostItsSentenceIsGivenWhileNothingCanBeStored(t *testing.T
 
 func TestARevisedVerdictShowsTheFinalOfEarlierRules(t *testing.T) {
 	f := newFinals(newFake())
-	defer f.close()
 	settle := func(rules int, status verdict.Status, culprit string) (*verdict.Verdict, *finding) {
 		v := &verdict.Verdict{RulesVersion: rules, Status: status, Digest: fmt.Sprint(rules, culprit), Reading: &verdict.Reading{Room: "7731"}}
 		v.Culprit = culprit

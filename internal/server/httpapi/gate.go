@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 //
 // A room may take half of the turns, and has a queue of its own for them. So
 // however long a keynote's queue is, another room waits only for a turn to end.
+//
+// The turns suit work of the usual cost, and several gateways share the nodes that do it. So a room may lose a turn each time
+// that work which had one is slow or refused for overload, and gets it back when some is done quickly. What the nodes cannot do is
+// then refused here, at once and for nothing, and they finish what they begin.
 type gate struct {
 	work  string // plural, for refusals and metrics
 	limit admission
@@ -22,12 +27,17 @@ type gate struct {
 
 	mu      sync.Mutex
 	rooms   map[string]*roomQueue
-	present int // running and waiting
+	present int // running and queued
+	// waiting counts the work in wait, by room and in all.
+	waiting    map[string]int
+	allWaiting int
 }
 
 type roomQueue struct {
 	turns   chan struct{}
 	present int
+	// lost counts the turns that stay taken though no work has them.
+	lost int
 	// refused is when the queue last turned work away.
 	refused time.Time
 }
@@ -40,31 +50,99 @@ type admission struct {
 	// shortQueue, if set, replaces queue while a room's work is being refused. A queue that never
 	// drains absorbs no burst: it only makes everything wait, and gives the collector its stacks to scan.
 	shortQueue int
+	// adapts lets a room lose turns.
+	adapts bool
 }
 
-const queuesInAll = 4
+const (
+	queuesInAll = 4
+	// leastTurns are never lost. They keep a node at work while one request is in the network.
+	leastTurns = 4
+	// slowWork loses a turn, well before any is refused, and quickWork wins one back.
+	quickWork, slowWork = 400 * time.Millisecond, 800 * time.Millisecond
+	// mostWaiting is a storm of 100,000 a minute for the 3 s of an election between regions, and as many again for other rooms.
+	mostWaiting = 10_000
+)
 
 func newGate(work string, limit admission) *gate {
-	return &gate{work: work, limit: limit, gauge: admitted.WithLabelValues(work), turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}}
+	return &gate{work: work, limit: limit, gauge: admitted.WithLabelValues(work), turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}, waiting: map[string]int{}}
+}
+
+// wait runs work that mostly waits for other processes. That takes no turn, and is bounded only for its memory's sake.
+func (g *gate) wait(room string, work func() error) error {
+	fits := g.countWaiting(room, 1)
+	defer g.countWaiting(room, -1)
+	if !fits {
+		return g.roomBusy()
+	}
+	return work()
+}
+
+// countWaiting reports whether the room then holds no more than is still free.
+func (g *gate) countWaiting(room string, more int) (fits bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.waiting[room] += more
+	g.allWaiting += more
+	if g.waiting[room] == 0 {
+		delete(g.waiting, room)
+	}
+	return g.waiting[room] <= mostWaiting-g.allWaiting
 }
 
 // pass runs work when its turn comes, or refuses with the reason.
 func (g *gate) pass(ctx context.Context, room string, work func() error) error {
+	return g.passUntil(ctx, room, func(func()) error { return work() })
+}
+
+// passUntil is pass for work that may leave its turn before it ends.
+func (g *gate) passUntil(ctx context.Context, room string, work func(leave func()) error) error {
 	came := time.Now()
-	leave, err := g.enter(ctx, room)
+	q, err := g.takeTurn(ctx, room)
 	if err != nil {
 		return err
 	}
-	defer leave()
 	waited := time.Since(came)
+	leave := sync.OnceFunc(func() { g.leave(room, q, time.Since(came)-waited, err) })
+	defer leave()
+	err = work(leave)
 	// Work that runs out of time after spending most of it in the queue says nothing of the data's reach.
-	if err = work(); apierr.Is(err, apierr.Unavailable) && ctx.Err() != nil && 2*waited > time.Since(came) {
+	if apierr.Is(err, apierr.Unavailable) && ctx.Err() != nil && 2*waited > time.Since(came) {
 		return g.nodeBusy()
 	}
 	return err
 }
 
-func (g *gate) enter(ctx context.Context, room string) (leave func(), err error) {
+// leave ends the turn of work that took some time, and had some outcome.
+func (g *gate) leave(room string, q *roomQueue, took time.Duration, outcome error) {
+	defer g.quit(room, q)
+	<-g.turns
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	strained := apierr.Is(outcome, apierr.Overloaded) || outcome == nil && took > slowWork
+	switch {
+	case g.limit.adapts && strained && q.open() > leastTurns:
+		q.lost++
+		return
+	case outcome == nil && took < quickWork && q.lost > 0:
+		q.lost--
+		<-q.turns
+	}
+	<-q.turns
+}
+
+func (q *roomQueue) open() int { return cap(q.turns) - q.lost }
+
+// enter is pass for work that outlives its call.
+func (g *gate) enter(ctx context.Context, room string) (leave func(), _ error) {
+	q, err := g.takeTurn(ctx, room)
+	if err != nil {
+		return nil, err
+	}
+	return func() { g.leave(room, q, 0, nil) }, nil
+}
+
+func (g *gate) takeTurn(ctx context.Context, room string) (*roomQueue, error) {
 	q, err := g.join(room)
 	if err != nil {
 		return nil, err
@@ -84,11 +162,7 @@ func (g *gate) enter(ctx context.Context, room string) (leave func(), err error)
 		g.quit(room, q)
 		return nil, g.nodeBusy()
 	}
-	return func() {
-		<-g.turns
-		<-q.turns
-		g.quit(room, q)
-	}, nil
+	return q, nil
 }
 
 func take(ctx context.Context, turns chan<- struct{}, until time.Time) bool {
@@ -118,7 +192,7 @@ func (g *gate) join(room string) (*roomQueue, error) {
 		q = &roomQueue{turns: make(chan struct{}, max(1, g.limit.turns/2))}
 		g.rooms[room] = q
 	// A room holds no more than is still free, so that several floods together leave a place for a small room.
-	case q.present >= min(free, cap(q.turns)+g.queueFor(q)):
+	case q.present >= min(free, q.open()+g.queueFor(q)):
 		q.refused = time.Now()
 		return nil, g.roomBusy()
 	}
@@ -130,10 +204,13 @@ func (g *gate) join(room string) (*roomQueue, error) {
 
 func (g *gate) queueFor(q *roomQueue) int {
 	const calmAfter = 500 * time.Millisecond
+	queue := g.limit.queue
 	if g.limit.shortQueue > 0 && time.Since(q.refused) < calmAfter {
-		return g.limit.shortQueue
+		queue = g.limit.shortQueue
 	}
-	return g.limit.queue
+	// The queue shrinks faster than the turns, because slow work has less time to spare for it.
+	share := float64(q.open()) / float64(cap(q.turns))
+	return int(math.Ceil(float64(queue) * share * share))
 }
 
 func (g *gate) quit(room string, q *roomQueue) {

@@ -49,7 +49,6 @@ func newRig(t testing.TB) *rig {
 		Origins: []string{"https://app.example"}, Examples: []string{"Anna, room 7731"}, Now: now,
 		Page: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "the page") }),
 	})
-	t.Cleanup(b.Close)
 	return b
 }
 

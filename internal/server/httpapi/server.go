@@ -28,11 +28,16 @@ import (
 type Rooms interface {
 	query.Rooms
 	Overview
+	// AsOfNow lets all of a ticket's reads share one look at how new they must be.
+	AsOfNow(ctx context.Context) context.Context
+	// Farthest returns the round trip to the farthest node, or 0 within one site.
+	Farthest() time.Duration
 	Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error)
 	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
 	PutNote(ctx context.Context, room, key string, value []byte) error
-	PutGist(ctx context.Context, room, key string, value []byte) error
+	// KeepNote puts a note and its gist, and returns those that then stand.
+	KeepNote(ctx context.Context, room, key string, value, gist []byte) ([]fanout.Note, error)
 	Notes(ctx context.Context, room, prefix string) ([]fanout.Note, error)
 	// SignOut ends a sign-in to the console, whose cookie is good until then at most.
 	SignOut(ctx context.Context, id string, until time.Time) error
@@ -121,9 +126,6 @@ func New(config Config) *Server {
 	s.mux, s.memory = s.newMux(), query.NewMemory(query.DefaultMemory)
 	return s
 }
-
-// Close ends the work that outlives requests. Call it after the last one.
-func (s *Server) Close() { s.finals.close() }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,13 +21,19 @@ import (
 // slowNotes holds notes up, as an election does.
 type slowNotes struct {
 	*fanout.Router
-	held sync.RWMutex
+	// meanwhile runs before the next note is sent.
+	meanwhile func()
 }
 
-func (s *slowNotes) PutNote(ctx context.Context, room, key string, value []byte) error {
-	s.held.RLock()
-	defer s.held.RUnlock()
-	return s.Router.PutNote(ctx, room, key, value)
+func (s *slowNotes) KeepNote(ctx context.Context, room, key string, value, gist []byte) ([]fanout.Note, error) {
+	if run := s.meanwhile; run != nil {
+		s.meanwhile = nil
+		run()
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // however long that took
+		defer cancel()
+	}
+	return s.Router.KeepNote(ctx, room, key, value, gist)
 }
 
 // finalRig has a room with a final verdict that blames Guest 0. revise saves a late session, and returns the ticket's body.
@@ -47,7 +52,6 @@ func finalRig(t *testing.T) (c *cluster, rooms *slowNotes, ask, revise func() st
 		Rooms: rooms, Cluster: c.nodes[0].Route, Ready: c.nodes[0].Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 		Audit: must(audit.Open(filepath.Join(t.TempDir(), "audit"))), TicketWait: 2 * time.Second, Now: time.Now,
 	})
-	t.Cleanup(api.Close)
 	ask = func() string {
 		r := httptest.NewRequest(http.MethodGet, fmt.Sprintf("/v1/rooms/room/verdict?participant=u-1&from=%d&to=%d", m.span().From, m.span().To), nil)
 		r.Header.Set("Authorization", "Bearer "+file.Secret(auth.Agent))
@@ -78,12 +82,13 @@ func finalRig(t *testing.T) (c *cluster, rooms *slowNotes, ask, revise func() st
 func TestAnErasedNameDoesNotComeBackAsAnEarlierFinal(t *testing.T) {
 	t.Parallel()
 	c, rooms, ask, revise := finalRig(t)
-	rooms.held.Lock()
+	rooms.meanwhile = func() { check(t, rooms.EraseName(c.ctx, "room", "u-0")) }
 	if !strings.Contains(ask(), "Guest 0") {
 		t.Fatal("the verdict does not name the speaker")
 	}
-	check(t, rooms.EraseName(c.ctx, "room", "u-0"))
-	rooms.held.Unlock()
+	if rooms.meanwhile != nil {
+		t.Fatal("no final was stored")
+	}
 	if body := revise(); strings.Contains(body, "Guest 0") {
 		t.Errorf("the erased name is served: %s", body[strings.Index(body, `"earlier"`):])
 	}

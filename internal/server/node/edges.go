@@ -14,11 +14,11 @@ import (
 // Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
 var (
 	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, fanout.AgentMethods)
-	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindRegister, command.KindNote, command.KindSignOut, command.KindStartRelays}
+	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindRegister, command.KindNote, command.KindNotes, command.KindSignOut, command.KindStartRelays}
 )
 
 func edgeMay(method string, body []byte) bool {
-	if method != dispatch.MethodPropose && method != dispatch.MethodProposeNow {
+	if method != dispatch.MethodPropose && method != dispatch.MethodProposeNow && method != dispatch.MethodCommit {
 		return slices.Contains(edgeMethods, method)
 	}
 	group, entry := dispatch.Proposed(body)

@@ -124,7 +124,6 @@ func (c *cluster) desk(n *node.Node, file *auth.File) desk {
 		Rooms: n.Router, Eraser: n.Eraser, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 		Audit: audit.New(io.Discard), Now: time.Now,
 	})
-	c.t.Cleanup(api.Close)
 	return desk{n, api, file}
 }
 

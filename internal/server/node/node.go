@@ -79,8 +79,10 @@ type Config struct {
 	// Audit is where the node logs every erasure. Without one it logs them nowhere, which is only for tests.
 	Audit *audit.Log
 
-	Now  func() time.Time
-	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	Now func() time.Time
+	// Listener and Dial replace TCP.
+	Listener net.Listener
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 func (c *Config) setDefaults() {
@@ -175,7 +177,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return err
 	}
-	server, err := rpc.Listen(rpc.ServerConfig{Listen: cmp.Or(config.Listen, config.Address), Advertise: config.Address, Secrets: config.Secrets, EdgeMay: edgeMay})
+	server, err := rpc.Listen(rpc.ServerConfig{Listen: cmp.Or(config.Listen, config.Address), Listener: config.Listener, Advertise: config.Address, Secrets: config.Secrets, EdgeMay: edgeMay})
 	if err != nil {
 		return err
 	}

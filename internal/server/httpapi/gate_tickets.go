@@ -1,0 +1,32 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+)
+
+// A turn stands for a share of the CPU. So a ticket holds none while it only waits for the network: before it is heard, for
+// the other regions to say how far their logs are, and afterwards, for its final verdict to be stored.
+
+type turnKey struct{}
+
+// admitTicket runs a ticket's work in its turn, under a context whose reads include all that was acknowledged before the call.
+func (s *Server) admitTicket(ctx context.Context, room string, work func(context.Context) error) error {
+	return s.gates.tickets.wait(room, func() error {
+		ctx := s.Rooms.AsOfNow(ctx)
+		return s.gates.tickets.passUntil(ctx, room, func(leave func()) error { return work(context.WithValue(ctx, turnKey{}, leave)) })
+	})
+}
+
+// endTurn lets the next ticket in, while this one goes on.
+func endTurn(ctx context.Context) {
+	if leave, has := ctx.Value(turnKey{}).(func()); has {
+		leave()
+	}
+}
+
+// leastPatience is how long a first final takes if its shard must elect a leader meanwhile: a read, an election and a write.
+func (s *Server) leastPatience() time.Duration {
+	const roundTrips = 12
+	return roundTrips * s.Rooms.Farthest()
+}
