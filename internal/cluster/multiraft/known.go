@@ -49,14 +49,16 @@ func (g *Group) refreshed() bool {
 }
 
 // Known answers at once, whether or not there is a leader. It is false while the copy has not made up
-// for a restart, and while members change: two copies that know need not then meet every majority.
+// for a restart, and while voters change: two copies that know need not then meet every majority.
 func (g *Group) Known() (Known, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	k, m, commit := &g.knowledge, &g.members, g.state.Commit
 	refreshed := g.refreshed()
+	// A learner may have applied what only the leader knows to be committed, but Reach lets nobody see that.
+	steady := len(m.voters) == placement.Copies || len(m.voters) < placement.Copies && len(m.learners) == 0
 	// A change is in a majority's logs before it takes effect, so no majority can vouch for members that are out of date.
-	settled := commit >= k.changeAt && len(m.learners) == 0 && len(m.voters) <= 3 && m.votes(g.id)
+	settled := commit >= k.changeAt && steady && m.votes(g.id)
 	known := Known{Index: commit, Self: g.id, Members: era(g.last().term)<<eraBits | m.seq, Voters: len(m.voters)}
 	if g.unusable() == nil {
 		known.Applied = g.apply.index

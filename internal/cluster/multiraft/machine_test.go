@@ -77,10 +77,12 @@ func (l *list) Apply(index uint64, command []byte) ([]byte, error) {
 	case l.forked:
 	case applied && earlier != entry:
 		l.t.Fatalf("tick %d: index %d held %q, and now %q", now, index, earlier, entry)
-	case !applied && previous < l.shown:
-		l.t.Fatalf("tick %d: index %d has %q, and the command at %d is lost", now, index, entry, l.shown)
+	case !applied && previous < l.applied:
+		l.t.Fatalf("tick %d: index %d has %q, and the command at %d is lost", now, index, entry, l.applied)
+	case l.learnerApplies:
+		l.applied = max(l.applied, index)
 	default:
-		l.shown = max(l.shown, index)
+		l.applied, l.shown = max(l.applied, index), max(l.shown, index)
 	}
 	l.history[index], l.commands[string(command)] = entry, true
 	l.steps = append(l.steps, step{l.now, index, string(command)})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -80,6 +81,8 @@ func (g *Group) answerRead(state raft.ReadState) {
 	}
 }
 
+func (g *Group) isLearner() bool { return slices.Contains(g.members.learners, g.id) }
+
 // Reach returns the machine once it has applied the entry at a mark, which must be committed.
 func (g *Group) Reach(ctx context.Context, mark uint64) (Machine, error) {
 	for tag, index := splitMark(mark); ; {
@@ -89,6 +92,8 @@ func (g *Group) Reach(ctx context.Context, mark uint64) (Machine, error) {
 			switch a := &g.apply; {
 			case a.tried && g.outOfService() != nil:
 				return g.outOfService()
+			case g.isLearner():
+				return g.unavailable("is still joining")
 			case a.machine == nil || a.index < index:
 				reached = a.notifyAt(index)
 			case g.unusable() != nil:
