@@ -171,7 +171,7 @@ func (h *Host) direct(ctx context.Context) {
 			surveyed = survey{}
 			continue
 		}
-		surveyed.refresh(ctx, h.route)
+		surveyed.refresh(ctx, h.route, h.config.Peers.Farthest() > 0)
 		m, err := h.revise(ctx, func(m *placement.Map) (*placement.Map, error) {
 			facts := h.observe(m, watchedSince)
 			surveyed.inform(&facts, m)

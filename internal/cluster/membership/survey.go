@@ -14,6 +14,9 @@ const (
 	surveyEvery = 5 * time.Second
 	// unevenFor is how long load must have been uneven before anything moves because of it.
 	unevenFor = 30 * time.Second
+	// Between regions, a handover stops a shard's writes for a second, and a move is paid traffic. So a cluster that spans them
+	// counts as idle below leastFarLoad bytes a second on the mean node. That is some 50,000 reports, or a quarter of a core.
+	leastFarLoad = 4 << 20
 )
 
 // survey is what the directory's leader has learned from the nodes' descriptions.
@@ -25,13 +28,16 @@ type survey struct {
 	evenAt time.Time
 }
 
-func (s *survey) refresh(ctx context.Context, route *dispatch.Client) {
+func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegions bool) {
 	m, _ := route.Map()
 	if time.Since(s.at) < surveyEvery && !m.Growing() {
 		return
 	}
 	s.at, s.nodes = time.Now(), route.Describe(ctx, m)
 	s.load = dispatch.LoadOf(m, s.nodes)
+	if _, mean := m.NodeLoads(s.load); spansRegions && mean < leastFarLoad {
+		clear(s.load)
+	}
 	if s.evenAt.IsZero() || !m.Uneven(s.load, s.uneven()) {
 		s.evenAt = s.at
 	}
