@@ -151,7 +151,11 @@ func (c *Client) dial(ctx context.Context, addr string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, raw, tls.Client, c.tls)
+	made, err := handshake(ctx, raw, tls.Client, c.tls)
+	if err == nil {
+		made.socket.far.Store(c.RoundTrip(addr) > 0)
+	}
+	return made, err
 }
 
 func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
@@ -228,6 +232,7 @@ func (l *link) run(client *Client) error {
 		}
 		if f.kind == kindEcho {
 			l.echoReturned()
+			c.socket.far.Store(client.RoundTrip(l.addr) > 0)
 		}
 		if f.kind == kindReply || f.kind == kindFailure {
 			if waiter := l.forget(f.id); waiter != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -23,6 +24,8 @@ type socket struct {
 	raw    syscall.RawConn // nil if Conn is not the kernel's own
 	in     *bufio.Reader
 	onRead func()
+	// far says that its bytes count as traffic between regions.
+	far atomic.Bool
 
 	mu     sync.Mutex
 	corked bool
@@ -31,6 +34,7 @@ type socket struct {
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.in.Read(p)
+	s.count(n)
 	if n > 0 && s.onRead != nil {
 		s.onRead()
 	}
@@ -38,6 +42,7 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	s.count(len(p))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.corked && len(s.out) == 0 {

@@ -32,6 +32,16 @@ var farthestPeer = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "freezeframe_peer_round_trip_seconds", Help: "The round trip to the farthest node that this process calls, or 0 within one site. Waits for peers grow with it.",
 })
 
+var farBytes = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "freezeframe_peer_far_bytes_total", Help: "Bytes sent and received on the connections that this process has opened to nodes in other sites.",
+})
+
+func (s *socket) count(bytes int) {
+	if s.far.Load() {
+		farBytes.Add(float64(bytes))
+	}
+}
+
 // distances is what the echoes have shown, by address. It outlives the connections.
 type distances struct {
 	mu       sync.RWMutex
