@@ -145,7 +145,7 @@ func (e *engine) counts() counts {
 	c := counts{Saved: e.saved}
 	grid := window.Grid{Span: clock.Span{From: opening, To: opening + engineSeconds*1000}.Widen(window.Reach, window.Reach)}
 	for number, sets := range e.windows {
-		for _, s := range window.Ask(&window.Query{Grids: []window.Grid{grid}}, e.lanes[number].Roster(), sets, nil).Grids[0].Series() {
+		for _, s := range window.Ask(&window.Query{Grids: []window.Grid{grid}}, e.lanes[number].Roster(), sets).Grids[0].Series() {
 			line := lineID(e.in.lanes[number].room, s.From, s.Track, s.Relay)
 			for _, cell := range s.Cells {
 				c.WatchedMs, c.HitMs, c.QuietMs = c.WatchedMs+cell.WatchedMs, c.HitMs+cell.HitMs, c.QuietMs+cell.QuietMs

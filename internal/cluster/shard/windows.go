@@ -61,18 +61,23 @@ func (v *view) ScanCache() *window.ScanCache {
 	return v.shard.opt.Windows.scans
 }
 
-// Outlines reads no block. If it cannot list them, it leaves the reason to Windows.
-func (v *view) Outlines(ends clock.Span) []*summary.Set {
+func (v *view) RoomID() string { return v.held.head.Name.Room }
+
+// Outline leaves it to Windows to say why the blocks cannot be listed, if they cannot.
+func (v *view) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {
 	blocks, err := v.held.blocks(v.shard.store, ends)
 	if err != nil {
-		return nil
+		return nil, nil, false
 	}
-	sets := make([]*summary.Set, len(blocks))
+	const unsealedSets = 2
+	stored = make([]uint64, len(blocks), len(blocks)+unsealedSets)
 	for i, b := range blocks {
-		sets[i] = summary.Outline(b.Index, b.Ends)
+		stored[i] = summary.SerialOf(b.Index)
 	}
-	return append(sets, v.unsealedWindows(ends)...)
+	return stored, v.unsealedWindows(ends), true
 }
+
+var _ window.Caching = (*view)(nil)
 
 func (c *WindowCache) get(key blockKey) *summary.Set {
 	cached, _ := c.sets.Get(wholeKey(key))

@@ -34,7 +34,7 @@ func (q *Search) Compare(groups, earlier []*Group, likely []Subject) error {
 		return err
 	}
 	for i, g := range asked {
-		g.Answer = &answer.Probes[i]
+		g.Answer = answer.Probes[i].Spelled()
 	}
 	return nil
 }

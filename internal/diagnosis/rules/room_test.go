@@ -144,7 +144,7 @@ func (r *testRoom) ask(q *window.Query) *window.Answer {
 	r.read(q.Reads())
 	var all window.Answer
 	for _, lane := range r.lanes {
-		all.Merge(window.Ask(q, lane.roster, lane.sets, nil))
+		all.Merge(window.Ask(q, lane.roster, lane.sets))
 	}
 	return &all
 }

@@ -15,20 +15,27 @@ type Change struct {
 type changes struct {
 	// followed is set by readers. Most sets never have one, and keep no log.
 	followed atomic.Bool
-	log      []Change
-	// seen is how much of the log any reader has had.
+	// log has the latest changes, and dropped counts those before them.
+	log     []Change
+	dropped int
+	// seen is how many changes any reader has had.
 	seen atomic.Int64
 }
+
+// mostChanges is two seconds of a full lane whose sessions send each report at once.
+const mostChanges = 1 << 14
 
 func (c *changes) add(slot uint32, from int64) {
 	if !c.followed.Load() {
 		return
 	}
-	if last := len(c.log) - 1; last >= int(c.seen.Load()) && c.log[last].Slot == slot {
+	if last := len(c.log) - 1; c.dropped+last >= int(c.seen.Load()) && c.log[last].Slot == slot {
 		c.reachBack(from)
 		return
 	}
-	if len(c.log) == cap(c.log) {
+	if len(c.log) == mostChanges {
+		c.log, c.dropped = slices.Delete(c.log, 0, mostChanges/2), c.dropped+mostChanges/2
+	} else if len(c.log) == cap(c.log) {
 		c.log = slices.Grow(c.log, len(c.log)) // append would copy a large one five times as often
 	}
 	c.log = append(c.log, Change{from, slot})
@@ -41,15 +48,19 @@ func (c *changes) reachBack(from int64) {
 	}
 }
 
-// Changes lists, in order, the reports that were added since its first call. Those that a session sent together may be one Change.
-// It counts as a read.
-func (s *Set) Changes() []Change {
-	if s.open == nil {
-		return nil
+// ChangesSince lists, in order, the reports that were added since the call that returned seen. Those that a session sent together
+// may be one Change. It is not complete if they were too many, or if seen is negative. It counts as a read, of a set that must be Open.
+func (s *Set) ChangesSince(seen int) (_ []Change, nowSeen int, complete bool) {
+	c := &s.open.changes
+	nowSeen = c.dropped + len(c.log)
+	if !c.followed.Load() || int(c.seen.Load()) != nowSeen { // a store would take the cache line from the other readers
+		c.followed.Store(true)
+		c.seen.Store(int64(nowSeen))
 	}
-	s.open.changes.followed.Store(true)
-	s.open.changes.seen.Store(int64(len(s.open.changes.log)))
-	return s.open.changes.log
+	if seen < c.dropped {
+		return nil, nowSeen, false
+	}
+	return c.log[seen-c.dropped:], nowSeen, true
 }
 
 // Open reports whether the set can take more reports.

@@ -145,14 +145,10 @@ var serials atomic.Uint64
 func (s *Set) Keep() { s.serial = serials.Add(1) }
 
 // KeepAs is Keep for the set of a lane's block, which is the same whenever it is read. Its serial is distinct only within the lane.
-func (s *Set) KeepAs(block uint64) { s.serial = 1<<63 | block }
+func (s *Set) KeepAs(block uint64) { s.serial = SerialOf(block) }
 
-// Outline stands for a block's set where only its serial and its Ends are needed.
-func Outline(block uint64, ends clock.Span) *Set {
-	s := &Set{Counts: Counts{Ends: ends}}
-	s.KeepAs(block)
-	return s
-}
+// SerialOf returns the Serial of a block's set.
+func SerialOf(block uint64) uint64 { return 1<<63 | block }
 
 // Serial tells a kept set from all others. It is 0 for one that is made for one question.
 func (s *Set) Serial() uint64 { return s.serial }

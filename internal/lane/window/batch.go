@@ -1,6 +1,7 @@
 package window
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -34,8 +35,9 @@ type row struct {
 
 // presence is when a session had one view. Next leads to its other presences, by index plus one.
 type presence struct {
-	ticks      Ticks
-	view, next uint32
+	ticks Ticks
+	view
+	next uint32
 }
 
 // The kinds of sign that a probe tells apart. Each has a second, one higher, for when packets were missing.
@@ -82,7 +84,6 @@ func newBatch(tracks int) *batch {
 
 func (d *batch) release() {
 	d.begin(0, 0)
-	clear(d.signsOf(0)) // in case a panic left a story there
 	spareBatches.Put(d)
 }
 
@@ -95,42 +96,44 @@ func (d *batch) begin(first, sessions uint32) {
 	d.first, d.written, d.others = first, d.written[:0], d.others[:0]
 }
 
-// signsOf returns a row's signs, by track and kind.
-func (d *batch) signsOf(session uint32) []Ticks {
-	return d.signs[session*d.tracks*signKinds:][:d.tracks*signKinds]
+// signsOf returns a row's signs on a track, by kind.
+func (d *batch) signsOf(session uint32, t track) *[signKinds]Ticks {
+	return (*[signKinds]Ticks)(d.signs[(session*d.tracks+t.index())*signKinds:])
 }
 
-// mark adds ticks to one of the row's signsOf, which is on a sender's track.
-func (d *batch) mark(session, sender, sign uint32, ticks Ticks) {
-	at := session*d.tracks*signKinds + sign
+// mark adds ticks to one of a row's signsOf.
+func (d *batch) mark(session uint32, t track, kind uint8, ticks Ticks) {
+	at := (session*d.tracks+t.index())*signKinds + uint32(kind)
 	d.signs[at] |= ticks
-	d.rows[session].marked |= senderBit(sender)
+	d.rows[session].marked |= t.senderBit()
 	d.written = append(d.written, at)
 }
 
 // attend adds ticks to the time for which a row had a view.
-func (d *batch) attend(session, view uint32, ticks Ticks) {
-	if f := &d.rows[session]; !f.addPresence(view, ticks) {
-		d.others = append(d.others, presence{ticks, view, f.next})
+func (d *batch) attend(session uint32, v view, ticks Ticks) {
+	f := &d.rows[session]
+	added := f.addPresence(v, ticks)
+	if !added {
+		d.others = append(d.others, presence{ticks, v, f.next})
 		f.next = uint32(len(d.others))
 	}
 }
 
-// presences appends all of a row's presences. A view may have several.
-func (d *batch) presences(all []presence, session uint32) []presence {
-	for p := d.rows[session].presence; p.view != 0; p = d.others[p.next-1] {
-		if all = append(all, p); p.next == 0 {
-			break
+// presences yields all of a row's presences. A view may have several.
+func (d *batch) presences(session uint32) iter.Seq[presence] {
+	return func(yield func(presence) bool) {
+		p := d.rows[session].presence
+		for p.subscription != 0 && yield(p) && p.next != 0 {
+			p = d.others[p.next-1]
 		}
 	}
-	return all
 }
 
 // addPresence adds ticks to the row's first presence, unless that is of another view.
-func (f *row) addPresence(view uint32, ticks Ticks) (added bool) {
-	if f.view != view && f.view != 0 {
+func (f *row) addPresence(v view, ticks Ticks) (added bool) {
+	if f.view != v && f.subscription != 0 {
 		return false
 	}
-	f.view, f.ticks = view, f.ticks|ticks
+	f.view, f.ticks = v, f.ticks|ticks
 	return true
 }

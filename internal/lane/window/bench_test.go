@@ -138,7 +138,7 @@ func BenchmarkTicket(b *testing.B) {
 		q := &Query{Probes: []Probe{probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})}}
 		q.Probes[0].Witnesses, q.Probes[0].Until = 100, epoch+320_000
 		ticket := func(sets []*summary.Set) {
-			Ask(q, &k.roster, sets, nil)
+			Ask(q, &k.roster, sets)
 			summary.Count(sets, clock.Span{From: epoch + 500, To: epoch + 299_500})
 		}
 		b.Run(c.name+"/cold", func(b *testing.B) {
@@ -161,7 +161,7 @@ func BenchmarkGrid(b *testing.B) {
 		b.Run(fmt.Sprint("step=", step), func(b *testing.B) {
 			q := &Query{Grids: []Grid{{Span: clock.Span{From: epoch, To: epoch + 300_000}, StepSeconds: step}}}
 			for sets := k.decode(b); b.Loop(); {
-				Ask(q, &k.roster, sets, nil)
+				Ask(q, &k.roster, sets)
 			}
 		})
 	}

@@ -12,13 +12,25 @@ import (
 	"example.com/freezeframe/internal/lib/ttlcache"
 )
 
+// Caching is a Lane whose scans are worth keeping for later questions.
+type Caching interface {
+	// ScanCache may return nil.
+	ScanCache() *ScanCache
+	// RoomID is that of the lane's room.
+	RoomID() string
+	// Outline returns what the lane has of the reports that end in a span, in the order of Windows and without reading any block:
+	// the serials of the stored sets, and the other sets. It need not know.
+	Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool)
+}
+
 // ScanCache has the rasters of the times that tickets keep asking about.
 //
 // A raster knows which sets it was made of and how far it has read them, and each probe checks that against the sets that
 // the lane has then. So nothing has to be dropped when reports arrive, are sealed or are erased.
 type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
-	// leastSessions is the smallest lane that is worth a raster, and the fewest stories that are worth grouping.
+	rooms  *ttlcache.Cache[string, *relayNames]
+	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
 	// now is as of the latest Age.
 	now atomic.Int64
@@ -27,6 +39,7 @@ type ScanCache struct {
 // placeKey tells a lane by its roster, which is replaced whenever a slot changes its meaning.
 type placeKey struct {
 	roster weak.Pointer[roster.Roster]
+	apart  senderSet
 	page   page
 }
 
@@ -56,52 +69,45 @@ const (
 
 // NewScanCache returns a cache of about limit bytes.
 func NewScanCache(limit int) *ScanCache {
-	return &ScanCache{places: ttlcache.New[placeKey, *place](limit), leastSessions: 512}
+	const roomsShare = 16
+	return &ScanCache{
+		places: ttlcache.New[placeKey, *place](limit - limit/roomsShare), rooms: ttlcache.New[string, *relayNames](limit / roomsShare),
+		leastSessions: 512,
+	}
+}
+
+// cacheOf returns nil for a lane that has no cache, or whose size does not fit one.
+func cacheOf(lane Lane) (Caching, *ScanCache) {
+	caching, is := lane.(Caching)
+	if !is {
+		return nil, nil
+	}
+	cache, sessions := caching.ScanCache(), lane.Roster().Len()
+	if cache == nil || sessions < cache.leastSessions || sessions > mostMembers {
+		return nil, nil
+	}
+	return caching, cache
 }
 
 // Age tells the time in ms, and drops the rasters that have not been used of late.
 func (m *ScanCache) Age(now int64) {
+	// A room's names are looked up only when one of its lanes is scanned, so they are kept for longer.
+	const namesUnusedMs = 600_000
 	// Shards tell it, and one may be far behind.
 	m.now.Store(max(now, m.now.Load()))
 	m.places.Age(now, unusedMs)
+	m.rooms.Age(now, namesUnusedMs)
 }
 
-// Plan is how each of a query's probes is answered.
-type Plan []planned
-
-type planned struct {
-	// place is where the probe's raster is or would be.
-	*place
-	// paged says that the query reads all of the page, so that a raster can be made.
-	paged bool
-	// answer is set if a raster has given it already.
-	answer *ProbeAnswer
-}
-
-// Outlines returns a lane's sets that hold the reports that end in a span, with a summary.Outline for each stored one. It may return none.
-type Outlines func(ends clock.Span) []*summary.Set
-
-// Plan answers the probes that need nothing but their rasters, and returns what the rest of the query needs. The cache may be nil.
-func (m *ScanCache) Plan(q *Query, r *roster.Roster, outlines Outlines) (Plan, *summary.Need) {
-	if m == nil || len(q.Probes) == 0 || r.Len() < m.leastSessions || r.Len() > mostMembers {
-		return nil, q.Need()
+// relaysOf returns the numbers that a room's lanes give their relays. Counts that do not share them add up too, only more slowly.
+func (m *ScanCache) relaysOf(room string) *relayNames {
+	const fixed, name = 256, 64
+	relays, known := m.rooms.Get(room)
+	if !known || len(relays.list()) > mostRelays {
+		relays = new(relayNames)
 	}
-	plan, lane := make(Plan, len(q.Probes)), weak.Make(r)
-	need := (&Query{Moments: q.Moments, Attached: q.Attached}).Need()
-	for i := range q.Probes {
-		p := &q.Probes[i]
-		if page, aligned := pageOf(p.Ruler); aligned && p.Core != 0 {
-			plan[i] = m.placeOf(placeKey{lane, page}).plan(p, r, outlines)
-		}
-		switch at := plan[i]; {
-		case at.answer != nil:
-		case at.paged:
-			need.Add(at.key.page.reads(), at.key.page.span())
-		default:
-			need.Add(p.reads(), p.Ruler.Span)
-		}
-	}
-	return plan, need
+	m.rooms.Put(room, relays, fixed+name*len(relays.list()))
+	return relays
 }
 
 func (m *ScanCache) placeOf(key placeKey) *place {
@@ -113,81 +119,103 @@ func (m *ScanCache) placeOf(key placeKey) *place {
 	return at
 }
 
-func (at *place) plan(p *Probe, r *roster.Roster, outlines Outlines) planned {
-	if at.filled.Load() {
-		if a, ok := at.ask(p, r, outlines(at.key.page.reads()), false); ok {
-			return planned{place: at, answer: &a}
+// plan answers a probe if that needs nothing but a raster, and otherwise notes where its raster is or would be.
+func (m *ScanCache) plan(a *asking, lane Caching) {
+	page, aligned := pageOf(a.probe.Ruler)
+	if !aligned || a.probe.Core == 0 {
+		return
+	}
+	a.place = m.placeOf(placeKey{roster: weak.Make(a.roster), page: page})
+	if a.place.filled.Load() {
+		stored, unsealed, known := lane.Outline(page.reads())
+		if known {
+			h := holdings{serials: stored}
+			h.add(unsealed, page.reads())
+			a.askRaster(&h, nil)
 		}
-	} else if now := at.cache.now.Load(); now-at.since.Load() > queriesWithinMs {
+	}
+	at, now := a.place, m.now.Load()
+	if !a.done && !at.filled.Load() && now-at.since.Load() > queriesWithinMs {
 		at.since.Store(now)
 		at.queries.Store(0)
 	}
-	return planned{place: at, paged: at.filled.Load() || at.queries.Load() >= queriesForRaster}
+	a.paged = at.filled.Load() || at.queries.Load() >= queriesForRaster
 }
 
-// ask answers the nth probe.
-func (plan Plan) ask(n int, p *Probe, r *roster.Roster, sets []*summary.Set) ProbeAnswer {
-	if n >= len(plan) || plan[n].place == nil || plan[n].answer == nil && len(sets) == 0 {
-		return p.scan(r, sets)
+// finish answers a probe for which plan needed the sets.
+func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
+	relays := m.relaysOf(lane.RoomID())
+	if a.paged {
+		h := holdings{whole: true}
+		h.add(sets, a.place.key.page.reads())
+		a.askRaster(&h, relays)
 	}
-	at := plan[n]
-	if !slices.ContainsFunc(plan[:n], func(earlier planned) bool { return earlier.place == at.place }) {
-		defer at.queries.Add(1)
+	if !a.done {
+		a.scan(sets, relays)
 	}
-	if at.answer != nil {
-		return *at.answer
-	}
-	if at.paged {
-		if a, ok := at.ask(p, r, sets, true); ok {
-			return a
-		}
-	}
-	return p.scan(r, sets)
 }
 
-// ask answers from the raster if it can. Unless the sets are whole, some may be outlines.
-func (at *place) ask(p *Probe, r *roster.Roster, all []*summary.Set, whole bool) (a ProbeAnswer, ok bool) {
-	var sets, passing []*summary.Set
-	for _, s := range summary.Within(all, at.key.page.reads()) {
-		if s.Serial() != 0 {
-			sets = append(sets, s)
-		} else {
-			passing = append(passing, s)
+// askRaster answers from a raster if it can. A probe that tells apart tracks that one has joined moves on to one that has not.
+// A raster is made only if the holdings are whole, and then needs the relays.
+func (a *asking) askRaster(h *holdings, relays *relayNames) {
+	for apart := a.place.ask(a, h, relays); apart != 0; apart = a.place.ask(a, h, relays) {
+		a.place.queries.Add(1)
+		key := a.place.key
+		key.apart |= apart
+		a.place = a.place.cache.placeOf(key)
+	}
+}
+
+// countQuery counts one query for each page that some probes were on.
+func countQuery(all []asking) {
+	for i := range all {
+		at := all[i].place
+		if at != nil && at.queries.Load() < queriesForRaster && !slices.ContainsFunc(all[:i], func(earlier asking) bool { return earlier.place == at }) {
+			at.queries.Add(1)
 		}
 	}
-	if len(sets) == 0 {
-		return a, false
+}
+
+func (at *place) ask(a *asking, h *holdings, relays *relayNames) (apart senderSet) {
+	if len(h.serials) == 0 {
+		return 0
 	}
 	at.mu.Lock()
 	defer at.mu.Unlock()
 	// After a panic it is not put back.
-	x := at.raster
-	if at.raster = nil; x != nil && !x.catchUp(r, sets, p.Ruler.Span.To) {
-		x = nil
+	x, state := at.raster, spent
+	at.raster = nil
+	if x != nil {
+		state, apart = x.ask(a, h)
 	}
-	if x == nil && whole && at.queries.Load() >= queriesForRaster {
+	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
 		at.queries.Store(0)
-		x = newRaster(at.key.page, r, sets, at.cache.leastSessions)
-	}
-	if x != nil && (whole || len(x.unreadAlone(p)) == 0) {
-		if a, ok = x.ask(p, r, sets, passing); !ok {
-			x = nil
+		x = newRaster(at.key.page, at.key.apart, relays, a.roster, h.kept)
+		if x != nil {
+			state, apart = x.ask(a, h)
 		}
 	}
+	if state == spent {
+		x = nil
+	}
 	at.hold(x)
-	return a, ok
+	a.done = state == ready && apart == 0
+	return apart
 }
 
 // hold needs the lock.
 func (at *place) hold(x *raster) {
 	bytes := placeBytes
-	if at.raster = x; x != nil {
+	if x != nil {
 		bytes += x.bytes()
-	} else {
+	} else if at.filled.Load() {
 		at.since.Store(at.cache.now.Load())
 	}
-	if at.filled.Store(x != nil); bytes != at.bytes {
-		at.bytes = bytes
-		at.cache.places.Put(at.key, at, bytes)
+	at.raster = x
+	at.filled.Store(x != nil)
+	// A little more is charged than is held, so that the cache need not hear of each small growth.
+	if bytes > at.bytes || bytes < at.bytes-at.bytes/4 {
+		at.bytes = bytes + bytes/16
+		at.cache.places.Put(at.key, at, at.bytes)
 	}
 }

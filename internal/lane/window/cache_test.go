@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"weak"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -15,34 +16,70 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// outlinesOf takes the index of a decoded set for that of its block.
-func outlinesOf(sets []*summary.Set) Outlines {
-	return func(clock.Span) []*summary.Set {
-		outlines := slices.Clone(sets)
-		for i, s := range sets {
-			if !s.Open() {
-				outlines[i] = summary.Outline(uint64(i), s.Ends)
-			}
-		}
-		return outlines
-	}
+// cachingLane is a lane as a shard has it. It notes what the latest query needed.
+type cachingLane struct {
+	inMemory
+	cache  *ScanCache
+	needed clock.Span
+	// lacking has it give no sets, as one does that has yet to read its blocks.
+	lacking bool
 }
 
-// askCached asks as a shard does, and returns the raster that answered, if one did.
-func askCached(cache *ScanCache, p *Probe, r *roster.Roster, sets []*summary.Set) (ProbeAnswer, *raster) {
-	q := &Query{Probes: []Probe{*p}}
-	plan, need := cache.Plan(q, r, outlinesOf(sets))
-	a := Ask(q, r, summary.Within(sets, need.Ends), plan).Probes[0]
-	if len(plan) == 0 || plan[0].place == nil {
-		return a, nil
+func (l *cachingLane) ScanCache() *ScanCache { return l.cache }
+
+func (l *cachingLane) RoomID() string { return "room" }
+
+func (l *cachingLane) Windows(need *summary.Need) ([]*summary.Set, error) {
+	l.needed = need.Ends
+	if l.lacking {
+		return nil, nil
 	}
-	return a, plan[0].raster
+	return summary.Within(l.sets, need.Ends), nil
+}
+
+func (l *cachingLane) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {
+	for _, s := range summary.Within(l.sets, ends) {
+		if s.Open() {
+			unsealed = append(unsealed, s)
+		} else {
+			stored = append(stored, s.Serial())
+		}
+	}
+	return stored, unsealed, true
+}
+
+func (l *cachingLane) ask(q *Query, sofar *Answer) *Answer {
+	a, _ := AskSessions(q, l, sofar, func() error { return nil })
+	return a
+}
+
+// rasterFor returns the raster of a probe's page in which all tracks are joined, if there is one.
+func (l *cachingLane) rasterFor(p *Probe) *raster {
+	page, aligned := pageOf(p.Ruler)
+	at, known := l.cache.places.Get(placeKey{roster: weak.Make(l.roster), page: page})
+	if !known || !aligned {
+		return nil
+	}
+	at.mu.Lock()
+	defer at.mu.Unlock()
+	return at.raster
+}
+
+// askCached asks as a shard does, and returns the page's raster, if it has one.
+func askCached(cache *ScanCache, p *Probe, r *roster.Roster, sets []*summary.Set) (*ProbeAnswer, *raster) {
+	lane := &cachingLane{inMemory: inMemory{r, sets}, cache: cache}
+	return &lane.ask(&Query{Probes: []Probe{*p}}, nil).Probes[0], lane.rasterFor(p)
+}
+
+// scan answers with no cache.
+func (p *Probe) scan(r *roster.Roster, sets []*summary.Set) *ProbeAnswer {
+	return &Ask(&Query{Probes: []Probe{*p}}, r, sets).Probes[0]
 }
 
 // Reports arrive in any order, sets are sealed now and then, and people ask about the same few episodes.
 func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 	// Lanes share a cache, and the same episodes.
-	var rastered, edited, patched, grouped int
+	var rastered, edited, patched, joined int
 	limits := [...]int{16 << 10, 4 << 20}
 	caches := [...]*ScanCache{NewScanCache(limits[0]), NewScanCache(limits[1])}
 	for seed := range uint64(48) {
@@ -72,15 +109,15 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
 				got, x := askCached(cache, &p, &live.roster, live.sets)
-				if want := p.scan(&whole.roster, whole.sets); !sameAnswers(&want, &got) {
+				if want := p.scan(&whole.roster, whole.sets); !sameAnswers(want, got) {
 					t.Fatalf("seed %d (-scan +raster):\n%s", seed, cmp.Diff(want, got, equalAnswers))
 				}
 				if x != nil {
-					rastered, edited = rastered+1, edited+min(1, len(x.edits))
-					if slices.ContainsFunc(x.groupings.kept, joinsStories) {
-						grouped++
+					rastered, edited = rastered+1, edited+min(1, x.edits)
+					if j := newJudge(&p, x.legend); x.tellsApart(j) == 0 {
+						joined++
 					}
-					if slices.ContainsFunc(x.partials.kept, func(k *keptPartial) bool { return k.edits < len(x.edits) }) {
+					if slices.ContainsFunc(x.kept.kept, func(k *keptPartial) bool { return k.made < k.mended }) {
 						patched++
 					}
 				}
@@ -90,12 +127,85 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 			t.Errorf("seed %d: a cache of %d bytes holds %d", seed, limit, cache.places.Bytes())
 		}
 	}
-	if min(rastered, edited, patched) < 1000 || grouped < 300 {
-		t.Errorf("%d probes had a raster, %d one with edits, %d one with a partial that lacked some, and %d one with groups", rastered, edited, patched, grouped)
+	if min(rastered, edited, patched, joined, rastered-joined) < 1000 {
+		t.Errorf("%d probes had a raster, %d one with edits, %d one with a count that was mended, and %d one with all tracks joined", rastered, edited, patched, joined)
 	}
 }
 
-// Readers share a lane, and so its rasters and the memory of merged answers.
+// A room's lanes are on a few nodes. Some have rasters and some not, and each is told the sum of those before it on its node.
+func TestLanesAddUpToTheirRoom(t *testing.T) {
+	for seed := range uint64(24) {
+		dice := rand.New(rand.NewPCG(seed, 3))
+		var whole testLane
+		lanes, caches := make([]testLane, 6), make([]*ScanCache, 1+seed%3)
+		for i := range caches {
+			caches[i] = NewScanCache(4 << 20)
+			caches[i].leastSessions = 4
+			// The numbers of two relays then have the same low byte.
+			relays := caches[i].relaysOf("room")
+			relays.of("a")
+			for other := range 255 {
+				relays.of(fmt.Sprint(other))
+			}
+			relays.of("b")
+		}
+		for i := range lanes {
+			lanes[i].sets = []*summary.Set{keptSet()}
+		}
+		for _, e := range slices.Concat(arrivingBatches(dice, true)...) {
+			whole.add(t, 0, &e)
+			lanes[roster.Hash(e.session, "")[0]%6].add(t, 0, &e)
+		}
+		episode := randomQuery(dice).Probes[0]
+		for range 30 {
+			q := &Query{Probes: []Probe{variantOf(episode, dice)}}
+			if dice.IntN(20) == 0 {
+				caches[0].rooms.Put("room", new(relayNames), 0) // as when the names have been dropped, though some rasters live on
+			}
+			var got Answer
+			for node, cache := range caches {
+				var sofar Answer
+				for i := node; i < len(lanes); i += len(caches) {
+					lane := &cachingLane{inMemory: inMemory{&lanes[i].roster, lanes[i].sets}, cache: cache}
+					sofar.Merge(lane.ask(q, &sofar))
+				}
+				if node > 0 {
+					sofar = *overTheWire(t, &sofar)
+				}
+				got.Merge(&sofar)
+			}
+			if diff := cmp.Diff(Ask(q, &whole.roster, whole.sets), &got, equalAnswers); diff != "" {
+				t.Fatalf("seed %d (-one lane +several):\n%s", seed, diff)
+			}
+		}
+	}
+}
+
+// The open set keeps only its latest changes, and here has dropped one that the raster never saw.
+func TestARasterThatFellBehindMissesNothing(t *testing.T) {
+	cache, lane := NewScanCache(1<<20), testLane{sets: []*summary.Set{keptSet()}}
+	cache.leastSessions = 0
+	p, late := probeOf(clock.Span{From: epoch + 20_100, To: epoch + 25_900}), viewer("late", "      ######")
+	for _, e := range viewer("prompt", "") {
+		lane.add(t, 0, &e)
+	}
+	var before *raster
+	for range queriesForRaster + 1 {
+		_, before = askCached(cache, &p, &lane.roster, lane.sets)
+	}
+	for i := range late {
+		lane.add(t, 0, &late[i])
+	}
+	for i := range 20_000 {
+		lane.add(t, 0, &entry{session: fmt.Sprint(i % 2), at: clock.Placement{End: epoch + 600_000 + 500*int64(i)}})
+	}
+	got, after := askCached(cache, &p, &lane.roster, lane.sets)
+	if diff := cmp.Diff(p.scan(&lane.roster, lane.sets), got, equalAnswers); diff != "" || before == nil || after != before {
+		t.Errorf("the rasters are %p and %p (-scan +raster):\n%s", before, after, diff)
+	}
+}
+
+// Readers share a lane, and so its rasters.
 func TestProbesMayShareARasterAtOnce(t *testing.T) {
 	dice, cache := rand.New(rand.NewPCG(7, 7)), NewScanCache(4<<20)
 	cache.leastSessions = 0
@@ -108,25 +218,14 @@ func TestProbesMayShareARasterAtOnce(t *testing.T) {
 		for range 4 {
 			p := variantOf(episode, dice)
 			readers.Go(func() {
-				got, want := askAtOnce(cache, &p, &lane), p.scan(&lane.roster, lane.sets)
-				if !sameAnswers(&want, &got.Probes[0]) {
-					t.Errorf("(-scan +raster):\n%s", cmp.Diff(want, got.Probes[0], equalAnswers))
+				got, _ := askCached(cache, &p, &lane.roster, lane.sets)
+				if want := p.scan(&lane.roster, lane.sets); !sameAnswers(want, got) {
+					t.Errorf("(-scan +raster):\n%s", cmp.Diff(want, got, equalAnswers))
 				}
-				got.Release()
 			})
 		}
 		readers.Wait()
 	}
-}
-
-func askAtOnce(cache *ScanCache, p *Probe, lane *testLane) *Answer {
-	q := &Query{Probes: []Probe{*p}}
-	plan, _ := cache.Plan(q, &lane.roster, outlinesOf(lane.sets))
-	return Ask(q, &lane.roster, lane.sets, plan)
-}
-
-func joinsStories(g *grouping) bool {
-	return g.groups-1 < len(slices.DeleteFunc(slices.Clone(g.of), func(group uint16) bool { return group == 0 }))
 }
 
 func keptSet() *summary.Set {
@@ -175,8 +274,8 @@ func arrivingBatches(dice *rand.Rand, inOrder bool) [][]entry {
 }
 
 func sameAnswers(a, b *ProbeAnswer) bool {
-	left, _ := a.MarshalBinary()
-	right, _ := b.MarshalBinary()
+	left, _ := a.Spelled().MarshalBinary()
+	right, _ := b.Spelled().MarshalBinary()
 	return slices.Equal(left, right)
 }
 
@@ -208,10 +307,10 @@ func TestARasterNeedsNoStoredSet(t *testing.T) {
 	for range queriesForRaster + 1 {
 		askCached(cache, &p, &k.roster, sets)
 	}
-	q := &Query{Probes: []Probe{p}}
-	plan, need := cache.Plan(q, &k.roster, outlinesOf(sets))
-	if got, want := Ask(q, &k.roster, nil, plan).Probes[0], p.scan(&k.roster, sets); !need.Ends.Empty() || !sameAnswers(&got, &want) || len(got.Named) != 1 {
-		t.Errorf("it needs %v, and differs by:\n%s", need.Ends, cmp.Diff(want, got, equalAnswers))
+	lane := &cachingLane{inMemory: inMemory{&k.roster, sets}, cache: cache, lacking: true}
+	got, want := &lane.ask(&Query{Probes: []Probe{p}}, nil).Probes[0], p.scan(&k.roster, sets)
+	if !lane.needed.Empty() || !sameAnswers(got, want) || len(got.Named) != 1 {
+		t.Errorf("it needs %v, and differs by:\n%s", lane.needed, cmp.Diff(want, got, equalAnswers))
 	}
 }
 
@@ -221,13 +320,14 @@ func TestAFewTicketsMakeNoRaster(t *testing.T) {
 	lane, p := laneOf(t, randomEntries(dice)), randomQuery(dice).Probes[0]
 	lane.sets[0].Keep()
 	q := &Query{Probes: []Probe{p, p, p, p, p, p}}
+	caching := &cachingLane{inMemory: inMemory{&lane.roster, lane.sets}, cache: cache}
 	for asked := range queriesForRaster + 1 {
 		// A pass that lacked its sets does not count.
-		plan, _ := cache.Plan(q, &lane.roster, outlinesOf(lane.sets))
-		Ask(q, &lane.roster, nil, plan)
-		plan, need := cache.Plan(q, &lane.roster, outlinesOf(lane.sets))
-		if Ask(q, &lane.roster, lane.sets, plan); (plan[0].raster != nil) != (asked == queriesForRaster) || asked < queriesForRaster && need.Ends != q.Reads() {
-			t.Fatalf("after %d queries the plan is %v, and needs %v for %v", asked, plan, need.Ends, q.Reads())
+		for _, caching.lacking = range []bool{true, false} {
+			caching.ask(q, nil)
+		}
+		if x := caching.rasterFor(&p); (x != nil) != (asked == queriesForRaster) || asked < queriesForRaster && caching.needed != q.Reads() {
+			t.Fatalf("after %d queries the raster is %p, and it needs %v for %v", asked, x, caching.needed, q.Reads())
 		}
 	}
 }
@@ -239,7 +339,11 @@ func variantOf(p Probe, dice *rand.Rand) Probe {
 	if p.Streams = slices.Clone(p.Streams); dice.IntN(2) == 0 {
 		p.Skip, p.Named, p.Witnesses = "", nil, 40 // as in most lanes of a room
 	}
+	if dice.IntN(2) == 0 {
+		p.Streams[1].Idle = p.Streams[0].Idle // so that the sender's tracks are treated alike
+	}
 	changes := []func(){
+		func() { p.Streams = nil },
 		func() { p.Ruler.Span = clock.Span{From: p.Ruler.Time(-1), To: p.Ruler.Span.To - 1<<p.Ruler.Shift} },
 		func() { p.Core >>= 2 },
 		func() { p.Opening <<= 4 },

@@ -57,9 +57,9 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		answer := Ask(q, &lane.roster, []*summary.Set{set}, nil)
+		answer := Ask(q, &lane.roster, []*summary.Set{set})
 		summary.Count([]*summary.Set{set}, q.Reads())
-		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*summary.Set{sealed(t, set)}, nil), equalAnswers); diff != "" {
+		if diff := cmp.Diff(answer, Ask(q, &lane.roster, []*summary.Set{sealed(t, set)}), equalAnswers); diff != "" {
 			t.Errorf("written again, the set answers otherwise:\n%s", diff)
 		}
 	})
@@ -90,7 +90,7 @@ func TestAStoredSetAnswersAsTheOpenOneDoes(t *testing.T) {
 	stored := []*summary.Set{sealed(t, lane.sets[0])}
 	for range 20 {
 		q := randomQuery(dice)
-		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets, nil), Ask(q, &lane.roster, stored, nil), equalAnswers) {
+		if q.Grids = nil; !cmp.Equal(Ask(q, &lane.roster, lane.sets), Ask(q, &lane.roster, stored), equalAnswers) {
 			t.Fatalf("the answers to %+v differ", q)
 		}
 	}
@@ -123,8 +123,8 @@ func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
 		span := clock.Span{From: from, To: from + int64(1000*dice.IntN(20))}
 		probe, moment := &Query{Probes: all.Probes}, &Query{Moments: all.Moments}
 		for need, ask := range map[*summary.Need]func([]*summary.Set) any{
-			probe.Need():            func(sets []*summary.Set) any { return Ask(probe, &lane.roster, sets, nil) },
-			moment.Need():           func(sets []*summary.Set) any { return Ask(moment, &lane.roster, sets, nil) },
+			probe.Need():            func(sets []*summary.Set) any { return Ask(probe, &lane.roster, sets) },
+			moment.Need():           func(sets []*summary.Set) any { return Ask(moment, &lane.roster, sets) },
 			summary.CountNeed(span): func(sets []*summary.Set) any { return summary.Count(sets, span) },
 		} {
 			source := &countingSource{bytes: stored}

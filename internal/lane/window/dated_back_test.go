@@ -36,7 +36,7 @@ func TestAFreezeThatIsDatedBackCountsInWhicheverSetItIs(t *testing.T) {
 				l.add(t, 0, &entry{"viewer", clock.Placement{End: end, Err: 20}, report.Report{Relay: "a", Received: []report.Received{received(hostCam, 0)}}})
 			}
 			l.add(t, sets-1, &entry{"viewer", c.at, report.Report{Relay: "a", Received: []report.Received{c.telling}}})
-			return Ask(&Query{Probes: []Probe{p}}, &l.roster, l.sets, nil)
+			return Ask(&Query{Probes: []Probe{p}}, &l.roster, l.sets)
 		}
 		if diff := cmp.Diff(ask(1), ask(8), equalAnswers); diff != "" {
 			t.Errorf("%s: %s", name, diff)

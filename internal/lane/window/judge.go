@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
@@ -19,23 +20,43 @@ type judge struct {
 
 	tracks    []watchedTrack // by index
 	selectors [][]selector   // by subscription, once they are needed
-	// votes has those of the findings so far.
-	votes []vote
+	// lasting holds those, and passing the selectors of the latest session that had several views.
+	lasting, passing selectorMemory
+	presences        []presence
+	// casts has the votes of the latest finding.
+	casts []cast
+	// fates has, by a hash of a fate, its number in some count. It is only a guess, so it is never cleared.
+	fates [1 << 12]uint32
 }
 
-// newJudge needs a legend that has all its tracks.
+type selectorMemory struct {
+	selectors []selector
+	tracks    []watchedTrack
+}
+
+func (m *selectorMemory) reset() { m.selectors, m.tracks = m.selectors[:0], m.tracks[:0] }
+
+var spareJudges = sync.Pool{New: func() any { return new(judge) }}
+
+// newJudge needs a legend that has all its tracks. The judge must be released.
 func newJudge(p *Probe, l *legend) *judge {
 	const settleMs = 3000
-	j := &judge{
-		Probe: p, legend: l, whole: p.Ruler.Ticks(p.Ruler.Span), keyFrameTicks: 1 + symptom.KeyFrameMs>>p.Ruler.Shift,
-		aftermath: p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To}),
-		tracks:    make([]watchedTrack, len(l.tracks)),
-	}
+	j := spareJudges.Get().(*judge)
+	j.Probe, j.legend = p, l
+	j.whole, j.keyFrameTicks = p.Ruler.Ticks(p.Ruler.Span), 1+symptom.KeyFrameMs>>p.Ruler.Shift
+	j.aftermath = p.Ruler.Ticks(clock.Span{From: p.Ruler.Time(bits.Len64(uint64(p.Core))) + settleMs, To: p.Ruler.Span.To})
 	j.around = p.Core.widen(p.Slack) & j.whole
+	j.tracks, j.selectors = j.tracks[:0], j.selectors[:0]
+	j.lasting.reset()
 	for i, t := range l.tracks {
-		j.tracks[i] = p.match(t)
+		j.tracks = append(j.tracks, p.match(t, &l.streams.list[i]))
 	}
 	return j
+}
+
+func (j *judge) release() {
+	j.Probe, j.legend = nil, nil
+	spareJudges.Put(j)
 }
 
 // status is what a session is to a probe.
@@ -51,74 +72,119 @@ const (
 // vote is how a session fared on one sender, as a bit for each of the counters that it adds to.
 type vote uint8
 
-// finding is how a session fared. It holds for any other with the same story, on whatever relay.
+// cast is a sender's number and, below it, a vote that is not empty.
+type cast uint32
+
+func castOf(sender uint32, v vote) cast { return cast(sender)<<8 | cast(v) }
+
+func (c cast) sender() uint32 { return uint32(c >> 8) }
+
+func (c cast) vote() vote { return vote(c) }
+
+// finding is how a session fared, but for its votes. It holds for any other with the same story.
 type finding struct {
 	// hit is when it was losing one of the lost streams.
 	hit Ticks
-	// votes is where its votes begin in judge.votes. There is one for each cell of its view.
-	votes uint32
-	// view is the one under which it is counted, and 0 if that is the only one that it had in the page or batch.
-	view   uint32
-	status status
+	// relay is the one under which it is counted, or noRelay if its story leaves that out.
+	relay uint32
+	standing
 	// onset is the tick of an affected session's first sharply placed trouble, or 64.
-	onset                uint8
-	moved, stayed, sends bool
+	onset uint8
+	sends bool
 }
 
-// untroubled reports whether a row had one view throughout, and no sign. Most do.
-func (j *judge) untroubled(f *row) bool { return f.marked == 0 && f.next == 0 && f.ticks == j.whole }
-
-func (j *judge) selectorsFor(d *subscription) []selector {
-	if missing := int(d.number) + 1 - len(j.selectors); missing > 0 {
-		j.selectors = append(j.selectors, make([][]selector, missing)...)
-	}
-	if j.selectors[d.number] == nil {
-		j.selectors[d.number] = j.selectorsOf(j.watched(nil, d, j.whole), j.whole)
-	}
-	return j.selectors[d.number]
+// standing is what a session adds to a Turnout.
+type standing struct {
+	status status
+	sequel sequel
 }
 
-// judge judges one of a batch's rows.
-func (j *judge) judge(d *batch, session uint32) (found finding) {
-	f := &d.rows[session]
-	if f.view == 0 {
-		return finding{}
+// sequel is what became of an affected session.
+type sequel uint8
+
+const (
+	unknownSequel sequel = iota
+	moved
+	stayed
+)
+
+func (j *judge) selectorsFor(subscription uint32) []selector {
+	if int(subscription) >= len(j.selectors) {
+		j.selectors = lengthened(j.selectors, int(subscription)+1)
 	}
-	var selectors []selector
-	reported, stay := f.ticks, f.ticks
-	if f.next != 0 {
-		selectors, reported, stay = j.joinViews(d.presences(make([]presence, 0, 4), session), &found)
+	if j.selectors[subscription] == nil {
+		m := &j.lasting
+		tracks, selectors := len(m.tracks), len(m.selectors)
+		m.tracks = j.watch(m.tracks, subscription, j.whole)
+		m.selectors = j.appendSelectors(m.selectors, m.tracks[tracks:], j.whole)
+		j.selectors[subscription] = m.selectors[selectors:]
+	}
+	return j.selectors[subscription]
+}
+
+// attendance is how a session was there during the ruler's time.
+type attendance struct {
+	selectors []selector
+	// reported is when it reported at all, and stay when it was on the relay.
+	reported, stay Ticks
+	relay          uint32
+	moved, sends   bool
+}
+
+// attend is for a session that had one view.
+func (j *judge) attend(a *attendance, v view, ticks Ticks) {
+	a.selectors, a.reported, a.stay, a.relay = j.selectorsFor(v.subscription), ticks, ticks, v.relay
+	a.sends = j.legend.subscriptions[v.subscription].sends
+}
+
+// judge judges a story on a ruler that begins at one of its ticks, and leaves its votes in j.casts.
+func (j *judge) judge(s *story, first uint, found *finding) {
+	var a attendance
+	if s.subscription != 0 {
+		j.attend(&a, view{s.subscription, noRelay}, s.reported.from(first)&j.whole)
 	} else {
-		only := j.legend.views[f.view].subscription
-		selectors, found.sends = j.selectorsFor(only), only.sends
+		j.joinStints(&a, s.stints, first)
 	}
-	if reported&j.Core == 0 {
-		return finding{}
+	casts := j.casts[:0]
+	if a.reported&j.Core == 0 {
+		*found, j.casts = finding{relay: noRelay}, casts
+		return
 	}
-	found.status, found.votes, found.stayed = leftOut, uint32(len(j.votes)), !found.moved && stay&j.aftermath != 0
-	var onset Ticks
-	signs := d.signsOf(session)
-	for i := range selectors {
-		ch := &selectors[i]
+	var hit, onset Ticks
+	status, trails := leftOut, s.trails
+	for i := range a.selectors {
+		ch := &a.selectors[i]
+		var t traces
 		class := ch.spared
-		var traces traces
-		if f.marked&senderBit(ch.sender) != 0 || reported != j.whole || found.moved {
-			if ch.join(signs, reported, &traces); found.moved {
+		if len(trails) > 0 && trails[0].track.sender() <= ch.sender || a.reported != j.whole || a.moved {
+			trails = ch.join(trails, first, a.reported, &t)
+			if a.moved {
 				// Whoever got away sooner was hit for less long, by the same fault.
-				traces.watched &= stay
+				t.watched &= a.stay
 			}
-			class = j.classify(&traces)
+			class = j.classify(&t)
 		}
-		if j.votes = append(j.votes, j.voteOf(class, ch.lost, &traces)); class == unseen || !ch.lost {
+		if v := j.voteOf(class, ch.lost, &t); v != 0 {
+			casts = append(casts, castOf(ch.sender, v))
+		}
+		if class == unseen || !ch.lost {
 			continue
 		}
-		found.status, found.hit = max(found.status, spared), found.hit|traces.heavy
+		status, hit = max(status, spared), hit|t.heavy
 		if class >= Later {
-			found.status, onset = affected, onset|traces.sharp
+			status, onset = affected, onset|t.sharp
 		}
 	}
-	found.onset = uint8(onset.First())
-	return found
+	j.casts = casts
+	found.hit, found.relay, found.status, found.sequel = hit, a.relay, status, unknownSequel
+	found.onset, found.sends = uint8(onset.First()), a.sends
+	switch {
+	case status != affected:
+	case a.moved:
+		found.sequel = moved
+	case a.stay&j.aftermath != 0:
+		found.sequel = stayed
+	}
 }
 
 func (j *judge) voteOf(class Class, lost bool, t *traces) vote {
@@ -137,20 +203,33 @@ func (j *judge) voteOf(class Class, lost bool, t *traces) vote {
 	return 1 << class
 }
 
-// joinViews finds one view for a session that changed its shape, and whether it moved.
-// It returns how to judge it, when it reported at all, and when it was on the view's relay.
-func (j *judge) joinViews(presences []presence, found *finding) (selectors []selector, reported, stay Ticks) {
-	var at uint32
-	at, stay, found.moved = j.locate(presences)
-	var tracks []watchedTrack
-	var indexes []uint32
-	for _, s := range presences {
-		seen := &j.legend.views[s.view]
-		reported, found.sends = reported|s.ticks, found.sends || seen.sends && seen.relay == at
-		tracks, indexes = j.watched(tracks, seen.subscription, s.ticks), append(indexes, seen.tracks...)
+// joinStints is attend for a session that had no view, or several.
+func (j *judge) joinStints(a *attendance, stints []stint, first uint) {
+	j.presences = j.presences[:0]
+	for i := range stints {
+		if ticks := stints[i].ticks.from(first) & j.whole; ticks != 0 {
+			j.presences, a.reported = append(j.presences, presence{ticks: ticks, view: stints[i].view}), a.reported|ticks
+		}
 	}
-	found.view = j.legend.viewOf(j.legend.subscriptionOf(indexes, found.sends), at)
-	return j.selectorsOf(tracks, reported), reported, stay
+	switch {
+	case a.reported&j.Core == 0:
+		return
+	case len(j.presences) == 1:
+		j.attend(a, j.presences[0].view, a.reported)
+		return
+	case j.presences[0].relay == noRelay:
+		a.relay, a.stay = noRelay, a.reported
+	default:
+		a.relay, a.stay, a.moved = j.locate(j.presences)
+	}
+	m := &j.passing
+	m.reset()
+	for _, s := range j.presences {
+		a.sends = a.sends || j.legend.subscriptions[s.subscription].sends && s.relay == a.relay
+		m.tracks = j.watch(m.tracks, s.subscription, s.ticks)
+	}
+	m.selectors = j.appendSelectors(m.selectors, m.tracks, a.reported)
+	a.selectors = m.selectors
 }
 
 // locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
@@ -159,9 +238,9 @@ func (j *judge) locate(presences []presence) (at uint32, stay Ticks, moved bool)
 		relay uint32
 		ticks Ticks
 	}
-	hosts, names := make([]host, 0, 4), j.legend.relays.list
+	hosts, names := make([]host, 0, 4), j.legend.relays.list()
 	for _, s := range presences {
-		hosts = append(hosts, host{j.legend.views[s.view].relay, s.ticks})
+		hosts = append(hosts, host{s.relay, s.ticks})
 	}
 	slices.SortFunc(hosts, func(a, b host) int { return strings.Compare(names[a.relay], names[b.relay]) })
 	for i := len(hosts) - 1; i > 0; i-- {
@@ -193,6 +272,9 @@ func (j *judge) classify(t *traces) Class {
 	seen := t.watched & j.Core
 	if seen == 0 {
 		return unseen
+	}
+	if t.touched == 0 && j.vouches(t.watched, t.unsent) {
+		return Clean // as most are
 	}
 	need := max(1, min(j.Need, (seen.Len()+1)/2))
 	heavy, touched := t.heavy.widen(j.Slack)&seen, t.touched.widen(j.Slack)&seen

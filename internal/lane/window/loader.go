@@ -1,6 +1,9 @@
 package window
 
 import (
+	"iter"
+	"slices"
+
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
 )
@@ -105,12 +108,12 @@ func (c *loader) put(k *cursor, s *summary.Interval, end uint32) {
 	switch {
 	case ticks == 0 || session >= end-c.first || c.limit.excludes(s.Slot) || s.Traits&summary.Alone != 0 && !c.admits(s):
 	case k.marks && s.ID < uint32(len(k.of.tracks)):
-		if t := k.of.tracks[s.ID]; t != nil {
-			c.mark(session, t.sender, t.index*signKinds+uint32(kindOfSign[s.Traits%(1<<summary.TraitBits)]), ticks)
+		if t := k.of.tracks[s.ID]; t != noTrack {
+			c.mark(session, t, kindOfSign[s.Traits%(1<<summary.TraitBits)], ticks)
 		}
 	case !k.marks && s.ID < uint32(len(k.of.views)):
-		if k.of.views[s.ID] == 0 {
-			k.of.views[s.ID] = c.legend.viewOfShape(k.of, &k.set.Shapes[s.ID])
+		if k.of.views[s.ID].subscription == 0 {
+			k.of.views[s.ID] = c.legend.viewOfShape(k.of, k.set, &k.set.Shapes[s.ID])
 		}
 		c.attend(session, k.of.views[s.ID], ticks)
 	}
@@ -132,10 +135,10 @@ func (d *batch) putStoredMarks(k *cursor, ruler *Ruler, end uint32) int {
 		if session >= uint32(len(rows)) || r.Traits()&summary.Alone != 0 || int(r.ID()) >= len(tracks) {
 			break
 		}
-		if t, from, to := tracks[r.ID()], max(from, 0), min(from+r.Length(), length); from < to && t != nil {
-			at := (session*stride+t.index)*signKinds + uint32(kindOfSign[r.Traits()])
+		if t, from, to := tracks[r.ID()], max(from, 0), min(from+r.Length(), length); from < to && t != noTrack {
+			at := (session*stride+t.index())*signKinds + uint32(kindOfSign[r.Traits()])
 			signs[at] |= ticksOf(from, to, shift)
-			rows[session].marked |= senderBit(t.sender)
+			rows[session].marked |= t.senderBit()
 			written = append(written, at)
 		}
 	}
@@ -154,10 +157,32 @@ func (d *batch) putStoredPresence(k *cursor, ruler *Ruler, end uint32) int {
 			break
 		}
 		if from, to := max(from, 0), min(from+r.Length(), length); from < to {
-			if v := views[r.ID()]; v == 0 || !rows[session].addPresence(v, ticksOf(from, to, shift)) {
+			if v := views[r.ID()]; v.subscription == 0 || !rows[session].addPresence(v, ticksOf(from, to, shift)) {
 				break
 			}
 		}
 	}
 	return len(k.rest) - len(rest)
+}
+
+// visit loads some slots, which are in order, and yields each with its place among the batch's rows.
+// Many neighbours share a batch, so that even a visit to most of a lane costs no more than a scan.
+func (c *loader) visit(slots []uint32) iter.Seq2[uint32, uint32] {
+	const worthABatch = 12
+	return func(yield func(slot, session uint32) bool) {
+		for len(slots) > 0 {
+			first := slots[0]
+			n, _ := slices.BinarySearch(slots, first+uint32(len(c.rows)))
+			if n < worthABatch {
+				n = 1
+			}
+			c.load(first, slots[n-1]+1)
+			for _, slot := range slots[:n] {
+				if !yield(slot, slot-first) {
+					return
+				}
+			}
+			slots = slots[n:]
+		}
+	}
 }

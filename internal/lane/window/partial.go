@@ -1,7 +1,6 @@
 package window
 
 import (
-	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -10,127 +9,67 @@ import (
 
 // partial is how some sessions fared, in a legend's terms. Everything in it is a sum, so a session can be counted out again.
 type partial struct {
-	counters []counters // by cell
-	turnouts []turnout  // by relay
-	// changes is, for each tick, how many more sessions were hit than in the one before. A few relays have their own too.
-	changes      Histogram
-	relayChanges []*Histogram // by relay
-	followed     []uint32     // those relays, the latest last
-	onsets       Histogram
-	sum          verdict.WitnessSum
-	sources      []sending
+	count
+	// changes is, for each tick, how many more sessions were hit than in the one before.
+	changes, onsets Histogram
+	sum             verdict.WitnessSum
+	sources         []sending
+	// hits is when some sessions were hit, and on which relay: those that answer is not told of in another way.
+	hits []relayHit
 }
-
-// counters counts sessions by class, and then those that were starved and silent. The last takes the empty votes.
-type counters [Classes + 3]int32
-
-const (
-	starvedCounter = Classes + iota
-	silentCounter
-)
-
-type turnout struct{ compared, affected, moved, stayed int32 }
 
 // sending is a session that was sending through a relay.
 type sending struct{ slot, relay uint32 }
 
-// fit makes room for all that a legend has numbered.
-func (p *partial) fit(l *legend) {
-	if len(p.counters) < len(l.cells.list) || len(p.turnouts) < len(l.relays.list) {
-		p.counters = lengthened(p.counters, len(l.cells.list))
-		p.turnouts, p.relayChanges = lengthened(p.turnouts, len(l.relays.list)), lengthened(p.relayChanges, len(l.relays.list))
-	}
+type relayHit struct {
+	hit      Ticks
+	relay    uint32
+	sessions int32
 }
 
-func lengthened[T any](list []T, length int) []T {
-	return append(list, make([]T, max(0, length-len(list)))...)
-}
-
-// follow starts a relay's own changes, and reports whether they are new. It needs a legend that has the relay.
-func (p *partial) follow(l *legend, relay uint32) (fresh bool) {
-	if p.fit(l); p.relayChanges[relay] != nil {
-		return false
-	}
-	// With more relays than this, each has so few sessions that counting them again is cheap.
-	const mostFollowed = 8
-	if len(p.followed) == mostFollowed {
-		p.relayChanges[p.followed[0]] = nil
-	}
-	p.relayChanges[relay], p.followed = new(Histogram), appendDroppingFirst(p.followed, relay, mostFollowed)
-	return true
-}
-
-// clone returns a copy that follows at most one relay.
-func (p *partial) clone(relay uint32, known bool) *partial {
+// clone returns a copy that can be counted on without a change to p.
+func (p *partial) clone() *partial {
 	c := *p
-	c.counters, c.turnouts, c.sources = slices.Clone(p.counters), slices.Clone(p.turnouts), slices.Clone(p.sources)
-	if c.relayChanges, c.followed = make([]*Histogram, len(p.relayChanges)), nil; known {
-		c.relayChanges[relay] = new(*p.relayChanges[relay])
-	}
+	c.fates, c.casts, c.entries = slices.Clip(p.fates), slices.Clip(p.casts), slices.Clip(p.entries)
+	c.sources, c.hits = slices.Clone(p.sources), slices.Clip(p.hits)
 	return &c
 }
 
-// count counts a session in, or out if n is -1.
-func (p *partial) count(j *judge, f *finding, v *view, r *roster.Roster, slot uint32, n int32) {
+// add counts a session in, or out if n is -1. It must be the one that was judged last, and its finding must have a relay.
+func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32) {
 	if f.status == absent {
 		return
 	}
-	p.countOn(j, f, v, n)
-	p.countTimes(f, n)
+	p.addShare(f.relay, p.fateOf(f.standing, j.casts, &j.fates), n)
+	p.addTimes(f, n)
 	if f.status >= spared {
-		var one verdict.WitnessSum
-		one.Add(r.Hash(slot), f.status == affected)
-		p.sum.Merge(verdict.WitnessSum{one[0] * uint64(n), one[1] * uint64(n)})
+		addWitness(&p.sum, hash, f.status == affected, n)
 	}
 	if f.sends && n > 0 {
-		p.sources = append(p.sources, sending{slot, v.relay})
+		p.sources = append(p.sources, sending{slot, f.relay})
 	} else if f.sends {
 		p.sources = slices.DeleteFunc(p.sources, func(s sending) bool { return s.slot == slot })
 	}
 }
 
-// countOn counts, for n sessions that are not absent, all that goes by their relay.
-func (p *partial) countOn(j *judge, f *finding, v *view, n int32) {
-	p.fit(j.legend)
-	for i, cast := range j.votes[f.votes:][:len(v.cells)] {
-		p.counters[v.cells[i]].add(cast, n)
-	}
-	if f.status < spared {
-		return
-	}
-	t := &p.turnouts[v.relay]
-	if t.compared += n; f.status == affected {
-		if t.affected += n; f.moved {
-			t.moved += n
-		} else if f.stayed {
-			t.stayed += n
-		}
-	}
-	if own := p.relayChanges[v.relay]; own != nil {
-		own.addEdges(f.hit, n)
+func (p *partial) addShare(relay, fate uint32, n int32) {
+	if !p.fates[fate].empty() {
+		p.entries = append(p.entries, share{relay, fate, n})
 	}
 }
 
-// countTimes counts when n sessions were hit.
-func (p *partial) countTimes(f *finding, n int32) {
-	if p.changes.addEdges(f.hit, n); f.status == affected && int(f.onset) < len(p.onsets) {
+// addTimes counts when n sessions were hit.
+func (p *partial) addTimes(f *finding, n int32) {
+	p.changes.addEdges(f.hit, n)
+	if f.status == affected && int(f.onset) < len(p.onsets) {
 		p.onsets[f.onset] += n
 	}
 }
 
-func (c *counters) add(cast vote, n int32) {
-	c[bits.TrailingZeros8(uint8(cast))] += n
-	c[starvedCounter] += n & -int32(cast>>starvedCounter&1)
-}
-
-// fill sets an outcome's counts, and reports whether it counts anybody.
-func (c *counters) fill(o *Outcome) (counted bool) {
-	sessions := c[silentCounter]
-	for class := range o.Classes {
-		o.Classes[class], sessions = int(c[class]), sessions|c[class]
+func (p *partial) addHit(f *finding, n int32) {
+	if f.hit != 0 {
+		p.hits = append(p.hits, relayHit{f.hit, f.relay, n})
 	}
-	o.Starved, o.Silent = int(c[starvedCounter]), int(c[silentCounter])
-	return sessions != 0
 }
 
 // addEdges notes only where each run of ticks starts and ends.
@@ -146,48 +85,47 @@ func (h *Histogram) add(other *Histogram) {
 	}
 }
 
-// summed returns the histogram that has these changes from tick to tick.
-func (h *Histogram) summed() (sums Histogram) {
+// sumUp turns the changes from tick to tick into the numbers at each.
+func (h *Histogram) sumUp() {
 	var n int32
-	for tick, change := range h {
-		n += change
-		sums[tick] = n
+	for tick := range h {
+		n += h[tick]
+		h[tick] = n
 	}
-	return sums
 }
 
-// answer puts the counts in words. It leaves out the witnesses.
-func (p *partial) answer(j *judge, r *roster.Roster) ProbeAnswer {
-	l := j.legend
-	l.sort()
-	p.fit(l)
-	a := ProbeAnswer{
-		Outcomes: spareOutcomes.take(len(l.cellOrder)), Turnouts: spareTurnouts.take(len(l.relayOrder)),
-		Onsets: p.onsets, All: p.changes.summed(), Sum: p.sum, Limit: max(0, j.Witnesses),
-	}
-	for _, number := range l.cellOrder {
-		c, n := l.cells.list[number], len(a.Outcomes)
-		if o := &a.Outcomes[:n+1][n]; p.counters[number].fill(o) {
-			o.From, o.Relay, o.By, a.Outcomes = l.senders.list[c.sender], l.relays.list[c.relay], "", a.Outcomes[:n+1]
+// answer fills in all but the witnesses. The answer's Near must have the changes on the probe's relay that are not among the hits.
+func (p *partial) answer(a *ProbeAnswer, l *legend, near uint32, r *roster.Roster) {
+	c := p.count
+	c.relays, c.senders = l.relays, l.senders.list
+	a.counts, a.Onsets, a.All, a.Sum = []*count{&c}, p.onsets, p.changes, p.sum
+	for _, one := range p.hits {
+		if one.relay == near {
+			a.Near.addEdges(one.hit, one.sessions)
 		}
 	}
-	for _, relay := range l.relayOrder {
-		if t := &p.turnouts[relay]; t.compared != 0 {
-			a.Turnouts = append(a.Turnouts, Turnout{l.relays.list[relay], int(t.compared), int(t.affected), int(t.moved), int(t.stayed)})
-		}
+	a.All.sumUp()
+	a.Near.sumUp()
+	if len(p.sources) == 0 {
+		return
 	}
-	if near, known := l.relays.numbers[j.Near]; known {
-		a.Near = p.relayChanges[near].summed()
-	}
+	relays := l.relays.list()
 	for _, s := range p.sources {
-		a.Sources = append(a.Sources, Source{r.Participant(s.slot), l.relays.list[s.relay]})
+		a.Sources = append(a.Sources, Source{r.Participant(s.slot), relays[s.relay]})
 	}
 	sortBy(a.Sources, compareSources)
 	a.Sources = slices.Compact(a.Sources)
-	return a
+}
+
+// near returns the number of the probe's relay, or noRelay if nobody was on it.
+func (j *judge) near() uint32 {
+	if number, known := j.legend.relays.find(j.Near); known {
+		return number
+	}
+	return noRelay
 }
 
 func (p *partial) bytes() int {
-	const fixed, cell, relay, followed, source = 768, 36, 24, 256, 8
-	return fixed + cell*cap(p.counters) + relay*cap(p.turnouts) + followed*len(p.followed) + source*cap(p.sources)
+	const fixed, source, hit = 768, 8, 16
+	return fixed + p.count.bytes() + source*cap(p.sources) + hit*cap(p.hits)
 }

@@ -202,9 +202,13 @@ type Histogram [64]int32
 
 // ProbeAnswer is how the room fared. Its lists are sorted.
 type ProbeAnswer struct {
+	// Outcomes and Turnouts are complete only in an answer that is Spelled. Until then, some are in the counts and the sheets.
 	Outcomes []Outcome
 	Turnouts []Turnout
-	Sources  []Source
+	counts   []*count
+	sheets   []sheet
+
+	Sources []Source
 	// Onsets counts, by tick, when the sharply placed affected sessions' first troubled report began.
 	Onsets Histogram
 	// All counts, by tick, the compared sessions that were losing one of the streams, and Near those on the probe's relay.
@@ -241,6 +245,7 @@ func compareWitnesses(a, b *verdict.Witness) int { return strings.Compare(a.Sess
 func (a *ProbeAnswer) merge(b *ProbeAnswer) {
 	a.Outcomes = sorted.Merge(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).Add)
 	a.Turnouts = sorted.Merge(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
+	a.counts, a.sheets = append(a.counts, b.counts...), append(a.sheets, b.sheets...)
 	a.Sources = sorted.Merge(a.Sources, b.Sources, compareSources, func(_, _ *Source) {})
 	a.Onsets.add(&b.Onsets)
 	a.All.add(&b.All)

@@ -3,6 +3,7 @@ package window
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/varint"
@@ -10,10 +11,16 @@ import (
 
 var errProbeAnswer = errors.New("a probe's answer is malformed")
 
-// MarshalBinary is by hand because each lane of a keynote sends hundreds of outcomes for each probe, and CBOR
-// would walk them by reflection.
+// MarshalBinary is by hand because a gallery's lane sends thousands of outcomes for each probe, and CBOR would walk them by reflection.
 func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, 256+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses)))
+	sheets, size := append(sheetsOf(a.counts), a.sheets...), 512+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses))
+	for _, s := range sheets {
+		size += len(s)
+	}
+	b := varint.AppendInts(make([]byte, 0, size), len(sheets))
+	for _, s := range sheets {
+		b = varint.AppendBytes(b, s)
+	}
 	b = varint.AppendInts(b, len(a.Outcomes))
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
@@ -46,14 +53,18 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
-	r, all := varint.NewReader(b), string(b)
+	r := varint.NewReader(b)
+	var sheets []sheet
+	for range r.Count() {
+		sheets = append(sheets, slices.Clone(r.Bytes()))
+	}
+	all := string(r.Rest())
 	text := func() string {
 		size := len(r.Bytes())
 		return all[len(all)-len(r.Rest())-size:][:size]
 	}
 	count := func() int { return int(r.Uint()) }
-	outcomes := r.Count()
-	*a = ProbeAnswer{Outcomes: spareOutcomes.take(outcomes)[:outcomes]}
+	*a = ProbeAnswer{sheets: sheets, Outcomes: make([]Outcome, r.Count())}
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		o.From, o.Relay, o.By = text(), text(), text()
@@ -62,8 +73,7 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		}
 		o.Starved, o.Silent = count(), count()
 	}
-	turnouts := r.Count()
-	a.Turnouts = spareTurnouts.take(turnouts)[:turnouts]
+	a.Turnouts = make([]Turnout, r.Count())
 	for i := range a.Turnouts {
 		a.Turnouts[i] = Turnout{Relay: text(), Compared: count(), Affected: count(), Moved: count(), Stayed: count()}
 	}

@@ -1,19 +1,22 @@
 package window
 
 import (
-	"math"
+	"hash/maphash"
 	"slices"
 
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
 )
 
-// mostMembers is the largest lane that gets rasters, so that their numbers fit in 16 bits.
-const mostMembers = 1 << 14
+const (
+	// mostMembers is the largest lane that gets rasters, and mostRelays the most that it may name, so that their numbers fit in 16 bits.
+	mostMembers, mostRelays = 1 << 14, 1 << 13
+	// mostEdits is how many edits a count is mended by. More would cost as much as counting again.
+	mostEdits = 64
+)
 
-// page is pageTicks ticks of 1<<shift ms.
+// page is pageLength ticks of 1<<shift ms.
 type page struct {
 	from  int64
 	shift uint8
@@ -26,7 +29,7 @@ func pageOf(r Ruler) (_ page, aligned bool) {
 	return page{r.Span.From &^ (rulerTicks<<r.Shift - 1), r.Shift}, aligned
 }
 
-func (p page) span() clock.Span { return clock.Span{From: p.from, To: p.from + pageTicks<<p.shift} }
+func (p page) span() clock.Span { return clock.Span{From: p.from, To: p.from + pageLength<<p.shift} }
 
 func (p page) reads() clock.Span { return endsTelling(p.span()) }
 
@@ -37,6 +40,11 @@ func (p page) half(half int) Ruler {
 
 func (p page) tick(ms int64) int { return int((ms - p.from) >> p.shift) }
 
+// senderSet is a set of senders, by a hash of their names, that may hold too many.
+type senderSet uint64
+
+func senderSetOf(name string) senderSet { return 1 << (maphash.String(keySeed, name) % 64) }
+
 // raster is what a lane's kept sets say of every session during a page. It does not depend on any probe.
 //
 // Sets only grow, and a story is the union of what they say. So an open set's news is added to the story that a session has.
@@ -45,174 +53,165 @@ type raster struct {
 	page
 	*legend
 	stories
-	sets    []source
-	members []member // by slot
-	// sum has the hash of every slot in members, as spared.
-	sum verdict.WitnessSum
+	// apart has the senders whose tracks are not joined in stories, and joined says the opposite by number.
+	apart  senderSet
+	joined []bool
+	sets   []source
+
+	// By slot, storyOf has each session's story, and relayOf the low and the high byte of one more than the relay that the story leaves out.
+	// The bytes are apart so that one relay's sessions can be found with the processor's search for a byte.
+	storyOf []uint16
+	relayOf [2][]byte
+	// onRelay counts the sessions by that relay.
+	onRelay []uint16
 	// alone lists the intervals that stand alone, some of them twice. Stories have them, though a probe may not read them all.
 	alone []summary.Interval
 
 	// stale has, by slot, how many of the page's last ticks a story may lack, and stalest is the most.
 	stale   []uint8
 	stalest uint8
-	// edits lists the changes of members since the raster was made, by which the partials are brought up to date.
-	edits    []edit
-	partials partials
-	// leastCrowd is how many stories must have signs on one sender for a grouping to pay.
-	groupings  groupings
-	leastCrowd int
+	// edits counts the changes of members, and latest has the last few, each at its number modulo mostEdits.
+	edits  int
+	latest [mostEdits]edit
+	kept   keptPartials
 }
 
-// source is one of a raster's sets, and how many of its changes have been seen.
+// source is one of a raster's sets, and how many of its changes have been seen. Only an open set's mapping is kept.
 type source struct {
-	mapping
+	*mapping
 	serial  uint64
 	changes int
+}
+
+// member is a session in a raster.
+type member struct {
+	story uint16
+	relay uint32
 }
 
 type edit struct {
 	slot    uint32
 	was, is member
+	hash    [2]uint64
 }
 
 // newRaster returns nil if the sets name too much. They must be kept, and lack nothing of the page.
-func newRaster(p page, r *roster.Roster, sets []*summary.Set, leastCrowd int) *raster {
-	x := &raster{page: p, leastCrowd: leastCrowd, legend: newLegend(sets), stories: newStories(), sets: make([]source, len(sets))}
-	open := false
+func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, sets []*summary.Set) *raster {
+	x := &raster{page: p, apart: apart, legend: newLegend(relays), stories: newStories()}
+	mappings, fits := x.mappingsOf(sets)
+	if !fits {
+		return nil
+	}
 	for i, s := range sets {
-		if !x.extend(&x.sets[i].mapping, s) {
-			return nil
+		known := source{serial: s.Serial()}
+		if s.Open() {
+			known.mapping = mappings[i]
+			_, known.changes, _ = s.ChangesSince(0)
 		}
-		x.sets[i].serial, x.sets[i].changes, open = s.Serial(), len(s.Changes()), open || s.Open()
+		x.sets = append(x.sets, known)
 	}
 	x.admit(r)
-	halves := x.loaders(sets, func(*summary.Set) bool { return true })
-	defer release(halves)
-	for first, size := 0, len(halves[0].rows); first < len(x.members); first += size {
-		batch := x.members[first:min(len(x.members), first+size)]
-		for _, in := range halves {
-			in.load(uint32(first), uint32(first+len(batch)))
+	in, hashes := x.reader(sets, mappings), r.Hashes()
+	defer in.release()
+	// usual is the story with the most members so far, which spares most sessions a search.
+	var usual uint16
+	for first, size := 0, len(in.halves[0].rows); first < r.Len(); first += size {
+		end := min(r.Len(), first+size)
+		for _, half := range in.loaders {
+			half.load(uint32(first), uint32(end))
 		}
-		for i := range batch {
-			batch[i] = x.tell(x.legend, halves, uint32(i))
+		for slot := first; slot < end; slot++ {
+			relay := in.tell(uint32(slot - first))
+			number := x.numberOf(&in.story, usual)
+			x.seat(uint32(slot), member{number, relay}, hashes[slot])
+			if x.heads[number].members > x.heads[usual].members {
+				usual = number
+			}
 		}
 	}
-	if !open {
-		x.finish()
-	}
-	if len(x.views) > absence {
+	if len(x.onRelay) > 2*mostRelays {
 		return nil
 	}
 	return x
 }
 
+// mappingsOf returns new mappings of some sets, unless they name too much.
+func (x *raster) mappingsOf(sets []*summary.Set) (mappings []*mapping, fits bool) {
+	fits = true
+	for _, s := range sets {
+		mappings = append(mappings, new(mapping))
+		fits = fits && x.extend(mappings[len(mappings)-1], s)
+	}
+	return mappings, fits
+}
+
 // extend reports whether the legend still has so few tracks that no session can be over MaxWitnessTracks.
-func (x *raster) extend(m *mapping, s *summary.Set) bool {
-	if len(s.Streams) > MaxWitnessTracks {
+func (x *raster) extend(m *mapping, s *summary.Set) (fits bool) {
+	if len(s.Streams) > MaxWitnessTracks || len(s.Relays) > mostRelays {
 		return false
 	}
 	x.legend.extend(m, s, nil)
+	for _, name := range x.senders.list[len(x.joined):] {
+		x.joined = append(x.joined, x.apart&senderSetOf(name) == 0)
+	}
 	return len(x.tracks) <= MaxWitnessTracks
 }
 
 // admit makes members of the sessions that have joined since.
 func (x *raster) admit(r *roster.Roster) {
-	if len(x.members) == r.Len() {
-		return
+	if len(x.storyOf) < r.Len() {
+		x.storyOf, x.relayOf = lengthened(x.storyOf, r.Len()), [...][]byte{lengthened(x.relayOf[0], r.Len()), lengthened(x.relayOf[1], r.Len())}
 	}
-	for _, hash := range r.Hashes()[len(x.members):] {
-		x.sum.Add(hash, false)
-	}
-	x.members = lengthened(x.members, r.Len())
 }
 
-// loaders returns one for each half of the page, of those of the raster's sets that pass a test.
-func (x *raster) loaders(sets []*summary.Set, reads func(*summary.Set) bool) *[2]*loader {
+func (x *raster) member(slot uint32) member {
+	return member{x.storyOf[slot], (uint32(x.relayOf[0][slot]) | uint32(x.relayOf[1][slot])<<8) - 1}
+}
+
+// seat gives a story to a session that is in no totals.
+func (x *raster) seat(slot uint32, m member, hash [2]uint64) {
+	x.storyOf[slot], x.relayOf[0][slot], x.relayOf[1][slot] = m.story, byte(m.relay+1), byte((m.relay+1)>>8)
+	x.total(m, hash, 1)
+}
+
+// total counts a member into the totals, or out of them if n is -1.
+func (x *raster) total(m member, hash [2]uint64, n int32) {
+	x.enrol(m.story, hash, n)
+	if m.relay == noRelay {
+		return
+	}
+	if int(m.relay) >= len(x.onRelay) {
+		x.onRelay = lengthened(x.onRelay, int(m.relay)+1)
+	}
+	x.onRelay[m.relay] += uint16(n)
+}
+
+// pageReader tells a raster's stories from some sets.
+type pageReader struct {
+	teller
+	loaders [2]*loader
+}
+
+// reader needs a legend that has all its tracks. The reader must be released.
+func (x *raster) reader(sets []*summary.Set, mappings []*mapping) *pageReader {
 	noteAlone := func(s *summary.Interval) bool {
 		x.alone = append(x.alone, *s)
 		return true
 	}
-	var halves [2]*loader
-	for half := range halves {
-		halves[half] = newLoader(x.legend, x.half(half), noteAlone)
+	in := &pageReader{teller: teller{legend: x.legend, joined: x.joined, everyTrack: slices.Sorted(slices.Values(x.tracks))}}
+	for half := range in.loaders {
+		in.loaders[half] = newLoader(x.legend, x.half(half), noteAlone)
+		in.halves = append(in.halves, in.loaders[half].batch)
 		for i, s := range sets {
-			if reads(s) {
-				halves[half].add(s, &x.sets[i].mapping)
-			}
+			in.loaders[half].add(s, mappings[i])
 		}
 	}
-	return &halves
+	return in
 }
 
-func release(halves *[2]*loader) {
-	for _, in := range halves {
-		in.release()
-	}
-}
-
-// catchUp adds all that the sets have come to say of the time before until. If it fails, the raster is of no more use:
-// the sets are not those that it was made of, or name too much, or it is full of stories that nobody has any more.
-func (x *raster) catchUp(r *roster.Roster, sets []*summary.Set, until int64) (ok bool) {
-	const editsAMember = 2
-	if len(x.edits) > editsAMember*r.Len() || x.len()+r.Len() > math.MaxUint16 ||
-		!slices.EqualFunc(x.sets, sets, func(known source, s *summary.Set) bool { return known.serial == s.Serial() }) {
-		return false
-	}
-	x.admit(r)
-	for i, s := range sets {
-		if !s.Open() {
-			continue
-		}
-		if !x.extend(&x.sets[i].mapping, s) {
-			return false
-		}
-		changes := s.Changes()
-		x.noteStale(changes[x.sets[i].changes:])
-		x.sets[i].changes = len(changes)
-	}
-	if harmless := uint8(pageTicks - x.tick(until)); x.stalest > harmless {
-		x.retell(sets, harmless)
-	}
-	return len(x.views) <= absence
-}
-
-func (x *raster) noteStale(changes []summary.Change) {
-	end := x.span().To
-	for _, c := range changes {
-		if c.From >= end || int(c.Slot) >= len(x.members) {
-			continue
-		}
-		if int(c.Slot) >= len(x.stale) {
-			x.stale = lengthened(x.stale, len(x.members))
-		}
-		ticks := uint8(pageTicks - x.tick(max(c.From, x.from)))
-		x.stale[c.Slot], x.stalest = max(x.stale[c.Slot], ticks), max(x.stalest, ticks)
-	}
-}
-
-// retell tells again the stories that lack more than so many ticks.
-func (x *raster) retell(sets []*summary.Set, harmless uint8) {
-	halves := x.loaders(sets, func(s *summary.Set) bool { return len(s.Changes()) > 0 })
-	defer release(halves)
-	x.stalest = 0
-	for slot, ticks := range x.stale {
-		if ticks <= harmless {
-			x.stalest = max(x.stalest, ticks)
-			continue
-		}
-		was := x.members[slot]
-		for half, in := range halves {
-			in.begin(uint32(slot), 1)
-			x.put(in.batch, was, half*rulerTicks, ^Ticks(0))
-			in.loadInto(uint32(slot) + 1)
-		}
-		is := x.tell(x.legend, halves, 0)
-		for _, in := range halves {
-			x.erase(in.batch, was)
-		}
-		if x.members[slot], x.stale[slot] = is, 0; is != was {
-			x.edits = append(x.edits, edit{uint32(slot), was, is})
-		}
+func (in *pageReader) release() {
+	for _, half := range in.loaders {
+		half.release()
 	}
 }
 
@@ -227,10 +226,12 @@ func (x *raster) unreadAlone(p *Probe) (slots []uint32) {
 }
 
 func (x *raster) bytes() int {
-	const alone, edit, shape = 24, 12, 12
-	n := x.legend.bytes() + x.stories.bytes() + x.partials.bytes() + x.groupings.bytes() + 4*cap(x.members) + cap(x.stale) + alone*cap(x.alone) + edit*cap(x.edits)
-	for i := range x.sets {
-		n += shape * (len(x.sets[i].views) + len(x.sets[i].tracks))
+	const fixed, member, alone, shape = 2560, 4, 24, 8
+	n := fixed + x.legend.bytes() + x.stories.bytes() + x.kept.bytes + member*cap(x.storyOf) + 2*cap(x.onRelay) + cap(x.stale) + alone*cap(x.alone)
+	for _, known := range x.sets {
+		if known.mapping != nil {
+			n += shape * (cap(known.views) + cap(known.tracks))
+		}
 	}
 	return n
 }

@@ -22,7 +22,7 @@ func TestAGridOfOneRelayIsThatPartOfTheWhole(t *testing.T) {
 			whole := randomQuery(dice).Grids[seed%2]
 			part := whole
 			part.Relay = relay
-			a := Ask(&Query{Grids: []Grid{whole, part}}, &lane.roster, lane.sets, nil)
+			a := Ask(&Query{Grids: []Grid{whole, part}}, &lane.roster, lane.sets)
 			want := slices.DeleteFunc(a.Grids[0].Series(), func(s Series) bool { return s.Relay != relay })
 			if diff := cmp.Diff(want, a.Grids[1].Series(), equalAnswers); diff != "" {
 				t.Fatalf("seed %d, relay %s:\n%s", seed, relay, diff)
@@ -54,7 +54,7 @@ func TestAMomentOfOneRelayListsThatPartOfTheWhole(t *testing.T) {
 			whole := randomQuery(dice).Moments[0]
 			part := whole
 			whole.Limit, part.Relay, part.Limit = 1000, "a", []int{0, 3, 1000}[dice.IntN(3)]
-			a := Ask(&Query{Moments: []Moment{whole, part}}, &lane.roster, lane.sets, nil)
+			a := Ask(&Query{Moments: []Moment{whole, part}}, &lane.roster, lane.sets)
 			want := slices.DeleteFunc(a.Moments[0].Sufferers, func(s Sufferer) bool { return s.Relay != part.Relay })
 			if diff := cmp.Diff(want[:min(len(want), part.Limit)], a.Moments[1].Sufferers, equalAnswers); diff != "" {
 				t.Fatalf("seed %d:\n%s", seed, diff)

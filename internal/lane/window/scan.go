@@ -1,18 +1,26 @@
 package window
 
 import (
-	"cmp"
-	"maps"
 	"slices"
-	"strings"
 
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
-	"example.com/freezeframe/internal/lib/sorted"
 	"example.com/freezeframe/report"
 )
+
+// asking is one probe on its way through one lane.
+type asking struct {
+	probe  *Probe
+	roster *roster.Roster
+	answer *ProbeAnswer
+	done   bool
+	// bar, if set, is the session of the last witness on other lanes' full list.
+	bar string
+	// place is where the probe's raster is or would be. Paged says that the query reads all of its page, so that one can be made.
+	place *place
+	paged bool
+}
 
 // setsTelling returns the sets that may tell of a time, by reports that end in a span.
 func setsTelling(sets []*summary.Set, ends, during clock.Span) []*summary.Set {
@@ -21,12 +29,17 @@ func setsTelling(sets []*summary.Set, ends, during clock.Span) []*summary.Set {
 	return slices.DeleteFunc(summary.Within(sets, ends), func(s *summary.Set) bool { return !s.Covers.Overlaps(during) })
 }
 
-// scan answers a probe from the sets, and keeps nothing.
-func (p *Probe) scan(r *roster.Roster, sets []*summary.Set) ProbeAnswer {
-	if sets = setsTelling(sets, p.reads(), p.Ruler.Span); p.Core == 0 || len(sets) == 0 {
-		return ProbeAnswer{Limit: max(0, p.Witnesses)}
+// scan answers from the sets, and keeps nothing. The relays may be nil.
+func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
+	p, r := a.probe, a.roster
+	sets = setsTelling(sets, p.reads(), p.Ruler.Span)
+	if p.Core == 0 || len(sets) == 0 {
+		return
 	}
-	l, limit, mappings := newLegend(sets), p.limitTracks(sets, r.Len()), make([]mapping, len(sets))
+	if relays == nil || slices.ContainsFunc(sets, func(s *summary.Set) bool { return len(s.Relays) > mostRelays }) {
+		relays = new(relayNames)
+	}
+	l, limit, mappings := newLegend(relays), p.limitTracks(sets, r.Len()), make([]mapping, len(sets))
 	for i, s := range sets {
 		l.extend(&mappings[i], s, limit.streamsOf(s))
 	}
@@ -36,202 +49,99 @@ func (p *Probe) scan(r *roster.Roster, sets []*summary.Set) ProbeAnswer {
 	for i, s := range sets {
 		in.add(s, &mappings[i])
 	}
-	j, all, own := newJudge(p, l), &partial{}, p.ownSessions(r)
-	if near, known := l.relays.numbers[p.Near]; known {
-		all.follow(l, near)
-	}
+	j, all, own := newJudge(p, l), new(partial), p.ownSessions(r)
+	defer j.release()
 	statuses, hashes, special := make([]status, r.Len()), r.Hashes(), own.slots
-	calm := untroubled{judge: j}
+	t, calm := teller{legend: l, halves: []*batch{in.batch}}, untroubled{judge: j, partial: all}
+	var found finding
 	for first := uint32(0); int(first) < len(statuses); first += uint32(len(in.rows)) {
 		batch := statuses[first:min(len(statuses), int(first)+len(in.rows))]
 		in.load(first, first+uint32(len(batch)))
 		for i := range uint32(len(batch)) {
-			f, slot := &in.rows[i], first+i
+			slot, ordinary := first+i, true
 			if len(special) > 0 && special[0] == slot {
-				found := j.judge(in.batch, i)
-				batch[i], special = own.count(all, j, &found, f.view, slot), special[1:]
-			} else if j.untroubled(f) && calm.count(in.batch, i) {
+				special, ordinary = special[1:], false
+			}
+			switch f := &in.rows[i]; {
+			case f.subscription == 0:
+			case ordinary && calm.holds(&t, i):
 				batch[i] = spared
-				all.sum.Add(hashes[slot], false)
-			} else if f.view != 0 {
-				found := j.judge(in.batch, i)
-				batch[i] = found.status
-				all.countAmongMany(j, &found, f.view, slot, hashes)
-				all.countTimes(&found, 1)
+				calm.count(f.view, hashes[slot])
+			default:
+				j.judgeRow(&t, i, &found)
+				batch[i] = own.count(all, j, &found, slot, hashes[slot])
 			}
 		}
 	}
-	calm.settle(all)
-	a := all.answer(j, r)
-	own.addTo(&a)
-	a.Witnesses = firstWitnesses(r, a.Limit, func(slot uint32) status { return statuses[slot] })
-	return a
+	all.answer(a.answer, l, j.near(), r)
+	own.addTo(a.answer, l)
+	a.listWitnesses(func(slot uint32) status { return statuses[slot] })
 }
 
-// viewOf returns the view under which a session is counted that had this one, if only one.
-func (f *finding) viewOf(l *legend, only uint32) *view {
-	if f.view != 0 {
-		return &l.views[f.view]
-	}
-	return &l.views[only]
+// judgeRow judges one of the rows of a teller's batch.
+func (j *judge) judgeRow(t *teller, session uint32, found *finding) {
+	relay := t.tell(session)
+	j.judge(&t.story, 0, found)
+	found.relay = min(found.relay, relay)
 }
 
-// countAmongMany is count for a scan of a whole lane. It leaves countTimes to the caller.
-func (p *partial) countAmongMany(j *judge, f *finding, only, slot uint32, hashes [][2]uint64) {
-	if f.status == absent {
-		return
-	}
-	v := f.viewOf(j.legend, only)
-	if p.countOn(j, f, v, 1); f.status >= spared {
-		p.sum.Add(hashes[slot], f.status == affected)
-	}
-	if f.sends {
-		p.sources = append(p.sources, sending{slot, v.relay})
-	}
-}
-
-// untroubled counts the untroubled sessions by view, and judges only the first of each.
+// untroubled counts the sessions that had one view throughout and no sign, as most do. It judges only the first of each subscription.
 type untroubled struct {
-	*judge
-	byView []struct {
-		finding
-		sessions int32
-	}
+	judge          *judge
+	partial        *partial
+	bySubscription []calmFinding
+	// entries has, by relay, one more than the index of its latest entry.
+	entries []uint32
 }
 
-// count counts a row if it is spared and does not send, and reports whether it did.
-func (u *untroubled) count(d *batch, session uint32) bool {
-	view := d.rows[session].view
-	if int(view) >= len(u.byView) {
-		u.byView = lengthened(u.byView, len(u.legend.views))
-	}
-	all := &u.byView[view]
-	if all.status == absent {
-		all.finding = u.judge.judge(d, session)
-	}
-	if !all.plain() {
+type calmFinding struct {
+	judged, spared bool
+	fate           uint32
+}
+
+// holds reports whether a row is one to count.
+func (u *untroubled) holds(t *teller, session uint32) bool {
+	f := &t.halves[0].rows[session]
+	if f.marked != 0 || f.next != 0 || f.ticks != u.judge.whole || t.legend.subscriptions[f.subscription].sends {
 		return false
 	}
-	all.sessions++
-	return true
+	if int(f.subscription) >= len(u.bySubscription) {
+		u.bySubscription = lengthened(u.bySubscription, len(t.legend.subscriptions))
+	}
+	calm := &u.bySubscription[f.subscription]
+	if !calm.judged {
+		var found finding
+		u.judge.judgeRow(t, session, &found)
+		*calm = calmFinding{true, found.status == spared, u.partial.fateOf(found.standing, u.judge.casts, &u.judge.fates)}
+	}
+	return calm.spared
 }
 
-func (u *untroubled) settle(p *partial) {
-	for view := range u.byView {
-		if all := &u.byView[view]; all.sessions > 0 {
-			p.countOn(u.judge, &all.finding, &u.legend.views[view], all.sessions)
+func (u *untroubled) count(v view, hash [2]uint64) {
+	p, fate := u.partial, u.bySubscription[v.subscription].fate
+	p.sum.Add(hash, false)
+	if int(v.relay) >= len(u.entries) {
+		u.entries = lengthened(u.entries, int(v.relay)+1)
+	}
+	if at := u.entries[v.relay]; at != 0 && p.entries[at-1].fate == fate {
+		p.entries[at-1].sessions++
+		return
+	}
+	p.entries = append(p.entries, share{v.relay, fate, 1})
+	u.entries[v.relay] = uint32(len(p.entries))
+}
+
+// listWitnesses lists the first compared sessions by id. In most lanes of a large room the very first is past the bar.
+func (a *asking) listWitnesses(statusOf func(slot uint32) status) {
+	if a.answer.Limit == 0 {
+		return
+	}
+	for slot := range a.roster.InOrder() {
+		if len(a.answer.Witnesses) == a.answer.Limit || a.bar != "" && a.roster.ID(slot) > a.bar {
+			return
 		}
-	}
-}
-
-// plain reports whether a session adds nothing but its hash to what countOn counts.
-func (f *finding) plain() bool { return f.status == spared && f.hit == 0 && !f.sends }
-
-// ownSessions is the sessions that a probe names or skips, and what has been found of them.
-type ownSessions struct {
-	roster *roster.Roster
-	// slots has them all, in order.
-	slots   []uint32
-	skipped []uint32
-
-	ballots   []ballot
-	senders   []string // by the legend's numbers
-	witnesses []verdict.Witness
-}
-
-// ballot is a named session's votes on some senders.
-type ballot struct {
-	relay, by string
-	senders   []uint32
-	votes     []vote
-}
-
-func (p *Probe) ownSessions(r *roster.Roster) *ownSessions {
-	own := &ownSessions{roster: r}
-	for _, participant := range p.Named {
-		own.slots = append(own.slots, r.Of(participant)...)
-	}
-	if p.Skip != "" {
-		if slot, here := r.Slot(p.Skip); here {
-			own.skipped, own.slots = []uint32{slot}, append(own.slots, slot)
-		}
-	}
-	slices.Sort(own.slots)
-	own.slots = slices.Compact(own.slots)
-	return own
-}
-
-// count counts one of the sessions in, with its votes under its own name, and returns its status.
-func (own *ownSessions) count(p *partial, j *judge, f *finding, only, slot uint32) status {
-	if f.status == absent || slices.Contains(own.skipped, slot) {
-		return absent
-	}
-	l, v := j.legend, f.viewOf(j.legend, only)
-	p.count(j, f, &view{relay: v.relay}, own.roster, slot, 1)
-	votes := slices.Clone(j.votes[f.votes:][:len(v.senders)])
-	own.ballots, own.senders = append(own.ballots, ballot{l.relays.list[v.relay], own.roster.Participant(slot), v.senders, votes}), l.senders.list
-	if f.status >= spared {
-		own.witnesses = append(own.witnesses, witness(own.roster, slot, f.status))
-	}
-	return f.status
-}
-
-func (own *ownSessions) addTo(a *ProbeAnswer) {
-	sortBy(own.witnesses, compareWitnesses)
-	a.Outcomes, a.Named = sorted.Merge(a.Outcomes, own.outcomes(), compareOutcomes, nil), own.witnesses
-}
-
-// outcomes puts the ballots' votes in order. In a gallery they are thousands, so it compares the names of only the ballots and the senders.
-func (own *ownSessions) outcomes() []Outcome {
-	slices.SortFunc(own.ballots, func(a, b ballot) int { return cmp.Or(strings.Compare(a.relay, b.relay), strings.Compare(a.by, b.by)) })
-	type cast struct {
-		ballot *ballot
-		vote   vote
-	}
-	bySender, count := map[uint32][]cast{}, 0
-	for i := range own.ballots {
-		b := &own.ballots[i]
-		for n, sender := range b.senders {
-			casts := bySender[sender]
-			if count++; casts == nil {
-				casts = make([]cast, 0, len(own.ballots)-i)
-			}
-			bySender[sender] = append(casts, cast{b, b.votes[n]})
-		}
-	}
-	all := make([]Outcome, 0, count)
-	for _, sender := range slices.SortedFunc(maps.Keys(bySender), func(a, b uint32) int { return strings.Compare(own.senders[a], own.senders[b]) }) {
-		first := len(all)
-		for _, c := range bySender[sender] {
-			var one counters
-			one.add(c.vote, 1)
-			switch o, last := (Outcome{From: own.senders[sender], Relay: c.ballot.relay, By: c.ballot.by}), len(all)-1; {
-			case !one.fill(&o):
-			case last >= first && all[last].By == o.By && all[last].Relay == o.Relay:
-				all[last].Add(&o)
-			default:
-				all = append(all, o)
-			}
-		}
-	}
-	return all
-}
-
-func witness(r *roster.Roster, slot uint32, found status) verdict.Witness {
-	return verdict.Witness{Session: r.ID(slot), Participant: r.Participant(slot), Affected: found == affected}
-}
-
-func firstWitnesses(r *roster.Roster, limit int, statusOf func(slot uint32) status) []verdict.Witness {
-	if limit == 0 {
-		return nil
-	}
-	first := make([]verdict.Witness, 0, min(limit, r.Len()))
-	for slot := range r.InOrder() {
 		if found := statusOf(slot); found >= spared {
-			if first = append(first, witness(r, slot, found)); len(first) == limit {
-				break
-			}
+			a.answer.Witnesses = append(a.answer.Witnesses, witness(a.roster, slot, found))
 		}
 	}
-	return first
 }

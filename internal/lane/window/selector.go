@@ -19,26 +19,27 @@ const (
 
 // watchedTrack is what a probe knows of a track, and when a session took it in.
 type watchedTrack struct {
-	index, sender uint32
-	match         match
-	picture       bool
+	track
+	match   match
+	picture bool
 	// vouched says that the probe knows when it was idle.
 	vouched     bool
 	idle, ticks Ticks
 }
 
-func (p *Probe) match(of *track) watchedTrack {
-	t := watchedTrack{index: of.index, sender: of.sender, picture: of.Kind != report.Audio}
-	for _, probed := range p.Streams {
+func (p *Probe) match(id track, of *Stream) watchedTrack {
+	t := watchedTrack{track: id, picture: of.Kind != report.Audio}
+	for i := range p.Streams {
+		probed := &p.Streams[i]
 		if probed.From != of.From {
 			continue
 		}
-		if probed.Stream == of.Stream || probed.Kind == of.Kind && !t.vouched {
+		if probed.Stream == *of || probed.Kind == of.Kind && !t.vouched {
 			t.vouched, t.idle = true, probed.Idle
 		}
 		switch {
 		case !probed.Lost:
-		case probed.Stream == of.Stream:
+		case probed.Stream == *of:
 			t.match = same
 		case probed.Kind == of.Kind:
 			t.match = max(t.match, sameKind)
@@ -60,24 +61,23 @@ type selector struct {
 	spared Class
 }
 
-// watched appends a subscription's tracks, as taken in during some ticks.
-func (j *judge) watched(all []watchedTrack, d *subscription, ticks Ticks) []watchedTrack {
-	all = slices.Grow(all, len(d.tracks))
-	for _, index := range d.tracks {
-		t := j.tracks[index]
+// watch notes that a session took in a subscription's tracks during some ticks.
+func (j *judge) watch(all []watchedTrack, subscription uint32, ticks Ticks) []watchedTrack {
+	for _, id := range j.legend.subscriptions[subscription].tracks {
+		t := j.tracks[id.index()]
 		t.ticks = ticks
 		all = append(all, t)
 	}
 	return all
 }
 
-// selectorsOf chooses, of all that a session took in, the tracks by which it is judged on each sender,
+// appendSelectors chooses, of all that a session took in, the tracks by which it is judged on each sender,
 // in order of their numbers. It keeps the list.
-func (j *judge) selectorsOf(all []watchedTrack, reported Ticks) (selectors []selector) {
-	slices.SortFunc(all, func(a, b watchedTrack) int { return cmp.Or(int(a.sender)-int(b.sender), int(a.index)-int(b.index)) })
+func (j *judge) appendSelectors(selectors []selector, all []watchedTrack, reported Ticks) []selector {
+	slices.SortFunc(all, func(a, b watchedTrack) int { return cmp.Compare(a.track, b.track) })
 	joined := all[:0]
 	for _, t := range all {
-		if last := len(joined) - 1; last >= 0 && joined[last].index == t.index {
+		if last := len(joined) - 1; last >= 0 && joined[last].track == t.track {
 			joined[last].ticks |= t.ticks
 		} else {
 			joined = append(joined, t)
@@ -85,7 +85,7 @@ func (j *judge) selectorsOf(all []watchedTrack, reported Ticks) (selectors []sel
 	}
 	for len(joined) > 0 {
 		n := 1
-		for n < len(joined) && joined[n].sender == joined[0].sender {
+		for n < len(joined) && joined[n].sender() == joined[0].sender() {
 			n++
 		}
 		selectors, joined = append(selectors, j.selectorOf(joined[:n], reported)), joined[n:]
@@ -100,7 +100,7 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 			best = max(best, t.match)
 		}
 	}
-	ch := selector{sender: tracks[0].sender, lost: best >= sameKind, unsent: j.whole}
+	ch := selector{sender: tracks[0].sender(), lost: best >= sameKind, unsent: j.whole}
 	// A sibling track says nothing of the lost one: audio survives much that video does not.
 	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
 	var watched Ticks
@@ -116,23 +116,26 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 	return ch
 }
 
-// join joins a session's signs on the tracks of a selector.
-func (ch *selector) join(signs []Ticks, reported Ticks, all *traces) {
-	var watched, quiet, light, heavy, sharp, starved Ticks
+// join joins a session's signs on the tracks of a selector, on a ruler that begins at one of a page's ticks.
+// It takes the trails from those of its sender on, and returns those that follow its tracks.
+func (ch *selector) join(trails []trail, first uint, reported Ticks, all *traces) []trail {
+	var watched, quiet, touched, heavy, sharp, starved Ticks
 	for i := range ch.tracks {
 		t := &ch.tracks[i]
-		s, counted := (*[signKinds]Ticks)(signs[t.index*signKinds:]), t.ticks&reported&^t.idle
-		sharply := s[sharpSign] | s[sharpSign+1]
-		heavily := sharply | s[vagueSign] | s[vagueSign+1]
-		short := s[lightSign+1] | s[vagueSign+1] | s[sharpSign+1]
-		sharplyQuiet := s[sharpQuietSign] | s[sharpQuietSign+1]
-		silent := sharplyQuiet | s[vagueQuietSign] | s[vagueQuietSign+1]
-		if t.vouched {
-			// The sender was sending, so silence is a loss.
-			sharply, heavily, short, silent = sharply|sharplyQuiet, heavily|silent, short|s[vagueQuietSign+1]|s[sharpQuietSign+1], 0
+		counted, silent := t.ticks&reported&^t.idle, Ticks(0)
+		for ; len(trails) > 0 && trails[0].track <= t.track; trails = trails[1:] {
+			switch s := &trails[0]; {
+			case s.track != t.track:
+			case s.quiet && !t.vouched:
+				silent = s.touched.from(first)
+			default:
+				// If the probe knows that the sender was sending, silence is a loss too.
+				touched, heavy = touched|counted&s.touched.from(first), heavy|counted&s.heavy.from(first)
+				sharp, starved = sharp|counted&s.sharp.from(first), starved|counted&s.starved.from(first)
+			}
 		}
-		watched, quiet, light = watched|counted&^silent, quiet|counted&silent, light|counted&(s[lightSign]|s[lightSign+1])
-		heavy, sharp, starved = heavy|counted&heavily, sharp|counted&sharply, starved|counted&short
+		watched, quiet = watched|counted&^silent, quiet|counted&silent
 	}
-	all.watched, all.quiet, all.touched, all.heavy, all.sharp, all.starved, all.unsent = watched, quiet, light|heavy, heavy, sharp, starved, ch.unsent
+	all.watched, all.quiet, all.touched, all.heavy, all.sharp, all.starved, all.unsent = watched, quiet, touched, heavy, sharp, starved, ch.unsent
+	return trails
 }

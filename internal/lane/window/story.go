@@ -2,207 +2,194 @@ package window
 
 import (
 	"cmp"
-	"iter"
-	"math/bits"
 	"slices"
-	"unsafe"
-
-	"example.com/freezeframe/internal/lib/prefetch"
 )
 
 // A page is two rulers long, and one begins every ruler's length. So any ruler lies within one.
-const rulerTicks, pageTicks = 64, 2 * rulerTicks
+const rulerTicks, pageLength = 64, 2 * rulerTicks
 
-// A line says when something held for a session. From the low bits up, it has a set of lineTicks
-// ticks, the page's tick at which those begin, and a number that says what held.
-type line uint64
+// pageTicks is a set of a page's ticks, by half.
+type pageTicks [2]Ticks
 
-const (
-	lineTicks = 40
-	// A number below absence is a place in batch.signsOf. One above it is absence plus a view that the session had.
-	// A session that had only one view has its absences in place of that, which are mostly none.
-	absence = 1 << 15
-)
-
-func appendLines(lines []line, number uint32, ticks Ticks, half int) []line {
-	const all = 1<<lineTicks - 1
-	for ticks != 0 {
-		first := ticks.First()
-		lines = append(lines, line(number)<<48|line(half*rulerTicks+first)<<lineTicks|line(ticks>>first&all))
-		ticks &^= all << first
-	}
-	return lines
+// from returns the ticks on a ruler that begins in the page's first half.
+func (t *pageTicks) from(first uint) Ticks {
+	return t[0]>>(first%rulerTicks) | t[1]<<1<<(^first%rulerTicks)
 }
 
-func (l line) number() uint32 { return uint32(l >> 48) }
-
-// ticks returns the line's ticks on a ruler that begins at one of the page's.
-func (l line) ticks(first int) Ticks {
-	return Ticks(l & (1<<lineTicks - 1)).moved(int(uint8(l>>lineTicks)) - first)
-}
-
-// member is a session in a raster. The zero value is one of which the page tells nothing.
-type member struct {
-	story uint16
-	// view is the only one that it had, or 0 if it had several.
-	view uint16
-}
-
-// stories is the distinct things that happened to a lane's sessions during a page. In a quiet minute there are
-// a few hundred: one for nearly everybody, those of the ticks at which people joined or left, and the stragglers'.
-// The story of a session that had one view says what it took in, but not on which relay.
-type stories struct {
-	lines []line
-	// heads has one more than there are stories, for the end of the last. Story 0 is empty.
-	heads  []head
-	byHash map[uint64]uint16
-	// marking counts, by a sender's bit, the stories that have it.
-	marking [64]int32
-
-	presences []presence
-}
-
-type head struct {
-	// marked is as in a row.
-	marked uint64
-	start  uint32
-	// subscription is that of the only view, plus one.
+// story is what happened to a session during a page or, in the first half alone, during a ruler's time. It is all that a judge needs.
+type story struct {
+	// A session that had only one view has a subscription, and the time for which it reported. Any other has stints.
+	reported     pageTicks
 	subscription uint32
+	stints       []stint // in order of view
+	trails       []trail // in order of track
 }
 
-func newStories() stories { return stories{heads: make([]head, 2), byHash: map[uint64]uint16{}} }
-
-func (s *stories) len() int { return len(s.heads) - 1 }
-
-func (s *stories) of(story uint16) []line {
-	return s.lines[s.heads[story].start:s.heads[int(story)+1].start]
+// stint is when a session had one of several views.
+type stint struct {
+	view
+	ticks pageTicks
 }
 
-// tell adds the story of one row of a page's two batches, unless it is known.
-func (s *stories) tell(l *legend, halves *[2]*loader, session uint32) member {
-	first, second := &halves[0].rows[session], &halves[1].rows[session]
-	h, only := &s.heads[s.len()], cmp.Or(first.view, second.view)
-	if h.marked, h.subscription = first.marked|second.marked, 0; only == 0 && h.marked == 0 {
-		return member{}
+// noRelay is the relay in the stints of a session that never moved, so that those on other relays can share its story.
+// In turn it is given as the relay of a session that did move.
+const noRelay = ^uint32(0)
+
+// trail is when a track had signs of one sort: of silence if quiet is set, and else of loss. See traces for the rest.
+type trail struct {
+	touched, heavy, sharp, starved pageTicks
+	track                          track
+	quiet                          bool
+}
+
+// read fills one half of a trail from a track's signs in a batch.
+func (t *trail) read(half int, s *[signKinds]Ticks) {
+	if t.quiet {
+		t.sharp[half] = s[sharpQuietSign] | s[sharpQuietSign+1]
+		t.heavy[half] = t.sharp[half] | s[vagueQuietSign] | s[vagueQuietSign+1]
+		t.touched[half], t.starved[half] = t.heavy[half], s[vagueQuietSign+1]|s[sharpQuietSign+1]
+		return
 	}
-	if first.next|second.next != 0 || second.view != 0 && second.view != only {
-		only = 0
-	} else if only != 0 {
-		h.subscription = 1 + l.views[only].number
+	t.sharp[half] |= s[sharpSign] | s[sharpSign+1]
+	t.heavy[half] |= t.sharp[half] | s[vagueSign] | s[vagueSign+1]
+	t.touched[half] |= t.heavy[half] | s[lightSign] | s[lightSign+1]
+	t.starved[half] |= s[lightSign+1] | s[vagueSign+1] | s[sharpSign+1]
+}
+
+// put fills a batch's first row, which must be empty, with what tells as one half of the story again.
+func (s *story) put(d *batch, half int, relay uint32) {
+	if s.reported[half] != 0 {
+		d.attend(0, view{s.subscription, relay}, s.reported[half])
 	}
-	for half, d := range halves {
-		f := &d.rows[session]
-		if only != 0 {
-			s.lines = appendLines(s.lines, absence, ^f.ticks, half)
-		} else {
-			s.presences = d.presences(s.presences[:0], session)
-			for _, p := range s.presences {
-				s.lines = appendLines(s.lines, absence+p.view, p.ticks, half)
-			}
+	for _, one := range s.stints {
+		if one.ticks[half] != 0 {
+			d.attend(0, view{one.subscription, min(one.relay, relay)}, one.ticks[half])
 		}
-		if f.marked != 0 {
-			s.appendSigns(l, d.signsOf(session), f.marked, half)
-		}
 	}
-	return member{s.intern(), uint16(only)}
-}
-
-func (s *stories) appendSigns(l *legend, signs []Ticks, marked uint64, half int) {
-	for _, t := range l.tracks {
-		if marked&senderBit(t.sender) == 0 {
+	for i := range s.trails {
+		t, kinds := &s.trails[i], [...]uint8{lightSign, vagueSign, sharpSign, lightSign + 1}
+		if t.touched[half] == 0 {
 			continue
 		}
-		for kind, ticks := range signs[t.index*signKinds:][:signKinds] {
-			if ticks != 0 {
-				s.lines = appendLines(s.lines, t.index*signKinds+uint32(kind), ticks, half)
+		if t.quiet {
+			kinds = [...]uint8{vagueQuietSign, vagueQuietSign, sharpQuietSign, vagueQuietSign + 1}
+		}
+		for n, ticks := range [...]Ticks{t.touched[half], t.heavy[half], t.sharp[half], t.starved[half]} {
+			d.mark(0, t.track, kinds[n], ticks)
+		}
+	}
+}
+
+// teller makes stories of the rows of one batch, or of two that are a page's halves. It reuses the story's memory.
+type teller struct {
+	story
+	legend *legend
+	halves []*batch
+	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session had one view.
+	// When a sender's packets are lost, each track has other signs in other seconds, so that nearly every viewer has a story
+	// of their own. Joined, a lane has a few hundred.
+	joined []bool
+	// everyTrack, if set, has the legend's tracks in order. A story with stints then has the signs on those that it did not take in too.
+	everyTrack []track
+	tracks     []track
+}
+
+// tell makes a row's story, and returns the relay that the story leaves out, or noRelay.
+func (t *teller) tell(session uint32) (relay uint32) {
+	t.stints, t.trails = t.stints[:0], t.trails[:0]
+	var only view
+	var marked uint64
+	several := false
+	for half, d := range t.halves {
+		f := &d.rows[session]
+		if f.subscription != 0 {
+			several = several || f.next != 0 || only.subscription != 0 && only != f.view
+			only = f.view
+		}
+		t.reported[half], marked = f.ticks, marked|f.marked
+	}
+	if !several && only.subscription != 0 {
+		t.subscription = only.subscription
+		if marked != 0 {
+			t.readTrails(session, marked, t.legend.subscriptions[only.subscription].tracks, t.joined)
+		}
+		return only.relay
+	}
+	t.reported, t.subscription = pageTicks{}, 0
+	relay = t.readStints(session)
+	if marked != 0 {
+		t.readTrails(session, marked, t.tracksOfStints(), nil)
+	}
+	return relay
+}
+
+func (t *teller) readStints(session uint32) (relay uint32) {
+	for half, d := range t.halves {
+		for p := range d.presences(session) {
+			one := stint{view: p.view}
+			one.ticks[half] = p.ticks
+			t.stints = append(t.stints, one)
+		}
+	}
+	slices.SortFunc(t.stints, func(a, b stint) int {
+		return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.subscription, b.subscription))
+	})
+	for i := len(t.stints) - 1; i > 0; i-- {
+		if before, one := &t.stints[i-1], &t.stints[i]; before.view == one.view {
+			before.ticks = pageTicks{before.ticks[0] | one.ticks[0], before.ticks[1] | one.ticks[1]}
+		}
+	}
+	t.stints = slices.CompactFunc(t.stints, func(a, b stint) bool { return a.view == b.view })
+	if len(t.stints) == 0 || t.stints[0].relay != t.stints[len(t.stints)-1].relay {
+		return noRelay
+	}
+	relay = t.stints[0].relay
+	for i := range t.stints {
+		t.stints[i].relay = noRelay
+	}
+	return relay
+}
+
+func (t *teller) tracksOfStints() []track {
+	if t.everyTrack != nil {
+		return t.everyTrack
+	}
+	t.tracks = t.tracks[:0]
+	for _, one := range t.stints {
+		t.tracks = append(t.tracks, t.legend.subscriptions[one.subscription].tracks...)
+	}
+	slices.Sort(t.tracks)
+	return slices.Compact(t.tracks)
+}
+
+func (t *teller) readTrails(session uint32, marked uint64, tracks []track, joined []bool) {
+	for len(tracks) > 0 {
+		n, sender := 1, tracks[0].sender()
+		for int(sender) < len(joined) && joined[sender] && n < len(tracks) && tracks[n].sender() == sender {
+			n++
+		}
+		if marked&tracks[0].senderBit() != 0 {
+			t.readTrail(session, tracks[:n], false)
+			for i := range n {
+				t.readTrail(session, tracks[i:i+1], true)
 			}
 		}
+		tracks = tracks[n:]
 	}
 }
 
-// intern makes a story of the last head and the lines from its start on, or drops them for an equal one.
-func (s *stories) intern() uint16 {
-	const odd = 0x9e3779b97f4a7c15
-	h := s.heads[s.len()]
-	hash := uint64(h.subscription)
-	for _, l := range s.lines[h.start:] {
-		hash = (hash ^ hash>>29 ^ uint64(l)) * odd
-	}
-	if known, found := s.byHash[hash]; found && s.heads[known].subscription == h.subscription && slices.Equal(s.of(known), s.lines[h.start:]) {
-		s.lines = s.lines[:h.start]
-		return known
-	}
-	for marked := h.marked; marked != 0; marked &= marked - 1 {
-		s.marking[bits.TrailingZeros64(marked)]++
-	}
-	s.byHash[hash], s.heads = uint16(s.len()), append(s.heads, head{start: uint32(len(s.lines))})
-	return uint16(s.len() - 1)
-}
-
-// crowded returns the bits of the senders on whom at least so many stories have a sign.
-func (s *stories) crowded(least int) (senders uint64) {
-	for bit, n := range &s.marking {
-		if int(n) >= least {
-			senders |= 1 << bit
+// readTrail adds one trail for some tracks, unless it would be empty.
+func (t *teller) readTrail(session uint32, tracks []track, quiet bool) {
+	one := trail{track: tracks[0], quiet: quiet}
+	for half, d := range t.halves {
+		if d.rows[session].marked == 0 {
+			continue
+		}
+		for _, of := range tracks {
+			one.read(half, d.signsOf(session, of))
 		}
 	}
-	return senders
-}
-
-// finish frees what only tell needs.
-func (s *stories) finish() {
-	s.lines, s.heads, s.byHash = slices.Clone(s.lines), slices.Clone(s.heads), nil
-}
-
-func (s *stories) finished() bool { return s.byHash == nil }
-
-// fetchingAhead yields some members, and asks for the stories of the next ones meanwhile. Between two tickets a raster
-// has left the processor's caches, and a story would cost two waits for memory: one for its head and one for its lines.
-func (s *stories) fetchingAhead(members []member) iter.Seq2[int, member] {
-	const lead = 6
-	return func(yield func(int, member) bool) {
-		for i := -2 * lead; i < len(members); i++ {
-			if far := i + 2*lead; far < len(members) {
-				prefetch.Front(&s.heads[members[far].story], 2*unsafe.Sizeof(head{})).Fetch()
-			}
-			if near := i + lead; near >= 0 && near < len(members) {
-				lines := s.of(members[near].story)
-				prefetch.Front(unsafe.SliceData(lines), uintptr(len(lines))*unsafe.Sizeof(line(0))).Fetch()
-			}
-			if i >= 0 && !yield(i, members[i]) {
-				return
-			}
-		}
+	if one.touched[0]|one.touched[1] != 0 {
+		t.trails = append(t.trails, one)
 	}
 }
-
-// put fills a batch's first row, which must be empty, with a member's story on a ruler that begins at one of the page's ticks.
-// Those signs stay until erase.
-func (s *stories) put(d *batch, m member, first int, whole Ticks) {
-	present, signs := whole, d.signs
-	for _, l := range s.of(m.story) {
-		switch number, ticks := l.number(), l.ticks(first)&whole; {
-		case number < absence:
-			signs[number] |= ticks
-		case number == absence:
-			present &^= ticks
-		case ticks != 0:
-			d.attend(0, number-absence, ticks)
-		}
-	}
-	f := &d.rows[0]
-	if f.marked = s.heads[m.story].marked; m.view != 0 && present != 0 {
-		f.view, f.ticks = uint32(m.view), present
-	}
-}
-
-// erase undoes what begin does not of put.
-func (s *stories) erase(d *batch, m member) {
-	for _, l := range s.of(m.story) {
-		if number := l.number(); number < absence {
-			d.signs[number] = 0
-		}
-	}
-}
-
-func (s *stories) bytes() int { return 8*cap(s.lines) + 16*cap(s.heads) + 24*len(s.byHash) }

@@ -36,7 +36,7 @@ func TestASessionWithTooManyTracksIsNoWitness(t *testing.T) {
 			if sets > 1 {
 				l.sets[0] = sealed(t, l.sets[0])
 			}
-			return Ask(q, &l.roster, l.sets, nil)
+			return Ask(q, &l.roster, l.sets)
 		}
 		if diff := cmp.Diff(ask(nil, 1), ask(inventor(256, 1), 3), equalAnswers); diff != "" {
 			t.Errorf("seed %d: an inventor changed the answer: %s", seed, diff)

@@ -24,7 +24,10 @@ var (
 	hostCam = Stream{From: "host", Track: "cam", Kind: report.Video}
 	samCam  = Stream{From: "sam", Track: "cam", Kind: report.Video}
 
-	equalAnswers = cmp.Options{cmpopts.EquateEmpty(), cmp.Transformer("Series", func(a GridAnswer) []Series { return a.Series() })}
+	equalAnswers = cmp.Options{
+		cmpopts.EquateEmpty(), cmp.Transformer("Series", func(a GridAnswer) []Series { return a.Series() }),
+		cmpopts.AcyclicTransformer("Spelled", func(a ProbeAnswer) ProbeAnswer { return *a.Spelled() }), cmpopts.IgnoreUnexported(ProbeAnswer{}),
+	}
 )
 
 // entry is one placed report.
@@ -154,9 +157,9 @@ func TestAnswersDependOnTheReportsReadAndOnNothingElse(t *testing.T) {
 				if len(lane.sets) > 0 {
 					lane.sets[0] = sealed(t, lane.sets[0])
 				}
-				got.Merge(overTheWire(t, Ask(overTheWire(t, q), &lane.roster, lane.sets, nil)))
+				got.Merge(overTheWire(t, Ask(overTheWire(t, q), &lane.roster, lane.sets)))
 			}
-			if diff := cmp.Diff(Ask(q, &whole.roster, whole.sets, nil), &got, equalAnswers); diff != "" {
+			if diff := cmp.Diff(Ask(q, &whole.roster, whole.sets), &got, equalAnswers); diff != "" {
 				t.Fatalf("seed %d (-one set +scattered):\n%s", seed, diff)
 			}
 		}
@@ -267,7 +270,7 @@ func TestGridAndMoment(t *testing.T) {
 	got := Ask(&Query{
 		Grids:   []Grid{{Span: clock.Span{From: epoch + 19_000, To: epoch + 22_000}}},
 		Moments: []Moment{{At: epoch + 21_500, Limit: 5}},
-	}, &lane.roster, lane.sets, nil)
+	}, &lane.roster, lane.sets)
 
 	want := &Answer{
 		Grids: []GridAnswer{summary.NewGridAnswer([]Series{{Stream: hostMic, Relay: "r", Cells: []Cell{
@@ -310,11 +313,11 @@ func TestHostileReportsCostNoMoreThanTheirSize(t *testing.T) {
 func TestReadsMayRunTogether(t *testing.T) {
 	dice := rand.New(rand.NewPCG(2, 0))
 	lane, q := laneOf(t, randomEntries(dice)), randomQuery(dice)
-	want, sets := Ask(q, &lane.roster, lane.sets, nil), []*summary.Set{sealed(t, lane.sets[0])}
+	want, sets := Ask(q, &lane.roster, lane.sets), []*summary.Set{sealed(t, lane.sets[0])}
 	var readers sync.WaitGroup
 	for range 4 {
 		readers.Go(func() {
-			if diff := cmp.Diff(want, Ask(q, &lane.roster, sets, nil), equalAnswers); diff != "" {
+			if diff := cmp.Diff(want, Ask(q, &lane.roster, sets), equalAnswers); diff != "" {
 				t.Error(diff)
 			}
 		})
