@@ -13,11 +13,25 @@ import (
 // cells answers a grid from a lane's counts. A session that reports on the same seconds again and again gets no more say for that,
 // and one that floods the grid with names gets none.
 func (a *Answer) cells(grid *window.Grid, lane Lane, counts []*summary.Counts) (none window.GridAnswer, _ error) {
+	doubtful, vetted, err := window.Vetted(grid, lane)
+	if err != nil {
+		return none, err
+	}
+	if vetted && len(doubtful) == 0 {
+		if answer, err := within(grid, counts, nil); err == nil {
+			return answer, nil
+		}
+	}
 	sets, err := lane.Windows(grid.WatchingNeed())
 	if err != nil {
 		return none, err
 	}
-	flooding := grid.Flooding(sets, lane.Roster().Len())
+	var flooding, overlapping []uint32
+	if vetted {
+		overlapping = grid.OverlappingAmong(sets, doubtful)
+	} else {
+		flooding, overlapping = grid.Flooding(sets, lane.Roster().Len()), grid.Overlapping(sets, lane.Roster().Len())
+	}
 	a.Flooded = a.Flooded || len(flooding) > 0
 	answer, err := withoutLinesOf(flooding, grid, sets, counts)
 	if err != nil && (grid.Crowding == summary.ShowCrowd || grid.Crowding == summary.ShowThinCrowd) {
@@ -28,7 +42,7 @@ func (a *Answer) cells(grid *window.Grid, lane Lane, counts []*summary.Counts) (
 	if err != nil {
 		return none, err
 	}
-	slots := slices.Concat(flooding, grid.Overlapping(sets, lane.Roster().Len()))
+	slots := slices.Concat(flooding, overlapping)
 	if len(slots) == 0 {
 		return answer, nil
 	}

@@ -23,6 +23,8 @@ type Counts struct {
 	open *builder
 	// byDetail has the tallies by second and, if those are large, by ten seconds. DecodeCounts may have read only the latter.
 	byDetail [Tens + 1]columns
+	// byRelay makes its index when it is first needed.
+	byRelay func() relayIndex
 }
 
 // Detail is how much of a stored set a grid needs.
@@ -86,30 +88,15 @@ func (c *Counts) stored(s scale) (columns, scale) {
 }
 
 // tallies writes the watched and trouble columns. It may leave out the seconds before first and from end on.
-// Given a relay, it leaves the others' empty.
-func (c *Counts) tallies(d Detail, first, end int64, relay string) (all columns) {
+func (c *Counts) tallies(d Detail, first, end int64) (all columns) {
 	var w sparseWriter
 	b := c.open
-	only, known := b.relayID[relay]
-	for shape, t := range b.watched {
-		var column []byte
-		if relay == "" || known && c.Shapes[shape].Relay == only {
-			column = t.column(&w, d, first, end)
-		}
-		all.watched = varint.AppendBytes(all.watched, column)
+	for _, t := range b.watched {
+		all.watched = varint.AppendBytes(all.watched, t.column(&w, d, first, end))
 	}
-	var lines []line
-	if relay == "" {
-		lines = slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
-			return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
-		})
-	} else if known {
-		for stream := range uint32(len(c.Streams)) {
-			if l := (line{stream, only}); b.lines[l] != nil {
-				lines = append(lines, l)
-			}
-		}
-	}
+	lines := slices.SortedFunc(maps.Keys(b.lines), func(a, b line) int {
+		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.relay, b.relay))
+	})
 	for _, l := range lines {
 		all.trouble = binary.AppendUvarint(binary.AppendUvarint(all.trouble, uint64(l.stream)), uint64(l.relay))
 		all.trouble = varint.AppendBytes(all.trouble, b.lines[l].column(&w, d, first, end))
@@ -156,5 +143,9 @@ func CountSteps(all []*Counts, from, step int64, counts []int) {
 
 // Bytes estimates the memory of decoded counts.
 func (c *Counts) Bytes() int {
-	return nameBytes*(len(c.Streams)+len(c.Relays)+len(c.Shapes)) + c.byDetail[Seconds].size() + c.byDetail[Tens].size()
+	return c.namesBytes() + c.byDetail[Seconds].size() + c.byDetail[Tens].size()
+}
+
+func (c *Counts) namesBytes() int {
+	return nameBytes * (len(c.Streams) + len(c.Relays) + len(c.Shapes))
 }

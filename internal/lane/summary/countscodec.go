@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sync"
 
 	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/report"
@@ -26,7 +27,7 @@ func CountsSize(head []byte, d Detail) int {
 // sealedTallies returns an open set's tallies as they are stored.
 func (c *Counts) sealedTallies() (byDetail [Tens + 1]columns) {
 	for d := Seconds; d == Seconds || d == Tens && byDetail[Seconds].size() >= tensFrom; d++ {
-		byDetail[d] = c.tallies(d, math.MinInt64, math.MaxInt64, "")
+		byDetail[d] = c.tallies(d, math.MinInt64, math.MaxInt64)
 		byDetail[d].reports = c.open.reports(d)
 	}
 	return byDetail
@@ -93,6 +94,7 @@ func DecodeCounts(b []byte, d Detail) (*Counts, error) {
 	if r.Err() != nil || r.More() {
 		return nil, ErrDamaged
 	}
+	c.byRelay = sync.OnceValue(c.indexRelays)
 	return c, nil
 }
 

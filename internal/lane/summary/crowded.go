@@ -56,15 +56,15 @@ func (c crowd) full() bool { return len(c.streams) > crowdedStreams || len(c.rel
 
 // Crowded reports whether a room's answer to the grid has too many names.
 func (g *Grid) Crowded(a *GridAnswer) bool {
-	bytes := 0
-	for l := range a.columns {
+	bytes, columns := 0, a.byLabel()
+	for l := range columns {
 		bytes += len(l)
 	}
-	if bytes <= crowdedStreams && len(a.columns) <= crowdedRelays {
+	if bytes <= crowdedStreams && len(columns) <= crowdedRelays {
 		return false
 	}
 	c := g.newCrowd()
-	for l := range a.columns {
+	for l := range columns {
 		l.each(func(relay string, s Stream) { c.add(relay, s) })
 	}
 	return c.full()

@@ -14,6 +14,10 @@ import (
 type GridAnswer struct {
 	// columns are by step, never change, and may be shared. Each counts for every stream of its label.
 	columns map[label][][]byte
+	// pieces has those of some lanes, which are not among the columns yet. They answer the grid.
+	pieces [][]piece
+	grid   Grid
+	sum    *piecesSum
 }
 
 // label names a relay and some streams. All who watch the same streams
@@ -67,12 +71,18 @@ func (a *GridAnswer) Merge(b *GridAnswer) {
 	for l, columns := range b.columns {
 		a.add(l, columns...)
 	}
+	if len(b.pieces) > 0 {
+		a.pieces, a.grid = append(a.pieces, b.pieces...), b.grid
+	}
+	if len(a.pieces) > 0 {
+		a.sum = new(piecesSum)
+	}
 }
 
 // spread returns the same answer with one stream in each label.
 func (a *GridAnswer) spread() (lines GridAnswer) {
 	sum := spareTotals.Get().(*total)
-	for l, columns := range a.columns {
+	for l, columns := range a.byLabel() {
 		var spread []label
 		l.each(func(relay string, s Stream) { spread = append(spread, labelOf(relay, s)) })
 		if len(spread) > 1 && len(columns) > 1 {
@@ -105,6 +115,7 @@ const maxLabelBytes = 128 << 10
 
 // MarshalBinary writes each label and the sum of its columns.
 func (a GridAnswer) MarshalBinary() (out []byte, _ error) {
+	a = GridAnswer{columns: a.byLabel()}
 	labelBytes := 0
 	for l := range a.columns {
 		labelBytes += len(l)
@@ -130,7 +141,7 @@ func (a GridAnswer) MarshalBinary() (out []byte, _ error) {
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *GridAnswer) UnmarshalBinary(b []byte) error {
-	a.columns = nil
+	*a = GridAnswer{}
 	r := varint.NewReader(slices.Clone(b))
 	for r.More() {
 		a.add(label(r.Bytes()), r.Bytes())

@@ -63,11 +63,14 @@ func (g *Grid) AskWithin(sets []*Counts, only Lines, most int) (_ GridAnswer, fi
 	if len(sets) == 0 {
 		return GridAnswer{}, true
 	}
+	if only == nil && g.inPieces(sets, most) {
+		return GridAnswer{grid: *g, pieces: [][]piece{g.piecesOf(sets)}, sum: new(piecesSum)}, true
+	}
 	b := g.gather(sets, only, most)
 	if b.full() {
 		return GridAnswer{}, false
 	}
-	a := GridAnswer{make(map[label][][]byte, len(b.groups))}
+	a := GridAnswer{columns: make(map[label][][]byte, len(b.groups))}
 	var column []byte
 	var streams []Stream
 	b.addUp(func(p *group, sum *total) {
@@ -116,7 +119,7 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 			relays[i] = intern(b.relayID, &b.relays, relay)
 		}
 	}
-	parts, steps := s.talliesFor(b.scale, b.Relay)
+	parts, steps := s.talliesFor(b.scale)
 
 	var own Shape
 	var key []byte
@@ -161,10 +164,10 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 	}
 }
 
-// talliesFor returns the watched and trouble columns that serve a scale, and the same scale for them. Given a relay, it may leave out the others.
-func (c *Counts) talliesFor(s scale, relay string) (columns, scale) {
+// talliesFor returns the watched and trouble columns that serve a scale, and the same scale for them.
+func (c *Counts) talliesFor(s scale) (columns, scale) {
 	if c.open != nil {
-		return c.tallies(Seconds, s.first, s.end, relay), s
+		return c.tallies(Seconds, s.first, s.end), s
 	}
 	return c.stored(s)
 }

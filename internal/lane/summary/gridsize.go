@@ -22,6 +22,7 @@ func (a *GridAnswer) Exceeds(g *Grid, cells int64) bool { return a.count(g, cell
 // count may count too many cells, if those are no more than few.
 func (a *GridAnswer) count(g *Grid, few int64) int64 {
 	s := g.scale()
+	a = &GridAnswer{columns: a.byLabel()}
 	// Each count is dearer than the one before, and no higher. Labels that overlap count twice until they are spread.
 	n := a.cells(func([][]byte) int64 { return (s.end-s.first)/s.step + 1 })
 	if n > few {

@@ -25,11 +25,7 @@ const (
 func jitterOf(interval clock.Span) int64 { return min(jitterMs, interval.Length()/jitterParts) }
 
 // WatchingNeed returns what Overlapping needs.
-func (g *Grid) WatchingNeed() *Need {
-	n := &Need{watchingOnly: true}
-	n.Add(g.Reads(), g.Reads())
-	return n
-}
+func (g *Grid) WatchingNeed() *Need { return VettingNeed(g.Reads()) }
 
 // Overlapping returns, in order, at least the slots of the sessions that tell of one of the grid's seconds too many times over.
 func (g *Grid) Overlapping(sets []*Set, sessions int) (slots []uint32) {
@@ -39,8 +35,14 @@ func (g *Grid) Overlapping(sets []*Set, sessions int) (slots []uint32) {
 	for _, s := range sets {
 		s.Watching.deepen(depths, span, doubtful)
 	}
+	return g.OverlappingAmong(sets, slices.Sorted(maps.Keys(doubtful)))
+}
+
+// OverlappingAmong is Overlapping for some slots, in order.
+func (g *Grid) OverlappingAmong(sets []*Set, doubtful []uint32) (slots []uint32) {
+	span, sets := g.Reads(), Within(sets, g.Reads())
 	var runs []Interval
-	for _, slot := range slices.Sorted(maps.Keys(doubtful)) {
+	for _, slot := range doubtful {
 		runs = runs[:0]
 		for _, s := range sets {
 			s.Watching.OfSession(slot, span, func(run *Interval) { runs = append(runs, *run) })

@@ -93,6 +93,8 @@ type builder struct {
 	shapeID  map[string]uint32
 	lines    map[line]*tally
 	watched  []*tally // by shape
+	// newestOn has, by relay, the last of its tallies that was made.
+	newestOn []*tally
 	// latestPlan has, by stream, the last plan that took it in.
 	latestPlan []*Plan
 	arrivals   arrivals
@@ -331,7 +333,7 @@ func (s *Set) internShape(p *Plan, hidden bool) uint32 {
 		id = uint32(len(s.Shapes))
 		s.open.shapeID[key] = id
 		s.Shapes = append(s.Shapes, sh)
-		s.open.watched = append(s.open.watched, &tally{})
+		s.open.watched = append(s.open.watched, s.open.newTally(sh.Relay, int32(id)))
 	}
 	return id
 }
@@ -353,7 +355,7 @@ const nameBytes, pageBytes = 96, 320
 
 // Bytes estimates the set's memory, with every section decoded.
 func (s *Set) Bytes() int {
-	n := nameBytes*(len(s.Streams)+len(s.Relays)+len(s.Shapes)) + s.Watching.bytes() + s.Marks.bytes() + s.Hurts.bytes()
+	n := s.namesBytes() + s.Watching.bytes() + s.Marks.bytes() + s.Hurts.bytes()
 	if s.sealed != nil {
 		return n + int(s.sealed.size.Load())
 	}

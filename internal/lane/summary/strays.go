@@ -50,7 +50,7 @@ func (g *Grid) flood(sets []*Counts, only Lines) map[Stream]bool {
 	strays, sum := map[Stream]bool{}, spareTotals.Get().(*total)
 	defer spareTotals.Put(sum)
 	for _, s := range sets {
-		parts, steps := s.talliesFor(g.scale(), "")
+		parts, steps := s.talliesFor(g.scale())
 		r := varint.NewReader(parts.watched)
 		for _, shape := range s.Shapes {
 			if sum.add(r.Bytes(), steps); !slices.ContainsFunc(sum.cells(), func(c Cell) bool { return c.WatchedMs > 0 }) {

@@ -28,6 +28,15 @@ type tally struct {
 	pages    map[int64]*[pageSeconds]amounts
 	latest   *[pageSeconds]amounts
 	latestAt int64
+	// id is as in an indexedTally, and previous is the tally before it on the same relay.
+	id       int32
+	previous *tally
+}
+
+func (b *builder) newTally(relay uint32, id int32) *tally {
+	b.newestOn = append(b.newestOn, make([]*tally, max(0, int(relay)+1-len(b.newestOn)))...)
+	b.newestOn[relay] = &tally{id: id, previous: b.newestOn[relay]}
+	return b.newestOn[relay]
 }
 
 // line is a stream on a relay.
@@ -68,7 +77,7 @@ func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, 
 	if t.trouble == nil {
 		key := line{t.stream, relay}
 		if t.trouble = b.lines[key]; t.trouble == nil {
-			t.trouble = &tally{}
+			t.trouble = b.newTally(relay, ^int32(t.stream))
 			b.lines[key] = t.trouble
 		}
 	}

@@ -43,7 +43,7 @@ type placeKey struct {
 	page   page
 }
 
-// place is where a page's raster is, if it has one.
+// place is where a page's raster is, or a span's vetting, if it has one.
 type place struct {
 	key   placeKey
 	cache *ScanCache
@@ -52,9 +52,10 @@ type place struct {
 	since   atomic.Int64
 	filled  atomic.Bool
 
-	mu     sync.Mutex
-	raster *raster
-	bytes  int
+	mu      sync.Mutex
+	raster  *raster
+	vetting *keptVetting
+	bytes   int
 }
 
 const (
@@ -134,12 +135,19 @@ func (m *ScanCache) plan(a *asking, lane Caching) {
 			a.askRaster(&h, nil)
 		}
 	}
-	at, now := a.place, m.now.Load()
-	if !a.done && !at.filled.Load() && now-at.since.Load() > queriesWithinMs {
+	a.paged = a.place.worthFilling()
+}
+
+// worthFilling reports whether the place is filled, or has had enough queries of late.
+func (at *place) worthFilling() bool {
+	if at.filled.Load() {
+		return true
+	}
+	if now := at.cache.now.Load(); now-at.since.Load() > queriesWithinMs {
 		at.since.Store(now)
 		at.queries.Store(0)
 	}
-	a.paged = at.filled.Load() || at.queries.Load() >= queriesForRaster
+	return at.queries.Load() >= queriesForRaster
 }
 
 // finish answers a probe for which plan needed the sets.
@@ -205,15 +213,20 @@ func (at *place) ask(a *asking, h *holdings, relays *relayNames) (apart senderSe
 
 // hold needs the lock.
 func (at *place) hold(x *raster) {
-	bytes := placeBytes
+	bytes := 0
 	if x != nil {
-		bytes += x.bytes()
+		bytes = x.bytes()
 	} else if at.filled.Load() {
 		at.since.Store(at.cache.now.Load())
 	}
 	at.raster = x
 	at.filled.Store(x != nil)
-	// A little more is charged than is held, so that the cache need not hear of each small growth.
+	at.charge(bytes)
+}
+
+// charge tells the cache of a little more than is held, so that it need not hear of each small growth. It needs the lock.
+func (at *place) charge(bytes int) {
+	bytes += placeBytes
 	if bytes > at.bytes || bytes < at.bytes-at.bytes/4 {
 		at.bytes = bytes + bytes/16
 		at.cache.places.Put(at.key, at, at.bytes)
