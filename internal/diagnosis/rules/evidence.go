@@ -71,11 +71,14 @@ func (f *facts) relayShowsAFault(relay string) bool {
 		return true
 	}
 	confined := func(from string) bool {
-		here, elsewhere := f.fates(from, on(relay)), f.fates(from, beside(relay))
 		troubled := func(fates [window.Classes]int) int {
 			return fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together]
 		}
-		return troubled(here) > max(1, here[window.Clean]) && elsewhere[window.Clean] > troubled(elsewhere)
+		if here := f.fates(from, on(relay)); troubled(here) <= max(1, here[window.Clean]) {
+			return false
+		}
+		elsewhere := f.fates(from, beside(relay))
+		return elsewhere[window.Clean] > troubled(elsewhere)
 	}
 	// A fault that this episode spans may have been the relay's, unless the sender's reports own up to it.
 	meanwhile := slices.Contains(f.HitMeanwhile, relay) && !f.senderShowsAFault()

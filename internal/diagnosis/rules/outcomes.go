@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
@@ -61,6 +62,10 @@ type senderOutcomes struct {
 	each, summed []window.Outcome
 	// episodes is all that the search found of this sender.
 	episodes []*episode.Episode
+	// totals has the sums of summed that have been asked for.
+	totals []totalFates
+	// next is the place in summed after the relay that was last sought.
+	next int
 }
 
 func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
@@ -110,16 +115,31 @@ func sumByRelay(each []window.Outcome, apart string) (summed []window.Outcome) {
 	return summed
 }
 
-// of returns a sender's outcomes, in as much detail as the filter needs.
+// of returns a sender's outcomes, in as much detail as the filter needs. Some may not pass it.
 func (all *outcomes) of(from string, among filter) []window.Outcome {
 	switch s := all.bySender[from]; {
 	case s == nil:
 		return nil
 	case among.test == isPerson, among.test == isOtherPerson:
 		return s.each
+	case among.test == onRelay:
+		return s.on(among.name)
 	default:
 		return s.summed
 	}
+}
+
+// on returns the summed outcomes of one relay. Most callers go through the relays in order, and then need no search.
+func (s *senderOutcomes) on(relay string) []window.Outcome {
+	first := s.next
+	if first == len(s.summed) || s.summed[first].Relay != relay {
+		first = sort.Search(len(s.summed), func(i int) bool { return s.summed[i].Relay >= relay })
+	}
+	s.next = first
+	for s.next < len(s.summed) && s.summed[s.next].Relay == relay {
+		s.next++
+	}
+	return s.summed[first:s.next]
 }
 
 func (all *outcomes) episodesOf(from string) []*episode.Episode {

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"slices"
+	"sort"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
@@ -59,26 +61,8 @@ func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) vote
 	return v
 }
 
-func (f *facts) fates(from string, among filter) (fates [window.Classes]int) {
-	outcomes := f.outcomes.of(from, among)
-	for i := range outcomes {
-		switch o := &outcomes[i]; {
-		case !among.passes(o.Relay, o.By):
-		case f.viewer != "" && o.By == f.viewer:
-			// The viewer's second device may share their link, so it can only clear the relay.
-			fates[window.Clean] += o.Classes[window.Clean]
-		case f.mayHaveResumed(from, o):
-			fates[window.Clean] += o.Classes[window.Clean]
-		case from == f.From && f.outageUnshared(o):
-			fates[window.Clean] += o.Classes[window.Clean]
-			fates[window.Partly] += o.Classes[window.Partly] + o.Classes[window.Grazed] + hitIn(o)
-		default:
-			for fate, n := range &o.Classes {
-				fates[fate] += n
-			}
-		}
-	}
-	return fates
+func (f *facts) fates(from string, among filter) [window.Classes]int {
+	return f.outcomes.fates(from, among, discount{viewer: f.viewer, resumed: f.mayHaveResumed(from), outage: from == f.From && f.longOutage()})
 }
 
 // fatesBarHiccups is the fates of all the lost sender's witnesses, with those who had only a hiccup counted as clean.
@@ -119,16 +103,16 @@ func hitIn(o *window.Outcome) int {
 	return o.Classes[window.Later] + o.Classes[window.Already] + o.Classes[window.Together]
 }
 
-// outageUnshared reports whether witnesses froze with their packets coming, while the viewer got none for long. That is another fault.
-func (f *facts) outageUnshared(o *window.Outcome) bool {
+// longOutage reports whether the viewer got no packets for long.
+func (f *facts) longOutage() bool {
 	dark := f.Viewer != nil && f.Dark[report.Audio] && f.Dark[report.Video] && f.CoreSpan().Length() >= episode.LongMs && f.HarmPercent >= episode.MostPercent
-	return dark && !f.Coarse && 4*o.Starved < hitIn(o)
+	return dark && !f.Coarse
 }
 
-// mayHaveResumed reports whether witnesses may only have booked, as a freeze, the time for which another sender had the camera off.
-// They missed no packet, and the probe was not told when that sender was idle.
-func (f *facts) mayHaveResumed(from string, o *window.Outcome) bool {
-	return from != f.From && 2*o.Starved < hitIn(o) && f.concurrent(from) == nil &&
+// mayHaveResumed reports whether witnesses may have booked, as a freeze, the time for which another sender had the camera off.
+// The probe was not told when that sender was idle.
+func (f *facts) mayHaveResumed(from string) bool {
+	return from != f.From && f.concurrent(from) == nil &&
 		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool { return p.From == from && p.Kind != report.Audio })
 }
 
@@ -166,10 +150,9 @@ func (f *facts) silent(from string, among filter) (n int) {
 }
 
 func (f *facts) turnout(relay string) window.Turnout {
-	for _, turnout := range f.group.Answer.Turnouts {
-		if turnout.Relay == relay {
-			return turnout
-		}
+	turnouts := f.group.Answer.Turnouts
+	if i, found := sort.Find(len(turnouts), func(i int) int { return strings.Compare(relay, turnouts[i].Relay) }); found {
+		return turnouts[i]
 	}
 	return window.Turnout{}
 }

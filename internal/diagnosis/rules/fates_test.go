@@ -1,0 +1,36 @@
+package rules
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"example.com/freezeframe/internal/lane/window"
+)
+
+func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	relays, people := []string{"", "a", "b", "c", "d"}, []string{"", "other", "viewer"}
+	for range 200 {
+		var each []window.Outcome
+		for _, relay := range relays {
+			for _, person := range people {
+				o := window.Outcome{Relay: relay, By: person, Starved: random.IntN(6)}
+				for class := range o.Classes {
+					o.Classes[class] = random.IntN(5)
+				}
+				if random.IntN(2) == 0 {
+					each = append(each, o)
+				}
+			}
+		}
+		all := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each, summed: sumByRelay(each, "viewer")}}}
+		for range 50 {
+			relay := relays[random.IntN(len(relays))]
+			among := [...]filter{anywhere, on(relay), beside(relay)}[random.IntN(3)]
+			d := discount{viewer: "viewer", resumed: random.IntN(2) == 0, outage: random.IntN(2) == 0}
+			if got, want := all.fates("host", among, d), d.sum(all.bySender["host"].summed, among); got != want {
+				t.Fatalf("%+v under %+v: %v, want %v, of %v", among, d, got, want, each)
+			}
+		}
+	}
+}
