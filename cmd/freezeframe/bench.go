@@ -90,6 +90,9 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&l.Drain, "drain", 30*time.Second, "the longest wait for the last acks")
 	flags.DurationVar(&l.Backfill, "backfill", 0, "give the keynote this much past, which is sent during the ramp")
 	flags.DurationVar(&l.JoinBurst, "join-burst", 0, "open the keynote in the measured time, and have all join within this long")
+	// Keeps a long ramp's registrations within their grace, so that the keynote's verdicts turn final and not revised. Off, so that runs
+	// compare with earlier ones. Turn it on with a ramp of over 10 s. See journal/checking-a-million.md.
+	flags.BoolVar(&l.JoinInRamp, "join-in-ramp", false, "have the keynote's viewers join over the ramp, and not all in its first second")
 	flags.IntVar(&l.Reconnect, "reconnect", 0, "cut this `percentage` of the connections at once, a third of the way through")
 	// Measures clients that ignore the pace, and gains nothing. Off, as the shipped clients follow it.
 	// Set it to 1 to size a cluster that runs with --pace 1. See journal/waking.md.

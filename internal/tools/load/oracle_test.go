@@ -2,7 +2,10 @@ package load
 
 import (
 	"bytes"
+	"flag"
+	"runtime"
 	"testing"
+	"time"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -38,5 +41,36 @@ func TestOnlyAPunctualOracleLeavesOutLateReports(t *testing.T) {
 	}
 	if all, punctual := reports(false), reports(true); all-punctual != 3 || punctual < 100 {
 		t.Errorf("of %d reports, %d are left without the 3 that were late", all, punctual)
+	}
+}
+
+var oracleViewers = flag.Int("viewers", 100_000, "the size of BenchmarkOracle's keynote")
+
+// BenchmarkOracle times the offline side of a huge room's check, for a keynote of 130 s.
+func BenchmarkOracle(b *testing.B) {
+	rooms, err := mix.New(mix.Config{Seed: 1, Start: 1_799_000_000_000, Length: 130 * time.Second, Seats: *oracleViewers, Keynote: *oracleViewers})
+	if err != nil {
+		b.Fatal(err)
+	}
+	room := rooms.Room(0)
+	for b.Loop() {
+		began := time.Now()
+		service, err := rebuild(b.Context(), room, clock.Always.To, new(bytes.Buffer), false)
+		if err != nil {
+			b.Fatal(err)
+		}
+		built := time.Since(began)
+		for n := range int64(sampledTickets + keynoteTickets) {
+			t := rooms.Ticket(n, room.Open)
+			if _, err := service.Verdict(b.Context(), t.Room, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{}); err != nil {
+				b.Fatal(err)
+			}
+		}
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		runtime.KeepAlive(service)
+		b.ReportMetric(built.Seconds(), "s-to-build")
+		b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-kept")
 	}
 }

@@ -30,7 +30,8 @@ import (
 const (
 	// registerEvery is how long the simulated backend gathers joins before it registers them.
 	registerEvery = 100 * time.Millisecond
-	registrars    = 32
+	// A worker makes so many requests at once, and one more for every roomsPerRegistrar of its rooms, as each room needs its own.
+	registrars, roomsPerRegistrar = 32, 32
 	// keptUpMillis: a cluster that has acknowledged everything this soon after the rooms close had no backlog to speak of.
 	keptUpMillis = 2000
 	// A worker follows up this many rooms of at most this size, whose exports are quick.
@@ -105,7 +106,7 @@ func Run(ctx context.Context, p *plan.Plan, worker int, nodes *balancer.Nodes) (
 	var helpers sync.WaitGroup
 	arrivals := make(chan *session, len(c.sessions))
 	helpers.Go(func() { own = tally.MeterSelf(ctx, &p.Load) })
-	helpers.Go(func() { c.register(timed, arrivals) })
+	helpers.Go(func() { c.register(timed, rooms.Rooms()/(p.Parts*p.Workers()), arrivals) })
 	if p.JSON {
 		c.postAll(timed, arrivals)
 	} else {
@@ -131,9 +132,9 @@ func (c *crowd) cast(rooms *mix.Mix, seats []int) {
 			}
 			s := &session{Sample: Sample{Seat: seat, Nth: nth}, stream: stream, joins: stream.Person.JoinedAt, keynote: seat < p.Keynote}
 			s.box.Phase = outbox.AnyPhase()
-			if s.keynote {
+			if s.keynote && !p.JoinInRamp {
 				s.joins = max(s.joins, p.Start+p.Ramp.Milliseconds()*int64(seat)/int64(p.Keynote))
-			} else {
+			} else if !s.keynote {
 				// A room's first sessions join within a second, and are registered in one request.
 				s.joins = max(s.joins, stream.Room.Stage[0].JoinedAt+1000)
 			}
@@ -144,10 +145,10 @@ func (c *crowd) cast(rooms *mix.Mix, seats []int) {
 }
 
 // register is the platform's backend. It passes on each session once it has a token.
-func (c *crowd) register(ctx context.Context, arrivals chan<- *session) {
+func (c *crowd) register(ctx context.Context, rooms int, arrivals chan<- *session) {
 	defer close(arrivals)
 	var requests errgroup.Group
-	requests.SetLimit(registrars)
+	requests.SetLimit(registrars + rooms/roomsPerRegistrar)
 	for waiting := c.sessions; len(waiting) > 0 && tally.Sleep(ctx, time.UnixMilli(waiting[0].joins).Add(registerEvery)); {
 		due := time.UnixMilli(waiting[0].joins).Add(registerEvery)
 		byRoom := map[string][]*session{}

@@ -55,6 +55,8 @@ type Load struct {
 	Backfill time.Duration `json:"backfill_ns"`
 	// JoinBurst, if set, opens the keynote as the measured time begins, and has its viewers join within this time.
 	JoinBurst time.Duration `json:"join_burst_ns"`
+	// JoinInRamp has the keynote's viewers join as they connect. Otherwise all have joined in the first second, and connect with their past.
+	JoinInRamp bool `json:"join_in_ramp,omitzero"`
 	// Reconnect is the percentage of connections that are cut at once, a third of the way through the measured time.
 	Reconnect int `json:"reconnect,omitzero"`
 
@@ -106,6 +108,8 @@ func (l *Load) Validate() error {
 		return errors.New("only the wide mix takes a number of relays, of at least 2")
 	case l.Backfill > 0 && l.JoinBurst > 0:
 		return errors.New("a keynote cannot have both a past to backfill and a join burst")
+	case l.JoinInRamp && l.Backfill+l.JoinBurst > 0:
+		return errors.New("a keynote that joins in the ramp has neither a past to backfill nor a join burst")
 	case l.JoinBurst > l.Duration:
 		return errors.New("the join burst must fit in the duration")
 	case l.Reconnect < 0 || l.Reconnect > 100 || l.JSON && l.Reconnect > 0:
@@ -148,11 +152,15 @@ func (l *Load) Prefix() string { return strconv.FormatInt(l.Start/1000%1_000_000
 
 // Mix returns the rooms and people.
 func (l *Load) Mix() (*mix.Mix, error) {
-	return mix.New(mix.Config{
+	config := mix.Config{
 		Seed: l.Seed, Start: l.Start, Length: l.Closes().Sub(time.UnixMilli(l.Start)), Seats: l.Participants, Keynote: l.Keynote, Prefix: l.Prefix(),
 		Ramp: l.Ramp, KeynoteStart: l.KeynoteStart().UnixMilli(), KeynoteJoin: l.JoinBurst,
 		Calls: l.Calls, Wide: l.Wide, Relays: l.Relays, Failure: l.Measured().Add(firstFailure).UnixMilli(),
-	})
+	}
+	if l.JoinInRamp {
+		config.KeynoteJoin, config.KeynoteWaits = l.Ramp, true
+	}
+	return mix.New(config)
 }
 
 // Connections is how many connections the whole run holds.

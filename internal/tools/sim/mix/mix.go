@@ -39,6 +39,8 @@ type Config struct {
 	KeynoteJoin time.Duration
 	// KeynoteRelays, if set, is how many relays the keynote has in the standard mix, whatever its size.
 	KeynoteRelays int
+	// KeynoteWaits has its faults begin only once all those have joined, so that each can reach the whole room.
+	KeynoteWaits bool
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.

@@ -83,8 +83,16 @@ func (m *Mix) build(index int) *Room {
 	for nth := 0; nth == 0 || r.meeting > 0 && r.meetingStart(nth) < r.Open.To-shortestOpen.Milliseconds(); nth++ {
 		r.seatStage(d, nth)
 	}
-	atSender := index%2 == 0
-	for t := r.Open.From + d.Between(10_000, gap/2); t < r.Open.To-20_000; t += d.Between(gap/2, gap*3/2) {
+	if m.config.Calls && !keynote {
+		for _, p := range r.Stage {
+			r.maybeStraggle(d, p)
+		}
+	}
+	atSender, begins := index%2 == 0, r.Open.From
+	if keynote && m.config.KeynoteWaits {
+		begins += r.filling
+	}
+	for t := begins + d.Between(10_000, gap/2); t < r.Open.To-20_000; t += d.Between(gap/2, gap*3/2) {
 		// In the wide mix a relay never fails for one room alone.
 		r.Inject(r.sharedFault(d, atSender || m.platform != nil, world.Span{From: t, To: t + d.Between(2000, 14_000)}))
 		atSender = !atSender
@@ -165,15 +173,22 @@ func (r *Room) Person(seat, nth int) *world.Person {
 		return nil
 	}
 	p := r.newPerson(seat, nth, stay)
-	if p.Straggles = d.Chance(stragglerPermille); p.Straggles {
-		effect, who := dice.Pick(d, world.Loss, world.Loss, world.Cap, world.Blackout), []*world.Person{p}
-		for t := stay.From + d.Between(2000, 25_000); t < stay.To; t += d.Between(10_000, 30_000) {
-			f := world.AnyFault(d, world.Downlink, effect, world.Span{From: t, To: t + d.Between(4000, 25_000)})
-			f.Who, t = who, f.To
-			r.Inject(f)
-		}
-	}
+	r.maybeStraggle(d, p)
 	return p
+}
+
+// maybeStraggle puts a few people on a bad line, which spoils what they receive and holds their reports up.
+func (r *Room) maybeStraggle(d *dice.Dice, p *world.Person) {
+	p.Straggles = d.Chance(stragglerPermille)
+	if !p.Straggles {
+		return
+	}
+	effect, who := dice.Pick(d, world.Loss, world.Loss, world.Cap, world.Blackout), []*world.Person{p}
+	for t := p.JoinedAt + d.Between(2000, 25_000); t < p.Leaves; t += d.Between(10_000, 30_000) {
+		f := world.AnyFault(d, world.Downlink, effect, world.Span{From: t, To: t + d.Between(4000, 25_000)})
+		f.Who, t = who, f.To
+		r.Inject(f)
+	}
 }
 
 // At returns the session that has a seat at time t, or is about to. It is nil if there is none.

@@ -13,6 +13,7 @@ const (
 	// suffererTicketPermille is how often the complainant is sought among the few on a bad link or relay.
 	suffererTicketPermille = 250
 	shortestTicket         = 10_000
+	seatTries              = 50
 	longestTicket          = 300_000
 )
 
@@ -70,6 +71,12 @@ func (m *Mix) Ticket(n int64, within world.Span) Ticket {
 			if person = p; room.suffers(p, span) {
 				break
 			}
+		}
+	}
+	// While a room fills slowly most seats are empty, and their tickets must not all fall to the host.
+	for tries := 0; person == room.Stage[0] && room.filling > 1000 && tries < seatTries; tries++ {
+		if p := room.At(d.Int(0, room.Size-1), middle); p != nil && p.JoinedAt <= middle {
+			person = p
 		}
 	}
 	return room.Ticket(person, span)
