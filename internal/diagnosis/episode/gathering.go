@@ -44,19 +44,32 @@ func (q *Search) Gathering(g *Group) clock.Span {
 // Audience is a sender's viewers on one relay.
 type Audience struct{ From, Relay string }
 
-// Attendance counts an audience at the start of the time in which reports may be gathered, and those of it who have reported since.
+// Attendance counts an audience during the time in which reports may be gathered, and those of it who have reported on its last second.
 type Attendance struct{ Present, Heard int }
 
 // AskAttendance has the next round count the audiences of a group's senders while reports may be gathered. The result awaits that.
 func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error) {
 	gathering := q.Gathering(g)
 	until := min(gathering.To, g.Episodes[0].CoreSpan().To, q.Reads.To-window.Reach-report.DefaultDur)
-	grid := q.gridOn(g, clock.Span{From: gathering.From - report.DefaultDur, To: until})
-	pending := q.askSoon(grid)
+	// Whole seconds let a storm's tickets ask the same few questions.
+	const second = 1000
+	span := clock.Span{From: (gathering.From/second-1)*second + second/2, To: (until-1)/second*second + second/2}
+	pending := &pendingProbe{Probe: window.RollCall(span, q.Reads)}
+	q.pendingProbes = append(q.pendingProbes, pending)
 	return func() (map[Audience]Attendance, error) {
-		series, err := q.await(pending)
-		return attendanceIn(grid.WithoutFlood(series), (until-1)/1000-grid.Span.From/1000), err
+		if pending.answer == nil {
+			if _, err := q.round(Question{}); err != nil {
+				return nil, err
+			}
+		}
+		return attendanceIn(pending.answer.Spelled().Outcomes, g), nil
 	}
+}
+
+// pendingProbe is a probe that goes with the next round, whatever that is for.
+type pendingProbe struct {
+	window.Probe
+	answer *window.ProbeAnswer
 }
 
 // gridOn is the grid of the streams that a group lost.
@@ -73,19 +86,12 @@ func (q *Search) gridOn(g *Group, span clock.Span) window.Grid {
 	return grid
 }
 
-func attendanceIn(all []window.Series, last int64) map[Audience]Attendance {
+func attendanceIn(roll []window.Outcome, g *Group) map[Audience]Attendance {
 	counts := map[Audience]Attendance{}
-	for _, series := range all {
-		audience := Audience{series.From, series.Relay}
-		a := counts[audience]
-		for _, c := range series.Cells {
-			viewers := int((c.WatchedMs + 500) / 1000)
-			a.Present = max(a.Present, viewers)
-			if c.Step == last {
-				a.Heard = max(a.Heard, viewers)
-			}
+	for i := range roll {
+		if o := &roll[i]; slices.ContainsFunc(g.Episodes, func(e *Episode) bool { return e.From == o.From }) {
+			counts[Audience{o.From, o.Relay}] = Attendance{o.Classes[window.Heard] + o.Classes[window.Unheard], o.Classes[window.Heard]}
 		}
-		counts[audience] = a
 	}
 	return counts
 }

@@ -37,17 +37,21 @@ type Answer struct {
 }
 
 // round returns an answer to every part of the question, also from a room with no lanes.
-// The grids that are pending go with it. It makes no round if there is nothing to ask.
+// The grids and probes that are pending go with it. It makes no round if there is nothing to ask.
 func (q *Search) round(question Question) (answer Answer, err error) {
 	if err := q.Late(); err != nil {
 		return answer, err
 	}
-	pending, own := q.pending, 0
-	if q.pending = nil; len(pending) > 0 {
+	pending, probes, own := q.pending, q.pendingProbes, 0
+	q.pending, q.pendingProbes = nil, nil
+	if len(pending)+len(probes) > 0 {
 		query := *cmp.Or(question.Windows, new(window.Query))
 		own, query.Grids = len(query.Grids), slices.Clip(query.Grids)
 		for _, p := range pending {
 			query.Grids = append(query.Grids, p.Grid)
+		}
+		for _, p := range probes {
+			query.Probes = append(slices.Clip(query.Probes), p.Probe)
 		}
 		question.Windows = &query
 	}
@@ -67,6 +71,9 @@ func (q *Search) round(question Question) (answer Answer, err error) {
 	}
 	for i, p := range pending {
 		p.answer = &answer.Windows.Grids[own+i]
+	}
+	for i, p := range probes {
+		p.answer = &answer.Windows.Probes[len(asked.Probes)-len(probes)+i]
 	}
 	return answer, nil
 }

@@ -41,6 +41,8 @@ type Search struct {
 	// bookPauses holds the streams of speech in which viewers book the sender's pauses as lost.
 	bookPauses map[window.Stream]bool
 	pending    []*pendingGrid
+	// pendingProbes go with the next round too.
+	pendingProbes []*pendingProbe
 	// audience is how the person's streams fared, or everybody's, once that is asked for.
 	audience *pendingGrid
 	// audienceHeard is the start of the last second on which any of the audience has reported.

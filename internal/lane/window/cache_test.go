@@ -344,6 +344,7 @@ func variantOf(p Probe, dice *rand.Rand) Probe {
 	}
 	changes := []func(){
 		func() { p.Streams = nil },
+		func() { p.Roll = p.Core &^ (p.Core >> 1) },
 		func() { p.Ruler.Span = clock.Span{From: p.Ruler.Time(-1), To: p.Ruler.Span.To - 1<<p.Ruler.Shift} },
 		func() { p.Core >>= 2 },
 		func() { p.Opening <<= 4 },

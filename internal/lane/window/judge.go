@@ -150,6 +150,10 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 		*found, j.casts = finding{relay: noRelay}, casts
 		return
 	}
+	if j.Roll != 0 {
+		j.callRoll(&a, found)
+		return
+	}
 	var hit, onset Ticks
 	status, trails := leftOut, s.trails
 	for i := range a.selectors {

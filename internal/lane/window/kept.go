@@ -77,7 +77,7 @@ func (ps *keptPartials) fill(k *keptPartial, p *partial, edits int) {
 // appendKey appends all that a count of a raster's members depends on.
 func (p *Probe) appendKey(key []byte) []byte {
 	key = binary.AppendVarint(binary.AppendVarint(key, p.Ruler.Span.From), p.Ruler.Span.Length())
-	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, Ticks(p.Need), Ticks(p.Slack)} {
+	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, p.Roll, Ticks(p.Need), Ticks(p.Slack)} {
 		key = binary.LittleEndian.AppendUint64(key, uint64(n))
 	}
 	for i := range p.Streams {

@@ -51,6 +51,10 @@ type Ruler struct {
 // the same ruler. One with margins has only whole ticks, as a raster needs. One without stands for a report, and keeps all that it may.
 func NewRuler(span clock.Span, beforeMs, afterMs int64, limits clock.Span) Ruler {
 	const finest = 7
+	return newRuler(finest, span, beforeMs, afterMs, limits)
+}
+
+func newRuler(finest uint8, span clock.Span, beforeMs, afterMs int64, limits clock.Span) Ruler {
 	for r := (Ruler{Shift: finest}); ; r.Shift++ {
 		ticks := func(ms int64) int64 { return r.round(ms + r.tickMs()/2) }
 		r.Span = clock.Span{From: r.round(span.From), To: r.round(span.To-1) + r.tickMs()}
@@ -110,6 +114,8 @@ type Probe struct {
 	Named []string
 	// Witnesses is how many witnesses to list.
 	Witnesses int
+	// Roll, if set, makes it a RollCall on these ticks.
+	Roll Ticks `cbor:",omitempty"`
 }
 
 // Probed is what the asker knows of a stream.

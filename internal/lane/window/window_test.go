@@ -261,6 +261,18 @@ func TestClasses(t *testing.T) {
 	}
 }
 
+func TestRollCall(t *testing.T) {
+	lane := laneOf(t, slices.Concat(viewer("back", "  ??"), viewer("gathering", "    ????"), viewer("gone", "????????"), viewer("hit", "########")))
+	p := RollCall(clock.Span{From: epoch + 15_000, To: epoch + 20_500}, clock.Span{From: epoch, To: epoch + 40_000})
+	heard, unheard := [Classes]int{Heard: 1}, [Classes]int{Unheard: 1}
+	want := &ProbeAnswer{Outcomes: []Outcome{
+		{From: "host", Relay: "back", Classes: heard}, {From: "host", Relay: "gathering", Classes: unheard}, {From: "host", Relay: "hit", Classes: heard},
+	}}
+	if diff := cmp.Diff(want, p.scan(&lane.roster, lane.sets), equalAnswers); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestGridAndMoment(t *testing.T) {
 	entries := append(viewer("a", "      ##"), viewer("b", "       ?")...)
 	for i := range entries {
