@@ -1,96 +1,259 @@
 package lane
 
 import (
-	"math"
-	"unsafe"
+	"math/bits"
+	"slices"
+	"strings"
+	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
-	"example.com/freezeframe/internal/lib/prefetch"
+	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/report"
 )
 
-// listedAhead, in ms, lets a list of debtors serve the questions that come a little later.
-const listedAhead = 1000
+// Clients gather healthy reports, so nearly every session owes some, and each ticket of a storm counts them in every lane.
+// A large lane that is asked therefore keeps its debtors in a form that does not grow with it. Saving a report only sets a bit
+// for its seat, and the next question moves those sessions.
 
-// Debtors is the seated sessions that may owe reports, in a form that is quick to go through. It holds until the lane changes.
-//
-// Clients gather healthy reports, so nearly every session owes some, and each ticket of a keynote's storm counts them all.
-// Reading a session is a wait for memory. With this list, the tickets between two changes share those waits.
-type Debtors struct {
-	listed bool
-	// behind is the frontier from which a regular session is left out.
-	behind int64
-	steady []ledger.Steady
+const (
+	// keptDebtorsFrom is the size of the lanes whose debtors are worth keeping between questions.
+	keptDebtorsFrom = 256
+	// namedWithin is how many sessions, in order of id, are tried before all the awaited are offered to a Namer.
+	namedWithin = 256
+)
+
+// debtors is the sessions of a lane that may owe reports.
+type debtors struct {
+	// mu is held by a reader of the lane. Whoever changes the lane has it alone.
+	mu sync.Mutex
+	of seatingPlan
+	// changed has a bit for each seat that must be read again.
+	changed    []uint64
+	anyChanged bool
+
+	// calendar has the steady sessions that are only seconds behind. recent has the same by seat, and owes nothing for other seats.
+	calendar ledger.Calendar
+	recent   []ledger.Steady
+	// laggards were steady and further behind when the list was made. They are in order of id, and lagging has their places by slot.
+	laggards []ledger.Steady
+	lagging  map[uint32]int
+	// others is the rest, and listed has their places by slot.
 	others []debtor
+	listed map[uint32]int
 }
 
-// debtor is a copy of all that its debts need of a session that is not steady. It shares the ledger's lists.
+// seatingPlan changes whenever a session that has no seat does, or seats are numbered anew.
+type seatingPlan struct {
+	roster      *roster.Roster
+	departed    *departed
+	count, void int
+}
+
+// debtor is a copy of all that its debts need of a session. It shares the ledger's lists.
 type debtor struct {
-	slot                       uint32
-	owesFrom, joinedAt, leftAt int64
-	ledger                     ledger.Ledger
+	slot             uint32
+	joinedAt, leftAt int64
+	ledger           ledger.Ledger
 }
 
-// Reset must follow any change of the lane.
-func (d *Debtors) Reset() { d.listed = false }
-
-// CountDebts adds what every session owes. It makes the list of debtors anew if that will not do.
-func (l *Lane) CountDebts(d *ledger.Debts, debtors *Debtors) {
-	add := func(slot uint32) { d.Add(slot, l.Ledger(slot), l.roster.Stay(slot)) }
-	if l.dormant != nil {
-		for _, slot := range l.mayOweFrom(clock.Span{From: min(d.Ends.From, d.Open.From), To: d.Before()}) {
-			add(slot)
+// noteChange must follow every change of a seat.
+func (l *Lane) noteChange(seat uint32) {
+	if d := l.debtors.Load(); d != nil {
+		d.anyChanged = true
+		if word := int(seat / 64); word < len(d.changed) { // a newer seat is read anyway
+			d.changed[word] |= 1 << (seat % 64)
 		}
+	}
+}
+
+// CountDebts adds what every session owes, and gives the namer at least the first of the awaited. It counts as a read.
+func (l *Lane) CountDebts(sum *ledger.Debts, names ledger.Namer) {
+	if l.dormant != nil || l.Len() < keptDebtorsFrom || len(l.sessions) > ledger.CalendarSessions {
+		l.countEachDebtor(sum, names)
 		return
 	}
-	behind := d.Before() - report.DefaultDur
-	if !debtors.listed || debtors.behind < behind {
-		l.listDebtors(debtors, behind+listedAhead)
+	if l.debtors.Load() == nil {
+		l.debtors.CompareAndSwap(nil, new(debtors))
 	}
-	d.AddSteady(debtors.steady)
-	for i := range debtors.others {
-		if o := &debtors.others[i]; o.owesFrom < behind {
-			d.Add(o.slot, &o.ledger, &report.Session{JoinedAt: o.joinedAt, LeftAt: o.leftAt})
+	d := l.debtors.Load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch plan := (seatingPlan{l.roster, l.departed, l.departed.count, l.departed.void}); {
+	case d.of != plan || !d.calendar.Serves(sum.Now):
+		d.of = plan
+		l.listDebtors(d, sum.Now)
+	case d.anyChanged:
+		l.updateDebtors(d)
+	}
+	d.countLaggards(sum, names)
+	d.countOthers(sum, names)
+	l.countRecent(d, sum, names)
+}
+
+func (l *Lane) countEachDebtor(sum *ledger.Debts, names ledger.Namer) {
+	slots := l.MayOwe(sum.Before())
+	if l.dormant != nil {
+		slots = slices.Values(l.mayOweFrom(clock.Span{From: min(sum.Ends.From, sum.Open.From), To: sum.Before()}))
+	}
+	for slot := range slots {
+		sum.Add(slot, l.Ledger(slot), l.roster.Stay(slot), names)
+	}
+}
+
+func (d *debtors) countLaggards(sum *ledger.Debts, names ledger.Namer) {
+	before := sum.Awaited
+	sum.AddSteady(d.laggards...)
+	for i := 0; i < len(d.laggards) && sum.Awaited > before; i++ {
+		if !sum.AwaitsSteady(d.laggards[i]) {
+			continue
+		}
+		if !names.Wants(d.laggards[i].Slot) {
+			return
+		}
+		names.Take(d.laggards[i].Slot)
+	}
+}
+
+func (d *debtors) countOthers(sum *ledger.Debts, names ledger.Namer) {
+	for i := range d.others {
+		o := &d.others[i]
+		sum.Add(o.slot, &o.ledger, &report.Session{JoinedAt: o.joinedAt, LeftAt: o.leftAt}, names)
+	}
+}
+
+func (l *Lane) countRecent(d *debtors, sum *ledger.Debts, names ledger.Namer) {
+	before := sum.Awaited
+	counted := sum.AddCalendar(&d.calendar)
+	if !counted {
+		sum.AddSteady(d.recent...)
+	}
+	if sum.Awaited == before {
+		return
+	}
+	tried := 0
+	for slot := range l.roster.InOrder() {
+		if !names.Wants(slot) {
+			return
+		}
+		if seat, seated := l.seats.of(slot); seated && sum.AwaitsSteady(d.recent[seat]) {
+			names.Take(slot)
+		}
+		tried++
+		if tried == namedWithin {
+			break
+		}
+	}
+	for _, s := range d.recent {
+		if sum.AwaitsSteady(s) && names.Wants(s.Slot) {
+			names.Take(s.Slot)
+		}
+	}
+}
+
+func (l *Lane) listDebtors(d *debtors, now int64) {
+	d.calendar.Reset(now)
+	d.recent, d.laggards, d.others = d.recent[:0], d.laggards[:0], d.others[:0]
+	d.lagging, d.listed = map[uint32]int{}, map[uint32]int{}
+	d.changed, d.anyChanged = d.changed[:0], false
+	d.seatUpTo(len(l.sessions))
+	for seat := range l.sessions {
+		s := &l.sessions[seat]
+		switch steady, is := s.ledger.Steady(s.slot, s.leftIfUnsteady()); {
+		case !is:
+			l.listOther(d, s.slot, &s.ledger)
+		case d.calendar.Takes(steady):
+			d.calendar.Enter(steady)
+			d.recent[seat] = steady
+		default:
+			d.laggards = append(d.laggards, steady)
 		}
 	}
 	for slot := range l.unfinishedDeparted {
-		add(slot)
+		saved := l.Ledger(slot)
+		if steady, is := saved.Steady(slot, l.roster.Stay(slot).LeftAt); is {
+			d.laggards = append(d.laggards, steady)
+		} else {
+			l.listOther(d, slot, saved)
+		}
+	}
+	slices.SortFunc(d.laggards, func(a, b ledger.Steady) int { return strings.Compare(l.roster.ID(a.Slot), l.roster.ID(b.Slot)) })
+	for place, s := range d.laggards {
+		d.lagging[s.Slot] = place
+	}
+	d.calendar.Sum()
+}
+
+// leftIfUnsteady is leftAt, without a wait for a steady session's third cache line.
+func (s *session) leftIfUnsteady() int64 {
+	if s.steady {
+		return 0
+	}
+	return s.leftAt
+}
+
+// seatUpTo adds seats that owe nothing.
+func (d *debtors) seatUpTo(seats int) {
+	var nobody ledger.Steady
+	nobody.Forgive()
+	for d.recent = slices.Grow(d.recent, seats-len(d.recent)); len(d.recent) < seats; {
+		d.recent = append(d.recent, nobody)
+	}
+	d.changed = append(d.changed, make([]uint64, (seats+63)/64-len(d.changed))...)
+}
+
+func (l *Lane) updateDebtors(d *debtors) {
+	known := len(d.recent)
+	d.seatUpTo(len(l.sessions))
+	for seat := known; seat < len(l.sessions); seat++ {
+		l.noteChange(uint32(seat))
+	}
+	for i, word := range d.changed {
+		for ; word != 0; word &= word - 1 {
+			l.updateDebtor(d, 64*i+bits.TrailingZeros64(word))
+		}
+	}
+	clear(d.changed)
+	d.anyChanged = false
+	d.calendar.Sum()
+}
+
+func (l *Lane) updateDebtor(d *debtors, seat int) {
+	s := &l.sessions[seat]
+	if d.recent[seat].Owes() {
+		d.calendar.Strike(d.recent[seat])
+		d.recent[seat].Forgive()
+	} else {
+		d.unlist(s.slot)
+	}
+	steady, is := s.ledger.Steady(s.slot, s.leftIfUnsteady())
+	if is && d.calendar.Takes(steady) {
+		d.calendar.Enter(steady)
+		d.recent[seat] = steady
+	} else if place, lagged := d.lagging[s.slot]; is && lagged {
+		d.laggards[place] = steady
+	} else {
+		l.listOther(d, s.slot, &s.ledger)
 	}
 }
 
-// listDebtors reads two cache lines of a session, which it asks for ahead.
-func (l *Lane) listDebtors(d *Debtors, behind int64) {
-	*d = Debtors{listed: true, behind: behind, steady: d.steady[:0], others: d.others[:0]}
-	const batch = 16
-	seats := make([]int, 0, batch)
-	for seat := 0; seat < len(l.frontiers); {
-		for seats = seats[:0]; seat < len(l.frontiers) && len(seats) < batch; seat++ {
-			if l.mayOwe(seat, behind) {
-				s := &l.sessions[seat]
-				prefetch.Front(s, unsafe.Offsetof(s.ledger)+unsafe.Offsetof(s.ledger.Ends)).Fetch()
-				seats = append(seats, seat)
-			}
-		}
-		for _, seat := range seats {
-			if s := &l.sessions[seat]; s.steady && s.ledger.Unbroken() {
-				d.steady = append(d.steady, s.ledger.Steady(s.slot))
-			} else {
-				stay := l.roster.Stay(s.slot)
-				d.others = append(d.others, debtor{s.slot, l.owesFrom(seat), stay.JoinedAt, stay.LeftAt, s.ledger})
-			}
-		}
+func (d *debtors) unlist(slot uint32) {
+	if place, lagged := d.lagging[slot]; lagged {
+		d.laggards[place].Forgive()
+	}
+	if place, listed := d.listed[slot]; listed {
+		last := d.others[len(d.others)-1]
+		d.others[place], d.listed[last.slot] = last, place
+		d.others = d.others[:len(d.others)-1]
+		delete(d.listed, slot)
 	}
 }
 
-func (l *Lane) mayOwe(seat int, behind int64) bool { return l.owesFrom(seat) < behind }
-
-// owesFrom is a seat's frontier, or the earliest time if that does not tell what it owes.
-func (l *Lane) owesFrom(seat int) int64 {
-	if l.irregular[seat] {
-		return math.MinInt64
+func (l *Lane) listOther(d *debtors, slot uint32, saved *ledger.Ledger) {
+	if !saved.Finished() {
+		stay := l.roster.Stay(slot)
+		d.listed[slot], d.others = len(d.others), append(d.others, debtor{slot, stay.JoinedAt, stay.LeftAt, *saved})
 	}
-	return l.frontiers[seat]
 }
 
 func (l *Lane) unfinishedDeparted(yield func(slot uint32) bool) {

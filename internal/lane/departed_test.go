@@ -112,21 +112,7 @@ func checkMayOwe(t *testing.T, l *lane.Lane, before int64) {
 			t.Fatalf("slot %d owes %d reports, and is listed %d times", slot, owed, times)
 		}
 	}
-	asked := ledger.Debts{Ends: clock.Span{From: before - 9000, To: before - 1500}, Open: clock.Span{From: before - 3000, To: before + 9000}, Now: before}
-	want := asked
-	for slot, s := range l.Sessions() {
-		want.Add(uint32(slot), l.Ledger(uint32(slot)), &s)
-	}
-	for _, apart := range []int64{-9000, -500, 0, 9000} {
-		// The list of debtors is left from a question on another time.
-		var debtors lane.Debtors
-		l.CountDebts(&ledger.Debts{Ends: clock.Always, Now: before + apart}, &debtors)
-		got := asked
-		l.CountDebts(&got, &debtors)
-		if diff := cmp.Diff(want, got); diff != "" {
-			t.Fatalf("the debts differ: %s", diff)
-		}
-	}
+	checkDebts(t, l, ledger.Debts{Ends: clock.Span{From: before - 9000, To: before - 1500}, Open: clock.Span{From: before - 3000, To: before + 9000}, Now: before})
 }
 
 func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {

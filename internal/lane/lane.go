@@ -18,6 +18,7 @@ import (
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/report"
+	"sync/atomic"
 )
 
 // Lane is the sessions of one lane and their recent reports.
@@ -28,8 +29,10 @@ type Lane struct {
 	frontiers []int64
 	// irregular marks the sessions that are neither steady nor finished, whose frontier does not tell what they owe.
 	irregular []bool
-	open      *Stretch
-	voter     votes.Voter
+	// debtors is nil unless a large lane has been asked for its debts since the last seal.
+	debtors atomic.Pointer[debtors]
+	open    *Stretch
+	voter   votes.Voter
 
 	time      watermark.LogTime // as of the latest Advance
 	watermark int64
@@ -175,6 +178,7 @@ func (l *Lane) hold(seat uint32) {
 func (l *Lane) setFrontier(seat uint32, frontier int64) {
 	s := &l.sessions[seat]
 	l.frontiers[seat], l.irregular[seat] = frontier, !s.steady && !s.ledger.Finished()
+	l.noteChange(seat)
 }
 
 // Late counts the reports that end in the span, and the sessions present in it, that were saved behind the watermark.

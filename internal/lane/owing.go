@@ -11,7 +11,7 @@ import (
 func (l *Lane) MayOwe(before int64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for seat := range l.frontiers {
-			if l.mayOwe(seat, before-report.DefaultDur) && !yield(l.slotAt(seat)) {
+			if (l.irregular[seat] || l.frontiers[seat] < before-report.DefaultDur) && !yield(l.slotAt(seat)) {
 				return
 			}
 		}

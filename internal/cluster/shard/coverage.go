@@ -1,41 +1,37 @@
 package shard
 
 import (
-	"sync"
-
-	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/storage/history"
 )
 
-// sharedDebtorsFrom is the size of the lanes whose debtors are worth keeping between questions.
-const sharedDebtorsFrom = 256
+// CountDebts runs under the lane's lock, as all of a draft does.
+func (v *view) CountDebts(d *ledger.Debts, names ledger.Namer) { v.held.lane.CountDebts(d, names) }
 
-// sharedDebtors is a lane's debtors as of some count of its lock's changes.
-type sharedDebtors struct {
-	mu      sync.Mutex
+// sharedWatermarkFrom is the size of the lanes whose watermark is worth keeping between questions.
+const sharedWatermarkFrom = 256
+
+// sharedWatermark is a lane's watermark at a log time, as of some count of its lock's changes.
+type sharedWatermark struct {
 	changes uint64
-	list    lane.Debtors
+	logTime watermark.LogTime
+	value   int64
 }
 
-// CountDebts runs under the lane's lock, as all of a draft does.
-func (v *view) CountDebts(d *ledger.Debts) {
+// Watermark goes through a large lane's sessions once for all the questions between two changes.
+func (v *view) Watermark() int64 {
 	h := v.held
-	if h.lane.Len() < sharedDebtorsFrom {
-		h.lane.CountDebts(d, new(lane.Debtors))
-		return
+	if known := h.watermark.Load(); known != nil && known.changes == h.mu.changes && known.logTime == v.logTime {
+		return known.value
 	}
-	h.debtors.CompareAndSwap(nil, new(sharedDebtors))
-	shared := h.debtors.Load()
-	shared.mu.Lock()
-	defer shared.mu.Unlock()
-	if shared.changes != h.mu.changes {
-		shared.changes = h.mu.changes
-		shared.list.Reset()
+	value := h.lane.Watermark(h.timeAt(v.logTime))
+	if h.lane.Present() >= sharedWatermarkFrom {
+		h.watermark.Store(&sharedWatermark{h.mu.changes, v.logTime, value})
 	}
-	h.lane.CountDebts(d, &shared.list)
+	return value
 }
 
 // CountReports opens only the blocks that the span cuts. The catalog has the number of the others' reports.

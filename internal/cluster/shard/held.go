@@ -109,8 +109,8 @@ type held struct {
 	// partOfRoom is that of the head, for those who read many lanes' votes and must not wait for their locks.
 	partOfRoom atomic.Bool
 
-	// debtors is nil until a large lane is asked for its coverage.
-	debtors atomic.Pointer[sharedDebtors]
+	// watermark is nil until a large lane is asked a question.
+	watermark atomic.Pointer[sharedWatermark]
 
 	erased bool // only Apply uses it
 }

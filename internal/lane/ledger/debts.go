@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"math/bits"
-
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
@@ -14,54 +12,33 @@ type Debts struct {
 
 	// Owed counts the reports that end in Ends and are not saved, and Missing the sessions that owe them.
 	Owed, Missing int
-	// Awaited has the slots of the sessions that owe a report that ends in Open.
-	Awaited Slots
+	// Awaited counts the sessions that owe a report that ends in Open.
+	Awaited int
 }
 
-// Slots is a set, with a bit for each. In a large room nearly every session is awaited.
-type Slots []uint64
-
-// Has reports whether a slot is in the set.
-func (s Slots) Has(slot uint32) bool { return int(slot/64) < len(s) && s[slot/64]>>(slot%64)&1 != 0 }
-
-// Len counts the slots.
-func (s Slots) Len() (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
-
-// List returns the slots in order.
-func (s Slots) List() (slots []uint32) {
-	for i, word := range s {
-		for ; word != 0; word &= word - 1 {
-			slots = append(slots, uint32(64*i+bits.TrailingZeros64(word)))
-		}
-	}
-	return slots
-}
-
-// Add puts a slot in the set.
-func (s *Slots) Add(slot uint32) { s.addWord(slot/64, 1<<(slot%64)) }
-
-// addWord adds some of the 64 slots that share a word.
-func (s *Slots) addWord(word uint32, slots uint64) {
-	if slots == 0 {
-		return
-	}
-	for int(word) >= len(*s) {
-		*s = append(*s, 0)
-	}
-	(*s)[word] |= slots
+// Namer picks the first few by session id from those that are awaited. In a large room that is nearly every session.
+type Namer interface {
+	// Wants is false for a session that has no chance, and then for any with a later id.
+	Wants(slot uint32) bool
+	// Take is given sessions that are awaited and wanted.
+	Take(slot uint32)
 }
 
 // Before is the time from which nothing that is owed counts.
 func (d *Debts) Before() int64 { return min(max(d.Ends.To, d.Open.To), d.Now) }
 
-// Add counts a session.
-func (d *Debts) Add(slot uint32, l *Ledger, s *report.Session) {
-	d.add(slot, l.Owed(s, d.Ends, d.Now), !d.Open.Empty() && (l.Owed(s, d.Open, d.Now) > 0 || d.awaitsLast(l, s)))
+// Add counts a session, and offers it to the namer if it is awaited.
+func (d *Debts) Add(slot uint32, l *Ledger, s *report.Session, names Namer) {
+	awaited := d.Awaits(l, s)
+	d.add(l.Owed(s, d.Ends, d.Now), awaited)
+	if awaited && names.Wants(slot) {
+		names.Take(slot)
+	}
+}
+
+// Awaits reports whether a session owes a report that ends in Open.
+func (d *Debts) Awaits(l *Ledger, s *report.Session) bool {
+	return !d.Open.Empty() && (l.Owed(s, d.Open, d.Now) > 0 || d.awaitsLast(l, s))
 }
 
 // awaitsLast reports whether a session that left within Open may owe a report, even one that is too unsure to count as Owed.
@@ -71,51 +48,56 @@ func (d *Debts) awaitsLast(l *Ledger, s *report.Session) bool {
 
 // Steady is all that its debts need of a session that has not ended or left, and has some reports saved with none missing between them.
 type Steady struct {
-	end  int64
+	// due is when its next report ends, and each further one ends a step later.
+	due  int64
 	step int32
-	slot uint32
+	Slot uint32
 }
 
-// Steady must be called only for such a session.
-func (l *Ledger) Steady(slot uint32) Steady {
-	return Steady{end: l.Tip.End, step: int32(l.step()), slot: slot}
+// Steady returns false for any other session.
+func (l *Ledger) Steady(slot uint32, leftAt int64) (Steady, bool) {
+	is := leftAt == 0 && l.Total == 0 && l.Tip.Next > 0 && l.Unbroken()
+	return Steady{due: l.Tip.End + l.step(), step: int32(l.step()), Slot: slot}, is
 }
+
+// Forgive makes the session owe nothing.
+func (s *Steady) Forgive() { s.due = Settled }
+
+// Owes is false once it has been forgiven.
+func (s Steady) Owes() bool { return s.due != Settled }
+
+// dueBefore counts the owed reports that end before a time.
+func (s Steady) dueBefore(t int64) int64 {
+	if t <= s.due {
+		return 0
+	}
+	return (t-s.due-1)/int64(s.step) + 1
+}
+
+// owesIn needs no division as a rule.
+func (s Steady) owesIn(span clock.Span) bool {
+	return s.due < span.To && (s.due >= span.From || span.To-int64(s.step) >= span.From || s.dueBefore(span.To) > s.dueBefore(span.From))
+}
+
+// AwaitsSteady is Awaits for a steady session.
+func (d *Debts) AwaitsSteady(s Steady) bool { return s.owesIn(until(d.Open, d.Now)) }
 
 // AddSteady is Add for some steady sessions.
-func (d *Debts) AddSteady(sessions []Steady) {
-	ends, open := until(d.Ends, d.Now), until(d.Open, d.Now)
-	// As a rule a session's next report ends after both spans have begun, and is awaited. Whether it ends in Ends
-	// too is a toss-up, so that case is counted without a branch, and its bits are gathered a word at a time.
-	usual, before := clock.Span{From: max(ends.From, open.From), To: open.To}, d.Before()
-	var owed, missing int64
-	var word uint32
-	var awaited uint64
+func (d *Debts) AddSteady(sessions ...Steady) {
+	ends, open, before := until(d.Ends, d.Now), until(d.Open, d.Now), d.Before()
 	for _, s := range sessions {
-		step := int64(s.step)
-		switch next := s.end + step; {
-		case next >= before:
-		case usual.Contains(next):
-			n := max(0, ends.To-s.end-1) / step
-			owed, missing = owed+n, missing+min(n, 1)
-			if s.slot/64 != word {
-				d.Awaited.addWord(word, awaited)
-				word, awaited = s.slot/64, 0
-			}
-			awaited |= 1 << (s.slot % 64)
-		default:
-			d.add(s.slot, int(countSteps(s.end, step, ends)), countSteps(s.end, step, open) > 0)
+		if s.due < before {
+			d.add(int(s.dueBefore(ends.To)-s.dueBefore(ends.From)), s.owesIn(open))
 		}
 	}
-	d.Awaited.addWord(word, awaited)
-	d.Owed, d.Missing = d.Owed+int(owed), d.Missing+int(missing)
 }
 
-func (d *Debts) add(slot uint32, owed int, awaited bool) {
+func (d *Debts) add(owed int, awaited bool) {
 	if owed > 0 {
 		d.Owed, d.Missing = d.Owed+owed, d.Missing+1
 	}
 	if awaited {
-		d.Awaited.Add(slot)
+		d.Awaited++
 	}
 }
 

@@ -11,6 +11,10 @@ import (
 	"example.com/freezeframe/report"
 )
 
+type nameless struct{ ledger.Namer }
+
+func (nameless) Wants(uint32) bool { return false }
+
 func TestSteadySessionsOweWhatTheirLedgersSay(t *testing.T) {
 	for seed := range uint64(1000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
@@ -18,14 +22,25 @@ func TestSteadySessionsOweWhatTheirLedgersSay(t *testing.T) {
 		someTime := func() int64 { return joined + 2000 + 500*rng.Int64N(30) + rng.Int64N(3) - 1 }
 		got := ledger.Debts{Ends: clock.Span{From: someTime(), To: someTime()}, Open: clock.Span{From: someTime(), To: someTime()}, Now: someTime() + 5000}
 		want := got
-		var steady []ledger.Steady
+		var entered []ledger.Steady
+		var calendar ledger.Calendar
+		calendar.Reset(got.Now)
 		for _, slot := range rng.Perm(200)[:rng.IntN(40)] {
 			var l ledger.Ledger
 			l.Add(clock.Stamp{Dur: 500 * (1 + rng.Int64N(5))}, clock.Placement{End: someTime()})
-			want.Add(uint32(slot), &l, &report.Session{JoinedAt: joined})
-			steady = append(steady, l.Steady(uint32(slot)))
+			want.Add(uint32(slot), &l, &report.Session{JoinedAt: joined}, nameless{})
+			s, _ := l.Steady(uint32(slot), 0)
+			if calendar.Takes(s) {
+				calendar.Enter(s)
+				entered = append(entered, s)
+			} else {
+				got.AddSteady(s)
+			}
 		}
-		got.AddSteady(steady)
+		calendar.Sum()
+		if seed%2 == 0 || !got.AddCalendar(&calendar) {
+			got.AddSteady(entered...)
+		}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Fatalf("seed %d: %s", seed, diff)
 		}

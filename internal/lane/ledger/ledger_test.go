@@ -177,8 +177,8 @@ func TestASessionThatLeftOwesItsLastReport(t *testing.T) {
 			t.Errorf("%s: frontier %+d", name, got-joined)
 		}
 		debts := ledger.Debts{Ends: clock.Always, Open: clock.Always, Now: end(99)}
-		if debts.Add(0, &l, s); debts.Owed != c.owed || (debts.Awaited.Len() == 0) != c.settled {
-			t.Errorf("%s: owes %d reports, and %d sessions are awaited", name, debts.Owed, debts.Awaited.Len())
+		if owed, awaited := l.Owed(s, debts.Ends, debts.Now), debts.Awaits(&l, s); owed != c.owed || awaited == c.settled {
+			t.Errorf("%s: owes %d reports, and is awaited: %v", name, owed, awaited)
 		}
 	}
 }

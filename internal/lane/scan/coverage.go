@@ -1,11 +1,8 @@
 package scan
 
 import (
-	"slices"
-
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
-	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -34,7 +31,9 @@ func (c *Coverage) merge(o *Coverage) {
 	c.Owed += o.Owed
 	c.Missing += o.Missing
 	c.Awaited += o.Awaited
-	c.Named = foremost(append(c.Named, o.Named...))
+	if len(o.Named) > 0 {
+		c.Named = foremost(append(c.Named, o.Named...))
+	}
 }
 
 func (a *Answer) coverage(q *Question, lane Lane) (err error) {
@@ -47,17 +46,19 @@ func (a *Answer) coverage(q *Question, lane Lane) (err error) {
 	}
 	// What is owed behind the watermark is missing, but no longer waited for.
 	debts := ledger.Debts{Ends: asked.Ends, Open: clock.Span{From: max(asked.Reads.From, a.Watermark), To: asked.Reads.To}, Now: lane.Now()}
+	names := namer{lane: lane, complainant: asked.Complainant, earlier: a.sofar.Coverage.Named}
 	if quick, is := lane.(DebtCounter); is {
-		quick.CountDebts(&debts)
+		quick.CountDebts(&debts, &names)
 	} else {
 		for slot := range lane.MayOwe(debts.Before()) {
-			debts.Add(slot, lane.Ledger(slot), lane.Roster().Stay(slot))
+			debts.Add(slot, lane.Ledger(slot), lane.Roster().Stay(slot), &names)
 		}
 	}
-	c.Owed, c.Missing, c.Awaited = debts.Owed, debts.Missing, debts.Awaited.Len()
-	for _, slot := range mayBeNamed(lane.Roster(), debts.Awaited, asked.Complainant) {
-		c.Named = admit(c.Named, lane, slot, weight(lane.Roster().Session(slot), asked.Complainant))
+	if debts.Awaited > 0 {
+		names.takeAwaited(&debts, lane.Roster().Of(asked.Complainant))
+		names.takeAwaited(&debts, lane.Roster().Stage())
 	}
+	c.Owed, c.Missing, c.Awaited, c.Named = debts.Owed, debts.Missing, debts.Awaited, names.named
 	return nil
 }
 
@@ -75,29 +76,36 @@ func countReports(lane Lane, ends clock.Span) (int, error) {
 }
 
 // DebtCounter is a Lane that has a quicker way to add up its debts than MayOwe.
-type DebtCounter interface{ CountDebts(*ledger.Debts) }
+type DebtCounter interface {
+	CountDebts(*ledger.Debts, ledger.Namer)
+}
 
-// mayBeNamed returns those of the awaited that have any weight, and the first few people by session id.
-func mayBeNamed(r *roster.Roster, awaited ledger.Slots, complainant string) (slots []uint32) {
-	if awaited.Len() <= 4*maxNamed {
-		return awaited.List()
+// namer is a ledger.Namer. It judges a session's chances as if it had no weight, so those that have some must be taken apart.
+type namer struct {
+	lane        Lane
+	complainant string
+	// earlier is the list of the lanes before this one.
+	earlier, named []Member
+}
+
+func (n *namer) Wants(slot uint32) bool {
+	id := n.lane.Roster().ID(slot)
+	hasRoom := func(first []Member) bool {
+		return len(first) < maxNamed || first[maxNamed-1].Rank == 0 && id < first[maxNamed-1].Session
 	}
-	people, taken := map[string]bool{}, map[uint32]bool{}
-	take := func(slot uint32) {
-		if awaited.Has(slot) && !taken[slot] {
-			slots, taken[slot], people[r.Participant(slot)] = append(slots, slot), true, true
+	return hasRoom(n.earlier) && hasRoom(n.named)
+}
+
+func (n *namer) Take(slot uint32) {
+	n.named = admit(n.named, n.lane, slot, weight(n.lane.Roster().Session(slot), n.complainant))
+}
+
+func (n *namer) takeAwaited(d *ledger.Debts, slots []uint32) {
+	for _, slot := range slots {
+		if d.Awaits(n.lane.Ledger(slot), n.lane.Roster().Stay(slot)) {
+			n.Take(slot)
 		}
 	}
-	for _, slot := range slices.Concat(r.Of(complainant), r.Stage()) {
-		take(slot)
-	}
-	for slot := range r.InOrder() {
-		if len(people) >= maxNamed {
-			break
-		}
-		take(slot)
-	}
-	return slots
 }
 
 // weight says how much a session's missing reports may matter to a verdict.

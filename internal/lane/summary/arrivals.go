@@ -1,90 +1,157 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// arrivals holds each report's end, as ms into its second.
+// arrivals holds each report's end, by second.
 type arrivals struct {
-	seconds map[int64]*[]uint16
+	// seconds is in order of arrival, and places finds them.
+	seconds []arrivalsIn
+	places  map[int64]int
 	reports int
 
-	// latest spares the map, as reports that arrive together end in a few neighbouring seconds.
-	latest [16]struct {
-		ends   *[]uint16
-		second int64
+	// latest has places that spare the map, as reports that arrive together end in a few neighbouring seconds.
+	latest [16]int
+}
+
+// arrivalsIn is the ends of one second, as ms into it. A few are listed, and many are counted by the ms.
+type arrivalsIn struct {
+	second  int64
+	reports int
+	few     []uint16
+	many    *endsByMs
+}
+
+// listedEnds is the most that a second lists.
+const listedEnds = 512
+
+// endsByMs lets a count read two short rows, however many reports there are.
+type endsByMs struct {
+	pages [32]uint32
+	at    [32][32]uint32
+}
+
+func (e *endsByMs) add(ms uint16) {
+	e.pages[ms/32]++
+	e.at[ms/32][ms%32]++
+}
+
+func (e *endsByMs) before(ms int64) (n int) {
+	for _, more := range e.pages[:ms/32] {
+		n += int(more)
 	}
+	for _, more := range e.at[ms/32][:ms%32] {
+		n += int(more)
+	}
+	return n
+}
+
+func (s *arrivalsIn) byMs() *endsByMs {
+	if s.many != nil {
+		return s.many
+	}
+	counted := new(endsByMs)
+	for _, ms := range s.few {
+		counted.add(ms)
+	}
+	return counted
 }
 
 func (a *arrivals) add(end int64) {
 	second := secondOf(end)
 	latest := &a.latest[uint64(second)%uint64(len(a.latest))]
-	if latest.ends == nil || latest.second != second {
-		if a.seconds == nil {
-			a.seconds = map[int64]*[]uint16{}
-		}
-		if latest.ends, latest.second = a.seconds[second], second; latest.ends == nil {
-			latest.ends = new([]uint16)
-			// A second has about as many as the one before.
-			if before := a.seconds[second-1]; before != nil {
-				*latest.ends = make([]uint16, 0, len(*before))
-			}
-			a.seconds[second] = latest.ends
-		}
+	if len(a.seconds) == 0 || a.seconds[*latest].second != second {
+		*latest = a.placeOf(second)
 	}
-	*latest.ends = append(*latest.ends, uint16(end-second*1000))
-	a.reports++
+	s, ms := &a.seconds[*latest], uint16(end-second*1000)
+	if len(s.few) == listedEnds {
+		s.many, s.few = s.byMs(), nil
+	}
+	if s.many != nil {
+		s.many.add(ms)
+	} else {
+		s.few = append(s.few, ms)
+	}
+	s.reports, a.reports = s.reports+1, a.reports+1
 }
 
-func (a *arrivals) bytes() int { return 3*a.reports + 64*len(a.seconds) }
+func (a *arrivals) placeOf(second int64) int {
+	if place, known := a.places[second]; known {
+		return place
+	}
+	if a.places == nil {
+		a.places = map[int64]int{}
+	}
+	s := arrivalsIn{second: second}
+	// A second has about as many as the one before.
+	if before, known := a.places[second-1]; known {
+		s.few = make([]uint16, 0, min(a.seconds[before].reports, listedEnds))
+	}
+	a.places[second], a.seconds = len(a.seconds), append(a.seconds, s)
+	return len(a.seconds) - 1
+}
+
+// bytes is a bound. A second that has just outgrown its list takes the most for each report.
+func (a *arrivals) bytes() int {
+	return min(9*a.reports, 9*listedEnds*len(a.seconds)) + 96*len(a.seconds)
+}
 
 func (a *arrivals) count(span clock.Span) (n int) {
-	for second, ends := range a.seconds {
-		n += countEnds(second, *ends, span)
+	first, last := secondOf(span.From), secondOf(span.To)
+	for i := range a.seconds {
+		switch s := &a.seconds[i]; {
+		case first < s.second && s.second < last:
+			n += s.reports
+		case s.second == first, s.second == last:
+			n += s.count(span)
+		}
 	}
 	return n
 }
 
-func countEnds(second int64, ends []uint16, span clock.Span) (n int) {
-	switch whole := spanOf(second); whole.Intersect(span).Length() {
-	case 0:
-	case 1000:
-		return len(ends)
-	default:
-		// The ends are in no order, so this is written to compile without a branch.
-		part := whole.Intersect(span)
-		first, length := uint16(part.From-whole.From), uint16(part.Length())
-		for _, ms := range ends {
-			if ms-first < length {
-				n++
-			}
+func (s *arrivalsIn) count(span clock.Span) (n int) {
+	whole := spanOf(s.second)
+	part := whole.Intersect(span)
+	switch {
+	case part.Empty():
+		return 0
+	case part == whole:
+		return s.reports
+	case s.many != nil:
+		return s.many.before(part.To-whole.From) - s.many.before(part.From-whole.From)
+	}
+	// The ends are in no order, so this is written to compile without a branch.
+	first, length := uint16(part.From-whole.From), uint16(part.Length())
+	for _, ms := range s.few {
+		if ms-first < length {
+			n++
 		}
 	}
 	return n
+}
+
+func (a *arrivals) inOrder() []arrivalsIn {
+	return slices.SortedFunc(slices.Values(a.seconds), func(a, b arrivalsIn) int { return cmp.Compare(a.second, b.second) })
 }
 
 // encode writes each second's total apart from its ends, which only a span's first and last second need.
 func (a *arrivals) encode() (totals, body []byte) {
 	var previous int64
-	for _, second := range slices.Sorted(maps.Keys(a.seconds)) {
-		ends := *a.seconds[second]
-		var at [1000]uint32
-		for _, ms := range ends {
-			at[ms]++
-		}
-		start, last := len(body), 0
-		for ms, n := range at {
-			if n > 0 {
+	for _, s := range a.inOrder() {
+		counted, start, last := s.byMs(), len(body), 0
+		for ms := range 1000 {
+			if n := counted.at[ms/32][ms%32]; n > 0 {
 				body = appendRepeat(body, uint64(ms-last), uint64(n))
 				last = ms
 			}
 		}
-		totals, previous = varint.AppendInts(binary.AppendVarint(totals, second-previous), len(ends), len(body)-start), second
+		totals, previous = varint.AppendInts(binary.AppendVarint(totals, s.second-previous), s.reports, len(body)-start), s.second
 	}
 	return totals, body
 }

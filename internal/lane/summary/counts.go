@@ -107,8 +107,8 @@ func (c *Counts) tallies(d Detail, first, end int64) (all columns) {
 // reports writes a column whose first amount is the reports that end in each position.
 func (b *builder) reports(d Detail) []byte {
 	var w sparseWriter
-	for _, second := range slices.Sorted(maps.Keys(b.arrivals.seconds)) {
-		w.put(d.position(second), &amounts{int64(len(*b.arrivals.seconds[second]))})
+	for _, s := range b.arrivals.inOrder() {
+		w.put(d.position(s.second), &amounts{int64(s.reports)})
 	}
 	return w.finish()
 }
