@@ -83,42 +83,49 @@ func (f *facts) withGatherers(attendance map[episode.Audience]episode.Attendance
 	spared := *f
 	spared.further, spared.settled, spared.served = &further, map[string]bool{}, map[string]int{}
 	spared.outcomes = &outcomes{bySender: maps.Clone(f.outcomes.bySender), senders: f.outcomes.senders}
+	bySender := map[string]map[string]episode.Attendance{}
 	for audience, a := range attendance {
-		unheard := a.Present - max(a.Heard, f.witnessesIn(audience))
-		if unheard <= 0 {
-			continue
+		if a.Present > a.Heard {
+			remembered(bySender, audience.From, func(string) map[string]episode.Attendance { return map[string]episode.Attendance{} })[audience.Relay] = a
 		}
-		more := window.Outcome{From: audience.From, Relay: audience.Relay}
-		more.Classes[window.Clean] = unheard
-		s := *spared.outcomes.bySender[audience.From]
-		s.each, s.summed = withOutcome(s.each, more), withOutcome(s.summed, more)
-		spared.outcomes.bySender[audience.From] = &s
+	}
+	for from, byRelay := range bySender {
+		s, unheard := *f.outcomes.bySender[from], f.unheardOf(from, byRelay)
+		s.each, s.summed = withSpared(s.each, from, unheard), withSpared(s.summed, from, unheard)
+		spared.outcomes.bySender[from] = &s
 	}
 	return &spared
 }
 
-// witnessesIn counts those of an audience who have reported on the episode, the viewer included.
-func (f *facts) witnessesIn(audience episode.Audience) (n int) {
-	for _, o := range f.outcomes.of(audience.From, anywhere) {
-		if o.Relay != audience.Relay {
-			continue
-		}
-		for _, witnesses := range &o.Classes {
-			n += witnesses
+// unheardOf counts, by relay, a sender's viewers who have neither reported lately nor are witnesses.
+func (f *facts) unheardOf(from string, byRelay map[string]episode.Attendance) map[string]int {
+	witnesses := make(map[string]int, len(byRelay))
+	if f.Viewer != nil {
+		witnesses[f.Link.Relay]++
+	}
+	for _, o := range f.outcomes.of(from, anywhere) {
+		witnesses[o.Relay] += o.Classes[window.Clean] + o.Classes[window.Partly] + o.Classes[window.Grazed] + hitIn(&o)
+	}
+	unheard := make(map[string]int, len(byRelay))
+	for relay, a := range byRelay {
+		if n := a.Present - max(a.Heard, witnesses[relay]); n > 0 {
+			unheard[relay] = n
 		}
 	}
-	if f.Viewer != nil && f.Link.Relay == audience.Relay {
-		n++
-	}
-	return n
+	return unheard
 }
 
-func withOutcome(all []window.Outcome, more window.Outcome) []window.Outcome {
-	all = slices.Clone(all)
-	at := slices.IndexFunc(all, func(o window.Outcome) bool { return o.Relay == more.Relay && o.By == "" })
-	if at < 0 {
-		return append(all, more)
+// withSpared returns a sender's outcomes with so many more clean witnesses on each relay.
+func withSpared(all []window.Outcome, from string, byRelay map[string]int) []window.Outcome {
+	all, rest := slices.Clone(all), maps.Clone(byRelay)
+	for i := range all {
+		if o := &all[i]; o.By == "" {
+			o.Classes[window.Clean] += rest[o.Relay]
+			delete(rest, o.Relay)
+		}
 	}
-	all[at].Add(&more)
+	for _, relay := range slices.Sorted(maps.Keys(rest)) {
+		all = append(all, window.Outcome{From: from, Relay: relay, Classes: [window.Classes]int{window.Clean: rest[relay]}})
+	}
 	return all
 }
