@@ -159,11 +159,16 @@ type sparseWriter struct {
 	used   uint8
 }
 
-func (w *sparseWriter) put(position int64, a *amounts) {
+// turn begins the leaf of a position, unless that is the present one.
+func (w *sparseWriter) turn(position int64) {
 	if number := position >> leafShift; number != w.number {
 		w.write(w.number, &w.leaf, w.used)
 		w.number, w.used = number, 0
 	}
+}
+
+func (w *sparseWriter) put(position int64, a *amounts) {
+	w.turn(position)
 	for i, v := range a {
 		if v != 0 {
 			w.leaf[i][position&(leafSize-1)] += v

@@ -31,7 +31,7 @@ func Fold(all []*Counts) *Counts {
 	b.addUp(func(p *group, sum *total) {
 		// A shape's column may hold any amounts, so trouble needs no section of its own.
 		column = sum.appendMoved(column[:0], firstLeaf)
-		folded.Shapes, tens.watched = append(folded.Shapes, p.Shape), varint.AppendBytes(tens.watched, column)
+		folded.Shapes, tens.watched = append(folded.Shapes, Shape{Relay: p.relay, Streams: b.bundles[p.bundle]}), varint.AppendBytes(tens.watched, column)
 	})
 	tens.watched = slices.Clone(tens.watched)
 

@@ -47,11 +47,17 @@ func readStream(r *varint.Reader) Stream {
 	return Stream{From: string(r.Bytes()), Track: string(r.Bytes()), Kind: report.Kind(r.Below(int(report.Screen) + 1))}
 }
 
+// add may keep the list, but does not change it.
 func (a *GridAnswer) add(l label, columns ...[]byte) {
 	if a.columns == nil {
 		a.columns = map[label][][]byte{}
 	}
-	a.columns[l] = append(a.columns[l], columns...)
+	if known := a.columns[l]; known != nil {
+		columns = append(known, columns...)
+	} else {
+		columns = slices.Clip(columns)
+	}
+	a.columns[l] = columns
 }
 
 // NewGridAnswer returns the answer that has these series.

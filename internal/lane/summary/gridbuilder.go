@@ -20,12 +20,14 @@ type gridBuilder struct {
 	// These are the lane's own numbering, as each set has another.
 	streamID map[Stream]uint32
 	relayID  map[string]uint32
-	shapeID  map[string]uint32
+	// bundleID numbers lists of streams. shapeID finds the group of one on a relay, and groupOf that of a single stream's trouble.
+	bundleID map[string]uint32
+	shapeID  map[line]uint32
 	groupOf  map[line]uint32
 	streams  []Stream
 	relays   []string
+	bundles  [][]uint32
 
-	groups []group
 	// sources are the bytes that hold the tallies.
 	sources []source
 	*scratch
@@ -38,13 +40,18 @@ type source struct {
 
 // group is the tallies that count for some streams on a relay.
 type group struct {
-	Shape
-	newest uint32 // in scratch.tallies, plus one
+	bundle, relay uint32
+	newest        uint32 // in scratch.tallies, plus one
 }
 
 // scratch is the memory that a gridBuilder reuses. An hour of one lane of a keynote has tens of thousands of tallies.
-type scratch struct{ tallies []groupedTally }
+type scratch struct {
+	tallies []groupedTally
+	open    []*tally
+	groups  []group
+}
 
+// groupedTally is some bytes of a source or, if that is an open set, one of scratch.open.
 type groupedTally struct{ source, from, to, previous uint32 }
 
 var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
@@ -71,27 +78,46 @@ func (g *Grid) AskWithin(sets []*Counts, only Lines, most int) (_ GridAnswer, fi
 		return GridAnswer{}, false
 	}
 	a := GridAnswer{columns: make(map[label][][]byte, len(b.groups))}
-	var column []byte
-	var streams []Stream
+	// The columns share their memory, as a lane of a large room has thousands.
+	var bytes []byte
+	columns, streams := make([][]byte, 0, len(b.groups)), make([]label, len(b.bundles))
 	b.addUp(func(p *group, sum *total) {
-		streams = streams[:0]
-		for _, stream := range p.Streams {
-			streams = append(streams, b.streams[stream])
+		const chunk, usualMost = 16 << 10, 2 << 10
+		if cap(bytes)-len(bytes) < usualMost {
+			bytes = make([]byte, 0, min(chunk, usualMost+64*len(b.groups)))
 		}
-		slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
-		column = sum.appendColumn(column[:0])
-		a.add(labelOf(b.relays[p.Relay], streams...), slices.Clone(column))
+		bytes = sum.appendColumn(bytes[len(bytes):])
+		columns = append(columns[len(columns):], slices.Clip(bytes))
+		if streams[p.bundle] == "" {
+			streams[p.bundle] = b.streamsOf(p.bundle)
+		}
+		l := label(varint.AppendBytes(make([]byte, 0, 64), b.relays[p.relay])) + streams[p.bundle]
+		a.add(l, columns...)
 	})
 	return a, true
 }
 
+// streamsOf returns what follows the relay in a bundle's label.
+func (b *gridBuilder) streamsOf(bundle uint32) label {
+	streams := make([]Stream, len(b.bundles[bundle]))
+	for i, stream := range b.bundles[bundle] {
+		streams[i] = b.streams[stream]
+	}
+	slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
+	return labelOf("", streams...)[1:]
+}
+
 // gather groups the sets' tallies, and stops once it is full. Otherwise the caller must add them up.
 func (g *Grid) gather(sets []*Counts, only Lines, most int) *gridBuilder {
-	b := &gridBuilder{
-		Grid: g, most: most, only: only, scratch: spareScratch.Get().(*scratch),
-		streamID: map[Stream]uint32{}, relayID: map[string]uint32{}, shapeID: map[string]uint32{}, groupOf: map[line]uint32{},
+	relays := 0
+	if g.Relay == "" && len(sets) > 0 {
+		relays = len(sets[0].Relays)
 	}
-	b.scale, b.tallies = g.scale(), b.tallies[:0]
+	b := &gridBuilder{
+		Grid: g, most: most, only: only, scratch: spareScratch.Get().(*scratch), streamID: map[Stream]uint32{}, bundleID: map[string]uint32{},
+		relayID: make(map[string]uint32, relays), shapeID: make(map[line]uint32, relays), groupOf: make(map[line]uint32, 2*relays),
+	}
+	b.scale, b.tallies, b.open, b.groups = g.scale(), b.tallies[:0], b.open[:0], b.groups[:0]
 	sets = slices.DeleteFunc(slices.Clone(sets), func(s *Counts) bool { return !s.Ends.Overlaps(g.Reads()) })
 	flood := g.flood(sets, only)
 	for i := 0; i < len(sets) && !b.full(); i++ {
@@ -119,49 +145,101 @@ func (b *gridBuilder) addSet(s *Counts, flood map[Stream]bool) {
 			relays[i] = intern(b.relayID, &b.relays, relay)
 		}
 	}
-	parts, steps := s.talliesFor(b.scale)
+	in := setGroups{gridBuilder: b, set: s, streams: streams, relays: relays}
+	if s.open != nil {
+		in.addOpen()
+	} else {
+		in.addStored()
+	}
+}
 
-	var own Shape
-	var key []byte
-	r := b.read(parts.watched, steps)
-	for i := range s.Shapes {
-		if relays[s.Shapes[i].Relay] == unwanted {
-			r.Bytes()
-			continue
+// setGroups finds the groups of one set's tallies.
+type setGroups struct {
+	*gridBuilder
+	set *Counts
+	// streams and relays have the lane's numbers for the set's.
+	streams, relays []uint32
+	// listed is the streams of the latest shape, and bundle theirs. A crowd's shapes mostly differ in nothing but their relay.
+	listed []uint32
+	bundle uint32
+}
+
+func (in *setGroups) addStored() {
+	parts, steps := in.set.stored(in.scale)
+	r := in.read(parts.watched, steps)
+	for i := range in.set.Shapes {
+		in.putStored(in.ofShape(&in.set.Shapes[i]), r)
+	}
+	for r = in.read(parts.trouble, steps); r.More() && !in.full(); {
+		l := line{r.Below(len(in.streams)), r.Below(len(in.relays))}
+		if r.Err() == nil {
+			in.putStored(in.ofLine(l), r)
 		}
-		own = Shape{Relay: relays[s.Shapes[i].Relay], Streams: own.Streams[:0]}
-		for _, stream := range s.Shapes[i].Streams {
-			if streams[stream] != unwanted && b.only.has(&s.Streams[stream], s.Relays[s.Shapes[i].Relay]) {
-				own.Streams = append(own.Streams, streams[stream])
+	}
+}
+
+func (in *setGroups) addOpen() {
+	in.read(nil, in.scale)
+	for i, t := range in.set.open.watched {
+		in.putOpen(in.ofShape(&in.set.Shapes[i]), t)
+	}
+	for l, t := range in.set.open.lines {
+		if in.full() {
+			return
+		}
+		in.putOpen(in.ofLine(l), t)
+	}
+}
+
+// ofShape returns the group of a shape's time watched, or unwanted.
+func (in *setGroups) ofShape(sh *Shape) uint32 {
+	if in.relays[sh.Relay] == unwanted || len(sh.Streams) == 0 {
+		return unwanted
+	}
+	if in.only != nil || !slices.Equal(sh.Streams, in.listed) {
+		own := make([]uint32, 0, len(sh.Streams))
+		for _, stream := range sh.Streams {
+			if in.streams[stream] != unwanted && in.only.has(&in.set.Streams[stream], in.set.Relays[sh.Relay]) {
+				own = append(own, in.streams[stream])
 			}
 		}
-		if len(own.Streams) == 0 {
-			r.Bytes()
-			continue
-		}
-		slices.Sort(own.Streams)
-		key = own.append(key[:0])
-		at, known := b.shapeID[string(key)]
-		if !known {
-			at = b.newGroup(own.Relay, own.Streams...)
-			b.shapeID[string(key)] = at
-		}
-		b.put(at, r)
+		slices.Sort(own)
+		in.listed, in.bundle = sh.Streams, in.bundleOf(own...)
 	}
-	for r = b.read(parts.trouble, steps); r.More() && !b.full(); {
-		stream, relay := r.Below(len(streams)), r.Below(len(relays))
-		if r.Err() != nil || streams[stream] == unwanted || relays[relay] == unwanted || !b.only.has(&s.Streams[stream], s.Relays[relay]) {
-			r.Bytes()
-			continue
-		}
-		l := line{streams[stream], relays[relay]}
-		at, known := b.groupOf[l]
-		if !known {
-			at = b.newGroup(l.relay, l.stream)
-			b.groupOf[l] = at
-		}
-		b.put(at, r)
+	if len(in.bundles[in.bundle]) == 0 {
+		return unwanted
 	}
+	key := line{in.bundle, in.relays[sh.Relay]}
+	at, known := in.shapeID[key]
+	if !known {
+		at = in.newGroup(in.bundle, key.relay)
+		in.shapeID[key] = at
+	}
+	return at
+}
+
+// ofLine returns the group of a line's trouble, or unwanted.
+func (in *setGroups) ofLine(l line) uint32 {
+	key := line{in.streams[l.stream], in.relays[l.relay]}
+	if key.stream == unwanted || key.relay == unwanted || !in.only.has(&in.set.Streams[l.stream], in.set.Relays[l.relay]) {
+		return unwanted
+	}
+	at, known := in.groupOf[key]
+	if !known {
+		at = in.newGroup(in.bundleOf(key.stream), key.relay)
+		in.groupOf[key] = at
+	}
+	return at
+}
+
+func (b *gridBuilder) bundleOf(streams ...uint32) uint32 {
+	key := (&Shape{Streams: streams}).append(make([]byte, 0, 256))
+	number, known := b.bundleID[string(key)]
+	if !known {
+		number = uint32(len(b.bundles))
+		b.bundleID[string(key)], b.bundles = number, append(b.bundles, slices.Clone(streams))
+	}
+	return number
 }
 
 // talliesFor returns the watched and trouble columns that serve a scale, and the same scale for them.
@@ -177,18 +255,30 @@ func (b *gridBuilder) read(data []byte, s scale) *varint.Reader {
 	return varint.NewReader(data)
 }
 
-func (b *gridBuilder) newGroup(relay uint32, streams ...uint32) uint32 {
-	b.groups = append(b.groups, group{Shape: Shape{Relay: relay, Streams: slices.Clone(streams)}})
+func (b *gridBuilder) newGroup(bundle, relay uint32) uint32 {
+	b.groups = append(b.groups, group{bundle: bundle, relay: relay})
 	return uint32(len(b.groups) - 1)
 }
 
-// put puts the next tally of the latest source on a group.
-func (b *gridBuilder) put(at uint32, r *varint.Reader) {
-	if size, source := len(r.Bytes()), len(b.sources)-1; size > 0 {
-		end := len(b.sources[source].data) - len(r.Rest())
-		b.tallies = append(b.tallies, groupedTally{uint32(source), uint32(end - size), uint32(end), b.groups[at].newest})
-		b.groups[at].newest = uint32(len(b.tallies))
+// putStored puts the next tally of the latest source on a group, unless that is unwanted.
+func (b *gridBuilder) putStored(at uint32, r *varint.Reader) {
+	size := len(r.Bytes())
+	if size > 0 && at != unwanted {
+		end := len(b.sources[len(b.sources)-1].data) - len(r.Rest())
+		b.put(at, end-size, end)
 	}
+}
+
+func (b *gridBuilder) putOpen(at uint32, t *tally) {
+	if at != unwanted {
+		b.put(at, len(b.open), 0)
+		b.open = append(b.open, t)
+	}
+}
+
+func (b *gridBuilder) put(at uint32, from, to int) {
+	b.tallies = append(b.tallies, groupedTally{uint32(len(b.sources) - 1), uint32(from), uint32(to), b.groups[at].newest})
+	b.groups[at].newest = uint32(len(b.tallies))
 }
 
 // addUp visits each group that has any amount, with its total, which visit must empty.
@@ -199,15 +289,22 @@ func (b *gridBuilder) addUp(visit func(*group, *total)) {
 	}
 	for i := range b.groups {
 		p := &b.groups[i]
-		for at := p.newest; at != 0 && len(p.Streams) > 0; at = b.tallies[at-1].previous {
+		for at := p.newest; at != 0; at = b.tallies[at-1].previous {
 			t := &b.tallies[at-1]
-			sum.add(b.sources[t.source].data[t.from:t.to], b.sources[t.source].scale)
+			if from := &b.sources[t.source]; from.data != nil {
+				sum.add(from.data[t.from:t.to], from.scale)
+			} else {
+				sum.addTally(b.open[t.from], from.scale)
+			}
 		}
 		if sum.used != 0 {
 			visit(p, sum)
+		} else {
+			sum.empty()
 		}
 	}
 	sum.ignored = 0
 	spareTotals.Put(sum)
+	clear(b.open)
 	spareScratch.Put(b.scratch)
 }

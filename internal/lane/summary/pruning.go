@@ -95,7 +95,7 @@ func (p *Pruning) remove(own []*Counts, aboveMs, leftMs int64) {
 	watched := map[int64]int64{}
 	for _, c := range own {
 		for _, t := range c.open.watched {
-			t.eachSecond(func(second int64, a *amounts) { watched[second] += a[watchedMs] })
+			t.eachSecond(func(second int64, a amounts) { watched[second] += a[watchedMs] })
 		}
 	}
 	touched := map[*Cell]bool{}
@@ -103,9 +103,9 @@ func (p *Pruning) remove(own []*Counts, aboveMs, leftMs int64) {
 		if len(cells) == 0 {
 			return
 		}
-		t.eachSecond(func(second int64, a *amounts) {
+		t.eachSecond(func(second int64, a amounts) {
 			cell := p.cellAt(cells, second)
-			if cell == nil || watched[second] <= aboveMs || *a == (amounts{}) {
+			if cell == nil || watched[second] <= aboveMs || a == (amounts{}) {
 				return
 			}
 			// Steps of over a second have no amount lost.
@@ -144,10 +144,10 @@ func (p *Pruning) Rest() GridAnswer {
 	}))
 }
 
-func (t *tally) eachSecond(visit func(second int64, a *amounts)) {
-	for number, page := range t.pages {
-		for i := range page {
-			visit(number<<pageShift+int64(i), &page[i])
+func (t *tally) eachSecond(visit func(second int64, a amounts)) {
+	for p := t.newest; p != nil; p = p.older {
+		for i := range pageSeconds {
+			visit(p.number<<pageShift+int64(i), p.second(i))
 		}
 	}
 }

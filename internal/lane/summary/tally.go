@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -25,12 +26,22 @@ const (
 
 // tally is the amounts of each second: time watched for a shape, or trouble for a line.
 type tally struct {
-	pages    map[int64]*[pageSeconds]amounts
-	latest   *[pageSeconds]amounts
-	latestAt int64
+	// newest leads to all its pages, and latest is the one that was last written.
+	newest, latest *page
 	// id is as in an indexedTally, and previous is the tally before it on the same relay.
 	id       int32
 	previous *tally
+}
+
+// page is some seconds of a tally. A tally's pages go back in time, as a rule. Where they do not, two may have the same number.
+type page struct {
+	number  int64
+	older   *page
+	amounts [len(amounts{})][pageSeconds]int64
+}
+
+func (p *page) second(i int) amounts {
+	return amounts{p.amounts[watchedMs][i], p.amounts[hitMs][i], p.amounts[quietMs][i], p.amounts[lostMs][i]}
 }
 
 func (b *builder) newTally(relay uint32, id int32) *tally {
@@ -46,31 +57,35 @@ type line struct{ stream, relay uint32 }
 func (b *builder) spread(t *tally, interval clock.Span, rates *amounts) {
 	from := max(interval.From, interval.To-Reach)
 	for second := secondOf(from); from < interval.To; second++ {
-		if page := second >> pageShift; t.latest == nil || t.latestAt != page {
+		if page := second >> pageShift; t.latest == nil || t.latest.number != page {
 			b.turn(t, page)
 		}
 		to := min(interval.To, second*1000+1000)
-		cell := &t.latest[second&(pageSeconds-1)]
+		cells, at := &t.latest.amounts, second&(pageSeconds-1)
 		if rates == nil {
-			cell[watchedMs] += to - from
+			cells[watchedMs][at] += to - from
 		} else {
 			for i, rate := range rates {
-				cell[i] += (to - from) * rate / 1000
+				cells[i][at] += (to - from) * rate / 1000
 			}
 		}
 		from = to
 	}
 }
 
-func (b *builder) turn(t *tally, page int64) {
-	if t.pages == nil {
-		t.pages = map[int64]*[pageSeconds]amounts{}
+// turn makes a page with some number the tally's latest.
+func (b *builder) turn(t *tally, number int64) {
+	// This bounds the search, and goes further back than reports are late. A miss costs space, not truth.
+	const mostSteps = 64
+	link := &t.newest
+	for steps := 0; *link != nil && (*link).number > number && steps < mostSteps; steps++ {
+		link = &(*link).older
 	}
-	if t.latest, t.latestAt = t.pages[page], page; t.latest == nil {
-		t.latest = new([pageSeconds]amounts)
-		t.pages[page] = t.latest
+	if *link == nil || (*link).number != number {
+		*link = &page{number: number, older: *link}
 		b.pages++
 	}
+	t.latest = *link
 }
 
 func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, r reading) {
@@ -90,22 +105,70 @@ func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, 
 
 // column writes the tally. It may leave out the seconds before first and from end on.
 func (t *tally) column(w *sparseWriter, d Detail, first, end int64) []byte {
-	numbers := make([]int64, 0, 32)
-	for number := range t.pages {
-		if first>>pageShift <= number && number <= end>>pageShift {
-			numbers = append(numbers, number)
+	pages := make([]*page, 0, 32)
+	for p := t.newest; p != nil; p = p.older {
+		if first>>pageShift <= p.number && p.number <= end>>pageShift {
+			pages = append(pages, p)
 		}
 	}
-	slices.Sort(numbers)
-	for _, number := range numbers {
-		page := t.pages[number]
-		for i := range page {
-			a := page[i]
-			if d != Seconds {
-				a[lostMs] = 0
-			}
-			w.put(d.position(number<<pageShift+int64(i)), &a)
+	slices.SortFunc(pages, func(a, b *page) int { return cmp.Compare(b.number, a.number) })
+	for _, p := range slices.Backward(pages) {
+		if d == Seconds {
+			w.putPage(p)
+			continue
+		}
+		for i := range pageSeconds {
+			a := p.second(i)
+			a[lostMs] = 0
+			w.put(d.position(p.number<<pageShift+int64(i)), &a)
 		}
 	}
 	return w.finish()
+}
+
+// putPage is put for each of a page's seconds.
+func (w *sparseWriter) putPage(p *page) {
+	first := p.number << pageShift
+	w.turn(first)
+	for amount := range p.amounts {
+		sums, ored := w.leaf[amount][first&(leafSize-1):][:pageSeconds], int64(0)
+		for i, v := range &p.amounts[amount] {
+			sums[i], ored = sums[i]+v, ored|v
+		}
+		if ored != 0 {
+			w.used |= 1 << amount
+		}
+	}
+}
+
+// addTally is add for a tally that is still being made.
+func (t *total) addTally(from *tally, s scale) {
+	for p := from.newest; p != nil; p = p.older {
+		origin := p.number << pageShift
+		first, end := max(origin, s.first), min(origin+pageSeconds, s.end)
+		if first >= end {
+			continue
+		}
+		var steps [pageSeconds]int
+		step, into := (first-s.first)/s.step, (first-s.first)%s.step
+		for i := range end - first {
+			steps[i], into = int(step), into+1
+			if into == s.step {
+				step, into = step+1, 0
+			}
+		}
+		t.reach(steps[0], steps[end-first-1]+1)
+		for amount, sums := range t.steps {
+			if t.ignored>>amount&1 != 0 {
+				continue
+			}
+			var ored int64
+			for i, v := range p.amounts[amount][first-origin : end-origin] {
+				sums[steps[i]], ored = sums[steps[i]]+v, ored|v
+			}
+			if ored != 0 {
+				t.used |= 1 << amount
+			}
+		}
+	}
 }
