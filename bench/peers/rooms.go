@@ -1,15 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
-	"example.com/freezeframe/internal/lib/inturn"
 	"example.com/freezeframe/internal/lib/stack"
 	"example.com/freezeframe/internal/query"
 )
@@ -64,24 +65,18 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 }
 
 func (m *room) askNode(ctx context.Context, q *scan.Question, lanes []int) (*reply, error) {
-	const lanesAtOnce, helpAfter = 32, time.Millisecond
 	asked, err := overTheWire(q)
 	if err != nil {
 		return nil, err
 	}
-	var all merged
-	err = inturn.Each(ctx, lanes, lanesAtOnce, helpAfter, func(_ context.Context, number int) error {
+	sum := shard.Sum{Question: asked}
+	for _, number := range lanes {
 		id, name := m.lane(m.id, number)
-		answer, err := m.shards[id].Ask(name, asked)
-		if err == nil {
-			all.add(answer)
+		if err := m.shards[id].AskEach(ctx, name, []*shard.Sum{&sum}, shard.Unpaused); err != nil || sum.Err != nil {
+			return nil, cmp.Or(err, sum.Err)
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
 	}
-	return overTheWire(&all.reply)
+	return overTheWire(&reply{sum.Answer})
 }
 
 type merged struct {

@@ -48,6 +48,7 @@ type Router struct {
 	health      health
 	moments     *moments
 	noteBatches *noteBatches
+	batches     *batches
 	// erasuresHeard has when this process first heard of each count. See heedErasures.
 	erasuresHeard *lru.Cache[namesErased, time.Time]
 }
@@ -58,6 +59,7 @@ func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() t
 	located, _ := lru.New[string, uint32](locatedRooms)
 	r := &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
 	r.moments = newMoments(cluster.Replicas, r.pollNode)
+	r.batches = newBatches()
 	r.noteBatches = newNoteBatches(r.commitNotes)
 	r.erasuresHeard, _ = lru.New[namesErased, time.Time](largeRooms)
 	return r

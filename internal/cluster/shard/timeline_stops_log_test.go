@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
@@ -25,7 +26,11 @@ type consulted struct {
 
 func (c consulted) Err() error { return c.err() }
 
-func unpaused(wait func() error) error { return wait() }
+func askUnder(ctx context.Context, s *shard.Shard, q *scan.Question) (*scan.Answer, error) {
+	sum := shard.Sum{Question: q}
+	err := s.AskEach(ctx, lane, []*shard.Sum{&sum}, shard.Unpaused)
+	return &sum.Answer, errors.Join(err, sum.Err)
+}
 
 func allocatedSoFar() uint64 {
 	var stats runtime.MemStats
@@ -54,7 +59,7 @@ func TestATimelineOfASenderOfManyTracksDoesNotStopTheLog(t *testing.T) {
 	}
 	grid := must(timeline.NewGrid(clock.Span{From: start, To: start + timeline.DefaultLength}, 0))
 	ask := func(err func() error) (*scan.Answer, error) {
-		return s.AskPausing(consulted{t.Context(), err}, lane, &scan.Question{Uplink: &scan.UplinkQuestion{Participants: []string{"u-1"}, Grid: grid}}, unpaused)
+		return askUnder(consulted{t.Context(), err}, s, &scan.Question{Uplink: &scan.UplinkQuestion{Participants: []string{"u-1"}, Grid: grid}})
 	}
 
 	began, checks, atLastCheck := allocatedSoFar(), 0, uint64(0)
@@ -96,7 +101,7 @@ func TestALaneStartsNoProbeThatNobodyWaitsFor(t *testing.T) {
 		for range probes {
 			q.Probes = append(q.Probes, probe)
 		}
-		must(r.shards[0].AskPausing(consulted{t.Context(), func() error { n++; return nil }}, lane, &scan.Question{Windows: q}, unpaused))
+		must(askUnder(consulted{t.Context(), func() error { n++; return nil }}, r.shards[0].Shard, &scan.Question{Windows: q}))
 		return n
 	}
 	if one, ten := checks(1), checks(10); ten < one+9 {

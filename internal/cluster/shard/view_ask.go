@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lib/panics"
+)
+
+// ErrNoLane says that the shard has no lane of that name.
+var ErrNoLane = errors.New("no such lane")
+
+// Sum is a question, and the merged answers of the lanes that it has been put to.
+type Sum struct {
+	Question *scan.Question
+	Answer   scan.Answer
+	// Err is why a lane did not answer. The question is then put to no more.
+	Err error
+}
+
+// Pause makes a wait for the archive, and can meanwhile let go of something that others need.
+type Pause = func(wait func() error) error
+
+// Unpaused is the Pause of a caller who holds nothing.
+func Unpaused(wait func() error) error { return wait() }
+
+// Ask puts a question to a lane.
+func (s *Shard) Ask(name command.LaneName, q *scan.Question) (*scan.Answer, error) {
+	sum := Sum{Question: q}
+	if err := s.AskEach(context.Background(), name, []*Sum{&sum}, Unpaused); err != nil || sum.Err != nil {
+		return nil, cmp.Or(err, sum.Err)
+	}
+	return &sum.Answer, nil
+}
+
+// AskEach adds a lane's answers to some sums. It fails only for a reason that all of them share.
+// Once ctx ends, it reads no more blocks and starts no more parts of a question.
+func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum, pause Pause) error {
+	return s.read(func() error {
+		h, err := s.byName(name)
+		if h == nil {
+			return cmp.Or(err, ErrNoLane)
+		}
+		v, givenUp := spareViews.Get().(*view), ctx.Err
+		defer spareViews.Put(v)
+		for _, sum := range sums {
+			if sum.Err != nil {
+				continue
+			}
+			v.shard, v.held, v.givenUp = s, h, givenUp
+			if err := v.addTo(sum, pause); err != nil {
+				sum.Err = s.explain(err)
+			}
+			v.empty()
+		}
+		return nil
+	})
+}
+
+var spareViews = sync.Pool{New: func() any {
+	return &view{windows: map[uint64]**summary.Set{}, counts: map[countsKey]**summary.Counts{}, series: map[seriesKey]*account.Rows{}}
+}}
+
+// empty lets go of all that a question has read.
+func (v *view) empty() {
+	clear(v.windows)
+	clear(v.counts)
+	clear(v.series)
+	*v = view{windows: v.windows, counts: v.counts, series: v.series}
+}
+
+// addTo answers one question.
+//
+// Apply waits for the lane's readers, so no block is read under the lock. A pass
+// that meets a block that is not in memory notes it and goes on without; that
+// pass's answer is thrown away, the blocks are read, and the question is put again.
+func (v *view) addTo(sum *Sum, pause Pause) (err error) {
+	defer panics.Panic("a question to a lane", &err)
+	answer, err := v.draft(sum)
+	for len(v.wanted) > 0 {
+		if v.archived {
+			err = pause(v.load)
+		} else {
+			err = v.load()
+		}
+		if err != nil {
+			return err
+		}
+		answer, err = v.draft(sum)
+	}
+	if err != nil {
+		return err
+	}
+	v.shard.tellAsked(v.held, sum.Question, answer)
+	if err := answer.Finish(v.givenUp); err != nil {
+		return err
+	}
+	sum.Answer.Merge(answer)
+	return nil
+}
