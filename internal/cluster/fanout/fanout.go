@@ -45,6 +45,7 @@ type Router struct {
 	searches *searches
 	// stranded is when a shard was last found to have no majority.
 	stranded    atomic.Pointer[time.Time]
+	judges      judges
 	health      health
 	moments     *moments
 	noteBatches *noteBatches

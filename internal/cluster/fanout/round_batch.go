@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -91,7 +92,7 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	if room.Lanes-room.Retired < batchedFrom || r.request.From != 0 || !routine(r.request.Questions[0]) {
+	if !batched(room) || r.request.From != 0 || !routine(r.request.Questions[0]) {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
@@ -113,6 +114,8 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	}
 	return &joined.answers[place], nil
 }
+
+func batched(room *command.Room) bool { return room.Lanes-room.Retired >= batchedFrom }
 
 // routine reports whether a question is of the small kinds that make up a storm. A dearer one would hold up its whole batch.
 func routine(q *scan.Question) bool {

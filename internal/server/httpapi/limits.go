@@ -60,7 +60,7 @@ func newGates() gates {
 	return gates{
 		// Tickets wait for other nodes, so there are many turns to a core, but each more slows all that have one.
 		// The wait outlasts an election, and still leaves a ticket half a second to be judged in.
-		tickets:   newGate("tickets", admission{turns: max(64, 16*cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
+		tickets:   newGate("tickets", admission{turns: max(64, 32*cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
 		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
 		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
 		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),

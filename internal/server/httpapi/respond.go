@@ -86,17 +86,28 @@ func writeJSON(w http.ResponseWriter, v any) error { return writeStatus(w, http.
 
 // writeStatus encodes all of v first, so that a failure is still an error and not half an answer.
 func writeStatus(w http.ResponseWriter, status int, v any) error {
+	return withJSON(v, func(encoded []byte) error {
+		writeEncoded(w, status, encoded)
+		return nil
+	})
+}
+
+// withJSON lends out a value's JSON.
+func withJSON(v any, use func(encoded []byte) error) error {
 	b := takeBuffer()
 	defer returnBuffer(b)
 	if err := json.MarshalWrite(b, v, encoding); err != nil {
 		return err
 	}
 	b.WriteByte('\n')
+	return use(b.Bytes())
+}
+
+func writeEncoded(w http.ResponseWriter, status int, encoded []byte) {
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(b.Len()))
+	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	w.WriteHeader(status)
-	_, _ = w.Write(b.Bytes()) // a caller who has gone needs no answer
-	return nil
+	_, _ = w.Write(encoded) // a caller who has gone needs no answer
 }
 
 // writeSized sends what produce writes with its length, so that a cut shows behind any proxy.

@@ -69,6 +69,8 @@ type Config struct {
 	Reports Reports
 	Eraser  Eraser
 	Cluster Cluster
+	// Judges, if set, hear the tickets on large or far rooms.
+	Judges Judges
 	// Ready says why this process should not be sent work, if it should not.
 	Ready func() error
 	// Patient, if set, says whether the post with this context may wait for others.

@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+// Judges are the nodes that hear some tickets in this gateway's place. See fanout.Router.Forward.
+type Judges interface {
+	JudgeFor(room string) string
+	Forward(ctx context.Context, judge string, ticket []byte, here fanout.Hearing) ([]byte, error)
+}
+
+// ruling is a judge's answer in the form in which it is sent, and what its gateway audits and counts of it.
+type ruling struct {
+	JSON    []byte
+	Reading *verdict.Reading
+	Side    verdict.Side
+	Status  verdict.Status
+}
+
+// answerTicket sends a ticket's verdict, wherever that is heard.
+func (s *Server) answerTicket(w http.ResponseWriter, c *call, t *ticket) error {
+	send := func(r *ruling) error {
+		countVerdict(r.Side, r.Status)
+		return compressed(w, c, func(w http.ResponseWriter) error {
+			writeEncoded(w, http.StatusOK, r.JSON)
+			return nil
+		})
+	}
+	judge := ""
+	if s.Judges != nil && !t.Options.AllWitnesses { // a million witnesses are too many to pass on
+		judge = s.Judges.JudgeFor(t.Room)
+	}
+	if judge == "" {
+		return s.rule(c.Context(), t, c.about, send)
+	}
+	return s.gates.tickets.wait(t.Room, func() error {
+		ctx, cancel := context.WithTimeout(c.Context(), s.patience(t))
+		defer cancel()
+		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), func(ctx context.Context) ([]byte, error) { return s.encodedRuling(ctx, t) })
+		if err != nil {
+			return err
+		}
+		var r ruling
+		if err := cborenc.Unmarshal(encoded, &r); err != nil {
+			return err
+		}
+		c.about(r.Reading)
+		return send(&r)
+	})
+}
+
+// HearForwarded judges a ticket for another gateway, which has checked the caller and keeps the audit log.
+func (s *Server) HearForwarded(ctx context.Context, encoded []byte) (_ []byte, err error) {
+	var t ticket
+	if err := cborenc.Unmarshal(encoded, &t); err != nil {
+		return nil, err
+	}
+	if t.Text != "" {
+		if t.parsed, err = ticketparse.Parse(t.Text); err != nil {
+			return nil, err
+		}
+	}
+	ctx, repay := s.memory.Lend(ctx)
+	defer repay()
+	return s.encodedRuling(ctx, &t)
+}
+
+func (s *Server) encodedRuling(ctx context.Context, t *ticket) (encoded []byte, err error) {
+	err = s.rule(ctx, t, func(*verdict.Reading) {}, func(r *ruling) error {
+		encoded = cborenc.Marshal(r)
+		return nil
+	})
+	return encoded, err
+}
+
+// rule hears a ticket in this process. The ruling is valid only while it is used.
+func (s *Server) rule(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
+	return s.judge(fanout.WithSources(ctx), t, about, func(_ context.Context, a answer) error {
+		return withJSON(a, func(encoded []byte) error { return use(&ruling{encoded, a.Reading, a.Side, a.Status}) })
+	})
+}
