@@ -44,3 +44,5 @@ Only 60 of that run's 340 digests were final. The keynote's viewers all have a `
 | The reasons of refusals were lost among 30 kinds of complaint, most of which differed only by shard | numbers are left out, and tickets have lists of their own | |
 
 The memo first gained only half. An audio decoder kept the millisecond at which it had begun, which it never reads, so no two viewers' states were equal.
+
+With a TLS connection each, the generator takes 14 µs a report and 25 KB a connection, in two runs of 17,000. A worker's own profile shows 9 µs, a third of it in the kernel, and is otherwise flat. So 10 million on 20 machines of 8 cores would use 4.5 to 7 cores and 12 GiB of each, which leaves little room for a mass reconnect.

@@ -36,16 +36,7 @@ func keynote(b *testing.B) (*Rooms, *mix.Room) {
 	var seats errgroup.Group
 	seats.SetLimit(runtime.GOMAXPROCS(0))
 	for seat := range m.Seats() {
-		seats.Go(func() (err error) {
-			var r report.Report
-			for nth, s := 1, m.Stream(seat, 0); s != nil && err == nil; nth, s = nth+1, m.Stream(seat, nth) {
-				err = rooms.AddSession(s.Room.ID, &s.Person.Session)
-				for _, more := s.Next(&r); more && err == nil; _, more = s.Next(&r) {
-					err = rooms.AddReport(s.Room.ID, s.Person.ID, &r)
-				}
-			}
-			return err
-		})
+		seats.Go(func() error { return addSeat(rooms, m, seat) })
 	}
 	if err := seats.Wait(); err != nil {
 		b.Fatal(err)
