@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 )
 
 // shardsANode is how many of a room's shards one node is asked about while other nodes are left out. A round waits for
@@ -30,6 +31,24 @@ func usualCopies(copies map[uint32][]string) map[uint32]string {
 		}
 	}
 	return cover(sorted)
+}
+
+// usualMemo has the last result of usualCopies, which every ticket of a storm needs.
+type usualMemo struct{ last atomic.Pointer[usualChoice] }
+
+type usualChoice struct {
+	copies map[uint32][]string
+	usual  map[uint32]string
+}
+
+// of returns usualCopies. Neither its argument nor its result may be changed afterwards.
+func (m *usualMemo) of(copies map[uint32][]string) map[uint32]string {
+	last := m.last.Load()
+	if last == nil || !maps.EqualFunc(last.copies, copies, slices.Equal) {
+		last = &usualChoice{copies, usualCopies(copies)}
+		m.last.Store(last)
+	}
+	return last.usual
 }
 
 // choose picks the copy to ask first for each shard that has quick ones. Only where the usual one is slow does another stand in.

@@ -47,6 +47,7 @@ type Router struct {
 	stranded    atomic.Pointer[time.Time]
 	judges      judges
 	health      health
+	usual       usualMemo
 	moments     *moments
 	noteBatches *noteBatches
 	batches     *batches

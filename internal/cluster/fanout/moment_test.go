@@ -153,3 +153,21 @@ func TestTimeThatWentOnDistanceIsNotCalledOverload(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkReadIndex is what each ticket on a room that spans all shards adds to a moment that others have polled.
+func BenchmarkReadIndex(b *testing.B) {
+	for _, nodes := range []int{12, 60} {
+		b.Run(fmt.Sprint(nodes, " shards"), func(b *testing.B) {
+			l, shards := newTickingLogs(nodes), firstShards(nodes)
+			ctx := l.AsOfNow(b.Context())
+			l.readQuorum(ctx, shards)
+			for b.Loop() {
+				quorum := l.readQuorum(ctx, shards)
+				quorum.awaitUsual()
+				for shard := range quorum.order() {
+					quorum.index(shard)
+				}
+			}
+		})
+	}
+}

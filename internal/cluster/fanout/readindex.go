@@ -76,7 +76,7 @@ func (p *quorumRead) usualCopies() map[uint32]string {
 		for shard := range p.tallies {
 			near[shard] = p.nearCopies(shard)
 		}
-		p.usual = usualCopies(near)
+		p.usual = p.router.usual.of(near)
 	}
 	return p.usual
 }

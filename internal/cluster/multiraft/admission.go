@@ -37,7 +37,7 @@ type admission struct {
 	bytes int
 	// applied and busy are the bytes that the machine has lately applied, and the seconds that this took, waits for a core included.
 	applied, busy float64
-	// uncommitted is the usual size of the log beyond the commit index.
+	// uncommitted is the usual size of the log that may not be applied yet. Between regions that is two round trips of it.
 	uncommitted int64
 }
 
@@ -118,6 +118,6 @@ func (g *Group) serveQueue() {
 
 func (g *Group) tickAdmission() {
 	const smoothing = 4 // ticks
-	g.admission.uncommitted += (g.log.BytesAfter(g.state.Commit) - g.admission.uncommitted) / smoothing
+	g.admission.uncommitted += (g.log.BytesAfter(g.knowledge.shared) - g.admission.uncommitted) / smoothing
 	g.serveQueue()
 }

@@ -94,7 +94,7 @@ func ReadIndex(answers []Known) (uint64, bool) {
 
 // countCopies counts the different copies with these members whose answers fit.
 func countCopies(answers []Known, members uint64, fits func(Known) bool) int {
-	var copies []placement.ReplicaID
+	copies := make([]placement.ReplicaID, 0, placement.Copies+1)
 	for _, k := range answers {
 		if k.Members == members && fits(k) && !slices.Contains(copies, k.Self) {
 			copies = append(copies, k.Self)
