@@ -63,6 +63,8 @@ type Proposer interface {
 type Options struct {
 	// Gateway is the id on whose clock the sessions' allowance runs. Unless it is 0, Beat must run.
 	Gateway uint64
+	// WriteTrips returns what distance adds to the time of a proposal.
+	WriteTrips func() time.Duration
 	// AwaitOwners has a shard tell some owners of its late reports, and returns those that it could not tell. Real shards need it.
 	AwaitOwners func(ctx context.Context, shard uint32, owners notice.Owners) notice.Owners
 	// MaxBytes and ShardBytes bound what waits or is in flight, in all and for one shard.
@@ -99,6 +101,9 @@ func New(p Proposer, opt Options) *Batcher {
 	opt.MaxBytes = cmp.Or(opt.MaxBytes, defaultMaxBytes)
 	opt.ShardBytes = cmp.Or(opt.ShardBytes, defaultShardBytes)
 	opt.Timeout = cmp.Or(opt.Timeout, defaultTimeout)
+	if opt.WriteTrips == nil {
+		opt.WriteTrips = func() time.Duration { return 0 }
+	}
 	b := &Batcher{
 		proposer: p, options: opt, started: time.Now(),
 		// Edges that start together would otherwise send their rounds together, in a burst that tickets wait behind.

@@ -77,7 +77,7 @@ func (q *queue) condition(now time.Time, shut bool) watermark.Condition {
 		return watermark.Leaving
 	case len(q.pulse.unnamed) > command.MostWaiting, now.Sub(q.pulse.refusedAt) < troubleMemory:
 		return watermark.Swamped
-	case q.overloaded(now), now.Sub(q.failedAt) < troubleMemory, !q.sentAt.IsZero() && now.Sub(q.sentAt) > slowEntry:
+	case q.overloaded(now), now.Sub(q.failedAt) < troubleMemory, !q.sentAt.IsZero() && now.Sub(q.sentAt) > slowEntry+q.batcher.options.WriteTrips():
 		return watermark.Refusing
 	case shut:
 		return watermark.Shut
@@ -127,7 +127,7 @@ func (q *queue) nextHeartbeat(now time.Time, shut, renews bool) *command.Heartbe
 }
 
 func (q *queue) sendHeartbeat(ctx context.Context, beat *command.Heartbeat) {
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout+q.batcher.options.WriteTrips())
 	defer cancel()
 	encoded, err := q.batcher.proposer.Propose(ctx, q.shard, command.Encode(command.KindHeartbeat, beat))
 	var result command.Result

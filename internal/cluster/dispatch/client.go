@@ -328,7 +328,7 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 		if len(addrs) > 0 {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(reign, func() { time.AfterFunc(c.grace(likely), cancel) })
-			slow := time.AfterFunc(slowCall+c.writeTrips(), func() { c.follow(group) })
+			slow := time.AfterFunc(slowCall+c.WriteTrips(), func() { c.follow(group) })
 			err := try(attempt, likely)
 			slow.Stop()
 			abandoned := attempt.Err() != nil
@@ -362,11 +362,11 @@ func (c *Client) grace(addr string) time.Duration {
 	case n.waiting:
 		return suspectAfter + n.roundTrip - time.Since(n.askedAt)
 	}
-	return suspectAfter + c.writeTrips()
+	return suspectAfter + c.WriteTrips()
 }
 
-// writeTrips is what distance adds to a proposal: the way to the leader, the commit, and a follower's word that it knows of that.
-func (c *Client) writeTrips() time.Duration { return 3 * c.config.Peers.Farthest() }
+// WriteTrips is what distance adds to a proposal: the way to the leader, the commit, and a follower's word that it knows of that.
+func (c *Client) WriteTrips() time.Duration { return 3 * c.config.Peers.Farthest() }
 
 // aim returns the group's nodes, the one to propose to, and the reign of that choice.
 // A leader that is slow or behind is still the only node that can take a proposal.

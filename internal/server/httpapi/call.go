@@ -53,7 +53,7 @@ func (s *Server) serve(rt endpoint) http.Handler {
 		if err != nil {
 			e := reason(err)
 			c.subject.Outcome = string(e.Code)
-			refusals.WithLabelValues(rt.name, string(e.Code)).Inc()
+			refusals.WithLabelValues(rt.name, countedAs(r, e.Code)).Inc()
 			switch {
 			case rt.visited && strings.Contains(r.Header.Get("Accept"), "text/html"):
 				_ = redirect(w, auth.FrontPage+"#refused="+string(e.Code))

@@ -2,8 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"sync/atomic"
 	"time"
+
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 const (
@@ -14,6 +18,15 @@ const (
 	// longestHold is well under Retry-After, so a client that heeds that loses little.
 	longestHold = 500 * time.Millisecond
 )
+
+// countedAs returns a refusal's label in the metrics. A client that asks two gateways hangs up on the slower one, which
+// between regions is routine, and says nothing of the data's reach.
+func countedAs(r *http.Request, code apierr.Code) string {
+	if code == apierr.Unavailable && errors.Is(r.Context().Err(), context.Canceled) {
+		return "caller_left"
+	}
+	return string(code)
+}
 
 // refusalPacer keeps clients that ignore Retry-After from spending the CPU on being refused. It sends
 // refusals in step with the posts that are saved, and a client whose refusal is held sends nothing more.

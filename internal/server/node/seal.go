@@ -41,7 +41,7 @@ func (l shipper) Codes(id uint32, coder string) bool {
 	return l.find(id, coder) == l.node.server.Addr()
 }
 
-// FetchBlocks takes none from another region. They would be a sixth of the traffic between regions, which costs far more than coding them again.
+// FetchBlocks takes none from another region. They would add 8% to the traffic between regions, which costs far more than coding them again.
 func (l shipper) FetchBlocks(ctx context.Context, id uint32, coder string, index uint64) ([]byte, error) {
 	coder = l.find(id, coder)
 	far := l.node.Peers.RoundTrip(coder) > 0
