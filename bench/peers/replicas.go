@@ -26,8 +26,8 @@ const (
 	// The last seal is half a period before the feed ends, as a live ticket finds it on average.
 	sealPhase  = sealSeconds / 2
 	entryBytes = 64 << 10
-	// Each node has this much for windows, as in the product.
-	windowCacheBytes = 192 << 20
+	// Each node has the memory of the machines in the sizing table.
+	nodeBytes = 32 << 30
 	// The lateness is the default, and nothing expires during a run.
 	latenessMs, retentionMs = 120_000, 1 << 32
 )
@@ -149,7 +149,7 @@ func (r *replicas) restart() error {
 	r.queries = nil
 	caches := make([]*shard.WindowCache, r.nodes)
 	for node := range caches {
-		caches[node] = shard.NewWindowCache(windowCacheBytes)
+		caches[node] = shard.NewWindowCache(shard.WindowCacheBytes(nodeBytes))
 	}
 	return r.each(func(id int, s *replica) (err error) {
 		s.Shard, err = shard.Open(uint32(id), filepath.Join(r.dir, strconv.Itoa(id)), shard.Options{

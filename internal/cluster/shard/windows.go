@@ -37,6 +37,13 @@ type cachedSet struct {
 	counts *summary.Counts // nil if there is only part of a set
 }
 
+// WindowCacheBytes returns the limit of the cache of a node that has so much memory. A storm on five minutes of a keynote
+// reads about 14 MB of each lane. The cache holds only what is being asked about, so it is nearly empty at other times.
+func WindowCacheBytes(memory int64) int {
+	const share, least, most = 12, 192 << 20, 2000 << 20
+	return int(min(max(memory/share, least), most))
+}
+
 // NewWindowCache returns a cache of about limit bytes.
 func NewWindowCache(limit int) *WindowCache {
 	const scansShare = 2

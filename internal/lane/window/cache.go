@@ -158,7 +158,7 @@ func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
 		h.add(sets, a.place.key.page.reads())
 		a.askRaster(&h, relays)
 	}
-	if !a.done {
+	if !a.done && a.moment == nil {
 		a.scan(sets, relays)
 	}
 }

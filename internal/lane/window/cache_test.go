@@ -106,6 +106,11 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 				live.sets[open].KeepAs(uint64(open))
 				live.sets = append(live.sets, keptSet())
 			}
+			moment := &Query{Moments: []Moment{{At: episodes[0].Ruler.Time(dice.IntN(30)), Limit: 3, Relay: []string{"a", "b", "ab"}[dice.IntN(3)]}}}
+			caching := &cachingLane{inMemory: inMemory{&live.roster, live.sets}, cache: cache}
+			if diff := cmp.Diff(Ask(moment, &whole.roster, whole.sets).Moments, caching.ask(moment, nil).Moments); diff != "" {
+				t.Fatalf("seed %d (-scan +raster):\n%s", seed, diff)
+			}
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
 				got, x := askCached(cache, &p, &live.roster, live.sets)
@@ -159,6 +164,7 @@ func TestLanesAddUpToTheirRoom(t *testing.T) {
 		episode := randomQuery(dice).Probes[0]
 		for range 30 {
 			q := &Query{Probes: []Probe{variantOf(episode, dice)}}
+			q.Moments = []Moment{{At: episode.Ruler.Time(dice.IntN(30)), Limit: 1 + dice.IntN(3), Relay: q.Probes[0].Near}}
 			if dice.IntN(20) == 0 {
 				caches[0].rooms.Put("room", new(relayNames), 0) // as when the names have been dropped, though some rasters live on
 			}

@@ -123,8 +123,8 @@ func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
 		span := clock.Span{From: from, To: from + int64(1000*dice.IntN(20))}
 		probe, moment := &Query{Probes: all.Probes}, &Query{Moments: all.Moments}
 		for need, ask := range map[*summary.Need]func([]*summary.Set) any{
-			probe.Need():            func(sets []*summary.Set) any { return Ask(probe, &lane.roster, sets) },
-			moment.Need():           func(sets []*summary.Set) any { return Ask(moment, &lane.roster, sets) },
+			needOf(probe):           func(sets []*summary.Set) any { return Ask(probe, &lane.roster, sets) },
+			needOf(moment):          func(sets []*summary.Set) any { return Ask(moment, &lane.roster, sets) },
 			summary.CountNeed(span): func(sets []*summary.Set) any { return summary.Count(sets, span) },
 		} {
 			source := &countingSource{bytes: stored}
@@ -137,4 +137,13 @@ func TestWhatAQuestionNeedsOfASetAnswersAsTheWholeDoes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// needOf returns what a query's probes and moments need of a lane that has no rasters.
+func needOf(q *Query) *summary.Need {
+	need := new(summary.Need)
+	for _, asked := range append(new(Answer).beginProbes(q, nil, nil), beginMoments(q, nil, nil)...) {
+		asked.addTo(need)
+	}
+	return need
 }

@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -56,7 +57,8 @@ func (a *MomentAnswer) merge(b *MomentAnswer) {
 	a.Sufferers = sorted.First(a.Sufferers, b.Sufferers, a.Limit, compareSufferers)
 }
 
-func (m *Moment) ask(r *roster.Roster, sets []*summary.Set) MomentAnswer {
+func answerMoment(asked *asking, sets []*summary.Set) MomentAnswer {
+	m, r := asked.moment, asked.roster
 	a := MomentAnswer{Limit: max(0, m.Limit)}
 	if sets = summary.Within(sets, m.reads()); len(sets) == 0 {
 		return a
@@ -66,7 +68,8 @@ func (m *Moment) ask(r *roster.Roster, sets []*summary.Set) MomentAnswer {
 		return m.count(r, sets, losing)
 	}
 	var complete bool
-	if a.Sufferers, complete = m.firstOnRelay(r, sets, losing); !complete {
+	a.Sufferers, complete = m.firstOnRelay(r, asked.inOrder(sets), sets, losing)
+	if !complete {
 		a.Sufferers = m.count(r, sets, losing).Sufferers
 	}
 	return a
@@ -83,15 +86,12 @@ func laterRelay(other *string, s *summary.Set, run *summary.Interval) *string {
 
 // firstOnRelay looks up one session after another. In an outage the first few are those that are wanted.
 // It gives up where so few were hit that going through all the marks is cheaper.
-func (m *Moment) firstOnRelay(r *roster.Roster, sets []*summary.Set, losing [][]uint8) (first []Sufferer, complete bool) {
-	const mostLookups = 96
-	candidates, lookups := m.mayBeOnRelay(r, sets), 0
-	for slot := range r.InOrder() {
+func (m *Moment) firstOnRelay(r *roster.Roster, candidates iter.Seq[uint32], sets []*summary.Set, losing [][]uint8) (first []Sufferer, complete bool) {
+	lookups := 0
+	for slot := range candidates {
 		switch {
 		case len(first) >= m.Limit:
 			return first, true
-		case candidates != nil && !candidates[slot]:
-			continue
 		case lookups == mostLookups:
 			return nil, false
 		}
@@ -113,6 +113,57 @@ func (m *Moment) firstOnRelay(r *roster.Roster, sets []*summary.Set, losing [][]
 		}
 	}
 	return first, true
+}
+
+const mostLookups = 96
+
+// beginMoments returns, for each moment, a probe of its instant that asks a raster who was on its relay.
+func beginMoments(q *Query, r *roster.Roster, sofar *Answer) []asking {
+	var all []asking
+	for i := range q.Moments {
+		m := &q.Moments[i]
+		one := asking{moment: m, roster: r, probe: new(Probe)}
+		if m.Relay != "" {
+			*one.probe = RollCall(clock.Instant(m.At), clock.Always)
+		}
+		if sofar != nil && i < len(sofar.Moments) && m.Limit > 0 && len(sofar.Moments[i].Sufferers) == m.Limit {
+			one.bar = sofar.Moments[i].Sufferers[m.Limit-1].Session
+		}
+		all = append(all, one)
+	}
+	return all
+}
+
+// dropPastBar drops the candidates that have no chance against other lanes' sufferers.
+func (a *asking) dropPastBar() {
+	if a.bar != "" {
+		a.candidates = slices.DeleteFunc(a.candidates, func(slot uint32) bool { return a.roster.ID(slot) > a.bar })
+	}
+}
+
+// inOrder yields, in order of session id, at least those who were on the moment's relay.
+func (a *asking) inOrder(sets []*summary.Set) iter.Seq[uint32] {
+	r := a.roster
+	if a.done && len(a.candidates) <= mostLookups {
+		slices.SortFunc(a.candidates, func(a, b uint32) int { return cmp.Or(cmp.Compare(r.ID(a), r.ID(b)), cmp.Compare(a, b)) })
+		return slices.Values(slices.Compact(a.candidates))
+	}
+	var on []bool
+	if a.done {
+		on = make([]bool, r.Len())
+		for _, slot := range a.candidates {
+			on[slot] = true
+		}
+	} else {
+		on = a.moment.mayBeOnRelay(r, sets)
+	}
+	return func(yield func(uint32) bool) {
+		for slot := range r.InOrder() {
+			if (on == nil || on[slot]) && !yield(slot) {
+				return
+			}
+		}
+	}
 }
 
 // mayBeOnRelay says by slot who reported from the relay at the instant. It is nil if the relays are too few for that to pay.

@@ -1,7 +1,9 @@
 package window
 
 import (
+	"bytes"
 	"hash/maphash"
+	"iter"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -166,6 +168,47 @@ func (x *raster) admit(r *roster.Roster) {
 
 func (x *raster) member(slot uint32) member {
 	return member{x.storyOf[slot], (uint32(x.relayOf[0][slot]) | uint32(x.relayOf[1][slot])<<8) - 1}
+}
+
+// membersOn yields, in order, the slots of those whose only relay is the given one.
+func (x *raster) membersOn(relay uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		if int(relay) >= len(x.onRelay) {
+			return
+		}
+		for slot, left := 0, x.onRelay[relay]; left > 0; slot++ {
+			slot += bytes.IndexByte(x.relayOf[0][slot:], byte(relay+1))
+			if x.relayOf[1][slot] != byte((relay+1)>>8) {
+				continue
+			}
+			left--
+			if !yield(uint32(slot)) {
+				return
+			}
+		}
+	}
+}
+
+// mayBeOn returns at least the slots of those who were on a moment's relay, some of them twice.
+func (x *raster) mayBeOn(m *Moment, passing []*summary.Set) (slots []uint32) {
+	for _, s := range passing {
+		s.EachOnRelay(m.Relay, clock.Instant(m.At), func(run *summary.Interval) { slots = append(slots, run.Slot) })
+	}
+	relay, known := x.relays.find(m.Relay)
+	if !known {
+		return slots
+	}
+	onIt := func(one stint) bool { return one.relay == relay }
+	if slices.ContainsFunc(x.stints, onIt) {
+		var s story
+		for slot, number := range x.storyOf {
+			x.read(number, &s)
+			if slices.ContainsFunc(s.stints, onIt) {
+				slots = append(slots, uint32(slot))
+			}
+		}
+	}
+	return slices.AppendSeq(slots, x.membersOn(relay))
 }
 
 // seat gives a story to a session that is in no totals.

@@ -20,6 +20,9 @@ type asking struct {
 	// place is where the probe's raster is or would be. Paged says that the query reads all of its page, so that one can be made.
 	place *place
 	paged bool
+	// moment, if set, is what the probe stands for. A raster then gives the candidates for its list, and no answer.
+	moment     *Moment
+	candidates []uint32
 }
 
 // setsTelling returns the sets that may tell of a time, by reports that end in a span.

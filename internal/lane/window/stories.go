@@ -22,7 +22,9 @@ type stories struct {
 }
 
 type head struct {
-	reported     pageTicks
+	reported pageTicks
+	// touched is when the story has any sign.
+	touched      pageTicks
 	subscription uint32
 	// stints and trails are where the story's own begin.
 	stints, trails uint32
@@ -61,6 +63,9 @@ func (all *stories) numberOf(s *story, guess uint16) uint16 {
 	}
 	number := uint16(all.len())
 	all.heads[number].reported, all.heads[number].subscription = s.reported, s.subscription
+	for i, touched := 0, &all.heads[number].touched; i < len(s.trails); i++ {
+		*touched = pageTicks{touched[0] | s.trails[i].touched[0], touched[1] | s.trails[i].touched[1]}
+	}
 	all.stints, all.trails = append(all.stints, s.stints...), append(all.trails, s.trails...)
 	all.byHash[hash], all.heads = number, append(all.heads, head{stints: uint32(len(all.stints)), trails: uint32(len(all.trails))})
 	return number

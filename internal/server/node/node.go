@@ -42,8 +42,6 @@ const (
 
 	// streamsWithin leaves a stop well inside the 30 s that service managers allow.
 	streamsWithin = 10 * time.Second
-
-	windowCacheBytes = 192 << 20
 )
 
 // Config describes a node. An edge uses only Peers, Secrets, LaneSize, Now and Dial. Zero values take the defaults.
@@ -207,7 +205,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard,
 		Machines: machines{
 			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
-			Windows: shard.NewWindowCache(windowCacheBytes), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged, Asked: board.Asked,
+			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged, Asked: board.Asked,
 		},
 	}
 	if config.Founder != nil {
