@@ -68,10 +68,14 @@ func (o *others) heedCohorts(q relayvote.Question, control relayvote.Control) re
 	corrected := func(faults []cohort.Bearings) relayvote.Control {
 		// A relay that fails later gets its incident, but did not cause an episode that began with a cohort's fault.
 		opening := episode.Intersect(relayvote.Seconds{First: episode.First, Next: episode.First + openingSeconds})
-		if o.room != "" && cohort.Control(faults, q.Relay, opening, relayvote.Confined) == relayvote.Widespread {
-			return relayvote.Widespread
+		whole := cohort.Control(faults, q.Relay, searched.Intersect(episode), control)
+		switch {
+		case o.room == "" || cohort.Control(faults, q.Relay, opening, relayvote.Confined) != relayvote.Widespread:
+			return whole
+		case whole == relayvote.Confined:
+			return relayvote.Echoed // Either of the two may have cost more.
 		}
-		return cohort.Control(faults, q.Relay, searched.Intersect(episode), control)
+		return relayvote.Widespread
 	}
 	is, was := corrected(now), corrected(then)
 	if o.asFirstClosed {

@@ -63,9 +63,11 @@ func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool)
 		return Judgement{}, err
 	}
 	for _, i := range incidents {
-		if shown, err := q.shownByWitnesses(ctx, &i); q.forgive(err) != nil {
+		stands, err := q.stands(ctx, &i)
+		if err = q.forgive(err); err != nil {
 			return Judgement{}, err
-		} else if shown {
+		}
+		if stands {
 			q.found.Incidents = append(q.found.Incidents, i)
 		}
 	}
@@ -81,6 +83,16 @@ func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool)
 		}
 	}
 	return q.found, nil
+}
+
+// stands reports whether a run of parts is an incident of its own.
+func (q *inquest) stands(ctx context.Context, i *incident.Incident) (bool, error) {
+	shown, err := q.shownByWitnesses(ctx, i)
+	if err != nil || !shown {
+		return false, err
+	}
+	folded, err := q.partOfCohortsFault(ctx, i)
+	return !folded, err
 }
 
 // follow judges the case's slice, and as many of its neighbours as it takes to know where its faults start and end.

@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
 
@@ -24,13 +25,8 @@ func CohortParts(c Case, faults []cohort.Fault) (parts Parts) {
 	for _, f := range faults {
 		span := f.Run.Span()
 		part := Incident{
-			Blame: verdict.Blame{Side: verdict.Cohort}, Tag: f.Tag, Value: f.Value, Lost: lostWords(f.Harm),
+			Blame: verdict.Blame{Side: verdict.Cohort, Cause: causeOf(f.Harm)}, Tag: f.Tag, Value: f.Value, Lost: lostWords(f.Harm),
 			Start: span.From, End: span.To, Rooms: len(f.Rooms), Affected: f.Affected, Compared: f.Compared,
-		}
-		if f.Harm&(cohort.Undecoded|cohort.LostAudio) == cohort.Undecoded {
-			part.Cause = verdict.Device
-		} else if f.Harm&cohort.SentWhole != 0 {
-			part.Cause = verdict.Downlink
 		}
 		if f.Sequel || f.Tag == "" { // it has no name while its rooms are being erased
 			part = part.AsSequel()
@@ -38,6 +34,24 @@ func CohortParts(c Case, faults []cohort.Fault) (parts Parts) {
 		parts = append(parts, part)
 	}
 	return parts.within(c)
+}
+
+// causeOf returns none for a fault that may take both directions.
+func causeOf(harm cohort.Flags) verdict.Cause {
+	switch {
+	case harm&(cohort.Undecoded|cohort.LostAudio) == cohort.Undecoded:
+		return verdict.Device
+	case harm&cohort.SentWhole != 0:
+		return verdict.Downlink
+	}
+	return ""
+}
+
+// TakesSender reports whether a cohort's fault accounts for a time in which a sender with these tags was lost.
+// One who was lost before it began, or was back well before it ended, had a fault of their own.
+func TakesSender(f *cohort.Fault, tags report.Tags, lost clock.Span) bool {
+	run := f.Run.Span()
+	return f.Tag != "" && tags.Get(f.Tag) == f.Value && causeOf(f.Harm) == "" && run.Widen(2*report.DefaultDur, 0).Contains(lost.From) && lost.To+meetsMs >= run.To
 }
 
 func lostWords(harm cohort.Flags) string {

@@ -27,6 +27,9 @@ const (
 	Widespread
 )
 
+// OthersHit reports whether the trouble was not this relay's alone.
+func (c Control) OthersHit() bool { return c == Echoed || c == Widespread }
+
 const (
 	// Private trouble comes and goes. What it adds to a total stays under chanceUnits, which is one person in a room of two,
 	// and chancePermille of the rooms.
@@ -81,6 +84,8 @@ type course struct {
 	peak int64
 	// onset is the second in which the episode's trouble began there, counted from the first that is read.
 	onset int64
+	// late says that this was well into the episode.
+	late bool
 }
 
 // courseOf reads a total's counts of some seconds, among which are the episode's.
@@ -117,7 +122,7 @@ func courseOf(counts []Counts, reads, episode Seconds) (c course) {
 	for onset > 0 && bad(counts[onset-1]) {
 		onset--
 	}
-	c.onset = int64(onset)
+	c.onset, c.late = int64(onset), onset > first+2*edgeSeconds
 	return c
 }
 
@@ -246,6 +251,8 @@ type survey struct {
 	// controls have enough rooms to speak for themselves. On echoed of those people were singled out, and on touched a few were.
 	// The standing ones had their trouble from before the episode.
 	controls, echoed, touched, standing int
+	// rises has the risePercent of each control.
+	rises []int64
 }
 
 func surveyOf(others []course) (s survey) {
@@ -263,7 +270,7 @@ func surveyOf(others []course) (s survey) {
 			s.echoes.add(c)
 		}
 		s.controls, s.echoed, s.standing = s.controls+1, s.echoed+one(c.singledOut()), s.standing+one(c.standing())
-		s.touched += one(c.touched())
+		s.touched, s.rises = s.touched+one(c.touched()), append(s.rises, c.risePercent())
 	}
 	return s
 }
@@ -275,7 +282,7 @@ func (s *survey) controlOf(own *course) Control {
 		echoes = s.pool
 	}
 	if own.failed() {
-		if 2*s.echoed > s.controls && s.echoes.risePercent() >= heavyPercent {
+		if 2*s.echoed > s.controls && (own.late || s.echoes.risePercent() >= heavyPercent) {
 			return Echoed
 		}
 		return Confined
@@ -289,11 +296,17 @@ func (s *survey) controlOf(own *course) Control {
 	if (s.echoed == 0 || faint) && !pooled {
 		return s.withoutEcho(own)
 	}
-	everywhere := s.echoed >= widespreadRelays || s.touched == s.controls
+	everywhere := s.echoed >= widespreadRelays || s.touched == s.controls && !s.mayBeOneMoreRelay()
 	if everywhere && own.risePercent() <= worseShare*echoes.risePercent() {
 		return Widespread
 	}
 	return Echoed
+}
+
+// mayBeOneMoreRelay reports whether all controls but the worst were hit no more than by what spills over from that one.
+func (s *survey) mayBeOneMoreRelay() bool {
+	rises := slices.Sorted(slices.Values(s.rises))
+	return len(rises) > 1 && spillShare*rises[len(rises)-2] < rises[len(rises)-1]
 }
 
 // withoutEcho is the control of a relay beside which nobody was newly singled out.
@@ -304,6 +317,9 @@ func (s *survey) withoutEcho(own *course) Control {
 		return Echoed
 	case s.pool.hasRooms(leastPooledRooms) && s.pool.risePercent() >= heavyPercent:
 		// A fault of both directions takes the senders too, and with them whole rooms.
+		return Echoed
+	case s.controls > 1 && stat.Percent(s.pool.beside-s.pool.usualBeside, s.pool.rooms) >= standingPercent:
+		// The other relays have too few rooms to prove that people were singled out there, but they were not spared either.
 		return Echoed
 	case own.isControl() && own.singledOut() && !s.pool.hasRooms(leastControlRooms):
 		return Uncontrolled

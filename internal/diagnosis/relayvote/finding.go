@@ -79,6 +79,9 @@ type Finding struct {
 	IfSpared *Finding
 }
 
+// Stirred reports whether anybody in those rooms had trouble that may be the episode's.
+func (f *Finding) Stirred() bool { return f.SinglesOut || f.InStep+f.RoomsHit+f.Alike > 0 }
+
 // Acquitted returns the finding of a relay whose rooms were hit by something that was everywhere. They then say nothing against it.
 func (f *Finding) Acquitted() *Finding {
 	return &Finding{Standing: Healthy, Result: Result{Rooms: f.Rooms, Compared: f.Compared}}

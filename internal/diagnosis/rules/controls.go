@@ -44,7 +44,12 @@ func (f *facts) audienceMayBeACohort(r result) bool {
 		return true
 	}
 	rooms := f.roomsOn(f.Link.Relay)
-	return rooms != nil && (rooms.SinglesOut || rooms.InStep+rooms.RoomsHit+rooms.Alike > 0)
+	return rooms != nil && rooms.Stirred()
+}
+
+// sendersLineWorked: the sender lost nothing, and something came whole along their line, one way or the other. So they are not among a provider's victims.
+func sendersLineWorked(f *facts) bool {
+	return senderClean(f) && !senderFailedBothWays(f) && (senderReceivedWell(f) || severalGotItWhole(f))
 }
 
 // cohortFits reports whether this room's marks on a relay are those of a provider too, however few of the relay's other rooms were hit.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 )
 
@@ -92,9 +93,15 @@ func restsOnRoomsServed(f *facts) bool { return f.found.rule == ruleRoomsServed 
 
 // restsOnSenderAlone: a relay is blamed for one sender's stream, which nobody is seen to have got, and only that sender's own account clears them.
 func restsOnSenderAlone(f *facts) bool {
-	onOneSender := restsOnOtherRooms(f) || restsOnSendersCount(f) || restsOnOneCall(f) || f.found.rule == ruleRelay || f.found.rule == ruleRelayLink || blamesOneStream(f)
+	onOneSender := restsOnOtherRooms(f) || restsOnSendersCount(f) || restsOnOneCall(f) || f.found.rule == ruleRelay || f.found.rule == ruleRelayLink ||
+		f.found.rule == ruleRelayOrItsLink || blamesOneStream(f)
 	return blamesRelay(f) && onOneSender && !lostOtherSenders(f) && nobodyGotItWhole(f) && !f.elsewhere().cleared() && !viewerQueued(f) && !blamedRelayTroubled(f)
 }
 
 // restsOnSendersPace: all that clears the viewer's relay is that a sender on it has not backed off.
 func restsOnSendersPace(f *facts) bool { return f.found.branch == branchKeptPace }
+
+// blamesSendersRelayThatServed: only this room accuses the sender's relay of failing its own people, and it went on serving several of them.
+func blamesSendersRelayThatServed(f *facts) bool {
+	return blamesSendersRelay(f) && everybodyHit(f) && !restsOnOtherRooms(f) && !sparedOnSendersRelay(f) && f.servedOn(f.sender.Relay) >= episode.Several
+}

@@ -192,12 +192,17 @@ func sendersRelayHalfHit(f *facts) bool { return halfHit(f.severalRoomsOn(f.send
 func sendersRelayIsWorse(f *facts) bool {
 	failing := func(rooms *relayvote.Finding) bool { return rooms.FailedMs > 0 || halfHit(rooms) }
 	here := f.blamedRooms()
-	if here.Rooms == 0 || failing(here) {
+	if here.Rooms == 0 && !f.waits.rooms || failing(here) {
 		return false
+	}
+	// Both are named before either is read, as other rooms are asked only once.
+	inStep := f.roomsInStep(f.sender.Relay)
+	if senderFailedBothWays(f) {
+		inStep.hit++
 	}
 	// A relay that fails some of its clients may spare its own viewers, and fail the next relay.
 	return f.fates(f.From, on(f.sender.Relay))[window.Clean] < 2 && failing(f.severalRoomsOn(f.sender.Relay)) ||
-		!beyondChance(f.roomsInStep(f.found.Culprit)) && beyondChance(f.roomsInStep(f.sender.Relay))
+		!here.SinglesOut && here.InStep < 2 && (beyondChance(inStep) || f.severalRoomsOn(f.sender.Relay).SinglesOut && inStep.hit > 0)
 }
 
 // otherRoomsKeptSome: the blamed relay's rooms were hit, and few had a second with nothing at all.

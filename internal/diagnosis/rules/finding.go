@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
-	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -191,7 +190,7 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
-		if t.audienceMayBeACohort(f.result) && troubleWasWidespread(t) {
+		if troubleWasWidespread(t) && (t.audienceMayBeACohort(f.result) || f.rule == ruleEchoed && sendersLineWorked(t)) {
 			return false
 		}
 		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit || f.rule == ruleUnaligned && noPeerSpared(t)
@@ -272,7 +271,7 @@ func (f *finding) covers(other *finding) bool {
 		sameRelay := f.rule == ruleSeveralSenders && f.facts.sender.Relay == other.facts.sender.Relay
 		sameDoubt := f.facts.found.Side == verdict.Relay && f.facts.found.Blame == other.facts.found.Blame
 		return sameDoubt || f.rule == other.rule && (sameRelay || slices.Equal(f.suspects, other.suspects))
-	case f.Side == verdict.Relay && other.facts.control(f.Culprit) >= relayvote.Echoed && other.span.From+lingersMs < f.span.From:
+	case f.Side == verdict.Relay && other.facts.control(f.Culprit).OthersHit() && other.span.From+lingersMs < f.span.From:
 		// A relay that fails later does not settle what began on other relays too.
 		return false
 	case f.Side == verdict.Relay && f.facts.search.Person == "" && f.hitOthersAtAnotherTime(other):

@@ -101,10 +101,10 @@ func nearRelaySinglesOut(f *facts) bool {
 }
 
 // nearRelaysRoomsWereInStep: people in its other rooms were hit for just these seconds.
-// This room is one more of them if its trouble has a relay's shape: several people at once, or both of a sender's ways.
+// This room is one more of them if its trouble has a relay's shape: several people at once, or both of one person's ways.
 func nearRelaysRoomsWereInStep(f *facts) bool {
 	rooms := f.roomsInStep(f.nearRelay())
-	if blamesOffice(f) || blamesUplink(f) && senderFailedBothWays(f) {
+	if blamesOffice(f) || blamesUplink(f) && senderFailedBothWays(f) || blamesDownlink(f) && viewerLostOwnPackets(f) {
 		rooms.hit++
 	}
 	return beyondChance(rooms)

@@ -21,7 +21,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// A line that stands still loses nothing, so no count of lost packets clears it.
 	{"sender-held-up", ruleNoTrace, localRelay, hidden(alone, anyOf(allOf(heldNotLost, speechLost, everybodyHit, not(restsOnDelays), not(viewerQueued)),
 		allOf(restsOnSendersCount, fromOwnReports, lossUncounted, not(packetsLost), witnessesGotThePackets)))},
-	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, anyOf(restsOnSenderAlone, allOf(restsOnItsViewers, sendersRelayServedOthers)))},
+	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, anyOf(restsOnSenderAlone, blamesSendersRelayThatServed))},
 	{"call-held-up", ruleHeldUp, localRelay, hidden(restsOnOneCall, anyOf(heldNotLost, allOf(lossUncounted, not(outage))))},
 
 	// Trouble that is too slight to accuse the uplink still cannot come from further on.
@@ -139,7 +139,7 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"only-the-viewer-moved", ruleOneMoved, localRelay, seen(restsOnOneMove, not(blamesAbandonedRelay))},
 
 	// Many viewers can share one provider. Nobody gets a stream whole that never left its sender.
-	{"some-got-it-whole", ruleEchoed, senderSide, seen(restsOnAudience, severalGotItWhole)},
+	{"some-got-it-whole", ruleEchoed, senderSide, seen(restsOnAudience, anyOf(severalGotItWhole, troubleWasWidespread))},
 	{"spared-yet-to-report", ruleSparedUnheard, senderSide, hidden(restsOnAudience, sparedMayBeAwaited)},
 
 	// A few who are hit together may share a line, or be one person.

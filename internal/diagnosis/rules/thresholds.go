@@ -87,7 +87,7 @@ const (
 	// doubtingAlikePercent of them, and two, are too many to clear it.
 	doubtingAlikePercent = 15
 	// Under one in a thousand faults of a person's own link falls in the same seconds as trouble in inStepPercent of their relay's rooms, and in two.
-	inStepPercent = 40
+	inStepPercent = 35
 	// crossingPercent of a relay's rooms hit at one time may be all that cross one of its links.
 	crossingPercent = 4
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.
