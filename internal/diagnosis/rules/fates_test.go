@@ -34,3 +34,15 @@ func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
 		}
 	}
 }
+
+func TestSparedGatherersCountInEveryFate(t *testing.T) {
+	each := []window.Outcome{{Relay: "b", Classes: [window.Classes]int{window.Together: 2}}, {Relay: "c"}}
+	heard := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each, summed: each}}}
+	heard.fates("host", anywhere, discount{})
+	spared := outcomes{bySender: map[string]*senderOutcomes{"host": heard.bySender["host"].withSpared("host", map[string]int{"a": 3, "b": 4})}}
+	for among, want := range map[filter]int{anywhere: 7, on("a"): 3, on("b"): 4, beside("b"): 3} {
+		if got := spared.fates("host", among, discount{})[window.Clean]; got != want {
+			t.Errorf("%+v: %d are clean, want %d", among, got, want)
+		}
+	}
+}

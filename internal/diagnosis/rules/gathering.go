@@ -3,6 +3,7 @@ package rules
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -90,9 +91,7 @@ func (f *facts) withGatherers(attendance map[episode.Audience]episode.Attendance
 		}
 	}
 	for from, byRelay := range bySender {
-		s, unheard := *f.outcomes.bySender[from], f.unheardOf(from, byRelay)
-		s.each, s.summed = withSpared(s.each, from, unheard), withSpared(s.summed, from, unheard)
-		spared.outcomes.bySender[from] = &s
+		spared.outcomes.bySender[from] = f.outcomes.bySender[from].withSpared(from, f.unheardOf(from, byRelay))
 	}
 	return &spared
 }
@@ -116,7 +115,12 @@ func (f *facts) unheardOf(from string, byRelay map[string]episode.Attendance) ma
 }
 
 // withSpared returns a sender's outcomes with so many more clean witnesses on each relay.
-func withSpared(all []window.Outcome, from string, byRelay map[string]int) []window.Outcome {
+func (s *senderOutcomes) withSpared(from string, byRelay map[string]int) *senderOutcomes {
+	return &senderOutcomes{each: addSpared(s.each, from, byRelay), summed: addSpared(s.summed, from, byRelay), episodes: s.episodes}
+}
+
+// addSpared keeps the outcomes in order of relay.
+func addSpared(all []window.Outcome, from string, byRelay map[string]int) []window.Outcome {
 	all, rest := slices.Clone(all), maps.Clone(byRelay)
 	for i := range all {
 		if o := &all[i]; o.By == "" {
@@ -126,6 +130,9 @@ func withSpared(all []window.Outcome, from string, byRelay map[string]int) []win
 	}
 	for _, relay := range slices.Sorted(maps.Keys(rest)) {
 		all = append(all, window.Outcome{From: from, Relay: relay, Classes: [window.Classes]int{window.Clean: rest[relay]}})
+	}
+	if len(rest) > 0 {
+		slices.SortStableFunc(all, func(a, b window.Outcome) int { return strings.Compare(a.Relay, b.Relay) })
 	}
 	return all
 }
