@@ -72,6 +72,8 @@ type Options struct {
 	// Linger is the longest that reports wait for others when no caller waits for them.
 	// By default it grows with the number of shards.
 	Linger time.Duration
+	// Phase, if it is set and has an answer, says how far ahead of each multiple of the linger a round goes.
+	Phase func(linger time.Duration) (time.Duration, bool)
 	// Timeout is how long reports wait to be sent, and how long an entry is tried, before they are refused.
 	Timeout time.Duration
 }
@@ -149,7 +151,16 @@ func (b *Batcher) untilNextRound() time.Duration {
 	if linger == 0 {
 		linger = min(max(time.Duration(b.proposer.Shards())*time.Second/lingeredPerSecond, minLinger), maxLinger).Truncate(wal.Beat)
 	}
-	return linger - (time.Duration(time.Now().UnixNano())+b.phase)%linger
+	return linger - (time.Duration(time.Now().UnixNano())+b.phaseAt(linger))%linger
+}
+
+func (b *Batcher) phaseAt(linger time.Duration) time.Duration {
+	if b.options.Phase != nil {
+		if phase, given := b.options.Phase(linger); given {
+			return phase
+		}
+	}
+	return b.phase
 }
 
 // second counts from the Batcher's start, and is never 0.

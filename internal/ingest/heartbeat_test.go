@@ -117,7 +117,7 @@ func TestAGatewayNamesTheSessionsThatItKeepsWaiting(t *testing.T) {
 		}
 		named, swamped := map[uint32]int{}, 0
 		for _, beat := range r.shards.Heartbeats(anna.Shard) {
-			if size := len(command.Encode(command.KindHeartbeat, &beat)); size > 2<<10 {
+			if size := len(command.AppendBundled(command.NewBundle(), command.Encode(command.KindHeartbeat, &beat))); size > 2<<10 {
 				r.Errorf("a heartbeat of %d bytes would queue behind reports", size)
 			}
 			for _, at := range beat.Waiting {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -29,9 +30,6 @@ const (
 // slowCall is when a call to a leader starts the polling of its group, as a failed call does. It is well
 // before an election can end. While calls succeed there is nothing to learn, and polls would outnumber an edge's entries.
 const slowCall = 150 * time.Millisecond
-
-// patientBytes tells an edge's round of reports, which goes to all shards at once, from a command that one caller waits for.
-const patientBytes = 2 << 10
 
 // Node is a member of the cluster.
 type Node = placement.Node
@@ -63,6 +61,7 @@ type Client struct {
 	changed  chan struct{}  // closed when layout is replaced
 	contacts map[string]*contact
 	leaders  map[uint32]*leader
+	hub      hubChoice
 	// successorAt is a member's address that a cluster restored from this one has taken, or empty. See superseded.go.
 	successorAt string
 	reached     bool
@@ -71,9 +70,11 @@ type Client struct {
 
 // leader is the latest claim to lead a group, or failing that a guess.
 type leader struct {
-	addr   string
-	term   uint64
-	usedAt time.Time
+	addr string
+	term uint64
+	// usedAt is when the group was last read, and troubled counts the calls to its leader that are slow or being repeated.
+	usedAt   time.Time
+	troubled int
 	// reign ends when another node is seen to lead, so that calls to a paused leader are abandoned.
 	reign context.Context
 	end   context.CancelFunc
@@ -88,6 +89,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config:   config,
 		clock:    skew.NewMonitor(config.Now, func() time.Duration { return time.Since(start) }),
+		hub:      hubChoice{seed: maphash.MakeSeed(), end: func() {}},
 		changed:  make(chan struct{}),
 		stirred:  make(chan struct{}, 1),
 		contacts: map[string]*contact{},
@@ -228,15 +230,45 @@ func (c *Client) Replicas(shard uint32) []string {
 	defer c.mu.Unlock()
 	addrs := c.rank(shard)
 	if len(addrs) > 0 {
-		c.use(shard)
+		c.stir(&c.leader(shard).usedAt)
 	}
 	return addrs
 }
 
-func (c *Client) follow(group uint32) {
+// Led reports whether a node that answers its polls has said that it leads a shard.
+func (c *Client) Led(shard uint32) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.use(group)
+	return c.led(shard, time.Now())
+}
+
+func (c *Client) led(group uint32, now time.Time) bool {
+	n := c.contacts[c.leader(group).addr]
+	return n != nil && !n.suspect(now) && n.health.copyOf(group).Leads
+}
+
+// following returns how a call has its group's nodes polled closely, and how it ends that. begin may be repeated, and does nothing after end.
+func (c *Client) following(group uint32) (begin, end func()) {
+	count := func(change int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.leader(group).troubled += change
+	}
+	var once sync.Once
+	begun := false
+	begin = func() {
+		once.Do(func() {
+			begun = true
+			count(1)
+			c.wakeWatch()
+		})
+	}
+	return begin, func() {
+		once.Do(func() {})
+		if begun {
+			count(-1)
+		}
+	}
 }
 
 func (c *Client) rank(shard uint32) []string {
@@ -280,10 +312,12 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 // sent to the next and may be applied twice. The error is apierr.Overloaded at
 // once, or apierr.Unavailable when ctx ends.
 func (c *Client) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
-	if len(command) >= patientBytes {
-		return c.propose(ctx, rpc.Patient, MethodPropose, shard, command)
-	}
 	return c.propose(ctx, rpc.Bulk, MethodPropose, shard, command)
+}
+
+// ProposePatiently is Propose for one of a round of commands to all shards. Those for one node share a packet, and so do their answers.
+func (c *Client) ProposePatiently(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+	return c.propose(ctx, rpc.Patient, MethodPropose, shard, command)
 }
 
 // ProposeNow is Propose for a caller who can do nothing until it returns. The command
@@ -306,8 +340,7 @@ func (c *Client) propose(ctx context.Context, class rpc.Class, method string, sh
 	}
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
-	*body = binary.LittleEndian.AppendUint64((*body)[:0], 0)
-	*body = append(binary.LittleEndian.AppendUint32(*body, shard), command...)
+	*body = AppendProposal((*body)[:0], 0, shard, command)
 	var result []byte
 	err := c.atLeader(ctx, shard, func(ctx context.Context, addr string) (err error) {
 		binary.LittleEndian.PutUint64(*body, c.Cluster()) // the map may have come since the call began
@@ -320,6 +353,8 @@ func (c *Client) propose(ctx context.Context, class rpc.Class, method string, sh
 // atLeader repeats try on the group's likely leader for as long as it is unavailable.
 func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx context.Context, addr string) error) error {
 	var last error = apierr.New(apierr.Unavailable, "its leader did not answer")
+	follow, unfollow := c.following(group)
+	defer unfollow()
 	for pause := firstRetry; ctx.Err() == nil && c.ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		addrs, likely, reign := c.aim(group)
 		if len(addrs) == 0 && c.Shards() > 0 {
@@ -328,7 +363,7 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 		if len(addrs) > 0 {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(reign, func() { time.AfterFunc(c.grace(likely), cancel) })
-			slow := time.AfterFunc(slowCall+c.WriteTrips(), func() { c.follow(group) })
+			slow := time.AfterFunc(slowCall+c.WriteTrips(), follow)
 			err := try(attempt, likely)
 			slow.Stop()
 			abandoned := attempt.Err() != nil
@@ -338,7 +373,7 @@ func (c *Client) atLeader(ctx context.Context, group uint32, try func(ctx contex
 				return err
 			} else if !abandoned {
 				last = err
-				c.follow(group)
+				follow()
 				c.Refresh(addrs...)
 			}
 		}

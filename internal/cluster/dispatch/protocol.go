@@ -74,6 +74,11 @@ type Copy struct {
 	Settled uint64
 }
 
+// AppendProposal appends the body of MethodPropose.
+func AppendProposal(body []byte, cluster uint64, shard uint32, command []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(body, cluster), shard), command...)
+}
+
 // SplitProposal reads the body of MethodPropose.
 func (c *Client) SplitProposal(body []byte) (shard uint32, command []byte, err error) {
 	if shard, command = Proposed(body); command == nil {

@@ -15,11 +15,14 @@ const (
 	pollUrgent = 50 * time.Millisecond
 	pollInUse  = 250 * time.Millisecond
 	pollIdle   = time.Second
+	// Reads touch every node, and try another copy by themselves. So the polls that only they cause are spaced
+	// by pollPerNode times the number of nodes, and a process makes no more of them in a large cluster than in one of six.
+	pollPerNode = pollInUse / 6
 	// pollWidely is for the nodes that are asked only because the clock is in doubt.
 	pollWidely = 500 * time.Millisecond
 	// pollGap keeps a crowd of failing proposals from making a crowd of polls.
 	pollGap = 10 * time.Millisecond
-	// inUseFor is how long a shard counts as in use after it was last read, or a call to its leader was slow or failed.
+	// inUseFor is how long a shard counts as in use after it was last read. It also does while a call to its leader is slow or fails.
 	inUseFor = 10 * time.Second
 	// suspectAfter is how long a poll may go unanswered, beyond the round trip, before its node is ranked last.
 	suspectAfter = 200 * time.Millisecond
@@ -38,6 +41,8 @@ type contact struct {
 	roundTrip time.Duration
 	// stranger means that its last answer came from another cluster.
 	stranger bool
+	// located means that onThisMachine has been asked for.
+	located, onThisMachine bool
 }
 
 func (n *contact) suspect(now time.Time) bool {
@@ -103,52 +108,63 @@ func (c *Client) watch() {
 		case <-next.C:
 		case <-c.stirred:
 		}
-		every := pollIdle
-		if c.pollRound(time.Now()) {
-			every = pollUrgent
-		}
-		next.Reset(skew.UntilNext(every))
+		next.Reset(skew.UntilNext(c.pollRound(time.Now())))
 	}
 }
 
-// use has a group's nodes polled for a while. It needs mu.
-func (c *Client) use(group uint32) {
-	lead, now := c.leader(group), time.Now()
-	if now.Sub(lead.usedAt) > inUseFor {
-		select {
-		case c.stirred <- struct{}{}:
-		default:
-		}
+// stir notes the use of a group or of the hub, which is then polled for a while. It needs mu.
+func (c *Client) stir(usedAt *time.Time) {
+	now := time.Now()
+	if now.Sub(*usedAt) > inUseFor {
+		c.wakeWatch()
 	}
-	lead.usedAt = now
+	*usedAt = now
 }
 
-// pollRound reports whether there is more to watch than the clocks.
-func (c *Client) pollRound(now time.Time) (busy bool) {
+func (c *Client) wakeWatch() {
+	select {
+	case c.stirred <- struct{}{}:
+	default:
+	}
+}
+
+// pollRound returns how often it should run.
+func (c *Client) pollRound(now time.Time) (again time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.layout == nil {
 		for _, addr := range c.config.Seeds {
 			c.pollIfDue(addr, now, pollUrgent)
 		}
-		return true
+		return pollUrgent
+	}
+	again = pollIdle
+	wantsHub := c.tendHub(now)
+	if wantsHub {
+		again = pollInUse
 	}
 	for number, lead := range c.leaders {
 		group := c.layout.Group(number)
-		if group == nil || now.Sub(lead.usedAt) > inUseFor {
+		if group == nil || lead.troubled == 0 && now.Sub(lead.usedAt) > inUseFor {
 			continue
 		}
-		busy = true
-		every := pollUrgent
-		if n := c.contacts[lead.addr]; n != nil && !n.suspect(now) && n.health.copyOf(number).Leads {
-			every = pollInUse
+		again = pollUrgent
+		every := pollInUse
+		if lead.troubled == 0 {
+			every = max(every, time.Duration(len(c.layout.Nodes))*pollPerNode)
+		}
+		if !c.led(number, now) {
+			every /= pollInUse / pollUrgent
 		}
 		for _, r := range group.Replicas() {
 			c.pollIfDue(c.layout.Node(r.Node()).Addr, now, every)
 		}
 	}
 	c.pollClockPeers(now)
-	return busy || !c.clock.Trusted()
+	if !c.clock.Trusted() {
+		return pollUrgent
+	}
+	return again
 }
 
 // pollClockPeers polls the next few live nodes around the ring, and judges the clock.

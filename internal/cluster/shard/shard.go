@@ -193,6 +193,8 @@ func (s *Shard) apply(index uint64, entry []byte) ([]byte, error) {
 		return s.saveDelivery(body)
 	case command.KindHeartbeat:
 		return control(body, s.heartbeat)
+	case command.KindBundle:
+		return s.applyBundle(index, body)
 	case command.KindTick:
 		return control(body, func(t *watermark.Tick) (command.Result, error) { return command.Result{}, s.tick(index, t) })
 	case command.KindAwait:

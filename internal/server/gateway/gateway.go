@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/hub"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/waking"
@@ -140,7 +141,8 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	name := host + "/" + socket.Addr().String()
 	nodes := func() []string { return addresses(member.Route.Nodes()) }
 	url := privateURL(socket.Addr(), f.tls != nil, nodes())
-	batcher := ingest.New(member.Route, ingest.Options{WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: watermark.GatewayID(name+" "+url, rand.Uint64())}) //nolint:gosec // it only tells runs apart
+	link := hub.NewLink(member.Route, member.Peers)
+	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: watermark.GatewayID(name+" "+url, rand.Uint64())}) //nolint:gosec // it only tells runs apart
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, operated{member.Route, member}, state.ready

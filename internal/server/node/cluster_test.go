@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -254,6 +255,10 @@ func (c *cluster) register(s *show) []command.Address {
 func (c *cluster) post(addresses []command.Address, batches []batch) {
 	batcher := c.batcher(len(c.nodes) - 1)
 	defer batcher.Close()
+	c.postAt(batcher, addresses, batches)
+}
+
+func (c *cluster) postAt(batcher *ingest.Batcher, addresses []command.Address, batches []batch) {
 	var group errgroup.Group
 	group.SetLimit(32)
 	for _, b := range batches {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/hub"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/waking"
@@ -13,7 +14,7 @@ import (
 
 // Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
 var (
-	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, fanout.AgentMethods)
+	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, hub.Method, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, fanout.AgentMethods)
 	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindRegister, command.KindNote, command.KindNotes, command.KindSignOut, command.KindStartRelays}
 )
 

@@ -16,6 +16,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/hub"
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/monitor"
 	"example.com/freezeframe/internal/cluster/multiraft"
@@ -143,6 +144,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	}
 	host := n.host.Load()
 	n.Route = host.Route()
+	n.server.HandleInline(hub.Method, hub.NewBundler(n.Route).Handle)
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
 	n.Router.NeedsEdges, n.Eraser = n.Watch.NeedsEdges, n.newEraser(&config)
 	keeper := n.Router.ServeOwners(n.server, n.admit, n.replica)

@@ -33,7 +33,7 @@ func Decompress(buf, body []byte) ([]byte, error) {
 	return s2.Decode(buf[:cap(buf)], body)
 }
 
-// IsCompressed reports whether an entry is a compressed Reports command, or a Delivery of one.
+// IsCompressed reports whether an entry is a compressed Reports command, or holds one.
 func IsCompressed(entry []byte) bool {
 	if len(entry) < 2 {
 		return false
@@ -42,5 +42,5 @@ func IsCompressed(entry []byte) bool {
 	if kind == KindDelivery {
 		_, kind, _ = SplitDelivery(entry[2:])
 	}
-	return kind == KindCompressedReports
+	return kind == KindCompressedReports || Kind(entry[1]) == KindBundle && anyBundled(entry, IsCompressed)
 }

@@ -138,11 +138,11 @@ func NextOutcome(result []byte) (o Outcome, rest []byte, err error) {
 	return o, r.Rest(), r.Err()
 }
 
-// HasReports reports whether an entry is a Reports command, in any of its forms.
+// HasReports reports whether an entry is or holds a Reports command, in any of its forms.
 func HasReports(entry []byte) bool {
 	if len(entry) < 2 {
 		return false
 	}
 	kind := Kind(entry[1])
-	return kind == KindReports || kind == KindCompressedReports || kind == KindDelivery
+	return kind == KindReports || kind == KindCompressedReports || kind == KindDelivery || kind == KindBundle && anyBundled(entry, HasReports)
 }

@@ -1,0 +1,79 @@
+package node_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/cluster/hub"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/server/node"
+)
+
+// losingConn drops what is written while its way is cut. The connection is of no use after that, as after a real cut.
+type losingConn struct {
+	net.Conn
+	cut func() bool
+}
+
+func (c losingConn) Write(p []byte) (int, error) {
+	if c.cut() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func dialUnless(cut func(to string) bool) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		return losingConn{conn, func() bool { return cut(addr) }}, nil
+	}
+}
+
+// neverHurried sends the posts of a test the way of a stream's reports.
+type neverHurried struct{ *hub.Link }
+
+func (l neverHurried) ProposeNow(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	return l.Propose(ctx, shard, entry)
+}
+
+func TestAnEdgeDeliversWhateverBecomesOfItsHub(t *testing.T) {
+	t.Parallel()
+	c := plan(t, dispatch.HubsFrom, node.Config{})
+	var fromEdge, fromNodes atomic.Value // each is the address of a node that is cut off
+	for i := range c.configs {
+		self := c.configs[i].Address
+		c.configs[i].Dial = dialUnless(func(to string) bool { return fromNodes.Load() == to || fromNodes.Load() == self })
+	}
+	check(t, c.found("", nil))
+	edge := c.edge(dialUnless(func(to string) bool { return fromEdge.Load() == to }))
+	batcher := ingest.New(neverHurried{hub.NewLink(edge.Route, edge.Peers)}, ingest.Options{Timeout: patience, AwaitOwners: edge.Router.AwaitOwners})
+	defer batcher.Close()
+
+	s := simulate(1, 12, time.Minute, 0)
+	addresses, batches := c.register(s), s.batches(rand.New(rand.NewPCG(1, 1)))
+	faults := []*atomic.Value{new(atomic.Value), &fromEdge, &fromNodes}
+	for i, fault := range faults {
+		var at string
+		c.eventually("the edge has a hub", func() bool {
+			at, _ = edge.Route.Hub()
+			return at != ""
+		})
+		fault.Store(at)
+		c.postAt(batcher, addresses, batches[i*len(batches)/len(faults):(i+1)*len(batches)/len(faults)])
+		fault.Store("")
+	}
+	lines, want := must(c.export(s.room)), len(slices.Concat(s.reports...))
+	if got := strings.Count(strings.Join(lines, ""), `"seq":`); got != want {
+		t.Errorf("the room has %d reports of %d", got, want)
+	}
+}
