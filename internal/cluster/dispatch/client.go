@@ -208,6 +208,17 @@ func (c *Client) Nodes() []Node {
 	return nil
 }
 
+// Addresses returns the members' peer addresses.
+func (c *Client) Addresses() []string { return addresses(c.Nodes()) }
+
+func addresses(nodes []Node) []string {
+	all := make([]string, len(nodes))
+	for i, n := range nodes {
+		all[i] = n.Addr
+	}
+	return all
+}
+
 // ClockTrusted reports whether this process's wall clock agrees with most nodes' and has not just jumped.
 func (c *Client) ClockTrusted() bool { return c.clock.Trusted() }
 

@@ -90,10 +90,9 @@ func (c *Client) bestHub(now time.Time) string {
 
 // byNearness puts a node on this machine first, as the hop to it takes nothing of the network.
 func (c *Client) byNearness() []string {
-	addrs := make([]string, len(c.layout.Nodes))
-	for i, node := range c.layout.Nodes {
-		addrs[i] = node.Addr
-		c.locate(node.Addr)
+	addrs := addresses(c.layout.Nodes)
+	for _, addr := range addrs {
+		c.locate(addr)
 	}
 	hops := func(addr string) int {
 		if c.contact(addr).onThisMachine {

@@ -105,7 +105,16 @@ func (s *Sleepers) level(lane Lane, now time.Time) level {
 // Alarm passes on that a session is in trouble.
 func (s *Sleepers) Alarm(one *Sleeper) {
 	s.mu.Lock()
-	s.alarms[one.lane&^sendersBit]++
+	lane := one.lane &^ sendersBit
+	s.mu.Unlock()
+	s.raise(alarms{lane: 1})
+}
+
+func (s *Sleepers) raise(raised alarms) {
+	s.mu.Lock()
+	for lane, count := range raised {
+		s.alarms[lane] += count
+	}
 	s.mu.Unlock()
 	select {
 	case s.raised <- struct{}{}:

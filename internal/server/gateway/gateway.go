@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/hub"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -139,7 +138,7 @@ func (f *gateway) serveWaiting(socket net.Listener) (stop func()) {
 func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
 	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
 	name := host + "/" + socket.Addr().String()
-	nodes := func() []string { return addresses(member.Route.Nodes()) }
+	nodes := member.Route.Addresses
 	url := privateURL(socket.Addr(), f.tls != nil, nodes())
 	link := hub.NewLink(member.Route, member.Peers)
 	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: watermark.GatewayID(name+" "+url, rand.Uint64())}) //nolint:gosec // it only tells runs apart
@@ -195,9 +194,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	defer emptied()
 	background.Go(func() { batcher.Beat(hasClients, port.Shut) })
 	background.Go(func() { registrations.Tell(hasClients) })
-	background.Go(func() {
-		sleepers.Run(open, waking.Cluster{Peers: member.Peers, Nodes: nodes, Replicas: member.Route.Replicas})
-	})
+	background.Go(func() { sleepers.Run(open, member.Boards()) })
 	background.Go(func() { cut.watch(open) })
 	background.Go(func() { f.api.Keys.Follow(open, f.KeysFile) })
 	background.Go(func() { f.watchKeys(open, member, name) })
@@ -222,12 +219,4 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		slog.Warn("some requests were cut short by the shutdown", "error", early)
 	}
 	return err
-}
-
-func addresses(nodes []dispatch.Node) []string {
-	all := make([]string, len(nodes))
-	for i, n := range nodes {
-		all[i] = n.Addr
-	}
-	return all
 }

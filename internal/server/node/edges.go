@@ -14,7 +14,8 @@ import (
 
 // Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
 var (
-	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, hub.Method, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, fanout.AgentMethods)
+	hubMethods   = []string{hub.Method, waking.HubAlarmMethod, waking.HubCallsMethod}
+	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, hubMethods, fanout.AgentMethods)
 	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindRegister, command.KindNote, command.KindNotes, command.KindSignOut, command.KindStartRelays}
 )
 

@@ -6,14 +6,17 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/hub"
+	"example.com/freezeframe/internal/cluster/waking"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
 )
 
 // losingConn drops what is written while its way is cut. The connection is of no use after that, as after a real cut.
@@ -76,4 +79,27 @@ func TestAnEdgeDeliversWhateverBecomesOfItsHub(t *testing.T) {
 	if got := strings.Count(strings.Join(lines, ""), `"seq":`); got != want {
 		t.Errorf("the room has %d reports of %d", got, want)
 	}
+}
+
+func TestTroubleAtOneEdgeWakesTheRoomAtAnotherThroughTheirHubs(t *testing.T) {
+	t.Parallel()
+	c := start(t, dispatch.HubsFrom, node.Config{})
+	at := must(c.nodes[0].Router.Register(c.ctx, "call", []report.Session{{ID: "a", Participant: "a"}, {ID: "b", Participant: "b"}}))[0]
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	var sessions [2]waking.Sleeper
+	var gateways [2]*waking.Sleepers
+	for i := range gateways {
+		gateways[i] = waking.NewSleepers()
+		gateways[i].Join(&sessions[i], waking.LaneOf(at.Shard, at.Lane), func() {})
+		boards := c.edge(nil).Boards()
+		boards.Nodes, boards.Replicas = func() []string { return nil }, func(uint32) []string { return nil } // so that there is no other way
+		running.Go(func() { gateways[i].Run(ctx, boards) })
+	}
+	c.eventually("the other session sends every report at once", func() bool {
+		gateways[0].Alarm(&sessions[0])
+		return gateways[1].Pace(&sessions[1], time.Now(), 10) == 1
+	})
 }

@@ -145,6 +145,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	host := n.host.Load()
 	n.Route = host.Route()
 	n.server.HandleInline(hub.Method, hub.NewBundler(n.Route).Handle)
+	wakingHub := waking.ServeHub(n.server)
+	n.running.Go(func() { wakingHub.Run(background, n.Boards()) })
 	n.Router = fanout.New(n.Route, n.Peers, config.LaneSize, config.Now)
 	n.Router.NeedsEdges, n.Eraser = n.Watch.NeedsEdges, n.newEraser(&config)
 	keeper := n.Router.ServeOwners(n.server, n.admit, n.replica)
