@@ -49,17 +49,30 @@ func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*coh
 	if !q.Shared {
 		return r.searchCohorts(ctx, q)
 	}
+	s, err := r.sharedSearch(ctx, q, true)
+	return s.found, err
+}
+
+// sharedSearch returns a recent search, or waits for a new one. The searcher itself must not pass the question on.
+func (r *Router) sharedSearch(ctx context.Context, q query.CohortsQuestion, passOn bool) (search, error) {
 	life, patience := settledLife, searchWait
 	if q.Settled == 0 {
 		life, patience = openLife, 3*(provisionalWait+r.trips(1)) // a search has three rounds
 	}
 	if known, _ := r.searches.recent.Get(q); time.Since(known.began) < life {
-		return known.found, nil
+		return known, nil
 	}
-	searched := r.searches.running.DoChan(fmt.Sprintf("%#v", q), func() (_ any, err error) {
+	searched := r.searches.running.DoChan(fmt.Sprintf("%#v %t", q, passOn), func() (_ any, err error) {
 		defer panics.Panic("a search for cohorts", &err)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchWait)
 		defer cancel()
+		if passOn {
+			s, answered := r.askSearcher(ctx, q)
+			if answered {
+				r.searches.recent.Add(q, s)
+				return s, nil
+			}
+		}
 		if q.Settled != 0 || asOfIn(ctx) == nil {
 			ctx = r.AsOfNow(ctx) // The marks must have all that the votes had, and those may have been read after the ticket's moment.
 		}
@@ -67,16 +80,16 @@ func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*coh
 		if s.found, err = r.searchCohorts(ctx, q); err == nil {
 			r.searches.recent.Add(q, s)
 		}
-		return s.found, err
+		return s, err
 	})
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	select {
 	case got := <-searched:
-		found, _ := got.Val.(*cohort.Finding)
-		return found, got.Err
+		s, _ := got.Val.(search)
+		return s, got.Err
 	case <-waiting.Done():
-		return nil, errSearching
+		return search{}, errSearching
 	}
 }
 

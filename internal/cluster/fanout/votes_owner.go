@@ -118,17 +118,25 @@ func (r *Router) votesOfOneOwner(ctx context.Context, id uint32, q *query.VotesQ
 	return votes, nil
 }
 
-func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion) (*ownedVotes, error) {
-	ctx, cancel := context.WithTimeout(ctx, ownerWait+r.trips(2))
-	defer cancel()
+// readAtOneCopy is readQuorum for copies that keep what they have gathered. Every process of a region asks the same one while that is quick.
+func (r *Router) readAtOneCopy(ctx context.Context, id uint32) (*quorumRead, error) {
 	quorum := r.readQuorum(ctx, []uint32{id})
 	if quorum.index(id) == 0 {
 		return nil, apierr.New(apierr.Unavailable, "no majority of shard %d has answered", id)
 	}
-	// Each copy keeps what it has gathered, so every process of a region asks the same one while that is quick.
 	copies := slices.Sorted(slices.Values(quorum.nearCopies(id)))
 	quorum.usual = map[uint32]string{id: copies[int(id)%len(copies)]}
 	quorum.awaitUsual()
+	return quorum, nil
+}
+
+func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion) (*ownedVotes, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownerWait+r.trips(2))
+	defer cancel()
+	quorum, err := r.readAtOneCopy(ctx, id)
+	if err != nil {
+		return nil, err
+	}
 	s := spread[uint32, ownedVotes]{router: r, order: quorum.order(), need: quorum.need, probes: gatherProbes}
 	question := ownerQuestion{*q, r.handedMarks(ctx)}
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*ownedVotes, error) {
@@ -158,6 +166,7 @@ func (r *Router) ServeOwners(on *rpc.Server, gate Gate, replicas Replicas) *owne
 		}
 		return reply, ctx.Err() // A gap that comes of ownerWait is none for the caller, who has more time.
 	}))
+	on.Handle(searchMethod, answering(gate, r.searchForGateway))
 	on.Handle(relayMarkMethod, answering(gate, func(ctx context.Context, request *shardRequest[string]) (shard.RelayMark, error) {
 		replica, err := replicas(ctx, request.Shard, request.After)
 		if err != nil {
