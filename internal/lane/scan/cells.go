@@ -18,6 +18,10 @@ func (a *Answer) cells(grid *window.Grid, lane Lane, counts []*summary.Counts) (
 		return none, err
 	}
 	if vetted && len(doubtful) == 0 {
+		summed, taken := window.AskOfTotals(grid, lane, counts)
+		if taken {
+			return summed, nil
+		}
 		if answer, err := within(grid, counts, nil); err == nil {
 			return answer, nil
 		}

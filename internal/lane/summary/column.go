@@ -30,6 +30,11 @@ type leaf [len(amounts{})][leafSize]int64
 // packed has room for a leaf's values, and for a load or store of 8 bytes at any index that is a byte.
 type packed [math.MaxUint8 + 8]byte
 
+// at returns the value that begins at a bit.
+func (p *packed) at(bit uint, mask uint64) int64 {
+	return int64(binary.LittleEndian.Uint64(p[uint8(bit>>3):]) >> (bit & 7) & mask)
+}
+
 // columnWriter appends a column's leaves, which must come in order.
 type columnWriter struct {
 	column   []byte
@@ -106,6 +111,15 @@ type strip struct {
 	least int64
 	width uint
 	bits  []byte
+}
+
+// addTo adds the strip's values to a leaf's so many times.
+func (p *strip) addTo(sums *[leafSize]int64, times int64, scratch *packed) {
+	copy(scratch[:], p.bits)
+	least, width, mask := p.least, p.width, uint64(1)<<p.width-1
+	for bitmap, bit := p.bitmap, uint(0); bitmap != 0; bitmap, bit = bitmap&(bitmap-1), bit+width {
+		sums[bits.TrailingZeros32(bitmap)%leafSize] += times * (least + scratch.at(bit, mask))
+	}
 }
 
 // columnReader goes through a column's strips. It stops at the first that is damaged.

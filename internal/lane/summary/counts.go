@@ -25,6 +25,8 @@ type Counts struct {
 	byDetail [Tens + 1]columns
 	// byRelay makes its index when it is first needed.
 	byRelay func() relayIndex
+	// fresh is all the tallies of an instalment: for each its relay, its id and its column.
+	fresh []byte
 }
 
 // Detail is how much of a stored set a grid needs.

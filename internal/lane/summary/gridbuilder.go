@@ -71,40 +71,21 @@ func (g *Grid) AskWithin(sets []*Counts, only Lines, most int) (_ GridAnswer, fi
 		return GridAnswer{}, true
 	}
 	if only == nil && g.inPieces(sets, most) {
-		return GridAnswer{grid: *g, pieces: [][]piece{g.piecesOf(sets)}, sum: new(piecesSum)}, true
+		return GridAnswer{grid: *g, pieces: [][]piece{g.piecesOf(sets)}, sum: new(deferredSum)}, true
 	}
 	b := g.gather(sets, only, most)
 	if b.full() {
 		return GridAnswer{}, false
 	}
-	a := GridAnswer{columns: make(map[label][][]byte, len(b.groups))}
-	// The columns share their memory, as a lane of a large room has thousands.
-	var bytes []byte
-	columns, streams := make([][]byte, 0, len(b.groups)), make([]label, len(b.bundles))
+	var a GridAnswer
+	out, streams := a.writer(len(b.groups)), make([]bundle, len(b.bundles))
 	b.addUp(func(p *group, sum *total) {
-		const chunk, usualMost = 16 << 10, 2 << 10
-		if cap(bytes)-len(bytes) < usualMost {
-			bytes = make([]byte, 0, min(chunk, usualMost+64*len(b.groups)))
-		}
-		bytes = sum.appendColumn(bytes[len(bytes):])
-		columns = append(columns[len(columns):], slices.Clip(bytes))
 		if streams[p.bundle] == "" {
-			streams[p.bundle] = b.streamsOf(p.bundle)
+			streams[p.bundle] = bundleOf(b.streams, b.bundles[p.bundle])
 		}
-		l := label(varint.AppendBytes(make([]byte, 0, 64), b.relays[p.relay])) + streams[p.bundle]
-		a.add(l, columns...)
+		out.write(b.relays[p.relay], streams[p.bundle], sum)
 	})
 	return a, true
-}
-
-// streamsOf returns what follows the relay in a bundle's label.
-func (b *gridBuilder) streamsOf(bundle uint32) label {
-	streams := make([]Stream, len(b.bundles[bundle]))
-	for i, stream := range b.bundles[bundle] {
-		streams[i] = b.streams[stream]
-	}
-	slices.SortFunc(streams, Stream.Compare) // so that other lanes give the same label
-	return labelOf("", streams...)[1:]
 }
 
 // gather groups the sets' tallies, and stops once it is full. Otherwise the caller must add them up.
@@ -299,8 +280,6 @@ func (b *gridBuilder) addUp(visit func(*group, *total)) {
 		}
 		if sum.used != 0 {
 			visit(p, sum)
-		} else {
-			sum.empty()
 		}
 	}
 	sum.ignored = 0

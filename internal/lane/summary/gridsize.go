@@ -29,7 +29,10 @@ func (a *GridAnswer) count(g *Grid, few int64) int64 {
 		n = a.cells(longest)
 	}
 	if n > few {
-		n = new(a.spread()).cells(longest)
+		n = 0
+		for _, l := range a.lines() {
+			n += max(longest(l.columns), seriesCells)
+		}
 	}
 	return n
 }

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"example.com/freezeframe/internal/lib/varint"
 )
@@ -84,6 +83,13 @@ func (c *Counts) eachStoredTally(visit func(relay uint32, t indexedTally)) {
 	}
 }
 
+func (c *Counts) columnOf(t indexedTally) []byte {
+	if t.id < 0 {
+		return c.byDetail[Seconds].trouble[t.from:t.to]
+	}
+	return c.byDetail[Seconds].watched[t.from:t.to]
+}
+
 func (c *Counts) pieceOf(id int32, column []byte) piece {
 	if id < 0 {
 		return piece{c.Streams[^id:], firstID, column}
@@ -93,11 +99,16 @@ func (c *Counts) pieceOf(id int32, column []byte) piece {
 
 // inPieces reports whether a grid is one relay's by the second, and the sets name so few streams that no limit can matter.
 func (g *Grid) inPieces(sets []*Counts, most int) bool {
-	streams := 0
+	streams := streamsIn(sets)
+	return g.Relay != "" && g.StepSeconds <= 1 && streams <= most && (len(g.Tracks) == 0 || streams <= MaxStrays)
+}
+
+// streamsIn counts a stream once for each set that names it.
+func streamsIn(sets []*Counts) (streams int) {
 	for _, c := range sets {
 		streams += len(c.Streams)
 	}
-	return g.Relay != "" && g.StepSeconds <= 1 && streams <= most && (len(g.Tracks) == 0 || streams <= MaxStrays)
+	return streams
 }
 
 func (g *Grid) piecesOf(sets []*Counts) []piece {
@@ -116,17 +127,13 @@ func (g *Grid) piecesOf(sets []*Counts) []piece {
 }
 
 func (c *Counts) appendStoredPieces(pieces []piece, relay string) []piece {
-	x, stored := c.byRelay(), &c.byDetail[Seconds]
+	x := c.byRelay()
 	after := *x.cell(c.Relays, relay)
 	if after == 0 {
 		return pieces
 	}
 	for _, t := range x.tallies[x.starts[after-1]:x.starts[after]] {
-		all := stored.watched
-		if t.id < 0 {
-			all = stored.trouble
-		}
-		pieces = append(pieces, c.pieceOf(t.id, all[t.from:t.to]))
+		pieces = append(pieces, c.pieceOf(t.id, c.columnOf(t)))
 	}
 	return pieces
 }
@@ -146,59 +153,35 @@ func (c *Counts) appendOpenPieces(pieces []piece, g *Grid) []piece {
 	return pieces
 }
 
-// byLabel returns all the answer's columns, those that its pieces add up to included.
-func (a *GridAnswer) byLabel() map[label][][]byte {
-	if len(a.pieces) == 0 {
-		return a.columns
-	}
-	a.sum.once.Do(func() { a.sum.columns = a.addUpPieces() })
-	return a.sum.columns
-}
-
-// piecesSum is what an answer's pieces and columns come to, once that has been needed.
-type piecesSum struct {
-	once    sync.Once
-	columns map[label][][]byte
-}
-
-func (a *GridAnswer) addUpPieces() map[label][][]byte {
-	groups := map[string]*[][]byte{}
+// addPieces adds what some lanes' pieces come to.
+func (a *GridAnswer) addPieces(g *Grid, pieces [][]piece) {
+	groups := map[bundle]*[][]byte{}
 	var key []byte
-	for _, ofLane := range a.pieces {
+	for _, ofLane := range pieces {
 		for i := range ofLane {
 			p := &ofLane[i]
 			key = key[:0]
 			for _, id := range p.ids {
 				key = p.streams[id].append(key)
 			}
-			group := groups[string(key)]
+			group := groups[bundle(key)]
 			if group == nil {
 				group = new([][]byte)
-				groups[string(key)] = group
+				groups[bundle(key)] = group
 			}
 			*group = append(*group, p.column)
 		}
 	}
-	var whole GridAnswer
-	whole.Merge(&GridAnswer{columns: a.columns})
-	sum, steps := spareTotals.Get().(*total), a.grid.scale()
-	for key, group := range groups {
-		var streams []Stream
-		for r := varint.NewReader([]byte(key)); r.More(); {
-			streams = append(streams, readStream(r))
-		}
-		streams = slices.DeleteFunc(streams, func(s Stream) bool { return !a.grid.wants(&s) })
-		if len(streams) == 0 {
+	sum, steps, out := spareTotals.Get().(*total), g.scale(), a.writer(len(groups))
+	for all, group := range groups {
+		streams := g.wantedOf(all)
+		if streams == "" {
 			continue
 		}
 		for _, column := range *group {
 			sum.add(column, steps)
 		}
-		if sum.used != 0 {
-			slices.SortFunc(streams, Stream.Compare)
-			whole.add(labelOf(a.grid.Relay, streams...), sum.appendColumn(nil))
-		}
+		out.write(g.Relay, streams, sum)
 	}
 	spareTotals.Put(sum)
-	return whole.columns
 }

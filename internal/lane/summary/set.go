@@ -102,7 +102,8 @@ type builder struct {
 	planned    int
 	readings   []reading
 
-	changes changes
+	changes     changes
+	instalments instalments
 	// narrow, if set, says which tracks to take in.
 	narrow *Pruning
 }

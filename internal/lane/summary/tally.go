@@ -30,7 +30,10 @@ type tally struct {
 	newest, latest *page
 	// id is as in an indexedTally, and previous is the tally before it on the same relay.
 	id       int32
+	relay    uint32
 	previous *tally
+	// news has what was added since the latest instalment.
+	news *tally
 }
 
 // page is some seconds of a tally. A tally's pages go back in time, as a rule. Where they do not, two may have the same number.
@@ -46,7 +49,7 @@ func (p *page) second(i int) amounts {
 
 func (b *builder) newTally(relay uint32, id int32) *tally {
 	b.newestOn = append(b.newestOn, make([]*tally, max(0, int(relay)+1-len(b.newestOn)))...)
-	b.newestOn[relay] = &tally{id: id, previous: b.newestOn[relay]}
+	b.newestOn[relay] = &tally{id: id, relay: relay, previous: b.newestOn[relay]}
 	return b.newestOn[relay]
 }
 
@@ -55,6 +58,17 @@ type line struct{ stream, relay uint32 }
 
 // spread adds a report's interval to the seconds that it overlaps, at rates per 1000 ms or, without them, as time watched.
 func (b *builder) spread(t *tally, interval clock.Span, rates *amounts) {
+	if interval.Empty() {
+		return
+	}
+	b.spreadOn(t, interval, rates)
+	news := b.instalments.newsOf(t)
+	if news != nil {
+		b.spreadOn(news, interval, rates)
+	}
+}
+
+func (b *builder) spreadOn(t *tally, interval clock.Span, rates *amounts) {
 	from := max(interval.From, interval.To-Reach)
 	for second := secondOf(from); from < interval.To; second++ {
 		if page := second >> pageShift; t.latest == nil || t.latest.number != page {
@@ -82,8 +96,15 @@ func (b *builder) turn(t *tally, number int64) {
 		link = &(*link).older
 	}
 	if *link == nil || (*link).number != number {
-		*link = &page{number: number, older: *link}
-		b.pages++
+		fresh := b.instalments.spare
+		if fresh != nil {
+			b.instalments.spare = fresh.older
+		} else {
+			fresh = new(page)
+			b.pages++
+		}
+		*fresh = page{number: number, older: *link}
+		*link = fresh
 	}
 	t.latest = *link
 }
@@ -144,30 +165,9 @@ func (w *sparseWriter) putPage(p *page) {
 // addTally is add for a tally that is still being made.
 func (t *total) addTally(from *tally, s scale) {
 	for p := from.newest; p != nil; p = p.older {
-		origin := p.number << pageShift
-		first, end := max(origin, s.first), min(origin+pageSeconds, s.end)
-		if first >= end {
-			continue
-		}
-		var steps [pageSeconds]int
-		step, into := (first-s.first)/s.step, (first-s.first)%s.step
-		for i := range end - first {
-			steps[i], into = int(step), into+1
-			if into == s.step {
-				step, into = step+1, 0
-			}
-		}
-		t.reach(steps[0], steps[end-first-1]+1)
-		for amount, sums := range t.steps {
-			if t.ignored>>amount&1 != 0 {
-				continue
-			}
-			var ored int64
-			for i, v := range p.amounts[amount][first-origin : end-origin] {
-				sums[steps[i]], ored = sums[steps[i]]+v, ored|v
-			}
-			if ored != 0 {
-				t.used |= 1 << amount
+		for amount := range p.amounts {
+			if t.ignored>>amount&1 == 0 && (amount == watchedMs) == (from.id >= 0) {
+				t.addSeconds(amount, p.number<<pageShift, p.amounts[amount][:], s)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
@@ -81,9 +80,38 @@ func (t *total) addStrip(p *strip, s scale) {
 	copy(t.in[:], p.bits)
 	sums, least, width, mask := (*[leafSize]int64)(t.steps[p.amount][step:]), p.least, p.width, uint64(1)<<p.width-1
 	for ; bitmap != 0; bitmap &= bitmap - 1 {
-		value := binary.LittleEndian.Uint64(t.in[uint8(bit>>3):]) >> (bit & 7) & mask
-		sums[ahead[bits.TrailingZeros32(bitmap)%leafSize]%leafSize] += least + int64(value)
+		sums[ahead[bits.TrailingZeros32(bitmap)%leafSize]%leafSize] += least + t.in.at(bit, mask)
 		bit += width
+	}
+}
+
+// addSeconds adds one amount of the seconds from origin on.
+func (t *total) addSeconds(amount int, origin int64, values []int64, s scale) {
+	first, end := max(origin, s.first), min(origin+int64(len(values)), s.end)
+	if first >= end {
+		return
+	}
+	values = values[first-origin : end-origin]
+	if !slices.ContainsFunc(values, func(v int64) bool { return v != 0 }) {
+		return
+	}
+	t.used |= 1 << amount
+	if s.step == 1 {
+		t.reach(int(first-s.first), int(end-s.first))
+		sums := t.steps[amount][first-s.first:][:len(values)]
+		for i, v := range values {
+			sums[i] += v
+		}
+		return
+	}
+	step, into := (first-s.first)/s.step, (first-s.first)%s.step
+	t.reach(int(step), int((end-1-s.first)/s.step)+1)
+	for _, v := range values {
+		t.steps[amount][step] += v
+		into++
+		if into == s.step {
+			step, into = step+1, 0
+		}
 	}
 }
 

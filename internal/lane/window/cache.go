@@ -30,6 +30,7 @@ type Caching interface {
 type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
 	rooms  *ttlcache.Cache[string, *relayNames]
+	totals *ttlcache.Cache[totalsKey, *summary.Totals]
 	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
 	// now is as of the latest Age.
@@ -70,9 +71,11 @@ const (
 
 // NewScanCache returns a cache of about limit bytes.
 func NewScanCache(limit int) *ScanCache {
-	const roomsShare = 16
+	const roomsShare, totalsShare = 32, 4
 	return &ScanCache{
-		places: ttlcache.New[placeKey, *place](limit - limit/roomsShare), rooms: ttlcache.New[string, *relayNames](limit / roomsShare),
+		places:        ttlcache.New[placeKey, *place](limit - limit/roomsShare - limit/totalsShare),
+		rooms:         ttlcache.New[string, *relayNames](limit / roomsShare),
+		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		leastSessions: 512,
 	}
 }
@@ -97,6 +100,7 @@ func (m *ScanCache) Age(now int64) {
 	// Shards tell it, and one may be far behind.
 	m.now.Store(max(now, m.now.Load()))
 	m.places.Age(now, unusedMs)
+	m.totals.Age(now, unusedMs)
 	m.rooms.Age(now, namesUnusedMs)
 }
 

@@ -13,14 +13,13 @@ type keptPartials struct {
 	// hashes has those of the kept ones' keys, which spares a look at any other.
 	hashes []uint32
 	kept   []*keptPartial
-	// seen has the hashes of some recent keys. A straggler's probes come once, and are not worth keeping.
-	seen [128]uint32
-	uses uint64
+	uses   uint64
 	// bytes is what the kept ones took when they were counted.
 	bytes int
 }
 
-const mostKept = 64
+// mostKept bounds a raster's counts, and mostOnTrial those of them that have been asked for only once. A straggler's probe comes once or twice.
+const mostKept, mostOnTrial = 64, 4
 
 // keptPartial is a count that was made after so many of the raster's edits, and has been mended up to so many.
 type keptPartial struct {
@@ -28,23 +27,20 @@ type keptPartial struct {
 	key          string
 	made, mended int
 	used         uint64
+	repeated     bool
 	bytes        int
 }
 
 var keySeed = maphash.MakeSeed()
 
-// find returns the place for a probe's count, which may be empty, or nil if it is not worth one.
+// find returns the place for a probe's count, which may be empty.
 func (ps *keptPartials) find(p *Probe) *keptPartial {
 	key := p.appendKey(make([]byte, 0, 256))
 	hash := uint32(maphash.Bytes(keySeed, key))
 	ps.uses++
 	if i := slices.Index(ps.hashes, hash); i >= 0 && ps.kept[i].key == string(key) {
-		ps.kept[i].used = ps.uses
+		ps.kept[i].used, ps.kept[i].repeated = ps.uses, true
 		return ps.kept[i]
-	}
-	if seen := &ps.seen[hash%uint32(len(ps.seen))]; *seen != hash {
-		*seen = hash
-		return nil
 	}
 	ps.makeRoom()
 	fresh := &keptPartial{key: string(key), used: ps.uses}
@@ -52,19 +48,32 @@ func (ps *keptPartials) find(p *Probe) *keptPartial {
 	return fresh
 }
 
-// makeRoom drops the count that has gone unused for longest, if that is long or there is no room.
+// makeRoom drops the counts that have gone unused for long and, where there are too many, the one that has for longest.
 func (ps *keptPartials) makeRoom() {
-	const long = 4 * mostKept
-	oldest := 0
-	for i, k := range ps.kept {
+	const long = 16 * mostKept
+	oldest, firstOnTrial, onTrial := 0, 0, 0
+	for i, k := range slices.Backward(ps.kept) {
 		if k.used < ps.kept[oldest].used {
 			oldest = i
 		}
+		if !k.repeated {
+			firstOnTrial, onTrial = i, onTrial+1
+		}
 	}
-	if len(ps.kept) == mostKept || len(ps.kept) > 0 && ps.kept[oldest].used+long < ps.uses {
-		ps.bytes -= ps.kept[oldest].bytes
-		ps.hashes, ps.kept = slices.Delete(ps.hashes, oldest, oldest+1), slices.Delete(ps.kept, oldest, oldest+1)
+	switch {
+	case len(ps.kept) > 0 && ps.kept[oldest].used+long < ps.uses:
+		ps.drop(oldest)
+		ps.makeRoom()
+	case onTrial >= mostOnTrial:
+		ps.drop(firstOnTrial)
+	case len(ps.kept) == mostKept:
+		ps.drop(oldest)
 	}
+}
+
+func (ps *keptPartials) drop(i int) {
+	ps.bytes -= ps.kept[i].bytes
+	ps.hashes, ps.kept = slices.Delete(ps.hashes, i, i+1), slices.Delete(ps.kept, i, i+1)
 }
 
 // fill keeps a count that was made after so many edits.
