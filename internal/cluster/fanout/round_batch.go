@@ -11,8 +11,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
@@ -92,7 +90,7 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	if !batched(room) || r.request.From != 0 || !routine(r.request.Questions[0]) {
+	if !batched(room) || r.request.From != 0 || dear(r.request.Questions[0]) {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
@@ -116,24 +114,6 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 }
 
 func batched(room *command.Room) bool { return room.Lanes-room.Retired >= batchedFrom }
-
-// routine reports whether a question is of the small kinds that make up a storm. A dearer one would hold up its whole batch.
-func routine(q *scan.Question) bool {
-	const longestMs, mostListed = 15 * 60_000, 256
-	switch {
-	case q.Everyone, q.Extent, q.Suggest != nil, q.Crowd != nil, q.Uplink != nil, q.Toll != nil:
-		return false
-	case q.Late == nil:
-		return q.Find != nil
-	case q.Late.Length() > longestMs:
-		return false
-	case q.Windows == nil:
-		return true
-	}
-	return len(q.Windows.Attached) == 0 &&
-		!slices.ContainsFunc(q.Windows.Grids, func(g window.Grid) bool { return g.Relay == "" }) &&
-		!slices.ContainsFunc(q.Windows.Probes, func(p window.Probe) bool { return p.Witnesses > mostListed })
-}
 
 // join returns a round's batch and its place there, or nil if it does not fit the next one.
 func (b *batches) join(key lineKey, r *round, needs []shardRef) (_ *batch, place int) {

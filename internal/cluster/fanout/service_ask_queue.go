@@ -10,13 +10,25 @@ import (
 	"example.com/freezeframe/internal/lib/fairqueue"
 )
 
-// laneWork is the queue of every question to a lane, by room. One room may take three quarters of the cores, which leaves
+// laneWork is the queue of the questions to lanes, by room. One room may take three quarters of the cores, which leaves
 // the rest to reports and other rooms. There are more places than cores because a question keeps its own while it reads the disk.
 //
 // A ticket's later rounds go first and only its first is refused for waiting, so the work that is done under overload ends in verdicts.
 var laneWork = fairqueue.New(fairqueue.Limits{
 	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
 })
+
+// dearWork is laneWork for the dear questions on large rooms. However many of those wait, most of the cores are left.
+var dearWork = fairqueue.New(fairqueue.Limits{
+	Places: max(4, runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)/3), Waiting: 4096, Wait: time.Second,
+})
+
+func (r *askRequest) queue() *fairqueue.Queue {
+	if r.apart() {
+		return dearWork
+	}
+	return laneWork
+}
 
 // requestTurn lets a request's lanes into a queue.
 type requestTurn struct{ begun atomic.Bool }

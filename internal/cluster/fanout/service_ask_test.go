@@ -9,6 +9,10 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/bubble"
 )
 
@@ -27,4 +31,27 @@ func TestARequestOnManyLanesCannotFillTheQueue(t *testing.T) {
 			t.Errorf("%d lanes were begun at once", begun.Load())
 		}
 	})
+}
+
+func TestOnlyDearQuestionsOnALargeRoomQueueApart(t *testing.T) {
+	minute := &clock.Span{To: 60_000}
+	for name, c := range map[string]struct {
+		question scan.Question
+		dear     bool
+	}{
+		"a first round":       {scan.Question{Late: minute, Coverage: &scan.CoverageQuestion{}}, false},
+		"a viewer's round":    {scan.Question{Late: minute, Windows: &window.Query{Probes: []window.Probe{{Witnesses: 100}}, Grids: []window.Grid{{Relay: "fra-1"}}}}, false},
+		"a search for people": {scan.Question{People: []string{"u-1"}}, false},
+		"a host's audience":   {scan.Question{Late: minute, Windows: &window.Query{Grids: []window.Grid{{}}}}, true},
+		"all witnesses":       {scan.Question{Late: minute, Windows: &window.Query{Probes: []window.Probe{{Witnesses: 1 << 30}}}}, true},
+		"a timeline":          {scan.Question{Late: minute, Crowd: &scan.CrowdQuestion{}}, true},
+		"an hour's ticket":    {scan.Question{Late: &clock.Span{To: 3_600_000}}, true},
+	} {
+		for lanes, want := range map[int]bool{1: false, 123: c.dear} {
+			request := askRequest{Room: command.Room{Lanes: lanes}, Questions: []*scan.Question{&c.question}}
+			if got := request.queue() == dearWork; got != want {
+				t.Errorf("%s on %d lanes: apart is %v", name, lanes, got)
+			}
+		}
+	}
 }

@@ -3,10 +3,13 @@ package httpapi
 import (
 	"context"
 	"time"
+
+	"example.com/freezeframe/internal/cluster/fanout"
 )
 
 // A turn stands for a share of the CPU. So a ticket holds none while it only waits for the network: before it is heard, for
 // the other regions to say how far their logs are, and afterwards, for its final verdict to be stored.
+// One that asks something dear of a large room gives its turn up too. The nodes' queue for such questions then bounds it.
 
 type turnKey struct{}
 
@@ -14,7 +17,9 @@ type turnKey struct{}
 func (s *Server) admitTicket(ctx context.Context, room string, work func(context.Context) error) error {
 	return s.gates.tickets.wait(room, func() error {
 		ctx := s.Rooms.AsOfNow(ctx)
-		return s.gates.tickets.passUntil(ctx, room, func(leave func()) error { return work(context.WithValue(ctx, turnKey{}, leave)) })
+		return s.gates.tickets.passUntil(ctx, room, func(leave func()) error {
+			return work(fanout.OnDearRounds(context.WithValue(ctx, turnKey{}, leave), leave))
+		})
 	})
 }
 

@@ -1,0 +1,46 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// On a large room, a timeline or the host's own ticket costs a hundred times what a viewer's ticket does. Such dear questions
+// share nothing with the others: no batch, no place in a node's queue and no turn at the gateway.
+
+// dear reports whether a question's cost grows with the room's sessions or relays.
+func dear(q *scan.Question) bool {
+	const longestMs, mostListed = 15 * 60_000, 256
+	switch {
+	case q.Everyone, q.Extent, q.Suggest != nil, q.Crowd != nil, q.Uplink != nil, q.Toll != nil:
+		return true
+	case q.Late == nil: // it is no round of a verdict
+		return q.Windows != nil || q.Accounts != nil
+	case q.Late.Length() > longestMs:
+		return true
+	case q.Windows == nil:
+		return false
+	}
+	return len(q.Windows.Attached) > 0 ||
+		slices.ContainsFunc(q.Windows.Grids, func(g window.Grid) bool { return g.Relay == "" }) ||
+		slices.ContainsFunc(q.Windows.Probes, func(p window.Probe) bool { return p.Witnesses > mostListed })
+}
+
+// apart reports whether a request is a dear question on a large room.
+func (r *askRequest) apart() bool { return batched(&r.Room) && dear(r.Questions[0]) }
+
+type stepAsideKey struct{}
+
+// OnDearRounds returns a context under which stepAside is called before each dear round on a large room.
+func OnDearRounds(ctx context.Context, stepAside func()) context.Context {
+	return context.WithValue(ctx, stepAsideKey{}, stepAside)
+}
+
+func stepAside(ctx context.Context) {
+	if do, wanted := ctx.Value(stepAsideKey{}).(func()); wanted {
+		do()
+	}
+}
