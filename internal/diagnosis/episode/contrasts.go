@@ -200,8 +200,7 @@ func (h *Group) byAudience(s *Episode) (_ contrast, everybody spans) {
 			elsewhere = elsewhere.Plus(turnout)
 		}
 	}
-	troubled := slices.ContainsFunc(h.troubledRelays(s.From), func(relay string) bool { return relay != h.Probe.Near })
-	if !troubled || s.Link.Relay != h.Probe.Near || elsewhere.Moved > 0 {
+	if !h.anyTroubledRelay(s.From, h.Probe.Near) || s.Link.Relay != h.Probe.Near || elsewhere.Moved > 0 {
 		return contrast{}, nil
 	}
 	hits := h.Answer.All

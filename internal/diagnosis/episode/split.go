@@ -1,6 +1,7 @@
 package episode
 
 import (
+	"iter"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -30,7 +31,7 @@ func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 			}
 			for _, p := range parts {
 				if p.spansAnother {
-					p.HitMeanwhile = h.troubledRelays(s.From)
+					p.HitMeanwhile = slices.Compact(slices.Collect(h.troubledRelays(s.From)))
 				}
 			}
 			if parts != nil {
@@ -43,7 +44,7 @@ func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 }
 
 func (h *Group) partsOf(s *Episode) []*Episode {
-	if s.Viewer == nil || s.part != entire || s.Coarse || !s.Severe() || s.Link.Moved || len(h.troubledRelays(s.From)) == 0 {
+	if s.Viewer == nil || s.part != entire || s.Coarse || !s.Severe() || s.Link.Moved || !h.anyTroubledRelay(s.From) {
 		return nil
 	}
 	shared, spared := h.crowdTimes()
@@ -87,14 +88,25 @@ func (h *Group) partsOf(s *Episode) []*Episode {
 	return []*Episode{inside, outside}
 }
 
-// troubledRelays lists those on which most of a sender's viewers had trouble at some time in the episode.
-func (h *Group) troubledRelays(from string) (relays []string) {
-	for _, o := range h.Answer.Outcomes {
-		if o.From == from && troubledIn(&o) > o.Classes[window.Clean] {
-			relays = append(relays, o.Relay)
+// troubledRelays yields, in order and perhaps repeatedly, those on which most of a sender's viewers had trouble at some time in the episode.
+func (h *Group) troubledRelays(from string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range h.Answer.Outcomes {
+			if o := &h.Answer.Outcomes[i]; troubledIn(o) > o.Classes[window.Clean] && o.From == from && !yield(o.Relay) {
+				return
+			}
 		}
 	}
-	return slices.Compact(relays)
+}
+
+// anyTroubledRelay reports whether there is one apart from some.
+func (h *Group) anyTroubledRelay(from string, apart ...string) bool {
+	for relay := range h.troubledRelays(from) {
+		if !slices.Contains(apart, relay) {
+			return true
+		}
+	}
+	return false
 }
 
 func troubledIn(o *window.Outcome) int {

@@ -49,7 +49,7 @@ func (f *finding) suspected(side verdict.Side) bool {
 func (f *finding) hasAnotherFault(side verdict.Side) bool {
 	t := f.facts
 	return side == verdict.Sender && t.senderShowsAFault() && !f.explainsSendersLoss() ||
-		side == verdict.Relay && (t.relayShowsAFault(t.Link.Relay) || t.relayShowsAFault(t.sender.Relay))
+		side == verdict.Relay && slices.ContainsFunc([]string{t.Link.Relay, t.sender.Relay}, t.relaysWithAFault())
 }
 
 // explainsSendersLoss reports whether the finding accounts for what the sender's own reports and audience show.
@@ -64,25 +64,23 @@ func (f *facts) senderShowsAFault() bool {
 	return whole.Lost >= tellingPackets || (s.LossExplains(0) || s.Queued() || s.FramesCollapsed) && f.watched() && atMostHalfGotItWhole(f)
 }
 
-// relayShowsAFault reports whether those of a relay's other rooms that were read had trouble,
+// relaysWithAFault returns a test of whether those of a relay's other rooms that were read had trouble,
 // or most of its viewers in this room lost a sender whom most of the others got whole.
-func (f *facts) relayShowsAFault(relay string) bool {
-	if rooms := f.further.rooms[f.subject(relay)]; rooms != nil && (rooms.FailedMs > 0 || rooms.SinglesOut || f.troubled(relay)) {
-		return true
-	}
-	confined := func(from string) bool {
-		troubled := func(fates [window.Classes]int) int {
-			return fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together]
-		}
-		if here := f.fates(from, on(relay)); troubled(here) <= max(1, here[window.Clean]) {
-			return false
-		}
-		elsewhere := f.fates(from, beside(relay))
-		return elsewhere[window.Clean] > troubled(elsewhere)
+func (f *facts) relaysWithAFault() func(relay string) bool {
+	faulty := map[string]bool{}
+	for _, from := range append([]string{f.From}, f.others...) {
+		f.outcomes.addConfining(faulty, from, f.discountOf(from))
 	}
 	// A fault that this episode spans may have been the relay's, unless the sender's reports own up to it.
-	meanwhile := slices.Contains(f.HitMeanwhile, relay) && !f.senderShowsAFault()
-	return meanwhile || confined(f.From) || f.anyOther(confined)
+	if len(f.HitMeanwhile) > 0 && !f.senderShowsAFault() {
+		for _, relay := range f.HitMeanwhile {
+			faulty[relay] = true
+		}
+	}
+	return func(relay string) bool {
+		rooms := f.further.rooms[f.subject(relay)]
+		return faulty[relay] || rooms != nil && (rooms.FailedMs > 0 || rooms.SinglesOut || f.troubled(relay))
+	}
 }
 
 // ruledOut says why it was not each side that is neither blamed nor suspected.
@@ -189,14 +187,14 @@ func (f *finding) notViewer() string {
 }
 
 func (q *evaluation) picture(f *finding) *verdict.Picture {
-	t := f.facts
+	t, showsAFault := f.facts, f.facts.relaysWithAFault()
 	state := func(side verdict.Side, id string) verdict.State {
 		switch {
 		case f.Side == side && f.Culprit == id:
 			return verdict.Faulty
 		case slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == side && b.Culprit == id }):
 			return verdict.Suspect
-		case side == verdict.Relay && (id == "" || id == t.sender.Relay && f.relayUnproven() || t.relayShowsAFault(id)),
+		case side == verdict.Relay && (id == "" || id == t.sender.Relay && f.relayUnproven() || showsAFault(id)),
 			side == verdict.Sender && t.senderShowsAFault() && !f.explainsSendersLoss():
 			return verdict.Unknown
 		}
@@ -209,10 +207,11 @@ func (q *evaluation) picture(f *finding) *verdict.Picture {
 	if t.Viewer != nil {
 		p.Viewer = &verdict.Person{Participant: q.Person, Name: q.name(), Relay: t.Link.Relay, State: state(verdict.Viewer, q.Person)}
 	}
-	turnouts := slices.Clone(f.turnouts)
+	turnouts := slices.Clip(f.turnouts)
 	if home := t.sender.Relay; home != "" && !slices.ContainsFunc(turnouts, func(t window.Turnout) bool { return t.Relay == home }) {
 		turnouts = append(turnouts, window.Turnout{Relay: home})
 	}
+	p.Relays = slices.Grow(p.Relays, len(turnouts))
 	for _, r := range turnouts {
 		p.Relays = append(p.Relays, verdict.RelayView{Relay: r.Relay, Affected: r.Affected, Compared: r.Compared, State: state(verdict.Relay, r.Relay)})
 	}

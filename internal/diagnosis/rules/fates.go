@@ -17,6 +17,11 @@ type discount struct {
 
 // sum adds up the outcomes that pass a filter.
 func (d discount) sum(outcomes []window.Outcome, among filter) (fates [window.Classes]int) {
+	d.add(&fates, outcomes, among)
+	return fates
+}
+
+func (d discount) add(fates *[window.Classes]int, outcomes []window.Outcome, among filter) {
 	for i := range outcomes {
 		switch o := &outcomes[i]; {
 		case !among.passes(o.Relay, o.By):
@@ -31,7 +36,6 @@ func (d discount) sum(outcomes []window.Outcome, among filter) (fates [window.Cl
 			}
 		}
 	}
-	return fates
 }
 
 // totalFates is the fates of all of a sender's witnesses, and of those of them who name a relay.
@@ -46,7 +50,19 @@ func (s *senderOutcomes) total(d discount) *totalFates {
 			return &s.totals[i]
 		}
 	}
-	s.totals = append(s.totals, totalFates{d, d.sum(s.summed, anywhere), d.sum(s.summed, beside(""))})
+	total := totalFates{discount: d}
+	var unplaced [window.Classes]int
+	for there := range s.byRelay {
+		if there[0].Relay == "" {
+			d.add(&unplaced, there, anywhere)
+		} else {
+			d.add(&total.onRelays, there, anywhere)
+		}
+	}
+	for fate, n := range unplaced {
+		total.anywhere[fate] = total.onRelays[fate] + n
+	}
+	s.totals = append(s.totals, total)
 	return &s.totals[len(s.totals)-1]
 }
 
@@ -67,5 +83,26 @@ func (all *outcomes) fates(from string, among filter, d discount) (fates [window
 		return fates
 	default:
 		return d.sum(s.each, among)
+	}
+}
+
+// addConfining adds the relays on which most of a sender's witnesses had trouble, while most of those on the others had none.
+func (all *outcomes) addConfining(relays map[string]bool, from string, d discount) {
+	s := all.bySender[from]
+	if s == nil {
+		return
+	}
+	troubled := func(fates *[window.Classes]int) int {
+		return fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together]
+	}
+	total := s.total(d).onRelays
+	for there := range s.byRelay {
+		here, cleanElsewhere, troubledElsewhere := d.sum(there, anywhere), total[window.Clean], troubled(&total)
+		if there[0].Relay != "" {
+			cleanElsewhere, troubledElsewhere = cleanElsewhere-here[window.Clean], troubledElsewhere-troubled(&here)
+		}
+		if troubled(&here) > max(1, here[window.Clean]) && cleanElsewhere > troubledElsewhere {
+			relays[there[0].Relay] = true
+		}
 	}
 }

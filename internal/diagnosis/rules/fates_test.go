@@ -2,6 +2,7 @@ package rules
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/lane/window"
@@ -23,12 +24,13 @@ func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
 				}
 			}
 		}
-		all := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each, summed: sumByRelay(each, "viewer")}}}
+		all := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each, viewer: "viewer"}}}
+		summed := slices.Concat(slices.Collect(all.bySender["host"].byRelay)...)
 		for range 50 {
 			relay := relays[random.IntN(len(relays))]
 			among := [...]filter{anywhere, on(relay), beside(relay)}[random.IntN(3)]
 			d := discount{viewer: "viewer", resumed: random.IntN(2) == 0, outage: random.IntN(2) == 0}
-			if got, want := all.fates("host", among, d), d.sum(all.bySender["host"].summed, among); got != want {
+			if got, want := all.fates("host", among, d), d.sum(summed, among); got != want {
 				t.Fatalf("%+v under %+v: %v, want %v, of %v", among, d, got, want, each)
 			}
 		}
@@ -37,7 +39,7 @@ func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
 
 func TestSparedGatherersCountInEveryFate(t *testing.T) {
 	each := []window.Outcome{{Relay: "b", Classes: [window.Classes]int{window.Together: 2}}, {Relay: "c"}}
-	heard := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each, summed: each}}}
+	heard := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each}}}
 	heard.fates("host", anywhere, discount{})
 	spared := outcomes{bySender: map[string]*senderOutcomes{"host": heard.bySender["host"].withSpared("host", map[string]int{"a": 3, "b": 4})}}
 	for among, want := range map[filter]int{anywhere: 7, on("a"): 3, on("b"): 4, beside("b"): 3} {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -116,12 +117,7 @@ func (f *facts) unheardOf(from string, byRelay map[string]episode.Attendance) ma
 
 // withSpared returns a sender's outcomes with so many more clean witnesses on each relay.
 func (s *senderOutcomes) withSpared(from string, byRelay map[string]int) *senderOutcomes {
-	return &senderOutcomes{each: addSpared(s.each, from, byRelay), summed: addSpared(s.summed, from, byRelay), episodes: s.episodes}
-}
-
-// addSpared keeps the outcomes in order of relay.
-func addSpared(all []window.Outcome, from string, byRelay map[string]int) []window.Outcome {
-	all, rest := slices.Clone(all), maps.Clone(byRelay)
+	all, rest := slices.Clone(s.each), maps.Clone(byRelay)
 	for i := range all {
 		if o := &all[i]; o.By == "" {
 			o.Classes[window.Clean] += rest[o.Relay]
@@ -132,7 +128,9 @@ func addSpared(all []window.Outcome, from string, byRelay map[string]int) []wind
 		all = append(all, window.Outcome{From: from, Relay: relay, Classes: [window.Classes]int{window.Clean: rest[relay]}})
 	}
 	if len(rest) > 0 {
-		slices.SortStableFunc(all, func(a, b window.Outcome) int { return strings.Compare(a.Relay, b.Relay) })
+		slices.SortStableFunc(all, func(a, b window.Outcome) int {
+			return cmp.Or(strings.Compare(a.Relay, b.Relay), strings.Compare(a.By, b.By))
+		})
 	}
-	return all
+	return &senderOutcomes{each: all, viewer: s.viewer, episodes: s.episodes}
 }

@@ -58,14 +58,17 @@ type outcomes struct {
 }
 
 type senderOutcomes struct {
-	// summed has one for each relay, but for those of the person whose episodes they are.
-	each, summed []window.Outcome
+	// each is in order of relay.
+	each []window.Outcome
+	// viewer is the person whose episodes they are.
+	viewer string
 	// episodes is all that the search found of this sender.
 	episodes []*episode.Episode
-	// totals has the sums of summed that have been asked for.
+	// totals has the sums over all relays that have been asked for.
 	totals []totalFates
-	// next is the place in summed after the relay that was last sought.
-	next int
+	// sought is what on last returned, and next is the place in each after that relay.
+	sought []window.Outcome
+	next   int
 }
 
 func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
@@ -82,7 +85,7 @@ func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
 			n++
 		}
 		s := of(rest[0].From)
-		s.each, s.summed = rest[:n], sumByRelay(rest[:n], viewer)
+		s.each, s.viewer = rest[:n], viewer
 		all.senders, rest = append(all.senders, rest[0].From), rest[n:]
 	}
 	for _, e := range g.Episodes {
@@ -97,16 +100,16 @@ func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
 	return all
 }
 
-// sumByRelay adds up one sender's outcomes, but for one participant's.
-func sumByRelay(each []window.Outcome, apart string) (summed []window.Outcome) {
-	if !slices.ContainsFunc(each, func(o window.Outcome) bool { return o.By != "" }) {
+// sumOnRelay adds up one sender's outcomes on one relay, but for one participant's.
+func sumOnRelay(each []window.Outcome, apart string) (summed []window.Outcome) {
+	if len(each) == 1 && each[0].By == "" {
 		return each
 	}
 	for _, o := range each {
 		if o.By != apart {
 			o.By = ""
 		}
-		if last := len(summed) - 1; last >= 0 && summed[last].Relay == o.Relay && summed[last].By == o.By {
+		if last := len(summed) - 1; last >= 0 && summed[last].By == o.By {
 			summed[last].Add(&o)
 		} else {
 			summed = append(summed, o)
@@ -115,31 +118,47 @@ func sumByRelay(each []window.Outcome, apart string) (summed []window.Outcome) {
 	return summed
 }
 
-// of returns a sender's outcomes, in as much detail as the filter needs. Some may not pass it.
+// of returns those of a sender's outcomes that may pass a filter.
 func (all *outcomes) of(from string, among filter) []window.Outcome {
 	switch s := all.bySender[from]; {
 	case s == nil:
 		return nil
-	case among.test == isPerson, among.test == isOtherPerson:
-		return s.each
 	case among.test == onRelay:
 		return s.on(among.name)
 	default:
-		return s.summed
+		return s.each
 	}
 }
 
-// on returns the summed outcomes of one relay. Most callers go through the relays in order, and then need no search.
+// on returns the outcomes of one relay, summed but for the viewer's. Most callers go through the relays in order, and then need no search.
 func (s *senderOutcomes) on(relay string) []window.Outcome {
+	if len(s.sought) > 0 && s.sought[0].Relay == relay {
+		return s.sought
+	}
 	first := s.next
-	if first == len(s.summed) || s.summed[first].Relay != relay {
-		first = sort.Search(len(s.summed), func(i int) bool { return s.summed[i].Relay >= relay })
+	if first == len(s.each) || s.each[first].Relay != relay {
+		first = sort.Search(len(s.each), func(i int) bool { return s.each[i].Relay >= relay })
 	}
 	s.next = first
-	for s.next < len(s.summed) && s.summed[s.next].Relay == relay {
+	for s.next < len(s.each) && s.each[s.next].Relay == relay {
 		s.next++
 	}
-	return s.summed[first:s.next]
+	s.sought = sumOnRelay(s.each[first:s.next], s.viewer)
+	return s.sought
+}
+
+// byRelay yields what on returns for each relay.
+func (s *senderOutcomes) byRelay(yield func([]window.Outcome) bool) {
+	for rest := s.each; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].Relay == rest[0].Relay {
+			n++
+		}
+		if !yield(sumOnRelay(rest[:n], s.viewer)) {
+			return
+		}
+		rest = rest[n:]
+	}
 }
 
 func (all *outcomes) episodesOf(from string) []*episode.Episode {

@@ -62,7 +62,11 @@ func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) vote
 }
 
 func (f *facts) fates(from string, among filter) [window.Classes]int {
-	return f.outcomes.fates(from, among, discount{viewer: f.viewer, resumed: f.mayHaveResumed(from), outage: from == f.From && f.longOutage()})
+	return f.outcomes.fates(from, among, f.discountOf(from))
+}
+
+func (f *facts) discountOf(from string) discount {
+	return discount{viewer: f.viewer, resumed: f.mayHaveResumed(from), outage: from == f.From && f.longOutage()}
 }
 
 // fatesBarHiccups is the fates of all the lost sender's witnesses, with those who had only a hiccup counted as clean.

@@ -54,8 +54,8 @@ type decoder struct {
 	piecePages, layoutPages []page
 	// pages is the memory of both lists. A keynote's block has hundreds, of which a ticket reads two.
 	pages []page
-	// spare is memory for a page of layouts, of which a gallery's is 160 KB, and unpacked is where the latest one lies.
-	spare, unpacked []byte
+	// unpacked is the memory of the pages of layouts, of which a gallery's takes 160 KB. With hundreds of relays, neighbours' are on different ones.
+	unpacked []byte
 }
 
 var decoders = sync.Pool{New: func() any {
@@ -114,7 +114,7 @@ func (d *decoder) release() {
 	clear(d.layoutPages)
 	d.maker.reset()
 	d.source, d.unread, d.bytes, d.piecePages, d.layoutPages = nil, nil, nil, nil, nil
-	d.spare = d.unpacked
+	d.unpacked = d.unpacked[:0]
 	decoders.Put(d)
 }
 
@@ -169,14 +169,14 @@ func (d *decoder) shape(id int64) *shape {
 		if packed, d.unread = d.source.Slice(pg.from, pg.to); d.unread != nil {
 			return nil
 		}
-		if size, err := s2.DecodedLen(packed); err != nil || size > layoutsPerPage*maxLayoutBytes {
+		size, err := s2.DecodedLen(packed)
+		if err != nil || size > layoutsPerPage*maxLayoutBytes {
 			return nil
 		}
-		plain, err := s2.Decode(d.spare, packed)
+		plain, err := s2.Decode(d.space(size), packed)
 		if err != nil {
 			return nil
 		}
-		d.spare, d.unpacked = nil, plain
 		// A layout that is cut short is left empty, and does not parse.
 		c := varint.NewReader(plain)
 		pg.layouts = make([][]byte, layoutsPerPage)
@@ -190,6 +190,17 @@ func (d *decoder) shape(id int64) *shape {
 	}
 	d.shapes[id] = d.maker.make(layout, int(id))
 	return d.shapes[id]
+}
+
+// space returns memory for a page of layouts, which is left alone until the decoder is released.
+func (d *decoder) space(size int) []byte {
+	const mostSpare = 1 << 20
+	if cap(d.unpacked)-len(d.unpacked) < size {
+		d.unpacked = make([]byte, 0, max(size, min(2*cap(d.unpacked), mostSpare)))
+	}
+	used := len(d.unpacked)
+	d.unpacked = d.unpacked[:used+size]
+	return d.unpacked[used : used+size : used+size]
 }
 
 func (d *decoder) visit(visit func(*Entry) error) error {
