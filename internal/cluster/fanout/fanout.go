@@ -48,6 +48,7 @@ type Router struct {
 	judges      judges
 	health      health
 	usual       usualMemo
+	lobby       lobby
 	moments     *moments
 	noteBatches *noteBatches
 	batches     *batches

@@ -135,22 +135,6 @@ func atHome[T any](ctx context.Context, r *Router, room string, do func(home uin
 	return result, err
 }
 
-// assign has a room's home give sessions their lanes, and make the room if it is new.
-func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.Result, err error) {
-	for home, settled := r.likelyHome(c.Room); ; settled = false {
-		if !settled {
-			if home, err = r.locate(ctx, c.Room); err != nil {
-				return result, err
-			}
-		}
-		if result, err = r.proposeThawed(ctx, home, command.KindAssign, c); err != nil || !result.Later && result.ErasedAt == 0 {
-			return result, err
-		}
-		// The caller still waits, so the registration counts as made after the erasure, whatever the clocks say.
-		c.Now = max(c.Now, result.ErasedAt)
-	}
-}
-
 func (replicas Replicas) locate(ctx context.Context, request *shardRequest[string]) (shard.Location, error) {
 	replica, err := replicas(ctx, request.Shard, request.After)
 	if err != nil {

@@ -3,9 +3,8 @@ package fanout
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -25,6 +24,13 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if why := conflictWithin(sessions); why != nil {
 		return nil, why
 	}
+	if mayShare(sessions, r.now().UnixMilli()) {
+		return r.registerInTurn(ctx, room, sessions)
+	}
+	return r.registerAlone(ctx, room, sessions)
+}
+
+func (r *Router) registerAlone(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
 	now, err := r.registrationTime(ctx, sessions)
 	if err != nil {
 		return nil, err
@@ -42,35 +48,73 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 func (r *Router) registerAt(ctx context.Context, room string, sessions []report.Session, now int64) ([]command.Address, error) {
 	assign := &command.Assign{Room: room, Sessions: sessions, Now: now, LaneSize: r.laneSize}
 	assigned, err := r.assign(ctx, assign)
+	for err == nil && assigned.ErasedAt != 0 {
+		// The caller still waits, so the registration counts as made after the erasure, whatever the clocks say.
+		assign.Now = max(assign.Now, assigned.ErasedAt)
+		assigned, err = r.assign(ctx, assign)
+	}
 	if err != nil {
 		return nil, err
 	}
-	sessions = slices.Clone(sessions)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	addresses := make([]command.Address, len(sessions))
+	var first sync.Once
+	r.place(ctx, assign, &assigned, func(i int, at command.Address, failed error) {
+		addresses[i] = at
+		if failed != nil {
+			first.Do(func() { err = failed })
+			cancel()
+		}
+	})
+	return addresses, err
+}
+
+// assign has a room's home give sessions their lanes, and make the room if it is new. If the result has ErasedAt, it has done nothing.
+func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.Result, err error) {
+	for home, settled := r.likelyHome(c.Room); ; settled = false {
+		if !settled {
+			if home, err = r.locate(ctx, c.Room); err != nil {
+				return result, err
+			}
+		}
+		if result, err = r.proposeThawed(ctx, home, command.KindAssign, c); err != nil || !result.Later {
+			return result, err
+		}
+	}
+}
+
+// place takes assigned sessions to their lanes, all at once, and tells of each by its index as its lane answers.
+func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command.Result, placed func(i int, at command.Address, err error)) {
+	sessions := slices.Clone(c.Sessions)
 	for _, i := range assigned.Nameless {
 		sessions[i].Name = ""
 	}
-	addresses := make([]command.Address, len(sessions))
 	byLane := map[int][]int{}
 	for i, place := range assigned.Places {
-		if addresses[i] = place.Address; place.Number > 0 {
+		if place.Number == 0 {
+			placed(i, place.Address, nil)
+		} else {
 			byLane[place.Number] = append(byLane[place.Number], i)
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var lanes sync.WaitGroup
 	for number, indexes := range byLane {
-		group.Go(func() error {
+		lanes.Go(func() {
 			share := make([]report.Session, len(indexes))
 			for j, i := range indexes {
 				share[j] = sessions[i]
 			}
-			places, err := r.register(ctx, room, assigned.Room, number, command.Register{Sessions: share, Now: assign.Now, Until: assigned.Until})
-			for j, place := range places {
-				addresses[indexes[j]] = place.Address
+			places, err := r.register(ctx, c.Room, assigned.Room, number, command.Register{Sessions: share, Now: c.Now, Until: assigned.Until})
+			if err != nil {
+				places = make([]command.Place, len(indexes))
 			}
-			return err
+			for j, place := range places {
+				placed(indexes[j], place.Address, err)
+			}
 		})
 	}
-	return addresses, group.Wait()
+	lanes.Wait()
 }
 
 // conflictWithin refuses a registration that gives one session id to two stays.

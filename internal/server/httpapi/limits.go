@@ -63,7 +63,7 @@ func newGates() gates {
 		tickets:   newGate("tickets", admission{turns: max(64, 32*cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
 		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
 		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
-		registrations: newGate("registrations", admission{turns: 512, queue: 1024, wait: 2 * time.Second}),
+		registrations: newGate("registrations", admission{turns: 8192, queue: 4096, wait: 2 * time.Second}),
 		// A post holds its turn until it is committed, which takes 150 ms when a flood fills the cores. The turns must be enough
 		// to fill a core meanwhile, or it goes to refusals: a client whose post is waiting sends no other. They queue by lane, as a token names no room.
 		posts: newGate("posts of reports", admission{turns: 896 * cores, queue: 16 * cores, wait: 1300 * time.Millisecond}),
