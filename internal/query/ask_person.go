@@ -129,7 +129,7 @@ func gather(members []scan.Member) (people []ticketparse.Person) {
 	for i := range members {
 		m := &members[i]
 		if i == 0 || m.Participant != members[i-1].Participant {
-			people = append(people, ticketparse.Person{Candidate: candidate(m), Fit: m.Fit})
+			people = append(people, ticketparse.Person{Candidate: candidate(m), Fit: m.Fit, Crowd: m.Crowd})
 		}
 		p := &people[len(people)-1]
 		p.Stays = append(p.Stays, m.Stay())

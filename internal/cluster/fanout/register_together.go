@@ -26,7 +26,7 @@ const (
 	gatherFor = 20 * time.Millisecond
 	// A request of aloneFrom sessions gains nothing by waiting. mostTogether keeps a shared command within the size of one request's.
 	aloneFrom, mostTogether = 256, 1024
-	// sharedWait is how long a shared command is tried for. It has no caller of its own.
+	// sharedWait is how long a shared command is tried for. Callers who wait for longer go on alone.
 	sharedWait = 5 * time.Second
 )
 
@@ -163,7 +163,7 @@ func (r *Router) registerTogether(room string, party []*joining) {
 	placed := func(i int, at command.Address, err error) {
 		j := seats[i].request
 		switch {
-		case apierr.Is(err, apierr.Unavailable), apierr.Is(err, apierr.Overloaded):
+		case apierr.Is(err, apierr.Unavailable) && ctx.Err() == nil, apierr.Is(err, apierr.Overloaded):
 			j.end(err)
 		case err != nil:
 			j.end(errAlone)

@@ -8,3 +8,13 @@ func (s *Shard) DirectoryEntries() (n int) {
 	})
 	return n
 }
+
+// IndexesPart reports whether any room's index of names has a part.
+func (s *Shard) IndexesPart(text string) bool {
+	for _, known := range s.rooms.Range {
+		if index := known.(*roomLanes).names.Load(); index != nil && index.names.With(text) != nil {
+			return true
+		}
+	}
+	return false
+}

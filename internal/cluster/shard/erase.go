@@ -47,6 +47,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 		result.Unnamed, result.Quoted = s.noteUnnamed(c, h, result.ErasedAt), len(h.lane.Roster().Of(c.Participant)) > 0
 	} else {
 		h.head.Erasing = true
+		s.rooms.unnamed(c.Lane)
 		if !c.Begin {
 			s.unindex(h, h.lane.Roster().ByID(), true)
 			s.addUnsealed(h.lane.Len() * sessionPostingBytes)
@@ -104,6 +105,9 @@ func (s *Shard) eraseNames(c *command.Erase, h *held, at int64) {
 	slots := s.toUnname(c, h)
 	s.unindex(h, slots, false)
 	h.lane.BlankNames(slots)
+	if len(slots) > 0 {
+		s.rooms.unnamed(c.Lane)
+	}
 	h.head.ErasedNames = s.tombstones().With(h.head.ErasedNames, at, tombstone.NameKey(c.Participant))
 	if c.Begin {
 		h.head.Unended = s.tombstones().With(h.head.Unended, at, tombstone.NameKey(c.Participant))

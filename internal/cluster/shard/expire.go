@@ -75,6 +75,9 @@ func (s *Shard) expire(c *command.Expire) (result command.Result, err error) {
 	h.head.LastExpiry = logTime.Now
 	removed, remaining := h.lane.ExpireSessions(logTime, tokenLife)
 	s.renewJoinedBefore(h, logTime.Expired)
+	if removed > 0 {
+		s.rooms.unnamed(c.Lane)
+	}
 	result.Empty, result.Young = remaining == 0, remaining > 0 && h.head.Created >= logTime.Expired
 	if c.Lane.Number == 0 {
 		if len(retire) > 0 && s.homeID(h) == c.Home {

@@ -193,6 +193,7 @@ func (s *Shard) create(name command.LaneName, floor, now int64) (*held, error) {
 	}
 	h := s.newLane(name, floor, now)
 	h.head.ErasedNames = erased.Names
+	s.rooms.unnamed(name)
 	s.publish(h)
 	return h, nil
 }

@@ -27,14 +27,22 @@ type roomLanes struct {
 	upTo  int
 	// listed is nil after a change.
 	listed atomic.Pointer[laneList]
+	// names is nil until a search needs it.
+	names atomic.Pointer[roomNames]
 	// idle counts the checkpoints since the last question.
 	idle atomic.Int32
 }
 
+// of returns those of a further lane's room, or nil.
+func (x *roomIndex) of(lane command.LaneName) *roomLanes {
+	known, _ := x.Load(command.LaneName{Room: lane.Room, Home: lane.Home})
+	lanes, _ := known.(*roomLanes)
+	return lanes
+}
+
 // note runs under Shard.mu.
 func (x *roomIndex) note(name command.LaneName, r *rest) {
-	if known, found := x.Load(command.LaneName{Room: name.Room, Home: name.Home}); found {
-		lanes := known.(*roomLanes)
+	if lanes := x.of(name); lanes != nil {
 		lanes.rests[name.Number] = r
 		lanes.listed.Store(nil)
 	}
@@ -76,8 +84,7 @@ func (l *laneList) lists(room *command.Room, from int) bool {
 // listLanes returns the list as of some moment during the call.
 func (s *Shard) listLanes(id string, room *command.Room, from int) (list *laneList, err error) {
 	key, gone := command.LaneName{Room: id, Home: room.Home}, s.LogTime().Expired-tokenLife
-	if known, found := s.rooms.Load(key); found {
-		lanes := known.(*roomLanes)
+	if lanes := s.rooms.of(key); lanes != nil {
 		if lanes.idle.Load() != 0 {
 			lanes.idle.Store(0)
 		}

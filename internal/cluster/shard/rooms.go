@@ -156,6 +156,7 @@ func (s *Shard) register(c *command.Register) (command.Result, error) {
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
 	}
+	s.rooms.grew(c.Lane)
 	return result, nil
 }
 

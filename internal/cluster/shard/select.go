@@ -31,12 +31,19 @@ func (s *Shard) LanesFor(id string, room *command.Room, from int, q *scan.Questi
 	if err != nil {
 		return nil, nil, err
 	}
-	if numbers = append(numbers, list.awake...); len(list.resting) == 0 {
-		return numbers, new(scan.Answer), nil
+	further, others := list.awake, new(scan.Answer)
+	if len(list.resting) > 0 {
+		concerned, earlier, err := s.concerned(list, q)
+		if err != nil {
+			return nil, nil, err
+		}
+		rest := scan.Rest{Lanes: len(list.resting) - len(concerned), Extent: list.total.Extent, Unended: earlier}
+		further, others = append(concerned, further...), rest.Answer(q, watermark.Hold{Frontier: list.total.Frontier}.Limit(v.logTime), v.Now())
 	}
-	concerned, earlier, err := s.concerned(list, q)
-	rest := scan.Rest{Lanes: len(list.resting) - len(concerned), Extent: list.total.Extent, Unended: earlier}
-	return append(numbers, concerned...), rest.Answer(q, watermark.Hold{Frontier: list.total.Frontier}.Limit(v.logTime), v.Now()), err
+	if q.OnlyFinds() && len(further) > 0 {
+		further, err = s.findIn(id, room, further, q, others)
+	}
+	return append(numbers, further...), others, err
 }
 
 // concerned picks among the resting lanes.
@@ -57,6 +64,9 @@ func (s *Shard) concerned(list *laneList, q *scan.Question) (numbers []int, earl
 // rareTerm is the most sessions of one shard, in all its rooms, with a word that is still sought outside a vast room's focus.
 const rareTerm = 32
 
+// focusMargin, in ms, reaches the sessions whose reports had stopped a little before the ticket's time.
+const focusMargin = 10 * 60_000
+
 // inFocus picks the lanes of the times that a ticket may mean. A Find of all times also gets those that have one of its rare words.
 func (s *Shard) inFocus(list *laneList, q *scan.Question) (numbers []int, err error) {
 	if q.Find != nil && q.FindSince == 0 {
@@ -64,7 +74,7 @@ func (s *Shard) inFocus(list *laneList, q *scan.Question) (numbers []int, err er
 		numbers, err = s.withTerms(list, append(parts, idTerms(ids)...), rareTerm)
 	}
 	for _, span := range q.Focus {
-		during, _ := list.during(span)
+		during, _ := list.during(span.Widen(focusMargin, 0))
 		numbers = append(numbers, during...)
 	}
 	slices.Sort(numbers)

@@ -19,8 +19,7 @@ type index struct {
 	byID              []uint32
 	first             first
 	stage             stage
-	nameParts         [][]string // by slot
-	byNamePart        map[string][]uint32
+	names             *name.Index
 }
 
 // table finds the slots that have a text, by open addressing.
@@ -181,28 +180,15 @@ func (r *Roster) sortedFrom(first uint32) []uint32 {
 	return sorted
 }
 
-// Names returns the parts of each slot's name, and the slots in whose name each part is.
-// The caller must not change them.
-func (r *Roster) Names() (parts [][]string, slots map[string][]uint32) {
+// Names returns an index of the names, whose entries are the slots. The caller must not change it.
+func (r *Roster) Names() *name.Index {
 	r.indexing.Lock()
 	defer r.indexing.Unlock()
-	if r.byNamePart == nil {
-		r.byNamePart = map[string][]uint32{}
+	if r.names == nil {
+		r.names = new(name.Index)
 	}
-	for slot := uint32(len(r.nameParts)); int(slot) < r.Len(); slot++ {
-		own := name.Parts(r.Session(slot).Name)
-		r.nameParts = append(r.nameParts, own)
-		for i, part := range own {
-			others := r.byNamePart[part]
-			if len(others) > 0 {
-				// All Annas share one string, which a search of them then finds in the cache.
-				first := r.nameParts[others[0]]
-				own[i] = first[slices.Index(first, part)]
-			}
-			if !slices.Contains(own[:i], part) {
-				r.byNamePart[part] = append(others, slot)
-			}
-		}
+	for slot := r.names.Len(); slot < r.Len(); slot++ {
+		r.names.Add(r.Session(uint32(slot)).Name)
 	}
-	return r.nameParts, r.byNamePart
+	return r.names
 }

@@ -33,8 +33,12 @@ func TestIndexesFollowJoins(t *testing.T) {
 		if !slices.Equal(slices.Collect(r.InOrder()), r.ByID()) {
 			t.Fatal("InOrder differs from ByID")
 		}
-		if _, byPart := r.Names(); len(byPart["anna"]) != len(ids) || len(r.Of("u-1")) != len(ids) {
-			t.Fatalf("of %d sessions, %d are found by name and %d by participant", len(ids), len(byPart["anna"]), len(r.Of("u-1")))
+		var annas []uint32
+		for _, called := range r.Names().With("anna") {
+			annas = slices.AppendSeq(annas, r.Names().Bearers(called.Name))
+		}
+		if len(annas) != len(ids) || len(r.Of("u-1")) != len(ids) {
+			t.Fatalf("of %d sessions, %d are found by name and %d by participant", len(ids), len(annas), len(r.Of("u-1")))
 		}
 	}
 }

@@ -11,14 +11,8 @@ import (
 	"example.com/freezeframe/report"
 )
 
-const (
-	// maxFound bounds the sessions that one lane lists for a name. One person's rejoins stay far below it.
-	maxFound = 512
-	// maxNamed is how many people a verdict or a refusal names, of those it could.
-	maxNamed = 5
-	// aheadMs is more than a stay can reach past the time at which its lane heard of it, unless a clock is wild.
-	aheadMs = 3_600_000
-)
+// maxNamed is how many people a verdict or a refusal names, of those it could.
+const maxNamed = 5
 
 // Member is a session, and when it was in the room.
 type Member struct {
@@ -30,6 +24,8 @@ type Member struct {
 	Open              bool
 	Fit               ticketparse.Fit
 	Rank              int // higher comes first, in the lists that are cut short
+	// Crowd is as in a ticketparse.Person.
+	Crowd bool
 }
 
 // Stay returns when the session is known to have been in the room.
@@ -82,41 +78,6 @@ func admit(first []Member, lane Lane, slot uint32, rank int) []Member {
 	m := memberAt(lane, slot)
 	m.Rank = rank
 	return foremost(append(first, m))
-}
-
-// Dated is a Lane that knows when it last took a session or a report.
-type Dated interface{ Changed() int64 }
-
-func (a *Answer) find(q *Question, lane Lane) error {
-	if q.Find == nil {
-		return nil
-	}
-	// A lane of an earlier meeting is then spared the index of its names.
-	if dated, is := lane.(Dated); is && dated.Changed()+aheadMs < q.FindSince {
-		a.PassedOver = true
-		return nil
-	}
-	q.Find.Find(lane.Roster(), func(slot uint32, fit ticketparse.Fit) {
-		m := memberAt(lane, slot)
-		switch m.Fit, m.Rank = fit, fit.Rank(); {
-		case m.To < lane.Expired():
-		case m.To < q.FindSince:
-			a.PassedOver = true
-		default:
-			a.Found = append(a.Found, m)
-		}
-	})
-	if len(a.Found) > maxFound {
-		slices.SortFunc(a.Found, byRank)
-		a.Found, a.UnlistedRank = a.Found[:maxFound], a.Found[maxFound].Rank
-	}
-	slices.SortFunc(a.Found, bySession)
-	return nil
-}
-
-// Crowded reports whether sessions that were too many to list fit as well as all of these people.
-func (a *Answer) Crowded(best []ticketparse.Person) bool {
-	return !slices.ContainsFunc(best, func(p ticketparse.Person) bool { return p.Fit.Rank() > a.UnlistedRank })
 }
 
 func (a *Answer) suggest(q *Question, lane Lane) error {

@@ -27,6 +27,14 @@ type Stay struct {
 	Room string
 }
 
+// Awaited is the stay and, if it is open, the time after it of which its client may still have the reports.
+func (s Stay) Awaited() clock.Span {
+	if s.Open {
+		return s.Widen(0, backlog)
+	}
+	return s.Span
+}
+
 // presence returns when a person was in the room. If unheard, it is when they may have been.
 func (t *Times) presence(p *Person, unheard bool) []clock.Span {
 	spans := make([]clock.Span, len(p.Stays))
@@ -36,7 +44,7 @@ func (t *Times) presence(p *Person, unheard bool) []clock.Span {
 		case unheard:
 			s.To = max(s.To, min(t.now, s.To+oneDay-1))
 		default:
-			s.To = max(s.To, min(t.now, s.To+backlog))
+			s.To = max(s.To, min(t.now, s.Awaited().To))
 		}
 		spans[i] = s.Span
 	}
@@ -83,6 +91,9 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 		case 0:
 			continue
 		case 1:
+			if present[0].Crowd {
+				return nil, r.Ambiguous(people, true)
+			}
 			if p := &present[0]; p.doubt != "" {
 				err := apierr.New(apierr.Ambiguous, "The trouble may be that of %s, or of somebody else (%q). Confirm that, or give the other person's name or participant id.", p.label(), p.doubt)
 				others := Candidates(keep(p.company, func(other *Person) bool { return other.Participant != p.Participant }))
@@ -103,7 +114,7 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 func (r *Split) Ambiguous(people []Person, more bool) error {
 	var words uint64
 	for _, p := range people {
-		words |= p.Fit.Words
+		words, more = words|p.Fit.Words, more || p.Crowd
 	}
 	count := fmt.Sprint(len(people))
 	if more {

@@ -6,11 +6,9 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-	"unsafe"
 
 	"example.com/freezeframe/internal/lane/name"
 	"example.com/freezeframe/internal/lane/roster"
-	"example.com/freezeframe/internal/lib/prefetch"
 )
 
 // Mention is the words of a ticket that may name a person. It travels to each lane of the room.
@@ -82,43 +80,19 @@ func (f Fit) Rank() int {
 	return rank
 }
 
-// Find visits the sessions that the mention fits, each once.
-func (m Mention) Find(r *roster.Roster, visit func(slot uint32, fit Fit)) {
-	parts, byPart := r.Names()
-	var slots []uint32
-	ids := map[uint32]uint64{} // the words that are each slot's participant id
-	for i, w := range m {
-		if w.Filler {
-			continue
-		}
-		for _, id := range w.ids() {
-			for _, slot := range r.Of(id) {
-				slots, ids[slot] = append(slots, slot), ids[slot]|1<<i
-			}
-		}
-		// A name that fits has every part of the word, so the rarest one finds it.
-		var rarest []uint32
-		for _, part := range w.Parts {
-			if found := byPart[part]; len(found) > 0 && !isInitial(part) && (rarest == nil || len(found) < len(rarest)) {
-				rarest = found
-			}
-		}
-		slots = append(slots, rarest...)
-	}
-	slices.Sort(slots)
-	slots = slices.Compact(slots)
-	// A keynote's names are cold, so they are all asked for before any is read.
-	for _, slot := range slots {
-		prefetch.Of(&parts[slot]).Fetch()
-	}
-	for _, slot := range slots {
-		prefetch.At(unsafe.SliceData(parts[slot])).Fetch()
-	}
-	for _, slot := range slots {
-		if fit := m.fit(parts[slot], ids[slot]); fit.Words != 0 {
-			visit(slot, fit)
+// FitOf says how the mention fits one person, by their id too.
+func (m Mention) FitOf(participant, called string) Fit {
+	return m.fit(name.Parts(called), m.wordsOfID(participant))
+}
+
+// wordsOfID returns the words that are a participant's id.
+func (m Mention) wordsOfID(participant string) (words uint64) {
+	for i := range m {
+		if !m[i].Filler && slices.Contains(m[i].ids(), participant) {
+			words |= 1 << i
 		}
 	}
+	return words
 }
 
 // Terms returns the participant ids and the parts of names by which the mention can find somebody.
@@ -221,7 +195,7 @@ func claim(typed, parts []string, used uint64, mayShorten bool) (nowUsed uint64,
 // Suggest visits the sessions whose name or participant id comes near the mention. A higher score is nearer.
 func (m Mention) Suggest(r *roster.Roster, visit func(slot uint32, score int)) {
 	const nearScore, equalScore, enough = 2, 3, 8
-	_, byPart := r.Names()
+	names := r.Names()
 	scores := make([]int, r.Len())
 	m = slices.DeleteFunc(slices.Clone(m), func(w Word) bool { return w.Filler })
 	for _, w := range m[:min(len(m), enough)] {
@@ -233,14 +207,16 @@ func (m Mention) Suggest(r *roster.Roster, visit func(slot uint32, score int)) {
 			}
 		}
 		for _, typed := range w.Parts[:min(len(w.Parts), enough)] {
-			for part, slots := range byPart {
+			for _, part := range names.Texts() {
 				score := equalScore
 				if part != typed {
 					score = nearScore
 				}
 				if !isInitial(typed) && (part == typed || name.Near(typed, part)) {
-					for _, slot := range slots {
-						scores[slot] += score
+					for _, near := range names.With(part) {
+						for slot := range names.Bearers(near.Name) {
+							scores[slot] += score
+						}
 					}
 				}
 			}

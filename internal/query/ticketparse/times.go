@@ -123,7 +123,7 @@ func (t *Times) Focus() []clock.Span {
 	for i := range t.options {
 		if o := &t.options[i]; !o.atJoin {
 			for _, meant := range t.spans(o, []clock.Span{days}, false) {
-				focus = append(focus, meant.Widen(backlog, 0))
+				focus = append(focus, meant.Span)
 			}
 		}
 	}

@@ -16,6 +16,8 @@ type Person struct {
 	apierr.Candidate
 	Fit   Fit
 	Stays []Stay
+	// Crowd says that they stand for more namesakes than are listed, all of whom were there at the ticket's time.
+	Crowd bool
 
 	// company is everybody whom the ticket names, and doubt is a word for somebody else who may be the complainant.
 	company []Person
@@ -24,13 +26,7 @@ type Person struct {
 
 // fit says how well a phrase fits a person, in the words of the reading's Mention.
 func (p *phrase) fit(person *Person, parts []string) Fit {
-	var id uint64
-	for i := range p.words {
-		if !p.words[i].Filler && slices.Contains(p.words[i].ids(), person.Participant) {
-			id |= 1 << i
-		}
-	}
-	f := p.words.fit(parts, id)
+	f := p.words.fit(parts, p.words.wordsOfID(person.Participant))
 	full := f.ID || f.Whole && len(parts) > 1
 	partly := f.Words&p.words.meaningful() != p.words.meaningful()
 	if !f.ID && !slices.Contains(parts, "jr") && slices.ContainsFunc(p.words, func(w Word) bool { return slices.Contains(w.Parts, "jr") }) {

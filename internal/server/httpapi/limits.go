@@ -62,7 +62,7 @@ func newGates() gates {
 		// The wait outlasts an election, and still leaves a ticket half a second to be judged in.
 		tickets:   newGate("tickets", admission{turns: max(64, 32*cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
 		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
-		// A registration waits for an fsync. A keynote's thousand a second, sent one by one, need about 50 turns.
+		// A registration waits for an fsync. A million in a minute, sent one by one to one gateway, need about 2,000 of a room's turns.
 		registrations: newGate("registrations", admission{turns: 8192, queue: 4096, wait: 2 * time.Second}),
 		// A post holds its turn until it is committed, which takes 150 ms when a flood fills the cores. The turns must be enough
 		// to fill a core meanwhile, or it goes to refusals: a client whose post is waiting sends no other. They queue by lane, as a token names no room.

@@ -1,0 +1,141 @@
+package scan
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/query/ticketparse"
+)
+
+const (
+	// maxFound bounds the sessions that a search lists, for each lane that it reads. One person's rejoins stay far below it.
+	maxFound = 512
+	// aheadMs is more than a stay can reach past the time at which its lane heard of it, unless a clock is wild.
+	aheadMs = 3_600_000
+	// CrowdFrom is more namesakes than a refusal lists.
+	CrowdFrom = ticketparse.MaxCandidates + 1
+)
+
+// Search answers a question's Find from some lanes, one after another.
+//
+// A common name has thousands of bearers in a large room. Once CrowdFrom of them are known to have been there at the
+// ticket's time, the ticket will be asked back whoever the others are. So a search may stop there, and list only a few.
+type Search struct {
+	q      *Question
+	answer *Answer
+	// IDs are the participant ids that the question's words may be.
+	IDs []string
+	// listed is how many people of a crowd are listed, or 0 for all.
+	listed    int
+	namesakes []namesakes
+}
+
+// namesakes is what has been found of some ticketparse.Namesakes.
+type namesakes struct {
+	fit   ticketparse.Fit
+	found []Member
+	// present has the participants among those who were there at the ticket's time.
+	present []string
+}
+
+// NewSearch begins a search whose Finish completes an answer.
+func NewSearch(q *Question, answer *Answer, fitting []ticketparse.Namesakes, listed int) *Search {
+	s := &Search{q: q, answer: answer, listed: listed, namesakes: make([]namesakes, len(fitting))}
+	s.IDs, _ = q.Find.Terms()
+	for i := range fitting {
+		s.namesakes[i].fit = fitting[i].Fit
+	}
+	return s
+}
+
+// counts leaves out the sessions that are too old for the question.
+func (s *Search) counts(m *Member, lane Lane) bool {
+	kept := m.To >= lane.Expired()
+	s.answer.PassedOver = s.answer.PassedOver || kept && m.To < s.q.FindSince
+	return kept && m.To >= s.q.FindSince
+}
+
+// AddByID takes a lane's sessions of the IDs.
+func (s *Search) AddByID(lane Lane) {
+	for _, slot := range slotsOf(lane.Roster(), s.IDs) {
+		m := memberAt(lane, slot)
+		m.Fit = s.q.Find.FitOf(m.Participant, lane.Roster().Session(slot).Name)
+		m.Rank = m.Fit.Rank()
+		counts := s.counts(&m, lane)
+		if counts {
+			s.answer.Found = append(s.answer.Found, m)
+		}
+	}
+}
+
+// Crowd reports whether the search needs no more of the namesakes with an index.
+func (s *Search) Crowd(i int) bool { return s.listed > 0 && len(s.namesakes[i].present) >= CrowdFrom }
+
+// AddByName takes a session of the namesakes with an index.
+func (s *Search) AddByName(i int, lane Lane, slot uint32) {
+	if int(slot) >= lane.Roster().Len() {
+		return // the lane has expired during the search, and has been made again
+	}
+	n, m := &s.namesakes[i], memberAt(lane, slot)
+	counts := s.counts(&m, lane)
+	if !counts || slices.Contains(s.IDs, m.Participant) {
+		return
+	}
+	m.Fit, m.Rank = n.fit, n.fit.Rank()
+	n.found = append(n.found, m)
+	if s.listed > 0 && slices.ContainsFunc(s.q.Focus, m.Stay().Awaited().Overlaps) && !slices.Contains(n.present, m.Participant) {
+		n.present = append(n.present, m.Participant)
+	}
+}
+
+// Finish follows the last of so many lanes.
+func (s *Search) Finish(lanes int) {
+	a := s.answer
+	for i, n := range s.namesakes {
+		for _, m := range n.found {
+			m.Crowd = s.Crowd(i)
+			if !m.Crowd || slices.Contains(n.present[:s.listed], m.Participant) {
+				a.Found = append(a.Found, m)
+			}
+		}
+	}
+	if most := maxFound * lanes; len(a.Found) > most {
+		slices.SortFunc(a.Found, byRank)
+		a.Found, a.UnlistedRank = a.Found[:most], a.Found[most].Rank
+	}
+	slices.SortFunc(a.Found, bySession)
+}
+
+// Dated is a Lane that knows when it last took a session or a report.
+type Dated interface{ Changed() int64 }
+
+func (a *Answer) find(q *Question, lane Lane) error {
+	if q.Find == nil {
+		return nil
+	}
+	// A lane of an earlier meeting is then spared the index of its names.
+	if dated, is := lane.(Dated); is && dated.Changed()+aheadMs < q.FindSince {
+		a.PassedOver = true
+		return nil
+	}
+	names := lane.Roster().Names()
+	fitting := q.Find.Find(names)
+	s := NewSearch(q, a, fitting, 0)
+	s.AddByID(lane)
+	for i := range fitting {
+		for _, slot := range fitting[i].Entries {
+			s.AddByName(i, lane, slot)
+		}
+	}
+	s.Finish(1)
+	return nil
+}
+
+// Crowded reports whether sessions that were too many to list fit as well as all of these people.
+func (a *Answer) Crowded(best []ticketparse.Person) bool {
+	return !slices.ContainsFunc(best, func(p ticketparse.Person) bool { return p.Fit.Rank() > a.UnlistedRank })
+}
+
+// OnlyFinds reports whether the question has a Find, and no other part.
+func (q *Question) OnlyFinds() bool {
+	return q.Find != nil && q.Suggest == nil && q.People == nil && !q.Everyone && !q.Extent && q.Time().Empty()
+}
