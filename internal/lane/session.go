@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -64,13 +65,21 @@ func (s seating) of(slot uint32) (seatOrNumber uint32, seated bool) {
 func (l *Lane) seat(s *session) (seat uint32) {
 	seat = uint32(len(l.sessions))
 	if len(l.sessions) == cap(l.sessions) {
-		// Most lanes are small, and append would double theirs.
-		l.sessions = append(slices.Grow([]session(nil), int(seat+seat/4+1)), l.sessions...)
+		l.sessions = append(slices.Grow([]session(nil), seatsAfter(int(seat))), l.sessions...)
 	}
 	l.seats[s.slot], l.sessions, l.frontiers = seat, append(l.sessions, *s), append(l.frontiers, 0)
 	l.irregular = append(l.irregular, false)
 	l.open.seats, l.open.newest = l.seats, append(l.open.newest, nowhere)
 	return seat
+}
+
+// seatsAfter is how many seats a lane gets that has filled so many. Most lanes are small, and doubling theirs would waste
+// memory. One with a thousand is as a rule a keynote's, and fills up to a power of two within a second.
+func seatsAfter(filled int) int {
+	if filled < 1024 {
+		return filled + filled/4 + 1
+	}
+	return 1 << bits.Len(uint(filled))
 }
 
 // seatOf returns a session's seat, and first gives it one again if it had departed.

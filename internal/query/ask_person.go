@@ -84,7 +84,7 @@ func find(ctx context.Context, room Room, r *ticketparse.Split, times *ticketpar
 		found := gather(answer.Found)
 		if people := spelling.Complainant(found); len(people) > 0 {
 			// The lanes rank a session by their own fit.
-			if answer.Crowded(slices.DeleteFunc(found, func(p ticketparse.Person) bool {
+			if answer.UnlistedRank > 0 && answer.Crowded(slices.DeleteFunc(found, func(p ticketparse.Person) bool {
 				return !slices.ContainsFunc(people, func(q ticketparse.Person) bool { return p.Participant == q.Participant })
 			})) {
 				return nil, r.Ambiguous(people, true)

@@ -82,7 +82,7 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 	whole := keep(people, func(p *Person) bool { return p.Fit.Whole || p.Fit.ID })
 	for _, unheard := range [...]bool{false, true} {
 		present := t.present(people, unheard)
-		if exact := keep(present, func(p *Person) bool { return includes(whole, p) }); len(exact) > 0 {
+		if exact := keep(present, among(whole)); len(exact) > 0 {
 			present = exact
 		} else if len(present) > 0 && len(whole) > 0 && strings.Contains(whole[0].Name, " ") {
 			present = append(present, whole...)

@@ -265,27 +265,39 @@ func (m *message) involved(i int) bool {
 // rivals returns the people, other than those who are accounted for, whom the text names and does not clear.
 // Everyone watches the host, so the host is one only where the text makes them its subject.
 func (r *Split) rivals(people, accounted []Person) (found []Person) {
+	isAccounted := among(accounted)
+	add := func(p Person) {
+		// In a large room a first name fits many, who must not crowd the complainant out of the question.
+		if len(found) < MaxCandidates/2 && !includes(found, &p) {
+			found = append(found, p)
+		}
+	}
 	for _, asSubject := range [...]bool{true, false} {
 		named := r.match(people, func(p *phrase) bool {
 			subject := p.standing == declared || p.standing == alone && !r.suffered
 			return !p.cleared && p.standing >= declared && p.standing != relayer && subject == asSubject
 		}).people
+		var taken []uint64
+		for _, p := range named {
+			if isAccounted(&p) && !slices.Contains(taken, p.Fit.Words) {
+				taken = append(taken, p.Fit.Words)
+			}
+		}
 		for _, p := range named {
 			// A phrase that fits the complainant names nobody else.
-			namesake := slices.ContainsFunc(named, func(q Person) bool { return includes(accounted, &q) && q.Fit.Words&p.Fit.Words == p.Fit.Words })
-			if (asSubject || p.Role != "host") && !namesake && !includes(found, &p) {
-				found = append(found, p)
+			namesake := slices.ContainsFunc(taken, func(words uint64) bool { return words&p.Fit.Words == p.Fit.Words })
+			if (asSubject || p.Role != "host") && !namesake {
+				add(p)
 			}
 		}
 	}
 	// "Assistant to May Chen" and "pp May Chen" are no firms.
 	for _, p := range r.match(people, func(p *phrase) bool { return p.below && !r.suffered }).people {
-		if p.Fit.Full() && p.Role != "host" && !includes(accounted, &p) && !includes(found, &p) {
-			found = append(found, p)
+		if p.Fit.Full() && p.Role != "host" && !isAccounted(&p) {
+			add(p)
 		}
 	}
-	// In a large room a first name fits many, who must not crowd the complainant out of the question.
-	return found[:min(len(found), MaxCandidates/2)]
+	return found
 }
 
 // doubted returns a word for somebody who is not in the room or has no name, and who may be the complainant.

@@ -144,14 +144,14 @@ func (r *Split) otherSurname(p *Person) string {
 // likely returns those whom the standing of their name makes the complainant.
 func (r *Split) likely(people []Person) []Person {
 	denied := r.match(people, func(p *phrase) bool { return p.denied }).people
-	found := keep(r.complainant(people), func(p *Person) bool { return !includes(denied, p) })
+	found := keep(r.complainant(people), notAmong(denied))
 	relayers := r.match(people, standingIn(relayer, relayer))
 	switch {
 	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0 || r.passedOn:
 		return found
 	case len(relayers.people) > 0:
 		// A host who forwards a viewer's mail is asked about, and a customer who follows up her own is not.
-		if same := keep(found, func(p *Person) bool { return includes(relayers.people, p) }); len(same) > 0 {
+		if same := keep(found, among(relayers.people)); len(same) > 0 {
 			return same
 		}
 		return append(found, relayers.people...)
@@ -173,7 +173,7 @@ func (r *Split) complainant(people []Person) []Person {
 		if !writers.certain() {
 			return nil
 		}
-		same := keep(subjects.people, func(p *Person) bool { return includes(writers.people, p) })
+		same := keep(subjects.people, among(writers.people))
 		switch {
 		case len(same) > 0:
 			return same
@@ -253,7 +253,7 @@ func (m *match) agrees(names []*phrase) bool {
 // Mentioned returns the people whom any of the ticket's words fit.
 func (r *Split) Mentioned(people []Person) (all []Person) {
 	for _, wanted := range []func(*phrase) bool{standingIn(introduced, alone), standingIn(inProse, bystander)} {
-		all = append(all, keep(r.match(people, wanted).people, func(p *Person) bool { return !includes(all, p) })...)
+		all = append(all, keep(r.match(people, wanted).people, notAmong(all))...)
 	}
 	return all
 }
@@ -314,6 +314,20 @@ var umlauts = strings.NewReplacer("ue", "u", "oe", "o", "ae", "a", "aa", "a")
 
 func includes(people []Person, p *Person) bool {
 	return slices.ContainsFunc(people, func(q Person) bool { return q.Participant == p.Participant })
+}
+
+// among is includes for many people. A first name alone fits thousands in a large room.
+func among(people []Person) func(*Person) bool {
+	ids := make(map[string]bool, len(people))
+	for i := range people {
+		ids[people[i].Participant] = true
+	}
+	return func(p *Person) bool { return ids[p.Participant] }
+}
+
+func notAmong(people []Person) func(*Person) bool {
+	is := among(people)
+	return func(p *Person) bool { return !is(p) }
 }
 
 func keep(people []Person, wanted func(*Person) bool) []Person {
