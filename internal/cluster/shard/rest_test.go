@@ -305,3 +305,27 @@ func TestARegisterThatOutlivesItsAssignmentIsRefused(t *testing.T) {
 		t.Errorf("the command gives %+v", result)
 	}
 }
+
+// BenchmarkRestingLanes times a ticket on a small meeting, under an id that has had none before it or 30 of 500 lanes each.
+func BenchmarkRestingLanes(b *testing.B) {
+	for _, meetings := range []int{0, 30} {
+		r := newRig(12, 2, start, 5000, 100*time.Hour.Milliseconds())
+		for meeting := range meetings {
+			sessions := make([]report.Session, 1000)
+			for i := range sessions {
+				sessions[i] = report.Session{ID: fmt.Sprint(meeting, "-", i), Participant: fmt.Sprint("u-", i)}
+			}
+			r.registerAll(keynote, sessions)
+			r.runTo(r.now + 600_000)
+		}
+		opened := r.meet(keynote, "today", 60, "u-0", "u-1", "u-2", "u-3", "u-4", "u-5", "u-6", "u-7")
+		for _, r.asksAll = range []bool{false, true} {
+			b.Run(fmt.Sprintf("after=%d/everyLane=%t", meetings, r.asksAll), func(b *testing.B) {
+				for b.Loop() {
+					must(r.service().Verdict(b.Context(), keynote, "u-5", clock.Span{From: opened, To: opened + 60_000}, query.Options{}))
+				}
+			})
+		}
+		r.close()
+	}
+}

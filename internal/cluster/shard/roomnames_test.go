@@ -106,7 +106,7 @@ func TestAnErasedNameLeavesTheIndexOfNames(t *testing.T) {
 	}
 }
 
-// BenchmarkNames times whole free-text tickets that are asked back, on a name that two or thousands bear. Common names are as in a
+// BenchmarkNames times whole free-text tickets that are asked back, on a name that thousands, two or none bear. Common names are as in a
 // real crowd: one in 40 has the commonest first name, and one in 100 the commonest surname.
 func BenchmarkNames(b *testing.B) {
 	word := func(prefix string, n uint64) string {
@@ -128,11 +128,11 @@ func BenchmarkNames(b *testing.B) {
 			}
 			r.registerAll(keynote, sessions)
 		}
-		for _, who := range []string{"Anna Kowalska", "Faaaa Unique", "Faaaa"} {
+		for _, who := range []string{"Anna Kowalska", "Faaaa Unique", "Faaaa", "Ana Kowalksa", "u-77777777"} {
 			b.Run(fmt.Sprintf("%d/%s", size, who), func(b *testing.B) {
 				_, _ = r.whom(b, who)
 				for b.Loop() {
-					if _, refused := r.whom(b, who); refused == nil || refused.Code != apierr.Ambiguous {
+					if _, refused := r.whom(b, who); refused == nil || refused.Code != apierr.Ambiguous && refused.Code != apierr.UnknownParticipant {
 						b.Fatal(refused)
 					}
 				}

@@ -3,6 +3,7 @@ package name
 import (
 	"hash/maphash"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -14,6 +15,7 @@ type Index struct {
 	// parts has each distinct part, and namesWith the names that it is in.
 	parts     []string
 	namesWith [][]Use
+	letters   []uint64 // by part, as lettersOf
 	byText    map[string]Part
 
 	names  []spelling
@@ -59,6 +61,7 @@ func (x *Index) addName(hash uint64, texts []string) Name {
 		if !known {
 			part, text = Part(len(x.parts)), strings.Clone(text)
 			x.byText[text], x.parts, x.namesWith = part, append(x.parts, text), append(x.namesWith, nil)
+			x.letters = append(x.letters, lettersOf(text))
 		}
 		if !slices.Contains(x.spelt[from:], part) {
 			x.namesWith[part] = append(x.namesWith[part], useOf(name, texts, i))
@@ -92,4 +95,29 @@ func (x *Index) Bearers(name Name) iter.Seq[uint32] {
 			}
 		}
 	}
+}
+
+// Around yields the parts that are a typed one, or are Near it.
+func (x *Index) Around(typed string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		own := lettersOf(typed)
+		for part, letters := range x.letters {
+			// A short form has no letter that the long one lacks, and a slip adds or drops at most one.
+			added, dropped := bits.OnesCount64(letters&^own), bits.OnesCount64(own&^letters)
+			if min(added, dropped) > 0 && max(added, dropped) > mostSlips {
+				continue
+			}
+			if text := x.parts[part]; (text == typed || Near(typed, text)) && !yield(text) {
+				return
+			}
+		}
+	}
+}
+
+// lettersOf has a bit for each letter of a part. Some letters share one.
+func lettersOf(part string) (letters uint64) {
+	for _, r := range part {
+		letters |= 1 << (r % 64)
+	}
+	return letters
 }

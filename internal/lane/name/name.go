@@ -66,6 +66,9 @@ func fold(text string) string {
 	return norm.NFC.String(plainLetters.Replace(text))
 }
 
+// mostSlips is for parts of seven letters or more.
+const mostSlips = 2
+
 // Near reports whether two different parts may be one: a short form, or a slip of the hand or the ear.
 func Near(a, b string) bool {
 	x, y := []rune(a), []rune(b)
@@ -79,7 +82,7 @@ func Near(a, b string) bool {
 	case len(x) >= 3 && strings.HasPrefix(b, a):
 		return true
 	}
-	return within(x, y, min(slips, 2))
+	return within(x, y, min(slips, mostSlips))
 }
 
 // within reports whether x becomes y by so many insertions, deletions, changes or swaps of neighbours.

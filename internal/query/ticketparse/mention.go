@@ -196,35 +196,31 @@ func claim(typed, parts []string, used uint64, mayShorten bool) (nowUsed uint64,
 func (m Mention) Suggest(r *roster.Roster, visit func(slot uint32, score int)) {
 	const nearScore, equalScore, enough = 2, 3, 8
 	names := r.Names()
-	scores := make([]int, r.Len())
+	scores := map[uint32]int{}
 	m = slices.DeleteFunc(slices.Clone(m), func(w Word) bool { return w.Filler })
 	for _, w := range m[:min(len(m), enough)] {
 		if hasDigit(w.Typed) {
-			for slot := range scores {
-				if name.Near(w.Typed, r.Participant(uint32(slot))) {
+			for slot := range uint32(r.Len()) {
+				if name.Near(w.Typed, r.Participant(slot)) {
 					scores[slot] += nearScore
 				}
 			}
 		}
-		for _, typed := range w.Parts[:min(len(w.Parts), enough)] {
-			for _, part := range names.Texts() {
+		for _, typed := range slices.DeleteFunc(slices.Clone(w.Parts[:min(len(w.Parts), enough)]), isInitial) {
+			for part := range names.Around(typed) {
 				score := equalScore
 				if part != typed {
 					score = nearScore
 				}
-				if !isInitial(typed) && (part == typed || name.Near(typed, part)) {
-					for _, near := range names.With(part) {
-						for slot := range names.Bearers(near.Name) {
-							scores[slot] += score
-						}
+				for _, use := range names.With(part) {
+					for slot := range names.Bearers(use.Name) {
+						scores[slot] += score
 					}
 				}
 			}
 		}
 	}
 	for slot, score := range scores {
-		if score > 0 {
-			visit(uint32(slot), score)
-		}
+		visit(slot, score)
 	}
 }

@@ -131,4 +131,3 @@ func (m Mention) begins(part string) bool {
 	}
 	return false
 }
-
