@@ -16,9 +16,10 @@ import (
 )
 
 // Most backends register one session a request, and a command costs the cluster far more than a session does. So while a
-// gateway has registrations under way, those that come next wait for a moment, and a room's then go as one command.
+// gateway has registrations under way, those that come next wait for a moment, and then go to each home shard as one command.
+// In it, the requests of a room are one Assign.
 //
-// Sharing must change no request's outcome. A shared command that is refused has stored nothing, and every registration is safe to
+// Sharing must change no request's outcome. An Assign that is refused has stored nothing, and every registration is safe to
 // repeat. So whenever the answer could be one request's own, as a conflict or an erasure is, each of them is made again alone.
 
 const (
@@ -85,7 +86,8 @@ func (r *Router) registerInTurn(ctx context.Context, room string, sessions []rep
 }
 
 func (r *Router) enterLobby(room string, sessions []report.Session) *joining {
-	j, l := &joining{sessions: slices.Clone(sessions), outcome: make(chan error, 1)}, &r.lobby
+	j, l := &joining{sessions: slices.Clone(sessions), addresses: make([]command.Address, len(sessions)), outcome: make(chan error, 1)}, &r.lobby
+	j.unplaced.Store(int32(len(sessions)))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.present++
@@ -107,83 +109,102 @@ func (r *Router) leaveLobby() {
 	r.lobby.present--
 }
 
-// emptyLobby lets all go at once, so that even those of different rooms share their packets.
 func (r *Router) emptyLobby() {
 	r.lobby.mu.Lock()
 	waiting := r.lobby.waiting
 	r.lobby.waiting = nil
 	r.lobby.mu.Unlock()
+	// The time is read before it is known who still waits. An erasure that begins after a caller has given up is then later than the command.
+	now, commands := r.cluster.TrustedNow(), map[uint32]*sharedCommand{}
 	for room, requests := range waiting {
-		for _, party := range parties(requests) {
-			if len(party) == 1 {
-				party[0].end(errAlone)
-			} else {
-				go r.registerTogether(room, party)
+		home, settled := r.likelyHome(room)
+		// Nothing would check that two requests in one Assign agree on a session.
+		ids := map[string]bool{}
+		for _, j := range requests {
+			if now == 0 || !settled || j.gone.Load() || slices.ContainsFunc(j.sessions, func(s report.Session) bool { return ids[s.ID] }) {
+				j.end(errAlone)
+				continue
+			}
+			for i := range j.sessions {
+				ids[j.sessions[i].ID] = true
+			}
+			c := cmp.Or(commands[home], new(sharedCommand))
+			c.add(command.Assign{Room: room, Now: now, LaneSize: r.laneSize}, j)
+			commands[home] = c
+			if c.sessions >= mostTogether {
+				delete(commands, home)
+				go r.registerTogether(home, c)
 			}
 		}
 	}
+	for home, c := range commands {
+		go r.registerTogether(home, c)
+	}
 }
 
-// parties splits a room's requests into commands. No session's id is in two requests of one, as nothing would check that they agree.
-func parties(requests []*joining) (all [][]*joining) {
-	if len(requests) == 1 {
-		return [][]*joining{requests}
-	}
-	ids, first := map[string]bool{}, 0
-	for i, j := range requests {
-		if len(ids) >= mostTogether || slices.ContainsFunc(j.sessions, func(s report.Session) bool { return ids[s.ID] }) {
-			all, first = append(all, requests[first:i]), i
-			clear(ids)
-		}
-		for k := range j.sessions {
-			ids[j.sessions[k].ID] = true
-		}
-	}
-	return append(all, requests[first:])
+// sharedCommand is several requests on their way to one home shard.
+type sharedCommand struct {
+	assigns command.Assigns
+	// seats has, for each session of each Assign, its place in its request.
+	seats    [][]seat
+	sessions int
 }
 
-func (r *Router) registerTogether(room string, party []*joining) {
+type seat struct {
+	request *joining
+	index   int
+}
+
+// add begins an Assign, unless the last is of the same room.
+func (c *sharedCommand) add(empty command.Assign, j *joining) {
+	if len(c.assigns) == 0 || c.assigns[len(c.assigns)-1].Room != empty.Room {
+		c.assigns, c.seats = append(c.assigns, empty), append(c.seats, nil)
+	}
+	last := len(c.assigns) - 1
+	c.assigns[last].Sessions = append(c.assigns[last].Sessions, j.sessions...)
+	for i := range j.sessions {
+		c.seats[last] = append(c.seats[last], seat{j, i})
+	}
+	c.sessions += len(j.sessions)
+}
+
+// placed ends a request as soon as its own lanes have answered, so a shard that is down holds up no other.
+func (s seat) placed(ctx context.Context, at command.Address, err error) {
+	switch j := s.request; {
+	case apierr.Is(err, apierr.Unavailable) && ctx.Err() == nil, apierr.Is(err, apierr.Overloaded):
+		j.end(err)
+	case err != nil:
+		j.end(errAlone)
+	default:
+		j.addresses[s.index] = at
+		left := j.unplaced.Add(-1)
+		if left == 0 {
+			j.end(nil)
+		}
+	}
+}
+
+func (r *Router) registerTogether(home uint32, c *sharedCommand) {
 	ctx, cancel := context.WithTimeout(context.Background(), sharedWait)
 	defer cancel()
-	// The time is read first. An erasure that begins after a caller has given up is then later than the command.
-	c := &command.Assign{Room: room, Now: r.cluster.TrustedNow(), LaneSize: r.laneSize}
-	type seat struct {
-		request *joining
-		index   int
-	}
-	var seats []seat
-	for _, j := range slices.DeleteFunc(slices.Clone(party), func(j *joining) bool { return j.gone.Load() }) {
-		c.Sessions, j.addresses = append(c.Sessions, j.sessions...), make([]command.Address, len(j.sessions))
-		j.unplaced.Store(int32(len(j.sessions)))
-		for i := range j.sessions {
-			seats = append(seats, seat{j, i})
-		}
-	}
-	// A request ends as soon as its own lanes have answered, so a shard that is down holds up no other.
-	placed := func(i int, at command.Address, err error) {
-		j := seats[i].request
-		switch {
-		case apierr.Is(err, apierr.Unavailable) && ctx.Err() == nil, apierr.Is(err, apierr.Overloaded):
-			j.end(err)
-		case err != nil:
-			j.end(errAlone)
-		default:
-			j.addresses[seats[i].index] = at
-			left := j.unplaced.Add(-1)
-			if left == 0 {
-				j.end(nil)
+	all, err := r.propose(ctx, home, command.KindAssigns, c.assigns)
+	var rooms sync.WaitGroup
+	for i, seats := range c.seats {
+		// An Assign that has done nothing gives no places.
+		if err != nil || len(all.Each[i].Places) == 0 {
+			for _, s := range seats {
+				s.placed(ctx, command.Address{}, cmp.Or(err, errAlone))
 			}
+			continue
+		}
+		place := func() {
+			r.place(ctx, &c.assigns[i], &all.Each[i], func(k int, at command.Address, err error) { seats[k].placed(ctx, at, err) })
+		}
+		if all.Each[i].Room.Lanes > 1 {
+			rooms.Go(place)
+		} else {
+			place() // which has nothing to wait for
 		}
 	}
-	assigned, err := command.Result{}, errAlone
-	if c.Now != 0 && len(seats) > 0 {
-		assigned, err = r.assign(ctx, c)
-	}
-	if err == nil && assigned.ErasedAt == 0 {
-		r.place(ctx, c, &assigned, placed)
-		return
-	}
-	for i := range seats {
-		placed(i, command.Address{}, cmp.Or(err, errAlone))
-	}
+	rooms.Wait()
 }

@@ -20,6 +20,14 @@ func UnknownRoom(room string) *apierr.Error {
 	return apierr.New(apierr.UnknownRoom, "room %q is unknown, or has expired", room)
 }
 
+func (s *Shard) assignEach(all *command.Assigns) (result command.Result, err error) {
+	result.Each = make([]command.Result, len(*all))
+	for i := 0; i < len(*all) && err == nil; i++ {
+		result.Each[i], err = s.assign(&(*all)[i])
+	}
+	return result, err
+}
+
 func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	home, result, stop, err := s.guard(&intent{lane: name, now: c.Now, registers: true, sessions: c.Sessions})

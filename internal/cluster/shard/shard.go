@@ -217,6 +217,8 @@ func (s *Shard) apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.orderCut)
 	case command.KindAssign:
 		return control(body, s.assign)
+	case command.KindAssigns:
+		return control(body, s.assignEach)
 	case command.KindRegister:
 		return control(body, s.register)
 	case command.KindNote:

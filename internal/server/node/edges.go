@@ -16,7 +16,7 @@ import (
 var (
 	hubMethods   = []string{hub.Method, waking.HubAlarmMethod, waking.HubCallsMethod}
 	edgeMethods  = slices.Concat([]string{dispatch.MethodPoll, dispatch.MethodDescribe, wayin.Method, waking.AlarmMethod, waking.CallsMethod, methodWarn, methodOweSignOut}, hubMethods, fanout.AgentMethods)
-	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindRegister, command.KindNote, command.KindNotes, command.KindSignOut, command.KindStartRelays}
+	edgeCommands = []command.Kind{command.KindDelivery, command.KindHeartbeat, command.KindAwait, command.KindAssign, command.KindAssigns, command.KindRegister, command.KindNote, command.KindNotes, command.KindSignOut, command.KindStartRelays}
 )
 
 func edgeMay(method string, body []byte) bool {

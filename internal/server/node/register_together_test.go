@@ -13,14 +13,22 @@ import (
 	"example.com/freezeframe/report"
 )
 
+// roomOf puts half of the sessions in a room of several lanes, and the rest in five small ones.
+func roomOf(s report.Session) string {
+	if last := s.ID[len(s.ID)-1]; last%2 == 1 {
+		return "call-" + string(last)
+	}
+	return "keynote"
+}
+
 // atOnce registers each session in a request of its own, at each gateway in turn.
-func (c *cluster) atOnce(room string, sessions []report.Session) ([]command.Address, []error) {
+func (c *cluster) atOnce(sessions []report.Session) ([]command.Address, []error) {
 	addresses, errs := make([]command.Address, len(sessions)), make([]error, len(sessions))
 	var requests sync.WaitGroup
 	for i := range sessions {
 		requests.Go(func() {
 			var got []command.Address
-			got, errs[i] = c.nodes[i%len(c.nodes)].Router.Register(c.ctx, room, sessions[i:i+1])
+			got, errs[i] = c.nodes[i%len(c.nodes)].Router.Register(c.ctx, roomOf(sessions[i]), sessions[i:i+1])
 			copy(addresses[i:], got)
 		})
 	}
@@ -39,7 +47,7 @@ func TestRegistrationsThatComeTogetherEachGetTheirOwnOutcome(t *testing.T) {
 	for i := range 2 * people {
 		twice = append(twice, person(i%people))
 	}
-	first, errs := c.atOnce("keynote", twice)
+	first, errs := c.atOnce(twice)
 	distinct := map[command.Address]bool{}
 	for i, at := range first {
 		distinct[at] = true
@@ -63,13 +71,13 @@ func TestRegistrationsThatComeTogetherEachGetTheirOwnOutcome(t *testing.T) {
 			mixed[i].JoinedAt = time.Now().Add(time.Minute).UnixMilli()
 		}
 	}
-	again, errs := c.atOnce("keynote", mixed)
+	again, errs := c.atOnce(mixed)
 	for i, err := range errs {
 		if conflicts(i) && !apierr.Is(err, apierr.Conflict) || !conflicts(i) && (err != nil || i < people && again[i] != first[i]) {
 			t.Errorf("session %d gets %v, %v", i, again[i], err)
 		}
 	}
-	if all := strings.Join(must(c.export("keynote")), "\n"); strings.Count(all, "Name ") != 2*people-1 || strings.Contains(all, "Name 40.") {
-		t.Errorf("the room has %d names of %d, or the erased one", strings.Count(all, "Name "), 2*people-1)
+	if all := strings.Join(must(c.export("keynote")), "\n"); strings.Count(all, "Name ") != people-1 || strings.Contains(all, "Name 40.") {
+		t.Errorf("the room has %d names of %d, or the erased one", strings.Count(all, "Name "), people-1)
 	}
 }

@@ -22,6 +22,12 @@ type Assign struct {
 	LaneSize int // used if the room is new
 }
 
+// KindAssigns is the kind of Assigns.
+const KindAssigns Kind = 14
+
+// Assigns is an Assign for each of several rooms of one home shard. Its Result has theirs in Each.
+type Assigns []Assign
+
 // Register adds sessions to the lane that Assign gave them, and makes the lane if it is new.
 type Register struct {
 	Lane     LaneName
@@ -70,6 +76,8 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
+	// Each has the results of an Assigns.
+	Each []Result `cbor:",omitempty"`
 	// Until is, for an Assign, the log time up to which the further lanes may take the sessions.
 	Until int64 `cbor:",omitempty"`
 	// Joining lists, for an Erase in a home lane, the further lanes to which a session may be on its way.
