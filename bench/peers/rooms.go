@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/lib/stack"
@@ -27,14 +27,15 @@ func (r *replicas) service() *query.Service {
 // It leaves out the network and the read barrier.
 type room struct {
 	*replicas
-	id    string
-	lanes int
+	id   string
+	info command.Room
 }
 
 func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
 	home, _ := r.lane(id, 0)
 	info, err := r.shards[home].Room(id)
-	return &room{replicas: r, id: id, lanes: info.Lanes}, err
+	info.Runs = []command.Run{{Shard: uint32(home), Among: len(r.shards)}}
+	return &room{replicas: r, id: id, info: info}, err
 }
 
 // reply is one node's.
@@ -43,17 +44,16 @@ type reply struct {
 }
 
 func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	byNode := map[int][]int{}
-	for number := range m.lanes {
-		id, _ := m.lane(m.id, number)
-		byNode[id%m.nodes] = append(byNode[id%m.nodes], number)
+	byNode := map[int][]uint32{}
+	for _, id := range m.info.Shards(0) {
+		byNode[int(id)%m.nodes] = append(byNode[int(id)%m.nodes], id)
 	}
 	var all merged
 	var nodes errgroup.Group
-	for _, lanes := range byNode {
+	for _, shards := range byNode {
 		nodes.Go(func() error {
 			stack.Grow()
-			got, err := m.askNode(ctx, q, lanes)
+			got, err := m.askNode(ctx, q, shards)
 			if err == nil {
 				all.add(&got.Answer)
 			}
@@ -64,19 +64,32 @@ func (m *room) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) 
 	return &all.Answer, err
 }
 
-func (m *room) askNode(ctx context.Context, q *scan.Question, lanes []int) (*reply, error) {
+func (m *room) askNode(ctx context.Context, q *scan.Question, shards []uint32) (*reply, error) {
 	asked, err := overTheWire(q)
 	if err != nil {
 		return nil, err
 	}
 	sum := shard.Sum{Question: asked}
-	for _, number := range lanes {
-		id, name := m.lane(m.id, number)
-		if err := m.shards[id].AskEach(ctx, name, []*shard.Sum{&sum}, shard.Unpaused); err != nil || sum.Err != nil {
-			return nil, cmp.Or(err, sum.Err)
+	for _, id := range shards {
+		if err := m.askShard(ctx, m.shards[id], &sum); err != nil {
+			return nil, err
 		}
 	}
 	return overTheWire(&reply{sum.Answer})
+}
+
+func (m *room) askShard(ctx context.Context, s *replica, sum *shard.Sum) error {
+	numbers, others, err := s.LanesFor(m.id, &m.info, 0, sum.Question)
+	if err != nil {
+		return err
+	}
+	sum.Answer.Merge(others)
+	for _, number := range numbers {
+		if err := s.AskEach(ctx, m.info.Lane(m.id, number), []*shard.Sum{sum}, shard.Unpaused); err != nil {
+			return err
+		}
+	}
+	return sum.Err
 }
 
 type merged struct {
