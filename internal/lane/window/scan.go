@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
@@ -138,6 +139,9 @@ func (u *untroubled) count(v view, hash [2]uint64) {
 func (a *asking) listWitnesses(statusOf func(slot uint32) status) {
 	if a.answer.Limit == 0 {
 		return
+	}
+	if a.bar == "" {
+		a.answer.Witnesses = make([]verdict.Witness, 0, min(a.answer.Limit, a.roster.Len()))
 	}
 	for slot := range a.roster.InOrder() {
 		if len(a.answer.Witnesses) == a.answer.Limit || a.bar != "" && a.roster.ID(slot) > a.bar {

@@ -1,250 +1,195 @@
 package window
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync"
 
-	"example.com/freezeframe/internal/lib/sorted"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// sheet is the outcomes and turnouts of some lanes, as they travel. A room of a million has thousands, and a sheet takes
-// about 6 bytes for each where an Outcome takes 112.
+// sheet is the sum of some lanes' counts, as it travels. It takes about a byte for each session that did not meet the usual fate.
 //
-// It has the senders' names, and then a line for each relay, in order of name: the name, the turnout, the number of outcomes
-// and, for each, its sender's number, a bit for each counter that is not zero, and those counters. All numbers are varints.
+// It has the senders' names; the fates, each as its status, its sequel and a list of casts; and a line for each relay, in order of name.
+// A line is the name and, as a string of bytes, the relay's shares: twice the number of a fate, plus one if a signed number
+// of sessions follows. Without that it is one session. All numbers are varints.
 type sheet []byte
 
-func newSheet(senders []string, relays int) sheet {
-	const usualLine = 40
-	out := varint.AppendInts(make([]byte, 0, 64+usualLine*relays), len(senders))
-	for _, name := range senders {
+func appendShare(out []byte, fate uint32, sessions int32) []byte {
+	switch sessions {
+	case 0:
+		return out
+	case 1:
+		return binary.AppendUvarint(out, uint64(fate)<<1)
+	}
+	return binary.AppendVarint(binary.AppendUvarint(out, uint64(fate)<<1|1), int64(sessions))
+}
+
+// fateList gives common numbers to the senders and fates of several counts or sheets. Its memory is reused.
+type fateList struct {
+	count
+	guesses [1 << 12]uint32
+	names   numbering[string]
+	// numbers has those of all the fates that were added, in that order.
+	numbers []uint32
+	// senderOf has the numbers of the latest senders.
+	senderOf []uint32
+	own      []cast
+}
+
+func (l *fateList) reset() {
+	l.fates, l.casts, l.numbers, l.names = l.fates[:0], l.casts[:0], l.numbers[:0], numbering[string]{}
+}
+
+func (l *fateList) addSenders(names []string) {
+	l.senderOf = l.senderOf[:0]
+	for _, name := range names {
+		l.senderOf = append(l.senderOf, l.names.of(name))
+	}
+}
+
+// addFate takes casts on the latest senders.
+func (l *fateList) addFate(s standing, casts []cast) {
+	l.own = l.own[:0]
+	for _, one := range casts {
+		l.own = append(l.own, castOf(l.senderOf[one.sender()], one.vote()))
+	}
+	l.numbers = append(l.numbers, l.fateOf(s, l.own, &l.guesses))
+}
+
+func (l *fateList) append(out []byte) []byte {
+	out = varint.AppendInts(out, len(l.names.list))
+	for _, name := range l.names.list {
 		out = varint.AppendBytes(out, name)
 	}
+	out = varint.AppendInts(out, len(l.fates))
+	for _, f := range l.fates {
+		out = varint.AppendInts(out, int(f.status), int(f.sequel), int(f.to-f.from))
+		for _, one := range l.casts[f.from:f.to] {
+			out = binary.AppendUvarint(out, uint64(one))
+		}
+	}
 	return out
 }
 
-// counters counts sessions by class, and then those that were starved and silent.
-type counters [Classes + 2]int32
-
-const (
-	starvedCounter = Classes + iota
-	silentCounter
-)
-
-func (c *counters) add(v vote, n int32) {
-	c[bits.TrailingZeros8(uint8(v))%len(c)] += n
-	c[starvedCounter] += n & -int32(v>>starvedCounter&1)
-}
-
-// addTo adds the counters to an outcome's.
-func (c *counters) addTo(o *Outcome) {
-	for class := range o.Classes {
-		o.Classes[class] += int(c[class])
-	}
-	o.Starved, o.Silent = o.Starved+int(c[starvedCounter]), o.Silent+int(c[silentCounter])
-}
-
-// sheetLine adds up what is counted on one relay.
-type sheetLine struct {
-	compared, affected, moved, stayed int32
-	// Only the senders that are listed, and have a true isListed, can have counters that are not zero.
-	bySender []counters
-	isListed []bool
-	listed   []uint32
-}
-
-func newSheetLine(senders int) *sheetLine {
-	return &sheetLine{bySender: make([]counters, senders), isListed: make([]bool, senders), listed: make([]uint32, 0, senders)}
-}
-
-func (l *sheetLine) countersOf(sender uint32) *counters {
-	if !l.isListed[sender] {
-		l.isListed[sender], l.listed = true, append(l.listed, sender)
-	}
-	return &l.bySender[sender]
-}
-
-// addFate adds n sessions that met one of a count's fates.
-func (l *sheetLine) addFate(c *count, number uint32, n int32) {
-	if n == 0 {
-		return
-	}
-	f := &c.fates[number]
-	for _, one := range c.casts[f.from:f.to] {
-		l.countersOf(one.sender()).add(one.vote(), n)
-	}
-	times := func(holds bool) int32 {
-		if holds {
-			return n
-		}
-		return 0
-	}
-	l.compared, l.affected = l.compared+times(f.status >= spared), l.affected+times(f.status == affected)
-	l.moved, l.stayed = l.moved+times(f.sequel == moved), l.stayed+times(f.sequel == stayed)
-}
-
-func (l *sheetLine) clear() {
-	for _, sender := range l.listed {
-		l.bySender[sender], l.isListed[sender] = counters{}, false
-	}
-	l.compared, l.affected, l.moved, l.stayed, l.listed = 0, 0, 0, 0, l.listed[:0]
-}
-
-// moveTo appends the line to a sheet, and leaves it empty.
-func (l *sheetLine) moveTo(out sheet, relay string) sheet {
-	if l.compared == 0 && len(l.listed) == 0 {
-		return out
-	}
-	out = varint.AppendInts(varint.AppendBytes(out, relay), int(l.compared), int(l.affected), int(l.moved), int(l.stayed), len(l.listed))
-	for _, sender := range l.listed {
-		out = append(binary.AppendUvarint(out, uint64(sender)), 0)
-		used := len(out) - 1
-		for i, n := range &l.bySender[sender] {
-			if n != 0 {
-				out[used] |= 1 << i
-				out = binary.AppendUvarint(out, uint64(n))
-			}
-		}
-	}
-	l.clear()
-	return out
-}
-
-// sheetReader goes through a sheet's lines. It stops at the first that is malformed.
-type sheetReader struct {
-	varint.Reader
-	// senders has the numbers by which a sheetLine knows the sheet's senders.
-	senders []uint32
-	// relay is that of the next line, if there is one.
-	relay []byte
-	more  bool
-}
-
-func (s sheet) reader(senders *numbering[string]) sheetReader {
-	r := sheetReader{Reader: *varint.NewReader(s)}
-	for _, name := range r.Texts() {
-		r.senders = append(r.senders, senders.of(name))
-	}
-	r.advance()
-	return r
-}
-
-func (r *sheetReader) advance() {
-	r.more = r.More()
-	if r.more {
-		r.relay = r.Bytes()
-	}
-}
-
-// addTo adds the next line to a sum.
-func (r *sheetReader) addTo(l *sheetLine) {
-	l.compared += int32(r.Uint())
-	l.affected += int32(r.Uint())
-	l.moved += int32(r.Uint())
-	l.stayed += int32(r.Uint())
+// read adds what append wrote.
+func (l *fateList) read(r *varint.Reader) {
+	l.addSenders(r.Texts())
+	var casts []cast
 	for range r.Count() {
-		sender, used := r.Below(len(r.senders)), r.Take(1)
+		s := standing{status(r.Uint()), sequel(r.Uint())}
+		casts = casts[:0]
+		for range r.Count() {
+			casts = append(casts, cast(r.Below(int(castOf(uint32(len(l.senderOf)), 0)))))
+		}
 		if r.Err() != nil {
-			break
-		}
-		sum := l.countersOf(r.senders[sender])
-		for rest := used[0]; rest != 0; rest &= rest - 1 {
-			sum[bits.TrailingZeros8(rest)] += int32(r.Uint())
-		}
-	}
-	r.advance()
-}
-
-// eachLine adds up some sheets, and visits the sum of each relay in order.
-func eachLine(readers []sheetReader, senders int, visit func(relay []byte, l *sheetLine)) {
-	for line := newSheetLine(senders); ; line.clear() {
-		var least *sheetReader
-		for i := range readers {
-			if r := &readers[i]; r.more && (least == nil || bytes.Compare(r.relay, least.relay) < 0) {
-				least = r
-			}
-		}
-		if least == nil {
 			return
 		}
-		relay := least.relay
-		for i := range readers {
-			if r := &readers[i]; r.more && bytes.Equal(r.relay, relay) {
-				r.addTo(line)
+		l.addFate(s, casts)
+	}
+}
+
+// adder adds up the counts of lanes that number their relays alike. Its memory is reused.
+type adder struct {
+	fateList
+	// columns has the sums of the counts' byRelay, one after another, and usuals says of which fates.
+	usuals  []uint32
+	columns []int32
+	// sorted has the entries by relay, and starts says where each relay's begin.
+	sorted []sortedShare
+	starts []uint32
+	line   []byte
+	out    []byte
+}
+
+type sortedShare struct {
+	fate     uint32
+	sessions int32
+}
+
+var spareAdders = sync.Pool{New: func() any { return new(adder) }}
+
+// sheetsOf adds up some counts.
+func sheetsOf(counts []*count) (sheets []sheet) {
+	for len(counts) > 0 {
+		var others []*count
+		alike := make([]*count, 0, len(counts))
+		for _, c := range counts {
+			if c.relays == counts[0].relays {
+				alike = append(alike, c)
+			} else {
+				others = append(others, c)
 			}
 		}
-		visit(relay, line)
+		a := spareAdders.Get().(*adder)
+		sheets, counts = append(sheets, a.addUp(alike)), others
+		spareAdders.Put(a)
 	}
+	return sheets
 }
 
-// Spelled returns the answer with all its Outcomes and Turnouts. Until then it lacks those of large lanes, which it has
-// as numbers. It does not change a.
-func (a *ProbeAnswer) Spelled() *ProbeAnswer {
-	if len(a.counts)+len(a.sheets) == 0 {
-		return a
-	}
-	whole := *a
-	outcomes, turnouts := spell(append(sheetsOf(a.counts), a.sheets...), len(a.Outcomes))
-	whole.Outcomes = sorted.Merge(outcomes, a.Outcomes, compareOutcomes, (*Outcome).Add)
-	whole.Turnouts = sorted.Merge(turnouts, a.Turnouts, compareTurnouts, (*Turnout).add)
-	whole.counts, whole.sheets = nil, nil
-	return &whole
-}
-
-// spell returns the sum of some sheets, with room for so many more outcomes.
-func spell(sheets []sheet, spare int) ([]Outcome, []Turnout) {
-	var senders numbering[string]
-	readers := make([]sheetReader, len(sheets))
-	for i, s := range sheets {
-		readers[i] = s.reader(&senders)
-	}
-	// Sheets go by relay and outcomes by sender, so the outcomes are counted before they are put in place.
-	m := spareSpellings.Get().(*spelling)
-	defer spareSpellings.Put(m)
-	m.cells, m.turnouts = m.cells[:0], m.turnouts[:0]
-	places := make([]int, len(senders.list))
-	eachLine(readers, len(senders.list), func(name []byte, l *sheetLine) {
-		relay := string(name)
-		if l.compared != 0 {
-			m.turnouts = append(m.turnouts, Turnout{relay, int(l.compared), int(l.affected), int(l.moved), int(l.stayed)})
+func (a *adder) addUp(counts []*count) sheet {
+	names, order := counts[0].relays.inOrder()
+	a.reset()
+	for _, c := range counts {
+		a.addSenders(c.senders)
+		for _, f := range c.fates {
+			a.addFate(f.standing, c.casts[f.from:f.to])
 		}
-		for _, sender := range l.listed {
-			if l.bySender[sender] != (counters{}) {
-				m.cells = append(m.cells, cell{relay, sender, l.bySender[sender]})
-				places[sender]++
+	}
+	a.sort(counts, len(names))
+	out, line := a.append(a.out[:0]), a.line
+	for _, relay := range order {
+		line = line[:0]
+		for i, usual := range a.usuals {
+			line = appendShare(line, usual, a.columns[i*len(names)+int(relay)])
+		}
+		for _, e := range a.sorted[a.starts[relay]:a.starts[relay+1]] {
+			line = appendShare(line, e.fate, e.sessions)
+		}
+		if len(line) > 0 {
+			out = varint.AppendBytes(varint.AppendBytes(out, names[relay]), line)
+		}
+	}
+	a.out, a.line = out, line
+	return slices.Clone(out)
+}
+
+// sort adds up the counts' usual fates, and puts their entries in order of relay.
+func (a *adder) sort(counts []*count, relays int) {
+	// Until the entries are in place, the start after a relay's own is where its next one goes.
+	starts := lengthened(a.starts[:0], relays+2)
+	for _, c := range counts {
+		for _, e := range c.entries {
+			starts[e.relay+2]++
+		}
+	}
+	for i := 2; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	sorted, numbers := slices.Grow(a.sorted[:0], int(starts[relays+1]))[:starts[relays+1]], a.numbers
+	a.usuals, a.columns = a.usuals[:0], a.columns[:0]
+	for _, c := range counts {
+		for _, e := range c.entries {
+			sorted[starts[e.relay+1]] = sortedShare{numbers[e.fate], e.sessions}
+			starts[e.relay+1]++
+		}
+		if len(c.byRelay) > 0 {
+			column := a.columnOf(numbers[c.usual], relays)[:len(c.byRelay)]
+			for relay, n := range c.byRelay {
+				column[relay] += int32(n)
 			}
 		}
-	})
-	next := 0
-	for _, sender := range orderOf(senders.list) {
-		places[sender], next = next, next+places[sender]
+		numbers = numbers[len(c.fates):]
 	}
-	outcomes := make([]Outcome, len(m.cells), len(m.cells)+spare)
-	for i := range m.cells {
-		c := &m.cells[i]
-		o := &outcomes[places[c.sender]]
-		o.From, o.Relay = senders.list[c.sender], c.relay
-		c.addTo(o)
-		places[c.sender]++
+	a.starts, a.sorted = starts, sorted
+}
+
+func (a *adder) columnOf(usual uint32, relays int) []int32 {
+	i := slices.Index(a.usuals, usual)
+	if i < 0 {
+		i = len(a.usuals)
+		a.usuals, a.columns = append(a.usuals, usual), lengthened(a.columns, (i+1)*relays)
 	}
-	return outcomes, slices.Clone(m.turnouts)
+	return a.columns[i*relays:][:relays]
 }
-
-// spelling is the memory that spell reuses.
-type spelling struct {
-	cells    []cell
-	turnouts []Turnout
-}
-
-// cell is one sender's viewers on one relay.
-type cell struct {
-	relay  string
-	sender uint32
-	counters
-}
-
-var spareSpellings = sync.Pool{New: func() any { return new(spelling) }}
