@@ -24,7 +24,8 @@ type health struct {
 	logs  map[uint32]logRate
 }
 
-type nodeHealth struct{ heard, slow time.Time }
+// nodeHealth has when a node was last found to be each of these.
+type nodeHealth struct{ heard, slow, silent, stalled time.Time }
 
 // logRate is a shard's entries a second, as measured up to an index.
 type logRate struct {
@@ -47,16 +48,18 @@ func (h *health) note(addr string, change func(*nodeHealth)) {
 func (h *health) noteHeard(addr string) { h.note(addr, func(n *nodeHealth) { n.heard = time.Now() }) }
 func (h *health) noteSlow(addr string)  { h.note(addr, func(n *nodeHealth) { n.slow = time.Now() }) }
 
-func (h *health) heardSince(addr string, since time.Time) bool {
+func (h *health) of(addr string) nodeHealth {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.nodes[addr].heard.After(since)
+	return h.nodes[addr]
+}
+
+func (h *health) heardSince(addr string, since time.Time) bool {
+	return h.of(addr).heard.After(since)
 }
 
 func (h *health) busy(addr string) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return time.Since(h.nodes[addr].slow) <= avoidFor
+	return time.Since(h.of(addr).slow) <= avoidFor
 }
 
 // idle leaves out the nodes that were slow just now, unless all were.

@@ -25,6 +25,8 @@ type spread[Item, Reply any] struct {
 	merge func(into, from *Reply)
 	// probes is how many the question has.
 	probes int
+	// loyal has a second copy asked only if the first fails or is stuck, and not for being slow.
+	loyal bool
 	// failed, if set, is told of the items that no copy answered for. The others then go on,
 	// and a shard that has no majority just now gets a call of its own, so that it holds up none of them.
 	failed func(items []Item, err error)
@@ -89,6 +91,7 @@ func (s *spread[Item, Reply]) gather(ctx context.Context, items []Item, attempt 
 		a := s.router.attempt(attempt, t.addr, func() map[uint32]uint64 { return s.needs(items) })
 		journeyOf(ctx).travel(a.distance)
 		a.probes, a.distance = s.probes, max(a.distance, s.distanceOfNext(items[0], attempt)/2)
+		a.busy = a.busy || s.loyal
 		first := func(ctx context.Context) (*Reply, error) { return s.try(ctx, t.addr, items) }
 		second := func(ctx context.Context) (*Reply, error) { return s.again(ctx, items, attempt+1) }
 		done := func(got *Reply, err error) {

@@ -1,0 +1,72 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+)
+
+// A copy that a storm has been asking has the lanes' windows and rasters. Another must first make them, and then keep them up.
+// For a few lanes that is worth it, to get round a node that stalls for a moment. For dozens it takes seconds of CPU, which makes
+// that node the slow one in turn, until every copy does the work of all three.
+//
+// So a huge room's rounds are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
+
+const (
+	loyalFrom = 32 // lanes
+	// loyalLag is how far behind its log a copy may be, and still be waited for.
+	loyalLag = 500 * time.Millisecond
+	// A node that is at work, and yet takes stalledAnswer over a batch, is passed over for stalledFor.
+	stalledAnswer, stalledFor = 1200 * time.Millisecond, 5 * time.Second
+)
+
+func loyal(room *command.Room) bool { return room.Lanes-room.Retired >= loyalFrom }
+
+// loyalOrder is order for a huge room. Which copy stands in for another does not depend on who answered first, so all processes agree.
+func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
+	now, stalled := time.Now(), map[string]bool{}
+	able := map[uint32][]string{}
+	for shard := range p.tallies {
+		near := p.nearCopies(shard)
+		for _, addr := range near {
+			if _, met := stalled[addr]; met {
+				continue
+			}
+			node := p.router.health.of(addr)
+			stalled[addr] = now.Sub(node.stalled) < stalledFor
+			// One that has let a poll go unanswered is waited for again once it has been heard.
+			if !node.silent.After(node.heard) && !await(ctx, p.moment.answered(addr), now.Add(hedgeAfter)) {
+				p.router.health.note(addr, func(n *nodeHealth) { n.silent = now })
+			}
+		}
+		if addrs := p.router.health.notFarBehind(shard, p.replies(shard), func(addr string) bool { return !stalled[addr] && slices.Contains(near, addr) }); len(addrs) > 0 {
+			able[shard] = addrs
+		}
+	}
+	order := make(map[uint32][]string, len(p.tallies))
+	if len(able) < len(p.tallies) {
+		order = p.order()
+	}
+	for shard, first := range choose(p.usualCopies(), able) {
+		order[shard] = promote(p.tallies[shard].copies, first)
+	}
+	return order
+}
+
+// notFarBehind returns, sorted, the eligible copies that are within loyalLag of what a read must include.
+func (h *health) notFarBehind(shard uint32, replies []reply, eligible func(addr string) bool) (addrs []string) {
+	index := readIndex(replies)
+	if index == 0 {
+		return nil
+	}
+	lag := h.lagEntries(shard, index) * uint64(loyalLag/maxLag)
+	for _, r := range replies {
+		if eligible(r.addr) && (r.Applied >= index || r.Applied+lag >= index && r.Lag <= loyalLag) {
+			addrs = append(addrs, r.addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}

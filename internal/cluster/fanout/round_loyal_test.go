@@ -1,0 +1,63 @@
+package fanout
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/multiraft"
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/bubble"
+)
+
+func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
+	const ms, committed = time.Millisecond, 1000
+	copies := ring(3, 3)
+	usual := usualCopies(copies)[0]
+	for name, c := range map[string]struct {
+		took, lag time.Duration
+		behind    uint64
+		err       error
+		stalled   bool
+		kept      bool
+		// waits is how long two rounds in turn wait for the polls.
+		waits time.Duration
+	}{
+		"the last to answer": {took: 40 * ms, kept: true, waits: 80 * ms},
+		"a little behind":    {lag: 200 * ms, behind: 30, kept: true},
+		"slow to apply":      {lag: time.Second, behind: 30},
+		"far behind":         {behind: 500},
+		"stalled":            {stalled: true},
+		"dead":               {err: errors.New("refused")},
+		"paused":             {took: time.Minute, waits: hedgeAfter},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			r := &Router{peers: new(rpc.Client)}
+			r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+				k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: committed, Applied: committed}
+				if addr == usual {
+					time.Sleep(c.took)
+					if k.Applied, k.Lag = committed-c.behind, c.lag; c.err != nil {
+						return nil, c.err
+					}
+				}
+				return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
+			})
+			r.health.noteSlow(usual)
+			if c.stalled {
+				r.health.note(usual, func(n *nodeHealth) { n.stalled = time.Now() })
+			}
+			began := time.Now()
+			for range 2 {
+				if order := r.readQuorum(t.Context(), firstShards(3)).loyalOrder(t.Context()); (order[0][0] == usual) != c.kept || len(order[0]) != 3 {
+					t.Errorf("the usual copy, %s, is %s, and the order is %v", usual, name, order)
+				}
+			}
+			if waited := time.Since(began); waited != c.waits {
+				t.Errorf("the usual copy is %s, and two rounds waited for %v", name, waited)
+			}
+			time.Sleep(time.Hour)
+		})
+	}
+}
