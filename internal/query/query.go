@@ -40,16 +40,18 @@ type Service struct {
 	cohorts   Cohorts   // likewise
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
-	stages *lru.Cache[string, []string]
+	stages   *lru.Cache[string, []string]
+	listings *lru.Cache[string, listingGuess]
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.
 func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
+	listings, _ := lru.New[string, listingGuess](stagedRooms)
 	relays, _ := rooms.(Relays)
 	incidents, _ := rooms.(Incidents)
 	cohorts, _ := rooms.(Cohorts)
-	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages}
+	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings}
 }
 
 // Options adjust a verdict.
