@@ -1,39 +1,60 @@
 package waking
 
 import (
-	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// Sleepers is a gateway's part: the sessions that it serves, by lane, and which of those lanes are awake.
+// Sleepers is a gateway's part: the sessions that it serves, by lane.
 type Sleepers struct {
 	raised chan struct{}
+	began  time.Time
 
-	mu    sync.Mutex
-	first map[Lane]*Sleeper
-	// awake has, for each level, when the lane's last call ends.
-	awake  map[Lane]*[levels]time.Time
+	mu     sync.Mutex
+	lanes  map[Lane]*lists
 	alarms alarms
+}
+
+// listSlots neighbouring slots share a list, so that finding one session does not touch a keynote's audience.
+const listSlots = 128
+
+// lists has the first of a lane's senders, and then the first of each list of its other sessions.
+type lists struct {
+	first    []*Sleeper
+	sessions int
 }
 
 // Sleeper is one session. It is meant to lie within the session's own memory, and must not move between Join and Leave.
 type Sleeper struct {
-	lane           Lane
+	lane  Lane
+	slot  uint32
+	sends bool
+	// awakeUntil counts from when the Sleepers began.
+	awakeUntil     atomic.Int64
 	wake           func()
 	previous, next *Sleeper
 }
 
-// NewSleepers returns an empty set. Nobody is woken unless it runs.
-func NewSleepers() *Sleepers {
-	return &Sleepers{raised: make(chan struct{}, 1), first: map[Lane]*Sleeper{}, awake: map[Lane]*[levels]time.Time{}, alarms: alarms{}}
+func (one *Sleeper) list() int {
+	if one.sends {
+		return 0
+	}
+	return listOf(one.slot)
 }
 
-// Join adds a session. Wake, which must not block, is called from another goroutine when Pace may have become quicker.
-func (s *Sleepers) Join(one *Sleeper, lane Lane, wake func()) {
+func listOf(slot uint32) int { return 1 + int(slot/listSlots) }
+
+// NewSleepers returns an empty set. Nobody is woken unless it runs.
+func NewSleepers() *Sleepers {
+	return &Sleepers{raised: make(chan struct{}, 1), began: time.Now(), lanes: map[Lane]*lists{}, alarms: alarms{}}
+}
+
+// Join adds a session. Wake, which must not block, is called from another goroutine when it has become Awake.
+func (s *Sleepers) Join(one *Sleeper, lane Lane, slot uint32, wake func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	*one = Sleeper{lane: lane, wake: wake}
+	*one = Sleeper{lane: lane, slot: slot, wake: wake}
 	s.link(one)
 }
 
@@ -44,70 +65,55 @@ func (s *Sleepers) Leave(one *Sleeper) {
 	s.unlink(one)
 }
 
-// sendersBit marks the list of a lane's senders, which is apart so that waking them does not touch a keynote's audience.
-const sendersBit Lane = 1 << 63
-
 // Sends notes that a session has a track of its own.
 func (s *Sleepers) Sends(one *Sleeper) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unlink(one)
-	one.lane |= sendersBit
+	one.sends = true
 	s.link(one)
 }
 
 func (s *Sleepers) link(one *Sleeper) {
-	one.previous, one.next = nil, s.first[one.lane]
+	lane := s.lanes[one.lane]
+	if lane == nil {
+		lane = new(lists)
+		s.lanes[one.lane] = lane
+	}
+	lane.sessions++
+	lane.first = append(lane.first, make([]*Sleeper, max(0, one.list()+1-len(lane.first)))...)
+	one.previous, one.next = nil, lane.first[one.list()]
 	if one.next != nil {
 		one.next.previous = one
 	}
-	s.first[one.lane] = one
+	lane.first[one.list()] = one
 }
 
 func (s *Sleepers) unlink(one *Sleeper) {
+	lane := s.lanes[one.lane]
 	if one.next != nil {
 		one.next.previous = one.previous
 	}
-	switch {
-	case one.previous != nil:
+	if one.previous != nil {
 		one.previous.next = one.next
-	case one.next != nil:
-		s.first[one.lane] = one.next
-	default:
-		delete(s.first, one.lane)
+	} else {
+		lane.first[one.list()] = one.next
+	}
+	lane.sessions--
+	if lane.sessions == 0 {
+		delete(s.lanes, one.lane)
 	}
 }
 
-// Pace returns how many reports a session may gather just now, which is quiet unless its lane is awake.
-func (s *Sleepers) Pace(one *Sleeper, now time.Time, quiet uint64) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch at := s.level(one.lane&^sendersBit, now); {
-	case at < levels && one.lane&sendersBit != 0:
-		return 1
-	case at < sendersOnly:
-		return min(uint64(at)+1, quiet)
-	}
-	return quiet
-}
-
-// level returns levels for a lane that sleeps.
-func (s *Sleepers) level(lane Lane, now time.Time) level {
-	ends := s.awake[lane]
-	for at := range levels {
-		if ends != nil && now.Before(ends[at]) {
-			return at
-		}
-	}
-	return levels
+// Awake reports whether a session should send each report at once just now.
+func (s *Sleepers) Awake(one *Sleeper, now time.Time) bool {
+	until := time.Duration(one.awakeUntil.Load())
+	return until != 0 && now.Sub(s.began) < until
 }
 
 // Alarm passes on that a session is in trouble.
 func (s *Sleepers) Alarm(one *Sleeper) {
-	s.mu.Lock()
-	lane := one.lane &^ sendersBit
-	s.mu.Unlock()
-	s.raise(alarms{lane: 1})
+	s.raise(alarms{one.lane: 1})
 }
 
 func (s *Sleepers) raise(raised alarms) {
@@ -129,37 +135,44 @@ func (s *Sleepers) takeAlarms() (taken alarms) {
 	return taken
 }
 
-// hear wakes those whose pace a call changes. They find out by themselves when it is over, as they send often until then.
+// hear wakes those whom a call is for. They find out by themselves when it is over, as they send often until then.
 func (s *Sleepers) hear(c call, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	senders, others := s.first[c.Lane|sendersBit], s.first[c.Lane]
-	if c.Level >= levels || senders == nil && others == nil {
+	lane := s.lanes[c.Lane]
+	if lane == nil {
 		return
 	}
-	before := s.level(c.Lane, now)
-	if s.awake[c.Lane] == nil {
-		s.awake[c.Lane] = new([levels]time.Time)
-	}
-	s.awake[c.Lane][c.Level] = now.Add(callLasts)
-	if before == levels {
-		senders.wakeAll()
-	}
-	if c.Level < min(before, sendersOnly) {
-		others.wakeAll()
+	for list, one := range lane.first {
+		if list > 0 && c.Whom != witnesses && (c.Whom != person || list != listOf(c.N)) {
+			continue
+		}
+		for ; one != nil; one = one.next {
+			if c.isFor(one) {
+				s.rouse(one, now)
+			}
+		}
 	}
 }
 
-func (one *Sleeper) wakeAll() {
-	for ; one != nil; one = one.next {
+func (c call) isFor(one *Sleeper) bool {
+	if c.Whom == person {
+		return one.slot == c.N
+	}
+	return one.sends || c.Whom == witnesses && one.slot%max(c.N, 1) == 0
+}
+
+func (s *Sleepers) rouse(one *Sleeper, now time.Time) {
+	asleep := !s.Awake(one, now)
+	one.awakeUntil.Store(int64(now.Sub(s.began) + callLasts))
+	if asleep {
 		one.wake()
 	}
 }
 
-// sweep forgets the lanes that have gone back to sleep, and reports whether there is any session.
-func (s *Sleepers) sweep(now time.Time) (inUse bool) {
+// inUse reports whether there is any session.
+func (s *Sleepers) inUse() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.awake, func(lane Lane, _ *[levels]time.Time) bool { return s.level(lane, now) == levels })
-	return len(s.first) > 0
+	return len(s.lanes) > 0
 }

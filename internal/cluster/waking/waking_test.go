@@ -2,35 +2,35 @@ package waking
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/lib/bubble"
 )
 
-const quiet = 10
-
-// hall is a board, and a gateway with one sender and one viewer of a lane.
+// hall is a board, and a gateway with all of a lane. The last session is its only sender.
 type hall struct {
 	*Board
-	gateway        *Sleepers
-	sender, viewer Sleeper
-	woken, calls   int
-	heard          uint64
+	gateway      *Sleepers
+	sessions     []Sleeper
+	woken, calls int
+	heard        uint64
 }
 
 var lane = LaneOf(7, 99)
 
 func newHall(size int) *hall {
-	h := &hall{Board: NewBoard(func(uint32, uint64) int { return size }), gateway: NewSleepers()}
-	h.gateway.Join(&h.sender, lane, func() {})
-	h.gateway.Sends(&h.sender)
-	h.gateway.Join(&h.viewer, lane, func() { h.woken++ })
+	h := &hall{Board: NewBoard(func(uint32, uint64) int { return size }), gateway: NewSleepers(), sessions: make([]Sleeper, size)}
+	for slot := range uint32(size) {
+		h.gateway.Join(&h.sessions[slot], lane, slot, func() { h.woken++ })
+	}
+	h.gateway.Sends(&h.sessions[size-1])
 	return h
 }
 
-// paces lets the gateway hear what the board has, and returns the sender's and the viewer's.
-func (h *hall) paces() [2]uint64 {
+// awake lets the gateway hear what the board has, and returns the slots that are awake.
+func (h *hall) awake() (slots []int) {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	answer, _ := h.await(ended, &h.heard)
@@ -38,54 +38,62 @@ func (h *hall) paces() [2]uint64 {
 	for _, c := range answer.Calls {
 		h.gateway.hear(c, time.Now())
 	}
-	return [2]uint64{h.gateway.Pace(&h.sender, time.Now(), quiet), h.gateway.Pace(&h.viewer, time.Now(), quiet)}
+	for slot := range h.sessions {
+		if h.gateway.Awake(&h.sessions[slot], time.Now()) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
-func TestALaneWakesAsFarAsItsDemandPays(t *testing.T) {
+func TestOnlyThoseAreWokenWhomAVerdictNeeds(t *testing.T) {
 	for name, c := range map[string]struct {
-		size, alarms, tickets int
-		want                  [2]uint64
+		size, alarms int
+		tickets      []uint32
+		want         int
+		among        []int
 	}{
-		"a quiet room":                   {12, 0, 0, [2]uint64{quiet, quiet}},
-		"one in trouble in a small room": {12, 1, 0, [2]uint64{1, 1}},
-		"a few in trouble in a keynote":  {8000, 160, 0, [2]uint64{1, quiet}},
-		"a shared fault in a keynote":    {8000, 800, 0, [2]uint64{1, 1}},
-		"a ticket on a small room":       {50, 0, 1, [2]uint64{1, 1}},
-		"a ticket on a keynote":          {8000, 0, 1, [2]uint64{1, quiet}},
-		"a storm on a keynote":           {8000, 0, 60, [2]uint64{1, 2}},
+		"a quiet room":                   {12, 0, nil, 0, nil},
+		"one in trouble in a small room": {12, 1, nil, 12, nil},
+		"a shared fault in a webinar":    {256, 20, nil, 256, nil},
+		"a few in trouble in a keynote":  {8000, 160, nil, 1, []int{7999}},
+		"a shared fault in a keynote":    {8000, 800, nil, 251, []int{0, 32, 7968, 7999}},
+		"a ticket on a small room":       {20, 0, []uint32{3}, 20, nil},
+		"tickets on a keynote":           {8000, 0, []uint32{5, 4000, 7999}, 3, []int{5, 4000, 7999}},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			h := newHall(c.size)
 			for range c.alarms {
-				h.gateway.Alarm(&h.viewer)
+				h.gateway.Alarm(&h.sessions[0])
 			}
 			h.alarm(h.gateway.takeAlarms())
-			for range c.tickets {
-				h.Asked(lane.shard(), lane.id(), c.size, true)
+			for _, slot := range c.tickets {
+				h.Asked(lane.shard(), lane.id(), c.size, slot)
 			}
-			if got := h.paces(); got != c.want || (h.woken > 0) != (c.want[1] < quiet) {
-				t.Errorf("%s: the paces are %v, want %v; the viewer was woken %d times", name, got, c.want, h.woken)
+			got := h.awake()
+			if len(got) != c.want || h.woken != c.want || slices.ContainsFunc(c.among, func(slot int) bool { return !slices.Contains(got, slot) }) {
+				t.Errorf("%s: %d were woken and %v are awake, want %d with %v", name, h.woken, got, c.want, c.among)
 			}
 			time.Sleep(callLasts)
-			if got := h.paces(); got != [2]uint64{quiet, quiet} {
-				t.Errorf("%s: afterwards the paces are %v", name, got)
+			if got := h.awake(); len(got) > 0 {
+				t.Errorf("%s: afterwards %v are awake", name, got)
 			}
 		})
 	}
 }
 
-func TestAStormOfTicketsMakesFewCallsAndKeepsItsLaneAwake(t *testing.T) {
+func TestAPersonWhoIsAskedAboutAgainAndAgainStaysAwakeOnFewCalls(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		h := newHall(8000)
-		for n := range 60_000 {
-			h.Asked(lane.shard(), lane.id(), 8000, true)
-			if got := h.paces(); n > 1000 && got != [2]uint64{1, 1} {
-				t.Fatalf("after %d tickets the paces are %v", n, got)
+		h := newHall(100)
+		for n := range 6000 {
+			h.Asked(lane.shard(), lane.id(), 100, 42)
+			if got := h.awake(); !slices.Equal(got, []int{42}) {
+				t.Fatalf("after %d tickets %v are awake", n, got)
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
 		}
-		if h.calls > int(time.Minute/renewAfter)+int(levels) || h.woken > 3 {
-			t.Errorf("a minute's tickets made %d calls, and woke the viewer %d times", h.calls, h.woken)
+		if h.calls > int(time.Minute/renewAfter)+1 || h.woken > 1 {
+			t.Errorf("a minute's tickets made %d calls, and woke somebody %d times", h.calls, h.woken)
 		}
 	})
 }
@@ -93,7 +101,7 @@ func TestAStormOfTicketsMakesFewCallsAndKeepsItsLaneAwake(t *testing.T) {
 func TestOnlyANewFaultIsToldAtOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHall(12)
-		h.paces()
+		h.awake()
 		waitAfter := func(event func()) time.Duration {
 			time.AfterFunc(time.Second, event)
 			began := time.Now()
@@ -104,7 +112,7 @@ func TestOnlyANewFaultIsToldAtOnce(t *testing.T) {
 		if waited := waitAfter(func() { h.alarm(alarms{lane: 1}) }); waited != 0 {
 			t.Errorf("an alarm was told after %v", waited)
 		}
-		if waited := waitAfter(func() { h.Asked(1, 2, 12, true) }); waited != unhurried {
+		if waited := waitAfter(func() { h.Asked(1, 2, 12, 0) }); waited != unhurried {
 			t.Errorf("a ticket was told after %v", waited)
 		}
 		if waited := waitAfter(func() {}); waited != longestWait-time.Second {
@@ -116,19 +124,19 @@ func TestOnlyANewFaultIsToldAtOnce(t *testing.T) {
 func TestThoseWhoHaveLeftAreForgotten(t *testing.T) {
 	s, all, woken := NewSleepers(), make([]Sleeper, 5), [5]bool{}
 	for i := range all {
-		s.Join(&all[i], lane, func() { woken[i] = true })
+		s.Join(&all[i], lane, uint32(i), func() { woken[i] = true })
 	}
 	for _, i := range []int{0, 2, 4} {
 		s.Leave(&all[i])
 	}
 	now := time.Now()
-	s.hear(call{Lane: lane}, now)
+	s.hear(call{Lane: lane, Whom: witnesses, N: 1}, now)
 	if woken != [5]bool{1: true, 3: true} {
 		t.Errorf("woken: %v", woken)
 	}
 	s.Leave(&all[1])
 	s.Leave(&all[3])
-	if inUse := s.sweep(now.Add(callLasts)); inUse || len(s.awake) > 0 {
-		t.Errorf("%d lanes are kept, and %d as awake", len(s.first), len(s.awake))
+	if s.inUse() {
+		t.Errorf("%d lanes are kept", len(s.lanes))
 	}
 }

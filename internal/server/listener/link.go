@@ -207,7 +207,7 @@ func (l *link) hello(w *workspace, number uint64, f *wire.Frame) {
 	}
 	c := &channel{link: l, number: number, stream: stream, credential: held}
 	l.add(c)
-	config.Sleepers.Join(&c.sleeper, waking.LaneOf(at.Shard, at.Lane), l.wake)
+	config.Sleepers.Join(&c.sleeper, waking.LaneOf(at.Shard, at.Lane), at.Slot, l.wake)
 	l.dueBy(l.nextAck(w.now))
 	waiting := stream.AwaitTurn(w.now)
 	if l.inquires {

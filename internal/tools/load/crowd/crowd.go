@@ -62,6 +62,8 @@ type session struct {
 	// registered is when that was acknowledged, or 0.
 	registered int64
 
+	// putOffUntil is when the reports that it only gathers are to be made.
+	putOffUntil int64
 	// unheld has the unacknowledged seqs of a prompt session that did not wait for the pace. Only their acks time the service.
 	unheld []int64
 

@@ -154,7 +154,8 @@ func (l *loop) wake(s *session) {
 			break
 		}
 		if due := l.due(d); due > l.ms {
-			next = max(min(next, due), l.nextTurn(s, due))
+			s.putOffUntil = l.nextTurn(s, due)
+			next = max(min(next, due), s.putOffUntil)
 			break
 		}
 		l.makeReport(s)
@@ -199,7 +200,8 @@ func (l *loop) makeReport(s *session) {
 	if r.Last.On() || d.At > d.End {
 		s.box.Hurry()
 	}
-	if s.prompt() && s.box.Ready(l.pace(s)) {
+	// A duplicate can fill a message before its turn. That report is late because its making was put off, which says nothing of the service.
+	if s.prompt() && due+report.DefaultDur/2 > s.putOffUntil && s.box.Ready(l.pace(s)) {
 		s.unheld = append(s.unheld, r.Seq)
 	}
 	s.askTime = s.askTime || (r.Seq+int64(s.Seat))%askTimeEvery == 0
