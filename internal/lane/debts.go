@@ -52,6 +52,7 @@ type seatingPlan struct {
 
 // debtor is a copy of all that its debts need of a session. It shares the ledger's lists.
 type debtor struct {
+	reach clock.Span
 	slot             uint32
 	joinedAt, leftAt int64
 	ledger           ledger.Ledger
@@ -116,8 +117,12 @@ func (d *debtors) countLaggards(sum *ledger.Debts, names ledger.Namer) {
 }
 
 func (d *debtors) countOthers(sum *ledger.Debts, names ledger.Namer) {
+	asked := clock.Span{From: min(sum.Ends.From, sum.Open.From), To: max(sum.Ends.To, sum.Open.To)}
 	for i := range d.others {
 		o := &d.others[i]
+		if !o.reach.Overlaps(asked) {
+			continue
+		}
 		sum.Add(o.slot, &o.ledger, &report.Session{JoinedAt: o.joinedAt, LeftAt: o.leftAt}, names)
 	}
 }
@@ -252,7 +257,7 @@ func (d *debtors) unlist(slot uint32) {
 func (l *Lane) listOther(d *debtors, slot uint32, saved *ledger.Ledger) {
 	if !saved.Finished() {
 		stay := l.roster.Stay(slot)
-		d.listed[slot], d.others = len(d.others), append(d.others, debtor{slot, stay.JoinedAt, stay.LeftAt, *saved})
+		d.listed[slot], d.others = len(d.others), append(d.others, debtor{saved.MayOweIn(stay), slot, stay.JoinedAt, stay.LeftAt, *saved})
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // CountDebts runs under the lane's lock, as all of a draft does.
 func (v *view) CountDebts(d *ledger.Debts, names ledger.Namer) { v.held.lane.CountDebts(d, names) }
 
-// sharedWatermarkFrom is the size of the lanes whose watermark is worth keeping between questions.
-const sharedWatermarkFrom = 256
+// sharedFrom is the size of the lanes whose watermark and counts are worth keeping between questions.
+const sharedFrom = 256
 
 // sharedWatermark is a lane's watermark at a log time, as of some count of its lock's changes.
 type sharedWatermark struct {
@@ -28,18 +28,31 @@ func (v *view) Watermark() int64 {
 		return known.value
 	}
 	value := h.lane.Watermark(h.timeAt(v.logTime))
-	if h.lane.Present() >= sharedWatermarkFrom {
+	if h.lane.Present() >= sharedFrom {
 		h.watermark.Store(&sharedWatermark{h.mu.changes, v.logTime, value})
 	}
 	return value
 }
 
-// CountReports opens only the blocks that the span cuts. The catalog has the number of the others' reports.
-// A small lane would otherwise build the windows of a whole ticket from its rows, of which a probe needs a quarter.
+// CountReports adds the reports in memory to those in history.
 func (v *view) CountReports(ends clock.Span) (n int, err error) {
 	if ends.Empty() {
 		return 0, nil
 	}
+	waiting := len(v.wanted)
+	n, counted := v.countSealedInStorm(ends)
+	if !counted && len(v.wanted) == waiting {
+		n, err = v.countSealed(ends)
+	}
+	if len(v.wanted) > 0 {
+		return 0, err
+	}
+	return n + summary.Count(v.unsealedWindows(ends), ends), err
+}
+
+// countSealed opens only the blocks that the span cuts. The catalog has the number of the others' reports.
+// A small lane would otherwise build the windows of a whole ticket from its rows, of which a probe needs a quarter.
+func (v *view) countSealed(ends clock.Span) (n int, err error) {
 	need := summary.CountNeed(ends)
 	var sets []*summary.Set
 	err = v.eachBlock(ends, func(b history.Block) {
@@ -52,5 +65,5 @@ func (v *view) CountReports(ends clock.Span) (n int, err error) {
 	if len(v.wanted) > 0 {
 		return 0, err
 	}
-	return n + summary.Count(append(sets, v.unsealedWindows(ends)...), ends), err
+	return n + summary.Count(sets, ends), err
 }

@@ -109,6 +109,8 @@ type held struct {
 	// partOfRoom is that of the head, for those who read many lanes' votes and must not wait for their locks.
 	partOfRoom atomic.Bool
 
+	// sealedCounts is nil until a large lane is asked for its coverage, and again after each seal.
+	sealedCounts atomic.Pointer[sealedCounts]
 	// watermark is nil until a large lane is asked a question.
 	watermark atomic.Pointer[sharedWatermark]
 

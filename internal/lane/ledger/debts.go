@@ -46,6 +46,20 @@ func (d *Debts) awaitsLast(l *Ledger, s *report.Session) bool {
 	return s.LeftAt != 0 && s.LeftAt < d.Now && d.Open.Contains(s.LeftAt) && l.Frontier(s) < s.LeftAt
 }
 
+// MayOweIn returns a span outside which a session owes nothing and is not awaited.
+func (l *Ledger) MayOweIn(s *report.Session) clock.Span {
+	span := clock.Always
+	if l.Tip.Next == 0 {
+		span.From = s.JoinedAt
+	} else if l.Unbroken() {
+		span.From = l.Tip.End
+	}
+	if s.LeftAt != 0 && l.Unbroken() {
+		span.From, span.To = min(span.From, s.LeftAt), s.LeftAt+1
+	}
+	return span
+}
+
 // Steady is all that its debts need of a session that has not ended or left, and has some reports saved with none missing between them.
 type Steady struct {
 	// due is when its next report ends, and each further one ends a step later.

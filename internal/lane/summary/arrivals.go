@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -203,16 +204,72 @@ func (p *sections) count(span clock.Span) (n int) {
 	return n
 }
 
-func countStored(ends []byte, end int64, span clock.Span) (n int) {
-	for r := varint.NewReader(ends); r.More() && end < span.To; {
-		code := r.Uint()
-		repeats := code & (1<<repeatBits - 1)
-		if repeats == 0 {
-			repeats = r.Uint()
+func countStored(ends []byte, second int64, span clock.Span) (n int) {
+	for ms, reports := range storedEnds(ends) {
+		if second+ms >= span.To {
+			break
 		}
-		if end += int64(code >> repeatBits); span.Contains(end) {
-			n += int(repeats)
+		if second+ms >= span.From {
+			n += reports
 		}
 	}
 	return n
+}
+
+// storedEnds yields, in order, each ms of a second in which reports end, and how many do.
+func storedEnds(ends []byte) iter.Seq2[int64, int] {
+	return func(yield func(int64, int) bool) {
+		var ms int64
+		for r := varint.NewReader(ends); r.More(); {
+			code := r.Uint()
+			repeats := code & (1<<repeatBits - 1)
+			if repeats == 0 {
+				repeats = r.Uint()
+			}
+			ms += int64(code >> repeatBits)
+			if !yield(ms, int(repeats)) {
+				return
+			}
+		}
+	}
+}
+
+// ByMsNeed returns what CountByMs needs.
+func ByMsNeed(second int64) *Need { return CountNeed(firstMsOf(second)) }
+
+func firstMsOf(second int64) clock.Span { return clock.Span{From: second * 1000, To: second*1000 + 1} }
+
+// CountByMs returns how many reports of some sets end in each ms of a second.
+func CountByMs(sets []*Set, second int64) (counts [1000]int) {
+	for _, s := range Within(sets, spanOf(second)) {
+		switch {
+		case s.sealed == nil:
+			s.open.arrivals.addByMs(second, &counts)
+		case s.endsWithin(firstMsOf(second)):
+			counts[0] += s.sealed.reports
+		default:
+			s.sealed.addByMs(second, &counts)
+		}
+	}
+	return counts
+}
+
+func (a *arrivals) addByMs(second int64, counts *[1000]int) {
+	if place, known := a.places[second]; known {
+		counted := a.seconds[place].byMs()
+		for ms := range counts {
+			counts[ms] += int(counted.at[ms/32][ms%32])
+		}
+	}
+}
+
+func (p *sections) addByMs(second int64, counts *[1000]int) {
+	p.eachSecond(func(stored clock.Span, _, from, to int) {
+		if stored != spanOf(second) {
+			return
+		}
+		for ms, reports := range storedEnds(p.ends.Bytes()[from:to]) {
+			counts[min(uint64(ms), 999)] += reports
+		}
+	})
 }
