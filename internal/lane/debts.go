@@ -52,7 +52,7 @@ type seatingPlan struct {
 
 // debtor is a copy of all that its debts need of a session. It shares the ledger's lists.
 type debtor struct {
-	reach clock.Span
+	reach            clock.Span
 	slot             uint32
 	joinedAt, leftAt int64
 	ledger           ledger.Ledger
@@ -164,7 +164,7 @@ func (l *Lane) listDebtors(d *debtors, now int64) {
 	d.seatUpTo(len(l.sessions))
 	for seat := range l.sessions {
 		s := &l.sessions[seat]
-		switch steady, is := s.ledger.Steady(s.slot, s.leftIfUnsteady()); {
+		switch steady, is := l.steadyDebts(s); {
 		case !is:
 			l.listOther(d, s.slot, &s.ledger)
 		case d.calendar.Takes(steady):
@@ -176,7 +176,7 @@ func (l *Lane) listDebtors(d *debtors, now int64) {
 	}
 	for slot := range l.unfinishedDeparted {
 		saved := l.Ledger(slot)
-		if steady, is := saved.Steady(slot, l.roster.Stay(slot).LeftAt); is {
+		if steady, is := saved.Steady(slot, l.roster.Stay(slot)); is {
 			d.laggards = append(d.laggards, steady)
 		} else {
 			l.listOther(d, slot, saved)
@@ -189,12 +189,12 @@ func (l *Lane) listDebtors(d *debtors, now int64) {
 	d.calendar.Sum()
 }
 
-// leftIfUnsteady is leftAt, without a wait for a steady session's third cache line.
-func (s *session) leftIfUnsteady() int64 {
+// steadyDebts spares most sessions a wait for the roster's memory.
+func (l *Lane) steadyDebts(s *session) (ledger.Steady, bool) {
 	if s.steady {
-		return 0
+		return s.ledger.Steady(s.slot, &report.Session{})
 	}
-	return s.leftAt
+	return s.ledger.Steady(s.slot, l.roster.Stay(s.slot))
 }
 
 // seatUpTo adds seats that owe nothing.
@@ -231,7 +231,7 @@ func (l *Lane) updateDebtor(d *debtors, seat int) {
 	} else {
 		d.unlist(s.slot)
 	}
-	steady, is := s.ledger.Steady(s.slot, s.leftIfUnsteady())
+	steady, is := l.steadyDebts(s)
 	if is && d.calendar.Takes(steady) {
 		d.calendar.Enter(steady)
 		d.recent[seat] = steady

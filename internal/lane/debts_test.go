@@ -106,3 +106,25 @@ func TestALargeLanesDebtsAreThoseOfItsLedgers(t *testing.T) {
 		}
 	}
 }
+
+type nobodyNamed struct{ ledger.Namer }
+
+func (nobodyNamed) Wants(uint32) bool { return false }
+
+// A full lane whose clients gather ten reports, with one in fifty a minute behind, among lanes that have named enough already.
+func BenchmarkCountDebts(b *testing.B) {
+	dice := rand.New(rand.NewPCG(1, 0))
+	l := lane.New(start, start)
+	for n := range 8192 {
+		behind := dice.Int64N(10_000)
+		if n%50 == 0 {
+			behind += 60_000
+		}
+		l.Register(report.Session{ID: strconv.Itoa(n), Participant: "u", JoinedAt: start - behind}, start)
+	}
+	for b.Loop() {
+		to := start - dice.Int64N(10_000)
+		debts := ledger.Debts{Ends: clock.Span{From: to - 60_000, To: to}, Open: clock.Span{From: start - 90_000, To: to + 30_000}, Now: start}
+		l.CountDebts(&debts, nobodyNamed{})
+	}
+}

@@ -60,7 +60,7 @@ func (l *Ledger) MayOweIn(s *report.Session) clock.Span {
 	return span
 }
 
-// Steady is all that its debts need of a session that has not ended or left, and has some reports saved with none missing between them.
+// Steady is all that its debts need of a session that has not ended or left, and has no report missing before its last saved one.
 type Steady struct {
 	// due is when its next report ends, and each further one ends a step later.
 	due  int64
@@ -69,9 +69,12 @@ type Steady struct {
 }
 
 // Steady returns false for any other session.
-func (l *Ledger) Steady(slot uint32, leftAt int64) (Steady, bool) {
-	is := leftAt == 0 && l.Total == 0 && l.Tip.Next > 0 && l.Unbroken()
-	return Steady{due: l.Tip.End + l.step(), step: int32(l.step()), Slot: slot}, is
+func (l *Ledger) Steady(slot uint32, s *report.Session) (Steady, bool) {
+	end := l.Tip.End
+	if l.Tip.Next == 0 {
+		end = s.JoinedAt
+	}
+	return Steady{due: end + l.step(), step: int32(l.step()), Slot: slot}, s.LeftAt == 0 && l.Total == 0 && l.Unbroken()
 }
 
 // Forgive makes the session owe nothing.

@@ -29,7 +29,7 @@ func TestSteadySessionsOweWhatTheirLedgersSay(t *testing.T) {
 			var l ledger.Ledger
 			l.Add(clock.Stamp{Dur: 500 * (1 + rng.Int64N(5))}, clock.Placement{End: someTime()})
 			want.Add(uint32(slot), &l, &report.Session{JoinedAt: joined}, nameless{})
-			s, _ := l.Steady(uint32(slot), 0)
+			s, _ := l.Steady(uint32(slot), &report.Session{JoinedAt: joined})
 			if calendar.Takes(s) {
 				calendar.Enter(s)
 				entered = append(entered, s)

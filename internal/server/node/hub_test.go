@@ -93,13 +93,13 @@ func TestTroubleAtOneEdgeWakesTheRoomAtAnotherThroughTheirHubs(t *testing.T) {
 	var gateways [2]*waking.Sleepers
 	for i := range gateways {
 		gateways[i] = waking.NewSleepers()
-		gateways[i].Join(&sessions[i], waking.LaneOf(at.Shard, at.Lane), func() {})
+		gateways[i].Join(&sessions[i], waking.LaneOf(at.Shard, at.Lane), uint32(i), func() {})
 		boards := c.edge(nil).Boards()
 		boards.Nodes, boards.Replicas = func() []string { return nil }, func(uint32) []string { return nil } // so that there is no other way
 		running.Go(func() { gateways[i].Run(ctx, boards) })
 	}
 	c.eventually("the other session sends every report at once", func() bool {
 		gateways[0].Alarm(&sessions[0])
-		return gateways[1].Pace(&sessions[1], time.Now(), 10) == 1
+		return gateways[1].Awake(&sessions[1], time.Now())
 	})
 }
