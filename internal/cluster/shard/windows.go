@@ -68,7 +68,7 @@ func (v *view) ScanCache() *window.ScanCache {
 	return v.shard.opt.Windows.scans
 }
 
-func (v *view) RoomID() string { return v.held.head.Name.Room }
+func (v *view) Place() (room string, shard uint32) { return v.held.head.Name.Room, v.shard.id }
 
 // Outline leaves it to Windows to say why the blocks cannot be listed, if they cannot.
 func (v *view) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {

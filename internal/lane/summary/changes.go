@@ -9,6 +9,8 @@ import (
 type Change struct {
 	From int64
 	Slot uint32
+	// prolonged says that it did no more to Watching than prolong the session's newest interval.
+	prolonged bool
 }
 
 // changes is the log by which what was worked out from an open set is kept up to date.
@@ -25,12 +27,13 @@ type changes struct {
 // mostChanges is two seconds of a full lane whose sessions send each report at once.
 const mostChanges = 1 << 14
 
-func (c *changes) add(slot uint32, from int64) {
+func (c *changes) add(one Change) {
 	if !c.followed.Load() {
 		return
 	}
-	if last := len(c.log) - 1; c.dropped+last >= int(c.seen.Load()) && c.log[last].Slot == slot {
-		c.reachBack(from)
+	if last := len(c.log) - 1; c.dropped+last >= int(c.seen.Load()) && c.log[last].Slot == one.Slot {
+		c.reachBack(one.From)
+		c.log[last].prolonged = c.log[last].prolonged && one.prolonged
 		return
 	}
 	if len(c.log) == mostChanges {
@@ -38,7 +41,7 @@ func (c *changes) add(slot uint32, from int64) {
 	} else if len(c.log) == cap(c.log) {
 		c.log = slices.Grow(c.log, len(c.log)) // append would copy a large one five times as often
 	}
-	c.log = append(c.log, Change{from, slot})
+	c.log = append(c.log, one)
 }
 
 // reachBack notes that the latest report told of an earlier time too.

@@ -2,8 +2,6 @@ package summary
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/lib/varint"
@@ -14,24 +12,20 @@ type instalments struct {
 	// mu lets readers make the next. The set takes no reports meanwhile.
 	mu   sync.Mutex
 	made []*Counts
-	// Once there is one, each tally that changes is listed, and has its news apart too.
-	changed []*tally
-	// spare leads to the pages of earlier news.
-	spare *page
+	// Once there is one, each page that changes is listed.
+	changed []tallyPage
 }
 
-// newsOf returns where a tally's next amounts must go too, or nil.
-func (in *instalments) newsOf(t *tally) *tally {
-	if len(in.made) == 0 {
-		return nil
+type tallyPage struct {
+	*tally
+	*page
+}
+
+// note is told of each page that a tally turns to. An instalment makes its tallies turn anew, so a report pays nothing for this.
+func (in *instalments) note(t *tally, p *page) {
+	if len(in.made) > 0 && !p.listed {
+		p.listed, in.changed = true, append(in.changed, tallyPage{t, p})
 	}
-	if t.news == nil {
-		t.news = new(tally)
-	}
-	if t.news.newest == nil {
-		in.changed = append(in.changed, t)
-	}
-	return t.news
 }
 
 // instalments returns counts that add up to those of an open set, as far as a grid needs them. It counts as a read.
@@ -39,29 +33,34 @@ func (c *Counts) instalments() []*Counts {
 	b, in := c.open, &c.open.instalments
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	var fresh []byte
-	var w sparseWriter
-	write := func(t, amounts *tally) {
-		fresh = binary.AppendVarint(binary.AppendUvarint(fresh, uint64(t.relay)), int64(t.id))
-		fresh = varint.AppendBytes(fresh, amounts.column(&w, Seconds, math.MinInt64, math.MaxInt64))
-	}
 	for i := 0; i < len(b.newestOn) && len(in.made) == 0; i++ {
 		for t := b.newestOn[i]; t != nil; t = t.previous {
-			write(t, t)
+			for p := t.newest; p != nil; p = p.older {
+				in.changed = append(in.changed, tallyPage{t, p})
+			}
 		}
 	}
-	for _, t := range in.changed {
-		write(t, t.news)
-		for p := t.news.newest; p != nil; {
-			older := p.older
-			p.older, in.spare = in.spare, p
-			p = older
+	const usualBytes = 24
+	fresh := make([]byte, 0, usualBytes*len(in.changed))
+	var w sparseWriter
+	for _, one := range in.changed {
+		if one.told == nil {
+			one.told = make([][pageSeconds]int64, len(one.amounts))
 		}
-		*t.news = tally{}
+		for i := range one.amounts {
+			news := one.amounts[i]
+			for second, told := range &one.told[i] {
+				news[second] -= told
+			}
+			one.told[i] = one.amounts[i]
+			w.putPage(one.number, one.firstAmount()+i, &news)
+		}
+		fresh = varint.AppendBytes(binary.AppendVarint(binary.AppendUvarint(fresh, uint64(one.relay)), int64(one.id)), w.finish())
+		one.listed, one.latest = false, nil
 	}
 	in.changed = in.changed[:0]
 	if len(fresh) > 0 {
-		in.made = append(in.made, &Counts{Ends: c.Ends, Streams: c.Streams, Relays: c.Relays, Shapes: c.Shapes, fresh: slices.Clone(fresh)})
+		in.made = append(in.made, &Counts{Ends: c.Ends, Streams: c.Streams, Relays: c.Relays, Shapes: c.Shapes, fresh: fresh})
 	}
 	return in.made
 }

@@ -66,7 +66,8 @@ func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64)
 }
 
 // addApart is add, but joins the span only to an interval that it makes leastGrowth ms longer.
-func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) {
+// It reports whether it did no more than prolong the session's newest interval.
+func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) (prolonged bool) {
 	if missing := int(slot) + 1 - len(l.Newest); missing > 0 {
 		l.Newest = append(l.Newest, make([]uint32, missing)...)
 	}
@@ -78,15 +79,21 @@ func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, 
 			s := &l.All[at-1]
 			if s.ID == id && s.Traits == t && during.From <= s.to() && s.From <= during.To && s.Length < 1<<30 {
 				if joined := s.Span().Cover(during); joined.Length()-int64(s.Length) >= leastGrowth {
+					prolonged = depth == 0 && s.From == joined.From
 					s.From, s.Length = joined.From, int32(joined.Length())
-					return
+					return prolonged
 				}
 			}
 		}
 	}
 	fresh := Interval{From: during.From, Length: int32(during.Length()), endsBefore: endsBefore, Traits: t, Slot: slot, ID: id}
+	if len(l.All) == cap(l.All) {
+		// append would copy a large list five times as often.
+		l.All, l.Previous = slices.Grow(l.All, len(l.All)), slices.Grow(l.Previous, len(l.All))
+	}
 	l.All, l.Previous = append(l.All, fresh), append(l.Previous, l.Newest[slot])
 	l.Newest[slot] = uint32(len(l.All))
+	return false
 }
 
 // overlaps reports whether the interval shares any time with a span that is not empty.

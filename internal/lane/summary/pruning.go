@@ -147,7 +147,7 @@ func (p *Pruning) Rest() GridAnswer {
 func (t *tally) eachSecond(visit func(second int64, a amounts)) {
 	for p := t.newest; p != nil; p = p.older {
 		for i := range pageSeconds {
-			visit(p.number<<pageShift+int64(i), p.second(i))
+			visit(p.number<<pageShift+int64(i), t.second(p, i))
 		}
 	}
 }

@@ -115,8 +115,8 @@ type Plan struct {
 	tracks []plannedTrack
 	// received is all of the layout's tracks, also those that are not taken in.
 	received []report.Received
-	// shape is indexed by hidden, and holds the shape's index plus one once it has been needed.
-	shape [2]uint32
+	// watched is indexed by hidden, and holds the shape's tally once it has been needed.
+	watched [2]*tally
 }
 
 type plannedTrack struct {
@@ -175,11 +175,11 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 	s.Ends = s.Ends.Cover(clock.Instant(at.End))
 	b.arrivals.add(at.End)
 
-	interval, shape := spanCovered(at, dur), s.shapeOf(p, hidden)
+	interval, watched := spanCovered(at, dur), s.tallyOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
-	s.Watching.addApart(slot, shape, 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
-	b.changes.add(slot, interval.From-SeamMs)
-	b.spread(b.watched[shape], interval, nil)
+	prolonged := s.Watching.addApart(slot, uint32(watched.id), 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
+	b.changes.add(Change{interval.From - SeamMs, slot, prolonged})
+	b.spread(watched, interval, nil)
 }
 
 // read fills b.readings, and reports whether any track has a sign.
@@ -308,15 +308,16 @@ func intern[T comparable](ids map[T]uint32, list *[]T, value T) uint32 {
 	return id
 }
 
-func (s *Set) shapeOf(p *Plan, hidden bool) uint32 {
-	known := &p.shape[0]
+func (s *Set) tallyOf(p *Plan, hidden bool) *tally {
+	known := &p.watched[0]
 	if hidden {
-		known = &p.shape[1]
+		known = &p.watched[1]
 	}
-	if *known == 0 {
-		*known = s.internShape(p, hidden) + 1
+	if *known == nil {
+		shape := s.internShape(p, hidden)
+		*known = s.open.watched[shape]
 	}
-	return *known - 1
+	return *known
 }
 
 // internShape gives one shape to all layouts that differ only in what does not matter here.

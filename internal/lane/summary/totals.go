@@ -1,6 +1,8 @@
 package summary
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"weak"
@@ -29,17 +31,30 @@ type Totals struct {
 	sums
 }
 
+// sums is all that Totals holds.
 type sums struct {
-	summed map[weak.Pointer[Counts]]*summand
-	uses   int
-	// A row is a list of streams on a relay. Lists are numbered by the end of a label, and bundles has those.
+	// A row is a list of streams on a relay.
 	relayID, bundleID map[string]uint32
 	relays, bundles   []string
 	rowID             map[line]uint32
 	rows              []line
+	layers            map[layerKey]*layer
+	uses              int
+}
+
+// layerKey keeps apart what comes and goes together. A node may be asked for any of its shards, and a seal ends all of a shard's instalments.
+type layerKey struct {
+	shard uint32
+	open  bool
+}
+
+// layer is the sum of some of the counts.
+type layer struct {
+	summed map[weak.Pointer[Counts]]*summand
 	// tiles is by leaf, and then by row and amount.
 	tiles [totalsLeaves][]*[leafSize]int64
 	bytes int
+	used  int
 }
 
 // summand is counts that are in a sum.
@@ -56,14 +71,15 @@ func NewTotals(from int64, charge func(bytes int)) *Totals {
 	return &Totals{firstLeaf: secondOf(from) >> leafShift, charge: charge}
 }
 
-// listing is the counts of some lanes, and the totals that will add them up.
+// listing is the counts of a lane, and the totals that will add them up.
 type listing struct {
 	totals *Totals
+	shard  uint32
 	counts []*Counts
 }
 
 // AskOf is Ask for a grid that lies within some totals. It declines one that is narrow or of Tens, and counts that name very much.
-func (g *Grid) AskOf(totals *Totals, sets []*Counts) (_ GridAnswer, taken bool) {
+func (g *Grid) AskOf(totals *Totals, shard uint32, sets []*Counts) (_ GridAnswer, taken bool) {
 	const mostShapes, mostLines = 1 << 12, 1 << 14
 	tooLarge := func(c *Counts) bool { return len(c.Shapes) > mostShapes || len(c.Streams)*len(c.Relays) > mostLines }
 	if g.Relay != "" || g.Detail() != Seconds || streamsIn(sets) > MaxStrays || slices.ContainsFunc(sets, tooLarge) {
@@ -79,73 +95,96 @@ func (g *Grid) AskOf(totals *Totals, sets []*Counts) (_ GridAnswer, taken bool) 
 			listed = append(listed, c)
 		}
 	}
-	return GridAnswer{grid: *g, listings: []listing{{totals, listed}}, sum: new(deferredSum)}, true
+	return GridAnswer{grid: *g, listings: []listing{{totals, shard, listed}}, sum: new(deferredSum)}, true
 }
 
 // addListings adds what some lanes' listings come to.
 func (a *GridAnswer) addListings(g *Grid, listings []listing) {
-	byTotals := map[*Totals][]*Counts{}
+	byTotals := map[*Totals]map[layerKey][]*Counts{}
 	for _, l := range listings {
-		byTotals[l.totals] = append(byTotals[l.totals], l.counts...)
+		if byTotals[l.totals] == nil {
+			byTotals[l.totals] = map[layerKey][]*Counts{}
+		}
+		byLayer := byTotals[l.totals]
+		for _, c := range l.counts {
+			key := layerKey{l.shard, c.fresh != nil}
+			byLayer[key] = append(byLayer[key], c)
+		}
 	}
-	for totals, counts := range byTotals {
-		totals.addTo(a, g, counts)
+	for totals, byLayer := range byTotals {
+		totals.addTo(a, g, byLayer)
 	}
 }
 
-func (t *Totals) addTo(a *GridAnswer, g *Grid, counts []*Counts) {
+func (t *Totals) addTo(a *GridAnswer, g *Grid, byLayer map[layerKey][]*Counts) {
+	// A layer goes once so many grids have done without it.
+	const unusedFor = 16
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// After a panic they are not put back.
+	// After a panic it is not put back.
 	s := t.sums
 	t.sums = sums{}
-	s.holdOnly(counts, g.Reads(), t.firstLeaf)
-	s.write(a, g, t.firstLeaf)
+	if s.layers == nil {
+		s = sums{layers: map[layerKey]*layer{}, relayID: map[string]uint32{}, bundleID: map[string]uint32{}, rowID: map[line]uint32{}}
+	}
+	s.uses++
+	var asked []*layer
+	for key, counts := range byLayer {
+		l := s.holding(s.layers[key], counts, g.Reads(), t.firstLeaf)
+		s.layers[key], l.used, asked = l, s.uses, append(asked, l)
+	}
+	s.write(a, g, asked, t.firstLeaf)
+	maps.DeleteFunc(s.layers, func(_ layerKey, l *layer) bool { return l.used+unusedFor < s.uses })
+	bytes := nameBytes * (len(s.rows) + len(s.relays))
+	for _, l := range s.layers {
+		bytes += l.bytes
+	}
 	t.sums = s
-	t.charge(s.bytes)
+	t.charge(bytes)
 }
 
-// holdOnly makes the sums those of some counts, but for others that have no report that ends in a span.
-func (s *sums) holdOnly(counts []*Counts, ends clock.Span, firstLeaf int64) {
+// holding returns a layer that has some counts, and no others with a report that ends in a span. It may change the given one, which may be nil.
+func (s *sums) holding(l *layer, counts []*Counts, ends clock.Span, firstLeaf int64) *layer {
 	const summandBytes = 128
-	s.uses++
+	l = cmp.Or(l, new(layer))
 	var missing []*Counts
-	// saved is what is gained by going on from these sums, in bytes that need not be added.
+	// saved is what is gained by going on from this layer, in bytes that need not be added.
 	saved := 0
 	for _, c := range counts {
-		if known := s.summed[weak.Make(c)]; known != nil {
+		if known := l.summed[weak.Make(c)]; known != nil {
 			known.used, saved = s.uses, saved+known.bytes
 		} else {
 			missing = append(missing, c)
 		}
 	}
 	var surplus []*Counts
-	for c, known := range s.summed {
+	for c, known := range l.summed {
 		if known.used != s.uses && known.ends.Overlaps(ends) {
 			surplus, saved = append(surplus, c.Value()), saved-known.bytes
 		}
 	}
-	if s.summed == nil || saved < 0 || slices.Contains(surplus, nil) {
-		*s = sums{summed: map[weak.Pointer[Counts]]*summand{}, relayID: map[string]uint32{}, bundleID: map[string]uint32{}, rowID: map[line]uint32{}}
+	if l.summed == nil || saved < 0 || slices.Contains(surplus, nil) {
+		l = &layer{summed: map[weak.Pointer[Counts]]*summand{}}
 		missing, surplus = counts, nil
 	}
 	for _, c := range surplus {
-		s.add(c, -1, firstLeaf)
-		s.bytes -= summandBytes + len(c.fresh)
-		delete(s.summed, weak.Make(c))
+		s.add(l, c, -1, firstLeaf)
+		l.bytes -= summandBytes + len(c.fresh)
+		delete(l.summed, weak.Make(c))
 	}
 	for _, c := range missing {
-		s.add(c, 1, firstLeaf)
+		s.add(l, c, 1, firstLeaf)
 		known := &summand{ends: c.Ends, bytes: c.byDetail[Seconds].size() + len(c.fresh), used: s.uses}
 		if c.fresh != nil {
 			known.instalment = c
 		}
-		s.summed[weak.Make(c)], s.bytes = known, s.bytes+summandBytes+len(c.fresh)
+		l.summed[weak.Make(c)], l.bytes = known, l.bytes+summandBytes+len(c.fresh)
 	}
+	return l
 }
 
-// add adds counts to the sums so many times.
-func (s *sums) add(c *Counts, times, firstLeaf int64) {
+// add adds counts to a layer so many times.
+func (s *sums) add(l *layer, c *Counts, times, firstLeaf int64) {
 	// These have the sums' numbers plus one, once they are needed.
 	relays, streams := make([]uint32, len(c.Relays)), make([]uint32, len(c.Streams))
 	var listed []uint32
@@ -166,7 +205,7 @@ func (s *sums) add(c *Counts, times, firstLeaf int64) {
 			}
 			row.stream = bundleOfListed
 		}
-		s.addColumn(int(intern(s.rowID, &s.rows, row)), column, times, firstLeaf)
+		l.addColumn(int(intern(s.rowID, &s.rows, row)), column, times, firstLeaf)
 	})
 }
 
@@ -174,7 +213,7 @@ func (s *sums) bundleOf(c *Counts, ids []uint32) uint32 {
 	return intern(s.bundleID, &s.bundles, string(bundleOf(c.Streams, ids)))
 }
 
-func (s *sums) addColumn(row int, column []byte, times, firstLeaf int64) {
+func (l *layer) addColumn(row int, column []byte, times, firstLeaf int64) {
 	const tileBytes = 8*leafSize + 32
 	var scratch packed
 	for r := (columnReader{column: column}); r.next(); {
@@ -183,38 +222,44 @@ func (s *sums) addColumn(row int, column []byte, times, firstLeaf int64) {
 			continue
 		}
 		at := row*len(amounts{}) + r.amount
-		if missing := at + 1 - len(s.tiles[leaf]); missing > 0 {
-			s.tiles[leaf] = append(s.tiles[leaf], make([]*[leafSize]int64, missing)...)
+		if missing := at + 1 - len(l.tiles[leaf]); missing > 0 {
+			l.tiles[leaf] = append(l.tiles[leaf], make([]*[leafSize]int64, missing)...)
 		}
-		tile := &s.tiles[leaf][at]
+		tile := &l.tiles[leaf][at]
 		if *tile == nil {
-			*tile, s.bytes = new([leafSize]int64), s.bytes+tileBytes
+			*tile, l.bytes = new([leafSize]int64), l.bytes+tileBytes
 		}
 		r.addTo(*tile, times, &scratch)
 	}
 }
 
-// write adds to an answer what a grid wants of the sums.
-func (s *sums) write(a *GridAnswer, g *Grid, firstLeaf int64) {
+// write adds to an answer what a grid wants of some layers.
+func (s *sums) write(a *GridAnswer, g *Grid, layers []*layer, firstLeaf int64) {
 	wanted := make([]bundle, len(s.bundles))
 	for i, all := range s.bundles {
 		wanted[i] = g.wantedOf(bundle(all))
 	}
 	steps, sum, out := g.scale(), spareTotals.Get().(*total), a.writer(len(s.rows))
-	first, end := max(0, steps.first>>leafShift-firstLeaf), min(totalsLeaves, (steps.end-1)>>leafShift+1-firstLeaf)
 	for number, row := range s.rows {
 		if wanted[row.stream] == "" {
 			continue
 		}
-		for leaf := first; leaf < end; leaf++ {
-			tiles := s.tiles[leaf][min(number*len(amounts{}), len(s.tiles[leaf])):]
-			for amount, tile := range tiles[:min(len(tiles), len(amounts{}))] {
-				if tile != nil && (amount != lostMs || steps.step == 1) {
-					sum.addSeconds(amount, (firstLeaf+leaf)<<leafShift, tile[:], steps)
-				}
-			}
+		for _, l := range layers {
+			l.addRow(sum, number, steps, firstLeaf)
 		}
 		out.write(s.relays[row.relay], wanted[row.stream], sum)
 	}
 	spareTotals.Put(sum)
+}
+
+func (l *layer) addRow(sum *total, row int, steps scale, firstLeaf int64) {
+	first, end := max(0, steps.first>>leafShift-firstLeaf), min(totalsLeaves, (steps.end-1)>>leafShift+1-firstLeaf)
+	for leaf := first; leaf < end; leaf++ {
+		tiles := l.tiles[leaf][min(row*len(amounts{}), len(l.tiles[leaf])):]
+		for amount, tile := range tiles[:min(len(tiles), len(amounts{}))] {
+			if tile != nil && (amount != lostMs || steps.step == 1) {
+				sum.addSeconds(amount, (firstLeaf+leaf)<<leafShift, tile[:], steps)
+			}
+		}
+	}
 }

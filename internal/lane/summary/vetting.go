@@ -20,7 +20,9 @@ type Vetting struct {
 	// doubtful has, in order, the slots that may be Overlapping.
 	doubtful []uint32
 	flooded  bool
-	runs     []Interval
+	// last has a bit for each session whose newest interval in the newest kept set is also the last to begin. Its end then does not matter.
+	last []uint64
+	runs []Interval
 }
 
 type vetted struct {
@@ -73,11 +75,18 @@ func (v *Vetting) deepen(session *vetted, run *Interval) {
 // Doubtful takes all the lane's open sets that have reports that end in the span. It returns, in order, the slots that may be
 // Overlapping, and whether any may be Flooding a grid that has no Crowding.
 func (v *Vetting) Doubtful(open []*Set) (slots []uint32, flooded bool) {
+	var newest *Set
+	for _, s := range open {
+		if s.Serial() != 0 {
+			newest = s
+		}
+	}
 	for _, s := range open {
 		changes, complete := v.changesOf(s)
 		for _, c := range changes {
-			if c.From < v.span.To {
-				v.vet(c.Slot, open)
+			harmless := s == newest && c.prolonged && int(c.Slot/64) < len(v.last) && v.last[c.Slot/64]>>(c.Slot%64)&1 != 0
+			if !harmless {
+				v.vet(c.Slot, open, newest)
 			}
 		}
 		if complete {
@@ -85,7 +94,7 @@ func (v *Vetting) Doubtful(open []*Set) (slots []uint32, flooded bool) {
 		}
 		for slot, at := range s.Watching.Newest {
 			if at != 0 {
-				v.vet(uint32(slot), open)
+				v.vet(uint32(slot), open, newest)
 			}
 		}
 	}
@@ -104,7 +113,7 @@ func (v *Vetting) changesOf(s *Set) (changes []Change, complete bool) {
 	return changes, complete
 }
 
-func (v *Vetting) vet(slot uint32, open []*Set) {
+func (v *Vetting) vet(slot uint32, open []*Set, newest *Set) {
 	if v.flooded {
 		return
 	}
@@ -125,6 +134,20 @@ func (v *Vetting) vet(slot uint32, open []*Set) {
 	for i := range v.runs {
 		v.deepen(&session, &v.runs[i])
 	}
+	v.last = append(v.last, make([]uint64, max(0, int(slot/64)+1-len(v.last)))...)
+	v.last[slot/64] &^= 1 << (slot % 64)
+	if newest != nil && v.beginsLast(&newest.Watching, slot) {
+		v.last[slot/64] |= 1 << (slot % 64)
+	}
+}
+
+// beginsLast reports whether a session's newest interval in a list begins after the span, or is the last of the runs and alone in that.
+func (v *Vetting) beginsLast(l *Intervals, slot uint32) bool {
+	if int(slot) >= len(l.Newest) || l.Newest[slot] == 0 {
+		return false
+	}
+	run, n := &l.All[l.Newest[slot]-1], len(v.runs)
+	return run.From >= v.span.To || n > 0 && v.runs[n-1] == *run && (n == 1 || v.runs[n-2].From < run.From)
 }
 
 // Bytes estimates its memory.

@@ -16,8 +16,8 @@ import (
 type Caching interface {
 	// ScanCache may return nil.
 	ScanCache() *ScanCache
-	// RoomID is that of the lane's room.
-	RoomID() string
+	// Place returns the ids of the lane's room and shard.
+	Place() (room string, shard uint32)
 	// Outline returns what the lane has of the reports that end in a span, in the order of Windows and without reading any block:
 	// the serials of the stored sets, and the other sets. It need not know.
 	Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool)
@@ -29,7 +29,7 @@ type Caching interface {
 // the lane has then. So nothing has to be dropped when reports arrive, are sealed or are erased.
 type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
-	rooms  *ttlcache.Cache[string, *relayNames]
+	rooms  *ttlcache.Cache[string, *room]
 	totals *ttlcache.Cache[totalsKey, *summary.Totals]
 	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
@@ -51,7 +51,8 @@ type place struct {
 	// queries counts those on the page since a raster of it was last made or, while it has none, since a time.
 	queries atomic.Int32
 	since   atomic.Int64
-	filled  atomic.Bool
+	// tried says that a raster has been begun here before.
+	filled, tried atomic.Bool
 
 	mu      sync.Mutex
 	raster  *raster
@@ -74,7 +75,7 @@ func NewScanCache(limit int) *ScanCache {
 	const roomsShare, totalsShare = 32, 4
 	return &ScanCache{
 		places:        ttlcache.New[placeKey, *place](limit - limit/roomsShare - limit/totalsShare),
-		rooms:         ttlcache.New[string, *relayNames](limit / roomsShare),
+		rooms:         ttlcache.New[string, *room](limit / roomsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		leastSessions: 512,
 	}
@@ -104,15 +105,22 @@ func (m *ScanCache) Age(now int64) {
 	m.rooms.Age(now, namesUnusedMs)
 }
 
-// relaysOf returns the numbers that a room's lanes give their relays. Counts that do not share them add up too, only more slowly.
-func (m *ScanCache) relaysOf(room string) *relayNames {
+// room is what a room's lanes share.
+type room struct {
+	// Counts that do not share their relays' numbers add up too, only more slowly.
+	relayNames
+	// Until stormUntil, a page gets a raster at its first query. Each new raster puts that time off.
+	stormUntil atomic.Int64
+}
+
+func (m *ScanCache) roomOf(id string) *room {
 	const fixed, name = 256, 64
-	relays, known := m.rooms.Get(room)
-	if !known || len(relays.list()) > mostRelays {
-		relays = new(relayNames)
+	shared, known := m.rooms.Get(id)
+	if !known || len(shared.list()) > mostRelays {
+		shared = new(room)
 	}
-	m.rooms.Put(room, relays, fixed+name*len(relays.list()))
-	return relays
+	m.rooms.Put(id, shared, fixed+name*len(shared.list()))
+	return shared
 }
 
 func (m *ScanCache) placeOf(key placeKey) *place {
@@ -139,6 +147,14 @@ func (m *ScanCache) plan(a *asking, lane Caching) {
 			a.askRaster(&h, nil)
 		}
 	}
+	if a.done {
+		return
+	}
+	id, _ := lane.Place()
+	if !a.place.tried.Load() && m.now.Load() < m.roomOf(id).stormUntil.Load() {
+		a.place.since.Store(m.now.Load())
+		a.place.queries.Store(queriesForRaster)
+	}
 	a.paged = a.place.worthFilling()
 }
 
@@ -156,21 +172,22 @@ func (at *place) worthFilling() bool {
 
 // finish answers a probe for which plan needed the sets.
 func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
-	relays := m.relaysOf(lane.RoomID())
+	id, _ := lane.Place()
+	shared := m.roomOf(id)
 	if a.paged {
 		h := holdings{whole: true}
 		h.add(sets, a.place.key.page.reads())
-		a.askRaster(&h, relays)
+		a.askRaster(&h, shared)
 	}
 	if !a.done && a.moment == nil {
-		a.scan(sets, relays)
+		a.scan(sets, &shared.relayNames)
 	}
 }
 
 // askRaster answers from a raster if it can. A probe that tells apart tracks that one has joined moves on to one that has not.
-// A raster is made only if the holdings are whole, and then needs the relays.
-func (a *asking) askRaster(h *holdings, relays *relayNames) {
-	for apart := a.place.ask(a, h, relays); apart != 0; apart = a.place.ask(a, h, relays) {
+// A raster is made only if the holdings are whole, and then needs the room.
+func (a *asking) askRaster(h *holdings, shared *room) {
+	for apart := a.place.ask(a, h, shared); apart != 0; apart = a.place.ask(a, h, shared) {
 		a.place.queries.Add(1)
 		key := a.place.key
 		key.apart |= apart
@@ -188,7 +205,7 @@ func countQuery(all []asking) {
 	}
 }
 
-func (at *place) ask(a *asking, h *holdings, relays *relayNames) (apart senderSet) {
+func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 	if len(h.serials) == 0 {
 		return 0
 	}
@@ -202,7 +219,9 @@ func (at *place) ask(a *asking, h *holdings, relays *relayNames) (apart senderSe
 	}
 	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
 		at.queries.Store(0)
-		x = newRaster(at.key.page, at.key.apart, relays, a.roster, h.kept)
+		at.tried.Store(true)
+		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h.kept)
 		if x != nil {
 			state, apart = x.ask(a, h)
 		}

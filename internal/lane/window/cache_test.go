@@ -20,6 +20,7 @@ import (
 type cachingLane struct {
 	inMemory
 	cache  *ScanCache
+	shard  uint32
 	needed clock.Span
 	// lacking has it give no sets, as one does that has yet to read its blocks.
 	lacking bool
@@ -27,7 +28,7 @@ type cachingLane struct {
 
 func (l *cachingLane) ScanCache() *ScanCache { return l.cache }
 
-func (l *cachingLane) RoomID() string { return "room" }
+func (l *cachingLane) Place() (room string, shard uint32) { return "room", l.shard }
 
 func (l *cachingLane) Windows(need *summary.Need) ([]*summary.Set, error) {
 	l.needed = need.Ends
@@ -147,7 +148,7 @@ func TestLanesAddUpToTheirRoom(t *testing.T) {
 			caches[i] = NewScanCache(4 << 20)
 			caches[i].leastSessions = 4
 			// The numbers of two relays then have the same low byte.
-			relays := caches[i].relaysOf("room")
+			relays := caches[i].roomOf("room")
 			relays.of("a")
 			for other := range 255 {
 				relays.of(fmt.Sprint(other))
@@ -166,7 +167,7 @@ func TestLanesAddUpToTheirRoom(t *testing.T) {
 			q := &Query{Probes: []Probe{variantOf(episode, dice)}}
 			q.Moments = []Moment{{At: episode.Ruler.Time(dice.IntN(30)), Limit: 1 + dice.IntN(3), Relay: q.Probes[0].Near}}
 			if dice.IntN(20) == 0 {
-				caches[0].rooms.Put("room", new(relayNames), 0) // as when the names have been dropped, though some rasters live on
+				caches[0].rooms.Put("room", new(room), 0) // as when the names have been dropped, though some rasters live on
 			}
 			var got Answer
 			for node, cache := range caches {

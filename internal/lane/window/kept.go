@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
@@ -28,7 +29,9 @@ type keptPartial struct {
 	made, mended int
 	used         uint64
 	repeated     bool
-	bytes        int
+	// witnesses, if set, is a full list for a probe to which no session is special.
+	witnesses []verdict.Witness
+	bytes     int
 }
 
 var keySeed = maphash.MakeSeed()
@@ -78,9 +81,10 @@ func (ps *keptPartials) drop(i int) {
 
 // fill keeps a count that was made after so many edits.
 func (ps *keptPartials) fill(k *keptPartial, p *partial, edits int) {
-	bytes := len(k.key) + p.bytes()
+	const witnessesBytes = 4096
+	bytes := len(k.key) + p.bytes() + witnessesBytes
 	ps.bytes += bytes - k.bytes
-	k.partial, k.made, k.mended, k.bytes = p, edits, edits, bytes
+	k.partial, k.made, k.mended, k.bytes, k.witnesses = p, edits, edits, bytes, nil
 }
 
 // appendKey appends all that a count of a raster's members depends on.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lib/prefetch"
 )
 
 // loader fills a batch with what some sets say of a ruler's time. It goes through the slots in order.
@@ -93,12 +94,26 @@ func (c *loader) loadInto(end uint32) {
 	}
 }
 
+// putOpen follows the sessions' chains side by side. For one alone, the processor would wait for memory at every step.
 func (c *loader) putOpen(k *cursor, first, end uint32) {
 	list := k.open
-	for slot := first; slot < min(end, uint32(len(list.Newest))); slot++ {
-		for at := list.Newest[slot]; at != 0; at = list.Previous[at-1] {
-			c.put(k, &list.All[at-1], end)
+	var all [batchSessions]uint32
+	slots := uint32(len(list.Newest))
+	for chains := all[:copy(all[:], list.Newest[min(first, slots):min(end, slots)])]; len(chains) > 0; {
+		for _, at := range chains {
+			if at != 0 {
+				prefetch.Of(&list.All[at-1]).Fetch()
+				prefetch.Of(&list.Previous[at-1]).Fetch()
+			}
 		}
+		going := chains[:0]
+		for _, at := range chains {
+			if at != 0 {
+				c.put(k, &list.All[at-1], end)
+				going = append(going, list.Previous[at-1])
+			}
+		}
+		chains = going
 	}
 }
 

@@ -136,9 +136,7 @@ func beginMoments(q *Query, r *roster.Roster, sofar *Answer) []asking {
 
 // dropPastBar drops the candidates that have no chance against other lanes' sufferers.
 func (a *asking) dropPastBar() {
-	if a.bar != "" {
-		a.candidates = slices.DeleteFunc(a.candidates, func(slot uint32) bool { return a.roster.ID(slot) > a.bar })
-	}
+	a.candidates = slices.DeleteFunc(a.candidates, a.pastBar)
 }
 
 // inOrder yields, in order of session id, at least those who were on the moment's relay.

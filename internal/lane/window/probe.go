@@ -222,7 +222,7 @@ type ProbeAnswer struct {
 	// All counts, by tick, the compared sessions that were losing one of the streams, and Near those on the probe's relay.
 	All, Near Histogram
 
-	// Sum covers every compared session. Witnesses is the first Limit of them, and Named is the named ones.
+	// Sum covers every compared session. Witnesses is the first Limit of them, and must not be changed. Named is the named ones.
 	Sum       verdict.WitnessSum
 	Witnesses []verdict.Witness
 	Named     []verdict.Witness
@@ -260,6 +260,20 @@ func (a *ProbeAnswer) merge(b *ProbeAnswer) {
 	a.Near.add(&b.Near)
 	a.Sum.Merge(b.Sum)
 	a.Limit = max(a.Limit, b.Limit)
-	a.Witnesses = sorted.First(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)
+	a.Witnesses = firstWitnesses(a.Witnesses, b.Witnesses, a.Limit)
 	a.Named = sorted.First(a.Named, b.Named, len(a.Named)+len(b.Named), compareWitnesses)
+}
+
+// firstWitnesses returns the first of two lists. It changes neither, and may return one of them: where ids are given out in order, a lane's are neighbours.
+func firstWitnesses(a, b []verdict.Witness, limit int) []verdict.Witness {
+	suffices := func(a, b []verdict.Witness) bool {
+		return len(b) == 0 || len(a) == limit && limit > 0 && a[limit-1].Session < b[0].Session
+	}
+	switch {
+	case suffices(a, b):
+		return a
+	case suffices(b, a):
+		return b
+	}
+	return sorted.First(append(make([]verdict.Witness, 0, len(a)+len(b)), a...), b, limit, compareWitnesses)
 }

@@ -140,15 +140,31 @@ func (a *asking) listWitnesses(statusOf func(slot uint32) status) {
 	if a.answer.Limit == 0 {
 		return
 	}
-	if a.bar == "" {
-		a.answer.Witnesses = make([]verdict.Witness, 0, min(a.answer.Limit, a.roster.Len()))
-	}
+	// A look at an id costs far more than one at a status, so it is taken only now and then while nobody is compared.
+	const lookEvery = 64
+	var list []verdict.Witness
+	passed := 0
 	for slot := range a.roster.InOrder() {
-		if len(a.answer.Witnesses) == a.answer.Limit || a.bar != "" && a.roster.ID(slot) > a.bar {
-			return
+		if passed%lookEvery == 0 && a.pastBar(slot) {
+			break
 		}
-		if found := statusOf(slot); found >= spared {
-			a.answer.Witnesses = append(a.answer.Witnesses, witness(a.roster, slot, found))
+		found := statusOf(slot)
+		passed++
+		if found < spared {
+			continue
+		}
+		if a.pastBar(slot) {
+			break
+		}
+		if list == nil {
+			list = make([]verdict.Witness, 0, min(a.answer.Limit, a.roster.Len()))
+		}
+		list = append(list, witness(a.roster, slot, found))
+		if len(list) == a.answer.Limit {
+			break
 		}
 	}
+	a.answer.Witnesses = list
 }
+
+func (a *asking) pastBar(slot uint32) bool { return a.bar != "" && a.roster.ID(slot) > a.bar }

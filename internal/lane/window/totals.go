@@ -13,11 +13,12 @@ func AskOfTotals(g *Grid, lane Lane, counts []*summary.Counts) (_ GridAnswer, ta
 	if cache == nil || g.Relay != "" || g.Origin() < 0 || g.Reads().Length() > summary.TotalsEveryMs {
 		return GridAnswer{}, false
 	}
-	key := totalsKey{caching.RoomID(), g.Origin() - g.Origin()%summary.TotalsEveryMs}
+	room, shard := caching.Place()
+	key := totalsKey{room, g.Origin() - g.Origin()%summary.TotalsEveryMs}
 	totals, known := cache.totals.Get(key)
 	if !known {
 		totals = summary.NewTotals(key.from, func(bytes int) { cache.totals.Put(key, totals, placeBytes+bytes) })
 		cache.totals.Put(key, totals, placeBytes)
 	}
-	return g.AskOf(totals, counts)
+	return g.AskOf(totals, shard, counts)
 }

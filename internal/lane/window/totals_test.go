@@ -40,7 +40,7 @@ func TestTotalsGiveTheAnswersOfTheLanesThatWereAsked(t *testing.T) {
 			var got, want GridAnswer
 			for i := range lanes[dice.IntN(10)/9:] {
 				counts := summary.CountsOf(lanes[i].sets)
-				answer, taken := AskOfTotals(g, &cachingLane{inMemory: inMemory{roster: &lanes[i].roster}, cache: cache}, counts)
+				answer, taken := AskOfTotals(g, &cachingLane{inMemory: inMemory{roster: &lanes[i].roster}, cache: cache, shard: uint32(i / 2)}, counts)
 				if !taken {
 					t.Fatalf("seed %d: the totals declined %+v", seed, g)
 				}
