@@ -30,6 +30,7 @@ type facts struct {
 	served  map[string]int
 	// onSendersRelay remembers the neighbours.
 	onSendersRelay []string
+	relations      relations
 
 	// further is the evidence that is fetched only if a fact asks for it. waits says that one did, in vain.
 	further *furtherEvidence
@@ -127,17 +128,6 @@ func ownTicket(f *facts) bool { return f.From == f.search.Person }
 // A picture that stops because the encoder does is not, as browsers differ in what they make of it.
 func (f *facts) severe() bool {
 	return f.Severe() && (f.Speech || f.Lossy || !f.sender.FramesCollapsed)
-}
-
-// concurrent returns the episode of another sender that was seen from the same place during this one, or nil.
-func (f *facts) concurrent(from string) *episode.Episode {
-	core := f.CoreSpan()
-	for _, e := range f.outcomes.episodesOf(from) {
-		if f.shares(f, e) && e.Doubtful == f.Doubtful && 2*e.Span.Intersect(core).Length() >= core.Length() {
-			return e
-		}
-	}
-	return nil
 }
 
 // anyOther reports whether some other sender passes the test.

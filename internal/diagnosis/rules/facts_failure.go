@@ -353,11 +353,15 @@ func otherRelaysSingledOutInRoom(f *facts) bool {
 
 // singledOutBeside reports whether several lost a sender together, and not all, on some relay that counts and is not the accused one.
 func (f *facts) singledOutBeside(from string, counts func(relay string, there votes) bool) bool {
-	byRelay := map[string]votes{}
-	for _, o := range f.outcomes.of(from, anywhere) {
-		byRelay[o.Relay] = byRelay[o.Relay].plus(votes{o.Classes[window.Together], o.Classes[window.Clean]})
+	s := f.relationTo(from).outcomes
+	if s == nil {
+		return false
 	}
-	for relay, there := range byRelay {
+	for outcomes := range s.byRelay {
+		relay, there := outcomes[0].Relay, votes{}
+		for i := range outcomes {
+			there = there.plus(votes{outcomes[i].Classes[window.Together], outcomes[i].Classes[window.Clean]})
+		}
 		if relay != f.found.Culprit && there.hit >= episode.Several && there.spared > 0 && there.atLeast(2*privatePercent) && counts(relay, there) {
 			return true
 		}

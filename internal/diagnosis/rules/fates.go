@@ -66,9 +66,9 @@ func (s *senderOutcomes) total(d discount) *totalFates {
 	return &s.totals[len(s.totals)-1]
 }
 
-// fates counts, by class, those of a sender's witnesses who pass a filter.
-func (all *outcomes) fates(from string, among filter, d discount) (fates [window.Classes]int) {
-	switch s := all.bySender[from]; {
+// fates counts, by class, those of a sender's witnesses who pass a filter. There may be no outcomes at all.
+func (s *senderOutcomes) fates(among filter, d discount) (fates [window.Classes]int) {
+	switch {
 	case s == nil:
 		return fates
 	case among.test == noTest:

@@ -30,7 +30,7 @@ func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
 			relay := relays[random.IntN(len(relays))]
 			among := [...]filter{anywhere, on(relay), beside(relay)}[random.IntN(3)]
 			d := discount{viewer: "viewer", resumed: random.IntN(2) == 0, outage: random.IntN(2) == 0}
-			if got, want := all.fates("host", among, d), d.sum(summed, among); got != want {
+			if got, want := all.bySender["host"].fates(among, d), d.sum(summed, among); got != want {
 				t.Fatalf("%+v under %+v: %v, want %v, of %v", among, d, got, want, each)
 			}
 		}
@@ -40,10 +40,10 @@ func TestFatesFromTotalsEqualThoseOfAPassOverAllOutcomes(t *testing.T) {
 func TestSparedGatherersCountInEveryFate(t *testing.T) {
 	each := []window.Outcome{{Relay: "b", Classes: [window.Classes]int{window.Together: 2}}, {Relay: "c"}}
 	heard := outcomes{bySender: map[string]*senderOutcomes{"host": {each: each}}}
-	heard.fates("host", anywhere, discount{})
+	heard.bySender["host"].fates(anywhere, discount{})
 	spared := outcomes{bySender: map[string]*senderOutcomes{"host": heard.bySender["host"].withSpared("host", map[string]int{"a": 3, "b": 4})}}
 	for among, want := range map[filter]int{anywhere: 7, on("a"): 3, on("b"): 4, beside("b"): 3} {
-		if got := spared.fates("host", among, discount{})[window.Clean]; got != want {
+		if got := spared.bySender["host"].fates(among, discount{})[window.Clean]; got != want {
 			t.Errorf("%+v: %d are clean, want %d", among, got, want)
 		}
 	}

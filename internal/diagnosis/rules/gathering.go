@@ -83,6 +83,7 @@ func (f *facts) withGatherers(attendance map[episode.Audience]episode.Attendance
 		}
 	}
 	spared := *f
+	spared.relations = relations{}
 	spared.further, spared.settled, spared.served = &further, map[string]bool{}, map[string]int{}
 	spared.outcomes = &outcomes{bySender: maps.Clone(f.outcomes.bySender), senders: f.outcomes.senders}
 	bySender := map[string]map[string]episode.Attendance{}

@@ -69,6 +69,13 @@ type senderOutcomes struct {
 	// sought is what on last returned, and next is the place in each after that relay.
 	sought []window.Outcome
 	next   int
+	// sums has those of the relays with several outcomes, by where in each they begin.
+	sums map[int]relaySum
+}
+
+type relaySum struct {
+	outcomes []window.Outcome
+	next     int
 }
 
 func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
@@ -139,25 +146,41 @@ func (s *senderOutcomes) on(relay string) []window.Outcome {
 	if first == len(s.each) || s.each[first].Relay != relay {
 		first = sort.Search(len(s.each), func(i int) bool { return s.each[i].Relay >= relay })
 	}
-	s.next = first
-	for s.next < len(s.each) && s.each[s.next].Relay == relay {
-		s.next++
+	if first == len(s.each) || s.each[first].Relay != relay {
+		return nil
 	}
-	s.sought = sumOnRelay(s.each[first:s.next], s.viewer)
+	s.sought, s.next = s.sumFrom(first)
 	return s.sought
+}
+
+// sumFrom returns sumOnRelay of the relay whose outcomes begin at a place in each, and the place after them.
+func (s *senderOutcomes) sumFrom(first int) (summed []window.Outcome, next int) {
+	sameRelay := func(at int) bool { return at < len(s.each) && s.each[at].Relay == s.each[first].Relay }
+	if !sameRelay(first + 1) {
+		return sumOnRelay(s.each[first:first+1], s.viewer), first + 1
+	}
+	sum, known := s.sums[first]
+	if !known {
+		for sum.next = first; sameRelay(sum.next); {
+			sum.next++
+		}
+		if s.sums == nil {
+			s.sums = map[int]relaySum{}
+		}
+		sum.outcomes = sumOnRelay(s.each[first:sum.next], s.viewer)
+		s.sums[first] = sum
+	}
+	return sum.outcomes, sum.next
 }
 
 // byRelay yields what on returns for each relay.
 func (s *senderOutcomes) byRelay(yield func([]window.Outcome) bool) {
-	for rest := s.each; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Relay == rest[0].Relay {
-			n++
-		}
-		if !yield(sumOnRelay(rest[:n], s.viewer)) {
+	for first := 0; first < len(s.each); {
+		summed, next := s.sumFrom(first)
+		if !yield(summed) {
 			return
 		}
-		rest = rest[n:]
+		first = next
 	}
 }
 

@@ -62,11 +62,11 @@ func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) vote
 }
 
 func (f *facts) fates(from string, among filter) [window.Classes]int {
-	return f.outcomes.fates(from, among, f.discountOf(from))
+	return f.relationTo(from).outcomes.fates(among, f.discountOf(from))
 }
 
 func (f *facts) discountOf(from string) discount {
-	return discount{viewer: f.viewer, resumed: f.mayHaveResumed(from), outage: from == f.From && f.longOutage()}
+	return discount{viewer: f.viewer, resumed: f.relationTo(from).resumed, outage: from == f.From && f.longOutage()}
 }
 
 // fatesBarHiccups is the fates of all the lost sender's witnesses, with those who had only a hiccup counted as clean.
@@ -111,13 +111,6 @@ func hitIn(o *window.Outcome) int {
 func (f *facts) longOutage() bool {
 	dark := f.Viewer != nil && f.Dark[report.Audio] && f.Dark[report.Video] && f.CoreSpan().Length() >= episode.LongMs && f.HarmPercent >= episode.MostPercent
 	return dark && !f.Coarse
-}
-
-// mayHaveResumed reports whether witnesses may have booked, as a freeze, the time for which another sender had the camera off.
-// The probe was not told when that sender was idle.
-func (f *facts) mayHaveResumed(from string) bool {
-	return from != f.From && f.concurrent(from) == nil &&
-		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool { return p.From == from && p.Kind != report.Audio })
 }
 
 // overtaken reports whether the witnesses were hit together, but after this episode began.
