@@ -64,6 +64,13 @@ Followers could also work out a commit from their own fsync and the leader's. Th
 
 Finals share entries, at most 40 a second from a gateway to a shard. Reading one had listed every note since the last seal, under the shard's lock, and now looks up two keys. I found that by reading, and did not measure it.
 
+## A lost region
+
+A first final that meets an election takes about 1.8 s at 250 ms. I first let a ticket wait 12 round trips, so that none would be refused. That broke the promise of a refusal within 2 s, and bought little, so the wait is 1.8 s at any distance.
+With a region's processes killed, the slowest of 550 first finals took 1,791 ms in one run, and the slowest of 354 took 1,874 in another. On simulated time, with the region falling silent, 2 of the 150 in the next five seconds get 503. Both were asked at the instant of the loss.
+
+One lost node was worse than a lost region. Its neighbours still took it for the near copy, kept their tickets, and went abroad in each round: 1.0 to 1.6 s, and a refusal. A ticket now goes to the nearest region that has all of its room, and takes 500 ms.
+
 ## Admission
 
 A ticket held its turn for its whole wait, so 64 turns of a room carried 85 first finals a second. More turns would have carried them, and would also let a storm begin more than the nodes can finish. So the poll comes before the turn, and the write after it.

@@ -109,9 +109,10 @@ func found(t *testing.T, roundTrips map[string]time.Duration) *cluster {
 		c.eventually(names[i]+" is ready", func() bool { return n.Ready() == nil && n.ClockTrusted() })
 		c.processes[names[i]] = n
 		c.apis[names[i]] = httpapi.New(httpapi.Config{
-			Rooms: n.Router, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
+			Rooms: n.Router, Judges: n.Router, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 			Audit: audit.New(io.Discard), TicketWait: httpapi.DefaultTicketWait, Now: time.Now,
 		})
+		n.TakeTickets(c.apis[names[i]].HearForwarded)
 	}
 	return c
 }
@@ -207,7 +208,13 @@ func (c *cluster) hold(count int) (calls []call) {
 	}
 	c.check(saving.Wait())
 	for _, m := range calls {
-		c.eventually("a verdict is final", func() bool { return c.ask("c1:1", m.ticket(1, -1)).Status == "final" })
+		c.eventually("a verdict is final", func() bool {
+			got := c.ask("c1:1", m.ticket(1, -1))
+			if got.Status == "" {
+				c.t.Fatalf("a ticket is refused with no fault: %+v", got)
+			}
+			return got.Status == "final"
+		})
 	}
 	return calls
 }

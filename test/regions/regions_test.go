@@ -1,6 +1,7 @@
 package regions_test
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -49,24 +50,60 @@ func TestATicketTakesOneLongRoundTripAndAFirstFinalTwoMore(t *testing.T) {
 	}
 }
 
-func TestNoTicketIsRefusedWhileARegionIsLost(t *testing.T) {
+func TestALostRegionHoldsUpOnlyFirstFinalsAndOnlyForAnElection(t *testing.T) {
 	simulate(t, func(t *testing.T) {
+		const refusingFor, electedAfter, promised = 1200 * ms, 3 * time.Second, 2*time.Second - pauses
 		c := found(t, even)
 		calls := c.hold(6)
 		time.Sleep(10 * time.Second)
 		c.net.lose("c")
 		var tickets sync.WaitGroup
 		for step := range 25 {
-			firstFinal := 3 * time.Second // while the shards that region c led elect another leader
-			if step >= 15 {
-				firstFinal = 750 * ms
-			}
 			for _, m := range calls {
 				tickets.Go(func() { c.expect("a repeat", nearEdge, m.ticket(1, -1), 250*ms) })
-				tickets.Go(func() { c.expect("a first final", nearEdge, m.ticket(1, step), firstFinal) })
+				tickets.Go(func() {
+					switch since := time.Duration(step) * 200 * ms; {
+					case since >= electedAfter:
+						c.expect("a first final", nearEdge, m.ticket(1, step), 750*ms)
+					case since >= refusingFor:
+						c.expect("a first final in an election", nearEdge, m.ticket(1, step), promised)
+					default:
+						got := c.ask(nearEdge, m.ticket(1, step))
+						if got.took > promised || got.Status != "final" && !strings.Contains(got.Error.Message, "takes no writes") {
+							t.Errorf("a first final, %v after the loss: %+v, after %v", since, got, got.took)
+						}
+					}
+				})
 			}
 			time.Sleep(200 * ms)
 		}
 		tickets.Wait()
+	})
+}
+
+func TestAGatewayWithNoNearCopyAddsOneRoundTrip(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := found(t, even)
+		calls := c.hold(6)
+		for _, m := range calls {
+			c.ask(farEdge, m.ticket(1, -1)) // so that it has measured the way to each node
+		}
+		time.Sleep(10 * time.Second)
+		for _, m := range calls {
+			for _, path := range []string{m.ticket(1, 0), m.freeText(1)} {
+				c.expect("a first final", farEdge, path, (100+750)*ms)
+				c.expect("its repeat", farEdge, path, (100+250)*ms)
+			}
+		}
+		c.net.lose("a2")
+		for range 10 { // in which the edge finds that out
+			c.ask(nearEdge, calls[0].freeText(1))
+			time.Sleep(time.Second)
+		}
+		for _, m := range calls {
+			c.expect("a repeat beside a lost node", nearEdge, m.ticket(1, 0), 500*ms)
+			c.expect("free text beside a lost node", nearEdge, m.freeText(1), 500*ms)
+			c.expect("a first final beside a lost node", nearEdge, m.ticket(1, 1), time.Second)
+		}
 	})
 }

@@ -63,6 +63,19 @@ func (c *Client) Heard(addr string) (*Health, time.Time) {
 	return c.contact(addr).health, c.contact(addr).heardAt
 }
 
+// Suspects returns the nodes whose last poll has failed, or is overdue.
+func (c *Client) Suspects() (nodes []Node) {
+	all, now := c.Nodes(), time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, node := range all {
+		if n := c.contacts[node.Addr]; n != nil && n.suspect(now) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // Reached reports whether any other node has answered yet.
 func (c *Client) Reached() bool {
 	c.mu.Lock()

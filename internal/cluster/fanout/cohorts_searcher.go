@@ -23,7 +23,7 @@ type agedSearch struct {
 // askSearcher reports whether the searcher has answered in time. If not, the caller searches by itself.
 func (r *Router) askSearcher(ctx context.Context, q query.CohortsQuestion) (_ search, answered bool) {
 	// Between regions, an open search that goes by the ticket's own moment is a long round trip quicker.
-	if q.Settled == 0 && r.Farthest() > 0 {
+	if q.Settled == 0 && r.peers.Farthest() > 0 {
 		return search{}, false
 	}
 	const secondsPerSearcher = 16 // so that neighbouring times go to different nodes

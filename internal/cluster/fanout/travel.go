@@ -58,6 +58,3 @@ func (j *journey) tooFar() error {
 
 // trips returns what some round trips to the farthest node add to a wait. Within one site that is nothing.
 func (r *Router) trips(count int) time.Duration { return time.Duration(count) * r.peers.Farthest() }
-
-// Farthest returns the round trip to the farthest node, or 0 within one site.
-func (r *Router) Farthest() time.Duration { return r.trips(1) }

@@ -41,7 +41,11 @@ func (all allShards) Gather(ctx context.Context, q *query.VotesQuestion) (*owner
 	if q.Until == 0 || q.Passive || votes.Gap != nil || len(unstarted) == 0 {
 		return votes, nil
 	}
-	starting, cancel := context.WithTimeout(ctx, startWait+r.trips(3))
+	wait := startWait
+	if r.trips(3) > startWait/2 {
+		wait = r.trips(1) // A ticket has no time for so long a write and a second gathering. It only sends the commands, for the next.
+	}
+	starting, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var group errgroup.Group
 	for id, relays := range unstarted {

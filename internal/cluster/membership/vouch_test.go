@@ -161,6 +161,10 @@ func TestARightVouchDeletesNoHistoryBeforeItIsReplaced(t *testing.T) {
 	roles := c.roles()
 	whole, gone, behind := roles[0], roles[1], roles[2]
 	c.write(4 * checkpointEvery)
+	// This write needs the fsync of behind's log. A copy whose history is ahead of its log cannot show that it is only behind.
+	c.net.isolate(gone.name)
+	c.write(1)
+	c.net.heal()
 	c.verify()
 	c.kill(behind)
 	c.logIsCut()

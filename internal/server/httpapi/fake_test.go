@@ -115,8 +115,6 @@ func (f *fake) AsOfNow(ctx context.Context) context.Context {
 	return ctx
 }
 
-func (f *fake) Farthest() time.Duration { return f.roundTrip }
-
 func (f *fake) Notes(_ context.Context, room, prefix string) (notes []fanout.Note, _ error) {
 	if f.noNotes.Load() {
 		return nil, apierr.New(apierr.Unavailable, "the shard is out of reach")

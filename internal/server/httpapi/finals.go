@@ -185,6 +185,7 @@ func (f *finals) keep(ctx context.Context, q question, final finding) (*finding,
 		return nil, err
 	}
 	endTurn(ctx)
+	var refusal error = errNotStored
 	for {
 		notes, err := f.rooms.KeepNote(ctx, q.room, q.key, worded, gist)
 		switch {
@@ -196,11 +197,14 @@ func (f *finals) keep(ctx context.Context, q question, final finding) (*finding,
 			return given, err
 		case apierr.Is(err, apierr.UnknownRoom):
 			return nil, errOvertaken
-		case sleep.For(ctx, storeAgain):
+		case ctx.Err() != nil: // The time may have gone on an election, whatever the last step says.
 		case apierr.Is(err, apierr.Overloaded):
-			return nil, err
+			refusal = err
 		default:
-			return nil, errNotStored
+			refusal = errNotStored
+		}
+		if !sleep.For(ctx, storeAgain) {
+			return nil, refusal
 		}
 	}
 }

@@ -103,9 +103,10 @@ func (g *gate) passUntil(ctx context.Context, room string, work func(leave func(
 		return err
 	}
 	waited := time.Since(came)
-	leave := sync.OnceFunc(func() { g.leave(room, q, time.Since(came)-waited, err) })
-	defer leave()
-	err = work(leave)
+	var once sync.Once
+	leave := func(outcome error) { once.Do(func() { g.leave(room, q, time.Since(came)-waited, outcome) }) }
+	defer func() { leave(err) }()
+	err = work(func() { leave(nil) })
 	// Work that runs out of time after spending most of it in the queue says nothing of the data's reach.
 	if apierr.Is(err, apierr.Unavailable) && ctx.Err() != nil && 2*waited > time.Since(came) {
 		return g.nodeBusy()

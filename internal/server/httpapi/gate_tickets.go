@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/fanout"
 )
@@ -28,10 +27,4 @@ func endTurn(ctx context.Context) {
 	if leave, has := ctx.Value(turnKey{}).(func()); has {
 		leave()
 	}
-}
-
-// leastPatience is how long a first final takes if its shard must elect a leader meanwhile: a read, an election and a write.
-func (s *Server) leastPatience() time.Duration {
-	const roundTrips = 12
-	return roundTrips * s.Rooms.Farthest()
 }

@@ -30,8 +30,6 @@ type Rooms interface {
 	Overview
 	// AsOfNow lets all of a ticket's reads share one look at how new they must be.
 	AsOfNow(ctx context.Context) context.Context
-	// Farthest returns the round trip to the farthest node, or 0 within one site.
-	Farthest() time.Duration
 	Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error)
 	Export(ctx context.Context, room string, ends clock.Span, w io.Writer) error
 	// PutNote keeps a small record with a room. The first write of a key stands. See fanout.WithSources.
