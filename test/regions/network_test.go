@@ -28,7 +28,7 @@ func (n *network) lose(names string) {
 func (n *network) delay(from, to string) (_ time.Duration, arrives bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	pair := string([]byte{min(from[0], to[0]), max(from[0], to[0])})
+	pair := min(from[:1], to[:1]) + max(from[:1], to[:1])
 	return n.roundTrips[pair] / 2, n.lost == "" || from[:len(n.lost)] != n.lost && to[:len(n.lost)] != n.lost
 }
 

@@ -93,10 +93,15 @@ func (c *Client) Close() error {
 // Call runs a method at addr, and returns its reply or its error. It does not
 // retry, and does not keep body. If ctx ends first, the error is ctx's.
 func (c *Client) Call(ctx context.Context, addr, method string, body []byte) ([]byte, error) {
+	return c.CallAs(ctx, ClassOf(body), addr, method, body)
+}
+
+// ClassOf returns the connection that suits a request's size.
+func ClassOf(body []byte) Class {
 	if len(body) > smallBytes {
-		return c.CallAs(ctx, Bulk, addr, method, body)
+		return Bulk
 	}
-	return c.CallAs(ctx, Small, addr, method, body)
+	return Small
 }
 
 // CallAs is Call on a chosen connection. Use Bulk when the reply is large.

@@ -19,14 +19,13 @@ func TestFirstFinalsThatWaitForOtherRegionsHoldNoTurn(t *testing.T) {
 		b.cluster.roundTrip, b.gates.tickets = roundTrip, newGate("tickets", admission{turns: 32, queue: 1, wait: time.Second})
 		var storm sync.WaitGroup
 		for i := range int64(perSecond) {
-			hear := func(context.Context) (*verdict.Verdict, error) {
-				time.Sleep(hearing)
-				return &verdict.Verdict{Status: verdict.Final, Reading: &verdict.Reading{Room: "keynote", From: i}}, nil
-			}
 			storm.Go(func() {
 				came := time.Now()
 				err := b.admitTicket(t.Context(), "keynote", func(ctx context.Context) error {
-					_, _, err := b.finals.judge(ctx, hear, time.Now)
+					_, _, err := b.finals.judge(ctx, func(context.Context) (*verdict.Verdict, error) {
+						time.Sleep(hearing)
+						return &verdict.Verdict{Status: verdict.Final, Reading: &verdict.Reading{Room: "keynote", From: i}}, nil
+					}, time.Now)
 					return err
 				})
 				if err != nil || time.Since(came) != 3*roundTrip+hearing {
