@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, lanes, gallery, flood, reuse, routes, small and jetstream")
+	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, views, lanes, gallery, flood, reuse, routes, small and jetstream")
 	duckdb   = flag.String("duckdb", "duckdb", "the DuckDB `program`")
 	flinkLib = flag.String("flink-lib", "", "the `folder` of Flink's jars (default $FLINK_HOME/lib)")
 	scratch  = flag.String("scratch", "", "the `folder` in which to keep up to 8 GB while running (default: the system's temporary one)")
@@ -55,7 +55,7 @@ var jobs embed.FS
 // A part works in a folder of its own, and adds its rows to the table.
 var parts = map[string]func(dir string, t *table) error{
 	"engine": compareEngines, "ticket": compareTickets, "size": compareSizes, "jetstream": timeJetStream,
-	"timeline": timeTimelines, "storm": timeStorm, "lanes": compareLaneSizes,
+	"timeline": timeTimelines, "storm": timeStorm, "views": timeViews, "lanes": compareLaneSizes,
 	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse, "routes": timeRoutes, "small": timeSmallRooms,
 }
 
