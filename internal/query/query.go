@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -40,8 +41,9 @@ type Service struct {
 	cohorts   Cohorts   // likewise
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
-	stages   *lru.Cache[string, []string]
-	listings *lru.Cache[string, listingGuess]
+	stages    *lru.Cache[string, []string]
+	listings  *lru.Cache[string, listingGuess]
+	timelines sharing[timelineKey, timeline.Timeline]
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.

@@ -38,16 +38,13 @@ type visit struct {
 	others func(clock.Span) *others
 }
 
-func (d *Service) visit(ctx context.Context, room string, view View) (*visit, error) {
-	opened, err := d.open(ctx, room)
-	if err != nil {
-		return nil, err
-	}
-	v, span := &visit{ctx: ctx, id: room}, view.Span
+// gridOf fills in a view's defaults.
+func (d *Service) gridOf(ctx context.Context, room string, view View) (_ timeline.Grid, err error) {
+	span := view.Span
 	switch {
 	case span.From == 0 && span.To == 0:
 		if span, err = d.Extent(ctx, room); err != nil {
-			return nil, err
+			return timeline.Grid{}, err
 		}
 		span.From = max(span.From, span.To-timeline.DefaultLength)
 	case span.From == 0:
@@ -56,11 +53,25 @@ func (d *Service) visit(ctx context.Context, room string, view View) (*visit, er
 		span.To = span.From + timeline.DefaultLength
 	}
 	if err := checkSpan(span, timeline.MaxLength); err != nil {
+		return timeline.Grid{}, err
+	}
+	return timeline.NewGrid(span, view.Step)
+}
+
+func (d *Service) visit(ctx context.Context, room string, view View) (*visit, error) {
+	grid, err := d.gridOf(ctx, room, view)
+	if err != nil {
 		return nil, err
 	}
-	if v.grid, err = timeline.NewGrid(span, view.Step); err != nil {
+	return d.visitGrid(ctx, room, grid)
+}
+
+func (d *Service) visitGrid(ctx context.Context, room string, grid timeline.Grid) (*visit, error) {
+	opened, err := d.open(ctx, room)
+	if err != nil {
 		return nil, err
 	}
+	v := &visit{ctx: ctx, id: room, grid: grid}
 	v.others = func(span clock.Span) *others {
 		return &others{ctx: ctx, relays: d.relays, cohorts: d.cohorts, room: room, reads: rules.Reads(span), read: map[relayvote.Want][]relayvote.Tally{}}
 	}
@@ -79,43 +90,68 @@ func (d *Service) visit(ctx context.Context, room string, view View) (*visit, er
 	return v, nil
 }
 
-// Timeline shows a room step by step.
+// timelineKey names the part of a timeline that is the same whichever person it shows.
+type timelineKey struct {
+	room    string
+	grid    timeline.Grid
+	byRelay bool
+}
+
+// Timeline shows a room step by step. In a storm many agents look at the same minutes, each with their own complainant, so they share the room's part.
 func (d *Service) Timeline(ctx context.Context, room string, view View) (*timeline.Timeline, error) {
-	v, err := d.visit(ctx, room, view)
+	grid, err := d.gridOf(ctx, room, view)
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline.Timeline{Room: room, Grid: v.grid}
+	var t timeline.Timeline
+	var person *timeline.Person
 	var parts errgroup.Group
 	parts.Go(func() (err error) {
 		defer panics.Panic("the timeline", &err)
-		s, err := v.look(withCensus | withSearch)
-		if err != nil {
-			return err
-		}
-		t.Census, t.Extent, t.Watermark = s.census, s.extent, s.watermark
-		parts.Go(func() (err error) {
-			defer panics.Panic("the timeline", &err)
-			t.Media, _, err = v.media(s, view.ByRelay)
-			return err
-		})
-		stretches := s.Stretches(s.senders)
-		if t.EpisodesOmitted = !s.Affords(stretches); !t.EpisodesOmitted {
-			t.Episodes, t.OtherRoomsMissing, err = s.episodes(stretches)
-		}
+		key := timelineKey{room, grid, view.ByRelay}
+		t, err = d.timelines.do(ctx, key, func() (timeline.Timeline, error) { return d.roomTimeline(ctx, key) })
 		return err
 	})
 	if view.Participant != "" {
 		parts.Go(func() (err error) {
 			defer panics.Panic("the timeline", &err)
-			t.Person, err = v.person(view.Participant)
+			v, err := d.visitGrid(ctx, room, grid)
+			if err == nil {
+				person, err = v.person(view.Participant)
+			}
 			return err
 		})
 	}
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
-	return t, nil
+	t.Person = person
+	return &t, nil
+}
+
+func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline.Timeline, _ error) {
+	v, err := d.visitGrid(ctx, key.room, key.grid)
+	if err != nil {
+		return t, err
+	}
+	s, err := v.look(withCensus | withSearch)
+	if err != nil {
+		return t, err
+	}
+	t = timeline.Timeline{Room: key.room, Grid: key.grid, Census: s.census, Extent: s.extent, Watermark: s.watermark}
+	var media errgroup.Group
+	media.Go(func() (err error) {
+		defer panics.Panic("the timeline", &err)
+		t.Media, _, err = v.media(s, key.byRelay)
+		return err
+	})
+	stretches := s.Stretches(s.senders)
+	t.EpisodesOmitted = !s.Affords(stretches)
+	if !t.EpisodesOmitted {
+		t.Episodes, t.OtherRoomsMissing, err = s.episodes(stretches)
+	}
+	err = cmp.Or(media.Wait(), err)
+	return t, err
 }
 
 // sight is what the lanes say of a visit's grid.
