@@ -19,8 +19,8 @@ import (
 // tollMargin is read on either side of the span, so that trouble which crosses an end is not taken to begin or stop there.
 const tollMargin = 5 * second
 
-// mostMarks bounds a lane's memory for one question at about 200 MB. It allows each session of a full lane 256 times in which a track was hurt.
-const mostMarks = 2 << 20
+// mostMarks bounds a lane's memory for one question at about 130 MB. It allows each session of a full lane 512 times in which a track was hurt.
+const mostMarks, marksPerPage = 4 << 20, 256
 
 func (q *TollQuestion) around() clock.Span { return q.Span.Widen(tollMargin, tollMargin) }
 
@@ -42,10 +42,17 @@ func (q *TollQuestion) Read(r *roster.Roster, sets []*summary.Set) (settle func(
 	for i := range q.Streams {
 		t.airtimes[q.Streams[i].Stream] = &q.Streams[i].Airtime
 	}
+	// The first streams stand for the faults' senders, whose tracks a session may not list at all.
+	t.streams = make([]episode.Mark, len(q.Faults))
+	for i, f := range q.Faults {
+		if len(f.Senders) == 1 {
+			t.streams[i].From = f.Senders[0]
+		}
+	}
 	for _, s := range summary.Within(sets, t.ends) {
 		t.read(s)
 	}
-	if t.marks == mostMarks {
+	if t.kept == mostMarks {
 		return nil, apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
 	}
 	for slot := range uint32(len(t.sessions)) {
@@ -55,10 +62,30 @@ func (q *TollQuestion) Read(r *roster.Roster, sets []*summary.Set) (settle func(
 }
 
 func (t *tollTaker) settleAll() *Toll {
+	var s *tolled
+	culprits := make([]episode.Culprit, len(t.Faults))
+	for i := range t.Faults {
+		culprits[i] = episode.Culprit{Span: t.Faults[i].Span, Takes: func(from string) bool { return t.canTake(i, s, from) }}
+	}
+	// A lane's thousands of sessions have a few hundred sets of tags.
+	byTags := map[report.Tags]Totals{}
 	for slot := range t.sessions {
-		if t.sessions[slot].present {
-			t.settle(&t.sessions[slot])
+		s = &t.sessions[slot]
+		if !s.present {
+			continue
 		}
+		var lost [][]clock.Span
+		if s.newest != 0 {
+			lost = episode.LostTime(t.marksOf(s), s.vague, culprits)
+		}
+		if !t.Victims {
+			byTags[s.tags] = byTags[s.tags].Plus(t.settle(s, lost))
+		} else if len(lost) > 0 && len(lost[0]) > 0 {
+			t.toll.Victims = append(t.toll.Victims, Victim{Participant: s.participant, Lost: lost[0]})
+		}
+	}
+	for tags, totals := range byTags {
+		t.toll.addTags(tags, totals)
 	}
 	return t.toll
 }
@@ -69,7 +96,12 @@ type tollTaker struct {
 	ends     clock.Span
 	airtimes map[window.Stream]*episode.Airtime
 	sessions []tolled // by slot
-	marks    int
+	// marks has all sessions' marks, in pages, and streams what they name.
+	marks   []*[marksPerPage]packedMark
+	kept    int32
+	streams []episode.Mark
+	// unpacked is reused for one session after another.
+	unpacked []episode.Mark
 	toll     *Toll
 }
 
@@ -79,9 +111,18 @@ type tolled struct {
 	tags           report.Tags
 	present, vague bool
 	watchedMs      int64
-	marks          []episode.Mark
+	// newest is the number of its last mark, from 1.
+	newest int32
 	// places has the relays that it was on during the faults that go by relay.
 	places []whereabouts
+}
+
+// packedMark is an episode.Mark with no pointers, as a keynote has tens of millions.
+type packedMark struct {
+	span clock.Span
+	// previous is the number of the session's mark before it, or 0.
+	previous, stream        int32
+	silent, faint, unlisted bool
 }
 
 type whereabouts struct {
@@ -99,27 +140,34 @@ func (t *tollTaker) each(list *summary.Intervals, visit func(*tolled, *summary.I
 }
 
 func (t *tollTaker) read(set *summary.Set) {
-	airtimes, unknown := make([]*episode.Airtime, len(set.Streams)), new(episode.Airtime)
-	for id, stream := range set.Streams {
-		airtimes[id] = cmp.Or(t.airtimes[stream], unknown)
+	first, unknown := int32(len(t.streams)), new(episode.Airtime)
+	for _, stream := range set.Streams {
+		t.streams = append(t.streams, episode.Mark{From: stream.From, Airtime: cmp.Or(t.airtimes[stream], unknown)})
 	}
-	markOf := func(stream uint32, span clock.Span) episode.Mark {
-		return episode.Mark{Span: span.Intersect(t.around()), From: set.Streams[stream].From, Airtime: airtimes[stream]}
+	streams := t.streams[first:]
+	someUnmade := slices.ContainsFunc(streams, func(m episode.Mark) bool { return slices.ContainsFunc(m.Airtime.Unmade, set.Covers.Overlaps) })
+	// Of an event's dozens of faults, one set is near only one or two.
+	var near []int
+	for i := range t.Faults {
+		if set.Covers.Overlaps(t.Faults[i].Span.Widen(fledWithin, 0)) {
+			near = append(near, i)
+		}
 	}
-	someUnmade := slices.ContainsFunc(airtimes, func(a *episode.Airtime) bool { return slices.ContainsFunc(a.Unmade, set.Covers.Overlaps) })
 	t.each(&set.Watching, func(s *tolled, run *summary.Interval) {
 		shape, span := &set.Shapes[run.ID], run.Span().Widen(-summary.SeamMs, 0)
-		t.attend(s, span, set.Relays[shape.Relay], len(shape.Streams) > 0)
-		for i := range t.Faults {
-			s.noteUnlisted(&t.Faults[i], span, set, shape)
+		s.present = s.present || span.Overlaps(t.Span)
+		if len(shape.Streams) > 0 {
+			s.watchedMs += t.spread(t.toll.WatchedMs, span)
+		}
+		for _, fault := range near {
+			t.notePlace(s, fault, span, set.Relays[shape.Relay])
+			t.noteUnlisted(s, fault, span, set, shape)
 		}
 		// Frames that were never made leave no mark of their own, so all who watched then are given one.
 		for i := 0; someUnmade && i < len(shape.Streams); i++ {
-			for _, unmade := range airtimes[shape.Streams[i]].Unmade {
+			for _, unmade := range streams[shape.Streams[i]].Airtime.Unmade {
 				if unmade.Overlaps(span) {
-					mark := markOf(shape.Streams[i], unmade.Intersect(span))
-					mark.Faint = true
-					t.keep(s, &mark)
+					t.keepUnexcused(s, packedMark{span: unmade.Intersect(span), stream: first + int32(shape.Streams[i]), faint: true})
 				}
 			}
 		}
@@ -127,42 +175,67 @@ func (t *tollTaker) read(set *summary.Set) {
 	note := func(s *tolled, one *summary.Interval) {
 		s.vague = s.vague || one.Traits&(summary.Vague|summary.Alone) == summary.Vague
 		if sign := one.Traits.Sign(); sign == symptom.Hurt || sign == symptom.Quiet {
-			mark := markOf(one.ID, one.Span())
-			mark.Silent, mark.Faint = sign == symptom.Quiet, one.Traits&summary.Alone != 0
-			t.keep(s, &mark)
+			t.keepUnexcused(s, packedMark{span: one.Span(), stream: first + int32(one.ID), silent: sign == symptom.Quiet, faint: one.Traits&summary.Alone != 0})
 		}
 	}
 	t.each(&set.Hurts, note)
 	t.each(&set.Marks, note)
 }
 
-// keep passes over the marks of tracks that were off, which in a long event are most of all.
-func (t *tollTaker) keep(s *tolled, mark *episode.Mark) {
-	if t.marks < mostMarks && !mark.Excused() {
-		s.marks = append(s.marks, *mark)
-		t.marks++
+// keepUnexcused passes over the marks of tracks that were off, which in a long event are most of all.
+func (t *tollTaker) keepUnexcused(s *tolled, m packedMark) {
+	m.span = m.span.Intersect(t.around())
+	if mark := t.unpack(&m); !mark.Excused() {
+		t.keep(s, m)
 	}
+}
+
+func (t *tollTaker) keep(s *tolled, m packedMark) {
+	if t.kept == mostMarks {
+		return
+	}
+	if t.kept%marksPerPage == 0 {
+		t.marks = append(t.marks, new([marksPerPage]packedMark))
+	}
+	m.previous = s.newest
+	t.marks[t.kept/marksPerPage][t.kept%marksPerPage] = m
+	t.kept++
+	s.newest = t.kept
+}
+
+func (t *tollTaker) unpack(m *packedMark) episode.Mark {
+	mark := t.streams[m.stream]
+	mark.Span, mark.Silent, mark.Faint, mark.Unlisted = m.span, m.silent, m.faint, m.unlisted
+	return mark
+}
+
+// marksOf returns a session's marks, which are valid until the next call.
+func (t *tollTaker) marksOf(s *tolled) []episode.Mark {
+	t.unpacked = t.unpacked[:0]
+	for number := s.newest; number != 0; {
+		m := &t.marks[(number-1)/marksPerPage][(number-1)%marksPerPage]
+		t.unpacked, number = append(t.unpacked, t.unpack(m)), m.previous
+	}
+	slices.Reverse(t.unpacked)
+	return t.unpacked
 }
 
 // noteUnlisted marks the time of one sender's fault in which a session took in nothing of that sender.
-func (s *tolled) noteUnlisted(f *Fault, span clock.Span, set *summary.Set, shape *summary.Shape) {
+func (t *tollTaker) noteUnlisted(s *tolled, fault int, span clock.Span, set *summary.Set, shape *summary.Shape) {
+	f := &t.Faults[fault]
 	if len(f.Senders) == 1 && span.Overlaps(f.Span) && !slices.ContainsFunc(shape.Streams, func(id uint32) bool { return set.Streams[id].From == f.Senders[0] }) {
-		s.marks = append(s.marks, episode.Mark{Span: span.Intersect(f.Span), From: f.Senders[0], Unlisted: true})
+		t.keep(s, packedMark{span: span.Intersect(f.Span), stream: int32(fault), unlisted: true})
 	}
 }
 
-// attend notes a time in which a session reported from one relay.
-func (t *tollTaker) attend(s *tolled, span clock.Span, relay string, watching bool) {
-	for i := range t.Faults {
-		// A report names the relay at its end, so one who fled at once was on it only just before.
-		f := &t.Faults[i]
-		if (f.Relay != "" || len(f.Feeds) > 0) && span.Overlaps(f.Span.Widen(2*second, 0)) && !slices.Contains(s.places, whereabouts{i, relay}) {
-			s.places = append(s.places, whereabouts{i, relay})
-		}
-	}
-	s.present = s.present || span.Overlaps(t.Span)
-	if watching {
-		s.watchedMs += t.spread(t.toll.WatchedMs, span)
+// A report names the relay at its end, so one who fled a failing relay at once was on it only in the fledWithin ms before.
+const fledWithin = 2 * second
+
+// notePlace notes the relay from which a session reported for some time, if a fault of that time goes by relay.
+func (t *tollTaker) notePlace(s *tolled, fault int, span clock.Span, relay string) {
+	f, place := &t.Faults[fault], whereabouts{fault, relay}
+	if (f.Relay != "" || len(f.Feeds) > 0) && span.Overlaps(f.Span.Widen(fledWithin, 0)) && !slices.Contains(s.places, place) {
+		s.places = append(s.places, place)
 	}
 }
 
@@ -175,17 +248,8 @@ func (t *tollTaker) spread(steps []int64, span clock.Span) int64 {
 	return span.Length()
 }
 
-func (t *tollTaker) settle(s *tolled) {
-	var lost [][]clock.Span
-	if len(s.marks) > 0 {
-		lost = episode.LostTime(s.marks, s.vague, t.culprits(s))
-	}
-	if t.Victims {
-		if len(lost) > 0 && len(lost[0]) > 0 {
-			t.toll.Victims = append(t.toll.Victims, Victim{Participant: s.participant, Lost: lost[0]})
-		}
-		return
-	}
+// settle counts a session, which lost some times to each fault.
+func (t *tollTaker) settle(s *tolled, lost [][]clock.Span) Totals {
 	own := Totals{Sessions: 1, WatchedMs: s.watchedMs}
 	for fault, times := range lost {
 		var ms int64
@@ -202,20 +266,14 @@ func (t *tollTaker) settle(s *tolled) {
 	if own.Affected > 0 {
 		t.toll.Affected = append(t.toll.Affected, person)
 	}
-	t.toll.addTags(s.tags, own)
+	return own
 }
 
-// culprits returns the faults as they could reach one session.
-func (t *tollTaker) culprits(s *tolled) []episode.Culprit {
-	culprits := make([]episode.Culprit, len(t.Faults))
-	for i := range t.Faults {
-		f := &t.Faults[i]
-		culprits[i] = episode.Culprit{Span: f.Span, Takes: func(from string) bool {
-			behind := func(p whereabouts) bool {
-				return p.fault == i && (f.Relay != "" && p.relay == f.Relay || slices.Contains(f.Feeds, Feed{from, p.relay}))
-			}
-			return slices.Contains(f.Senders, from) || slices.ContainsFunc(s.places, behind) || f.Tag != "" && s.tags.Get(f.Tag) == f.Value
-		}}
+// canTake reports whether a fault can have cost a session a sender's streams.
+func (t *tollTaker) canTake(fault int, s *tolled, from string) bool {
+	f := &t.Faults[fault]
+	behind := func(p whereabouts) bool {
+		return p.fault == fault && (f.Relay != "" && p.relay == f.Relay || slices.Contains(f.Feeds, Feed{from, p.relay}))
 	}
-	return culprits
+	return slices.Contains(f.Senders, from) || slices.ContainsFunc(s.places, behind) || f.Tag != "" && s.tags.Get(f.Tag) == f.Value
 }

@@ -37,6 +37,9 @@ func (a *Answer) extent(q *Question, lane Lane) error {
 	return nil
 }
 
+// countedOneByOne is the ms of debt up to which a session's owed reports are quicker to go through than to find by halving.
+const countedOneByOne = 120_000
+
 // takeCensus sets the Census and the Extent.
 func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*summary.Counts) {
 	a.Census = timeline.NewCensus(grid)
@@ -51,7 +54,12 @@ func (a *Answer) takeCensus(grid timeline.Grid, lane Lane, counts []*summary.Cou
 	now := lane.Now()
 	for slot := range lane.MayOwe(min(grid.To, now)) {
 		s, l := lane.Roster().Stay(slot), lane.Ledger(slot)
-		a.Census.AddOwed(grid, l.Paced(s), func(ends clock.Span) int { return l.Owed(s, ends, now) })
+		steady, is := l.Steady(slot, s)
+		if is && cmp.Or(l.Tip.End, s.JoinedAt) > min(grid.To, now)-countedOneByOne {
+			steady.CountDues(a.Census.Expected, grid.Span, grid.Step, now)
+		} else {
+			a.Census.AddOwed(grid, l.Paced(s), func(ends clock.Span) int { return l.Owed(s, ends, now) })
+		}
 	}
 	a.Census.Finish()
 }
