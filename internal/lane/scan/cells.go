@@ -14,6 +14,9 @@ import (
 // and one that floods the grid with names gets none.
 func (a *Answer) cells(grid *window.Grid, lane Lane, counts []*summary.Counts) (none window.GridAnswer, _ error) {
 	doubtful, vetted, err := window.Vetted(grid, lane)
+	if err == nil && !vetted {
+		doubtful, vetted, err = window.VettedByPages(grid, lane)
+	}
 	if err != nil {
 		return none, err
 	}

@@ -31,6 +31,7 @@ type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
 	rooms  *ttlcache.Cache[string, *room]
 	totals *ttlcache.Cache[totalsKey, *summary.Totals]
+	pages  *ttlcache.Cache[placeKey, *vettedPage]
 	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
 	// now is as of the latest Age.
@@ -74,9 +75,10 @@ const (
 func NewScanCache(limit int) *ScanCache {
 	const roomsShare, totalsShare = 32, 4
 	return &ScanCache{
-		places:        ttlcache.New[placeKey, *place](limit - limit/roomsShare - limit/totalsShare),
 		rooms:         ttlcache.New[string, *room](limit / roomsShare),
+		places:        ttlcache.New[placeKey, *place](limit - 2*(limit/roomsShare) - limit/totalsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
+		pages:         ttlcache.New[placeKey, *vettedPage](limit / roomsShare),
 		leastSessions: 512,
 	}
 }
@@ -103,6 +105,7 @@ func (m *ScanCache) Age(now int64) {
 	m.places.Age(now, unusedMs)
 	m.totals.Age(now, unusedMs)
 	m.rooms.Age(now, namesUnusedMs)
+	m.pages.Age(now, namesUnusedMs)
 }
 
 // room is what a room's lanes share.
