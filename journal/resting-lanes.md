@@ -45,7 +45,15 @@ The third is a person's earlier sessions. I expected that to be the hard part, b
 | a Bloom filter for each million | Not built. 120 filters take 150 MB at 1% each, and then nearly every new session hits one |
 | **a key for each session in the shard's catalog** | chosen. A registration's keys are sought in order, by up to eight goroutines |
 
-DIRECTORY
+`go test ./internal/cluster/shard -run - -bench Directory -benchtime 1x -directory-millions 16` has a million join each minute. On a very busy machine, one copy of the home took this for a session:
+
+| million | in Apply | CPU, with seals and compactions |
+| --- | --- | --- |
+| the 1st | 20 µs | 12 µs |
+| the 4th | 24 µs | 21 µs |
+| the 16th | 19 µs | 42 µs |
+
+A million a minute leaves Apply 60 µs for each. The heap was 64 MiB after the 16th, as against 53 after the first. The CPU does rise, by about 7 µs each time the directory doubles. 120 million were not measured.
 
 ## What is left
 
