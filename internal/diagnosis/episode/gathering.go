@@ -95,3 +95,18 @@ func attendanceIn(roll []window.Outcome, g *Group) map[Audience]Attendance {
 	}
 	return counts
 }
+
+// awaitsSender reports whether a suspected loss lies in the ten seconds after its sender's last report, in which the stream was still flowing.
+func (q *Search) awaitsSender(l Loss) bool {
+	from := q.Senders[l.From]
+	if from == nil || len(from.reported) == 0 {
+		return false
+	}
+	heard := from.reported[len(from.reported)-1].To
+	if share(l.LostMs, l.Span, q.Span.Intersect(clock.Span{From: heard, To: heard + GatheredMs})) < NoticeMs {
+		return false
+	}
+	off, sparse := from.idle(l.Stream)
+	last := clock.Span{From: heard - promptMs, To: heard}
+	return off.Overlap(last)+sparse.Overlap(last) == 0
+}

@@ -32,6 +32,8 @@ type Search struct {
 	MissedSpeech bool
 	// BesideSwitch says that they lost more of a stream than its sender's switching it off and on explains.
 	BesideSwitch bool
+	// Unconfirmed says that less of a stream came lately, and that its sender may still be gathering the reports which tell whether that was a loss.
+	Unconfirmed bool
 	// Undated says that a long report of theirs has a loss that may lie in the span or outside it.
 	Undated bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
@@ -148,6 +150,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	}
 	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
 		q.noteDoubts(sessions)
+		q.Unconfirmed = slices.ContainsFunc(suspected, q.awaitsSender)
 		for _, viewings := range sessions {
 			q.followHints(viewings)
 		}

@@ -72,6 +72,12 @@ var ruleSparedGathering = rule{
 	missing:  "the reports of the other viewers",
 }
 
+var ruleUnconfirmed = rule{
+	name:     ruleSenderUnheard.name,
+	sentence: "Inconclusive: less picture or speech reached {viewer} than before, and the sender's reports, which would tell whether any was lost, have not come yet.",
+	missing:  "the sender's reports",
+}
+
 // withGatherers returns the facts as they will be if all who are unheard were spared. They ask for no further evidence.
 func (f *facts) withGatherers(attendance map[episode.Audience]episode.Attendance) *facts {
 	further := *f.further

@@ -75,6 +75,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleFaint, counselInconclusive
 	case q.MissedSpeech:
 		r, c = ruleMissedSpeech, counselInconclusive
+	case q.Unconfirmed:
+		r, c = ruleUnconfirmed, counselInconclusive
 	case q.BesideSwitch:
 		r, c = ruleBesideSwitch, counselInconclusive
 	case q.MicrophoneFellSilent():

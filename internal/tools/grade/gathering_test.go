@@ -98,7 +98,7 @@ type twoPaces struct {
 	final            bool
 }
 
-type paceCounts struct{ tickets, blames, gatheredBlames, incidents atomic.Int64 }
+type paceCounts struct{ tickets, blames, gatheredBlames, healthy, incidents atomic.Int64 }
 
 func playAtTwoPaces(t *testing.T, play func(*twoPaces) error) {
 	var counts paceCounts
@@ -113,8 +113,8 @@ func playAtTwoPaces(t *testing.T, play func(*twoPaces) error) {
 		room := kinds[i%len(kinds)].Build(uint64(*gatheringFirstSeed+i/len(kinds)), scenario.Options{}) //nolint:gosec // not negative
 		return play(&twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: &counts})
 	})
-	summary := fmt.Sprintf("of %d tickets, %d blame somebody, and %d with gathering, which has %d incidents",
-		counts.tickets.Load(), counts.blames.Load(), counts.gatheredBlames.Load(), counts.incidents.Load())
+	summary := fmt.Sprintf("of %d tickets, %d blame somebody, and %d with gathering, which calls %d healthy and has %d incidents",
+		counts.tickets.Load(), counts.blames.Load(), counts.gatheredBlames.Load(), counts.healthy.Load(), counts.incidents.Load())
 	if err != nil || counts.gatheredBlames.Load() == 0 || counts.incidents.Load() == 0 {
 		t.Errorf("%s; the error is %v", summary, err)
 	}
@@ -158,6 +158,9 @@ func (p *twoPaces) compareVerdicts(room *scenario.Scenario, ticket truth.Ticket)
 	}
 	if gathered.Culprit != "" {
 		p.counts.gatheredBlames.Add(1)
+	}
+	if gathered.Side == verdict.None {
+		p.counts.healthy.Add(1)
 	}
 	if gathered.Blame == prompt.Blame && (gathered.End == 0 || prompt.End != 0) {
 		return nil
@@ -217,20 +220,31 @@ func TestTheHealthyReportsThatACrashLosesBlameNobodyInnocent(t *testing.T) {
 	})
 }
 
+// compareOnce is compare on one seed of one kind, so many ms into its event.
+func compareOnce(t *testing.T, kind string, seed uint64, after int64) {
+	t.Parallel()
+	kinds, err := scenario.Select(kind)
+	if err != nil {
+		t.Fatal(err)
+	}
+	room := kinds[0].Build(seed, scenario.Options{})
+	p := twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
+	if err := p.compare(room.Event + after); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // In each of these, a provider's fault was once blamed on a sender or a relay, by a verdict or an incident.
 func TestTwoHitViewersWhoReportFirstConvictNoSender(t *testing.T) {
 	for kind, seed := range map[string]uint64{"provider": 2, "country": 2, "provider-in-one-room": 2, "provider-both-ways": 3, "provider-fills-relay": 4} {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			kinds, err := scenario.Select(kind)
-			if err != nil {
-				t.Fatal(err)
-			}
-			room := kinds[0].Build(seed, scenario.Options{})
-			p := twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
-			if err := p.compare(room.Event + 7000); err != nil {
-				t.Fatal(err)
-			}
-		})
+		t.Run(kind, func(t *testing.T) { compareOnce(t, kind, seed, 7000) })
 	}
+}
+
+func TestASenderWhoIsCutOffWithGatheredReportsConvictsNoRelay(t *testing.T) {
+	compareOnce(t, "provider-fills-relay", 106, 14_000)
+}
+
+func TestASlowPictureIsNotCalledHealthyWhileItsSenderGathers(t *testing.T) {
+	compareOnce(t, "even-encoder", 4, 3000)
 }
