@@ -23,7 +23,7 @@ So the next gain lies in tickets whose cost does not grow with the room, and aft
 
 - **More tickets are undecided:** 6 points more on the standard mix, and 17 on the wide. The ticket that wakes a room is answered before the room's reports arrive. Letting it wait for them would take about half a second, which would set the p99. That option has not been built.
 - **A stored report takes 1.2 bytes more.** The load now has four tags a session, and lanes keep marks for cohorts. We have not split the rise between them.
-- **Prompt acks' p99 rose from 0.4 to 1.4 s.** We have not found why.
+- **Prompt acks' p99 rose from 0.4 to 1.4 s.** That was [the benchmark's own doing](whom-to-wake.md#prompt-acks).
 
 ## JetStream
 

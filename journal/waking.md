@@ -1,5 +1,7 @@
 # Gathering by default, and waking a room
 
+[Whom to wake](whom-to-wake.md) supersedes what tickets and shared trouble wake, and [gatherers](gatherers.md) the wrong blames that were left.
+
 ## The problem
 
 Half of the servers' CPU went to the edges, and most of that to messages and not to reports. [A pace](pace.md) existed, but was off, as it doubled the live tickets that got no answer.

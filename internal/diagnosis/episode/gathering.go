@@ -19,22 +19,8 @@ const (
 // Gathering returns the time on which the troubled have reported and the healthy may not have. It is empty if that is after the group's episode.
 // The present is taken from the reports that were read and not from a clock, so that the same reports always give the same verdict.
 func (q *Search) Gathering(g *Group) clock.Span {
-	var newest int64
-	note := func(a *account.Account) {
-		if n := len(a.Reports); n > 0 {
-			newest = max(newest, a.Reports[n-1].At.End-int64(a.Reports[n-1].At.Err))
-		}
-	}
-	for i := range q.Accounts {
-		note(&q.Accounts[i])
-	}
-	for _, sender := range q.Senders {
-		for _, a := range sender.accounts {
-			note(a)
-		}
-	}
 	core := g.Episodes[0].CoreSpan()
-	newest = max(newest, core.To, q.audienceHeard)
+	newest := max(q.newestReport(), core.To)
 	if newest-GatheredMs >= core.To || newest+2*report.DefaultDur >= q.Reads.To {
 		return clock.Span{}
 	}
@@ -99,14 +85,35 @@ func attendanceIn(roll []window.Outcome, g *Group) map[Audience]Attendance {
 // awaitsSender reports whether a suspected loss lies in the ten seconds after its sender's last report, in which the stream was still flowing.
 func (q *Search) awaitsSender(l Loss) bool {
 	from := q.Senders[l.From]
-	if from == nil || len(from.reported) == 0 {
+	goesOn := func(a *account.Account) bool { return len(a.Reports) > 0 && !a.Reports[len(a.Reports)-1].Last.On() }
+	if from == nil || len(from.reported) == 0 || !slices.ContainsFunc(from.accounts, goesOn) {
 		return false
 	}
 	heard := from.reported[len(from.reported)-1].To
-	if share(l.LostMs, l.Span, q.Span.Intersect(clock.Span{From: heard, To: heard + GatheredMs})) < NoticeMs {
+	unheard := clock.Span{From: heard, To: heard + GatheredMs}
+	if q.newestReport() >= unheard.To || share(l.LostMs, l.Span, q.Span.Intersect(unheard)) < NoticeMs {
 		return false
 	}
 	off, sparse := from.idle(l.Stream)
 	last := clock.Span{From: heard - promptMs, To: heard}
 	return off.Overlap(last)+sparse.Overlap(last) == 0
+}
+
+// newestReport is when the latest report ends that the search has read.
+func (q *Search) newestReport() int64 {
+	newest := q.audienceHeard
+	note := func(a *account.Account) {
+		if n := len(a.Reports); n > 0 {
+			newest = max(newest, a.Reports[n-1].At.End-int64(a.Reports[n-1].At.Err))
+		}
+	}
+	for i := range q.Accounts {
+		note(&q.Accounts[i])
+	}
+	for _, sender := range q.Senders {
+		for _, a := range sender.accounts {
+			note(a)
+		}
+	}
+	return newest
 }
