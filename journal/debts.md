@@ -24,9 +24,9 @@ A calendar that reached back to the stragglers would have taken five times the m
 | --- | --- | --- |
 | steady sessions' debts | 18 | 1 |
 | an open second's reports, which are now counted by the millisecond once they are over 512 | 8 | 2 |
-| sealed reports, from running totals that a storm shares until the next seal | 9 | 2 |
+| sealed reports, from running totals that a storm shares until the next seal | 7 | 2 |
 
-Naming the awaited took 16 µs. A lane now stops at the first id that cannot beat the five of the lanes before it, which gains little with these five lanes and more with 41 on a node. The watermark is kept between changes too.
+Naming the awaited took 14 µs. A lane now stops at the first id that cannot beat the five of the lanes before it, which gains little with these five lanes and more with 41 on a node. The watermark is kept between changes too.
 
 ## A wrong guess
 
@@ -34,4 +34,5 @@ I took the sessions that are not steady to be a handful. In the profile of a rea
 
 ## What is left
 
+In one overloaded run of a million, which served 310 tickets a second, all of coverage took about 6.6 µs for each lane and ticket. Of that, 2.4 keep the windows and the calendar current, and do not grow with the tickets. So the aim of one or two is missed.
 Sessions that crashed stay in the plain list for good, at about 4 ns each. A span of 1,001 to 1,099 ms, and one that began over eight minutes ago, take the slower ways.

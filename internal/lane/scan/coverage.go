@@ -97,6 +97,9 @@ func (n *namer) Wants(slot uint32) bool {
 }
 
 func (n *namer) Take(slot uint32) {
+	if n.named == nil {
+		n.named = make([]Member, 0, maxNamed+1)
+	}
 	n.named = admit(n.named, n.lane, slot, weight(n.lane.Roster().Session(slot), n.complainant))
 }
 
