@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/report"
 )
+
+const stormGCPercent = 400
 
 // Options say how a part is run on this machine.
 type Options struct {
@@ -100,6 +103,8 @@ func (c *conductor) run(ctx context.Context) error {
 	c.say("%d workers; ramp from %s, measuring from %s to %s", p.Workers(),
 		time.UnixMilli(p.Start).Format(time.TimeOnly), p.Measured().Format(time.TimeOnly), p.End().Format(time.TimeOnly))
 	watching.Go(func() { c.nodes.Watch(ctx, balancer.CheckEvery, c.announce) })
+	// A storm makes much garbage beside a small heap, and each collection would take cores from the servers.
+	usualGC := debug.SetGCPercent(stormGCPercent)
 	var beside sync.WaitGroup
 	beside.Go(func() {
 		own := tally.MeterSelf(ctx, &p.Load)
@@ -119,6 +124,7 @@ func (c *conductor) run(ctx context.Context) error {
 		cancel()
 	}
 	beside.Wait()
+	debug.SetGCPercent(usualGC)
 	if err == nil && !p.AckOnly {
 		c.say("checking")
 		c.check(ctx, samples)

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/plan"
@@ -53,6 +54,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 			nodes.Use(inTurn)
 		}
 	}()
+	go runtimetune.KeepHugePages(ctx)
 	result, err := crowd.Run(ctx, a.Plan, a.Worker, nodes)
 	if err != nil {
 		return err

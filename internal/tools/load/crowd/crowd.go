@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -72,6 +73,8 @@ type session struct {
 	link    *link
 	channel uint64
 	made    int64 // reports
+	// nextDue is when its next report is sent, or never. It spares each ack a wait for the simulation's memory.
+	nextDue int64
 	alarm   int64 // the time of its one live alarm
 	resting int64 // no Hello before this time
 	askTime bool
@@ -133,7 +136,7 @@ func (c *crowd) cast(rooms *mix.Mix, seats []int) {
 				break
 			}
 			s := &session{Sample: Sample{Seat: seat, Nth: nth}, stream: stream, joins: stream.Person.JoinedAt, keynote: seat < p.Keynote}
-			s.box.Phase = outbox.AnyPhase()
+			s.box.Phase, s.nextDue = outbox.AnyPhase(), c.nextDue(stream)
 			if s.keynote && !p.JoinInRamp {
 				s.joins = max(s.joins, p.Start+p.Ramp.Milliseconds()*int64(seat)/int64(p.Keynote))
 			} else if !s.keynote {
@@ -218,6 +221,15 @@ func Blank() report.Report {
 
 // due is when a report is sent. As the rooms close, stragglers send all that they have.
 func (c *crowd) due(d world.Delivery) int64 { return min(d.At, c.closes) }
+
+const never = math.MaxInt64
+
+func (c *crowd) nextDue(stream *world.Stream) int64 {
+	if d, more := stream.Peek(); more {
+		return c.due(d)
+	}
+	return never
+}
 
 // offer and ack count one report. The caller holds mu.
 

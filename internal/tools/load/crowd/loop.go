@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/outbox"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/internal/tools/load/socket"
 	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/report"
@@ -120,6 +121,7 @@ func (l *loop) turn(ctx context.Context) error {
 	for l.redials.step(l.ms, func(_ int64, k *link) { l.dial(ctx, k) }) {
 	}
 	for range ticksPerTurn {
+		fetch(l.alarms.coming(l.ms))
 		if !l.alarms.step(l.ms, l.ring) {
 			break
 		}
@@ -130,6 +132,20 @@ func (l *loop) turn(ctx context.Context) error {
 		l.talk(k)
 	}
 	return err
+}
+
+// fetch asks for the memory of all the sessions that are about to wake. Each has been idle for a second or more,
+// and one after another they would wait for it for longer than their reports take to make.
+func fetch(waking []alarm[*session]) {
+	for _, a := range waking {
+		prefetch.Of(a.who).Fetch()
+	}
+	for _, a := range waking {
+		prefetch.Of(a.who.stream).Fetch()
+	}
+	for _, a := range waking {
+		prefetch.Of(a.who.stream.Person).Fetch()
+	}
 }
 
 func (l *loop) ring(at int64, s *session) {
@@ -148,14 +164,9 @@ func (l *loop) ring(at int64, s *session) {
 // wake makes the session's due reports, queues it to talk, and sets its next alarm.
 func (l *loop) wake(s *session) {
 	next := l.ms + lookEvery
-	for s.box.Open() && s.box.Len() < outbox.Window {
-		d, ok := s.stream.Peek()
-		if !ok {
-			break
-		}
-		if due := l.due(d); due > l.ms {
-			s.putOffUntil = l.nextTurn(s, due)
-			next = max(min(next, due), s.putOffUntil)
+	for s.box.Open() && s.box.Len() < outbox.Window && s.nextDue != never {
+		if s.nextDue > l.ms {
+			next = max(min(next, s.nextDue), l.nextTurn(s, s.nextDue))
 			break
 		}
 		l.makeReport(s)
@@ -187,7 +198,7 @@ func (l *loop) makeReport(s *session) {
 	d, _ := s.stream.Next(r)
 	due := l.due(d)
 	l.offer(s, due)
-	s.made = r.Seq + 1
+	s.made, s.nextDue = r.Seq+1, l.nextDue(s.stream)
 	// A report that was held up for long is old news, and its alarm would have lapsed.
 	if l.plan.PerMessage == 0 && d.At-d.End < staleMillis {
 		s.box.Gather(&l.scratch, r, due)
@@ -243,6 +254,9 @@ func (l *loop) talk(k *link) {
 		return
 	}
 	k.talked = l.ms
+	for _, s := range k.queue {
+		prefetch.Of(s).Fetch()
+	}
 	flushed, err := k.conn.Flush()
 	for flushed && err == nil && len(k.queue) > 0 {
 		if message := l.compose(k); len(message) > 0 {
@@ -351,7 +365,7 @@ func (l *loop) handle(s *session, f *wire.Frame) error {
 			return errSentAway
 		}
 	}
-	if _, more := s.stream.Peek(); more || s.box.Len() > 0 {
+	if s.nextDue != never || s.box.Len() > 0 {
 		l.wake(s)
 	} else {
 		l.detach(s)

@@ -27,6 +27,14 @@ func (w *wheel[T]) add(at int64, who T) {
 	*slot = append(*slot, alarm[T]{at, who})
 }
 
+// coming returns the alarms in the slot of the next tick, if that is due by now.
+func (w *wheel[T]) coming(now int64) []alarm[T] {
+	if w.next*tickMillis > now {
+		return nil
+	}
+	return w.slots[w.next%wheelSlots]
+}
+
 // step runs one tick, if one is due by now, and says whether it did. Alarms that ring may set others.
 func (w *wheel[T]) step(now int64, ring func(at int64, who T)) bool {
 	tick := w.next * tickMillis
