@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -89,7 +88,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config:   config,
 		clock:    skew.NewMonitor(config.Now, func() time.Duration { return time.Since(start) }),
-		hub:      hubChoice{seed: maphash.MakeSeed(), end: func() {}},
+		hub:      newHubChoice(start),
 		changed:  make(chan struct{}),
 		stirred:  make(chan struct{}, 1),
 		contacts: map[string]*contact{},

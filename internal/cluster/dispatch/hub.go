@@ -31,6 +31,11 @@ type hubChoice struct {
 	end    context.CancelFunc
 }
 
+// newHubChoice counts the start as a use, since an edge then sends a heartbeat to every shard.
+func newHubChoice(start time.Time) hubChoice {
+	return hubChoice{usedAt: start, seed: maphash.MakeSeed(), end: func() {}}
+}
+
 // Hub returns an edge's hub, and a context that ends when the calls to it should be given up. The address is
 // empty in a node, in a small cluster, and while no node is known to be fit, as it is at the first call in a while.
 func (c *Client) Hub() (addr string, tenure context.Context) {

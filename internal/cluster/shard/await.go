@@ -31,5 +31,5 @@ func (s *Shard) heartbeat(c *command.Heartbeat) (command.Result, error) {
 			h.mu.Unlock()
 		}
 	}
-	return command.Result{OthersServe: c.Condition == watermark.Refusing && s.counters.Timekeeper.SomeServe()}, nil
+	return command.Result{OthersServe: c.Condition == watermark.Refusing && s.counters.Timekeeper.OthersServe()}, nil
 }

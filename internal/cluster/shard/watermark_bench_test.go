@@ -9,7 +9,8 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
-// BenchmarkGatewayClocks gives what one copy of a shard spends on so many gateways, if each sends only heartbeats and one in ten has fallen silent.
+// BenchmarkGatewayClocks gives what one copy of a shard spends on so many gateways, if each sends only heartbeats,
+// one in ten has fallen silent, and one in ten is overloaded.
 func BenchmarkGatewayClocks(b *testing.B) {
 	for _, gateways := range []int{10, 1000, 5000} {
 		b.Run(fmt.Sprint(gateways), func(b *testing.B) {
@@ -18,7 +19,11 @@ func BenchmarkGatewayClocks(b *testing.B) {
 			s, index := r.shards[0], uint64(len(r.shards[0].log))
 			beats := make([][]byte, gateways)
 			for i := range beats {
-				beats[i] = command.Encode(command.KindHeartbeat, &command.Heartbeat{Gateway: watermark.GatewayID(fmt.Sprint(i), 0)})
+				beat := command.Heartbeat{Gateway: watermark.GatewayID(fmt.Sprint(i), 0)}
+				if i%10 == 1 {
+					beat.Condition = watermark.Refusing
+				}
+				beats[i] = command.Encode(command.KindHeartbeat, &beat)
 			}
 			timed := func(entry []byte) time.Duration {
 				index++

@@ -175,8 +175,17 @@ func (k *Timekeeper) swamped() bool {
 	return heard[Swamped] > 0 || heard[Refusing] > max(1, heard[Serving])
 }
 
-// SomeServe reports whether a client that one gateway refuses could deliver at another.
-func (k *Timekeeper) SomeServe() bool { return k.conditions()[Serving] > 0 && !k.swamped() }
+// someServe reports whether a client that one gateway refuses could deliver at another.
+func (k *Timekeeper) someServe() bool { return k.conditions()[Serving] > 0 && !k.swamped() }
+
+// OthersServe is someServe as advice to a gateway that refuses, and moves no clock. It counts the gateways
+// only once between two ticks, or else an overload would cost a shard the square of their number.
+func (k *Timekeeper) OthersServe() bool {
+	if k.advice == nil {
+		k.advice = new(k.someServe())
+	}
+	return *k.advice
+}
 
 // conditions counts the gateways in each.
 func (k *Timekeeper) conditions() (counts [Leaving + 1]int) {
@@ -188,7 +197,7 @@ func (k *Timekeeper) conditions() (counts [Leaving + 1]int) {
 
 // runGateways takes a span in which the shard's own clock runs, before that has counted it.
 func (k *Timekeeper) runGateways(during clock.Span, lateness int64) {
-	someServe := k.SomeServe()
+	someServe := k.someServe()
 	for id, g := range k.Gateways {
 		if c := g.Clock; c != nil && c.Serving.Comeback == 0 && slices.Equal(c.Serving.Served, k.Served) {
 			g.Clock = nil // it last stood over an allowance ago

@@ -89,6 +89,8 @@ type Timekeeper struct {
 	// Gateways has those that deliver to the shard, by their ids. LastGateway is the number that was given out last.
 	Gateways    map[uint64]*gateway `cbor:",omitempty"`
 	LastGateway Gateway             `cbor:",omitempty"`
+	// advice is what OthersServe has said since the last tick.
+	advice *bool
 }
 
 // Clone returns a copy that shares nothing that changes.
@@ -136,7 +138,7 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
-	k.Margin = t.Margin
+	k.Margin, k.advice = t.Margin, nil
 	if k.runs(since, t.Serving && !wasDown && !k.swamped()) {
 		k.runGateways(since, t.Lateness+t.Margin)
 		k.serve(since, t.Lateness+t.Margin, &k.LogTime.Overdue)
