@@ -40,7 +40,11 @@ func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error)
 	// Whole seconds let a storm's tickets ask the same few questions.
 	const second = 1000
 	span := clock.Span{From: (gathering.From/second-1)*second + second/2, To: (until-1)/second*second + second/2}
-	pending := &pendingProbe{Probe: window.RollCall(span, q.Reads)}
+	var senders []string
+	for _, e := range g.Episodes {
+		senders = append(senders, e.From)
+	}
+	pending := &pendingProbe{Probe: window.RollCall(senders, span, q.Reads)}
 	q.pendingProbes = append(q.pendingProbes, pending)
 	return func() (map[Audience]Attendance, error) {
 		if pending.answer == nil {
@@ -48,7 +52,7 @@ func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error)
 				return nil, err
 			}
 		}
-		return attendanceIn(pending.answer.Spelled().Outcomes, g), nil
+		return attendanceIn(pending.answer.Spelled().Outcomes), nil
 	}
 }
 
@@ -72,12 +76,11 @@ func (q *Search) gridOn(g *Group, span clock.Span) window.Grid {
 	return grid
 }
 
-func attendanceIn(roll []window.Outcome, g *Group) map[Audience]Attendance {
-	counts := map[Audience]Attendance{}
+func attendanceIn(roll []window.Outcome) map[Audience]Attendance {
+	counts := make(map[Audience]Attendance, len(roll))
 	for i := range roll {
-		if o := &roll[i]; slices.ContainsFunc(g.Episodes, func(e *Episode) bool { return e.From == o.From }) {
-			counts[Audience{o.From, o.Relay}] = Attendance{o.Classes[window.Heard] + o.Classes[window.Unheard], o.Classes[window.Heard]}
-		}
+		o := &roll[i]
+		counts[Audience{o.From, o.Relay}] = Attendance{o.Classes[window.Heard] + o.Classes[window.Unheard], o.Classes[window.Heard]}
 	}
 	return counts
 }

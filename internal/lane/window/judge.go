@@ -161,7 +161,11 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 		var t traces
 		class := ch.spared
 		if len(trails) > 0 && trails[0].track.sender() <= ch.sender || a.reported != j.whole || a.moved {
-			trails = ch.join(trails, first, a.reported, &t)
+			if ch.simple && s.subscription != 0 {
+				trails = ch.joinSimply(trails, first, a.reported, &t)
+			} else {
+				trails = ch.join(trails, first, a.reported, &t)
+			}
 			if a.moved {
 				// Whoever got away sooner was hit for less long, by the same fault.
 				t.watched &= a.stay
@@ -192,19 +196,24 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 }
 
 func (j *judge) voteOf(class Class, lost bool, t *traces) vote {
-	switch {
-	case class == unseen:
+	if class == unseen {
 		if !lost && (t.quiet&j.Core).Len() >= max(1, j.Need) {
 			return 1 << silentCounter
 		}
 		return 0
-	case class >= Grazed:
-		// Over a long episode, nearly everybody loses a stray packet at some time.
-		if hit := t.touched & j.Core; 4*(t.starved&hit).Len() >= max(1, hit.Len()) {
-			return 1<<class | 1<<starvedCounter
-		}
 	}
-	return 1 << class
+	// Over a long episode, nearly everybody loses a stray packet at some time.
+	hit := t.touched & j.Core
+	starved := bit(class >= Grazed) & bit(4*(t.starved&hit).Len() >= max(1, hit.Len()))
+	return 1<<(class%8) | vote(starved)<<starvedCounter
+}
+
+// bit is 1 for true, and compiles without a branch.
+func bit(holds bool) uint8 {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // joinStints is attend for a session that had no view, or several.
@@ -277,28 +286,47 @@ func (j *judge) classify(t *traces) Class {
 	if seen == 0 {
 		return unseen
 	}
-	if t.touched == 0 && j.vouches(t.watched, t.unsent) {
-		return Clean // as most are
-	}
 	need := max(1, min(j.Need, (seen.Len()+1)/2))
 	heavy, touched := t.heavy.widen(j.Slack)&seen, t.touched.widen(j.Slack)&seen
-	opened := j.Opening&^t.watched != 0 || j.Opening&touched != 0 || j.Opening == 0
-	switch {
-	case heavy.Len() >= need && opened && t.sharp&j.Lead != 0:
-		return Already
-	case heavy.Len() >= need && opened:
-		return Together
-	case heavy.Len() >= need:
-		return Later
-	case !j.vouches(t.watched, t.unsent):
-		return unseen
-	case touched.Len() >= need && opened:
-		return Grazed
-	case touched != 0:
-		return Partly
-	}
-	return Clean
+	opened := bit(j.Opening&^t.watched|j.Opening&touched != 0) | bit(j.Opening == 0)
+	vouched := t.watched&j.around == j.around || j.vouches(t.watched, t.unsent)
+	return classes[bit(heavy.Len() >= need)*mostlyHit|opened*fromOpening|bit(t.sharp&j.Lead != 0)*hitBefore|
+		bit(vouched)*wouldShow|bit(touched.Len() >= need)*mostlyTouched|bit(touched != 0)*everTouched]
 }
+
+// What a class follows from.
+const (
+	mostlyHit uint8 = 1 << iota
+	fromOpening
+	hitBefore
+	wouldShow
+	mostlyTouched
+	everTouched
+)
+
+// classes is a table because the processor cannot foresee a straggler's class, and a probe of a million viewers judges 20,000 of them.
+var classes = func() (table [256]Class) {
+	for traits := range table {
+		has := func(all uint8) bool { return uint8(traits)&all == all }
+		switch class := &table[traits]; {
+		case has(mostlyHit | fromOpening | hitBefore):
+			*class = Already
+		case has(mostlyHit | fromOpening):
+			*class = Together
+		case has(mostlyHit):
+			*class = Later
+		case !has(wouldShow):
+			*class = unseen
+		case has(mostlyTouched | fromOpening):
+			*class = Grazed
+		case has(everTouched):
+			*class = Partly
+		default:
+			*class = Clean
+		}
+	}
+	return table
+}()
 
 // vouches reports whether reports on these ticks would have shown the episode. Missing reports are not health.
 func (j *judge) vouches(watched, unsent Ticks) bool {

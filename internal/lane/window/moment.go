@@ -124,7 +124,7 @@ func beginMoments(q *Query, r *roster.Roster, sofar *Answer) []asking {
 		m := &q.Moments[i]
 		one := asking{moment: m, roster: r, probe: new(Probe)}
 		if m.Relay != "" {
-			*one.probe = RollCall(clock.Instant(m.At), clock.Always)
+			*one.probe = RollCall(nil, clock.Instant(m.At), clock.Always)
 		}
 		if sofar != nil && i < len(sofar.Moments) && m.Limit > 0 && len(sofar.Moments[i].Sufferers) == m.Limit {
 			one.bar = sofar.Moments[i].Sufferers[m.Limit-1].Session

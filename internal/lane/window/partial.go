@@ -16,8 +16,9 @@ type partial struct {
 	sources         []sending
 	// hits is when some sessions were hit, and on which relay: those that answer is not told of in another way.
 	hits []relayHit
-	// statuses is by story, for those that a raster had when it was counted.
+	// statuses and hitOf are by story, for those that a raster had when it was counted.
 	statuses []status
+	hitOf    []Ticks
 }
 
 // sending is a session that was sending through a relay.
@@ -129,5 +130,5 @@ func (j *judge) near() uint32 {
 
 func (p *partial) bytes() int {
 	const fixed, source, hit = 768, 8, 16
-	return fixed + p.count.bytes() + source*cap(p.sources) + hit*cap(p.hits) + cap(p.statuses)
+	return fixed + p.count.bytes() + source*cap(p.sources) + hit*cap(p.hits) + 9*cap(p.statuses)
 }

@@ -3,6 +3,8 @@ package window
 import (
 	"cmp"
 	"math/bits"
+	"slices"
+	"sort"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -227,6 +229,8 @@ type ProbeAnswer struct {
 	Witnesses []verdict.Witness
 	Named     []verdict.Witness
 	Limit     int
+	// ownsWitnesses says that no lane and no other answer has that list.
+	ownsWitnesses bool
 }
 
 func compareOutcomes(a, b *Outcome) int {
@@ -260,20 +264,33 @@ func (a *ProbeAnswer) merge(b *ProbeAnswer) {
 	a.Near.add(&b.Near)
 	a.Sum.Merge(b.Sum)
 	a.Limit = max(a.Limit, b.Limit)
-	a.Witnesses = firstWitnesses(a.Witnesses, b.Witnesses, a.Limit)
+	a.mergeWitnesses(b)
 	a.Named = sorted.First(a.Named, b.Named, len(a.Named)+len(b.Named), compareWitnesses)
 }
 
-// firstWitnesses returns the first of two lists. It changes neither, and may return one of them: where ids are given out in order, a lane's are neighbours.
-func firstWitnesses(a, b []verdict.Witness, limit int) []verdict.Witness {
-	suffices := func(a, b []verdict.Witness) bool {
-		return len(b) == 0 || len(a) == limit && limit > 0 && a[limit-1].Session < b[0].Session
+// mergeWitnesses shares a lane's list, which never changes, for as long as it can. Where ids are given out in order, a lane's are neighbours.
+func (a *ProbeAnswer) mergeWitnesses(b *ProbeAnswer) {
+	suffices := func(first, other []verdict.Witness) bool {
+		return len(other) == 0 || len(first) == a.Limit && a.Limit > 0 && first[a.Limit-1].Session < other[0].Session
 	}
 	switch {
-	case suffices(a, b):
-		return a
-	case suffices(b, a):
-		return b
+	case suffices(a.Witnesses, b.Witnesses):
+		return
+	case suffices(b.Witnesses, a.Witnesses) && !b.ownsWitnesses:
+		a.Witnesses, a.ownsWitnesses = b.Witnesses, false
+		return
+	case !a.ownsWitnesses:
+		a.Witnesses, a.ownsWitnesses = slices.Grow(slices.Clip(a.Witnesses), len(b.Witnesses)), true
 	}
-	return sorted.First(append(make([]verdict.Witness, 0, len(a)+len(b)), a...), b, limit, compareWitnesses)
+	// Most lanes add one or two, so each is sought and not merged.
+	const few = 8
+	if len(b.Witnesses) > few {
+		a.Witnesses = sorted.First(a.Witnesses, b.Witnesses, a.Limit, compareWitnesses)
+		return
+	}
+	for _, w := range b.Witnesses {
+		at := sort.Search(len(a.Witnesses), func(i int) bool { return a.Witnesses[i].Session > w.Session })
+		a.Witnesses = slices.Insert(a.Witnesses, at, w)
+	}
+	a.Witnesses = a.Witnesses[:min(len(a.Witnesses), a.Limit)]
 }

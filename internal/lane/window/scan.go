@@ -156,7 +156,7 @@ func (a *asking) listWitnesses(statusOf func(slot uint32) status) {
 		if a.pastBar(slot) {
 			break
 		}
-		if list == nil {
+		if list == nil && a.bar == "" {
 			list = make([]verdict.Witness, 0, min(a.answer.Limit, a.roster.Len()))
 		}
 		list = append(list, witness(a.roster, slot, found))

@@ -53,12 +53,16 @@ func (p *Probe) match(id track, of *Stream) watchedTrack {
 // selector is how a session is judged on one sender.
 type selector struct {
 	sender uint32
+	// probed says that the probe lists a lost stream of the sender.
+	probed bool
 	// lost says that the tracks are among the probe's, and unsent is when the sender had nothing to send on any.
 	lost   bool
 	unsent Ticks
 	tracks []watchedTrack
 	// spared is the class of a session that reported throughout, and has no sign on them.
 	spared Class
+	// simple says that it has all of the sender's tracks, that the probe vouches for them, and that they count on the same ticks.
+	simple bool
 }
 
 // watch notes that a session took in a subscription's tracks during some ticks.
@@ -100,10 +104,11 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 			best = max(best, t.match)
 		}
 	}
-	ch := selector{sender: tracks[0].sender(), lost: best >= sameKind, unsent: j.whole}
+	ch := selector{sender: tracks[0].sender(), probed: tracks[0].match != unrelated, lost: best >= sameKind, unsent: j.whole}
 	// A sibling track says nothing of the lost one: audio survives much that video does not.
 	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
 	var watched Ticks
+	ch.simple = len(ch.tracks) == len(tracks)
 	for i := range ch.tracks {
 		t := &ch.tracks[i]
 		if away := reported &^ t.ticks; away != 0 && t.picture {
@@ -111,9 +116,25 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 			t.ticks &^= away.prolong(j.keyFrameTicks)
 		}
 		ch.unsent, watched = ch.unsent&t.idle, watched|t.ticks&^t.idle
+		ch.simple = ch.simple && t.vouched && t.ticks&^t.idle == ch.tracks[0].ticks&^ch.tracks[0].idle
 	}
 	ch.spared = j.classify(&traces{watched: watched, unsent: ch.unsent})
 	return ch
+}
+
+// joinSimply is join for a simple selector, and trails that are on no other of the sender's tracks.
+func (ch *selector) joinSimply(trails []trail, first uint, reported Ticks, all *traces) []trail {
+	var touched, heavy, sharp, starved Ticks
+	for ; len(trails) > 0 && trails[0].track.sender() <= ch.sender; trails = trails[1:] {
+		if s := &trails[0]; s.track.sender() == ch.sender {
+			touched, heavy = touched|s.touched.from(first), heavy|s.heavy.from(first)
+			sharp, starved = sharp|s.sharp.from(first), starved|s.starved.from(first)
+		}
+	}
+	counted := ch.tracks[0].ticks & reported &^ ch.tracks[0].idle
+	all.watched, all.unsent = counted, ch.unsent
+	all.touched, all.heavy, all.sharp, all.starved = touched&counted, heavy&counted, sharp&counted, starved&counted
+	return trails
 }
 
 // join joins a session's signs on the tracks of a selector, on a ruler that begins at one of a page's ticks.

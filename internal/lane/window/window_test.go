@@ -263,7 +263,7 @@ func TestClasses(t *testing.T) {
 
 func TestRollCall(t *testing.T) {
 	lane := laneOf(t, slices.Concat(viewer("back", "  ??"), viewer("gathering", "    ????"), viewer("gone", "????????"), viewer("hit", "########")))
-	p := RollCall(clock.Span{From: epoch + 15_000, To: epoch + 20_500}, clock.Span{From: epoch, To: epoch + 40_000})
+	p := RollCall([]string{"host"}, clock.Span{From: epoch + 15_000, To: epoch + 20_500}, clock.Span{From: epoch, To: epoch + 40_000})
 	heard, unheard := [Classes]int{Heard: 1}, [Classes]int{Unheard: 1}
 	want := &ProbeAnswer{Outcomes: []Outcome{
 		{From: "host", Relay: "back", Classes: heard}, {From: "host", Relay: "gathering", Classes: unheard}, {From: "host", Relay: "hit", Classes: heard},
