@@ -46,3 +46,6 @@ Only 60 of that run's 340 digests were final. The keynote's viewers all have a `
 The memo first gained only half. An audio decoder kept the millisecond at which it had begun, which it never reads, so no two viewers' states were equal.
 
 With a TLS connection each, the generator takes 14 µs a report and 25 KB a connection, in two runs of 17,000. A worker's own profile shows 9 µs, a third of it in the kernel, and is otherwise flat. So 10 million on 20 machines of 8 cores would use 4.5 to 7 cores and 12 GiB of each, which leaves little room for a mass reconnect.
+
+With packed connections the generator took 8 to 9 cores beside a million's nodes, during a keynote's fault and a storm of refusals. Much of a worker's time was waiting for the memory of a session that had been idle. An ack now leaves the simulation's memory alone, waking sessions are fetched ahead, and workers use huge pages.
+In one run side by side, the three together took a worker from 10.3 to 8.5 s of CPU in 29 s. We did not measure them apart.
