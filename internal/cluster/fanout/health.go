@@ -25,7 +25,7 @@ type health struct {
 }
 
 // nodeHealth has when a node was last found to be each of these.
-type nodeHealth struct{ heard, slow, silent, stalled time.Time }
+type nodeHealth struct{ heard, slow, silent, strained, stalled time.Time }
 
 // logRate is a shard's entries a second, as measured up to an index.
 type logRate struct {

@@ -19,29 +19,48 @@ const (
 	// loyalLag is how far behind its log a copy may be, and still be waited for.
 	loyalLag = 500 * time.Millisecond
 	// A node that is at work, and yet takes stalledAnswer over a batch, is passed over for stalledFor.
+	// That is only in favour of nodes that are quick. In an overload none is, and a change would add to it.
 	stalledAnswer, stalledFor = 1200 * time.Millisecond, 5 * time.Second
 )
+
+// noteBatch notes how long a node has taken over a batch.
+func (h *health) noteBatch(addr string, took time.Duration) {
+	if took < stalledAnswer/2 {
+		return
+	}
+	h.note(addr, func(n *nodeHealth) {
+		n.strained = time.Now()
+		if took > stalledAnswer {
+			n.stalled = n.strained
+		}
+	})
+}
 
 func loyal(room *command.Room) bool { return room.Lanes-room.Retired >= loyalFrom }
 
 // loyalOrder is order for a huge room. Which copy stands in for another does not depend on who answered first, so all processes agree.
 func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
-	now, stalled := time.Now(), map[string]bool{}
+	now, nodes := time.Now(), map[string]nodeHealth{}
+	stalled := func(addr string) bool { return now.Sub(nodes[addr].stalled) < stalledFor }
+	quick := func(addr string) bool { return now.Sub(nodes[addr].strained) > stalledFor }
 	able := map[uint32][]string{}
 	for shard := range p.tallies {
 		near := p.nearCopies(shard)
 		for _, addr := range near {
-			if _, met := stalled[addr]; met {
+			if _, met := nodes[addr]; met {
 				continue
 			}
 			node := p.router.health.of(addr)
-			stalled[addr] = now.Sub(node.stalled) < stalledFor
+			nodes[addr] = node
 			// One that has let a poll go unanswered is waited for again once it has been heard.
 			if !node.silent.After(node.heard) && !await(ctx, p.moment.answered(addr), now.Add(hedgeAfter)) {
 				p.router.health.note(addr, func(n *nodeHealth) { n.silent = now })
 			}
 		}
-		if addrs := p.router.health.notFarBehind(shard, p.replies(shard), func(addr string) bool { return !stalled[addr] && slices.Contains(near, addr) }); len(addrs) > 0 {
+		eligible := func(addr string) bool {
+			return slices.Contains(near, addr) && (!stalled(addr) || !slices.ContainsFunc(near, quick))
+		}
+		if addrs := p.router.health.notFarBehind(shard, p.replies(shard), eligible); len(addrs) > 0 {
 			able[shard] = addrs
 		}
 	}

@@ -19,18 +19,20 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 		took, lag time.Duration
 		behind    uint64
 		err       error
-		stalled   bool
-		kept      bool
+		// batch is how long it took over the last batch, and others how long the other nodes did.
+		batch, others time.Duration
+		kept          bool
 		// waits is how long two rounds in turn wait for the polls.
 		waits time.Duration
 	}{
-		"the last to answer": {took: 40 * ms, kept: true, waits: 80 * ms},
-		"a little behind":    {lag: 200 * ms, behind: 30, kept: true},
-		"slow to apply":      {lag: time.Second, behind: 30},
-		"far behind":         {behind: 500},
-		"stalled":            {stalled: true},
-		"dead":               {err: errors.New("refused")},
-		"paused":             {took: time.Minute, waits: hedgeAfter},
+		"the last to answer":   {took: 40 * ms, kept: true, waits: 80 * ms},
+		"a little behind":      {lag: 200 * ms, behind: 30, kept: true},
+		"slow to apply":        {lag: time.Second, behind: 30},
+		"far behind":           {behind: 500},
+		"stalled":              {batch: 2 * time.Second},
+		"as overloaded as all": {batch: 2 * time.Second, others: time.Second, kept: true},
+		"dead":                 {err: errors.New("refused")},
+		"paused":               {took: time.Minute, waits: hedgeAfter},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			r := &Router{peers: new(rpc.Client)}
@@ -45,8 +47,9 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 				return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
 			})
 			r.health.noteSlow(usual)
-			if c.stalled {
-				r.health.note(usual, func(n *nodeHealth) { n.stalled = time.Now() })
+			r.health.noteBatch(usual, c.batch)
+			for _, addr := range copies[0] {
+				r.health.noteBatch(addr, c.others)
 			}
 			began := time.Now()
 			for range 2 {
