@@ -33,21 +33,30 @@ type windows struct {
 	// so the first does it all before the set is read, and the others find nothing to do.
 	catchingUp sync.Mutex
 	set        *summary.Set
-	asked      atomic.Bool
-	read       cursor
-	layouts    []*report.Layout
-	plans      []*summary.Plan // by layout
+	// askedAt is one more than the stretch's reports when a question last needed the set.
+	askedAt atomic.Int64
+	read    cursor
+	layouts []*report.Layout
+	plans   []*summary.Plan // by layout
 }
 
 // Windows returns the windows of the stretch's reports. It counts as a read.
 func (s *Stretch) Windows() *summary.Set {
+	w, now := &s.windows, int64(s.reports)+1
+	if w.askedAt.Load() != now {
+		s.catchUp()
+		w.askedAt.Store(now)
+	}
+	return w.set
+}
+
+func (s *Stretch) catchUp() {
 	w := &s.windows
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
 		w.set = summary.NewSet()
 		w.set.Keep()
-		w.asked.Store(true)
 	}
 	for _, f := range s.forms[len(w.plans):] {
 		layout := f.layout()
@@ -57,7 +66,10 @@ func (s *Stretch) Windows() *summary.Set {
 	defer r.close()
 	r.parsed = w.layouts
 	for rest := s.arena.unread(&w.read); len(rest) > 0; rest = s.arena.unread(&w.read) {
-		for len(rest) > 0 {
+		for done := 0; len(rest) > 0; done++ {
+			if done%gathered == 0 {
+				w.fetchAhead(rest)
+			}
 			slot, plan := rest.slot(), w.plans[rest.layout()]
 			r.reset()
 			rest = r.add(rest)
@@ -70,7 +82,18 @@ func (s *Stretch) Windows() *summary.Set {
 			}
 		}
 	}
-	return w.set
+}
+
+// fetchAhead asks for what the next few entries will change. Each leads through four places in memory, and these waits then overlap.
+func (w *windows) fetchAhead(rest entry) {
+	var plans [gathered]*summary.Plan
+	var slots [gathered]uint32
+	n := 0
+	for ; n < gathered && len(rest) > 0; n++ {
+		slots[n], plans[n] = rest.slot(), w.plans[rest.layout()]
+		_, rest = rest.content()
+	}
+	w.set.FetchFor(slots[:n], plans[:n])
 }
 
 // WorthStoring reports whether the stretch is too large to work out its windows from history when a ticket asks.
@@ -97,10 +120,13 @@ func (s *Stretch) IsGallery() bool {
 	return slices.ContainsFunc(s.forms, func(f *form) bool { return inGallery(len(f.outline.Shape.Sent), int(f.received)) })
 }
 
-// KeepUp brings a large lane's windows up to date, if they have been asked for since the last seal. It counts as a read.
+// KeepUp brings a large lane's windows up to date, if they have been asked for in the last few seconds. It counts as a read.
 func (l *Lane) KeepUp() {
-	if len(l.sessions) >= currentFrom && l.open.windows.asked.Load() {
-		l.open.Windows()
+	// One stray question must not have a copy do this until the next seal.
+	const reportsASession = 4
+	askedAt := int(l.open.windows.askedAt.Load())
+	if len(l.sessions) >= currentFrom && askedAt != 0 && l.open.reports-askedAt < reportsASession*len(l.sessions) {
+		l.open.catchUp()
 	}
 }
 
