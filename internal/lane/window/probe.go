@@ -30,9 +30,6 @@ func (t Ticks) widen(n int) Ticks {
 	return t
 }
 
-// moved returns the ticks n later, or earlier. One of the shifts leaves nothing, so there is no branch.
-func (t Ticks) moved(n int) Ticks { return t<<uint(n) | t>>uint(-n) }
-
 // prolong adds n ticks after each.
 func (t Ticks) prolong(n int) Ticks {
 	for range min(n, 64) {
