@@ -9,7 +9,7 @@ With packed connections the peak fits easily, but those leave out most of what a
 
 The smallest cluster that answers it has the three servers, and four generators of 8 cores, which leaves them the slack to keep time. The runs are the standard mix and the wide one, each calm at first and then with one machine lost.
 
-The machines have AMD EPYC processors and 32 GiB. Their traffic passes a tunnel, which is one thread on each machine, and takes about two thirds as much again in other processes. Each run was made once.
+The machines have AMD EPYC processors and 32 GiB. Their traffic passes a tunnel, which is one thread on each machine, and seems to take as much again in other processes. Each run was made once.
 
 ### With a connection each, the network is the limit
 
