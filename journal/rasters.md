@@ -1,5 +1,7 @@
 # Probes that nobody shares
 
+Groupings, and the count of every member for each probe, have given way to [totals by story](totals-by-story.md).
+
 [Polls](polls.md) let a storm's tickets share a count if they asked the very same probe. This is what replaced them.
 
 ## The problem

@@ -15,6 +15,8 @@ type ownSessions struct {
 	// slots has them all, in order.
 	slots   []uint32
 	skipped []uint32
+	// near is the number of the probe's relay.
+	near uint32
 
 	ballots   []ballot
 	casts     []cast
@@ -27,8 +29,8 @@ type ballot struct {
 	from, to  int
 }
 
-func (p *Probe) ownSessions(r *roster.Roster) ownSessions {
-	own := ownSessions{roster: r}
+func (p *Probe) ownSessions(r *roster.Roster, near uint32) ownSessions {
+	own := ownSessions{roster: r, near: near}
 	for _, participant := range p.Named {
 		own.slots = append(own.slots, r.Of(participant)...)
 	}
@@ -56,7 +58,9 @@ func (own *ownSessions) count(p *partial, j *judge, f *finding, slot uint32, has
 		}
 	}
 	p.add(j, f, slot, hash, 1)
-	p.addHit(f, 1)
+	if f.relay == own.near {
+		p.addHit(f, 1)
+	}
 	return f.status
 }
 

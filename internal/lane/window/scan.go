@@ -53,7 +53,11 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 	for i, s := range sets {
 		in.add(s, &mappings[i])
 	}
-	j, all, own := newJudge(p, l), new(partial), p.ownSessions(r)
+	near := noRelay
+	if slices.ContainsFunc(sets, func(s *summary.Set) bool { return slices.Contains(s.Relays, p.Near) }) {
+		near = relays.of(p.Near)
+	}
+	j, all, own := newJudge(p, l), new(partial), p.ownSessions(r, near)
 	defer j.release()
 	statuses, hashes, special := make([]status, r.Len()), r.Hashes(), own.slots
 	t, calm := teller{legend: l, halves: []*batch{in.batch}}, untroubled{judge: j, partial: all}
@@ -77,7 +81,7 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 			}
 		}
 	}
-	all.answer(a.answer, l, j.near(), r)
+	all.answer(a.answer, l, near, r)
 	own.addTo(a.answer, l)
 	a.listWitnesses(func(slot uint32) status { return statuses[slot] })
 }

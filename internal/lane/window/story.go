@@ -42,18 +42,25 @@ type trail struct {
 	quiet                          bool
 }
 
-// read fills one half of a trail from a track's signs in a batch.
-func (t *trail) read(half int, s *[signKinds]Ticks) {
-	if t.quiet {
-		t.sharp[half] = s[sharpQuietSign] | s[sharpQuietSign+1]
-		t.heavy[half] = t.sharp[half] | s[vagueQuietSign] | s[vagueQuietSign+1]
-		t.touched[half], t.starved[half] = t.heavy[half], s[vagueQuietSign+1]|s[sharpQuietSign+1]
-		return
-	}
-	t.sharp[half] |= s[sharpSign] | s[sharpSign+1]
-	t.heavy[half] |= t.sharp[half] | s[vagueSign] | s[vagueSign+1]
-	t.touched[half] |= t.heavy[half] | s[lightSign] | s[lightSign+1]
+// addLoss adds a track's signs of loss in a batch to one half of a trail.
+func (t *trail) addLoss(half int, s *[signKinds]Ticks) {
+	sharp := s[sharpSign] | s[sharpSign+1]
+	heavy := sharp | s[vagueSign] | s[vagueSign+1]
+	t.sharp[half] |= sharp
+	t.heavy[half] |= heavy
+	t.touched[half] |= heavy | s[lightSign] | s[lightSign+1]
 	t.starved[half] |= s[lightSign+1] | s[vagueSign+1] | s[sharpSign+1]
+}
+
+// silenceIn returns when a track had a sign of silence.
+func silenceIn(s *[signKinds]Ticks) Ticks {
+	return s[sharpQuietSign] | s[sharpQuietSign+1] | s[vagueQuietSign] | s[vagueQuietSign+1]
+}
+
+// setSilence is addLoss for a quiet trail.
+func (t *trail) setSilence(half int, s *[signKinds]Ticks) {
+	t.touched[half], t.heavy[half] = silenceIn(s), silenceIn(s)
+	t.sharp[half], t.starved[half] = s[sharpQuietSign]|s[sharpQuietSign+1], s[vagueQuietSign+1]|s[sharpQuietSign+1]
 }
 
 // put fills a batch's first row, which must be empty, with what tells as one half of the story again.
@@ -169,27 +176,42 @@ func (t *teller) readTrails(session uint32, marked uint64, tracks []track, joine
 			n++
 		}
 		if marked&tracks[0].senderBit() != 0 {
-			t.readTrail(session, tracks[:n], false)
-			for i := range n {
-				t.readTrail(session, tracks[i:i+1], true)
-			}
+			t.readTrailsOf(session, tracks[:n])
 		}
 		tracks = tracks[n:]
 	}
 }
 
-// readTrail adds one trail for some tracks, unless it would be empty.
-func (t *teller) readTrail(session uint32, tracks []track, quiet bool) {
-	one := trail{track: tracks[0], quiet: quiet}
+// readTrailsOf adds one trail of loss for some tracks, and one of silence for each, but for those that would be empty.
+func (t *teller) readTrailsOf(session uint32, tracks []track) {
+	var silence Ticks
+	loss := t.begin(tracks[0], false)
 	for half, d := range t.halves {
-		if d.rows[session].marked == 0 {
-			continue
-		}
 		for _, of := range tracks {
-			one.read(half, d.signsOf(session, of))
+			signs := d.signsOf(session, of)
+			loss.addLoss(half, signs)
+			silence |= silenceIn(signs)
 		}
 	}
-	if one.touched[0]|one.touched[1] != 0 {
-		t.trails = append(t.trails, one)
+	t.dropIfEmpty()
+	for i := 0; i < len(tracks) && silence != 0; i++ {
+		quiet := t.begin(tracks[i], true)
+		for half, d := range t.halves {
+			quiet.setSilence(half, d.signsOf(session, tracks[i]))
+		}
+		t.dropIfEmpty()
+	}
+}
+
+func (t *teller) begin(of track, quiet bool) *trail {
+	t.trails = append(t.trails, trail{})
+	last := &t.trails[len(t.trails)-1]
+	last.track, last.quiet = of, quiet
+	return last
+}
+
+func (t *teller) dropIfEmpty() {
+	if last := &t.trails[len(t.trails)-1]; last.touched[0]|last.touched[1] == 0 {
+		t.trails = t.trails[:len(t.trails)-1]
 	}
 }
