@@ -136,7 +136,7 @@ func (q *inquest) heedControls(ctx context.Context, parts incident.Parts, reads 
 		if err = cmp.Or(err, o.gap); err != nil {
 			return err
 		}
-		if controls[0] == relayvote.Echoed || controls[0] == relayvote.Widespread {
+		if controls[0].OthersHit() {
 			*p = p.AsSequel()
 		}
 	}

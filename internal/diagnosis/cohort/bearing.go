@@ -120,6 +120,9 @@ func Control(faults []Bearings, relay string, seconds relayvote.Seconds, control
 		count[order[most]]++
 	}
 	switch {
+	case count[FailedToo] >= leastSeconds && control.OthersHit() && control != relayvote.Engulfed:
+		// Bearings count people, so one keynote that loses its host can be all of a relay's others. The control counts rooms.
+		return relayvote.Echoed
 	case count[FailedToo] >= leastSeconds:
 		return relayvote.Confined
 	case count[Swamped] >= leastSeconds, hitShare*(count[Explains]+count[Clouds]) < seconds.Len():

@@ -25,10 +25,12 @@ const (
 	Echoed
 	// Widespread: they were hit on the other relays at large, and this one fared no worse.
 	Widespread
+	// Engulfed is Echoed for a relay on which every room was hit. Only a cohort that spares what its members send can then show that it failed too.
+	Engulfed
 )
 
 // OthersHit reports whether the trouble was not this relay's alone.
-func (c Control) OthersHit() bool { return c == Echoed || c == Widespread }
+func (c Control) OthersHit() bool { return c == Echoed || c == Widespread || c == Engulfed }
 
 const (
 	// Private trouble comes and goes. What it adds to a total stays under chanceUnits, which is one person in a room of two,
@@ -206,7 +208,10 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	s := surveyBeside(&own, others)
 	control := s.controlOf(&own)
 	if control != Widespread && own.outnumberedBy(others) {
-		return Echoed
+		control = Echoed
+	}
+	if control == Echoed && own.failed() {
+		return Engulfed
 	}
 	return control
 }
@@ -303,10 +308,10 @@ func (s *survey) controlOf(own *course) Control {
 	return Echoed
 }
 
-// mayBeOneMoreRelay reports whether all controls but the worst were hit no more than by what spills over from that one.
+// mayBeOneMoreRelay reports whether all controls but the worst were hit no more than by what spills over from that one and the accused.
 func (s *survey) mayBeOneMoreRelay() bool {
 	rises := slices.Sorted(slices.Values(s.rises))
-	return len(rises) > 1 && spillShare*rises[len(rises)-2] < rises[len(rises)-1]
+	return len(rises) > 1 && worseShare*rises[len(rises)-2] < rises[len(rises)-1]
 }
 
 // withoutEcho is the control of a relay beside which nobody was newly singled out.

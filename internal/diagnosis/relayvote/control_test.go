@@ -51,7 +51,7 @@ func TestControls(t *testing.T) {
 		"two relays fail some, one after the other":           {[]fleet{some, {1, 12, 12, 4, 22, 40}, well}, Confined},
 		"two relays fail outright together":                   {[]fleet{{2, 12, 12, 10, 30, 40}, well}, Confined},
 		"a relay fails outright during a provider's fault":    {[]fleet{{1, 12, 12, 10, 30, 40}, {2, 12, 12, 2, 30, 40}}, Confined},
-		"a provider takes most hosts, and so whole rooms":     {[]fleet{{1, 12, 12, 10, 30, 40}, {3, 12, 5, 10, 30, 40}}, Echoed},
+		"a provider takes most hosts, and so whole rooms":     {[]fleet{{1, 12, 12, 10, 30, 40}, {3, 12, 5, 10, 30, 40}}, Engulfed},
 		"a relay fails outright well into a provider's fault": {[]fleet{{1, 12, 12, 10, 30, 40}, {2, 12, 12, 4, 20, 50}}, Confined},
 		"ten relays of three hundred lose their site":         {[]fleet{{10, 12, 12, 10, 30, 40}, {40, 12, 1, 10, 30, 40}, {relays: 250, rooms: 12}}, Confined},
 		"there is no other relay":                             {[]fleet{some}, Uncontrolled},

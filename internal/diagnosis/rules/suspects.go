@@ -129,7 +129,8 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 // A downlink's fault is the viewer's alone: they fare worse than their neighbours, or wait in a queue that those do not.
 var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"lost-more-than-the-sender", ruleLostMore, uplink, seen(anyOf(lostMoreThanTheSender, heardLessThanPeers))},
-	{"more-than-the-encoder-lost", ruleFewerFrames, encoder, seen(blamesEncoder, fromOwnReports, pictureStopped, lostForLong, not(pictureNeverLeft), fewOthersHit)},
+	{"more-than-the-encoder-lost", ruleFewerFrames, encoder, seen(blamesEncoder, fromOwnReports, pictureStopped, lostForLong, not(pictureNeverLeft),
+		anyOf(fewOthersHit, allOf(blackout, not(severalHit))))},
 	{"only-witness-cut-off-too", ruleOwnLinkToo, uplink, seen(not(severalHit), not(gotOtherSenders), viewersLineFailedToo)},
 	{"own-queue", ruleOwnLinkToo, uplink | anyRelay, seen(viewerQueued, queueIsTheViewers)},
 	{"fared-apart-from-peers", ruleOwnLinkToo, anyRelay, seen(fromOwnReports, viewerFaredApartFromPeers)},

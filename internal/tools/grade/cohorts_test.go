@@ -79,3 +79,9 @@ func TestAProviderThatFailsBothWaysIsOneIncident(t *testing.T) {
 		t.Errorf("without tags, each sender must keep their own incident, and there are %v", got)
 	}
 }
+
+func TestAKeynoteThatLosesItsHostDuringAProvidersFaultConvictsNoRelay(t *testing.T) {
+	t.Parallel()
+	holdOneRoom(t, "provider-in-keynote", 9988014, 7)
+	holdOneRoom(t, "provider-fills-relay", 9989017, 10)
+}

@@ -6,7 +6,7 @@ import (
 	"example.com/freezeframe/internal/lib/knownbug"
 )
 
-// journal/timing.md says why the one that still fails is left so.
+// journal/timing.md says what was tried for those that still fail.
 
 func TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink(t *testing.T) {
 	holdOneRoom(t, "shared-partial", 9940013, 12)
@@ -29,6 +29,45 @@ func TestASmallestLayerBlamesNoRelayInReportsWithoutPackets(t *testing.T) {
 func TestALoneViewersRelayIsNotTakenForTheirDownlinkInReportsWithoutRelays(t *testing.T) {
 	if !knownbug.Expect(t, "no-relay-others-spared") {
 		holdWithout(t, "relay", "relay-blackout", 9961004)
+	}
+}
+
+// Eleven others on the relay were spared, so its other rooms are not read.
+func TestARelayThatFailsOneViewerOfTwelveIsNotTakenForTheirDownlink(t *testing.T) {
+	if !knownbug.Expect(t, "peers-spared") {
+		holdOneRoom(t, "relay-hits-some", 2500011, 11)
+	}
+}
+
+// The provider has the host and most of the people on their relay, who are so many that other rooms are not read.
+func TestAProviderThatFillsAKeynotesRelayIsNotTakenForIt(t *testing.T) {
+	if !knownbug.Expect(t, "senders-relay-lost-checks") {
+		holdOneRoom(t, "provider-in-keynote", 2200014, 0)
+	}
+}
+
+func TestOfAnUplinkAndItsRelayThatBothFailTheCostlierIsNamed(t *testing.T) {
+	if !knownbug.Expect(t, "senders-relay-failed-senders") {
+		holdOneRoom(t, "relay-and-uplink", 2300013, 0)
+	}
+}
+
+func TestTwoRelaysThatFailTogetherAreNotTakenForTheOneThatFeedsThem(t *testing.T) {
+	if !knownbug.Expect(t, "senders-relay-kept-it") {
+		holdOneRoom(t, "two-relays", 2300066, 0)
+	}
+}
+
+func TestAMembersOwnFaultIsNotPutDownToTheirCohort(t *testing.T) {
+	if knownbug.Expect(t, "on another fault") {
+		return
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "provider"), FirstSeed: 2300017, Seeds: 1, FinalOnly: true, Incidents: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if told := sheet.Total().FalselyTold; told.Count > 0 {
+		t.Errorf("%d of the %d verdicts that name a cohort are on another fault", told.Count, told.Of)
 	}
 }
 
