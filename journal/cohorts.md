@@ -1,5 +1,7 @@
 # Saying who shared a fault
 
+[Timing and reach](timing.md) supersedes much of what is left here.
+
 **The problem.** When 1,000 of 5,000 viewers lost packets together, there was no incident, and each was told to move closer to their router.
 [The control](controls.md) could say that a relay was not alone in its trouble, but not who was. A provider with most of a relay's people still looked like that relay.
 

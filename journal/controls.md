@@ -1,5 +1,7 @@
 # A provider's fault was blamed on the relays
 
+[Timing and reach](timing.md) supersedes much of what is left here.
+
 Where sessions have tags, [the search for cohorts](cohorts.md) now corrects the control.
 
 [Owners for votes](owners-of-votes.md) supersedes how a control's late votes are dated here, and what it costs.
