@@ -13,6 +13,19 @@ import (
 // othersLag is how far behind, in ms, a provisional verdict may read other rooms.
 const othersLag = 5000
 
+// lagOf returns how far behind an answer may have read other rooms.
+func lagOf(e *record.Event) int64 {
+	if e.Verdict.Status == "final" || e.Verdict.Status == "revised" {
+		return 0
+	}
+	return othersLag
+}
+
+// mayBeBehindItsRelay reports whether a relay's watermark can have passed a report's end by a moment. It cannot wait for a session that is not yet registered.
+func (h *history) mayBeBehindItsRelay(end, registered, at int64) bool {
+	return end < registered+clockSlack || h.served(end, at) >= h.lateness-clockSlack
+}
+
 // others returns the rooms that share a relay with r.
 func (h *history) others(r *room) []*room {
 	return slices.DeleteFunc(slices.Clone(h.fleets[r.fleet]), func(o *room) bool { return o == r })
@@ -31,9 +44,7 @@ func (h *history) othersReading(r *room, e *record.Event) (complete, mayBeLate, 
 					continue
 				}
 				complete = complete && (m.mustShow(e) || o.erasure.mustShow(e))
-				// A relay's watermark cannot wait for a session that is not yet registered.
-				unawaited := m.end < s.acked+clockSlack || h.served(m.end, min(m.acked, e.End)) >= h.lateness-clockSlack
-				mayBeLate = mayBeLate || m.mayShow(e) && unawaited
+				mayBeLate = mayBeLate || m.mayShow(e) && h.mayBeBehindItsRelay(m.end, s.acked, min(m.acked, e.End))
 			}
 		}
 	}
@@ -56,10 +67,17 @@ func (c *checker) otherRooms(r *room) {
 		for _, o := range c.others(r) {
 			c.hold(OtherRooms, !strings.Contains(strings.Join(v.Strangers, " "), o.id), e, "the witnesses %v give away the room %s", v.Strangers, o.id)
 		}
-		if e.Culprit != "" && r.fleet == "" {
+		switch {
+		case e.Culprit == "":
+		case r.fleet == "":
 			c.Counts["verdicts beside an odd client with side "+v.Side]++
 			c.hold(Outvoted, v.Culprit == e.Culprit || v.Side == "inconclusive", e, "%+v blames %s %q, and the fault was %s's", e.Question, v.Side, v.Culprit, e.Culprit)
-		} else if e.Culprit != "" && v.Status != "provisional" {
+		case v.Status == "provisional":
+		case e.Culprit == r.fleet && v.Side == "inconclusive":
+			c.Counts["fleets whose relay failed along with the others"]++
+			c.hold(OtherRooms, v.Rule == "other-relays-too" && c.othersFailedToo(r, e), e,
+				"%+v is inconclusive by the rule %q, and the fault was %s's, while most people on other relays were well", e.Question, v.Rule, e.Culprit)
+		default:
 			c.hold(OtherRooms, v.Culprit == e.Culprit && len(v.Strangers) > 0, e,
 				"%+v blames %s %q with %d other rooms as witnesses, and the fault was %s's", e.Question, v.Side, v.Culprit, len(v.Strangers), e.Culprit)
 		}
@@ -99,6 +117,9 @@ func (c *checker) evidence(r *room) error {
 	for _, export := range r.evidence {
 		for _, o := range c.others(r) {
 			c.hold(OtherRooms, !strings.Contains(export.Text, o.id), export, "the export gives away the room %s", o.id)
+		}
+		if err := c.totals(r, export); err != nil {
+			return err
 		}
 		asked := slices.DeleteFunc(slices.Clone(r.tickets), func(e *record.Event) bool { return e.Culprit == "" || e.Verdict.Status == "provisional" })
 		path := filepath.Join(c.Dir, r.id+".jsonl")

@@ -29,6 +29,7 @@ func (d delivery) mayShow(e *record.Event) bool  { return d.sent <= e.End }
 
 type made struct {
 	delivery
+	mark
 	seq, end int64
 	text     json.RawMessage
 	hash     uint32
@@ -67,7 +68,8 @@ func (s *session) report(seq int64) *made {
 }
 
 type room struct {
-	id string
+	// key sets the lives of an id apart.
+	id, key string
 	// fleet is the relay that it shares with other rooms, if any.
 	fleet    string
 	sessions map[string]*session
@@ -85,6 +87,7 @@ type history struct {
 	// rooms has one for each life of an id.
 	rooms  map[string]*room
 	fleets map[string][]*room
+	poll   poll
 	faults []*record.Event
 	// upgraded is when the last process of an earlier release was surely gone, if there was one.
 	// Incidents from before ownIncidentsFrom may have been judged by that release's rules.
@@ -105,6 +108,7 @@ func index(events []*record.Event) (*history, error) {
 		}
 	}
 	drained, cuts := false, slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return !e.Fault.EdgeCut })
+	known := layouts{}
 	for _, e := range events {
 		r := h.rooms[roomKey(e)]
 		if e.Fault.Alone != "" {
@@ -124,6 +128,9 @@ func index(events []*record.Event) (*history, error) {
 				return nil, err
 			}
 			if m.hash, err = record.Hash(e.Report); err != nil {
+				return nil, err
+			}
+			if m.mark, err = known.markOf(&parsed); err != nil {
 				return nil, err
 			}
 			m.seq, m.loose = parsed.Seq, len(parsed.Clock) == 0
@@ -177,13 +184,13 @@ func index(events []*record.Event) (*history, error) {
 			}
 		}
 	}
-	return h, nil
+	return h, h.takePoll()
 }
 
 func (h *history) register(e *record.Event) {
 	r, first := h.rooms[roomKey(e)], false
 	if r == nil {
-		r, first = &room{id: e.Room, sessions: map[string]*session{}, erasure: undelivered()}, true
+		r, first = &room{id: e.Room, key: roomKey(e), sessions: map[string]*session{}, erasure: undelivered()}, true
 		h.rooms[roomKey(e)] = r
 		if r.fleet = e.Fleet; r.fleet != "" {
 			h.fleets[r.fleet] = append(h.fleets[r.fleet], r)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 )
@@ -18,16 +19,8 @@ import (
 // A final verdict must be the one on all that was on time. Any verdict that was asked
 // once all that it reads had been acknowledged must be the one on everything.
 func (c *checker) digests() error {
-	for name, withLate := range map[string]bool{onTimeFile: false, allFile: true} {
-		var recording bytes.Buffer
-		for _, r := range c.rooms {
-			if err := r.write(&recording, withLate); err != nil {
-				return err
-			}
-		}
-		if err := os.WriteFile(filepath.Join(c.Dir, name), recording.Bytes(), 0o600); err != nil {
-			return err
-		}
+	if err := c.writeRecordings(); err != nil {
+		return err
 	}
 	byBinary := map[string][]*record.Event{}
 	var overturning []*record.Event
@@ -54,7 +47,11 @@ func (c *checker) digests() error {
 		if err != nil {
 			return err
 		}
-		all, err := c.diagnose(binary, filepath.Join(c.Dir, allFile), tickets)
+		file := allFile
+		if binary == c.OldBinary {
+			file = auditedFile
+		}
+		all, err := c.diagnose(binary, filepath.Join(c.Dir, file), tickets)
 		if err != nil {
 			return err
 		}
@@ -65,8 +62,26 @@ func (c *checker) digests() error {
 	return nil
 }
 
-// The recordings that the checker makes of the clients' copies.
-const onTimeFile, allFile = "on-time.jsonl", "all.jsonl"
+// The recordings that the checker makes of the clients' copies. The last adds the votes of the rooms that are not audited,
+// which only controls read. An earlier release has no controls, and may not know such lines.
+const onTimeFile, auditedFile, allFile = "on-time.jsonl", "audited.jsonl", "all.jsonl"
+
+func (c *checker) writeRecordings() (err error) {
+	var onTime, all bytes.Buffer
+	save := func(name string, text *bytes.Buffer) {
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.Dir, name), text.Bytes(), 0o600))
+	}
+	for _, r := range c.rooms {
+		err = errors.Join(err, r.write(&onTime, false), r.write(&all, true))
+	}
+	save(onTimeFile, &onTime)
+	if c.OldBinary != "" {
+		save(auditedFile, &all)
+	}
+	err = errors.Join(err, c.poll.writeUnaudited(recording.NewWriter(&all)))
+	save(allFile, &all)
+	return err
+}
 
 // binaryOf returns the release whose rules gave a verdict.
 func (c *checker) binaryOf(e *record.Event) string {
@@ -85,10 +100,11 @@ func (c *checker) digest(e *record.Event, onTime, all, beforeUpgrade string) {
 		c.hold(SameAsOffline, v.Digest == onTime, e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime)
 	}
 	if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {
-		c.hold(SameAsOffline, v.Digest == all, e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all)
+		c.hold(SameAsOffline, v.Digest == all || r.fleet != "" && c.controlExplains(r, e), e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all)
 	}
 	c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)
-	c.hold(FinalStands, v.Status != "revised" || (mayBeLate || othersMayBeLate) && v.Late > 0 || mayBeErased, e,
+	hasCause := (mayBeLate || othersMayBeLate) && v.Late > 0 || mayBeErased
+	c.hold(FinalStands, v.Status != "revised" || hasCause || r.fleet != "" && c.controlMayRevise(r, e), e,
 		"%+v is revised, with late = %d, though it reads nothing late", q, v.Late)
 	if v.Status != "revised" || r.fleet != "" {
 		return
@@ -183,7 +199,7 @@ func (c *checker) diagnose(binary, recordingPath string, asked []*record.Event) 
 	return digests, nil
 }
 
-func (r *room) write(recording *bytes.Buffer, withLate bool) error {
+func (r *room) write(out *bytes.Buffer, withLate bool) error {
 	for _, s := range r.sessions {
 		if !r.audited || s.late && !withLate {
 			continue
@@ -194,12 +210,12 @@ func (r *room) write(recording *bytes.Buffer, withLate bool) error {
 			report.Session
 		}{"session", r.id, s.Session}
 		line.JoinedAt = s.joined
-		if err := json.NewEncoder(recording).Encode(line); err != nil {
+		if err := json.NewEncoder(out).Encode(line); err != nil {
 			return err
 		}
 		for _, m := range s.reports {
 			if withLate || !m.late {
-				fmt.Fprintf(recording, `{"type":"report","room":%q,"session":%q,%s`+"\n", r.id, s.ID, m.text[1:])
+				fmt.Fprintf(out, `{"type":"report","room":%q,"session":%q,%s`+"\n", r.id, s.ID, m.text[1:])
 			}
 		}
 	}

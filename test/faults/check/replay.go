@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -40,9 +41,7 @@ func (h *history) quietAt(r *room, e *record.Event) (quiet, bool) {
 	for _, each := range append(h.others(r), r) {
 		lag := int64(0)
 		if each != r {
-			if e.Verdict.Status != "final" && e.Verdict.Status != "revised" {
-				lag = othersLag
-			}
+			lag = lagOf(e)
 			see(each.erasure, 0, lag)
 		}
 		for _, s := range each.sessions {
@@ -125,7 +124,11 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 // oracle is the offline desk on what had been acknowledged before a moment.
 type oracle struct {
 	at      int64
+	rooms   *offline.Rooms
 	service *query.Service
+	// poll is nil unless the room is of a fleet, as a room that has its relays to itself depends on no other.
+	poll poll
+	// answers has those that read no control.
 	answers map[asked]record.View
 }
 
@@ -139,7 +142,11 @@ func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (
 			return nil, err
 		}
 	}
-	return &oracle{at, rooms.Service(), map[asked]record.View{}}, nil
+	o := &oracle{at: at, rooms: rooms, service: rooms.Service(), answers: map[asked]record.View{}}
+	if r.fleet != "" {
+		o.poll = h.poll
+	}
+	return o, nil
 }
 
 // addTo adds what had been acknowledged before a moment.
@@ -175,27 +182,53 @@ func (r *room) addTo(rooms *offline.Rooms, at int64, parsed map[*made]*report.Re
 }
 
 // faultOf says how an answer differs from the oracle's, if it does.
-func (o *oracle) faultOf(e *record.Event) string {
-	key := asked{e.Kind, e.Question, e.Step, e.All}
-	want, known := o.answers[key]
-	if !known {
-		var err error
-		if want, err = o.view(key); err != nil {
+func (o *oracle) faultOf(e *record.Event) (fault string) {
+	for want, err := range o.views(e, sightOf(e)) {
+		if err != nil {
 			return fmt.Sprint("is answered, and offline it is not: ", err)
 		}
-		o.answers[key] = want
+		differing := differences(e, want)
+		if differing == nil {
+			return ""
+		}
+		fault = cmp.Or(fault, fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing))
 	}
-	var differing []string
+	return fault
+}
+
+// views yields the oracle's answer to a call. There are several only if it reads a control, some of whose votes are in doubt.
+func (o *oracle) views(e *record.Event, sight sight) iter.Seq2[record.View, error] {
+	key := asked{e.Kind, e.Question, e.Step, e.All}
+	return func(yield func(record.View, error) bool) {
+		if view, known := o.answers[key]; known {
+			yield(view, nil)
+			return
+		}
+		for choice := range choices(e) {
+			around, service := &surrounded{Rooms: o.rooms, poll: o.poll, sight: sight, choice: choice}, o.service
+			if o.poll != nil {
+				service = around.service()
+			}
+			view, err := key.view(service)
+			if err == nil && !around.read {
+				o.answers[key] = view
+			}
+			if !yield(view, err) || !around.chose {
+				return
+			}
+		}
+	}
+}
+
+// differences names the fields in which an answer differs from the one that is wanted.
+func differences(e *record.Event, want record.View) (differing []string) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Keys(want.Fields)), slices.Collect(maps.Keys(e.View.Fields)))))) {
 		// A provisional verdict's reply says that it is, and offline no verdict is.
 		if e.View.Fields[name] != want.Fields[name] && (name != "reply" || e.Verdict.Status != "provisional") {
 			differing = append(differing, name)
 		}
 	}
-	if differing == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing)
+	return differing
 }
 
 // asked is all that an answer depends on, beside the room's sessions and reports.
@@ -206,8 +239,8 @@ type asked struct {
 	all  bool
 }
 
-func (o *oracle) view(a asked) (record.View, error) {
-	answer, err := o.answer(a)
+func (a asked) view(service *query.Service) (record.View, error) {
+	answer, err := a.answer(service)
 	if err != nil {
 		return record.View{}, err
 	}
@@ -228,19 +261,19 @@ func (o *oracle) view(a asked) (record.View, error) {
 	return record.WitnessView(v.Digest, v.Witnesses)
 }
 
-func (o *oracle) answer(a asked) (any, error) {
+func (a asked) answer(service *query.Service) (any, error) {
 	ctx, span := context.Background(), clock.Span{From: a.From, To: a.To}
 	switch a.kind {
 	case record.Timeline:
-		return o.service.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
+		return service.Timeline(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant, ByRelay: true})
 	case record.Moment:
-		return o.service.Moment(ctx, a.Room, a.From)
+		return service.Moment(ctx, a.Room, a.From)
 	case record.Person:
-		return o.service.Person(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant})
+		return service.Person(ctx, a.Room, query.View{Span: span, Step: a.step, Participant: a.Participant})
 	case record.Episodes:
-		return o.service.Episodes(ctx, a.Room, span)
+		return service.Episodes(ctx, a.Room, span)
 	case record.Names:
-		return o.service.Names(ctx, a.Room)
+		return service.Names(ctx, a.Room)
 	}
-	return o.service.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all || a.kind == record.Witnesses})
+	return service.Verdict(ctx, a.Room, a.Participant, span, query.Options{AllWitnesses: a.all || a.kind == record.Witnesses})
 }

@@ -42,7 +42,7 @@ const (
 	LibraryExport    Kind = "library-export"    // an Export of a room whose sessions use a client library
 	LibraryRecording Kind = "library-recording" // Text is such a room's export, once all is saved
 	LibraryTicket    Kind = "library-ticket"    // a Ticket that follows it
-	Flood            Kind = "flood"             // Session: a batch whose reports are not recorded
+	Flood            Kind = "flood"             // Session: a batch whose reports are not recorded. They cover the span of Question, and a viewer's are healthy on the relay in Text
 	FloodCount       Kind = "flood-count"       // a Ticket on all of those, of which Ack.Saved were acknowledged and no others sent
 	Erase            Kind = "erase"             // the name of Question.Participant, or else the room
 	Glimpse          Kind = "glimpse"           // Text names a route, and Named says that its answer held the name of Question.Participant
@@ -190,6 +190,7 @@ type Question struct {
 type Verdict struct {
 	Side         string `json:"side"`
 	Culprit      string `json:"culprit,omitzero"`
+	Rule         string `json:"rule,omitzero"`
 	Status       string `json:"status"`
 	RulesVersion int    `json:"rules_version"`
 	Watermark    int64  `json:"watermark"`

@@ -60,7 +60,14 @@ func (c *client) flood(ctx context.Context, until time.Time, size int64, pause t
 		for i := range b.Reports {
 			b.Reports[i] = c.stamped(seq+int64(i), false)
 		}
-		if !c.persist(ctx, func(node string) *record.Event { return c.exchange(ctx, c.room.event(record.Flood, node), b) }) {
+		if !c.persist(ctx, func(node string) *record.Event {
+			e := c.room.event(record.Flood, node)
+			e.Question.From, e.Question.To = c.firstEnd+(seq-1)*1000, c.firstEnd+(seq+size-1)*1000
+			if len(b.Reports[0].Received) > 0 {
+				e.Text = b.Reports[0].Relay
+			}
+			return c.exchange(ctx, e, b)
+		}) {
 			break
 		}
 		seq += size

@@ -1,0 +1,212 @@
+package check
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+	"example.com/freezeframe/test/faults/record"
+)
+
+// A verdict that accuses a fleet's relay reads a control: the votes of every room of the run, on all relays, in the seconds around its episode.
+// Some room nearly always has a report in flight, so to wait until all are quiet would leave these verdicts unchecked.
+// The oracle instead takes the votes that the answer had to read, and some choice of those that it was free to read. One choice must give
+// the whole answer. If no vote is in doubt, as in the closing audit, there is only one.
+
+// presence says whether an answer read a vote.
+type presence uint8
+
+const (
+	absent presence = iota
+	inDoubt
+	present
+)
+
+// A sight returns the votes of a ballot that an answer surely read, and those that are in doubt.
+type sight func(b *ballot) (sure relayvote.Counts, doubtful []vote)
+
+func (b *ballot) sort(presenceOf func(vote) presence) (sure relayvote.Counts, doubtful []vote) {
+	for _, v := range b.votes {
+		switch presenceOf(v) {
+		case present:
+			sure[v.sign]++
+		case inDoubt:
+			doubtful = append(doubtful, v)
+		case absent:
+		}
+	}
+	return sure, doubtful
+}
+
+// sightOf goes by the promise that an answer reads all that was acknowledged before it, but for the lag of a provisional one.
+func sightOf(e *record.Event) sight {
+	since := e.Start - lagOf(e)
+	return func(b *ballot) (relayvote.Counts, []vote) {
+		erasing := b.room.erasure.mayShow(e)
+		switch {
+		case b.room.erasure.acked < since:
+			return relayvote.Counts{}, nil
+		case b.acked < since && !erasing:
+			return b.counts, nil
+		}
+		return b.sort(func(v vote) presence {
+			switch {
+			case !v.mayShow(e):
+				return absent
+			case erasing || v.acked >= since:
+				return inDoubt
+			}
+			return present
+		})
+	}
+}
+
+// firstSightOf is what the same question may have read when it was first final: without any votes that were late, and with any rooms that are erased since.
+func (h *history) firstSightOf(e *record.Event) sight {
+	return func(b *ballot) (relayvote.Counts, []vote) {
+		return b.sort(func(v vote) presence {
+			switch {
+			case !v.mayShow(e):
+				return absent
+			case b.room.erasure.mayShow(e) || !v.mustShow(e) || h.mayBeBehindItsRelay(b.second*1000, v.registered, v.acked):
+				return inDoubt
+			}
+			return present
+		})
+	}
+}
+
+// A choice says which of the votes in doubt were read.
+type choice func(*room, vote) bool
+
+// choices yields none of them, all, those up to each moment at which the answer may have read, and then some by chance, as each shard is read at a moment of its own.
+func choices(e *record.Event) iter.Seq[choice] {
+	const momentEvery, draws = 200, 200
+	return func(yield func(choice) bool) {
+		if !yield(func(*room, vote) bool { return false }) || !yield(func(*room, vote) bool { return true }) {
+			return
+		}
+		for at := e.End; at > e.Start-lagOf(e); at -= momentEvery {
+			if !yield(func(r *room, v vote) bool { return v.acked < at && r.erasure.acked >= at }) {
+				return
+			}
+		}
+		for draw := range uint64(draws) {
+			rng, shares := rand.New(rand.NewPCG(draw, 0)), map[*room]float64{}
+			if !yield(func(r *room, _ vote) bool {
+				if _, drawn := shares[r]; !drawn {
+					shares[r] = 3*rng.Float64() - 1 // A third of the rooms are read whole, and a third not at all.
+				}
+				return rng.Float64() < shares[r]
+			}) {
+				return
+			}
+		}
+	}
+}
+
+// surrounded is a fleet's rooms, whose controls read the whole run.
+type surrounded struct {
+	*offline.Rooms
+	poll   poll
+	sight  sight
+	choice choice
+	// read says that a control was asked for, and chose that some of its votes were in doubt.
+	read, chose bool
+}
+
+func (s *surrounded) service() *query.Service { return query.New(s, s.End) }
+
+// Votes replaces the fleet's own totals.
+func (s *surrounded) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	votes, err := s.Rooms.Votes(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	for i, want := range q.Wants {
+		if want.Relay == relayvote.AllRelays {
+			votes.Evidence[i].Tallies, s.read = s.pieces(want.Seconds), true
+		}
+	}
+	return votes, nil
+}
+
+func (s *surrounded) pieces(seconds relayvote.Seconds) (pieces []relayvote.Tally) {
+	for second := seconds.First; second < seconds.Next; second++ {
+		for _, b := range s.poll[second] {
+			counts, doubtful := s.sight(b)
+			s.chose = s.chose || len(doubtful) > 0
+			for _, v := range doubtful {
+				if s.choice(b.room, v) {
+					counts[v.sign]++
+				}
+			}
+			if counts.Total() > 0 {
+				pieces = append(pieces, b.tally(relayvote.PieceID(b.relay, b.id), counts))
+			}
+		}
+	}
+	return pieces
+}
+
+// digestsOf returns a fleet's ticket's digest, as a hash, for each choice of the votes that a sight leaves in doubt.
+func (h *history) digestsOf(r *room, e *record.Event, sight sight) (map[uint32]bool, error) {
+	o, err := h.oracleAt(r, e.End+1, map[*made]*report.Report{})
+	if err != nil {
+		return nil, err
+	}
+	digests := map[uint32]bool{}
+	for view, err := range o.views(e, sight) {
+		if err != nil {
+			return nil, err
+		}
+		digests[view.Fields["digest"]] = true
+	}
+	return digests, nil
+}
+
+// controlExplains reports whether a digest is that of the fleet's reports with the control as it stood then, and the control has changed since.
+// A digest that differs from the one on all reports is then right.
+func (h *history) controlExplains(r *room, e *record.Event) bool {
+	then, errThen := h.digestsOf(r, e, sightOf(e))
+	closing, errClosing := h.digestsOf(r, e, sightOf(&record.Event{Start: never - 1, End: never - 1}))
+	got := e.View.Fields["digest"]
+	return errThen == nil && errClosing == nil && then[got] && (!closing[got] || len(closing) > 1)
+}
+
+// controlMayRevise reports whether late votes or erased rooms on other relays can have changed a ticket's digest.
+func (h *history) controlMayRevise(r *room, e *record.Event) bool {
+	digests, err := h.digestsOf(r, e, h.firstSightOf(e))
+	delete(digests, e.View.Fields["digest"])
+	return err == nil && len(digests) > 0
+}
+
+// othersFailedToo reports whether, in some second of a verdict's episode, the other relays lost two fifths of their people, or as many rooms as the fleet has.
+// The faults that are planted in other rooms do that by chance, and leave the reports that a provider's fault would.
+func (h *history) othersFailedToo(r *room, e *record.Event) bool {
+	sight := sightOf(e)
+	for second := e.Verdict.Start / 1000; second*1000 < e.Verdict.End; second++ {
+		var fleet, rooms, lost float64
+		for _, b := range h.poll[second] {
+			counts, doubtful := sight(b)
+			for _, v := range doubtful {
+				counts[v.sign]++
+			}
+			switch {
+			case counts.Total() == 0:
+			case b.relay == r.fleet:
+				fleet++
+			default:
+				rooms, lost = rooms+1, lost+1-float64(counts[relayvote.Fine])/float64(counts.Total())
+			}
+		}
+		if lost > 0 && (5*lost >= 2*rooms || lost >= fleet) {
+			return true
+		}
+	}
+	return false
+}
