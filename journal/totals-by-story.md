@@ -1,7 +1,7 @@
 # What a lane does for a ticket on a million viewers
 
 The aim was a ticket that costs at most twice as much on a million viewers as on 8,000, with every witness counted. That leaves about 15 µs for all of a ticket's questions to each of 123 lanes.
-**This entry does not reach it.** A lane's probes and grids take about 55 µs a ticket for each 8,192 sessions, on a machine that is saturated. Most of that grows with the stragglers, who are 2% of any room. No digest changed.
+**This entry does not reach it.** A lane's probes and grids take about 40 µs a ticket for each 8,192 sessions, or 5 ms on a million, on a machine that is saturated. The largest part grows with the stragglers, who are 2% of any room. No digest changed.
 
 Unless it says otherwise, each figure is one run on 32 busy virtual cores, where the same loop takes up to twice as long from one minute to the next. Pairs ran side by side.
 
@@ -17,7 +17,7 @@ I logged every question of 15,000 tickets on 60,000 viewers (`bench/peers --only
 | a grid of all relays | 35 | | a host's ticket, or a timeline |
 
 The earlier [account](ticket-cpu.md) was of a room on 43 relays. A million viewers are on 670, and each lane has all of them, with 12 sessions on each.
-A lane's answer to a probe was then 2,000 outcomes of 112 bytes, named, sorted and merged by their strings. With `--storm-relays 670` a probe's round took about 0.9 ms a lane, of which judging was a small part.
+A lane's answer to a probe was then 2,000 outcomes of 112 bytes, named, sorted and merged by their strings. With `--storm-relays 670` a probe's round took 0.5 to 0.9 ms a lane, of which judging was a small part.
 
 ## The roofline
 
@@ -90,6 +90,8 @@ These are seconds of CPU in 10 s of three nodes' profiles, in `bench --participa
 | adding to the totals | 9.0 | 1.8 |
 | windows of unsealed reports, on all copies | 13.8 | 6.2 |
 
+A storm of 2,100 tickets on 12,000 viewers in lanes of 4,000 gives the same hashes with all of this and with plain scans, for each of seeds 2 to 5.
+
 ## Wrong guesses
 
 - **One total for a node.** Under load a node is asked for changing sets of its shards, and I take that to be why the total kept being made again: it cost more than having none. It now has a layer for each shard (`2e861b7a`).
@@ -97,6 +99,7 @@ These are seconds of CPU in 10 s of three nodes' profiles, in `bench --participa
 - **The first hundred witnesses** seemed free once a lane knows the last on the list so far. They were the dearest part of a repeated probe, as each partial sum fills a list of its own.
 - **Adding up votes on each node.** A sheet of counters took 100 µs to read, which 24 nodes would have made 2.4 ms a probe. It now holds fates (`8217ad44`).
 - **Taking a healthy run whole** was the plan for keeping windows current. The rows were cheap: the time went on a chain of dependent loads for each run, which fetching ahead overlaps.
+- **A column by relay for each of several common fates**, and not only the commonest, seemed sure to pay during a fault. Built and dropped: a storm on 50,000 viewers took 6.72 ms a ticket without it and 6.71 with it.
 - **The cache of 192 MiB** could not hold a third of such a room: a lane's blocks and rasters for five minutes take about 14 MB. It is now a twelfth of a node's memory.
 
 ## What is left
