@@ -46,6 +46,31 @@ func TestAProviderThatFillsAKeynotesRelayIsNotTakenForIt(t *testing.T) {
 	}
 }
 
+// The TURN server stalls the senders of a webinar on both its relays, and the room has so many witnesses that no other is read.
+func TestATURNServerThatStallsAWebinarsSendersIsNotTakenForARelay(t *testing.T) {
+	if !knownbug.Expect(t, "senders-relay-failed-senders") {
+		holdOneRoom(t, "turn-stalls", 9988015, 0)
+	}
+}
+
+func TestARelayThatFailsSomeIsNotTakenForTheNextOne(t *testing.T) {
+	holdOneRoom(t, "relay-hits-some", 2400024, 0)
+}
+
+// The provider gets a second incident, seven seconds after its fault has ended.
+func TestARelaysFaultJustAfterAProvidersIsNotPutDownToTheProvider(t *testing.T) {
+	if knownbug.Expect(t, "incidents of cohorts are false") {
+		return
+	}
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "provider-and-relay"), FirstSeed: 9990008, Seeds: 1, FinalOnly: true, Incidents: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if wrong := sheet.Total().FalseCohorts; wrong.Count > 0 {
+		t.Errorf("%d of %d incidents of cohorts are false", wrong.Count, wrong.Of)
+	}
+}
+
 func TestOfAnUplinkAndItsRelayThatBothFailTheCostlierIsNamed(t *testing.T) {
 	if !knownbug.Expect(t, "senders-relay-failed-senders") {
 		holdOneRoom(t, "relay-and-uplink", 2300013, 0)
