@@ -74,29 +74,22 @@ func (r *room) report(i, seq int) report.Report {
 
 func (r *room) send(i, from, to int) apiclient.Ack {
 	r.t.Helper()
-	ack, _ := r.sendCounting(i, from, to)
-	return ack
-}
-
-func (r *room) sendCounting(i, from, to int) (ack apiclient.Ack, tries int) {
-	r.t.Helper()
 	var reports []report.Report
 	for seq := from; seq < to; seq++ {
 		reports = append(reports, r.report(i, seq))
 	}
-	ack = insist(r.t, func(ctx context.Context) (apiclient.Ack, error) {
-		tries++
-		return r.Report(ctx, r.tokens[i], reports)
-	})
-	return ack, tries
+	return insist(r.t, func(ctx context.Context) (apiclient.Ack, error) { return r.Report(ctx, r.tokens[i], reports) })
 }
 
-// sendNew sends reports of which so many are new. A try that got no answer may have saved those, and they are then duplicates too.
+// sendNew sends reports of which so many are new. The client and the cluster may each repeat a slow request unseen, and the
+// answer to the repeat calls them all duplicates. So the recording decides whether just the new ones were saved.
 func (r *room) sendNew(i, from, to, fresh int) {
 	r.t.Helper()
-	ack, tries := r.sendCounting(i, from, to)
-	if ack.Saved+ack.Duplicate != to-from || ack.Saved != fresh && (tries == 1 || ack.Saved != 0) {
-		r.t.Errorf("%d of %d reports are new, and try %d got %+v", fresh, to-from, tries, ack)
+	before := len(r.lines())
+	ack := r.send(i, from, to)
+	gained := len(r.lines()) - before
+	if gained != fresh || ack.Saved+ack.Duplicate != to-from || ack.Saved != fresh && ack.Saved != 0 {
+		r.t.Errorf("%d of %d reports are new; the answer is %+v, and the recording has gained %d lines", fresh, to-from, ack, gained)
 	}
 }
 

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"archive/zip"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,10 +19,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/google/go-cmp/cmp"
 
-	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/storage/durable"
-	"example.com/freezeframe/report"
 )
 
 // The cluster.zip of each release before 4.0.0 has three nodes and, but for 1.0.0, the archive that alone holds the first room. node2 crashed after
@@ -146,14 +143,8 @@ func (c *oldCluster) expectWhole() {
 		c.restart(i)
 	}
 	c.expectRooms(c.Rooms)
-	fresh, tries := []report.Report{{T: time.Now().UnixMilli()}}, 0
-	ack := insist(c.t, func(ctx context.Context) (apiclient.Ack, error) {
-		tries++
-		return c.Report(ctx, c.Token, fresh)
-	})
-	if ack.Saved+ack.Duplicate != 1 || ack.Saved != 1 && tries == 1 {
-		c.t.Errorf("a token of the earlier release got %+v", ack)
-	}
+	waiting := &room{cluster: c.cluster, id: "waiting", opened: time.Now().UnixMilli() - 1000, tokens: []string{anna: c.Token}}
+	waiting.sendNew(anna, 0, 1, 1)
 }
 
 func (c *oldCluster) logged(node int, text string) bool {

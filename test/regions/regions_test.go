@@ -69,9 +69,11 @@ func TestALostRegionHoldsUpOnlyFirstFinalsAndOnlyForAnElection(t *testing.T) {
 						c.expect("a first final in an election", nearEdge, m.ticket(1, step), promised)
 					default:
 						got := c.ask(nearEdge, m.ticket(1, step))
-						if got.took > promised || got.Status != "final" && !strings.Contains(got.Error.Message, "takes no writes") {
+						answered := got.Status == "final" && got.Side == "relay"
+						if got.took > promised || !answered && !strings.Contains(got.Error.Message, "takes no writes") {
 							t.Errorf("a first final, %v after the loss: %+v, after %v", since, got, got.took)
 						}
+						c.expect("its repeat", nearEdge, m.ticket(1, step), promised)
 					}
 				})
 			}
