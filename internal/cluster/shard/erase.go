@@ -30,6 +30,7 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 		result.Repeated = true
 		if c.OfName() {
 			result.Room, result.ErasedAt = s.room(h), h.head.ErasedNames[tombstone.NameKey(c.Participant)]
+			result.Joining = h.head.joining(s.LogTime().Now)
 		}
 		return result, err
 	}
