@@ -53,3 +53,35 @@ Two machines do not carry the wide mix: for 30 s they saved about 0.9 million re
 One machine shows that calls and entries no longer grow with edges times shards, on thin loads. It cannot show whether ten million reports a second are saved: that takes about 55 cores of servers and as many of generators. Nor can it show whether the storm, for which 32 cores are too few, is served once its lanes lie on 24 nodes, or whether the node that hears the room's tickets is then the limit.
 
 The target has a connection for each participant, which this network cannot carry, so the connections are packed. The cluster is the target's 24 machines in three zones, and 14 generators, by the 5.7 µs a report that they took above, with the tunnels and some slack. One run has the whole storm and no fault. Another has as much of the storm as the first shows to fit, and loses a machine and then its zone.
+
+### The answer is no, though nothing was lost
+
+The code was `60b1bad7`, with lanes of 16,384 and two edges a machine. Each run was made once, and neither compared digests.
+
+```sh
+freezeframe bench --participants 10000000 --keynote 1000000 --join-in-ramp --pack 100 --ramp 60s --warmup 35s \
+    --slice 10s --drain 60s --check-reports 0 --part i/14 ...
+```
+
+| | `--tickets 100000 --duration 50s --seed 6201` | `--tickets 5000 --duration 100s --seed 6202` |
+| --- | --- | --- |
+| faults | none | a machine's power at 34 s, and its zone's at 69 s |
+| ten million registered in | 64 s | 110 s |
+| reports acknowledged by the end | all 1,169 million | all 1,669 million |
+| the keynote's coverage against its acks | equal | equal |
+| saved a second | 9.5 million at first, falling to 4.5 | 9.1 to 10.9 million, falling to 5.1 without the zone |
+| tickets with no verdict | 66,546 of 83,334 | 1 in the first 30 s, 14% without the machine, and 71% without the zone |
+| the answers' median | 0.6 to 2.5 s | 0.8 s before the faults, and up to 3 s after |
+| tickets wrong | 1, provisional: a relay for no fault | none |
+| cores of nodes and edges | 87 to 100, and 20 to 32 | 63, and 16 to 21, before the faults |
+| elections | none | some before any fault |
+
+Before the first run's tickets began, most machines were 30 to 55% idle. So the hubs do their job, and the reports alone would fit.
+
+**The storm met a product that one machine had not shown.** To convict a relay, a ticket asks how rooms on all other relays fared. Each shard answered by adding up all of its rooms again, and that was 29% of the nodes' CPU. Our count on one machine had many nodes but few rooms, and the room of a million had few others beside it.
+My guess had been the node that hears the keynote's tickets. Most refusals did come from the room's limit on tickets at once, but every node was saturated, so the run says nothing of that guess.
+
+**The cluster went at the pace of its slowest machines.** In the second run five of the 24 were under 15% idle before any fault, with 9 to 28% of their time taken by their hosts, while the others were 26 to 55% idle. Nothing moves work away from a machine that is slow but ready. The tunnel's thread was at 63 to 88% everywhere, and at 88 to 98% once the zone was gone.
+Single proposals were the commonest call on a busy node, so something still passes the hubs by, probably registrations. Answers came up to 41 s late, though a node gives up after 1.8 s, so much of that wait must have been outside the handlers. I did not separate the network's part from ours.
+
+The two clusters took 22 and 53 core-hours. I did not run it a third time. The storm does not yet pass on one machine, and this network has little room left even when calm.
