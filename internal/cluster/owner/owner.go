@@ -21,7 +21,9 @@
 package owner
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -58,10 +60,17 @@ type Gathered struct {
 
 // Keeper holds what one node has gathered for the owners that it has copies of. It is safe for concurrent use.
 type Keeper struct {
+	// Spawn starts a shared gathering. A simulation replaces it, so as to run each at once.
+	Spawn func(work func())
+
 	shards Shards
 	now    func() time.Time
 	pages  *ttlcache.Cache[pageKey, *page]
 	marks  *lru.Cache[string, mark]
+
+	mu sync.Mutex
+	// flights has the pages of totals that are being gathered.
+	flights map[pageKey]*flight
 }
 
 // mark is a relay's watermark as it was last gathered. It can only have risen since.
@@ -74,7 +83,7 @@ type mark struct {
 // NewKeeper returns a keeper that holds nothing. Its clock must not go back.
 func NewKeeper(shards Shards, now func() time.Time) *Keeper {
 	marks, _ := lru.New[string, mark](marksKept) // fails only for a size of zero
-	return &Keeper{shards: shards, now: now, pages: ttlcache.New[pageKey, *page](keptBytes), marks: marks}
+	return &Keeper{Spawn: func(work func()) { go work() }, shards: shards, now: now, pages: ttlcache.New[pageKey, *page](keptBytes), marks: marks, flights: map[pageKey]*flight{}}
 }
 
 // Age frees the pages that nobody has read of late. It should be called every few seconds.
@@ -89,21 +98,39 @@ func (k *Keeper) Answer(ctx context.Context, q *query.VotesQuestion, board *noti
 	for i, want := range q.Wants {
 		m, _ := k.marks.Get(want.Relay)
 		votes.Evidence[i].Watermark = m.watermark
-		if open < 0 && k.stillOpen(ctx, q, want.Relay, m) {
+		if open >= 0 {
+			continue
+		}
+		isOpen := k.stillOpen(ctx, q, want.Relay, m)
+		if !isOpen && want.Relay == relayvote.AllRelays && m.watermark < q.Until {
+			var err error
+			if votes.Evidence[i].Watermark, isOpen, err = r.probeTotals(ctx, q); err != nil {
+				return nil, err
+			}
+		}
+		if isOpen {
 			open = i
 		}
 	}
 	provisional := q.Until == 0 || open >= 0
 	r.exact = q.Whole || !provisional
 
+	// No page can do for a question that must have the very latest of open seconds.
+	shares := !provisional || !q.Whole
+
 	missing := *q
 	missing.Wants = nil
 	var places []int
 	for i, want := range q.Wants {
 		evidence := &votes.Evidence[i]
-		rest, expired := r.takeKept(evidence, want)
-		votes.Expired = max(votes.Expired, expired)
-		if rest.Seconds.Len() > 0 || !provisional && evidence.Watermark < q.Until {
+		ready, reader := true, &r
+		if shares && want.Relay == relayvote.AllRelays {
+			ready, reader = r.awaitTotals(ctx, *q, want), r.withoutRenewing()
+		}
+		rest := reader.takeKept(votes, evidence, want)
+		if rest.Seconds.Len() > 0 && !ready {
+			votes.Gap = errGathering
+		} else if rest.Seconds.Len() > 0 || !provisional && evidence.Watermark < q.Until {
 			missing.Wants, places = append(missing.Wants, rest), append(places, i)
 		}
 	}
@@ -114,23 +141,30 @@ func (k *Keeper) Answer(ctx context.Context, q *query.VotesQuestion, board *noti
 	if err != nil {
 		return nil, err
 	}
-	votes.Expired, votes.Gap = max(votes.Expired, got.Expired), got.Gap
+	votes.Expired, votes.Gap = max(votes.Expired, got.Expired), cmp.Or(got.Gap, votes.Gap)
 	for j, i := range places {
 		evidence, want := &votes.Evidence[i], missing.Wants[j]
 		if i != open { // That one may have passed just now, but old pages have been taken, so the verdict must stay provisional.
 			evidence.Watermark = got.Evidence[j].Watermark
 		}
-		for _, p := range r.split(want.Seconds, &got.Evidence[j], got) {
+		for _, p := range r.keep(want, got, j) {
 			p.addTo(evidence, q.Wants[i].Seconds)
-			if got.Gap == nil {
-				k.pages.Put(r.keyOf(want, p.first, got.Evidence[j].ForOneRelay), p, p.bytes())
-			}
-		}
-		if got.Gap == nil {
-			k.marks.Add(want.Relay, mark{watermark: evidence.Watermark, slowest: got.Slowest[j], at: r.at})
 		}
 	}
 	return votes, nil
+}
+
+// keep returns the pages of the nth want that was gathered. It keeps them and the watermark, unless some shard is missing.
+func (r *reading) keep(want relayvote.Want, got *Gathered, nth int) []*page {
+	evidence := &got.Evidence[nth]
+	pages := r.split(want.Seconds, evidence, got)
+	if got.Gap == nil {
+		for _, p := range pages {
+			r.pages.Put(r.keyOf(want, p.first, evidence.ForOneRelay), p, p.bytes())
+		}
+		r.marks.Add(want.Relay, mark{watermark: evidence.Watermark, slowest: got.Slowest[nth], at: r.at})
+	}
+	return pages
 }
 
 // stillOpen reports whether one shard proves that a relay's watermark has not passed what a question needs.

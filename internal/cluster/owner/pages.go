@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/notice"
+	"example.com/freezeframe/internal/query"
 )
 
 const (
@@ -26,6 +28,8 @@ type pageKey struct {
 	first int64
 	// incident keeps apart what the monitor has gathered, so that a ticket which nobody has asked before reads the latest votes.
 	incident bool
+	// partial keeps a page with a gap from replacing one whose settled seconds are whole.
+	partial bool
 }
 
 // page is the votes on one relay in pageSeconds, from all shards. Only refreshing ever changes.
@@ -38,6 +42,8 @@ type page struct {
 	stamp              uint64
 	at                 time.Time
 	refreshing         atomic.Bool
+	// gap says why some shard is missing. No second of such a page is settled.
+	gap error
 }
 
 func pageOf(second int64) int64 { return second - second%pageSeconds }
@@ -61,6 +67,14 @@ type reading struct {
 	incident bool
 	// exact says that the answer must hold all that was acknowledged before the question.
 	exact bool
+	// renewsNone says that an open page will do until it is too old, as somebody else sees to its renewal.
+	renewsNone bool
+}
+
+func (r *reading) withoutRenewing() *reading {
+	other := *r
+	other.renewsNone = true
+	return &other
 }
 
 func (r *reading) keyOf(want relayvote.Want, first int64, forOneRelay bool) pageKey {
@@ -71,10 +85,16 @@ func (r *reading) keyOf(want relayvote.Want, first int64, forOneRelay bool) page
 	return key
 }
 
+func (r *reading) partialKey(want relayvote.Want, first int64) pageKey {
+	key := r.keyOf(want, first, false)
+	key.partial = true
+	return key
+}
+
 // kept returns the page from a second on, if it is kept and good enough for a want.
 func (r *reading) kept(want relayvote.Want, first int64) *page {
-	for _, forOneRelay := range [...]bool{false, true} {
-		p, found := r.pages.Get(r.keyOf(want, first, forOneRelay))
+	for _, key := range [...]pageKey{r.keyOf(want, first, false), r.keyOf(want, first, true), r.partialKey(want, first)} {
+		p, found := r.pages.Get(key)
 		if found && r.accepts(p, min(want.Seconds.Next, first+pageSeconds)-1) {
 			return p
 		}
@@ -90,17 +110,17 @@ func (r *reading) accepts(p *page, last int64) bool {
 	case r.exact || age > openLife:
 		return false
 	default:
-		return age < refreshAfter || p.refreshing.Swap(true)
+		return age < refreshAfter || r.renewsNone || p.refreshing.Swap(true)
 	}
 }
 
 // takeKept adds the pages at either end of a want that need not be gathered. It returns the want of the whole pages between them.
-func (r *reading) takeKept(evidence *relayvote.Evidence, want relayvote.Want) (rest relayvote.Want, expired int64) {
+func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, want relayvote.Want) (rest relayvote.Want) {
 	take := func(first int64) bool {
 		p := r.kept(want, first)
 		if p != nil {
 			p.addTo(evidence, want.Seconds)
-			expired = max(expired, p.expired)
+			votes.Expired, votes.Gap = max(votes.Expired, p.expired), cmp.Or(votes.Gap, p.gap)
 		}
 		return p != nil
 	}
@@ -112,7 +132,7 @@ func (r *reading) takeKept(evidence *relayvote.Evidence, want relayvote.Want) (r
 	for rest.Seconds.Len() > pageSeconds && take(rest.Seconds.Next-pageSeconds) {
 		rest.Seconds.Next -= pageSeconds
 	}
-	return rest, expired
+	return rest
 }
 
 // split cuts what has been gathered into pages. It adds up each room's tallies, and so the totals of all shards.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,7 +85,7 @@ func newOwnersModel(t *testing.T, seed uint64, shards int, seen map[string]int) 
 		m.all = append(m.all, &modelShard{rigShard: s, follower: follower})
 	}
 	for i := range m.keepers {
-		m.keepers[i] = owner.NewKeeper(m, m.clock)
+		m.keepers[i] = keeperInStep(m, m.clock)
 	}
 	for i := range 12 {
 		c := &caller{room: fmt.Sprint("room-", i), relay: ownedRelays[i%len(ownedRelays)], unsettled: map[string]uint64{}}
@@ -92,6 +93,13 @@ func newOwnersModel(t *testing.T, seed uint64, shards int, seen map[string]int) 
 		m.callers = append(m.callers, c)
 	}
 	return m
+}
+
+// keeperInStep does nothing in the background.
+func keeperInStep(shards owner.Shards, now func() time.Time) *owner.Keeper {
+	keeper := owner.NewKeeper(shards, now)
+	keeper.Spawn = func(work func()) { work() }
+	return keeper
 }
 
 func (m *ownersModel) ownerOf(relay string) *modelShard {
@@ -190,7 +198,11 @@ func (m *ownersModel) eraseCaller(c *caller) {
 
 // Gather does what the router's does.
 func (m *ownersModel) Gather(_ context.Context, q *query.VotesQuestion) (*owner.Gathered, error) {
-	m.seen["a gathering"]++
+	if q.Wants[0].Seconds.Len() > 0 {
+		m.seen["a gathering"]++
+	} else {
+		m.seen["all watermarks are read"]++
+	}
 	all := &owner.Gathered{Votes: query.Votes{Evidence: []relayvote.Evidence{{Watermark: clock.Always.To}}}, Slowest: []uint32{0}}
 	asked, floors := &shard.VotesQuestion{Wants: q.Wants, FoundingShards: len(m.all)}, m.ownerOf(q.Wants[0].Relay).Board().Floors
 	for _, s := range m.all {
@@ -325,7 +337,7 @@ func (m *ownersModel) mishap() {
 	case n < 7:
 		m.eraseCaller(m.callers[m.dice.IntN(3)])
 	case n < 9:
-		m.keepers[n%2] = owner.NewKeeper(m, m.clock)
+		m.keepers[n%2] = keeperInStep(m, m.clock)
 	case n < 14:
 		m.announce(s, notice.AllOwners)
 	case n < 22:
@@ -413,6 +425,9 @@ func TestTicketsShareWhatAnOwnerHasGathered(t *testing.T) {
 			for _, relay := range ownedRelays {
 				m.ask(0, questionOn(relay, true, nth))
 			}
+		}
+		if got := m.seen["all watermarks are read"]; got > min(1, gatherings) {
+			t.Errorf("80 controls on %s read all watermarks %d times", what, got)
 		}
 		if got := m.seen["a gathering"]; got != gatherings {
 			t.Errorf("80 controls on %s read all shards %d times, want %d", what, got, gatherings)
