@@ -245,16 +245,13 @@ func (c *Client) Replicas(shard uint32) []string {
 	return addrs
 }
 
-// Led reports whether a node that answers its polls has said that it leads a shard.
+// Led reports whether a node has said that it leads a shard, and still answers its polls, if only slowly.
 func (c *Client) Led(shard uint32) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.led(shard, time.Now())
-}
-
-func (c *Client) led(group uint32, now time.Time) bool {
-	n := c.contacts[c.leader(group).addr]
-	return n != nil && !n.suspect(now) && n.health.copyOf(group).Leads
+	addr := c.leader(shard).addr
+	n := c.contacts[addr]
+	return n != nil && !c.isLost(addr, time.Now()) && n.health.copyOf(shard).Leads
 }
 
 // following returns how a call has its group's nodes polled closely, and how it ends that. begin may be repeated, and does nothing after end.

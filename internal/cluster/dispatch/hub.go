@@ -47,6 +47,13 @@ func (c *Client) Hub() (addr string, tenure context.Context) {
 	return c.hub.addr, c.hub.tenure
 }
 
+// UsesHubs reports whether the process is an edge of a cluster that is large enough.
+func (c *Client) UsesHubs() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wantsHub()
+}
+
 func (c *Client) wantsHub() bool {
 	return c.config.Self == "" && c.layout != nil && len(c.layout.Nodes) >= HubsFrom
 }

@@ -166,7 +166,7 @@ func (c *Client) pollRound(now time.Time) (again time.Duration) {
 		if lead.troubled == 0 {
 			every = max(every, time.Duration(len(c.layout.Nodes))*pollPerNode)
 		}
-		if !c.led(number, now) {
+		if n := c.contacts[lead.addr]; n == nil || n.suspect(now) || !n.health.copyOf(number).Leads {
 			every /= pollInUse / pollUrgent
 		}
 		for _, r := range group.Replicas() {

@@ -9,7 +9,6 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/wal"
 )
 
@@ -20,8 +19,6 @@ const (
 	mostHeld = 128 << 20
 	// A bundle has the earliest of its commands' deadlines, so a command that has under leastTry left is not taken.
 	leastTry = 500 * time.Millisecond
-	// leaderlessFor outlasts an election. After it the hub may be the one that is cut off, so it leaves the edges to try.
-	leaderlessFor = time.Second
 )
 
 var (
@@ -144,14 +141,7 @@ func (b *Bundler) send(shard uint32, full *bundle) {
 func (b *Bundler) propose(shard uint32, full *bundle) ([][]byte, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), full.deadline)
 	defer cancel()
-	watch := time.AfterFunc(leaderlessFor, func() {
-		for ctx.Err() == nil && b.shards.Led(shard) {
-			sleep.For(ctx, leaderlessFor)
-		}
-		cancel()
-	})
-	defer watch.Stop()
-	result, err := b.shards.ProposePatiently(ctx, shard, full.entry)
+	result, _, err := proposeWhileLed(ctx, b.shards, shard, full.entry)
 	if err != nil {
 		return nil, err
 	}

@@ -9,14 +9,16 @@
 //     clock, and a hub never speaks for an edge that it has not just heard.
 //   - An edge gets the shard's own result, after the commit. The hub keeps nothing, so its death loses nothing that was acknowledged.
 //   - A command carries its sender's deadline. A hub that wakes from a pause thus passes on no stale word of a gateway.
-//   - If the hub fails, falls silent or sees no leader, the edge goes to the shard itself. A command may then be applied
-//     twice, as it may after any election, and both kinds are safe to repeat.
+//   - If the hub fails, falls silent or sees no leader, the edge goes to the shard itself, and back to a hub if it sees none either.
+//     A command may then be applied twice, as it may after any election, and both kinds are safe to repeat.
 package hub
 
 import (
+	"context"
 	"encoding/binary"
 	"time"
 
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/wal"
 )
 
@@ -27,9 +29,26 @@ const (
 	deadlineBytes = 8
 	// longestTry bounds how long a hub works on a command, whatever its sender's clock says.
 	longestTry = 5 * time.Second
+	// leaderlessFor outlasts an election.
+	leaderlessFor = time.Second
 	// Bundles leave so far ahead of the beat of the nodes' logs, and the edges' rounds so far that a dozen on one machine are all in by then.
 	bundlesAhead, roundsAhead = 2 * time.Millisecond, wal.Beat * 3 / 4
 )
+
+// proposeWhileLed gives up once this process sees no leader of the shard. It may be the one that is cut off, and the other way may work.
+func proposeWhileLed(ctx context.Context, shards Shards, shard uint32, command []byte) (result []byte, gaveUp bool, err error) {
+	trying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	watch := time.AfterFunc(leaderlessFor, func() {
+		for trying.Err() == nil && shards.Led(shard) {
+			sleep.For(trying, leaderlessFor)
+		}
+		giveUp()
+	})
+	defer watch.Stop()
+	result, err = shards.ProposePatiently(trying, shard, command)
+	return result, err != nil && trying.Err() != nil && ctx.Err() == nil, err
+}
 
 func appendDeadline(body []byte, deadline time.Time) []byte {
 	return binary.LittleEndian.AppendUint64(body, uint64(deadline.UnixMilli()))

@@ -38,14 +38,26 @@ func NewLink(route *dispatch.Client, peers *rpc.Client) *Link {
 
 // Propose is dispatch's, for a Delivery or a Heartbeat that is in no hurry.
 func (l *Link) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
-	if addr, tenure := l.Hub(); addr != "" && !l.bypasses(shard) {
-		result, err := l.through(ctx, tenure, addr, shard, command)
-		if err == nil || apierr.Is(err, apierr.Overloaded) {
+	if !l.UsesHubs() {
+		return l.ProposePatiently(ctx, shard, command)
+	}
+	for {
+		addr, tenure := l.Hub()
+		if addr != "" && !l.bypasses(shard) {
+			result, err := l.through(ctx, tenure, addr, shard, command)
+			if err == nil || apierr.Is(err, apierr.Overloaded) {
+				return result, err
+			}
+			if tenure.Err() == nil { // or else the next hub may do better
+				l.failedAt.Store(shard, time.Now())
+			}
+		}
+		result, gaveUp, err := proposeWhileLed(ctx, l.Client, shard, command)
+		if !gaveUp {
 			return result, err
 		}
-		l.failedAt.Store(shard, time.Now())
+		l.failedAt.Delete(shard)
 	}
-	return l.ProposePatiently(ctx, shard, command)
 }
 
 func (l *Link) bypasses(shard uint32) bool {

@@ -64,16 +64,22 @@ func TestAnEdgeDeliversWhateverBecomesOfItsHub(t *testing.T) {
 
 	s := simulate(1, 12, time.Minute, 0)
 	addresses, batches := c.register(s), s.batches(rand.New(rand.NewPCG(1, 1)))
-	faults := []*atomic.Value{new(atomic.Value), &fromEdge, &fromNodes}
-	for i, fault := range faults {
-		var at string
+	itsHub := func() (addr string) {
 		c.eventually("the edge has a hub", func() bool {
-			at, _ = edge.Route.Hub()
-			return at != ""
+			addr, _ = edge.Route.Hub()
+			return addr != ""
 		})
-		fault.Store(at)
+		return addr
+	}
+	leader := func() string { return c.nodes[0].Route.Replicas(addresses[0].Shard)[0] }
+	faults := []struct {
+		cut    *atomic.Value
+		victim func() string
+	}{{new(atomic.Value), itsHub}, {&fromEdge, itsHub}, {&fromNodes, itsHub}, {&fromEdge, leader}} // the last while it still bypasses its hub
+	for i, fault := range faults {
+		fault.cut.Store(fault.victim())
 		c.postAt(batcher, addresses, batches[i*len(batches)/len(faults):(i+1)*len(batches)/len(faults)])
-		fault.Store("")
+		fault.cut.Store("")
 	}
 	lines, want := must(c.export(s.room)), len(slices.Concat(s.reports...))
 	if got := strings.Count(strings.Join(lines, ""), `"seq":`); got != want {
