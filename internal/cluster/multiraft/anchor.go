@@ -31,6 +31,8 @@ const (
 	anchorWaitTicks = 20
 	// answerTicks is how long the third voter has to answer a copy that has inherited an anchor, before it counts as down.
 	answerTicks = leaderlessTicks
+	// Up to mostMissedTicks in a row count toward a peer's silence. A longer gap is a pause, in which the copy could hear nobody.
+	mostMissedTicks = 20
 )
 
 type anchorPhase int
@@ -64,7 +66,9 @@ type anchoring struct {
 	answerBy int
 	// leaving means that the process is about to end.
 	leaving bool
+	// heardAt goes by anchorClock, which is ahead of the copy's ticks by those that it has missed.
 	heardAt map[placement.ReplicaID]int
+	missed  int
 	// holds has an entry with only an id for each offer that has not been taken up.
 	holds map[placement.ReplicaID]anchor
 }
@@ -72,6 +76,12 @@ type anchoring struct {
 func newAnchoring() anchoring {
 	return anchoring{heardAt: map[placement.ReplicaID]int{}, holds: map[placement.ReplicaID]anchor{}}
 }
+
+// anchorClock also counts the ticks that a busy node has missed. Its other timers may run slow, but operators are promised this minute.
+func (g *Group) anchorClock() int { return g.ticks + g.anchoring.missed }
+
+// noteGap takes how many ticks' time has passed since the last tick.
+func (a *anchoring) noteGap(ticks int) { a.missed += min(ticks-1, mostMissedTicks) }
 
 func (a *anchor) isHeld() bool { return a.members != 0 }
 
@@ -107,7 +117,7 @@ func (g *Group) ignores(m *message) bool {
 	if from == 0 || from == g.id {
 		return false
 	}
-	a.heardAt[from] = g.ticks
+	a.heardAt[from] = g.anchorClock()
 	// A learner may be fed. If it acts as a voter, it has been promoted.
 	if a.peer == 0 || from == a.peer || !g.members.votes(from) && slices.Contains(learnerMessages, m.kind) {
 		return false
@@ -137,7 +147,7 @@ func (g *Group) tickAnchor() {
 	if !g.mayAnchor() {
 		return
 	}
-	silence := func(id placement.ReplicaID) int { return g.ticks - a.heardAt[id] }
+	silence := func(id placement.ReplicaID) int { return g.anchorClock() - a.heardAt[id] }
 	others := g.others(g.members.voters)
 	wanted := a.peer == 0 && (a.leaving || max(silence(others[0]), silence(others[1])) >= g.node.config.anchorTicks)
 	if !wanted {
@@ -231,7 +241,7 @@ func (g *Group) inherit(peer placement.ReplicaID, inherited anchor) {
 	a.peer, a.anchor, a.phase, a.answerBy = peer, inherited, held, g.ticks+answerTicks+g.node.trips(4)
 	for _, id := range g.others(g.members.voters) {
 		if _, heard := a.heardAt[id]; !heard {
-			a.heardAt[id] = g.ticks - anchorTicks
+			a.heardAt[id] = g.anchorClock() - anchorTicks
 		}
 		if id != peer {
 			g.send(message{kind: msgAnchorRequest, to: id})
@@ -244,7 +254,7 @@ func (g *Group) giveUpAbsent(present map[placement.ReplicaID]testimony) {
 	a := &g.anchoring
 	for _, id := range g.others(g.members.voters) {
 		if _, ok := present[id]; !ok {
-			a.heardAt[id] = g.ticks - anchorTicks
+			a.heardAt[id] = g.anchorClock() - anchorTicks
 		}
 	}
 	if _, ok := present[a.peer]; !ok {
@@ -262,7 +272,7 @@ func (g *Group) awaitsRelease() bool {
 // stranded reports whether the replica must ignore the only voter that it hears, as the peer that could release it is away.
 func (g *Group) stranded() bool {
 	a := &g.anchoring
-	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.ticks-a.heardAt[a.peer] >= g.node.leaderless()
+	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.anchorClock()-a.heardAt[a.peer] >= g.node.leaderless()
 }
 
 // leave has the copy anchor itself for good, and reports whether that is still under way.

@@ -77,6 +77,31 @@ func TestACrashNeedsNoOperatorAfterARollingRestartWithAPeerLongDead(t *testing.T
 	})
 }
 
+// One node has been dead for 63 s, in which the others were so busy that they missed every other tick. Then one of them crashes.
+func TestABusyCopyAnchorsItselfAfterAMinuteOfRealTime(t *testing.T) {
+	simulateLong(t, func(s *simulation) {
+		dead, b, c := s.cast()
+		runWithGap := func(ticks int) {
+			b.group().anchoring.noteGap(ticks)
+			c.group().anchoring.noteGap(ticks)
+			s.run(1)
+		}
+		b.node.config.anchorTicks, c.node.config.anchorTicks = anchorTicks, anchorTicks
+		s.crash(dead)
+		runWithGap(10 * anchorTicks)
+		s.run(2 * retryTicks)
+		if b.group().anchoring.peer != 0 {
+			s.t.Fatal("the copy has taken its own pause for its peer's silence")
+		}
+		for range anchorTicks / 2 {
+			runWithGap(2)
+		}
+		s.crash(b)
+		s.start(b)
+		s.expectProgress()
+	})
+}
+
 // The link between a and b is broken for a while, so b anchors itself to c. While b is paused, c is drained. Then all is well again.
 func TestACopyIsNotStrandedByAnAnchorAtACopyThatHasMoved(t *testing.T) {
 	simulateLong(t, func(s *simulation) {

@@ -300,7 +300,10 @@ func (n *Node) Run(clockTrusted func() bool) {
 	n.ticking.Go(func() {
 		next := time.NewTimer(0)
 		defer next.Stop()
+		counted := time.Now()
 		for beat, due := false, time.Now(); ctx.Err() == nil; {
+			gap := time.Since(counted).Round(tick)
+			counted = counted.Add(gap)
 			// Every other tick has all groups' heartbeats. An extra one gets the node into step with its peers.
 			beat = !beat || skew.UntilNext(heartbeatTicks*tick) > tick
 			stall, err := n.wal.Stall()
@@ -311,7 +314,10 @@ func (n *Node) Run(clockTrusted func() bool) {
 			n.fit.Store(sound && !stalled)
 			paused := n.paused()
 			for _, g := range n.Groups() {
-				g.do(func() { g.tick(paused, beat) })
+				g.do(func() {
+					g.anchoring.noteGap(int(gap / tick))
+					g.tick(paused, beat)
+				})
 			}
 			if beat {
 				n.countTroubled()
