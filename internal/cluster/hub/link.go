@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/storage/wal"
 )
@@ -21,7 +22,7 @@ const (
 	packetsPerSecond = 50
 )
 
-// Link is a gateway's way to the shards, for its reports and heartbeats. It is an ingest.Proposer.
+// Link is a gateway's way to the shards, for what it sends to all of them. It is an ingest.Proposer.
 type Link struct {
 	*dispatch.Client
 	peers *rpc.Client
@@ -36,15 +37,15 @@ func NewLink(route *dispatch.Client, peers *rpc.Client) *Link {
 	return &Link{Client: route, peers: peers, lot: rand.Int()} //nolint:gosec // it only spreads the edges
 }
 
-// Propose is dispatch's, for a Delivery or a Heartbeat that is in no hurry.
-func (l *Link) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
-	if !l.UsesHubs() {
-		return l.ProposePatiently(ctx, shard, command)
+// Propose is dispatch's, for one of a round of commands to all shards.
+func (l *Link) Propose(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	if !l.UsesHubs() || !command.IsGateways(entry) {
+		return l.ProposePatiently(ctx, shard, entry)
 	}
 	for {
 		addr, tenure := l.Hub()
 		if addr != "" && !l.bypasses(shard) {
-			result, err := l.through(ctx, tenure, addr, shard, command)
+			result, err := l.through(ctx, tenure, addr, shard, entry)
 			if err == nil || apierr.Is(err, apierr.Overloaded) {
 				return result, err
 			}
@@ -52,7 +53,7 @@ func (l *Link) Propose(ctx context.Context, shard uint32, command []byte) ([]byt
 				l.failedAt.Store(shard, time.Now())
 			}
 		}
-		result, gaveUp, err := proposeWhileLed(ctx, l.Client, shard, command)
+		result, gaveUp, err := proposeWhileLed(ctx, l.Client, shard, entry)
 		if !gaveUp {
 			return result, err
 		}

@@ -88,9 +88,11 @@ func (k *Timekeeper) Await(joining Joining, ms int64) {
 
 func (k *Timekeeper) endWaitsOfRooms() {
 	for room, waits := range k.Rooms {
-		k.Rooms[room] = waits.After(k.Ran)
-		if len(k.Rooms[room]) == 0 {
+		switch left := waits.After(k.Ran); {
+		case len(left) == 0:
 			delete(k.Rooms, room)
+		case len(left) < len(waits):
+			k.Rooms[room] = left
 		}
 	}
 }

@@ -169,7 +169,7 @@ func (k *Timekeeper) publish() {
 	t.horizon, t.margin, t.delays, t.stands = k.Horizon, k.Margin, nil, Stands{}
 	delayed := func() *delays {
 		if t.delays == nil {
-			t.delays = &delays{gateways: map[Gateway]*gatewayClock{}, own: k.ownClock(), slowest: t.Overdue, rooms: map[RoomKey]int64{}, earliest: t.Horizon()}
+			t.delays = &delays{gateways: map[Gateway]*gatewayClock{}, own: k.ownClock(), slowest: t.Overdue, rooms: make(map[RoomKey]int64, len(k.Rooms)), earliest: t.Horizon()}
 		}
 		return t.delays
 	}

@@ -154,7 +154,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		return m.Settings.Retention
 	}
 	f.api.SignIn.Cluster, f.api.Keys.Origin = member.Route.Cluster(), member.Route.Origin()
-	registrations := ingest.NewRegistrations(member.Route)
+	registrations := ingest.NewRegistrations(link)
 	allowance := func() time.Duration {
 		m, _ := member.Route.Map()
 		return cmp.Or(m.Settings.Lateness, node.DefaultLateness)
