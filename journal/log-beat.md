@@ -1,5 +1,7 @@
 # Where the nodes' time goes, and a beat for the log
 
+[Hubs](hubs.md) supersede what this says of fewer entries, in a cluster of six nodes or more.
+
 ## The account
 
 Applying and sealing, measured alone, explained under half of what three nodes spend on a report. So I sorted every sample of `perf record -g` on the nodes by its goroutine's job, for 30 s of this:
