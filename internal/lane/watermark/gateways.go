@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -242,13 +243,26 @@ func (t LogTime) Slowest() int64 {
 }
 
 // Stands says why some gateways' clocks stand. It is for operators, and decides nothing.
-type Stands struct{ Absent, Refusing bool }
+type Stands struct {
+	// Absent has the ids of the gateways that are silent or shut, and have not lapsed.
+	Absent   []uint64
+	Refusing bool
+}
 
 // Stands returns those reasons.
-func (t LogTime) Stands() Stands { return t.stands }
+func (t LogTime) Stands() Stands { return *cmp.Or(t.stands, new(Stands)) }
 
-func (s *Stands) note(g *gateway, ran int64) {
-	condition := g.condition(ran)
-	s.Absent = s.Absent || condition == Shut && (g.Clock == nil || g.Clock.Lapsing.Overdue <= g.Clock.Serving.Overdue)
-	s.Refusing = s.Refusing || condition == Refusing || condition == Swamped
+func (t *LogTime) noteStand(id uint64, g *gateway, ran int64) {
+	switch condition := g.condition(ran); {
+	case condition == Shut && (g.Clock == nil || g.Clock.Lapsing.Overdue <= g.Clock.Serving.Overdue):
+		t.stands = cmp.Or(t.stands, new(Stands))
+		t.stands.Absent = append(t.stands.Absent, id)
+		slices.Sort(t.stands.Absent)
+	case condition == Refusing || condition == Swamped:
+		t.stands = cmp.Or(t.stands, new(Stands))
+		t.stands.Refusing = true
+	}
 }
+
+// GatewayLabel returns the part of a gateway's id that a restart keeps, as metrics show it.
+func GatewayLabel(id uint64) string { return fmt.Sprintf("%010x", id>>processBits) }

@@ -48,7 +48,7 @@ type LogTime struct {
 	horizon int64
 	margin  int64
 	delays  *delays
-	stands  Stands
+	stands  *Stands
 }
 
 // delays is what waits longer than the shard as a whole. It is nil as a rule.
@@ -166,15 +166,15 @@ func (k *Timekeeper) awaitRetries(since clock.Span, t Tick, wasDown bool) {
 // publish works out the parts of the LogTime that are not stored.
 func (k *Timekeeper) publish() {
 	t := &k.LogTime
-	t.horizon, t.margin, t.delays, t.stands = k.Horizon, k.Margin, nil, Stands{}
+	t.horizon, t.margin, t.delays, t.stands = k.Horizon, k.Margin, nil, nil
 	delayed := func() *delays {
 		if t.delays == nil {
 			t.delays = &delays{gateways: map[Gateway]*gatewayClock{}, own: k.ownClock(), slowest: t.Overdue, rooms: make(map[RoomKey]int64, len(k.Rooms)), earliest: t.Horizon()}
 		}
 		return t.delays
 	}
-	for _, g := range k.Gateways {
-		t.stands.note(g, k.Ran)
+	for id, g := range k.Gateways {
+		t.noteStand(id, g, k.Ran)
 		if g.Clock != nil && g.Clock.overdue() < t.Overdue {
 			d := delayed()
 			d.gateways[g.Number], d.slowest = g.clone().Clock, min(d.slowest, g.Clock.overdue())

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -141,7 +140,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	nodes := member.Route.Addresses
 	url := privateURL(socket.Addr(), f.tls != nil, nodes())
 	link := hub.NewLink(member.Route, member.Peers)
-	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: watermark.GatewayID(name+" "+url, rand.Uint64())}) //nolint:gosec // it only tells runs apart
+	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: announceID(name + " " + url)})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, operated{member.Route, member}, state.ready

@@ -1,9 +1,6 @@
 package rig
 
 import (
-	"fmt"
-	"net/http"
-	"regexp"
 	"time"
 
 	"example.com/freezeframe/test/faults/hook"
@@ -16,27 +13,6 @@ func (r *Rig) CutEdges() (heal func()) { return r.cutEdges(r.edges...) }
 func (r *Rig) cutEdges(edges ...*Process) (heal func()) {
 	r.set(func(c *hook.Conditions) { c.Mute, c.Deaf = peers(r.Nodes), peers(r.Nodes) }, edges...)
 	return func() { r.set(healthy, edges...) }
-}
-
-var missingEdge = regexp.MustCompile(`(?m)^freezeframe_allowance_pauses_total\{reason="(gateway_missing|no_way_in)"\}.*`)
-
-// missesNoEdge fails if any node pauses the allowance for want of an edge within a few ticks.
-func (n *Nemesis) missesNoEdge() error {
-	var pauses [2]string
-	for i := range pauses {
-		time.Sleep(time.Duration(i) * 600 * time.Millisecond)
-		for _, p := range n.Nodes {
-			metrics, err := n.Call(n.ctx, http.MethodGet, p, "/metrics")
-			if err != nil {
-				return err
-			}
-			pauses[i] += fmt.Sprintf("%s %s ", p.Name, missingEdge.FindAll(metrics, -1))
-		}
-	}
-	if pauses[0] != pauses[1] {
-		return fmt.Errorf("it is still paused: %s", pauses[1])
-	}
-	return nil
 }
 
 // cutEdge parts the first edge from all nodes, at times for longer than the allowance.

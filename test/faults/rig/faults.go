@@ -149,6 +149,7 @@ func (n *Nemesis) retire(action string) error {
 	n.Nodes = n.others(n.victim)
 	n.publish()
 	kill(n.victim)
+	n.lapsedBy = time.Now().Add(lapse)
 	n.must(os.RemoveAll(n.victim.dir))
 	return nil
 }

@@ -87,6 +87,10 @@ var faults = map[string]fault{
 	"vouch-blackout":       {1, (*Nemesis).vouchBlackout},
 	"vouch-two-lost":       {1, (*Nemesis).vouchTwoLost},
 	"clocks-back":          {1, (*Nemesis).clocksBack},
+	KillHub:                {0, onHub((*Nemesis).killOne)},
+	PauseHub:               {0, onHub((*Nemesis).pauseHub)},
+	StrandHub:              {0, onHub((*Nemesis).strandHub)},
+	CutFromHub:             {0, onHub((*Nemesis).cutFromHub)},
 	Leap:                   {0, (*Nemesis).leap},
 	"rotate-keys":          {1, (*Nemesis).rotateKeys},
 	"rotate-cluster-key":   {1, (*Nemesis).rotateClusterKey},
@@ -159,6 +163,8 @@ type Nemesis struct {
 	count uint64
 	// rotten is the node whose history may hold damage that nothing has read yet. Damage to a second would break the terms.
 	rotten *Process
+	// lapsedBy is when the shards must have stopped waiting for the last node that was retired.
+	lapsedBy time.Time
 
 	// These are for the fault in hand.
 	ctx    context.Context
@@ -181,6 +187,7 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 	for _, p := range n.all() {
 		pids[p] = p.PID()
 	}
+	began, lapsedBy := time.Now(), n.lapsedBy
 	err = faults[name].do(n)
 	n.CutOffClients.Store(false)
 	if name != Leap {
@@ -194,6 +201,10 @@ func (n *Nemesis) Inflict(ctx context.Context, name string) (victim string, err 
 		if pid, was := pids[p]; was && pid != p.PID() {
 			n.event.Fault.Restarted = append(n.event.Fault.Restarted, p.URL)
 		}
+	}
+	// Nothing lapses while a shard is down or overloaded, as it may be in any fault that is not of one process alone.
+	if n.lapsedBy.Equal(lapsedBy) && began.Before(lapsedBy) && n.event.Fault.Alone == "" {
+		n.lapsedBy = lapsedBy.Add(time.Since(began))
 	}
 	n.event.End = record.Now()
 	n.Record.Add(n.event)
@@ -210,7 +221,7 @@ func (n *Nemesis) calm() {
 	stop := n.WatchElections(n.Record)
 	n.hold(3*n.Lateness/2, 3*n.Lateness/2)
 	stop()
-	n.Record.Look(record.Recovers, "the allowance, with every edge up", within(n.ctx, patience/4, n.missesNoEdge))
+	n.Record.Look(record.Recovers, "the allowance, with every edge up", within(n.ctx, patience/4, n.allowanceRuns))
 }
 
 // hold lets a random time pass.

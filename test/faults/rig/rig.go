@@ -34,6 +34,8 @@ type Config struct {
 	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
 	Port  int
 	Edges int
+	// Founders is the number of nodes, by default three. Most faults are written for so many.
+	Founders int
 	// Env goes into every process's environment.
 	EdgeFlags, NodeFlags, Env []string
 	// InitFlags go to init, as for a restore.
@@ -104,7 +106,7 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	for range config.Edges {
 		r.edges = append(r.edges, r.newProcess("edge"))
 	}
-	for range founders {
+	for range cmp.Or(config.Founders, founders) {
 		r.Nodes = append(r.Nodes, r.newProcess("node"))
 	}
 	for _, p := range r.all() {
