@@ -26,14 +26,14 @@ import (
 
 // drills are the runs that need a cluster or a load of their own.
 var drills = map[string]func(r run, ctx context.Context, binary string) (*check.Result, error){
-	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up,
+	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up, "large": run.large,
 }
 
 func newDrillsCommand() *cobra.Command {
 	var seed uint64
 	names := slices.Sorted(maps.Keys(drills))
 	cmd := &cobra.Command{
-		Use: "drills [NAME...]", Short: "Check expiry in a room that is used again, placement by load, and a cluster that up has started", ValidArgs: names, Args: cobra.OnlyValidArgs,
+		Use: "drills [NAME...]", Short: "Check expiry in a room that is used again, placement by load, a cluster that up has started, and one with hubs", ValidArgs: names, Args: cobra.OnlyValidArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 {
 				names = args
@@ -41,7 +41,7 @@ func newDrillsCommand() *cobra.Command {
 			return inDir(cmd, func(dir string) (err error) {
 				for _, name := range names {
 					fmt.Println(name)
-					r := run{dir: filepath.Join(dir, name), seed: seed, port: portOf(cmd)}
+					r := run{dir: filepath.Join(dir, name), seed: seed, port: portOf(cmd), progress: os.Stdout}
 					err = errors.Join(err, os.Mkdir(r.dir, 0o700), judge(r.drill(cmd.Context(), name)))
 				}
 				return err
@@ -148,6 +148,16 @@ func (r run) lopsided(ctx context.Context, binary string) (*check.Result, error)
 		load.Record.Look(record.Balanced, "the load at its end", cluster.AwaitLoad(ctx, 0, 100, 115))
 		return nil
 	})
+}
+
+// large fails the hubs, nodes and edges of a cluster of six, under the usual load and that of ids with hundreds of lanes.
+func (r run) large(ctx context.Context, binary string) (*check.Result, error) {
+	r.grown, r.races, r.forensic = true, true, true
+	r.schedule = []string{
+		rig.Calm, rig.KillHub, rig.StrandHub, "isolate", rig.PauseHub, rig.Calm, rig.CutFromHub, "kill-edge", "wipe", rig.StrandHub,
+		rig.Calm, "cut-edge", "clock", "power-all", "overlap", rig.Calm,
+	}
+	return r.executeWith(ctx, binary)
 }
 
 // up puts the usual load on a cluster that up has started with TLS. Each node in turn is killed, and started from its command with an emptied directory.

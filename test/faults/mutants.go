@@ -35,6 +35,12 @@ const flooded = "flooded"
 // The schedule of a mutant may also be drilled and the name of a drill, or begin with thorough, which adds the races, an archive and what follows the audit.
 const drilled, thorough = "drilled", "thorough"
 
+// grown at a schedule's start gives the cluster of the drill large, with its hubs and its ids of hundreds of lanes.
+const grown = "grown"
+
+// untilSeriesEnds outlasts the first of those ids, up to the erasure of a name in it.
+var untilSeriesEnds = append([]string{grown}, slices.Repeat([]string{rig.Calm}, 6)...)
+
 // untilFleetsClose outlasts the first fleet, which has late rooms, and the second, which loses one to erasure.
 var untilFleetsClose = slices.Repeat([]string{rig.Calm}, 6)
 
@@ -257,6 +263,46 @@ var mutants = map[string]mutant{
 		patch("cluster/fanout/service.go", "replica.Flush(ctx, replica.Begun())", "replica.Flush(ctx, 1)"),
 		[]string{"backup"}, check.Restores,
 	},
+	"acknowledged-at-the-hub": {
+		patch("ingest/deliver.go", "result, err := propose(ctx, q.shard, entry)", `
+			if _, hasHub := q.batcher.options.Phase(time.Second); hasHub && !urgent {
+				go propose(context.WithoutCancel(ctx), q.shard, append([]byte{}, entry...))
+				return nil
+			}
+			result, err := propose(ctx, q.shard, entry)`),
+		[]string{grown, rig.StrandHub, "kill-all", "kill-all"}, check.Durable,
+	},
+	"stale-read-index": {
+		patch("cluster/fanout/moment.go", "if wait == 0 {", `if wait == 0 {
+			s.next = m
+			time.AfterFunc(time.Second, func() { s.mu.Lock(); s.next = nil; s.mu.Unlock() })`),
+		[]string{"slow-apply", "isolate"}, check.Whole,
+	},
+	"total-of-a-shard-skipped": {
+		patch("cluster/fanout/votes.go", "all.Evidence[i].Merge(&got.reply.Evidence[i])", `
+			if got.shard != 1 || q.Wants[i].Relay != relayvote.AllRelays { all.Evidence[i].Merge(&got.reply.Evidence[i]) }`),
+		untilFleetsClose, check.OtherRooms,
+	},
+	"control-always-echoed": {
+		patch("diagnosis/relayvote/control.go", "if control != Widespread && own.outnumberedBy(others) {", "if true {"),
+		untilFleetsClose, check.OtherRooms,
+	},
+	"restarted-gateway-awaited": {
+		patch("lane/watermark/gateways.go", "if earlier>>processBits == id>>processBits {", "if earlier == id {"),
+		[]string{"drain", "kill-edge", rig.Calm}, check.Recovers,
+	},
+	"resting-lane-unread": {
+		patch("cluster/shard/select.go", "numbers, earlier = list.during(span)", "numbers, earlier = list.during(span)\nif list.room.Vast() { numbers = numbers[min(1, len(numbers)):] }"),
+		untilSeriesEnds, check.Whole,
+	},
+	"name-kept-in-resting-lanes": {
+		patch("cluster/shard/select.go", "numbers, err = s.withPeople(list, []string{q.Participant})", ""),
+		untilSeriesEnds, check.Erased,
+	},
+	"index-of-names-not-grown": {
+		patch("cluster/shard/rooms.go", "s.rooms.grew(c.Lane)", ""),
+		[]string{rig.Calm, rig.Calm}, check.ClearRefusal,
+	},
 }
 
 func newMutantsCommand() *cobra.Command {
@@ -305,6 +351,8 @@ func (m mutant) run(ctx context.Context, r run) (*check.Result, error) {
 		return r.drill(ctx, m.schedule[1])
 	case thorough:
 		r.schedule, r.races, r.archive, r.forensic = r.schedule[1:], true, true, true
+	case grown:
+		r.schedule, r.grown = r.schedule[1:], true
 	}
 	if m.schedule[0] != flooded {
 		if last := len(r.schedule) - 1; r.schedule[last] == rig.Leap {

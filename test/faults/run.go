@@ -29,6 +29,8 @@ const (
 	// warmUp lets the rooms fill and the first history be sealed.
 	warmUp     = 4 * time.Second
 	recordName = "record.jsonl"
+	// With largeEdges, some hub nearly always has two to bundle.
+	largeEdges = 5
 )
 
 // run is one fault run on a local cluster.
@@ -51,7 +53,9 @@ type run struct {
 	// shapes adds the rooms that take the checker longest.
 	shapes bool
 	// races adds a second edge, and the load of Workload.AddRaces once any upgrade is over.
-	races    bool
+	races bool
+	// grown founds enough nodes for hubs, and adds the load of Workload.AddSeries.
+	grown    bool
 	progress io.Writer
 }
 
@@ -60,6 +64,10 @@ func (r run) execute(ctx context.Context) (*check.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.executeWith(ctx, binary)
+}
+
+func (r run) executeWith(ctx context.Context, binary string) (*check.Result, error) {
 	path := filepath.Join(r.dir, recordName)
 	events, err := record.Create(path, r.seed, lateness, retention, rig.KeepLocal)
 	if err != nil {
@@ -111,6 +119,9 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 	if r.races {
 		config.Edges++
 	}
+	if r.grown {
+		config.Founders, config.Edges = rig.HubsFrom, largeEdges
+	}
 	cluster, err := rig.Start(ctx, config)
 	if err != nil {
 		return err
@@ -132,6 +143,9 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 		URLs: cluster.URLs, Keynotes: true, Shapes: r.shapes, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive, Apps: apps,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
+	if r.grown {
+		load.AddSeries()
+	}
 	time.Sleep(warmUp)
 	nemesis := &rig.Nemesis{
 		Rig: cluster, Seed: r.seed, Lateness: lateness, Record: events, CutOffClients: &load.CutOff, StrandClients: &load.Stranded, OpenSurge: load.OpenSurge, Bucket: archive,

@@ -65,14 +65,16 @@ func sightOf(e *record.Event) sight {
 	}
 }
 
-// firstSightOf is what the same question may have read when it was first final: without any votes that were late, and with any rooms that are erased since.
+// firstSightOf is what the same question may have read when it was first final: with any rooms that are erased since and, if it counts late reports, without any that can be late.
 func (h *history) firstSightOf(e *record.Event) sight {
 	return func(b *ballot) (relayvote.Counts, []vote) {
 		return b.sort(func(v vote) presence {
 			switch {
 			case !v.mayShow(e):
 				return absent
-			case b.room.erasure.mayShow(e) || !v.mustShow(e) || h.mayBeBehindItsRelay(b.second*1000, v.registered, v.acked):
+			case b.room.erasure.mayShow(e) || !v.mustShow(e):
+				return inDoubt
+			case e.Verdict.Late > 0 && h.mayBeBehindItsRelay(b.second*1000, v.registered, v.acked):
 				return inDoubt
 			}
 			return present

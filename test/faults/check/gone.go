@@ -36,6 +36,18 @@ func (r *room) nameErasure(e *record.Event) delivery {
 	return undelivered()
 }
 
+// halfUnnamed reports whether a ticket in free text ran beside the erasure of a name that several sessions had. It may then find only those of other times.
+func (r *room) halfUnnamed(e *record.Event) bool {
+	sessions := 0
+	for _, s := range r.sessions {
+		if s.Participant == e.Question.Participant {
+			sessions++
+		}
+	}
+	erasure := r.nameErasure(e)
+	return sessions > 1 && erasure.mayShow(e) && !erasure.mustShow(e)
+}
+
 // mayHaveExpired reports whether a time can have been past retention during a call.
 func (h *history) mayHaveExpired(at int64, e *record.Event) bool {
 	return h.retention > 0 && at < e.End-h.retention+clockSlack
@@ -79,7 +91,7 @@ func (h *history) isGone(e *record.Event) bool {
 	case "unknown_participant":
 		return r.nameErasure(e).mayShow(e) || e.Kind == record.Glimpse && r.erasure.mayShow(e)
 	case "not_found": // the erasure of a name takes the room's issued verdicts and links along
-		return e.Kind == record.Glimpse && (r.erasure.mayShow(e) || r.nameErasure(e).mayShow(e))
+		return e.Kind == record.Glimpse && (r.erasure.mayShow(e) || r.nameErasure(e).mayShow(e)) || r.halfUnnamed(e)
 	case expiredCode:
 		// A read that an erasure overtakes cannot tell it from an expiry.
 		return needsSpan && h.mayHaveExpired(from, e) || overtaken
