@@ -38,3 +38,13 @@ A million sessions that have not reported yet add about 1,000 bytes each to a no
 I set out to cut a single registration's cost severalfold, and it fell by a third in a large room and by a sixth at most in small ones. I had taken the entry for most of it.
 With small rooms the profile is now flat: serving the HTTP request takes 35%, the scheduler 15%, applying on three copies 16%, and calls and the log about a quarter.
 Only a backend that sends batches gets the severalfold gain. The next step would be a cheaper way in than `net/http`, as reports have.
+
+## On 24 machines that had fallen behind
+
+In a run of ten million, proposals were the commonest call: 3.2 million for 1.06 million registration requests. I expected the registrations themselves, but by the profile
+69% of the proposing was Awaits. A gateway that is slow over a registration tells every shard to have that room wait. Going through the waiting rooms was also over half of a tick's cost.
+
+It fed itself: a shard that had not answered by the next round was then told of all the gateway's waits again. It is now told only of those that it missed.
+In `TestASlowShardIsToldOfEachWaitOnce` a shard that takes a second hears of 100 rooms 100 times, where it was 548. The large run has not been repeated.
+
+Awaits still grow as slow gateways times shards, at up to four rounds a second. Passing them through one node that merges them would end that, and is not built.

@@ -38,8 +38,10 @@ type Registrations struct {
 	mu sync.Mutex
 	// all has the waits that have not ended, and fresh those that no shard has been told of. They end in ms since started.
 	all, fresh roomWaits
-	// busy has the shards that are being told, and missed those that may lack some waits.
-	busy, missed map[uint32]bool
+	// busy has the shards that are being told, and missed has the earlier waits that a shard may lack.
+	// A slow shard is told only those. Waits are many when the cluster is overloaded, and telling it all again would make that worse.
+	busy   map[uint32]bool
+	missed map[uint32]roomWaits
 }
 
 type roomWaits map[watermark.RoomKey]watermark.Waits
@@ -48,7 +50,7 @@ type roomWaits map[watermark.RoomKey]watermark.Waits
 func NewRegistrations(p Proposer) *Registrations {
 	return &Registrations{
 		proposer: p, started: time.Now(), added: make(chan struct{}, 1),
-		all: roomWaits{}, fresh: roomWaits{}, busy: map[uint32]bool{}, missed: map[uint32]bool{},
+		all: roomWaits{}, fresh: roomWaits{}, busy: map[uint32]bool{}, missed: map[uint32]roomWaits{},
 	}
 }
 
@@ -116,20 +118,22 @@ func (r *Registrations) round(ctx context.Context, telling *sync.WaitGroup) (wai
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Since(r.started).Milliseconds()
-	fresh, all := r.fresh.encode(now), sync.OnceValue(func() [][]byte { return r.all.encode(now) })
-	clear(r.fresh)
+	fresh, freshCommands := r.fresh, r.fresh.encode(now)
+	r.fresh = roomWaits{}
 	for shard := range uint32(r.proposer.Shards()) {
-		commands := fresh
-		switch {
-		case r.busy[shard]:
-			r.missed[shard] = r.missed[shard] || len(fresh) > 0
+		if r.busy[shard] {
+			r.missed[shard] = r.missed[shard].add(fresh, now)
 			continue
-		case r.missed[shard]:
-			commands, r.missed[shard] = all(), false
+		}
+		waits, commands := fresh, freshCommands
+		if len(r.missed[shard]) > 0 {
+			waits = r.missed[shard].add(fresh, now)
+			commands = waits.encode(now)
+			delete(r.missed, shard)
 		}
 		if len(commands) > 0 {
 			r.busy[shard] = true
-			telling.Go(func() { r.tell(ctx, shard, commands) })
+			telling.Go(func() { r.tell(ctx, shard, waits, commands) })
 		}
 	}
 	for room, waits := range r.all {
@@ -140,7 +144,7 @@ func (r *Registrations) round(ctx context.Context, telling *sync.WaitGroup) (wai
 	return len(r.all) > 0
 }
 
-func (r *Registrations) tell(ctx context.Context, shard uint32, commands [][]byte) {
+func (r *Registrations) tell(ctx context.Context, shard uint32, waits roomWaits, commands [][]byte) {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	var sending errgroup.Group
@@ -153,7 +157,23 @@ func (r *Registrations) tell(ctx context.Context, shard uint32, commands [][]byt
 	failed := sending.Wait() != nil
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.busy[shard], r.missed[shard] = false, r.missed[shard] || failed
+	r.busy[shard] = false
+	if failed {
+		r.missed[shard] = r.missed[shard].add(waits, time.Since(r.started).Milliseconds())
+	}
+}
+
+// add takes in those of some waits that have not ended. Like append, it returns the result, and may start from nil.
+func (rooms roomWaits) add(more roomWaits, now int64) roomWaits {
+	if rooms == nil {
+		rooms = roomWaits{}
+	}
+	for room, waits := range more {
+		for _, wait := range waits.After(now) {
+			rooms[room] = rooms[room].With(wait)
+		}
+	}
+	return rooms
 }
 
 // encode returns the commands that tell of the waits which have not ended.

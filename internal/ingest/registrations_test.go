@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,9 @@ type horizons struct {
 	keepers  [2]watermark.Timekeeper
 	cut      bool // from the second
 	commands int
+	// rooms counts the rooms in all of those, and delay is how long the second shard takes to answer.
+	rooms int
+	delay atomic.Int64
 }
 
 func (h *horizons) Shards() int { return len(h.keepers) }
@@ -33,7 +37,8 @@ func (h *horizons) ProposeNow(ctx context.Context, shard uint32, entry []byte) (
 	return h.Propose(ctx, shard, entry)
 }
 
-func (h *horizons) Propose(_ context.Context, shard uint32, entry []byte) ([]byte, error) {
+func (h *horizons) Propose(ctx context.Context, shard uint32, entry []byte) ([]byte, error) {
+	defer sleep.For(ctx, time.Duration(int64(shard)*h.delay.Load()))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.cut && shard == 1 {
@@ -43,6 +48,7 @@ func (h *horizons) Propose(_ context.Context, shard uint32, entry []byte) ([]byt
 	err := cborenc.Unmarshal(entry[2:], &await)
 	h.keepers[shard].Await(await.Joining, await.For)
 	h.commands++
+	h.rooms += len(await.Joining)
 	return nil, err
 }
 
@@ -155,6 +161,29 @@ func TestAFloodOfRefusalsHoldsItsOwnRoomsInFewCommands(t *testing.T) {
 			// Each room is told of once in two seconds, with about a hundred others.
 			if most := len(h.keepers) * (seconds/2 + 1) * rooms / 80; h.commands > most {
 				h.Errorf("it took %d commands, want at most %d", h.commands, most)
+			}
+		})
+	})
+}
+
+func TestASlowShardIsToldOfEachWaitOnce(t *testing.T) {
+	withHorizons(t, func(h *horizons) {
+		h.delay.Store(int64(time.Second))
+		const rooms = 100
+		var joined [rooms]int64
+		for i := range rooms {
+			var end func(bool)
+			joined[i], end = h.begin(fmt.Sprint("room-", i), time.Second)
+			end(true)
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(15 * time.Second)
+		for i := range rooms {
+			h.wantAt(fmt.Sprint("room-", i), joined[i])
+		}
+		h.locked(func() {
+			if h.rooms != rooms*len(h.keepers) {
+				h.Errorf("two shards were told of %d rooms %d times", rooms, h.rooms)
 			}
 		})
 	})
